@@ -120,8 +120,9 @@ impl Replica {
             (unchanged, _) => return ahead.draft = unchanged,
         };
         ahead.applied += parts.len();
-        let (slot, proposer) = (ahead.slot, ahead.proposer);
-        self.work(Task::Apply { slot, proposer, draft, parts });
+        let Ahead { slot, proposer, parent, .. } = *ahead;
+        let named = ahead.named[..ahead.applied].to_vec();
+        self.work(Task::Apply { slot, proposer, parent, named, draft, parts });
     }
 
     pub(crate) fn on_applied(&mut self, slot: Slot, proposer: ValidatorId, draft: Option<Box<Draft>>) {

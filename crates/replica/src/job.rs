@@ -39,9 +39,12 @@ pub(crate) enum Task {
         part: Bytes,
         last: bool,
     },
+    /// `named` lists all the parts that the draft holds afterwards.
     Apply {
         slot: Slot,
         proposer: ValidatorId,
+        parent: Checkpoint,
+        named: Vec<PartRef>,
         draft: Box<Draft>,
         parts: Vec<Bytes>,
     },
@@ -192,7 +195,7 @@ impl Job {
                 }
                 Outcome::Spread { parent, draft, part: (part, bytes), shards }
             }
-            Task::Apply { slot, proposer, draft, parts } => {
+            Task::Apply { slot, proposer, draft, parts, .. } => {
                 let mut draft = apply(chain, draft, &parts);
                 draft.iter_mut().for_each(|draft| draft.settle());
                 Outcome::Applied { slot, proposer, draft }

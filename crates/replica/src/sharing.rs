@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use tessel_protocol::{Checkpoint, PartRef, Slot};
+use tessel_protocol::{Checkpoint, PartRef, Slot, ValidatorId};
 
 use crate::job::{Outcome, Task};
 use crate::{Done, Job};
@@ -13,6 +13,7 @@ const REMEMBERED: usize = 32;
 #[derive(PartialEq)]
 enum Subject {
     Part(Slot, PartRef),
+    Preview(Slot, ValidatorId, Checkpoint, Vec<PartRef>),
     Block(Checkpoint),
 }
 
@@ -24,6 +25,9 @@ impl SharedJobs {
     pub fn run(&mut self, job: Job) -> Done {
         let subject = match &job.task {
             Task::Rebuild { slot, gathered } => Subject::Part(*slot, gathered.part()),
+            Task::Apply { slot, proposer, parent, named, .. } => {
+                Subject::Preview(*slot, *proposer, *parent, named.clone())
+            }
             Task::Execute { header, .. } => Subject::Block(header.checkpoint()),
             _ => return job.run(),
         };
@@ -48,6 +52,9 @@ fn copy(outcome: &Outcome) -> Option<Outcome> {
     match outcome {
         Outcome::Parts { from, slot, parts } => {
             Some(Outcome::Parts { from: *from, slot: *slot, parts: parts.clone() })
+        }
+        Outcome::Applied { slot, proposer, draft } => {
+            Some(Outcome::Applied { slot: *slot, proposer: *proposer, draft: draft.clone() })
         }
         Outcome::Executed { checkpoint, executed } => {
             Some(Outcome::Executed { checkpoint: *checkpoint, executed: executed.clone() })

@@ -5,6 +5,7 @@ mod churn;
 mod fault;
 mod network;
 
+use std::num::{NonZeroU16, NonZeroU32};
 use std::{collections::BTreeMap, fs, path::Path};
 
 use anyhow::{Context, Result, ensure};
@@ -48,6 +49,8 @@ pub struct Scenario {
     pub keep_bodies: Option<u32>,
     /// The simulator's processors are so many times slower than usual. A drill has the ones that it runs on.
     pub slowdown: u16,
+    /// In the simulator, validators share hosts and their links. A drill has the links that it runs on.
+    pub shared_links: Option<SharedLinks>,
     /// The validators that write traces. The default is all, or a sample of a large chain.
     pub traces: Option<Group>,
     /// The rows of `transfers.csv`.
@@ -73,6 +76,16 @@ pub struct Expect {
     pub voting_at_end: Group,
     /// So many processes, at least, vote and are then killed and started again.
     pub signers_killed: Option<usize>,
+}
+
+/// Hosts take the validators in order, and all that leaves a host passes one drop-tail queue.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SharedLinks {
+    /// On each host.
+    pub validators: NonZeroU16,
+    pub mbit_s: NonZeroU32,
+    pub queue_kb: u32,
 }
 
 /// Traffic from the lab's own generator.
@@ -160,6 +173,7 @@ impl Default for Scenario {
             phases: Vec::new(),
             keep_bodies: None,
             slowdown: 1,
+            shared_links: None,
             traces: None,
             transfers: Vec::new(),
             unknown: BTreeMap::new(),

@@ -1,12 +1,14 @@
 //! The network: pacing as the real transport does it, then each link's delay and loss.
 
+use std::rc::Rc;
 use std::sync::Arc;
 
-use rand::Rng;
+use rand::{Rng, seq::SliceRandom};
 use tessel_network::{Priority, transport::datagrams};
 use tessel_protocol::ValidatorId;
 use tessel_replica::{Message, Recipients};
 
+use super::shared_links::Flight;
 use super::{Happening, Simulation};
 use crate::conditions::Instance;
 use crate::scenario::Impairment;
@@ -21,45 +23,62 @@ const PACE_MBIT_S: u64 = 200;
 pub struct Uplink([u64; 3]);
 
 impl Uplink {
-    /// When the last of so many bytes leaves.
-    fn pace(&mut self, priority: Priority, bytes: usize, now_ns: u64) -> u64 {
+    /// When the first of `count` datagrams has left, and how long each takes.
+    fn pace(&mut self, priority: Priority, bytes: usize, count: usize, now_ns: u64) -> (u64, u64) {
         let ns_per_byte = match priority {
             Priority::Urgent => 8_000 / (4 * PACE_MBIT_S),
             Priority::Block => 8_000 / PACE_MBIT_S,
             Priority::Bulk => 8_000 / 100,
         };
         let free_ns = &mut self.0[priority as usize];
-        *free_ns = now_ns.max(*free_ns) + ns_per_byte * bytes as u64;
-        *free_ns
+        let (start_ns, gap_ns) = (now_ns.max(*free_ns), ns_per_byte * bytes as u64);
+        *free_ns = start_ns + gap_ns * count as u64;
+        (start_ns + gap_ns, gap_ns)
     }
 }
 
 impl Simulation<'_> {
     pub(super) fn send(&mut self, from: Instance, to: &Recipients, message: &Arc<Message>, after_ms: u64) {
+        let mut to = match to {
+            Recipients::Everyone => self.chain.validators().filter(|&to| to != from.validator).collect(),
+            Recipients::One(to) => return self.transmit(from, &[*to], message, after_ms),
+            Recipients::Some(list) => list.clone(),
+        };
+        // The transport always shuffles. It matters only where the last fare much worse than the first.
+        if self.hosts.is_some() {
+            to.shuffle(&mut self.rng);
+        }
+        self.transmit(from, &to, message, after_ms);
+    }
+
+    fn transmit(&mut self, from: Instance, to: &[ValidatorId], message: &Arc<Message>, after_ms: u64) {
         let at = self.place(from);
         let Some(node) = self.nodes[at as usize].as_deref_mut() else { return };
         let Some(process) = &mut node.process else { return };
         let length = borsh::object_length(&**message).unwrap_or(usize::MAX);
         let Some((needed, total)) = datagrams(length) else { return };
-        let (bytes, priority) = (total * (length / needed + OVERHEAD_BYTES), message.priority());
+        let (datagram_bytes, priority) = (length / needed + OVERHEAD_BYTES, message.priority());
         let now_ns = (self.agenda.now() + after_ms) * 1_000_000;
-        let size = self.chain.size() as u32;
-        let mut post = |to: ValidatorId| {
-            node.sent_bytes += bytes as u64;
-            let left_us = process.uplink.pace(priority, bytes, now_ns) / 1_000;
-            if let Some(Instance { twin, .. }) = self.conditions.route(from, to)
-                && let Some(us) =
-                    cross(self.conditions.link(from.validator, to), needed, total, &mut self.rng)
+        for &peer in to {
+            node.sent_bytes += (total * datagram_bytes) as u64;
+            let (first_ns, gap_ns) = process.uplink.pace(priority, datagram_bytes, total, now_ns);
+            let left_ns = |datagram: usize| first_ns + gap_ns * datagram as u64;
+            let Some(Instance { twin, .. }) = self.conditions.route(from, peer) else { continue };
+            let to = u32::from(twin) * self.chain.size() as u32 + u32::from(peer.0);
+            let (from, message) = (from.validator, Arc::clone(message));
+            let link = self.conditions.link(from, peer);
+            if let Some(hosts) = &mut self.hosts
+                && let Some(host) = hosts.between(from, peer)
             {
-                let (to, message) = (u32::from(twin) * size + u32::from(to.0), Arc::clone(message));
-                let arrival = Happening::Arrival { to, from: from.validator, message };
-                self.agenda.add((left_us + us).div_ceil(1_000), arrival);
+                let flight =
+                    Rc::new(Flight { from, to, link, message, datagram_bytes, lacking: needed.into() });
+                for datagram in 0..total {
+                    hosts.offer(host, left_ns(datagram) / 1_000_000, Rc::clone(&flight), &mut self.agenda);
+                }
+            } else if let Some(us) = cross(link, needed, total, &mut self.rng) {
+                let arrival_us = left_ns(total - 1) / 1_000 + us;
+                self.agenda.add(arrival_us.div_ceil(1_000), Happening::Arrival { to, from, message });
             }
-        };
-        match to {
-            Recipients::Everyone => self.chain.validators().filter(|&to| to != from.validator).for_each(post),
-            Recipients::One(to) => post(*to),
-            Recipients::Some(list) => list.iter().copied().for_each(post),
         }
     }
 }

@@ -1,6 +1,6 @@
 //! The simulator: the production replica, signer and store, in virtual time.
 //!
-//! Only their surroundings are made up: the links (`links`), the signer's file (`medium`), the
+//! Only their surroundings are made up: the links (`links`, `shared_links`), the signer's file (`medium`), the
 //! threads and the disk (`host`), the HTTP API and its clients (`clients`), and the arithmetic of
 //! signatures (`scheme`). One thread takes events off one `agenda`, and all chance comes from one
 //! generator, so a scenario and a seed replay a run exactly.
@@ -13,10 +13,12 @@ mod links;
 mod medium;
 mod node;
 mod scheme;
+mod shared_links;
 mod tally;
 mod traces;
 
 use std::path::Path;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -25,6 +27,8 @@ use tessel_ledger::State;
 use tessel_protocol::{Chain, Time, ValidatorId};
 use tessel_replica::{Done, Input, Message, SharedJobs};
 
+pub use self::shared_links::Drops;
+use self::shared_links::{Flight, Hosts};
 pub use self::tally::Tally;
 use self::{agenda::Agenda, clients::Clients, node::Node, scheme::Founding, traces::Traces};
 use crate::check::{Verdict, check};
@@ -58,6 +62,9 @@ enum Happening {
         from: ValidatorId,
         message: Arc<Message>,
     },
+    /// Datagrams reach the link of the host with this number, and one reaches the far end.
+    Offered(usize),
+    Crossed(Rc<Flight>),
     Alarm(Place),
     /// A job's result. Like a write, it is for one life of a process, and void if that has ended.
     Done {
@@ -87,6 +94,7 @@ pub struct Simulation<'f> {
     agenda: Agenda<Happening>,
     rng: Xoshiro256PlusPlus,
     conditions: Conditions,
+    hosts: Option<Hosts>,
     nodes: Vec<Option<Box<Node>>>,
     clients: Clients,
     jobs: SharedJobs,
@@ -102,6 +110,8 @@ pub struct Run<'f> {
     pub wallets: &'f Wallets,
     pub record: Record,
     pub tally: Tally,
+    /// What the hosts' links dropped, if the scenario has `shared_links`.
+    pub drops: Option<Drops>,
 }
 
 impl Run<'_> {
@@ -143,6 +153,7 @@ impl<'f> Simulation<'f> {
             agenda: Agenda::new(),
             rng,
             conditions: Conditions::new(scenario),
+            hosts: scenario.shared_links.map(|links| Hosts::new(links, validators)),
             nodes: Vec::new(),
             clients: Clients::new(scenario, seed),
             jobs: SharedJobs::default(),
@@ -184,6 +195,8 @@ impl<'f> Simulation<'f> {
                 Happening::Arrival { to, from, message } => {
                     self.deliver(to, Input::Message { from, message })
                 }
+                Happening::Offered(host) => self.on_offered(host),
+                Happening::Crossed(flight) => self.on_crossed(&flight),
                 Happening::Alarm(at) => self.on_alarm(at),
                 Happening::Done { at, life, done } if self.lives(at, life) => {
                     self.deliver(at, Input::Done(done))
@@ -214,9 +227,11 @@ impl<'f> Simulation<'f> {
         self.record
             .notes
             .push("simulated, with a stand-in for signatures; CPU and memory are not measured".into());
+        let drops = self.hosts.as_ref().map(|hosts| hosts.drops);
+        self.record.notes.extend(drops.map(|drops| drops.to_string()));
         self.traces.map_or(Ok(()), Traces::close)?;
         let Self { scenario, chain, funds, record, tally, .. } = self;
-        Ok(Run { scenario, chain, wallets: &funds.wallets, record, tally })
+        Ok(Run { scenario, chain, wallets: &funds.wallets, record, tally, drops })
     }
 
     /// The true time.

@@ -1,0 +1,128 @@
+//! Validators that share a host's link. Its queue drops what it has no room for.
+//!
+//! Who loses depends on the order in which datagrams reach the queue, so each is followed by itself.
+//! Only the way out is modelled: what a host receives is about as much, and less bunched.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::fmt;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use rand::seq::SliceRandom;
+use tessel_protocol::ValidatorId;
+use tessel_replica::{Input, Message};
+
+use super::agenda::Agenda;
+use super::{Happening, Place, Simulation};
+use crate::scenario::{Impairment, SharedLinks};
+
+/// One message on its way to one peer.
+pub struct Flight {
+    pub from: ValidatorId,
+    pub to: Place,
+    pub link: Impairment,
+    pub message: Arc<Message>,
+    pub datagram_bytes: usize,
+    /// How many more of its datagrams must arrive.
+    pub lacking: Cell<usize>,
+}
+
+#[derive(Debug, Default, Clone, Copy)]
+pub struct Drops {
+    pub dropped: u64,
+    pub offered: u64,
+}
+
+impl Drops {
+    pub fn percent(self) -> f64 {
+        100.0 * self.dropped as f64 / self.offered.max(1) as f64
+    }
+}
+
+impl fmt::Display for Drops {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Self { dropped, offered } = self;
+        write!(f, "the hosts' links dropped {dropped} of {offered} datagrams, or {:.1}%", self.percent())
+    }
+}
+
+#[derive(Default)]
+struct Host {
+    /// Datagrams, by the millisecond in which their senders' pace lets them go.
+    coming: BTreeMap<u64, Vec<Rc<Flight>>>,
+    /// When the queue will be empty.
+    free_ns: u64,
+}
+
+pub struct Hosts {
+    links: SharedLinks,
+    hosts: Vec<Host>,
+    pub drops: Drops,
+}
+
+impl Hosts {
+    pub fn new(links: SharedLinks, validators: usize) -> Self {
+        let hosts =
+            (0..validators.div_ceil(links.validators.get().into())).map(|_| Host::default()).collect();
+        Self { links, hosts, drops: Drops::default() }
+    }
+
+    /// The host whose link lies between two validators, unless they are both on it.
+    pub fn between(&self, from: ValidatorId, to: ValidatorId) -> Option<usize> {
+        let host = |validator: ValidatorId| usize::from(validator.0 / self.links.validators);
+        Some(host(from)).filter(|&own| own != host(to))
+    }
+
+    pub(super) fn offer(
+        &mut self,
+        host: usize,
+        at_ms: u64,
+        flight: Rc<Flight>,
+        agenda: &mut Agenda<Happening>,
+    ) {
+        let datagrams = self.hosts[host].coming.entry(at_ms).or_insert_with(|| {
+            agenda.add(at_ms, Happening::Offered(host));
+            Vec::new()
+        });
+        datagrams.push(flight);
+    }
+
+    /// When a datagram leaves the host, unless the queue is full.
+    fn enqueue(&mut self, host: usize, bytes: usize, now_ns: u64) -> Option<u64> {
+        let ns = |bytes: u64| 8_000 * bytes / u64::from(self.links.mbit_s.get());
+        let free_ns = &mut self.hosts[host].free_ns;
+        let is_full = *free_ns > now_ns + ns(1_000 * u64::from(self.links.queue_kb));
+        self.drops.offered += 1;
+        self.drops.dropped += u64::from(is_full);
+        (!is_full).then(|| {
+            *free_ns = now_ns.max(*free_ns) + ns(bytes as u64);
+            *free_ns
+        })
+    }
+}
+
+impl Simulation<'_> {
+    pub(super) fn on_offered(&mut self, host: usize) {
+        let (now, Some(hosts)) = (self.agenda.now(), &mut self.hosts) else { return };
+        let mut datagrams = hosts.hosts[host].coming.remove(&now).unwrap_or_default();
+        // Otherwise whoever began first would always get the room.
+        datagrams.shuffle(&mut self.rng);
+        for flight in datagrams {
+            if let Some(left_ns) = hosts.enqueue(host, flight.datagram_bytes, now * 1_000_000)
+                && let Some(us) = flight.link.draw_us(&mut self.rng)
+            {
+                self.agenda.add((left_ns / 1_000 + us).div_ceil(1_000), Happening::Crossed(flight));
+            }
+        }
+    }
+
+    pub(super) fn on_crossed(&mut self, flight: &Flight) {
+        if flight.lacking.replace(flight.lacking.get().saturating_sub(1)) == 1 {
+            self.deliver(
+                flight.to,
+                Input::Message { from: flight.from, message: Arc::clone(&flight.message) },
+            );
+        }
+    }
+}
