@@ -4,22 +4,30 @@ use std::path::Path;
 
 use tessel_lab::report::{Figures, Report};
 use tessel_lab::scenario::{Load, Scenario};
-use tessel_lab::sim::{self, Funds};
+use tessel_lab::sim::{self, Drops, Funds};
 
 const SLOT_MS: u64 = 4_000;
 
-/// Simulates a scenario under a load that is light, but too much for small blocks to carry.
-fn simulate(name: &str, change: impl FnOnce(&mut Scenario)) -> Figures {
-    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").join(name);
-    let mut scenario = Scenario::read(&folder).unwrap();
-    scenario.load = Some(Load { per_second: 20.0, wallets: 500 });
-    change(&mut scenario);
+fn read(name: &str) -> Scenario {
+    Scenario::read(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").join(name)).unwrap()
+}
+
+/// Simulates a scenario in which every promise must hold, and every transfer be paid.
+fn run(scenario: &Scenario) -> (Report, Drops) {
     let funds = Funds::new(scenario.funded_wallets()).unwrap();
-    let run = sim::run(&scenario, 1, &funds, None).unwrap();
+    let run = sim::run(scenario, 1, &funds, None).unwrap();
     let report = Report::new(&run.scenario, &run.chain, &run.record, &run.check());
     assert!(report.violations.is_empty(), "{:?}", report.violations);
     assert_eq!(report.whole.transfers.finalized, report.whole.transfers.submitted);
-    report.whole
+    (report, run.drops.unwrap_or_default())
+}
+
+/// Simulates a scenario under a load that is light, but too much for small blocks to carry.
+fn simulate(name: &str, change: impl FnOnce(&mut Scenario)) -> Figures {
+    let mut scenario = read(name);
+    scenario.load = Some(Load { per_second: 20.0, wallets: 500 });
+    change(&mut scenario);
+    run(&scenario).0.whole
 }
 
 #[test]
@@ -46,4 +54,13 @@ fn a_healthy_slot_costs_each_validator_at_most_eighty_deliveries() {
         simulate("lossy-links", |scenario| (scenario.validators, scenario.faults) = (60, Vec::new()));
     assert_eq!(figures.missed_slots, 0);
     assert!(figures.vote_deliveries_per_slot <= 80 * 60, "{}", figures.vote_deliveries_per_slot);
+}
+
+/// Relays that all send at their own pace lose a quarter of their datagrams here, and four slots in ten.
+#[test]
+fn validators_that_share_a_link_do_not_overflow_it() {
+    let (report, drops) = run(&read("shared-links"));
+    assert!(drops.percent() < 1.0, "{drops}");
+    assert_eq!(report.whole.missed_slots, 0);
+    assert!(report.whole.block_finality_ms.max <= SLOT_MS / 4, "{:?}", report.whole.block_finality_ms);
 }

@@ -179,8 +179,9 @@ impl Replica {
         // Shards that keep coming put the repair off, but a hostile relay's trickle only so far.
         let start = self.chain.start_of(shard.slot);
         let quiet = self.now.max(start) + self.chain.scaled(SILENCE_MS);
+        let latest = start + self.chain.slot_ms() / 3 + message.spread_ms(&self.chain);
         let repair = self.arrivals.repairs.entry(shard.slot).or_insert(quiet);
-        *repair = quiet.min(start + self.chain.slot_ms() / 3).max(*repair);
+        *repair = quiet.min(latest).max(*repair);
         Ok(())
     }
 

@@ -2,9 +2,11 @@
 
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::{Rng, seq::SliceRandom};
-use tessel_network::{Priority, transport::datagrams};
+use tessel_network::Priority;
+use tessel_network::transport::{datagrams, slices};
 use tessel_protocol::ValidatorId;
 use tessel_replica::{Message, Recipients};
 
@@ -17,6 +19,14 @@ use crate::scenario::Impairment;
 const OVERHEAD_BYTES: usize = 83;
 /// A node's default pace.
 const PACE_MBIT_S: u64 = 200;
+
+/// Some of the recipients of a broadcast that is spread over time.
+pub struct Slice {
+    from: Instance,
+    life: u16,
+    to: Vec<ValidatorId>,
+    message: Arc<Message>,
+}
 
 /// When each of a node's three lanes is next free, in nanoseconds.
 #[derive(Default)]
@@ -44,11 +54,26 @@ impl Simulation<'_> {
             Recipients::One(to) => return self.transmit(from, &[*to], message, after_ms),
             Recipients::Some(list) => list.clone(),
         };
+        let spread = Duration::from_millis(message.spread_ms(&self.chain));
         // The transport always shuffles. It matters only where the last fare much worse than the first.
-        if self.hosts.is_some() {
+        if self.hosts.is_some() || !spread.is_zero() {
             to.shuffle(&mut self.rng);
         }
-        self.transmit(from, &to, message, after_ms);
+        let Some(life) = self.node(self.place(from)).map(|node| node.life) else { return };
+        for (after, to) in slices(&to, spread) {
+            if after.is_zero() {
+                self.transmit(from, to, message, after_ms);
+            } else {
+                let slice = Box::new(Slice { from, life, to: to.to_vec(), message: Arc::clone(message) });
+                self.schedule(self.now() + after_ms + after.as_millis() as u64, Happening::Due(slice));
+            }
+        }
+    }
+
+    pub(super) fn on_due(&mut self, Slice { from, life, to, message }: &Slice) {
+        if self.lives(self.place(*from), *life) {
+            self.transmit(*from, to, message, 0);
+        }
     }
 
     fn transmit(&mut self, from: Instance, to: &[ValidatorId], message: &Arc<Message>, after_ms: u64) {

@@ -62,6 +62,7 @@ enum Happening {
         from: ValidatorId,
         message: Arc<Message>,
     },
+    Due(Box<links::Slice>),
     /// Datagrams reach the link of the host with this number, and one reaches the far end.
     Offered(usize),
     Crossed(Rc<Flight>),
@@ -195,6 +196,7 @@ impl<'f> Simulation<'f> {
                 Happening::Arrival { to, from, message } => {
                     self.deliver(to, Input::Message { from, message })
                 }
+                Happening::Due(slice) => self.on_due(&slice),
                 Happening::Offered(host) => self.on_offered(host),
                 Happening::Crossed(flight) => self.on_crossed(&flight),
                 Happening::Alarm(at) => self.on_alarm(at),

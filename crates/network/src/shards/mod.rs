@@ -23,6 +23,12 @@ use tessel_protocol::{Chain, Hash, PartRef, Slot, ValidatorId, merkle};
 pub use assembler::{Assembler, Received};
 use relays::Relays;
 
+/// The rate at which a large part reaches each validator.
+pub const PART_MBIT_S: u64 = 25;
+const PACKET_KBITS: u64 = 12;
+/// A part of up to so many shards, or about 55 kB, is not held back. The vote usually waits for it.
+const PROMPT_SHARDS: u64 = 128;
+
 /// One piece of a part. With one more byte, it fits a datagram.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Shard {
@@ -52,6 +58,16 @@ impl Shard {
 /// How many shards rebuild this part.
 pub fn needed(part: &PartRef) -> usize {
     layout::code(part.bytes as usize).needed
+}
+
+/// Over how many milliseconds a relay spreads its broadcast of one of this part's shards, with slots of 4 s.
+///
+/// Relays all start at the same moment. At their own pace, those of a large part would together
+/// overflow any link that they share. So the time grows with the number of shards: every validator
+/// then receives, and on average sends, at most [`PART_MBIT_S`].
+pub fn spread_ms(part: &PartRef) -> u64 {
+    let total = layout::code(part.bytes as usize).total as u64;
+    if total <= PROMPT_SHARDS { 0 } else { total * PACKET_KBITS / PART_MBIT_S }
 }
 
 /// What a header says of this part.

@@ -22,6 +22,7 @@ mod replay;
 mod resend;
 mod seal;
 mod socket;
+mod spreading;
 mod threads;
 
 use std::net::SocketAddr;
@@ -34,6 +35,7 @@ pub use frame::{cut, datagrams};
 pub use intake::{Delivery, Intake};
 pub use seal::Seals;
 pub use socket::UdpWire;
+pub use spreading::slices;
 pub use threads::{Setup, Transport};
 
 /// What fits a 1,500-byte packet under IPv6.

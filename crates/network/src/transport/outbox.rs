@@ -12,7 +12,8 @@ use tessel_protocol::ValidatorId;
 
 use super::frame::{self, Holding};
 use super::resend::Answers;
-use super::{Budget, MAX_MESSAGE_BYTES, Priority};
+use super::spreading::Spreading;
+use super::{Budget, MAX_MESSAGE_BYTES, MAX_SHORT_MESSAGE_BYTES, Priority};
 
 const MAX_LANE_BYTES: usize = 24 << 20;
 const MAX_FLOW_BYTES: usize = 12 << 20;
@@ -44,6 +45,13 @@ struct Entry {
     ready_made: bool,
 }
 
+impl Entry {
+    fn new(to: Vec<ValidatorId>, message: Bytes) -> Self {
+        let weight = ENTRY_BYTES + message.len() + size_of_val(&to[..]);
+        Self { message, frames: Vec::new(), to, sent: 0, weight, ready_made: false }
+    }
+}
+
 #[derive(Default)]
 struct Flow {
     entries: VecDeque<Entry>,
@@ -62,6 +70,17 @@ struct Lane {
 }
 
 impl Lane {
+    fn waiting(&self, key: Option<ValidatorId>) -> usize {
+        self.flows.get(&key).map_or(0, |flow| flow.bytes)
+    }
+
+    fn join(&mut self, key: Option<ValidatorId>, entry: Entry) {
+        let flow = self.flows.entry(key).or_default();
+        flow.bytes += entry.weight;
+        self.bytes += entry.weight;
+        flow.entries.push_back(entry);
+    }
+
     fn next_flow(&mut self) -> Option<Option<ValidatorId>> {
         let after = |peer: ValidatorId| self.flows.range(Some(peer)..).find_map(|(to, _)| *to);
         let peer = after(self.last_peer + 1).or_else(|| after(ValidatorId(0)));
@@ -107,6 +126,7 @@ pub(super) struct Outbox {
     /// For each peer, how much more history it may be sent.
     history: Vec<Budget>,
     answers: Answers,
+    spreading: Spreading,
 }
 
 impl Outbox {
@@ -129,24 +149,26 @@ impl Outbox {
             reserved: RESERVED_BYTES / validators,
             history: vec![Budget::new(HISTORY_BURST, now); validators],
             answers: Answers::default(),
+            spreading: Spreading::default(),
         }
     }
 
     /// Whether `peer` may have another answer of [`Priority::Bulk`].
     pub fn may_answer(&self, peer: ValidatorId, now: Instant) -> bool {
-        let backlog = self.lanes[Priority::Bulk as usize].flows.get(&Some(peer)).map_or(0, |flow| flow.bytes);
-        backlog < HISTORY_BACKLOG_BYTES
+        self.lanes[Priority::Bulk as usize].waiting(Some(peer)) < HISTORY_BACKLOG_BYTES
             && self.history.get(peer.index()).is_some_and(|budget| !budget.is_spent(now))
     }
 
     /// Queues a message, and says whether there was room.
     pub fn push(&mut self, to: Vec<ValidatorId>, priority: Priority, message: Bytes) -> bool {
-        let weight = ENTRY_BYTES + message.len() + size_of_val(&to[..]);
-        message.len() <= MAX_MESSAGE_BYTES
-            && self.push_entry(
-                priority,
-                Entry { message, frames: Vec::new(), to, sent: 0, weight, ready_made: false },
-            )
+        message.len() <= MAX_MESSAGE_BYTES && self.push_entry(priority, Entry::new(to, message))
+    }
+
+    /// Queues a short message of [`Priority::Block`], to leave evenly `over` so long. If too many
+    /// are being spread it is not held back, so hostile stewards cannot crowd out a block.
+    pub fn spread(&mut self, to: Vec<ValidatorId>, message: Bytes, over: Duration, now: Instant) -> bool {
+        (message.len() <= MAX_SHORT_MESSAGE_BYTES && self.spreading.push(&to, &message, over, now))
+            || self.push(to, Priority::Block, message)
     }
 
     /// Queues a frame of the transport's own.
@@ -183,18 +205,21 @@ impl Outbox {
         let lane = &mut self.lanes[priority as usize];
         let crowded = key.is_some() && lane.bytes + entry.weight > MAX_LANE_BYTES;
         let limit = if crowded { self.reserved.min(MAX_FLOW_BYTES) } else { MAX_FLOW_BYTES };
-        if lane.flows.get(&key).map_or(0, |flow| flow.bytes) + entry.weight > limit {
-            return false;
+        let fits = lane.waiting(key) + entry.weight <= limit;
+        if fits {
+            lane.join(key, entry);
         }
-        let flow = lane.flows.entry(key).or_default();
-        flow.bytes += entry.weight;
-        lane.bytes += entry.weight;
-        flow.entries.push_back(entry);
-        true
+        fits
     }
 
     /// The next frame and its recipient, if one is due.
     pub fn pop(&mut self, now: Instant) -> Option<(ValidatorId, Bytes)> {
+        let lane = &mut self.lanes[Priority::Block as usize];
+        while lane.waiting(None) < MAX_FLOW_BYTES / 2
+            && let Some((to, message)) = self.spreading.pop(now)
+        {
+            lane.join(None, Entry::new(to, message));
+        }
         let lane = self
             .lanes
             .iter_mut()
@@ -211,7 +236,8 @@ impl Outbox {
     /// `None` if nothing waits.
     pub fn pause(&mut self, now: Instant) -> Option<Duration> {
         self.answers.expire(now);
-        self.lanes.iter().find(|lane| !lane.flows.is_empty()).map(|lane| lane.pace.wait(now) + BURST / 2)
+        let paced = self.lanes.iter().find(|lane| !lane.flows.is_empty()).map(|lane| lane.pace.wait(now));
+        paced.into_iter().chain(self.spreading.wait(now)).min().map(|wait| wait + BURST / 2)
     }
 }
 

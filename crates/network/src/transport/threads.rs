@@ -81,10 +81,19 @@ impl Transport {
     }
 
     /// Queues a message, or drops it if too much is waiting.
-    pub fn send(&self, mut to: Vec<ValidatorId>, priority: Priority, message: Bytes) {
+    pub fn send(&self, to: Vec<ValidatorId>, priority: Priority, message: Bytes) {
+        self.queue(to, |outbox, to| outbox.push(to, priority, message));
+    }
+
+    /// Like [`Self::send`] for a shard, but it leaves evenly `over` so long, if the pace allows.
+    pub fn spread(&self, to: Vec<ValidatorId>, message: Bytes, over: Duration) {
+        self.queue(to, |outbox, to| outbox.spread(to, message, over, Instant::now()));
+    }
+
+    fn queue(&self, mut to: Vec<ValidatorId>, push: impl FnOnce(&mut Outbox, Vec<ValidatorId>) -> bool) {
         // In a fixed order the same peers would always hear last, and from everyone at once.
         to.shuffle(&mut rand::rng());
-        let queued = self.shared.outbox.lock().push(to, priority, message);
+        let queued = push(&mut self.shared.outbox.lock(), to);
         self.shared.counters.unsent_messages.add((!queued).into());
         self.shared.queued.notify_one();
     }

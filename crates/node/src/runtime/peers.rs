@@ -21,13 +21,14 @@ const RESOLVE_EVERY: Duration = Duration::from_secs(30);
 
 pub(super) struct Peers {
     transport: Arc<Transport>,
+    chain: Arc<Chain>,
     others: Vec<ValidatorId>,
 }
 
 impl Peers {
     pub fn start(
         config: &ValidatorConfig,
-        chain: &Chain,
+        chain: &Arc<Chain>,
         inbox: Arc<CoreInbox>,
         counters: Arc<Counters>,
         wrap: WrapWire,
@@ -63,7 +64,8 @@ impl Peers {
                 .name("resolver".into())
                 .spawn(move || resolve(&names, local, &transport))?;
         }
-        Ok(Self { transport, others: chain.validators().filter(|&peer| peer != me).collect() })
+        let others = chain.validators().filter(|&peer| peer != me).collect();
+        Ok(Self { transport, chain: Arc::clone(chain), others })
     }
 
     /// A request for history is a few bytes, and its answer megabytes from the disk.
@@ -83,7 +85,11 @@ impl Peers {
         {
             self.transport.invite(*peer);
         }
-        self.transport.send(to, message.priority(), encode(message).into());
+        let bytes = encode(message).into();
+        match message.spread_ms(&self.chain) {
+            ms if ms > 0 && to.len() > 1 => self.transport.spread(to, bytes, Duration::from_millis(ms)),
+            _ => self.transport.send(to, message.priority(), bytes),
+        }
     }
 }
 

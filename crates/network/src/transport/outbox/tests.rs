@@ -81,3 +81,42 @@ fn a_peer_that_asks_for_history_without_end_is_rationed() {
     assert!((18..24).contains(&answers), "{answers} answers");
     assert!(outbox.may_answer(greedy, now + Duration::from_secs(4)));
 }
+
+#[test]
+fn a_spread_broadcast_leaves_evenly_and_reaches_everyone_once() {
+    for validators in [2, 15, 1_200] {
+        let now = Instant::now();
+        let mut outbox = Outbox::new(1_200, 200, now);
+        outbox.spread(peers(0..validators), message(1_417), Duration::from_millis(600), now);
+        let sent = drain(&mut outbox, now);
+        assert!(sent.iter().map(|sent| sent.1).eq(0..validators));
+        for (left, peer) in sent {
+            let due = 600 * u128::from(peer) / u128::from(validators);
+            assert!(left.as_millis().abs_diff(due) <= 6, "{peer} of {validators} after {left:?}");
+        }
+    }
+}
+
+#[test]
+fn nothing_waits_for_a_spread_broadcast() {
+    let now = Instant::now();
+    let mut outbox = Outbox::new(1_200, 200, now);
+    outbox.spread(peers(0..600), message(1_417), Duration::from_secs(1), now);
+    outbox.push(peers(600..1_000), Priority::Block, message(1_417));
+    outbox.push(peers(1_000..1_001), Priority::Block, message(1_417));
+    outbox.push(peers(1_001..1_002), Priority::Bulk, message(1_417));
+    let last_of_others = drain(&mut outbox, now).into_iter().rfind(|sent| sent.1 >= 600).unwrap();
+    assert!(last_of_others.0.as_millis() < 30, "400 packets of 12,000 bits take 24 ms");
+}
+
+#[test]
+fn a_spread_broadcast_keeps_to_the_pace_and_is_not_lost_among_too_many() {
+    let now = Instant::now();
+    let mut outbox = Outbox::new(1_200, 120, now);
+    for _ in 0..200 {
+        assert!(outbox.spread(peers(0..250), message(1_417), Duration::from_secs(1), now));
+    }
+    let sent = drain(&mut outbox, now);
+    assert_eq!(sent.len(), 50_000);
+    assert!(sent[49_999].0.as_millis() > 4_900, "50,000 packets of 12,000 bits take 5 s");
+}
