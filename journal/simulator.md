@@ -27,7 +27,7 @@ Scenarios written by hand found none of these. The replica passed the first one,
 | 11821, 15355, 30580, 37674, 38618, 50544 | That fix had validators resume at the very start of a slot. Once slots were paired, none had stood in its roll call, and the whole pair was lost | Resume before the roll call (8515e8f) |
 | 2305, 24667, 28542 | The first timetable took 20 to 27 s to finalize, with no adversary, on links of about 1 s or after heavy jitter | Gone with that timetable (d238e70) |
 
-Seeds 165, 282 and 471 were added with the paired slots. Four seeds still miss the five slots: [lab.md](../docs/lab.md#random-scenarios).
+Seeds 165, 282 and 471 were added with the paired slots. Seeds 30395, 34093, 37797 and 95388 have [an entry of their own](late-without-an-adversary.md).
 
 ## Bugs in the lab
 

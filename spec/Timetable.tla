@@ -14,6 +14,7 @@ Hop        == 2000                       \* The longest delay for which recovery
 VoteFrom   == -500
 CloseAt    == 250                        \* In a strong slot: the last pair closes.
 StrongLate == CloseAt + Hop              \* In a strong slot: every report is in.
+Overdue    == StrongLate + Hop           \* In a strong slot: a leader with no block yet is passed over.
 Verdict    == StrongLate + 2 * Hop + 150 \* In a strong slot: witnesses without a certificate say so.
 QuickLate  == 3000
 

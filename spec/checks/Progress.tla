@@ -33,7 +33,7 @@ Slot == OpenPair(now)
 Block(slot) == Checkpoint(slot, 0)
 IsLed == strong.leader # {}
 
-Moments == {At(Slot, moment) : moment \in {StrongLate, StrongLate + Hop, StrongLate + 2 * Hop, Verdict}}
+Moments == {At(Slot, moment) : moment \in {StrongLate, Overdue, Overdue + Hop, Verdict}}
            \cup {Late(Slot + 1), At(Slot + 2, CloseAt)}
 Soon == Least({moment \in Moments : moment > now})
 
@@ -161,6 +161,10 @@ Next ==
 Goal == At(First - 2, CloseAt) + Limit * SlotLength
 
 FinalityResumes == IF final = Never THEN now + 2 * Delay < Goal ELSE final <= Goal
+
+(* L1. The model gives an honest leader's slot no other block. The code     *)
+(* turns to another steward's if the leader's is overdue, and it never is.  *)
+NeverPassedOver == IsLed /\ Large = {} /\ now >= At(Slot, Overdue) => \A v \in Honest : node[v].hasProposal
 
 (* The model would prove nothing if time could get stuck short of the goal. *)
 TimeCanPass == final = Never => ENABLED (Next /\ <<now, node>>' # <<now, node>>)

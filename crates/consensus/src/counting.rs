@@ -30,7 +30,8 @@ impl Consensus {
         }
     }
 
-    /// L4, L8: count a vote, or answer one whose certificate this steward already has.
+    /// L4, L8: count a vote, or answer one whose certificate this steward already has. Says whether
+    /// the vote is the one that puts its block beyond rivalry.
     pub(crate) fn count_vote(
         &mut self,
         now: Time,
@@ -38,22 +39,32 @@ impl Consensus {
         (vote, share): (Vote, Share),
         again: bool,
         out: &mut Vec<Action>,
-    ) {
+    ) -> bool {
         let (slot, kind) = (vote.target().slot, Kind::of(&vote));
         if slot <= self.highest(kind) {
-            return out.extend(again.then_some(Action::Answer(from)));
+            out.extend(again.then_some(Action::Answer(from)));
+            return false;
         }
+        let was_unrivalled = self.is_unrivalled(&vote);
         if vote.is_well_formed() && self.counts(now, slot, kind) {
             let (chain, mut liars) = (&*self.chain, Vec::new());
             let round = self.rounds.entry((slot, kind)).or_insert_with(|| Round::new(chain));
             let certificate = round.add(chain, from, vote, share, &mut liars);
             out.extend(liars.into_iter().map(Action::Distrust).chain(certificate.map(Action::Certify)));
         }
+        self.is_unrivalled(&vote) && !was_unrivalled
+    }
+
+    /// L3: so many have cast this justify vote that the others make no quorum for another block.
+    pub(crate) fn is_unrivalled(&self, vote: &Vote) -> bool {
+        let round = self.rounds.get(&(vote.target().slot, Kind::Justify));
+        round.is_some_and(|round| round.count(vote) > self.chain.size() - self.chain.quorum())
     }
 
     fn counts(&mut self, now: Time, slot: Slot, kind: Kind) -> bool {
         let recent = self.is_recent(now, slot);
         match kind {
+            Kind::Justify if slot == self.proposed => recent,
             Kind::Justify => recent && (self.serves(slot + 1) || (is_strong(slot) && self.serves(slot + 2))),
             Kind::Finalize => recent || (self.justified - MEMORY..=self.justified).contains(&slot),
         }

@@ -43,6 +43,13 @@ pub struct Candidate {
     pub size: Size,
 }
 
+impl Candidate {
+    /// The vote that would justify it.
+    pub fn link(&self) -> Vote {
+        Vote::Justify { source: self.parent, target: self.checkpoint }
+    }
+}
+
 /// What the rules need to know of the node around them.
 pub trait View {
     /// The signer's marks, or `None` while this node must not sign.

@@ -6,9 +6,10 @@ use crate::{Call, STEWARDS};
 
 #[derive(Default)]
 pub struct Roll {
-    /// L1: the ranks that answered each call, and those whose signed header has been seen, a bit each.
+    /// L1: the ranks that answered each call, a bit each.
     answered: [u16; 2],
-    proposed: u16,
+    /// The parent's slot, for each steward whose signed header has been seen.
+    proposed: [Option<Slot>; STEWARDS],
     /// L7: the highest head that each steward has shown.
     pub shown: [Slot; STEWARDS],
     /// A block has been proposed whose parent is in the slot just before.
@@ -26,13 +27,22 @@ impl Roll {
     /// The best rank that answered `call`, or has proposed. A steward whose head was below `floor`
     /// does not count: it has been cut off, and the others may have passed it over already.
     pub fn best(&self, call: Call, floor: Slot) -> Option<usize> {
-        let heard = self.proposed | self.answered[call as usize];
-        (0..STEWARDS).find(|&rank| heard >> rank & 1 == 1 && self.shown[rank] >= floor)
+        let heard = |rank| self.has_proposed(rank) || self.answered[call as usize] >> rank & 1 == 1;
+        (0..STEWARDS).find(|&rank| heard(rank) && self.shown[rank] >= floor)
+    }
+
+    pub fn has_proposed(&self, rank: usize) -> bool {
+        self.proposed[rank].is_some()
+    }
+
+    /// The best rank that has proposed on a parent no lower than `parent`.
+    pub fn best_on(&self, parent: Slot) -> Option<usize> {
+        self.proposed.iter().position(|&proposed| proposed >= Some(parent))
     }
 
     /// Whether the best steward of the first call has proposed.
     pub fn is_under_way(&self, floor: Slot) -> bool {
-        self.best(Call::First, floor).is_some_and(|rank| self.proposed >> rank & 1 == 1)
+        self.best(Call::First, floor).is_some_and(|rank| self.has_proposed(rank))
     }
 
     pub fn note_present(&mut self, rank: usize, call: Call, head: Slot) {
@@ -41,7 +51,7 @@ impl Roll {
     }
 
     pub fn note_proposal(&mut self, rank: usize, slot: Slot, parent: Slot) {
-        self.proposed |= 1 << rank;
+        self.proposed[rank] = Some(parent);
         self.shown[rank] = self.shown[rank].max(parent);
         self.continued |= parent + 1 == slot;
     }

@@ -108,11 +108,12 @@ impl Consensus {
             return false;
         }
         let Some(rank) = self.roster.rank(slot, proposer) else { return false };
-        let leads = |call| {
-            self.rolls.get(&slot).and_then(|roll| roll.best(call, self.floor)).is_none_or(|best| rank <= best)
-        };
+        let Some(roll) = self.rolls.get(&slot) else { return true };
+        let leads = |best: Option<usize>| best.is_none_or(|best| rank <= best);
         let called_again = is_strong(slot) && now >= self.at(slot, timetable::CLOSE);
-        leads(Call::First) || (called_again && leads(Call::Second))
+        leads(roll.best(Call::First, self.floor))
+            || (called_again && leads(roll.best(Call::Second, self.floor)))
+            || (self.is_overdue(now, slot) && leads(roll.best_on(self.justified)))
     }
 
     /// Takes in a header whose proposer's signature has been checked.
@@ -129,10 +130,7 @@ impl Consensus {
                 let steward = self.steward_of(now, slot, from);
                 steward.map(|(rank, roll)| roll.note_present(rank, call, head)).is_some()
             }
-            Signal::Vote { vote, share, again } => {
-                self.count_vote(now, from, (vote, share), again, out);
-                false
-            }
+            Signal::Vote { vote, share, again } => self.count_vote(now, from, (vote, share), again, out),
             Signal::Certified => false,
             Signal::Miss(slot) => self.count_miss(now, from, slot),
             Signal::Report(slot) => self.count_report(now, from, slot),
@@ -176,9 +174,23 @@ impl Consensus {
         let roll = self.rolls.get(&slot)?;
         match self.is_late(now, slot) {
             false if self.is_stalled(slot) => None,
-            true if is_strong(slot) => roll.best(Call::Second, self.floor),
+            true if is_strong(slot) => {
+                let instead = roll.best_on(self.justified).filter(|_| self.is_overdue(now, slot));
+                instead.or(roll.best(Call::Second, self.floor))
+            }
             _ => roll.best(Call::First, self.floor),
         }
+    }
+
+    /// L1: whether a strong slot's leader should have proposed by now, and has not. It may be heard by
+    /// few and have no quorum of reports, while the rest follow another. So until the verdict, the best
+    /// steward whose block skips nothing takes its place.
+    fn is_overdue(&self, now: Time, slot: Slot) -> bool {
+        let proposed =
+            |roll: &Roll| roll.best(Call::Second, self.floor).is_some_and(|r| roll.has_proposed(r));
+        is_strong(slot)
+            && (self.at(slot, timetable::OVERDUE)..self.at(slot, timetable::VERDICT)).contains(&now)
+            && !self.rolls.get(&slot).is_some_and(proposed)
     }
 
     pub(crate) fn is_stalled(&self, slot: Slot) -> bool {

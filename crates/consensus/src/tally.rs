@@ -39,6 +39,11 @@ impl Round {
         Self { heard: Signers::none(chain.size()), piles: BTreeMap::new(), done: false }
     }
 
+    /// How many have cast this vote. Their shares may not have been checked yet.
+    pub fn count(&self, vote: &Vote) -> usize {
+        self.piles.get(vote).map_or(0, |pile| pile.shares.len())
+    }
+
     /// Counts a share. If it completes a quorum, checks the sum. One that is not a
     /// certificate is searched for bad shares, whose senders are added to `liars`.
     pub fn add(

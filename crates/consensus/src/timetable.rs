@@ -15,6 +15,8 @@ pub const VOTE_FROM: i64 = -500;
 pub const CLOSE: i64 = 250;
 /// L2, in a strong slot: every honest report is in.
 pub const STRONG_LATE: i64 = CLOSE + HOP;
+/// L1, in a strong slot: a sound leader's block has come.
+pub const OVERDUE: i64 = STRONG_LATE + HOP;
 /// L2, in a strong slot: a leader stops waiting for a full block that it lacks.
 const STRONG_WAIT: i64 = STRONG_LATE + 2 * HOP;
 /// L4, in a strong slot: justify votes from now on go to all the witnesses.
@@ -81,7 +83,7 @@ pub(crate) fn stride(chain: &Chain, hop_ms: u64) -> u32 {
 pub(crate) fn next_moment(chain: &Chain, now: Time) -> Time {
     let slot = chain.slot_at(now);
     let coming = [FIRST_PRESENT, PRESENT, VOTE_FROM, 0].map(|moment| at(chain, slot + 1, moment));
-    let paired = [CLOSE, STRONG_WAIT, VERDICT].map(|moment| at(chain, pair(slot), moment));
+    let paired = [CLOSE, OVERDUE, STRONG_WAIT, VERDICT].map(|moment| at(chain, pair(slot), moment));
     let moments = coming.into_iter().chain(paired).chain([late(chain, slot), last_wait(chain, slot)]);
     moments.filter(|&time| time > now).min().unwrap_or(now + chain.slot_ms())
 }

@@ -23,7 +23,7 @@ impl Consensus {
         let both = view.justified().flat_map(|link| [link, Vote::Finalize { target: link.target() }]);
         let mut due: Vec<_> = both.filter(|vote| self.keeps_promise(vote)).collect();
         for candidate in view.candidates() {
-            let justify = Vote::Justify { source: candidate.parent, target: candidate.checkpoint };
+            let justify = candidate.link();
             if marks.permit(&justify) && self.supports(now, &candidate) && self.keeps_promise(&justify) {
                 // L5: this vote binds to the parent anyway, so finalizing the parent costs nothing.
                 due.extend([Vote::Finalize { target: candidate.parent }, justify]);
@@ -56,13 +56,14 @@ impl Consensus {
             && (parent + 1 == slot || self.closed + 1 >= slot)
             // Everyone must be able to get a hidden block within a hop, or it would spoil the next pair.
             && (block.size == Size::Small || !self.is_stalled(slot))
-            && (rank == 0 || self.trusts_the_roll(now, slot, block.proposer))
+            && (rank == 0 || self.trusts_the_roll(now, slot, block.proposer) || self.is_unrivalled(&block.link()))
     }
 
     /// L3: a strong slot must not be split between a stand-in and a better steward whose call was lost.
     /// So a stand-in's block waits for the second call, except with those who heard all of the first
     /// on a fast network.
     /// The stand-in is never among them, since its block reaches it before any word of a rival could.
+    /// It waits for their votes instead.
     fn trusts_the_roll(&self, now: Time, slot: Slot, stand_in: ValidatorId) -> bool {
         let listened =
             self.justified + 1 == slot && self.justified_at <= self.at(slot, timetable::FIRST_PRESENT);
@@ -88,8 +89,9 @@ impl Consensus {
         out.push(Action::Vote { vote: cast.vote, to: self.collectors(now, cast), again: cast.repeats > 0 });
     }
 
-    /// L4: the next slot's stewards. A slow justify vote goes to all the witnesses, and a finalize
-    /// vote that keeps being repeated to whoever is collecting by then.
+    /// L4: the next slot's stewards. In a strong slot a slow justify vote goes to all the witnesses, and a
+    /// prompt one also to a stand-in. A finalize vote that keeps being repeated goes to whoever is
+    /// collecting by then.
     fn collectors(&mut self, now: Time, Cast { vote, repeats }: Cast) -> Vec<ValidatorId> {
         let slot = vote.target().slot;
         let collecting =
@@ -99,9 +101,12 @@ impl Consensus {
             collectors.truncate(FIRST_REPEAT);
         } else if !vote.is_finalize() && is_strong(slot) && now >= self.at(slot, timetable::WITNESSED) {
             collectors.extend(self.roster.stewards(slot + 2));
-            collectors.sort();
-            collectors.dedup();
+        } else if !vote.is_finalize() && is_strong(slot) {
+            let stand_in = self.leader(now, slot).filter(|&rank| rank > 0);
+            collectors.extend(stand_in.map(|rank| self.roster.stewards(slot)[rank]));
         }
+        collectors.sort();
+        collectors.dedup();
         collectors
     }
 }

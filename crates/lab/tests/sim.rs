@@ -13,11 +13,9 @@ use tessel_lab::sim::{self, Funds};
 /// The seeds of `tessel-lab explore` that once failed, and now pass. The journal says why each did.
 const ONCE_FAILED: &[u64] = &[
     133, 165, 282, 338, 471, 633, 698, 793, 814, 963, 1147, 1329, 1436, 1598, 1665, 1668, 1731, 1786, 2305,
-    4758, 7694, 10513, 11821, 15355, 18076, 24667, 28542, 30580, 37674, 38618, 50544, 52489, 63273, 65079,
-    89472,
+    4758, 7694, 10513, 11821, 15355, 18076, 24667, 28542, 30395, 30580, 34093, 37674, 37797, 38618, 50544,
+    52489, 63273, 65079, 89472, 95388,
 ];
-/// Those that still fail: they break promise 5, with no Byzantine validator. `docs/lab.md` says how.
-const LATE: &[u64] = &[30395, 34093, 37797, 95388];
 
 fn explore(seeds: impl IntoParallelIterator<Item = u64>) -> Findings {
     let funds = Funds::new(explore::WALLETS).unwrap();
@@ -60,17 +58,6 @@ fn a_drawn_scenario_reads_back_from_its_files() {
 #[test]
 fn seeds_that_once_failed_keep_every_promise() {
     explore(ONCE_FAILED.to_vec());
-}
-
-#[test]
-fn seeds_that_recover_late_break_no_other_promise_and_go_on() {
-    let funds = Funds::new(explore::WALLETS).unwrap();
-    for &seed in LATE {
-        let run = sim::run(&draw(seed), seed, &funds, None).unwrap();
-        let violations = run.check().violations;
-        assert!(violations.iter().all(|found| found.promise == Promise::Recovery), "{seed}: {violations:?}");
-        assert!(explore::goes_on(&draw(seed), seed, &funds).unwrap(), "seed {seed} stopped for good");
-    }
 }
 
 #[test]

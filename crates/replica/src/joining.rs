@@ -34,8 +34,17 @@ const LAG: u32 = 2;
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Gate {
     Unsurveyed,
-    Rejoining { start_slot: Slot, chain_is_live: bool },
+    Rejoining(Survey),
     Open,
+}
+
+/// What step 1 found.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Survey {
+    start_slot: Slot,
+    /// The slot in which the roll call ended. The waits of steps 2 and 3 count from it.
+    ended: Slot,
+    chain_is_live: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -161,9 +170,7 @@ impl Replica {
         self.joining.caught_up &= !self.lags();
         self.joining.caught_up |= level && self.joining.clock != Clock::Unchecked;
         match self.joining.gate {
-            Gate::Rejoining { start_slot, chain_is_live } if self.joining.clock == Clock::Agreed => {
-                self.rejoin(start_slot, chain_is_live)
-            }
+            Gate::Rejoining(survey) if self.joining.clock == Clock::Agreed => self.rejoin(survey),
             _ => Ok(()),
         }
     }
@@ -176,25 +183,23 @@ impl Replica {
         }
         (self.joining.clock, self.joining.roll_call) = (Clock::Agreed, None);
         if self.joining.gate == Gate::Unsurveyed {
-            let (start_slot, justified) = (start_slot.max(self.slot()), self.best_slots().0);
-            let chain_is_live = justified > Slot(0) && justified + 2 >= start_slot;
-            self.joining.gate = Gate::Rejoining { start_slot, chain_is_live };
+            let (ended, justified) = (start_slot.max(self.slot()), self.best_slots().0);
+            let chain_is_live = justified > Slot(0) && justified + 2 >= ended;
+            self.joining.gate = Gate::Rejoining(Survey { start_slot, ended, chain_is_live });
             self.emit(Event::Surveyed { start_slot });
         }
     }
 
     /// Steps 2 and 3. Either raises the source mark only to a block that is kept (S7).
-    fn rejoin(&mut self, start_slot: Slot, chain_is_live: bool) -> Step {
+    fn rejoin(&mut self, survey @ Survey { start_slot, ended, .. }: Survey) -> Step {
         let (head, (justified, finalized)) = (self.blocks.head(), self.best_slots());
         let from_record = head.slot <= start_slot + 1;
         if head.slot < finalized {
             self.joining.lagged = self.slot();
         }
         // An old record may have lost a vote that binds it to the highest justified block.
-        let given_up = self.slot() > start_slot.max(justified).max(self.joining.lagged) + FETCH_SLOTS;
-        let needed = self.is_needed(start_slot, chain_is_live)
-            && head.slot >= finalized
-            && (head.slot >= justified || given_up);
+        let given_up = self.slot() > ended.max(justified).max(self.joining.lagged) + FETCH_SLOTS;
+        let needed = self.is_needed(survey) && head.slot >= finalized && (head.slot >= justified || given_up);
         let Some(validator) = &mut self.validator else { return Ok(()) };
         let allowed = !from_record || (needed && validator.signer.marks().is_some());
         if allowed && self.blocks.kept.contains(&head) {
@@ -206,8 +211,8 @@ impl Replica {
         Ok(())
     }
 
-    fn is_needed(&self, start_slot: Slot, chain_is_live: bool) -> bool {
-        let second_miss = (self.best_slots().0 + 2).clamp(start_slot + 1, start_slot + 3);
+    fn is_needed(&self, Survey { ended, chain_is_live, .. }: Survey) -> bool {
+        let second_miss = (self.best_slots().0 + 2).clamp(ended + 1, ended + 3);
         !chain_is_live || self.now >= self.chain.start_of(second_miss) + self.chain.scaled(LAST_CHANCE_MS)
     }
 
@@ -224,9 +229,7 @@ impl Replica {
             _ if self.lags() || !self.joining.caught_up => Phase::CatchingUp,
             (Clock::Off, _) => Phase::Waiting(Wait::ClockOff),
             (_, Gate::Open) => Phase::Running,
-            (_, Gate::Rejoining { start_slot, chain_is_live })
-                if !has_record && self.is_needed(start_slot, chain_is_live) =>
-            {
+            (_, Gate::Rejoining(survey)) if !has_record && self.is_needed(survey) => {
                 Phase::Waiting(Wait::NoRecord)
             }
             _ => Phase::Waiting(Wait::Rejoining),

@@ -24,6 +24,8 @@ pub fn disagrees(chain: &Chain, now: Time, standing: &Standing) -> bool {
 pub struct RollCall {
     pub nonce: u64,
     answered: Signers,
+    /// This node's slot when it began to ask, and then each answer's.
+    own_slot: Slot,
     slots: Vec<Slot>,
     /// Those whose clock agreed with this node's. The others are asked again.
     agreeing: Signers,
@@ -33,7 +35,7 @@ pub struct RollCall {
 
 /// What a quorum said.
 pub struct Tally {
-    /// At least one honest validator has reached this slot.
+    /// An earlier life had not passed this slot, by its peers' clocks or by its own.
     pub start_slot: Slot,
     /// No majority of all validators has agreed with this node's clock yet. A majority of the quorum
     /// would not do: then two halves with different clocks could each think that theirs is right.
@@ -42,11 +44,12 @@ pub struct Tally {
 
 impl RollCall {
     pub fn new(chain: &Chain, me: ValidatorId, nonce: u64, from: Time) -> Self {
-        let slots = vec![chain.slot_at(from)];
+        let own_slot = chain.slot_at(from);
         Self {
             nonce,
             answered: chain.only(me),
-            slots,
+            own_slot,
+            slots: vec![own_slot],
             agreeing: chain.only(me),
             next: from,
             pause: REPEAT_MS,
@@ -79,7 +82,7 @@ impl RollCall {
         (self.slots.len() >= chain.quorum()).then(|| {
             self.slots.sort_unstable_by(|a, b| b.cmp(a));
             let clock_off = 2 * self.agreeing.count() <= chain.size();
-            Tally { start_slot: self.slots[chain.overlap() - 1], clock_off }
+            Tally { start_slot: self.slots[chain.overlap() - 1].max(self.own_slot), clock_off }
         })
     }
 }

@@ -2,8 +2,9 @@
 //!
 //! It proposes an empty block that skips whatever could still be finalized, which its voters then
 //! never can. And it tells only three in four, which leaves `hide` a certificate to complete.
+//! Where it does not lead, the block comes again just as the honest leader's is overdue (L1).
 
-use tessel_consensus::timetable::late;
+use tessel_consensus::timetable::{OVERDUE, is_strong, late};
 use tessel_protocol::Time;
 
 use super::{Hand, Tactic};
@@ -26,7 +27,11 @@ impl Tactic for Sidetrack {
         let parent = if status.justified.slot + 2 < slot { status.justified } else { status.finalized };
         if let Some(header) = hand.empty_child(parent, slot).filter(|_| first_colluder == Some(hand.me)) {
             let (_, most) = hand.divide(slot);
-            hand.send(most, hand.propose(header));
+            let proposal = hand.propose(header);
+            if is_strong(slot) {
+                hand.send_to_arrive(hand.moment(slot, OVERDUE), most.clone(), proposal.clone());
+            }
+            hand.send(most, proposal);
         }
         due(hand, slot + 1)
     }
