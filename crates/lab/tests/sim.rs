@@ -5,7 +5,7 @@ use std::path::Path;
 use rayon::prelude::*;
 use tessel_lab::check::Promise;
 use tessel_lab::explore::{self, Findings, draw, examine};
-use tessel_lab::record::{Reason, Reply};
+use tessel_lab::record::{Answer, Fact, Reason, Reply};
 use tessel_lab::recovery::{self, Before, Faulty, Links, Row, Setting};
 use tessel_lab::scenario::{Action, Behaviour, Fault, Group, Scenario};
 use tessel_lab::sim::{self, Funds};
@@ -96,16 +96,21 @@ fn any_number_of_wrong_clocks_costs_only_time() {
         scenario.faults.sort_by_key(Fault::at_ms);
         let mut run = sim::run(&scenario, seed, &funds, None).unwrap();
         // The checker times expiry by the true clock, and a chain that follows these gets there sooner.
+        // A node may say so once it has itself reported a block that late.
         let last_valid = scenario.last_valid_slot(&run.chain, run.record.start);
-        let past =
-            run.check().history.blocks.into_iter().find(|(block, _)| block.checkpoint.slot >= last_valid);
-        let is_due = |at| past.is_some_and(|(_, expired)| at >= expired);
+        let mut expired_at = std::collections::BTreeMap::new();
+        for entry in &run.record.entries {
+            if matches!(&entry.fact, Fact::Finalized(block) if block.checkpoint.slot >= last_valid) {
+                expired_at.entry(entry.validator).or_insert(entry.at);
+            }
+        }
+        let is_due = |answer: &Answer| expired_at.get(&answer.node).is_some_and(|&at| answer.at >= at);
         let receipts =
             run.record.answers.iter().filter(|answer| matches!(answer.reply, Reply::Receipt { .. }));
         let paid: std::collections::BTreeSet<_> = receipts.map(|answer| answer.row).collect();
         run.record.answers.retain(|answer| {
             !(answer.reply == Reply::Refused(Reason::Expired)
-                && is_due(answer.at)
+                && is_due(answer)
                 && !paid.contains(&answer.row))
         });
         let mut violations = run.check().violations;
@@ -119,7 +124,8 @@ fn any_number_of_wrong_clocks_costs_only_time() {
 fn each_adversary_is_withstood() {
     let marks = [
         ("equivocate", "records a double vote"),
-        ("double-vote", "records a surround vote"),
+        ("double-vote", "records a double vote"),
+        ("surround-vote", "records a surround vote"),
         ("lie", "distrusts a peer"),
         ("misfit-shards", "rejects an invalid block"),
         ("spoil-shares", "distrusts a peer"),
@@ -132,7 +138,7 @@ fn each_adversary_is_withstood() {
     let mut scenarios: Vec<_> =
         folders.filter_map(|entry| Scenario::read(&entry.unwrap().path()).ok()).collect();
     scenarios.retain(|scenario| scenario.name.starts_with("adversary-"));
-    assert_eq!(scenarios.len(), 19);
+    assert_eq!(scenarios.len(), 20);
     scenarios.par_iter().for_each(|scenario| {
         let findings = withstand(scenario, 1);
         for (_, mark) in marks.iter().filter(|(name, _)| scenario.name == format!("adversary-{name}")) {

@@ -23,6 +23,7 @@ mod silent;
 mod split;
 mod spoil;
 mod stall;
+mod surround_vote;
 mod tardy;
 
 use std::sync::{Arc, OnceLock};
@@ -34,7 +35,7 @@ use self::{censor::Censor, counterfeit::Counterfeit, double_vote::DoubleVote, fa
 use self::{false_receipts::FalseReceipts, far_future::FarFuture, flood::Flood, hand::Hand, hide::Hide};
 use self::{
     hurry::Hurry, misfit::Misfit, sidetrack::Sidetrack, silent::Silent, split::Split, spoil::Spoil,
-    stall::Stall, tardy::Tardy,
+    stall::Stall, surround_vote::SurroundVote, tardy::Tardy,
 };
 use crate::scenario::{Behaviour, Scenario, ms};
 
@@ -82,6 +83,7 @@ fn tactics(behaviour: Behaviour) -> Vec<Box<dyn Tactic>> {
         }
         Behaviour::SplitProposals => all![Split::LATE],
         Behaviour::DoubleVote => all![DoubleVote],
+        Behaviour::SurroundVote => all![SurroundVote],
         Behaviour::HideCertificates => all![Hide::default(), Sidetrack, Split::LATE, Silent::BUT_ASKING],
         Behaviour::Stall => all![Stall::ALWAYS],
         Behaviour::Censor => all![Censor],

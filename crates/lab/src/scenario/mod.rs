@@ -137,6 +137,9 @@ pub enum Behaviour {
     // The rest are single tactics, each told in its file under `adversary`.
     SplitProposals,
     DoubleVote,
+    /// Random scenarios never draw it, so that each seed still gives the scenario that it always did.
+    #[value(skip)]
+    SurroundVote,
     HideCertificates,
     Stall,
     Censor,
