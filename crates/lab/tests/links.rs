@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use tessel_lab::report::{Figures, Report};
-use tessel_lab::scenario::{Load, Scenario};
+use tessel_lab::scenario::{Load, Scenario, SharedLinks};
 use tessel_lab::sim::{self, Drops, Funds};
 
 const SLOT_MS: u64 = 4_000;
@@ -63,4 +63,18 @@ fn validators_that_share_a_link_do_not_overflow_it() {
     assert!(drops.percent() < 1.0, "{drops}");
     assert_eq!(report.whole.missed_slots, 0);
     assert!(report.whole.block_finality_ms.max <= SLOT_MS / 4, "{:?}", report.whole.block_finality_ms);
+}
+
+/// Without asking for single shards, nobody can rebuild the larger parts here.
+#[test]
+fn a_link_that_overflows_all_the_same_costs_no_slot() {
+    let mut scenario = read("shared-links");
+    scenario.shared_links = Some(SharedLinks {
+        mbit_s: 120.try_into().unwrap(),
+        queue_kb: 500,
+        ..scenario.shared_links.unwrap()
+    });
+    let (report, drops) = run(&scenario);
+    assert!(drops.percent() > 10.0, "{drops}");
+    assert_eq!(report.whole.missed_slots, 0);
 }

@@ -98,7 +98,7 @@ impl Replica {
         let Some(ahead) = &mut self.ahead else { return };
         if ahead.parent == parent && parts.starts_with(&ahead.named) {
             ahead.named = parts.to_vec();
-            parts.iter().for_each(|&part| self.want(slot, part));
+            parts.iter().for_each(|&part| self.want(slot, from, part, 0));
         }
     }
 

@@ -11,10 +11,10 @@
 //! Whatever depends on a write (a report of finality under S6, a vote under S7) is held back until
 //! then. The signer alone syncs in line, so that no signature can leave before its record.
 //!
-//! A block's life, and where to read about it: `proposing` cuts it, `receiving` puts it together,
-//! `blocks` and `advancing` execute, keep and finalize it, and `voting` signs for it. `witness`
-//! compares every certificate with those before it. `joining` decides when a started node may
-//! sign, and `catching_up` fetches what it missed.
+//! A block's life, and where to read about it: `proposing` cuts it, `receiving` and `mending` put it
+//! together, `blocks` and `advancing` execute, keep and finalize it, and `voting` signs for it.
+//! `witness` compares every certificate with those before it. `joining` decides when a started node
+//! may sign, and `catching_up` fetches what it missed.
 
 mod accusing;
 mod advancing;
@@ -27,6 +27,7 @@ mod forwarding;
 mod interface;
 mod job;
 mod joining;
+mod mending;
 mod message;
 mod passing;
 mod proposing;

@@ -74,6 +74,8 @@ pub enum Request {
     Offence { charge: u16 },
     /// Answered by the [`Message::Offence`] that halted the peer.
     Fork,
+    /// Answered by a [`Message::Shard`] for each of these that the peer relayed, or gave the asker to relay.
+    Shards { slot: Slot, part: PartRef, indices: Vec<u16> },
 }
 
 /// How far a node is, and what it has found.
@@ -118,6 +120,7 @@ pub struct Segment {
 impl Message {
     pub fn priority(&self) -> Priority {
         match self {
+            Self::Ask(Request::Shards { .. }) => Priority::Block,
             Self::Signal { .. } | Self::Received { .. } | Self::Ask(_) => Priority::Urgent,
             Self::Passed { .. } => Priority::Urgent,
             Self::Proposal { parts, .. } if parts.iter().all(|part| part.len() <= INLINE_BYTES) => {

@@ -135,10 +135,10 @@ impl Replica {
     fn hand_out(&mut self, shards: Vec<(ValidatorId, Shard)>) {
         let (mine, others): (Vec<_>, Vec<_>) =
             shards.into_iter().partition(|(relay, _)| Some(*relay) == self.me());
-        others
-            .into_iter()
-            .for_each(|(relay, shard)| self.send(Recipients::One(relay), Message::Shard(shard)));
-        mine.into_iter().for_each(|(_, shard)| self.send(Recipients::Everyone, Message::Shard(shard)));
+        for (relay, shard) in others {
+            self.send_shard(Some(relay), Arc::new(Message::Shard(shard)));
+        }
+        mine.into_iter().for_each(|(_, shard)| self.send_shard(None, Arc::new(Message::Shard(shard))));
     }
 
     pub(crate) fn on_built(&mut self, mut built: Built) -> Step {

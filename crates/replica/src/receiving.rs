@@ -1,5 +1,5 @@
 //! Putting a proposed block together: its header from the proposer, its shards from the relays,
-//! and whatever is lost from a peer.
+//! and whatever is lost from a peer. Whole parts are the last resort, after `mending`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -21,7 +21,7 @@ const SILENCE_MS: u64 = 400;
 const BACKLOG_BYTES: usize = 32_000_000;
 
 pub struct Arrivals {
-    assembler: Option<Assembler>,
+    pub assembler: Option<Assembler>,
     /// The first proposal of each steward, for the current slots.
     proposals: BTreeMap<(Slot, ValidatorId), Proposal>,
     /// When to ask for what is missing of each current slot.
@@ -108,7 +108,6 @@ impl Replica {
             .for_each(|(part, bytes)| block.fill(part, bytes));
         self.stale = true;
         if self.blocks.backlog() < BACKLOG_BYTES {
-            header.parts.iter().for_each(|&part| self.want(header.slot, part));
             // The header took one hop and the shards take two, so its delay says when they are due.
             let hop = self.now.since(self.chain.start_of(header.slot)).min(self.chain.slot_ms() / 2);
             let due = if self.missed_the_start(checkpoint) {
@@ -117,6 +116,7 @@ impl Replica {
                 self.now + hop + self.chain.scaled(SILENCE_MS)
             };
             self.arrivals.repairs.insert(header.slot, due);
+            header.parts.iter().for_each(|&part| self.want(header.slot, header.proposer, part, hop));
         }
         Ok(true)
     }
@@ -128,7 +128,9 @@ impl Replica {
         let [first, rest @ ..] = &block.header.parts[..] else { return false };
         let held = self.arrivals.assembler.as_ref().map_or(0, |shards| shards.held(checkpoint.slot, first));
         let was_away = self.blocks.state_at(block.header.parent).is_none();
-        (was_away || !rest.is_empty()) && held < shards::needed(first) && block.part(first).is_none()
+        let is_coming = held > 0 && self.mending.awaits(checkpoint.slot, first);
+        let is_short = held < shards::needed(first) && block.part(first).is_none();
+        (was_away || !rest.is_empty()) && is_short && !is_coming
     }
 
     /// Even a certificate for a known vote is checked, since this very copy is stored and served.
@@ -153,11 +155,15 @@ impl Replica {
         self.arrivals.proposals.insert((slot, proposer), proposal);
     }
 
-    pub(crate) fn want(&mut self, slot: Slot, part: PartRef) {
-        if let Some(gathered) =
-            self.arrivals.assembler.as_mut().and_then(|assembler| assembler.want(slot, part))
-        {
-            self.work(Task::Rebuild { slot, gathered });
+    /// Starts gathering a part that its proposer has named. Its shards should start to come within `hop_ms`.
+    pub(crate) fn want(&mut self, slot: Slot, proposer: ValidatorId, part: PartRef, hop_ms: u64) {
+        let Some(assembler) = &mut self.arrivals.assembler else { return };
+        match assembler.want(slot, part) {
+            Some(gathered) => self.work(Task::Rebuild { slot, gathered }),
+            None if assembler.held(slot, &part) < shards::needed(&part) => {
+                self.mending.expect(slot, proposer, part, self.now + hop_ms);
+            }
+            None => {}
         }
     }
 
@@ -171,15 +177,18 @@ impl Replica {
             return self.distrust(from);
         }
         if received.relay {
-            self.out.push(crate::Output::Send { to: Recipients::Everyone, message: Arc::clone(message) });
+            self.send_shard(None, Arc::clone(message));
         }
+        let last_due = self.mending.hear(from, shard, self.now);
         if let Some(gathered) = received.gathered {
+            self.mending.forget(shard.slot, shard.part);
             self.work(Task::Rebuild { slot: shard.slot, gathered });
         }
         // Shards that keep coming put the repair off, but a hostile relay's trickle only so far.
         let start = self.chain.start_of(shard.slot);
         let quiet = self.now.max(start) + self.chain.scaled(SILENCE_MS);
-        let latest = start + self.chain.slot_ms() / 3 + message.spread_ms(&self.chain);
+        let mended = last_due.map_or(start, |due| due + self.chain.scaled(SILENCE_MS));
+        let latest = mended.max(start + self.chain.slot_ms() / 3);
         let repair = self.arrivals.repairs.entry(shard.slot).or_insert(quiet);
         *repair = quiet.min(latest).max(*repair);
         Ok(())
@@ -190,6 +199,7 @@ impl Replica {
             self.arrivals.checking.remove(&from);
         }
         for (part, bytes) in parts {
+            self.mending.forget(slot, part);
             self.blocks.of_slot(slot).for_each(|block| block.fill(&part, &bytes));
             self.ahead.iter_mut().for_each(|ahead| ahead.fill(slot, part, &bytes));
             self.stale = true;
@@ -231,7 +241,7 @@ impl Replica {
         self.send(Recipients::Everyone, Message::Proposal { proposal: proposal.into(), parts });
     }
 
-    fn best_proposal(&mut self, slot: Slot) -> Option<&Proposal> {
+    pub(crate) fn best_proposal(&mut self, slot: Slot) -> Option<&Proposal> {
         self.roster.stewards(slot).iter().find_map(|&steward| self.arrivals.proposals.get(&(slot, steward)))
     }
 

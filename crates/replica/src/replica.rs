@@ -19,6 +19,7 @@ use crate::disk::Disk;
 use crate::forwarding::Forwarding;
 use crate::job::{Outcome, Task};
 use crate::joining::Joining;
+use crate::mending::Mending;
 use crate::proposing::Building;
 use crate::receiving::Arrivals;
 use crate::speed::Speed;
@@ -57,6 +58,7 @@ pub struct Replica {
     pub(crate) building: Option<Building>,
     pub(crate) speed: Speed,
     pub(crate) arrivals: Arrivals,
+    pub(crate) mending: Mending,
     pub(crate) ahead: Option<Ahead>,
     pub(crate) catch_up: CatchUp,
     pub(crate) forwarding: Forwarding,
@@ -100,6 +102,7 @@ impl Replica {
             evidence,
             joining: Joining::new(),
             arrivals: Arrivals::new(assembler),
+            mending: Mending::new(&chain),
             building: None,
             speed: Speed::default(),
             ahead: None,
@@ -187,6 +190,9 @@ impl Replica {
             Message::Received { batch } => self.pool.acknowledge(from, *batch),
             Message::Ask(Request::Standing { nonce, asked }) => self.tell_standing(from, *nonce, *asked),
             Message::Ask(Request::Proposal { slot, parts }) => self.tell_proposal(from, *slot, parts),
+            Message::Ask(Request::Shards { slot, part, indices }) => {
+                self.mending.answer(from, *slot, *part, indices, &mut self.out)
+            }
             Message::Ask(request) => self.serve_later(from, request),
             Message::Standing(standing) => self.on_standing(from, standing)?,
             Message::Segment(segment) => self.on_segment(from, segment)?,
@@ -228,10 +234,12 @@ impl Replica {
             self.distrusted.retain(|_, since| since.0.abs_diff(slot.0) < DISTRUST_SLOTS);
             self.watch.forget_before(slot);
             self.arrivals.enter(slot);
+            self.mending.enter(slot);
             self.drop_stale_blocks();
             self.poll_a_peer();
         }
         self.build();
+        self.mend();
         self.repair();
         self.aim();
         self.review_at = self.chain.start_of(slot + 1).min(self.now + self.chain.slot_ms() / 4);
@@ -249,7 +257,8 @@ impl Replica {
     }
 
     fn next_review(&self) -> Time {
-        self.joining.deadline().into_iter().chain(self.arrivals.deadline()).fold(self.review_at, Time::min)
+        let deadlines = [self.joining.deadline(), self.arrivals.deadline(), self.mending.deadline()];
+        deadlines.into_iter().flatten().fold(self.review_at, Time::min)
     }
 
     pub(crate) fn me(&self) -> Option<ValidatorId> {

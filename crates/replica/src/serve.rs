@@ -39,7 +39,7 @@ pub fn serve(store: &Store, chain: &Chain, request: &Request) -> Result<Option<M
             let standing = Standing { nonce, asked, clock: Time(0), best, charges, culprits, halted };
             Some(Message::Standing(standing))
         }
-        Request::Proposal { .. } => None,
+        Request::Proposal { .. } | Request::Shards { .. } => None,
     })
 }
 

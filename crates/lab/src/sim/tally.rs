@@ -79,6 +79,7 @@ fn of_message(message: &Message) -> Option<&'static str> {
         Message::Signal { signal: Signal::Present { call: Call::Second, .. }, .. } => "answers a second call",
         Message::Passed { .. } => "passes on an unfinalized block",
         Message::Ask(Request::Proposal { .. }) => "asks for a lost proposal",
+        Message::Ask(Request::Shards { .. }) => "asks for lost shards",
         Message::Ask(Request::Offence { .. }) => "asks for evidence",
         Message::Segment(segment) if segment.pruned => "lacks a body that is asked for",
         Message::Segment(_) => "serves blocks",

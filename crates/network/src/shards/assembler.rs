@@ -8,9 +8,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tessel_protocol::{Chain, MAX_BODY_BYTES, MAX_PARTS, PartRef, Slot, ValidatorId};
+use tessel_protocol::{Chain, PartRef, Slot, ValidatorId};
 
-use super::{Gathered, Relays, Shard, layout, needed};
+use super::{Gathered, Relays, Shard, layout, needed, share_of_block};
 
 /// How many full blocks' worth of one relay's shards may wait for their parts to be named.
 const EARLY_BLOCKS: usize = 3;
@@ -94,6 +94,15 @@ impl Assembler {
         }
     }
 
+    /// The shards that a wanted part lacks, each with its relay. None, once it has enough.
+    pub fn lacking(&self, slot: Slot, proposer: ValidatorId, part: &PartRef) -> Vec<(ValidatorId, u16)> {
+        let Some(Wanted::Gathering(pieces)) = self.wanted.get(&(slot, *part)) else { return Vec::new() };
+        let relays = Relays::new(&self.chain, slot, proposer, part);
+        let indices =
+            (0..layout::code(part.bytes as usize).total as u16).filter(|at| !pieces.contains_key(at));
+        indices.map(|index| (relays.of(index), index)).collect()
+    }
+
     pub fn forget_before(&mut self, slot: Slot) {
         self.wanted.retain(|key, _| key.0 >= slot);
         self.relayed.retain(|key, _| key.0 >= slot);
@@ -118,9 +127,8 @@ impl Assembler {
     }
 
     fn hold_early(&mut self, from: ValidatorId, early: Early) {
-        let share_of_block = layout::code(MAX_BODY_BYTES).total.div_ceil(self.chain.size()) + MAX_PARTS;
         let queue = self.early.entry(from).or_default();
-        if queue.len() >= EARLY_BLOCKS * share_of_block {
+        if queue.len() >= EARLY_BLOCKS * share_of_block(&self.chain) {
             queue.pop_front();
         }
         queue.push_back(early);

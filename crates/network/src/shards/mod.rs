@@ -18,16 +18,18 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tessel_protocol::{Chain, Hash, PartRef, Slot, ValidatorId, merkle};
+use tessel_protocol::{Chain, Hash, MAX_BODY_BYTES, MAX_PARTS, PartRef, Slot, ValidatorId, merkle};
 
 pub use assembler::{Assembler, Received};
 use relays::Relays;
 
 /// The rate at which a large part reaches each validator.
-pub const PART_MBIT_S: u64 = 25;
+const PART_MBIT_S: u64 = 25;
 const PACKET_KBITS: u64 = 12;
 /// A part of up to so many shards, or about 55 kB, is not held back. The vote usually waits for it.
 const PROMPT_SHARDS: u64 = 128;
+/// Parts of over 1 MB go faster. They are mostly whole blocks, cut late and with little time left.
+const LONGEST_SPREAD_MS: u64 = 1_000;
 
 /// One piece of a part. With one more byte, it fits a datagram.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -60,14 +62,19 @@ pub fn needed(part: &PartRef) -> usize {
     layout::code(part.bytes as usize).needed
 }
 
+/// The most shards of one block that fall to one relay.
+pub fn share_of_block(chain: &Chain) -> usize {
+    layout::code(MAX_BODY_BYTES).total.div_ceil(chain.size()) + MAX_PARTS
+}
+
 /// Over how many milliseconds a relay spreads its broadcast of one of this part's shards, with slots of 4 s.
 ///
 /// Relays all start at the same moment. At their own pace, those of a large part would together
 /// overflow any link that they share. So the time grows with the number of shards: every validator
-/// then receives, and on average sends, at most [`PART_MBIT_S`].
+/// then receives, and on average sends, 25 Mbit/s, or twice that for a full block in one part.
 pub fn spread_ms(part: &PartRef) -> u64 {
     let total = layout::code(part.bytes as usize).total as u64;
-    if total <= PROMPT_SHARDS { 0 } else { total * PACKET_KBITS / PART_MBIT_S }
+    if total <= PROMPT_SHARDS { 0 } else { (total * PACKET_KBITS / PART_MBIT_S).min(LONGEST_SPREAD_MS) }
 }
 
 /// What a header says of this part.

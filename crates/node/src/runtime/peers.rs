@@ -81,7 +81,7 @@ impl Peers {
             Recipients::Some(peers) => peers,
         };
         if let (Message::Ask(request), [peer]) = (message, &to[..])
-            && !matches!(request, Request::Standing { .. })
+            && !matches!(request, Request::Standing { .. } | Request::Shards { .. })
         {
             self.transport.invite(*peer);
         }
