@@ -4,10 +4,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::SliceRandom};
-use tessel_ledger::{Draft, State};
+use tessel_ledger::{Draft, Executed, Origin, Pool, PoolLimits, State};
+use tessel_network::shards;
 use tessel_protocol::{
     Certificate, Chain, Hash, Header, Height, Signature, Signers, Slot, ValidatorId, Vote,
 };
+use tessel_protocol::{SignedTransfer, Time, Transfer, WalletSignature};
 use tessel_store::{Batch, MemoryEngine, Store};
 
 /// S5 in slots, written without the numbering that the nodes use.
@@ -99,6 +101,28 @@ impl Author {
     pub fn store_block(&self, header: Arc<Header>, batch: &mut Batch) {
         let nothing = Draft::new(&self.state, &self.chain, header.slot).finish().transfers;
         batch.block(header, Vec::new(), nothing);
+    }
+
+    /// Stores the next block, in which the only account pays itself nothing.
+    pub fn store_child_with_body(&mut self, branch: &Branch, batch: &mut Batch) -> Arc<Header> {
+        let (chain, from) = (self.chain.id(), self.state.get(0).unwrap().address);
+        let (amount, fee, nonce, last_valid_slot, tag) = (0, 0, 0, branch.slot, None);
+        let transfer = Transfer { chain, from, to: from, amount, fee, nonce, last_valid_slot, tag };
+        let signed = SignedTransfer { transfer, signature: WalletSignature([0; 64]) };
+        let limits = PoolLimits { min_fee: 0, ..PoolLimits::default() };
+        let mut pool = Pool::new(&self.chain, limits, self.state.clone(), Slot(0));
+        pool.admit(signed.verify(&self.chain).unwrap(), Origin::Client, Time(0)).unwrap();
+        let mut draft = Draft::new(&self.state, &self.chain, branch.slot);
+        let (part, Executed { state, transfers }) = (pool.fill(&mut draft, 1_000), draft.finish());
+        let header = Arc::new(Header {
+            parts: vec![shards::commit(&part)],
+            transfers: 1,
+            transfers_root: transfers.root(),
+            state: state.summary(),
+            ..self.child(branch)
+        });
+        batch.block(header.clone(), vec![part], transfers);
+        header
     }
 
     /// The disk of a node that has followed a branch: by blocks, or in part by a snapshot, and

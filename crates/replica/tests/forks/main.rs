@@ -10,7 +10,7 @@ use history::{Author, Branch, conflict};
 use proptest::prelude::*;
 use tessel_ledger::State;
 use tessel_protocol::fixture::{self, Credulous};
-use tessel_protocol::{Account, Address, Chain, Genesis, Marks, Time, ValidatorId};
+use tessel_protocol::{Account, Address, Certificate, Chain, Genesis, Marks, Signers, Time, ValidatorId};
 use tessel_replica::{
     Event, Input, Machine, Message, Observed, Output, Phase, Recipients, Replica, Role, Segment, Setup,
     Witness,
@@ -129,6 +129,42 @@ fn an_old_disk_that_is_slow_to_catch_up_on_a_stalled_chain_waits_for_the_last_ju
         _ => None,
     });
     assert_eq!(resumed, Some(2 * u64::from(branch.slot.0)));
+}
+
+/// Validator 0 has the certificate of a block of long ago, and validator 1 has that block on its disk.
+/// Nobody else is up. Says whether validator 0 comes to hold the block.
+fn fetches_a_late_block(voters: [u16; 2], holder_knows_it_is_justified: bool) -> bool {
+    let (mut author, mut branch) = (author(3, 0), Branch::default());
+    author.grow(&mut branch, 3);
+    let stores = [(); 2].map(|()| author.disk(&branch));
+    branch.slot = branch.slot + 1;
+    let [mut lacking, mut holding] = [(); 2].map(|()| Batch::default());
+    let block = author.store_child_with_body(&branch, &mut holding);
+    let signers = Signers::of(3, voters.map(ValidatorId));
+    let certificate = Certificate { signers, ..author.certify(block.link()) }.verify(&author.chain).unwrap();
+    lacking.certificate(certificate.clone());
+    if holder_knows_it_is_justified {
+        holding.certificate(certificate);
+    }
+    stores.iter().zip([lacking, holding]).for_each(|(store, batch)| store.write(batch).unwrap());
+
+    let now = author.chain.start_of(branch.slot + 20);
+    let mut replicas = [0, 1].map(|me| start(&mut author, me, &stores[usize::from(me)], false, now));
+    // A peer that has just told of a block is asked for it anyway. So at first only the header gets through.
+    run(&mut replicas, &stores, now, 2, |segment| segment.bodies.clear());
+    run(&mut replicas, &stores, now + 2 * SLOT_MS, 10, |_| ());
+    stores[0].body(&block.checkpoint()).unwrap().is_some()
+}
+
+/// Whoever is bound to that block could otherwise never vote again.
+#[test]
+fn a_voter_serves_a_block_that_it_gave_up_on_before_its_certificate_turned_up() {
+    assert!(fetches_a_late_block([1, 2], false));
+}
+
+#[test]
+fn a_block_is_found_with_a_peer_that_did_not_vote_for_it() {
+    assert!(fetches_a_late_block([0, 2], true));
 }
 
 proptest! {
