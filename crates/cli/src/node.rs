@@ -50,7 +50,7 @@ impl Init {
             Keys::read(&self.home.join(KEY_FILE)).context("a validator needs `tessel keys new` first")?;
         let me = keys.validator(&chain)?;
         let peers = founding::read_peers(&network.join(PEERS_FILE), &chain)?;
-        let port = peers[me.index()].rsplit(':').next().unwrap_or_default().parse()?;
+        let port = peers[me.index()].port();
         let udp = self.udp.unwrap_or(SocketAddr::from(([0, 0, 0, 0], port)));
         let mut signer =
             Config::validator(&network, udp, self.http).write(&self.home)?.open_signer(&chain)?;

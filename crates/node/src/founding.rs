@@ -3,7 +3,9 @@
 //! Only the genesis needs to be trusted. The first accounts are checked against it, and a wrong
 //! address in the peers file only loses the datagrams sent there.
 
+use std::net::SocketAddr;
 use std::path::Path;
+use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
 use tessel_ledger::State;
@@ -76,18 +78,47 @@ pub fn parse_accounts(bytes: Vec<u8>, chain: &Chain) -> Result<State> {
     Ok(state)
 }
 
-pub fn read_peers(path: &Path, chain: &Chain) -> Result<Vec<String>> {
+pub fn read_peers(path: &Path, chain: &Chain) -> Result<Vec<PeerAddress>> {
     parse_peers(&files::read_text(path)?, chain.size())
         .with_context(|| format!("{} is invalid", path.display()))
 }
 
-pub fn parse_peers(text: &str, validators: usize) -> Result<Vec<String>> {
+pub fn parse_peers(text: &str, validators: usize) -> Result<Vec<PeerAddress>> {
     let lines = text.lines().filter_map(|line| line.split('#').next()).map(str::trim);
-    let peers: Vec<_> = lines.filter(|line| !line.is_empty()).map(String::from).collect();
-    for peer in &peers {
-        let has_port = |(host, port): (&str, &str)| !host.is_empty() && port.parse::<u16>().is_ok();
-        ensure!(peer.rsplit_once(':').is_some_and(has_port), "`{peer}` is not of the form host:port");
-    }
+    let peers: Vec<_> = lines.filter(|line| !line.is_empty()).map(str::parse).collect::<Result<_>>()?;
     ensure!(peers.len() == validators, "there are {} addresses for {validators} validators", peers.len());
     Ok(peers)
+}
+
+/// Where a validator listens for datagrams.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum PeerAddress {
+    Fixed(SocketAddr),
+    /// To be looked up, again and again.
+    Named {
+        host: String,
+        port: u16,
+    },
+}
+
+impl PeerAddress {
+    pub fn port(&self) -> u16 {
+        match self {
+            Self::Fixed(address) => address.port(),
+            Self::Named { port, .. } => *port,
+        }
+    }
+}
+
+impl FromStr for PeerAddress {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let named = || {
+            let (host, port) = text.rsplit_once(':').filter(|(host, _)| !host.is_empty())?;
+            Some(Self::Named { host: host.into(), port: port.parse().ok()? })
+        };
+        let address = text.parse().ok().map(Self::Fixed).or_else(named);
+        address.with_context(|| format!("`{text}` is not of the form host:port"))
+    }
 }

@@ -4,6 +4,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
 use tessel_node::devnet::{self, Devnet, Plan};
+use tessel_node::founding::PeerAddress;
 use tessel_node::{Config, Hooks, Keys, Node, founding};
 use tessel_protocol::{Marks, Time, ValidatorId};
 
@@ -30,7 +31,9 @@ fn hosts_with_one_plan_write_one_network() {
         let chain = founding::read_chain(&config.genesis).unwrap().into();
         let signer = config.open_signer(&chain).unwrap();
         assert_eq!((signer.id(), signer.marks()), (validator, Some(Marks::default())));
-        assert_eq!(founding::read_peers(&config.validator.unwrap().peers, &chain).unwrap(), peers);
+        let named = |host: &str| PeerAddress::Named { host: host.into(), port: 1 };
+        let listed = [named("a"), named("b"), PeerAddress::Fixed("[::1]:1".parse().unwrap())];
+        assert_eq!(founding::read_peers(&config.validator.unwrap().peers, &chain).unwrap(), listed);
         chain.id()
     };
     let id = host(ValidatorId(0));

@@ -13,8 +13,9 @@ use tessel_replica::{Message, Recipients, Request};
 use super::hooks::WrapWire;
 use super::inbox::Mail;
 use super::{CoreInbox, Encoded};
+use crate::Keys;
 use crate::config::ValidatorConfig;
-use crate::{Keys, founding};
+use crate::founding::{self, PeerAddress};
 
 /// How often names are looked up again, so that a peer can move.
 const RESOLVE_EVERY: Duration = Duration::from_secs(30);
@@ -46,16 +47,13 @@ impl Peers {
             Arc::new(Transport::start(Setup { chain, me, secret, socket, wire, mbit_s, counters, deliver })?);
 
         let mut names = BTreeMap::<_, Vec<_>>::new();
-        for (peer, name) in chain.validators().zip(listed) {
-            match name.parse().ok().and_then(|address| reachable(address, local)) {
-                Some(address) => transport.set_address(peer, address),
-                None => {
-                    let split =
-                        name.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)));
-                    let (host, port) =
-                        split.with_context(|| format!("peer {peer}'s address {name} is not host:port"))?;
-                    names.entry(host.to_owned()).or_default().push((peer, port));
-                }
+        for (peer, listed) in chain.validators().zip(listed) {
+            match listed {
+                PeerAddress::Named { host, port } => names.entry(host).or_default().push((peer, port)),
+                PeerAddress::Fixed(address) => match reachable(address, local) {
+                    Some(address) => transport.set_address(peer, address),
+                    None => tracing::warn!(%peer, "{local} cannot reach {address}; listen on IPv6"),
+                },
             }
         }
         if !names.is_empty() {
