@@ -98,12 +98,25 @@ struct Entry {
     offered_at_block: u32,
 }
 
+/// An account without its key, which would be two thirds of it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Means {
+    nonce: u64,
+    balance: u64,
+}
+
+impl From<Account> for Means {
+    fn from(Account { nonce, balance, .. }: Account) -> Self {
+        Self { nonce, balance }
+    }
+}
+
 /// A sender that has transfers in the pool.
 struct Sender {
     /// Its account in the final state.
-    account: Account,
+    account: Means,
     /// Its account once its runnable transfers are paid.
-    ahead: Account,
+    ahead: Means,
     /// [`Pool::blocks`] when its account last changed, or it joined the pool.
     moved_at_block: u32,
     /// [`Key::arrival`] of the last transfer that it offered.
@@ -188,6 +201,7 @@ impl Pool {
             return outcome;
         }
         let (number, account) = self.check(&signed.transfer)?;
+        let account = Means::from(account);
         let newcomer =
             Sender { account, ahead: account, moved_at_block: self.blocks, last_arrival: self.arrivals };
         let runnable = self.senders.get(&number).unwrap_or(&newcomer).can_run(&signed.transfer);

@@ -2,7 +2,7 @@
 
 use tessel_protocol::{Slot, TransferId};
 
-use super::{Entry, Key, Origin, Pool};
+use super::{Entry, Key, Means, Origin, Pool};
 use crate::{Executed, Refusal, State};
 
 impl Pool {
@@ -27,7 +27,9 @@ impl Pool {
     fn move_to(&mut self, slot: Slot, state: State, nonce_used: Refusal) -> Vec<(TransferId, Refusal)> {
         (self.slot, self.state, self.blocks) = (slot, state, self.blocks.saturating_add(1));
         for (&number, sender) in &mut self.senders {
-            if let Some(account) = self.state.get(number).filter(|account| *account != sender.account) {
+            if let Some(account) =
+                self.state.get(number).map(Means::from).filter(|account| *account != sender.account)
+            {
                 (sender.account, sender.moved_at_block) = (account, self.blocks);
             }
         }
