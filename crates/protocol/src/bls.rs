@@ -1,6 +1,8 @@
 //! Validators' signatures: BLS12-381 in Ethereum's ciphersuite, with keys in G1.
 
-use blst::{BLST_ERROR::BLST_SUCCESS, min_pk};
+use std::collections::HashMap;
+
+use blst::{BLST_ERROR::BLST_SUCCESS, MultiPoint, min_pk};
 
 use crate::encoding::hex_bytes;
 use crate::{Address, GenesisError, Hash, Scheme, Share, Signature, Signers, SigningKey, TransferId};
@@ -24,13 +26,36 @@ impl PublicKey {
 
     /// Checks one validator's signature, with no chain at hand.
     pub fn verify(&self, message: &[u8], signature: &Signature) -> bool {
-        self.point().is_some_and(|key| verify(&[&key], SIGNATURE_DOMAIN, message, signature))
+        self.point().is_some_and(|key| verify(&key, SIGNATURE_DOMAIN, message, signature))
     }
 }
 
-fn verify(keys: &[&min_pk::PublicKey], domain: &[u8], message: &[u8], signature: &Signature) -> bool {
-    min_pk::Signature::uncompress(&signature.0)
-        .is_ok_and(|signature| signature.fast_aggregate_verify(true, message, domain, keys) == BLST_SUCCESS)
+fn verify(key: &min_pk::PublicKey, domain: &[u8], message: &[u8], signature: &Signature) -> bool {
+    min_pk::Signature::uncompress(&signature.0).is_ok_and(|signature| {
+        signature.fast_aggregate_verify_pre_aggregated(true, message, domain, key) == BLST_SUCCESS
+    })
+}
+
+/// Checks a random combination of signatures, each under its own key. The weights are hashes of all
+/// the claims, so nobody can pick bad signatures that cancel out.
+fn verify_together(domain: &[u8], claims: &[(&min_pk::PublicKey, &[u8], &Signature)]) -> bool {
+    let points =
+        claims.iter().map(|(.., signature)| min_pk::Signature::sig_validate(&signature.0, true).ok());
+    let Some(signatures) = points.collect::<Option<Vec<_>>>() else { return false };
+    let spelled = claims.iter().map(|(key, message, signature)| (key.compress(), message, signature));
+    let seed = Hash::of("tessel/batch", &spelled.collect::<Vec<_>>());
+    let weight = |i: usize| blst::blst_scalar { b: Hash::of("tessel/weight", &(seed, i)).0 };
+    let outcome = min_pk::Signature::verify_multiple_aggregate_signatures(
+        &claims.iter().map(|&(_, message, _)| message).collect::<Vec<_>>(),
+        domain,
+        &claims.iter().map(|&(key, ..)| key).collect::<Vec<_>>(),
+        false,
+        &signatures.iter().collect::<Vec<_>>(),
+        false,
+        &(0..claims.len()).map(weight).collect::<Vec<_>>(),
+        WEIGHT_BITS,
+    );
+    outcome == BLST_SUCCESS
 }
 
 /// A validator's voting key. It has no `Debug` or `Display`, so it cannot reach a log.
@@ -64,33 +89,26 @@ impl Keys {
         Self::all_at_once(entries).map_or_else(|| Self::one_by_one(entries), Ok)
     }
 
-    /// Checks a random combination of the proofs, which takes about 60% of the time. The weights are
-    /// hashes of all the entries, so nobody can pick bad proofs that cancel out.
+    /// Checks the proofs together, which takes about 60% of the time.
     fn all_at_once(entries: &[ValidatorEntry]) -> Option<Self> {
         let keys: Vec<_> = entries.iter().map(|entry| entry.vote_key.point()).collect::<Option<_>>()?;
-        let proof =
-            |entry: &ValidatorEntry| min_pk::Signature::sig_validate(&entry.proof_of_possession.0, true).ok();
-        let proofs: Vec<_> = entries.iter().map(proof).collect::<Option<_>>()?;
-        let seed = Hash::of("tessel/possession", &entries);
-        let weight = |i: usize| blst::blst_scalar { b: Hash::of("tessel/weight", &(seed, i)).0 };
-        let outcome = min_pk::Signature::verify_multiple_aggregate_signatures(
-            &entries.iter().map(|entry| &entry.vote_key.0[..]).collect::<Vec<_>>(),
-            POSSESSION_DOMAIN,
-            &keys.iter().collect::<Vec<_>>(),
-            false,
-            &proofs.iter().collect::<Vec<_>>(),
-            false,
-            &(0..entries.len()).map(weight).collect::<Vec<_>>(),
-            WEIGHT_BITS,
-        );
-        (outcome == BLST_SUCCESS).then_some(Self(keys))
+        let claims = keys.iter().zip(entries);
+        let claims = claims.map(|(key, entry)| (key, &entry.vote_key.0[..], &entry.proof_of_possession));
+        verify_together(POSSESSION_DOMAIN, &claims.collect::<Vec<_>>()).then_some(Self(keys))
+    }
+
+    /// The key under which the sum of these signers' shares verifies.
+    fn sum(&self, signers: &Signers) -> Option<min_pk::PublicKey> {
+        let keys: Vec<_> =
+            signers.iter().map(|signer| self.0.get(signer.index()).copied()).collect::<Option<_>>()?;
+        (!keys.is_empty()).then(|| keys.add().to_public_key())
     }
 
     /// Finds the entry at fault.
     fn one_by_one(entries: &[ValidatorEntry]) -> Result<Self, GenesisError> {
         let proved = |entry: &ValidatorEntry| {
             let possessed = |key: &min_pk::PublicKey| {
-                verify(&[key], POSSESSION_DOMAIN, &entry.vote_key.0, &entry.proof_of_possession)
+                verify(key, POSSESSION_DOMAIN, &entry.vote_key.0, &entry.proof_of_possession)
             };
             entry.vote_key.point().filter(possessed)
         };
@@ -112,8 +130,19 @@ impl Scheme for Keys {
     }
 
     fn verify(&self, signers: &Signers, message: &[u8], signature: &Signature) -> bool {
-        let keys: Option<Vec<_>> = signers.iter().map(|signer| self.0.get(signer.index())).collect();
-        keys.is_some_and(|keys| verify(&keys, SIGNATURE_DOMAIN, message, signature))
+        self.sum(signers).is_some_and(|key| verify(&key, SIGNATURE_DOMAIN, message, signature))
+    }
+
+    fn verify_all(&self, batch: &[(&Signers, Vec<u8>, &Signature)]) -> bool {
+        // While a bare quorum is up, every certificate has the same signers.
+        let mut sums = HashMap::new();
+        batch.iter().for_each(|&(signers, ..)| _ = sums.entry(signers).or_insert_with(|| self.sum(signers)));
+        let claims = batch
+            .iter()
+            .map(|(signers, message, signature)| Some((sums[signers].as_ref()?, &message[..], *signature)));
+        claims
+            .collect::<Option<Vec<_>>>()
+            .is_some_and(|claims| claims.is_empty() || verify_together(SIGNATURE_DOMAIN, &claims))
     }
 
     fn verify_transfers(&self, batch: &[(Address, TransferId, WalletSignature)]) -> bool {

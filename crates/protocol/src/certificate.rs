@@ -117,4 +117,16 @@ impl Certificate {
         self.check_signature(chain)?;
         Ok(Verified::new(self))
     }
+
+    /// [`Self::verify`] for many at once, which is cheaper. `None` if any of them fails.
+    pub fn verify_all(certificates: Vec<Self>, chain: &Chain) -> Option<Vec<Verified<Self>>> {
+        let in_form = |Self { vote, signers, .. }: &Self| {
+            vote.is_well_formed() && signers.fits(chain.size()) && signers.count() >= chain.quorum()
+        };
+        let claims = certificates.iter().map(|Self { vote, signers, signature }| {
+            (signers, chain.message(&Statement::Vote(*vote)), signature)
+        });
+        let good = certificates.iter().all(in_form) && chain.scheme().verify_all(&claims.collect::<Vec<_>>());
+        good.then(|| certificates.into_iter().map(Verified::new).collect())
+    }
 }

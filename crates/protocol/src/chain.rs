@@ -23,6 +23,10 @@ pub trait Scheme: Send + Sync {
     fn aggregate(&self, shares: &[&Share]) -> Option<Signature>;
     /// Whether `signature` is the sum of every signer's share of `message`.
     fn verify(&self, signers: &Signers, message: &[u8], signature: &Signature) -> bool;
+    /// Whether [`Self::verify`] holds for each of these. It does not say which one fails.
+    fn verify_all(&self, batch: &[(&Signers, Vec<u8>, &Signature)]) -> bool {
+        batch.iter().all(|(signers, message, signature)| self.verify(signers, message, signature))
+    }
     /// Whether every wallet signed its transfer.
     fn verify_transfers(&self, batch: &[(Address, TransferId, WalletSignature)]) -> bool;
 }
