@@ -13,7 +13,7 @@ use tessel_protocol::{SignedTransfer, Slot, Time, ValidatorId, Verified};
 use crate::blocks::{Block, Stage};
 use crate::job::Task;
 use crate::replica::Step;
-use crate::{Message, Output, Recipients, Replica};
+use crate::{Message, Recipients, Replica};
 
 /// How long into a slot to send again what its block left out, and then all that is not justified.
 const RENEW_MS: [u64; 2] = [1_000, 2_600];
@@ -47,14 +47,6 @@ pub struct Forwarding {
 }
 
 impl Replica {
-    pub(crate) fn on_submit(&mut self, ticket: u64, transfers: Vec<Verified<SignedTransfer>>) {
-        let refusal = self.phase().refusal();
-        let admit =
-            |transfer| refusal.map_or_else(|| self.pool.admit(transfer, Origin::Client, self.now), Err);
-        let results = transfers.into_iter().map(admit).collect();
-        self.out.push(Output::Admitted { ticket, results });
-    }
-
     /// Points the pool at the next slot's proposer. Until one says that it is present, the
     /// best-ranked steward is the best guess.
     pub(crate) fn aim(&mut self) {

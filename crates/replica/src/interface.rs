@@ -60,7 +60,8 @@ pub enum Input {
         from: ValidatorId,
         message: Arc<Message>,
     },
-    /// Transfers from clients, answered by [`Output::Admitted`] with the same ticket.
+    /// Transfers from clients, answered by [`Output::Admitted`] with the same ticket. A node
+    /// that is behind takes up to a slot over that.
     Submit {
         ticket: u64,
         transfers: Vec<Verified<SignedTransfer>>,

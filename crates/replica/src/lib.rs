@@ -17,6 +17,7 @@
 //! may sign, and `catching_up` fetches what it missed.
 
 mod accusing;
+mod admitting;
 mod advancing;
 mod ahead;
 mod blocks;

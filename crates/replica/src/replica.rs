@@ -11,6 +11,7 @@ use tessel_protocol::{Certificate, Chain, Evidence, Slot, Time, ValidatorId};
 use tessel_store::Store;
 
 use crate::accusing::Watch;
+use crate::admitting::Unanswered;
 use crate::advancing::PATIENCE;
 use crate::ahead::Ahead;
 use crate::blocks::{Blocks, Place, Tip};
@@ -48,6 +49,7 @@ pub struct Replica {
     pub(crate) reported: Tip,
     pub(crate) unsettled: VecDeque<(Slot, Executed)>,
     pub(crate) pool: Pool,
+    pub(crate) unanswered: Unanswered,
 
     pub(crate) witness: Witness,
     pub(crate) watch: Watch,
@@ -93,6 +95,7 @@ impl Replica {
             distrusted: BTreeMap::new(),
             disk: Disk::default(),
             pool: Pool::new(&chain, settings.pool, state.clone(), root.checkpoint.slot),
+            unanswered: Unanswered::default(),
             witness: Witness::load(store.clone(), anchor.checkpoint.slot)?,
             reported: root.clone(),
             unsettled: VecDeque::new(),
@@ -321,6 +324,7 @@ impl Replica {
         if self.stale {
             self.review()?;
         }
+        self.answer_held();
         self.forward();
         self.out.extend(self.disk.flush().map(Output::Write));
         Ok(())
@@ -336,7 +340,10 @@ impl Machine for Replica {
 
     fn deadline(&self) -> Time {
         let settle = (!self.unsettled.is_empty()).then_some(self.now);
-        settle.into_iter().chain(self.forwarding_due()).fold(self.next_review(), Time::min)
+        [settle, self.answer_due(), self.forwarding_due()]
+            .into_iter()
+            .flatten()
+            .fold(self.next_review(), Time::min)
     }
 
     fn status(&self) -> Status {

@@ -2,7 +2,7 @@
 //!
 //! Clients reach every node at once and without loss. They verify each receipt from the genesis.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use tessel_ledger::{Refusal, State};
@@ -57,6 +57,8 @@ pub struct Desk {
     height: Height,
     slot: Slot,
     state: State,
+    /// As in the API, a row hears of no block until the replica has answered its submission.
+    submitted: BTreeSet<u32>,
     waiting: BTreeMap<TransferId, Vec<u32>>,
 }
 
@@ -69,7 +71,7 @@ enum Finding {
 impl Desk {
     pub fn new(tip: Option<&Header>, state: State) -> Self {
         let (height, slot) = tip.map(|tip| (tip.height, tip.slot)).unwrap_or_default();
-        Self { height, slot, state, waiting: BTreeMap::new() }
+        Self { height, slot, state, submitted: BTreeSet::new(), waiting: BTreeMap::new() }
     }
 
     fn advance(&mut self, tip: &Header, state: &State) {
@@ -164,8 +166,7 @@ impl Simulation<'_> {
         };
         match verified {
             Ok(verified) => {
-                let waiting = process.desk.waiting.entry(transfer.id()).or_default();
-                waiting.extend((!waiting.contains(&row)).then_some(row));
+                process.desk.submitted.insert(row);
                 self.deliver(at, Input::Submit { ticket: row.into(), transfers: vec![verified] });
             }
             Err(_) if process.backlog.is_some() => {}
@@ -182,7 +183,8 @@ impl Simulation<'_> {
 
     /// Every client that waits at this desk loses its connection.
     pub(super) fn hang_up(&mut self, node: ValidatorId, desk: &mut Desk) {
-        std::mem::take(&mut desk.waiting).into_values().flatten().for_each(|row| self.reply(row, node, None));
+        let waiting = std::mem::take(&mut desk.waiting).into_values().flatten();
+        waiting.chain(std::mem::take(&mut desk.submitted)).for_each(|row| self.reply(row, node, None));
     }
 
     /// Passes on whatever in an output concerns clients.
@@ -191,10 +193,7 @@ impl Simulation<'_> {
         let (me, Some(process)) = (node.instance.validator, &mut node.process) else { return };
         let desk = &mut process.desk;
         match news {
-            Output::Admitted { ticket, results } => match results[..] {
-                [Err(refusal)] => self.refuse(at, self.transfer(ticket as u32).id(), refusal),
-                _ => self.reply(ticket as u32, me, Some(Reply::Pending)),
-            },
+            Output::Admitted { ticket, results } => self.admitted(at, me, ticket as u32, &results),
             Output::Finalized(block) => {
                 desk.advance(&block.proof.header, &block.state);
                 let paid = desk.waiting.extract_if(.., |id, _| block.transfers.position(id).is_some());
@@ -211,6 +210,18 @@ impl Simulation<'_> {
                 waiting.into_iter().for_each(|id| self.refuse(at, id, Refusal::Halted));
             }
             _ => {}
+        }
+    }
+
+    fn admitted(&mut self, at: Place, me: ValidatorId, row: u32, results: &[Result<(), Refusal>]) {
+        let id = self.transfer(row).id();
+        let Some(process) = self.node(at).and_then(|node| node.process.as_mut()) else { return };
+        process.desk.submitted.remove(&row);
+        let waiting = process.desk.waiting.entry(id).or_default();
+        waiting.extend((!waiting.contains(&row)).then_some(row));
+        match *results {
+            [Err(refusal)] => self.refuse(at, id, refusal),
+            _ => self.reply(row, me, Some(Reply::Pending)),
         }
     }
 

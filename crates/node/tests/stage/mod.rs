@@ -128,7 +128,10 @@ impl Core {
         match (&mut self.queue, input) {
             (Some(queue), input) => queue.push(input),
             (None, Input::Submit { ticket, transfers }) => {
-                let admit = |transfer| self.pool.admit(transfer, Origin::Client, Time(0));
+                let refusal = self.status.phase.refusal();
+                let admit = |transfer| {
+                    refusal.map_or_else(|| self.pool.admit(transfer, Origin::Client, Time(0)), Err)
+                };
                 let results = transfers.into_iter().map(admit).collect();
                 self.output(Output::Admitted { ticket, results });
             }

@@ -147,7 +147,7 @@ impl Input {
         // A stream is slowed down instead of refused for its rate, so the point is taken on credit.
         self.caller.charge(1);
         let signed = extract::parse(text)?;
-        api.check_serving()?;
+        api.check_not_halted()?;
         api.intake.push(signed, self.sender.waiter(self.next_line)?);
         Ok(())
     }

@@ -125,7 +125,7 @@ async fn submit_and_wait(
     transfers: Vec<SignedTransfer>,
     wait: Duration,
 ) -> Result<Vec<Letter>, Rejection> {
-    api.check_serving()?;
+    api.check_not_halted()?;
     caller.spend(transfers.len() as u32)?;
     let (start, (sender, mut mailbox)) = (Instant::now(), mailbox::open(caller));
     let submit = |(line, signed)| match sender.waiter(line) {
