@@ -90,7 +90,7 @@ fn the_page_shows_a_small_chain_and_looks_things_up() {
     stage.core().set_clock(stage.chain.start_of(Slot(27)));
     assert!(browse(&stage, "", "page-stalled", "1320,900").contains("Nothing has been final for 7 slots"));
     stage.core().enter(Phase::CatchingUp);
-    assert!(browse(&stage, "", "page-behind", "1320,900").contains("takes no transfers yet"));
+    assert!(browse(&stage, "", "page-behind", "1320,900").contains("answers for no transfers yet"));
 }
 
 #[test]

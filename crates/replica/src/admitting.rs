@@ -2,8 +2,8 @@
 //!
 //! A node that is behind cannot tell a client anything: the transfer may be final already, or its
 //! sender may have been paid since. But a refusal sends the client away for a while, and every
-//! later nonce of its wallet waits too. So the node holds back its answer,
-//! until it has caught up or a slot has passed.
+//! later nonce of its wallet waits too. So the node forwards what it can at once, and holds back
+//! only its answer, until it has caught up or a slot has passed.
 
 use std::collections::VecDeque;
 
@@ -36,6 +36,8 @@ impl Replica {
         if !behind || transfers.is_empty() || self.unanswered.transfers + transfers.len() > HELD {
             return self.answer(ticket, transfers);
         }
+        // These verdicts come from an old state, so nobody hears them.
+        transfers.iter().for_each(|transfer| _ = self.admit(transfer.clone()));
         self.unanswered.transfers += transfers.len();
         self.unanswered.submissions.push_back(Submission { ticket, transfers, came: self.now });
     }

@@ -177,6 +177,26 @@ fn a_node_that_is_catching_up_gives_proofs_but_nothing_stale() {
 }
 
 #[test]
+fn a_transfer_that_the_core_holds_while_it_catches_up_gets_its_receipt() {
+    let stage = stage();
+    let signed = stage.payment(0, 0);
+    stage.core().enter(Phase::CatchingUp);
+    stage.core().queue = Some(Vec::new());
+    stage.run(async {
+        let catch_up = async {
+            until(async || stage.core().queue.as_ref().is_some_and(|queue| !queue.is_empty())).await;
+            let mut core = stage.core();
+            core.receive(signed);
+            core.finalize();
+            core.enter(Phase::Running);
+            core.queue.take().unwrap().into_iter().for_each(|input| core.handle(input));
+        };
+        let (outcome, ()) = tokio::join!(stage.client.submit(&signed, Duration::from_secs(60)), catch_up);
+        assert_eq!(word(outcome), "finalized");
+    });
+}
+
+#[test]
 fn a_node_that_is_behind_does_not_tell_a_follower_how_far_the_chain_is() {
     let stage = stage();
     let question = tessel_replica::Request::Standing { nonce: 1, asked: stage.chain.start_of(Slot(0)) };

@@ -57,7 +57,7 @@ function noticeFor(status) {
   const behind = status.slot - status.finalized.slot;
   if (status.phase === "halted") return "";
   if (status.phase === "waiting") return `This validator is not voting: ${status.detail}.`;
-  if (status.phase !== "running") return `This node takes no transfers yet: ${status.detail}.`;
+  if (status.phase !== "running") return `This node answers for no transfers yet: ${status.detail}.`;
   if (behind > STALL_SLOTS) {
     return `Nothing has been final for ${count(behind)} slots. This node is cut off, or the chain has stalled.`;
   }

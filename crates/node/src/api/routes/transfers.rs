@@ -29,7 +29,8 @@ const MAX_BATCH_BYTES: usize = 1_000_000;
 /// Submit a transfer, and wait for its receipt.
 ///
 /// Sending the same transfer again is always safe: it is paid once, and if it is already final the
-/// answer is its receipt. The wait is 30 s unless `wait_ms` says otherwise.
+/// answer is its receipt. The wait is 30 s unless `wait_ms` says otherwise. A node that is
+/// behind passes the transfer on, and answers once it has caught up, or with `catching_up` after a slot.
 #[utoipa::path(post, path = "/v1/transfers", tag = "transfers", params(Wait), request_body = SignedTransfer,
     responses(
         (status = OK, body = TransferStatus, description = "Finalized, with the receipt."),
