@@ -23,6 +23,11 @@ impl Chunk {
         summary.accounts.div_ceil(ACCOUNTS)
     }
 
+    /// About how long the largest chunk of this state is.
+    pub fn most_bytes(summary: &StateSummary) -> u64 {
+        u64::from(summary.accounts.min(ACCOUNTS)) * size_of::<Account>() as u64
+    }
+
     pub fn verify(&self, summary: &StateSummary) -> bool {
         let count = Self::count(summary);
         self.index < count

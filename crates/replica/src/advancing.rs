@@ -13,7 +13,7 @@ use crate::job::Task;
 use crate::replica::Step;
 use crate::{Durable, Event, FinalBlock, Output, Replica};
 
-/// Final headers further ahead of the root than this are left to the store.
+/// Final headers that are further than this from both the root and the anchor are left to the store.
 const WINDOW: u32 = 256;
 /// A block that has not been justified, or linked, within so many slots is dropped.
 pub(crate) const PATIENCE: u32 = 8;
@@ -69,10 +69,11 @@ impl Replica {
 
     /// Drops the branches that the anchor has left behind.
     fn drop_abandoned(&mut self) {
-        let (anchor, horizon) = (self.blocks.anchor.checkpoint, self.blocks.root.height() + WINDOW);
+        let anchor = self.blocks.anchor.checkpoint;
+        let between = self.blocks.root.height() + WINDOW + 1..self.blocks.anchor.height() - WINDOW;
         let mut alive = vec![anchor];
         self.blocks.tree.retain(|&checkpoint, block| match block.place {
-            Place::Final => block.header.height <= horizon,
+            Place::Final => !between.contains(&block.header.height),
             Place::Loose => checkpoint.slot > anchor.slot,
             Place::Linked | Place::Justified => {
                 let descends = alive.contains(&block.header.parent);

@@ -13,7 +13,7 @@ use tessel_protocol::{SignedTransfer, Slot, Time, ValidatorId, Verified};
 use crate::blocks::{Block, Stage};
 use crate::job::Task;
 use crate::replica::Step;
-use crate::{Message, Recipients, Replica};
+use crate::{Message, Phase, Recipients, Replica};
 
 /// How long into a slot to send again what its block left out, and then all that is not justified.
 const RENEW_MS: [u64; 2] = [1_000, 2_600];
@@ -118,6 +118,10 @@ impl Replica {
 
     /// Queues a peer's transfers. Without room it gives no acknowledgment, and the peer sends them again.
     pub(crate) fn on_transfers(&mut self, from: ValidatorId, batch: u32, transfers: &[SignedTransfer]) {
+        // A node that is behind will not propose, and cannot even tell which of them are final already.
+        if self.phase() == Phase::CatchingUp {
+            return;
+        }
         let forwarding = &mut self.forwarding;
         let allowance = if forwarding.queued < QUEUED / 2 { QUEUED_PER_PEER } else { QUEUED_WHEN_BUSY };
         let queued = forwarding.unchecked.get(&from).map_or(0, VecDeque::len);

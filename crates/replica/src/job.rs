@@ -5,10 +5,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tessel_ledger::{Chunk, Draft, Executed, State};
 use tessel_network::shards::{self, Gathered, Shard};
-use tessel_protocol::{Body, Certificate, Chain, Checkpoint, Header, PartRef, SignedTransfer, Slot};
+use tessel_protocol::{Body, Chain, Checkpoint, Header, PartRef, SignedTransfer, Slot};
 use tessel_protocol::{Time, ValidatorId, Verified};
 use tessel_store::{Store, StoreError};
 
+use crate::catching_up::{self, CheckedSegment};
 use crate::{Message, Request, Segment};
 
 pub struct Job {
@@ -138,15 +139,6 @@ pub(crate) struct Built {
     pub parts: Vec<(PartRef, Bytes)>,
 }
 
-/// A segment whose headers are well formed, and whose certificates are all verified.
-pub(crate) struct CheckedSegment {
-    pub headers: Vec<(Checkpoint, Arc<Header>)>,
-    pub certificates: Vec<Verified<Certificate>>,
-    /// Each with the commitments that its parts really have.
-    pub bodies: Vec<(Checkpoint, Vec<PartRef>, Body)>,
-    pub pruned: bool,
-}
-
 impl Job {
     /// Whether a slot is waiting for it.
     pub fn is_urgent(&self) -> bool {
@@ -164,7 +156,9 @@ impl Job {
             Task::Execute { body: parts, .. } | Task::Apply { parts, .. } => bytes(parts) / 4,
             Task::CheckTransfers { transfers, .. } => 25 * transfers.len() as u64,
             Task::CheckSegment { segment, .. } => {
-                1_600 * (segment.headers.len() + segment.certificates.len()) as u64
+                let certificates = (segment.headers.len() + segment.certificates.len()) as u64;
+                let bodies = segment.bodies.iter().map(|(_, body)| bytes(body)).sum::<u64>();
+                600 * certificates.min(1) + 1_000 * certificates + bodies / 300
             }
             Task::CheckChunk { .. } | Task::Serve { .. } => 2_000,
             Task::Restore { header, .. } => u64::from(header.state.accounts) / 2,
@@ -219,7 +213,7 @@ impl Job {
                 Outcome::Transfers(senders.into_iter().zip(verified).collect())
             }
             Task::CheckSegment { from, segment } => {
-                Outcome::Segment { from, segment: check(chain, &segment) }
+                Outcome::Segment { from, segment: catching_up::check(chain, segment) }
             }
             Task::CheckChunk { from, header, chunk } => {
                 Outcome::Chunk { from, chunk: chunk.verify(&header.state).then_some(chunk), header }
@@ -237,22 +231,4 @@ impl Job {
 
 fn apply(chain: &Chain, mut draft: Box<Draft>, parts: &[Bytes]) -> Option<Box<Draft>> {
     parts.iter().try_for_each(|part| draft.apply(part, chain)).is_ok().then_some(draft)
-}
-
-fn check(chain: &Chain, segment: &Segment) -> Option<CheckedSegment> {
-    let carried = segment.headers.iter().filter_map(|header| header.parent_certificate.as_ref());
-    let verify = |certificate: &Certificate| certificate.clone().verify(chain).ok();
-    let header =
-        |header: &Header| header.is_well_formed(chain).then(|| (header.checkpoint(), header.clone().into()));
-    let body = |(checkpoint, body): &(Checkpoint, Body)| {
-        let sizes = body.iter().map(|part| PartRef { root: checkpoint.hash, bytes: part.len() as u32 });
-        PartRef::fit_a_block(&sizes.collect::<Vec<_>>())
-            .then(|| (*checkpoint, body.iter().map(|part| shards::commit(part)).collect(), body.clone()))
-    };
-    Some(CheckedSegment {
-        headers: segment.headers.iter().map(header).collect::<Option<_>>()?,
-        certificates: carried.chain(&segment.certificates).map(verify).collect::<Option<_>>()?,
-        bodies: segment.bodies.iter().map(body).collect::<Option<_>>()?,
-        pruned: segment.pruned,
-    })
 }

@@ -60,7 +60,7 @@ pub struct Best {
     pub finalized: Option<Certificate>,
 }
 
-#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Request {
     /// Answered by [`Message::Standing`].
     Standing { nonce: u64, asked: Time },
@@ -76,6 +76,8 @@ pub enum Request {
     Fork,
     /// Answered by a [`Message::Shard`] for each of these that the peer relayed, or gave the asker to relay.
     Shards { slot: Slot, part: PartRef, indices: Vec<u16> },
+    /// Answered by a [`Message::Segment`] with as many of these bodies as the peer has, from the first on.
+    Bodies(Vec<Checkpoint>),
 }
 
 /// How far a node is, and what it has found.
@@ -93,7 +95,7 @@ pub struct Standing {
 }
 
 /// What the asking node already has.
-#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ChainRequest {
     /// The slot of its last final header. A slot, since a height means nothing across a fork.
     pub anchored: Slot,
@@ -115,6 +117,8 @@ pub struct Segment {
     pub bodies: Vec<(Checkpoint, Body)>,
     /// The sender no longer has the next body that was asked for.
     pub pruned: bool,
+    /// The sender is itself short of many bodies, so it should not be asked for them.
+    pub behind: bool,
 }
 
 impl Message {

@@ -63,6 +63,8 @@ pub struct Replica {
     pub(crate) mending: Mending,
     pub(crate) ahead: Option<Ahead>,
     pub(crate) catch_up: CatchUp,
+    /// The peers whose requests are being answered from the store.
+    pub(crate) serving: Vec<ValidatorId>,
     pub(crate) forwarding: Forwarding,
 
     pub(crate) now: Time,
@@ -110,6 +112,7 @@ impl Replica {
             speed: Speed::default(),
             ahead: None,
             catch_up: CatchUp::default(),
+            serving: Vec::new(),
             forwarding: Forwarding::default(),
             now,
             entered: None,
@@ -278,7 +281,7 @@ impl Replica {
         (slot(&self.witness.best().justified), slot(&self.witness.best().finalized))
     }
 
-    fn trusts(&self, peer: ValidatorId) -> bool {
+    pub(crate) fn trusts(&self, peer: ValidatorId) -> bool {
         !self.distrusted.contains_key(&peer)
     }
 

@@ -2,22 +2,67 @@
 
 use std::sync::Arc;
 
-use tessel_protocol::{Certificate, Chain, Checkpoint, Header, Height, Slot, Time, Vote};
+use tessel_protocol::{Body, Certificate, Chain, Checkpoint, Header, Height, Slot, Time, ValidatorId, Vote};
 use tessel_store::{Store, StoreError};
 
-use crate::{Best, ChainRequest, Message, Request, Segment, Standing};
+use crate::job::Task;
+use crate::{Best, ChainRequest, Message, Recipients, Replica, Request, Segment, Standing};
 
 /// A segment ends at the first header after so many that has its own finalize certificate.
-const HEADERS: usize = 128;
+const HEADERS: usize = 512;
 /// It never has more than this, which with its bodies still fits one message.
 pub(crate) const MOST_HEADERS: usize = 1_024;
+pub(crate) const MOST_BODIES: usize = 128;
 const BODY_BYTES: u64 = 3_000_000;
+/// A peer that lacks more final bodies than this is sent them with the headers only if all fit. It
+/// polls many peers, and would get the same few from each.
+pub(crate) const NEAR: u32 = 4;
+/// The most unfinalized blocks that a request may list as held.
+pub(crate) const HELD_LISTED: usize = 16;
+const SERVED_AT_ONCE: usize = 4;
+/// A poll and a piece.
+const SERVED_TO_ONE: usize = 2;
 /// How far down from the highest certificate to look for a block that is held.
 const NEWEST: usize = 16;
+
+impl Replica {
+    /// Has a worker answer, for a few peers at a time. The others ask elsewhere.
+    pub(crate) fn serve_later(&mut self, to: ValidatorId, request: &Request) {
+        let has_room = self.serving.len() < SERVED_AT_ONCE
+            && self.serving.iter().filter(|&&peer| peer == to).count() < SERVED_TO_ONE;
+        if has_room && !matches!(request, Request::Chain(request) if self.is_level_with(request)) {
+            self.serving.push(to);
+            self.work(Task::Serve { to, store: self.store.clone(), request: request.clone() });
+        }
+    }
+
+    /// Whether the store has nothing for this peer, as far as can be told without reading it.
+    fn is_level_with(&self, request: &ChainRequest) -> bool {
+        let head = self.blocks.head();
+        let holds_head = request.held.contains(&head);
+        // A block that this node voted for and gave up on is gone from memory, but not from the store.
+        let may_have = |block: Checkpoint| self.blocks.kept.contains(&block) || block.slot + 2 < self.slot();
+        request.anchored >= self.blocks.anchor.checkpoint.slot
+            && request.bodies_after.is_none_or(|after| after >= self.reported.height() || holds_head)
+            && (head.slot <= request.anchored || holds_head)
+            && !request.toward.is_some_and(may_have)
+    }
+
+    pub(crate) fn on_served(&mut self, to: ValidatorId, answer: Option<Message>) {
+        if let Some(position) = self.serving.iter().position(|&peer| peer == to) {
+            self.serving.remove(position);
+        }
+        if let Some(answer) = answer {
+            self.send(Recipients::One(to), answer);
+        }
+    }
+}
 
 /// Answers a request, unless there is nothing to say. Changes nothing.
 pub fn serve(store: &Store, chain: &Chain, request: &Request) -> Result<Option<Message>, StoreError> {
     Ok(match *request {
+        Request::Chain(ref request) if request.held.len() > HELD_LISTED => None,
+        Request::Bodies(ref blocks) => bodies(store, blocks)?.map(Message::Segment),
         Request::Chain(ref request) => segment(store, request)?.map(Message::Segment),
         Request::Chunk { height, index } => {
             store.snapshot_chunk(height, index)?.map(|chunk| Message::Chunk { height, chunk })
@@ -47,6 +92,7 @@ fn segment(store: &Store, request: &ChainRequest) -> Result<Option<Segment>, Sto
     let mut segment = Segment::default();
     let tip = store.anchored()?;
     let (tip_slot, tip_height) = tip.map_or((Slot(0), Height(0)), |tip| (tip.slot, tip.height));
+    segment.behind = tip_height > store.applied()?.map_or(Height(0), |applied| applied.height) + NEAR;
     let mut next = store.first_final_after(request.anchored)?;
     while let Some(header) = next.take().filter(|header| header.height <= tip_height) {
         let finalized = store.certificate_for(finalize(&header))?;
@@ -93,7 +139,7 @@ fn unfinalized(store: &Store, request: &ChainRequest, tip: Slot) -> Result<Vec<H
     Ok(branch)
 }
 
-/// Adds the bodies of the final blocks at `heights` and then of `branch`, as far as they fit.
+/// Adds the bodies of the final blocks at `heights` and then of `branch`, as far as they fit. See [`NEAR`].
 fn add_bodies(
     store: &Store,
     request: &ChainRequest,
@@ -114,16 +160,42 @@ fn add_bodies(
         return Ok(());
     }
     let finals = (first.0..=heights.end().0).map(|height| store.final_header(Height(height)));
-    let mut bytes = 0;
-    for header in finals.chain(branch.iter().map(|header| Ok(Some(header.clone())))).take(HEADERS) {
-        let Some(header) = header? else { break };
-        let checkpoint = header.checkpoint();
-        bytes += header.body_bytes();
-        let body = if bytes <= BODY_BYTES { store.body(&checkpoint)? } else { None };
-        let Some(body) = body else { break };
-        segment.bodies.push((checkpoint, body));
+    let headers = finals.chain(branch.iter().map(|header| Ok(Some(header.clone()))));
+    let fitting = fitting(headers)?;
+    let lacked = (heights.end().0 + 1).saturating_sub(first.0);
+    if lacked <= NEAR || lacked as usize <= fitting.len() {
+        segment.bodies = read_bodies(store, fitting)?;
     }
     Ok(())
+}
+
+/// Answers [`Request::Bodies`].
+fn bodies(store: &Store, blocks: &[Checkpoint]) -> Result<Option<Segment>, StoreError> {
+    let Some(first) = blocks.first().map(|first| store.header(&first.hash)).transpose()?.flatten() else {
+        return Ok(None);
+    };
+    let bodies = read_bodies(store, fitting(blocks.iter().map(|block| store.header(&block.hash)))?)?;
+    let pruned = bodies.is_empty() && first.height < store.history_start()?;
+    Ok((pruned || !bodies.is_empty()).then(|| Segment { bodies, pruned, ..Segment::default() }))
+}
+
+/// The first of these blocks whose bodies fit one segment.
+fn fitting(
+    headers: impl Iterator<Item = Result<Option<Header>, StoreError>>,
+) -> Result<Vec<Checkpoint>, StoreError> {
+    let (mut blocks, mut bytes) = (Vec::new(), 0);
+    for header in headers.take(MOST_BODIES) {
+        let Some(header) = header?.filter(|header| bytes + header.body_bytes() <= BODY_BYTES) else { break };
+        bytes += header.body_bytes();
+        blocks.push(header.checkpoint());
+    }
+    Ok(blocks)
+}
+
+/// The bodies of these blocks, up to the first that is missing.
+fn read_bodies(store: &Store, blocks: Vec<Checkpoint>) -> Result<Vec<(Checkpoint, Body)>, StoreError> {
+    let read = |block| store.body(&block).map(|body| Some((block, body?))).transpose();
+    blocks.into_iter().map_while(read).collect()
 }
 
 fn finalize(header: &Header) -> Vote {

@@ -62,7 +62,7 @@ pub fn message(input: &[u8]) -> bool {
             segment.headers.iter().for_each(|header| {
                 _ = header.is_well_formed(chain) && header.extends(segment.headers.first())
             });
-            segment.certificates.into_iter().for_each(|certificate| drop(certificate.verify(chain)));
+            drop(tessel_protocol::Certificate::verify_all(segment.certificates, chain));
         }
         Message::Chunk { chunk, .. } => {
             let summary = SAMPLE.blocks[0].state.summary();
@@ -75,10 +75,16 @@ pub fn message(input: &[u8]) -> bool {
     true
 }
 
-pub fn requests() -> [Request; 3] {
+pub fn requests() -> [Request; 4] {
     let chain =
         ChainRequest { anchored: Slot(0), bodies_after: Some(Height(0)), held: Vec::new(), toward: None };
-    [Request::Chain(chain), Request::Chunk { height: Height(1), index: 0 }, Request::Offence { charge: 1 }]
+    let bodies = Request::Bodies(SAMPLE.blocks.iter().map(|block| block.proof.header.checkpoint()).collect());
+    [
+        Request::Chain(chain),
+        Request::Chunk { height: Height(1), index: 0 },
+        Request::Offence { charge: 1 },
+        bodies,
+    ]
 }
 
 /// What a healthy run never sends.

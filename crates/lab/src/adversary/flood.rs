@@ -23,6 +23,7 @@ impl Tactic for Flood {
             ChainRequest { anchored: Slot(0), bodies_after: Some(Height(0)), held: Vec::new(), toward: None };
         let requests = [
             Request::Chain(everything),
+            Request::Bodies(vec![status.finalized; 32]),
             Request::Chunk {
                 height: status.height - status.height.0 % tessel_store::SNAPSHOT_INTERVAL,
                 index: 0,

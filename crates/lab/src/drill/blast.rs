@@ -44,9 +44,18 @@ pub fn start(site: &Site, config: &Config, me: ValidatorId) -> Result<()> {
 
 fn frames(chain: &Chain, me: ValidatorId) -> Vec<bytes::Bytes> {
     let noise = |bytes| rand::random_iter().take(bytes).collect::<Vec<u8>>();
-    let history =
-        ChainRequest { anchored: Slot(0), bodies_after: Some(Height(0)), held: Vec::new(), toward: None };
-    let requests = [Request::Chain(history), Request::Standing { nonce: rand::random(), asked: Time(0) }];
+    let history = |after| {
+        Request::Chain(ChainRequest {
+            anchored: Slot(0),
+            bodies_after: Some(after),
+            held: Vec::new(),
+            toward: None,
+        })
+    };
+    // Only one who is nearly level is sent full bodies with the headers, so it also guesses the height.
+    let recent = Height(chain.slot_at(clock::now()).0) - rand::random_range(3..8);
+    let standing = Request::Standing { nonce: rand::random(), asked: Time(0) };
+    let requests = [history(recent), history(Height(0)), standing];
     let (_, invented) = shards::encode(chain, chain.slot_at(clock::now()), me, &noise(10_000));
     let shards = invented.into_iter().take(16).map(|(_, shard)| Message::Shard(shard));
     let messages = requests.into_iter().map(Message::Ask).chain(shards);

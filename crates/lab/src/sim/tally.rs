@@ -82,6 +82,7 @@ fn of_message(message: &Message) -> Option<&'static str> {
         Message::Ask(Request::Shards { .. }) => "asks for lost shards",
         Message::Ask(Request::Offence { .. }) => "asks for evidence",
         Message::Segment(segment) if segment.pruned => "lacks a body that is asked for",
+        Message::Segment(segment) if segment.headers.is_empty() => "serves bodies alone",
         Message::Segment(_) => "serves blocks",
         Message::Chunk { .. } => "serves a snapshot",
         _ => return None,

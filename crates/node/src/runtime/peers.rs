@@ -68,7 +68,7 @@ impl Peers {
 
     /// A request for history is a few bytes, and its answer megabytes from the disk.
     pub fn heeds(&self, from: ValidatorId, message: &Message) -> bool {
-        !matches!(message, Message::Ask(Request::Chain(_) | Request::Chunk { .. }))
+        !matches!(message, Message::Ask(Request::Chain(_) | Request::Chunk { .. } | Request::Bodies(_)))
             || self.transport.may_answer(from)
     }
 

@@ -98,7 +98,7 @@ fn reaches(recipients: &Recipients, validator: ValidatorId) -> bool {
 
 /// Mostly short, and now and then longer than one answer to a peer that is catching up.
 fn length() -> impl Strategy<Value = usize> {
-    prop_oneof![10 => 1..6usize, 4 => 6..30usize, 1 => 130..200usize]
+    prop_oneof![10 => 1..6usize, 4 => 6..30usize, 1 => 130..200usize, 1 => 750..800usize]
 }
 
 /// The old disk may have lost a finalize vote for the last justified block. A link from the last

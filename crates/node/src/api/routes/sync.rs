@@ -11,7 +11,7 @@ use tessel_replica::{Phase, Request};
 use super::{Called, Shared};
 use crate::api::{Rejection, extract};
 
-const MAX_REQUEST_BYTES: usize = 4_096;
+const MAX_REQUEST_BYTES: usize = 8_192;
 
 /// For followers: one request for certificates, headers, a block or a piece of a snapshot.
 ///

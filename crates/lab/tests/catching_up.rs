@@ -1,0 +1,55 @@
+//! Validators that are far behind catch up in few round trips, and keep no client waiting meanwhile.
+
+use std::path::Path;
+
+use rayon::prelude::*;
+use tessel_lab::report::Report;
+use tessel_lab::scenario::Scenario;
+use tessel_lab::sim::{self, Funds};
+
+/// Simulates a scenario in which every promise must hold, and every one of these branches be reached.
+/// Also says whether a peer was distrusted.
+fn simulate(scenario: &Scenario, seed: u64, branches: &[&str]) -> (Report, bool) {
+    let funds = Funds::new(scenario.funded_wallets()).unwrap();
+    let run = sim::run(scenario, seed, &funds, None).unwrap();
+    let report = Report::new(&run.scenario, &run.chain, &run.record, &run.check());
+    assert_eq!(report.violations, [], "seed {seed}");
+    for branch in branches {
+        assert!(run.tally.branches.contains_key(branch), "seed {seed} never {branch}");
+    }
+    (report, run.tally.branches.contains_key("distrusts a peer"))
+}
+
+#[test]
+fn a_third_that_is_300_blocks_behind_on_slow_links_finalizes_within_five_slots() {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/far-behind");
+    let (report, distrusted) =
+        simulate(&Scenario::read(&folder).unwrap(), 1, &["takes up a snapshot", "serves bodies alone"]);
+    assert!(!distrusted, "a late answer was taken for a lie");
+    assert!(matches!(report.recoveries_ms[..], [ms] if ms <= 20_000), "{:?}", report.recoveries_ms);
+}
+
+/// The first returns by blocks, and the second by a snapshot of seven chunks and the blocks after it.
+#[test]
+fn pieces_that_are_false_or_never_come_are_fetched_elsewhere() {
+    let scenario = r#"{"validators": 22, "duration_s": 190, "slot_ms": 1000, "network": "world",
+        "load": {"per_second": 500, "wallets": 100000}, "expect": {"snapshot_taken": [21], "voting_at_end": [20, 21]},
+        "byzantine": [{"validators": [1, 4, 7, 10], "behaviour": "false_history"}, {"validators": [13], "behaviour": "silent"}],
+        "faults": [{"at_s": 1, "do": "kill", "validators": [20, 21]},
+            {"at_s": 110, "do": "restart", "validators": [20]}, {"at_s": 175, "do": "restart", "validators": [21]}]}"#;
+    let scenario = serde_json::from_str(scenario).unwrap();
+    let run = |seed| simulate(&scenario, seed, &["serves bodies alone"]).1;
+    assert!((0..3).into_par_iter().map(run).filter(|&caught| caught).count() > 0, "no liar was caught");
+}
+
+/// Every transfer is in the next block. A refusal would cost a slot more, for the wallet's later nonces too.
+#[test]
+fn validators_that_are_catching_up_hold_no_transfer_up() {
+    let scenario = r#"{"validators": 10, "duration_s": 120, "network": "world", "slowdown": 40,
+        "load": {"per_second": 200, "wallets": 1000}, "phases": [{"name": "back", "at_s": 90}],
+        "faults": [{"at_s": 10, "do": "kill", "validators": ["0-2"]}, {"at_s": 90, "do": "restart", "validators": ["0-2"]}]}"#;
+    let (report, _) = simulate(&serde_json::from_str(scenario).unwrap(), 1, &[]);
+    let (rejoin_ms, wait_ms) = (report.rejoin_ms.p50, report.phases[0].figures.wait_ms.p99);
+    assert!(rejoin_ms > 16_000, "they were behind for only {rejoin_ms} ms");
+    assert!(wait_ms < 6_000, "the p99 wait was {wait_ms} ms");
+}

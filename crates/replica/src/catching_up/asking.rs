@@ -1,0 +1,138 @@
+//! Whom to ask, which answers are welcome, and how long to wait for one.
+
+use std::collections::VecDeque;
+
+use tessel_protocol::{Chain, Time, ValidatorId};
+
+use crate::{Replica, Request};
+
+/// Answers are taken only to the last so many requests.
+const REMEMBERED: usize = 96;
+/// A request, or a peer's help, counts for so many slots.
+const REMEMBERED_SLOTS: u64 = 8;
+/// While so many answers are being checked, further ones are dropped.
+const CHECKED_AT_ONCE: usize = 16;
+/// The wait for a piece is half as long again as the median of so many answers took, plus some
+/// slack, up to a limit. A median, so that a few peers cannot stretch it by dawdling.
+const TIMED: usize = 7;
+const SLACK_MS: u64 = 500;
+const LONGEST_WAIT_MS: u64 = 8_000;
+/// A piece goes to the best of so many peers that have helped, and of so many drawn at random.
+const HELPERS: usize = 32;
+const STRANGERS: usize = 16;
+
+struct Asked {
+    peer: ValidatorId,
+    request: Request,
+    at: Time,
+    /// Its answer is here, and is being checked.
+    answered: bool,
+}
+
+impl Asked {
+    fn is_poll(&self) -> bool {
+        matches!(self.request, Request::Chain(_))
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Asking {
+    /// All three are newest first.
+    asked: VecDeque<Asked>,
+    answer_ms: VecDeque<u64>,
+    /// Peers that had something to give, and when.
+    helpers: VecDeque<(ValidatorId, Time)>,
+}
+
+impl Asking {
+    /// The request that a peer's message answers, if `fits` accepts any. [`Self::finish`] must follow.
+    pub fn answered(
+        &mut self,
+        peer: ValidatorId,
+        now: Time,
+        fits: impl Fn(&Request) -> bool,
+    ) -> Option<Request> {
+        let position =
+            self.asked.iter().position(|it| it.peer == peer && !it.answered && fits(&it.request))?;
+        self.answer_ms.truncate(TIMED - 1);
+        self.answer_ms.push_front(now.since(self.asked[position].at));
+        self.forget_helper(peer);
+        self.helpers.truncate(HELPERS - 1);
+        self.helpers.push_front((peer, now));
+        // The answers to polls are all alike, so one at a time is enough.
+        if (self.asked[position].is_poll() && self.is_checking_a_poll())
+            || self.asked.iter().filter(|it| it.answered).count() >= CHECKED_AT_ONCE
+        {
+            self.asked.remove(position);
+            return None;
+        }
+        self.asked[position].answered = true;
+        Some(self.asked[position].request.clone())
+    }
+
+    /// A peer's answer has been checked.
+    pub fn finish(&mut self, peer: ValidatorId) {
+        let position = self.asked.iter().rposition(|it| it.peer == peer && it.answered);
+        position.and_then(|position| self.asked.remove(position));
+    }
+
+    pub fn forget_helper(&mut self, peer: ValidatorId) {
+        self.helpers.retain(|&(helper, _)| helper != peer);
+    }
+
+    pub fn is_checking_a_poll(&self) -> bool {
+        self.asked.iter().any(|it| it.answered && it.is_poll())
+    }
+
+    /// The pieces that are being checked, or are not yet overdue, and who was asked for each.
+    pub fn under_way(&self, chain: &Chain, now: Time) -> Vec<(ValidatorId, Request)> {
+        let mut times = Vec::from(self.answer_ms.clone());
+        times.sort_unstable();
+        let median = times.get(times.len() / 2).copied().unwrap_or_default();
+        let wait = (median * 3 / 2 + chain.scaled(SLACK_MS)).min(chain.scaled(LONGEST_WAIT_MS));
+        let pieces =
+            self.asked.iter().filter(|it| !it.is_poll() && (it.answered || now.0.abs_diff(it.at.0) < wait));
+        pieces.map(|it| (it.peer, it.request.clone())).collect()
+    }
+
+    fn pieces_owed_by(&self, peer: ValidatorId) -> usize {
+        self.asked.iter().filter(|it| it.peer == peer && !it.is_poll()).count()
+    }
+}
+
+fn is_recent(chain: &Chain, now: Time, at: Time) -> bool {
+    now.0.abs_diff(at.0) < REMEMBERED_SLOTS * chain.slot_ms()
+}
+
+impl Replica {
+    pub(super) fn fetch(&mut self, peer: ValidatorId, request: Request) {
+        let (asked, now) = (&mut self.catch_up.asking.asked, self.now);
+        let mut places = 1..REMEMBERED;
+        asked.retain(|it| it.answered || (is_recent(&self.chain, now, it.at) && places.next().is_some()));
+        asked.push_front(Asked { peer, request: request.clone(), at: now, answered: false });
+        self.ask(peer, request);
+    }
+
+    /// Of two peers, one that signed the highest certificate, and so is likely to be up and ahead.
+    pub(super) fn peer_to_poll(&mut self) -> Option<ValidatorId> {
+        // Not always, since a block can outlive its signers' copies on a node that fetched it.
+        let (peers, any) = (self.some_peers(2), self.random_below(4) == 0);
+        peers.into_iter().min_by_key(|&peer| !any && !self.signed_best(peer))
+    }
+
+    /// The best peer to ask for a piece. One that has left a piece unanswered comes last, and one that
+    /// has helped comes first, because a wrong choice costs more than a round trip.
+    pub(super) fn supplier(&mut self, busy: &[ValidatorId]) -> Option<ValidatorId> {
+        let mut strangers = self.some_peers(busy.len() + STRANGERS);
+        strangers.sort_by_key(|&peer| !self.signed_best(peer));
+        let asking = &self.catch_up.asking;
+        let helpers = asking.helpers.iter().filter(|&&(_, at)| is_recent(&self.chain, self.now, at));
+        let peers = helpers.map(|&(helper, _)| helper).chain(strangers);
+        let idle = peers.filter(|peer| !busy.contains(peer) && self.trusts(*peer));
+        idle.min_by_key(|&peer| asking.pieces_owed_by(peer))
+    }
+
+    fn signed_best(&self, peer: ValidatorId) -> bool {
+        self.witness.best().justified.as_ref().is_some_and(|best| best.signers.contains(peer))
+    }
+}

@@ -1,0 +1,166 @@
+//! Taking in a stretch of the chain: what is new in it is checked by a worker, and then kept.
+
+use std::sync::Arc;
+
+use tessel_network::shards;
+use tessel_protocol::{Body, Certificate, Chain, Checkpoint, Header, PartRef, Slot, ValidatorId, Verified};
+use tessel_store::StoreError;
+
+use super::pieces::snapshot_before;
+use crate::blocks::Place;
+use crate::job::Task;
+use crate::replica::Step;
+use crate::serve::{MOST_BODIES, MOST_HEADERS};
+use crate::{ChainRequest, Replica, Request, Segment};
+
+/// Of the blocks that a snapshot will cover, one in so many keeps its own finalize certificate. This
+/// node will give no receipts from them, and they are final through their descendants (S4).
+const THINNED: u32 = 16;
+
+/// A segment whose headers are well formed, and whose certificates are all verified.
+pub(crate) struct CheckedSegment {
+    headers: Vec<(Checkpoint, Arc<Header>)>,
+    certificates: Vec<Verified<Certificate>>,
+    /// Each with the commitments that its parts really have.
+    bodies: Vec<(Checkpoint, Vec<PartRef>, Body)>,
+}
+
+impl Replica {
+    pub(crate) fn on_segment(&mut self, from: ValidatorId, segment: &Segment) -> Step {
+        if segment.headers.len() > MOST_HEADERS
+            || segment.bodies.len() > MOST_BODIES
+            || segment.certificates.len() > segment.headers.len() + 2
+        {
+            return self.distrust(from);
+        }
+        let asking = &mut self.catch_up.asking;
+        let request = asking.answered(from, self.now, |request| answers(segment, request));
+        if segment.pruned || segment.behind {
+            asking.forget_helper(from);
+        }
+        let Some(request) = request else { return Ok(()) };
+        let (after, first_body) = match &request {
+            Request::Chain(request) => (request.anchored, None),
+            Request::Bodies(blocks) => (self.blocks.anchor.checkpoint.slot, blocks.first()),
+            _ => Default::default(),
+        };
+        if segment.pruned {
+            self.on_denied(first_body);
+        }
+        let segment = self.news_in(segment, after)?;
+        self.work(Task::CheckSegment { from, segment });
+        Ok(())
+    }
+
+    /// On slow links many polls are out before the first answer is in, and all the answers are
+    /// alike. Only what is new in one is worth checking.
+    fn news_in(&self, segment: &Segment, after: Slot) -> Result<Segment, StoreError> {
+        let after = after.max(self.shared_with(segment)?);
+        let is_known = |certificate: &Certificate| self.witness.get(&certificate.vote).is_some();
+        let headers = segment.headers.iter().filter(|header| header.slot > after).filter(|header| {
+            !self.blocks.tree.contains_key(&header.checkpoint())
+                || !header.parent_certificate.iter().all(is_known)
+        });
+        let certificates =
+            segment.certificates.iter().filter(|it| it.vote.target().slot > after && !is_known(it));
+        let (skipped, mut places) = (self.skipped_in(segment), (0..THINNED).cycle());
+        let certificates = certificates.filter(|it| {
+            !it.vote.is_finalize() || it.vote.target().slot >= skipped || places.next() == Some(0)
+        });
+        let bodies = segment.bodies.iter().filter(|(checkpoint, _)| match self.blocks.tree.get(checkpoint) {
+            Some(block) => !block.is_whole(),
+            None => checkpoint.slot > self.blocks.anchor.checkpoint.slot,
+        });
+        Ok(Segment {
+            headers: headers.cloned().collect(),
+            certificates: certificates.cloned().collect(),
+            bodies: bodies.cloned().collect(),
+            ..Segment::default()
+        })
+    }
+
+    /// The slot before which a segment's blocks will be covered by a snapshot.
+    fn skipped_in(&self, Segment { headers, certificates, .. }: &Segment) -> Slot {
+        let finalized =
+            certificates.iter().filter(|it| it.vote.is_finalize()).map(|it| it.vote.target().slot).max();
+        let last = headers.iter().rfind(|header| Some(header.slot) <= finalized);
+        let snapshot =
+            last.map(|last| last.height).filter(|&last| self.would_skip_to(last)).map(snapshot_before);
+        headers.iter().find(|header| Some(header.height) == snapshot).map_or(Slot(0), |header| header.slot)
+    }
+
+    /// The slot up to which a segment repeats this node's final headers. One that is the same has the
+    /// same ancestors. If it differs, all of them are looked at, since they may prove a fork.
+    fn shared_with(&self, segment: &Segment) -> Result<Slot, StoreError> {
+        let anchor = self.blocks.anchor.checkpoint;
+        let Some(header) = segment.headers.iter().rfind(|header| header.slot <= anchor.slot) else {
+            return Ok(Slot(0));
+        };
+        let in_memory =
+            self.blocks.tree.get(&header.checkpoint()).is_some_and(|block| block.place == Place::Final);
+        let shared = in_memory || self.store.final_header(header.height)?.as_ref() == Some(header);
+        Ok(if shared { header.slot } else { Slot(0) })
+    }
+
+    pub(crate) fn on_checked_segment(&mut self, from: ValidatorId, segment: Option<CheckedSegment>) -> Step {
+        self.catch_up.asking.finish(from);
+        let Some(CheckedSegment { headers, certificates, bodies }) = segment else {
+            return self.distrust(from);
+        };
+        certificates.iter().try_for_each(|certificate| self.accept(certificate))?;
+        for (checkpoint, header) in headers {
+            if checkpoint.slot > self.blocks.anchor.checkpoint.slot
+                && self.witness.get(&header.link()).is_some()
+            {
+                self.catch_up.eager |= !self.blocks.tree.contains_key(&checkpoint);
+                self.blocks.insert(checkpoint, header);
+            }
+        }
+        for (checkpoint, parts, body) in bodies {
+            let Some(block) = self.blocks.tree.get_mut(&checkpoint).filter(|block| !block.is_whole()) else {
+                continue;
+            };
+            if block.header.parts != parts {
+                return self.distrust(from);
+            }
+            block.fill_all(body);
+            self.catch_up.eager = true;
+        }
+        Ok(())
+    }
+}
+
+/// Whether a segment could be the answer to a request.
+fn answers(Segment { headers, bodies, pruned, .. }: &Segment, request: &Request) -> bool {
+    match request {
+        // The headers are at most two runs, final and unfinalized, so only two carry old certificates.
+        Request::Chain(ChainRequest { anchored, bodies_after, .. }) => {
+            (!headers.is_empty() || bodies_after.is_some())
+                && headers.iter().filter(|header| header.parent.slot <= *anchored).count() <= 2
+        }
+        Request::Bodies(blocks) => {
+            headers.is_empty() && bodies.first().map_or(*pruned, |(first, _)| blocks.first() == Some(first))
+        }
+        _ => false,
+    }
+}
+
+/// All that can be checked of a segment by itself.
+pub(crate) fn check(
+    chain: &Chain,
+    Segment { headers, certificates, bodies, .. }: Segment,
+) -> Option<CheckedSegment> {
+    let carried = headers.iter().filter_map(|header| header.parent_certificate.clone());
+    let certificates = Certificate::verify_all(carried.chain(certificates).collect(), chain)?;
+    let header = |header: Header| header.is_well_formed(chain).then(|| (header.checkpoint(), header.into()));
+    let body = |(checkpoint, body): (Checkpoint, Body)| {
+        let sizes = body.iter().map(|part| PartRef { root: checkpoint.hash, bytes: part.len() as u32 });
+        PartRef::fit_a_block(&sizes.collect::<Vec<_>>())
+            .then(|| (checkpoint, body.iter().map(|part| shards::commit(part)).collect(), body))
+    };
+    Some(CheckedSegment {
+        headers: headers.into_iter().map(header).collect::<Option<_>>()?,
+        certificates,
+        bodies: bodies.into_iter().map(body).collect::<Option<_>>()?,
+    })
+}
