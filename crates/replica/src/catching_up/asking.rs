@@ -35,13 +35,19 @@ impl Asked {
     }
 }
 
+/// A peer that had something to give.
+struct Helper {
+    peer: ValidatorId,
+    at: Time,
+    answer_ms: u64,
+}
+
 #[derive(Default)]
 pub(super) struct Asking {
     /// All three are newest first.
     asked: VecDeque<Asked>,
     answer_ms: VecDeque<u64>,
-    /// Peers that had something to give, and when.
-    helpers: VecDeque<(ValidatorId, Time)>,
+    helpers: VecDeque<Helper>,
 }
 
 impl Asking {
@@ -54,11 +60,12 @@ impl Asking {
     ) -> Option<Request> {
         let position =
             self.asked.iter().position(|it| it.peer == peer && !it.answered && fits(&it.request))?;
+        let answer_ms = now.since(self.asked[position].at);
         self.answer_ms.truncate(TIMED - 1);
-        self.answer_ms.push_front(now.since(self.asked[position].at));
+        self.answer_ms.push_front(answer_ms);
         self.forget_helper(peer);
         self.helpers.truncate(HELPERS - 1);
-        self.helpers.push_front((peer, now));
+        self.helpers.push_front(Helper { peer, at: now, answer_ms });
         // The answers to polls are all alike, so one at a time is enough.
         if (self.asked[position].is_poll() && self.is_checking_a_poll())
             || self.asked.iter().filter(|it| it.answered).count() >= CHECKED_AT_ONCE
@@ -77,7 +84,7 @@ impl Asking {
     }
 
     pub fn forget_helper(&mut self, peer: ValidatorId) {
-        self.helpers.retain(|&(helper, _)| helper != peer);
+        self.helpers.retain(|helper| helper.peer != peer);
     }
 
     pub fn is_checking_a_poll(&self) -> bool {
@@ -120,14 +127,16 @@ impl Replica {
         peers.into_iter().min_by_key(|&peer| !any && !self.signed_best(peer))
     }
 
-    /// The best peer to ask for a piece. One that has left a piece unanswered comes last, and one that
-    /// has helped comes first, because a wrong choice costs more than a round trip.
+    /// The best peer to ask for a piece, since a wrong choice costs more than a round trip. Those who
+    /// have helped come first, the quickest before the rest, and those who left one unanswered last.
     pub(super) fn supplier(&mut self, busy: &[ValidatorId]) -> Option<ValidatorId> {
         let mut strangers = self.some_peers(busy.len() + STRANGERS);
         strangers.sort_by_key(|&peer| !self.signed_best(peer));
         let asking = &self.catch_up.asking;
-        let helpers = asking.helpers.iter().filter(|&&(_, at)| is_recent(&self.chain, self.now, at));
-        let peers = helpers.map(|&(helper, _)| helper).chain(strangers);
+        let mut helpers: Vec<_> =
+            asking.helpers.iter().filter(|helper| is_recent(&self.chain, self.now, helper.at)).collect();
+        helpers.sort_by_key(|helper| helper.answer_ms);
+        let peers = helpers.into_iter().map(|helper| helper.peer).chain(strangers);
         let idle = peers.filter(|peer| !busy.contains(peer) && self.trusts(*peer));
         idle.min_by_key(|&peer| asking.pieces_owed_by(peer))
     }

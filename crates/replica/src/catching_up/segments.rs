@@ -16,6 +16,8 @@ use crate::{ChainRequest, Replica, Request, Segment};
 /// Of the blocks that a snapshot will cover, one in so many keeps its own finalize certificate. This
 /// node will give no receipts from them, and they are final through their descendants (S4).
 const THINNED: u32 = 16;
+/// Certificates verified together. More would gain little, and a forger could waste them all.
+const BATCH: usize = 32;
 
 /// A segment whose headers are well formed, and whose certificates are all verified.
 pub(crate) struct CheckedSegment {
@@ -27,24 +29,21 @@ pub(crate) struct CheckedSegment {
 
 impl Replica {
     pub(crate) fn on_segment(&mut self, from: ValidatorId, segment: &Segment) -> Step {
-        if segment.headers.len() > MOST_HEADERS
-            || segment.bodies.len() > MOST_BODIES
-            || segment.certificates.len() > segment.headers.len() + 2
-        {
+        if !is_in_shape(segment) {
             return self.distrust(from);
         }
-        let asking = &mut self.catch_up.asking;
-        let request = asking.answered(from, self.now, |request| answers(segment, request));
-        if segment.pruned || segment.behind {
-            asking.forget_helper(from);
+        let request = self.catch_up.asking.answered(from, self.now, |request| answers(segment, request));
+        // One who gives a little at a time would otherwise be asked for the rest, and so set the pace.
+        let is_short = matches!(&request, Some(Request::Bodies(blocks)) if !blocks.iter().eq(segment.bodies.iter().map(|(block, _)| block)));
+        if is_short || segment.pruned || segment.behind {
+            self.catch_up.asking.forget_helper(from);
         }
-        let Some(request) = request else { return Ok(()) };
-        let (after, first_body) = match &request {
-            Request::Chain(request) => (request.anchored, None),
-            Request::Bodies(blocks) => (self.blocks.anchor.checkpoint.slot, blocks.first()),
-            _ => Default::default(),
+        let (after, asked_for_bodies, first_body) = match &request {
+            Some(Request::Chain(request)) => (request.anchored, request.bodies_after.is_some(), None),
+            Some(Request::Bodies(blocks)) => (self.blocks.anchor.checkpoint.slot, true, blocks.first()),
+            _ => return Ok(()),
         };
-        if segment.pruned {
+        if segment.pruned && asked_for_bodies {
             self.on_denied(first_body);
         }
         let segment = self.news_in(segment, after)?;
@@ -130,10 +129,19 @@ impl Replica {
     }
 }
 
+/// Whether an honest peer could have sent this. Its headers are at most two runs, the final and the
+/// unfinalized, so they cannot be padded with good certificates that are no news.
+fn is_in_shape(Segment { headers, certificates, bodies, .. }: &Segment) -> bool {
+    headers.len() <= MOST_HEADERS
+        && bodies.len() <= MOST_BODIES
+        && certificates.len() <= headers.len() + 2
+        && headers.chunk_by(|parent, child| child.parent == parent.checkpoint()).count() <= 2
+}
+
 /// Whether a segment could be the answer to a request.
 fn answers(Segment { headers, bodies, pruned, .. }: &Segment, request: &Request) -> bool {
     match request {
-        // The headers are at most two runs, final and unfinalized, so only two carry old certificates.
+        // Only the first header of each run follows one that the asker had.
         Request::Chain(ChainRequest { anchored, bodies_after, .. }) => {
             (!headers.is_empty() || bodies_after.is_some())
                 && headers.iter().filter(|header| header.parent.slot <= *anchored).count() <= 2
@@ -151,7 +159,9 @@ pub(crate) fn check(
     Segment { headers, certificates, bodies, .. }: Segment,
 ) -> Option<CheckedSegment> {
     let carried = headers.iter().filter_map(|header| header.parent_certificate.clone());
-    let certificates = Certificate::verify_all(carried.chain(certificates).collect(), chain)?;
+    let certificates: Vec<_> = carried.chain(certificates).collect();
+    let batches = certificates.chunks(BATCH).map(|batch| Certificate::verify_all(batch.to_vec(), chain));
+    let certificates = batches.collect::<Option<Vec<_>>>()?.concat();
     let header = |header: Header| header.is_well_formed(chain).then(|| (header.checkpoint(), header.into()));
     let body = |(checkpoint, body): (Checkpoint, Body)| {
         let sizes = body.iter().map(|part| PartRef { root: checkpoint.hash, bytes: part.len() as u32 });
