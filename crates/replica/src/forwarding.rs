@@ -4,7 +4,6 @@
 //! system. So it is spared what it does not need: transfers that are already in a block, and a
 //! datagram and a signature check for each one while there is still time to gather several.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use tessel_ledger::{Forward, Origin};
@@ -13,15 +12,11 @@ use tessel_protocol::{SignedTransfer, Slot, Time, ValidatorId, Verified};
 use crate::blocks::{Block, Stage};
 use crate::job::Task;
 use crate::replica::Step;
+use crate::unchecked::Unchecked;
 use crate::{Message, Phase, Recipients, Replica};
 
 /// How long into a slot to send again what its block left out, and then all that is not justified.
 const RENEW_MS: [u64; 2] = [1_000, 2_600];
-/// Forwarded transfers that wait for their signatures to be checked: from one peer, and in all.
-const QUEUED_PER_PEER: usize = 8_192;
-const QUEUED: usize = 65_536;
-/// Past half of that, a peer may only have so many, so that a flood leaves room for the rest.
-const QUEUED_WHEN_BUSY: usize = 32;
 const CHECKED_AT_ONCE: usize = 1_024;
 /// In the last so long before a slot, nothing waits for company.
 const HURRY_MS: u64 = 500;
@@ -36,8 +31,7 @@ const FORWARDED_SLOTS: u64 = 3;
 
 #[derive(Default)]
 pub struct Forwarding {
-    unchecked: BTreeMap<ValidatorId, VecDeque<SignedTransfer>>,
-    queued: usize,
+    unchecked: Unchecked,
     checking: bool,
     /// No transfers are sent, or checked, before these times.
     next_round: Time,
@@ -95,7 +89,7 @@ impl Replica {
         // Neither lies more than a slot ahead, unless the clock has jumped back.
         let rested = |until: Time| !(self.now + 1..self.now + self.chain.slot_ms()).contains(&until);
         let (sends, checks) = (rested(self.forwarding.next_round), rested(self.forwarding.next_check));
-        if checks || self.forwarding.queued >= ENOUGH_TO_CHECK {
+        if checks || self.forwarding.unchecked.len() >= ENOUGH_TO_CHECK {
             self.check_transfers();
         }
         let round = if sends { self.pool.forward(self.now) } else { Vec::new() };
@@ -119,43 +113,32 @@ impl Replica {
     /// Queues a peer's transfers. Without room it gives no acknowledgment, and the peer sends them again.
     pub(crate) fn on_transfers(&mut self, from: ValidatorId, batch: u32, transfers: &[SignedTransfer]) {
         // A node that is behind will not propose, and cannot even tell which of them are final already.
-        if self.phase() == Phase::CatchingUp {
+        if self.phase() == Phase::CatchingUp || !self.forwarding.unchecked.has_room(from, transfers.len()) {
             return;
         }
-        let forwarding = &mut self.forwarding;
-        let allowance = if forwarding.queued < QUEUED / 2 { QUEUED_PER_PEER } else { QUEUED_WHEN_BUSY };
-        let queued = forwarding.unchecked.get(&from).map_or(0, VecDeque::len);
-        if queued + transfers.len() <= allowance && forwarding.queued < QUEUED {
-            for signed in transfers {
-                let id = signed.transfer.id();
-                let held = self.pool.offer_again(&id, Origin::Peer(from), self.now).is_some();
-                let justified =
-                    self.blocks.ancestry(self.blocks.head()).filter_map(|(_, block)| block.executed());
-                let included = justified.take(2).any(|block| block.transfers.position(&id).is_some());
-                if !held && !included && self.pool.check(&signed.transfer).is_ok() {
-                    forwarding.unchecked.entry(from).or_default().push_back(*signed);
-                    forwarding.queued += 1;
-                }
+        for signed in transfers {
+            let id = signed.transfer.id();
+            let held = self.pool.offer_again(&id, Origin::Peer(from), self.now).is_some();
+            let justified =
+                self.blocks.ancestry(self.blocks.head()).filter_map(|(_, block)| block.executed());
+            let included = justified.take(2).any(|block| block.transfers.position(&id).is_some());
+            if !held
+                && !included
+                && let Ok((_, sender)) = self.pool.check(&signed.transfer)
+            {
+                self.forwarding.unchecked.push(from, signed.transfer.nonce - sender.nonce, *signed);
             }
-            self.send(Recipients::One(from), Message::Received { batch });
         }
+        self.send(Recipients::One(from), Message::Received { batch });
     }
 
-    /// Checks one batch at a time, drawn evenly from all peers. Batches grow by themselves under load.
+    /// Checks one batch at a time. Batches grow by themselves under load.
     fn check_transfers(&mut self) {
-        let forwarding = &mut self.forwarding;
-        if forwarding.checking || forwarding.unchecked.is_empty() {
+        if self.forwarding.checking || self.forwarding.unchecked.is_empty() {
             return;
         }
-        let share = CHECKED_AT_ONCE.div_ceil(forwarding.unchecked.len());
-        let (mut senders, mut transfers) = (Vec::new(), Vec::new());
-        forwarding.unchecked.retain(|&sender, queue| {
-            transfers.extend(queue.drain(..share.min(queue.len())));
-            senders.resize(transfers.len(), sender);
-            !queue.is_empty()
-        });
-        (forwarding.checking, forwarding.queued) = (true, forwarding.queued - transfers.len());
-        self.forwarding.next_check = self.rest(CHECKING_REST);
+        let (senders, transfers) = self.forwarding.unchecked.take(CHECKED_AT_ONCE);
+        (self.forwarding.checking, self.forwarding.next_check) = (true, self.rest(CHECKING_REST));
         self.work(Task::CheckTransfers { senders, transfers });
     }
 

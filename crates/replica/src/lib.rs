@@ -38,6 +38,7 @@ mod roll_call;
 mod serve;
 mod sharing;
 mod speed;
+mod unchecked;
 mod voting;
 mod witness;
 

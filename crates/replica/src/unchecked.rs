@@ -1,0 +1,122 @@
+//! Forwarded transfers that wait for a proposer to check their signatures.
+//!
+//! After a lost slot there are more than it can check in time. A busy wallet's nonces come through
+//! every node, and each is of use only if all before it are checked too. So each peer's transfers wait
+//! in the order of their *turns*, a turn being how many of the sender's nonces must be paid first,
+//! and when room is short the furthest turns go. Nothing here is known to be genuine, so what one
+//! peer sends never displaces what a peer with less has sent.
+
+use std::collections::BTreeMap;
+
+use tessel_protocol::{SignedTransfer, ValidatorId};
+
+/// The most that wait, from one peer and in all.
+const PER_PEER: usize = 8_192;
+const IN_ALL: usize = 65_536;
+
+/// By turn, and then by arrival.
+type Line = BTreeMap<(u64, u64), SignedTransfer>;
+
+#[derive(Default)]
+pub struct Unchecked {
+    lines: BTreeMap<ValidatorId, Line>,
+    len: usize,
+    arrivals: u64,
+}
+
+impl Unchecked {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    pub fn has_room(&self, peer: ValidatorId, count: usize) -> bool {
+        self.lines.get(&peer).map_or(0, Line::len) + count <= PER_PEER
+    }
+
+    pub fn push(&mut self, peer: ValidatorId, turn: u64, transfer: SignedTransfer) {
+        self.lines.entry(peer).or_default().insert((turn, self.arrivals), transfer);
+        (self.len, self.arrivals) = (self.len + 1, self.arrivals + 1);
+        if self.len > IN_ALL {
+            self.shorten(IN_ALL - IN_ALL / 8);
+        }
+    }
+
+    /// About `count` transfers, drawn evenly from all peers, each with its peer.
+    pub fn take(&mut self, count: usize) -> (Vec<ValidatorId>, Vec<SignedTransfer>) {
+        let share = count.div_ceil(self.lines.len().max(1));
+        let (mut peers, mut transfers) = (Vec::new(), Vec::new());
+        self.lines.retain(|&peer, line| {
+            transfers.extend(std::iter::from_fn(|| line.pop_first()).take(share).map(|(_, first)| first));
+            peers.resize(transfers.len(), peer);
+            !line.is_empty()
+        });
+        self.len -= transfers.len();
+        (peers, transfers)
+    }
+
+    /// Cuts the longest lines to one length, so that at most `room` transfers are left.
+    fn shorten(&mut self, mut room: usize) {
+        let mut lines: Vec<_> = self.lines.values_mut().collect();
+        lines.sort_by_key(|line| line.len());
+        for (left, line) in (1..=lines.len()).rev().zip(lines) {
+            while line.len() > room / left {
+                line.pop_last();
+                self.len -= 1;
+            }
+            room -= line.len();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Has a peer send transfers with these turns, which are also their nonces.
+    fn offer(unchecked: &mut Unchecked, peer: u16, turns: impl Iterator<Item = u64>) {
+        let mut signed =
+            <SignedTransfer as borsh::BorshDeserialize>::deserialize(&mut &[0; 256][..]).unwrap();
+        for turn in turns {
+            signed.transfer.nonce = turn;
+            unchecked.push(ValidatorId(peer), turn, signed);
+        }
+    }
+
+    fn take(unchecked: &mut Unchecked, count: usize) -> Vec<(u16, u64)> {
+        let (peers, transfers) = unchecked.take(count);
+        peers.iter().zip(transfers).map(|(peer, signed)| (peer.0, signed.transfer.nonce)).collect()
+    }
+
+    #[test]
+    fn each_peers_nearest_turns_are_checked_first() {
+        let mut unchecked = Unchecked::default();
+        offer(&mut unchecked, 1, [900, 901, 2, 0].into_iter());
+        offer(&mut unchecked, 2, [902, 3, 1].into_iter());
+        assert_eq!(take(&mut unchecked, 4), [(1, 0), (1, 2), (2, 1), (2, 3)]);
+        assert_eq!(unchecked.len(), 3);
+    }
+
+    #[test]
+    fn a_backlog_loses_only_its_far_end_however_late_a_peer_comes() {
+        let mut unchecked = Unchecked::default();
+        (0..100).for_each(|peer| offer(&mut unchecked, peer, (u64::from(peer)..100_000).step_by(100)));
+        assert!(unchecked.len() <= IN_ALL);
+        let mut nonces: Vec<_> = take(&mut unchecked, 50_000).into_iter().map(|(_, nonce)| nonce).collect();
+        nonces.sort_unstable();
+        assert!(nonces.into_iter().eq(0..50_000), "a gap makes all that follows it useless");
+    }
+
+    #[test]
+    fn floods_displace_only_each_other() {
+        let mut unchecked = Unchecked::default();
+        offer(&mut unchecked, 0, 5_000..5_100);
+        (1..400).for_each(|peer| offer(&mut unchecked, peer, std::iter::repeat_n(0, 1_000)));
+        assert!(unchecked.len() <= IN_ALL);
+        assert_eq!(take(&mut unchecked, usize::MAX).iter().filter(|(peer, _)| *peer == 0).count(), 100);
+        assert!(unchecked.is_empty());
+    }
+}
