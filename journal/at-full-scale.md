@@ -34,9 +34,9 @@ relays gone, a quarter lost is too many.
 | 200 Mbit/s | 10% over runs 3, 4 and 6; 18% over most of 9, and 5 | 16 of 50 | 438 ms |
 | 40 Mbit/s | 714 of 3.6 million | 0, and 0 | 711 and 808 ms |
 
-**What is chosen.** The default stays at 200, for a validator with its own link, and a drill takes `--pace`. That is a setting and
-not a cure. One pace serves badly: only the last part is urgent, and only large parts overflow. The next step is to spread each
-relay's broadcast over a time that grows with the part's size.
+**What was chosen.** The default stayed at 200, for a validator with its own link, and a drill took `--pace`. That is a setting and
+not a cure. One pace serves badly: only the last part is urgent, and only large parts overflow. So each relay's broadcast
+is now spread over a time that grows with the part's size: [pacing.md](pacing.md).
 
 ## Asking again made catching up slower
 

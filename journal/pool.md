@@ -32,5 +32,9 @@ never meet at one proposer. Instead a wallet rests until its account changes, wh
 settling their block 13 to 23 ms. The worst case, 160,000 transfers of as many senders, takes 109 MB, 45 ms for each part and
 84 ms for each final block.
 
+Each sender was held with two copies of its key. Without them the worst case takes 92 MB, against 110 in the run before. We also
+put each transfer behind a pointer, and it took 115: a verified transfer already is one. What is left is mostly the transfer itself,
+its id twice, and the half-empty nodes of the trees. A backlog from fewer senders gains less, and no drill was repeated for this.
+
 **Left open.** A fee buys no priority. And someone with one funded wallet can keep three quarters of one node's client room
 full for nothing, by sending gapped transfers again when they are given back. That node then takes only runnable transfers.

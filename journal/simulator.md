@@ -60,5 +60,5 @@ lost a write of the store, since a sync takes milliseconds. The generator now se
 before a power cut.
 
 **What is left.** A seed means a run only for one version of the code, since any change to the rules shifts every later
-draw. Seeds 4758 and 7694 stay in the tests, but no longer fail when their fix is undone, so nothing guards that fix. The
-wrong clocks have a scenario of their own for that reason.
+draw. Seeds 4758 and 7694 stay in the tests, but no longer fail when their fix is undone, so each half of that fix has a
+test of two replicas, in `crates/replica/tests/forks`, which fails without it. The wrong clocks have a scenario of their own for that reason.

@@ -67,7 +67,7 @@ pub struct Options {
     /// The hosts' own network has the delays of the scenario's `network`, so do not add them
     #[arg(long, requires = "hosts", help_heading = "Many hosts")]
     real_network: bool,
-    /// Each validator's `pace_mbit_s`. Where many share a host, give each its share of the host's link
+    /// Each validator's `pace_mbit_s`. The default suits a host with 25 Mbit/s for each validator
     #[arg(long, value_name = "MBIT_S", help_heading = "Many hosts")]
     pace: Option<u32>,
 }
