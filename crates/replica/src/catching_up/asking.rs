@@ -25,8 +25,15 @@ struct Asked {
     peer: ValidatorId,
     request: Request,
     at: Time,
-    /// Its answer is here, and is being checked.
-    answered: bool,
+    answer: Answer,
+}
+
+#[derive(PartialEq)]
+enum Answer {
+    Awaited,
+    Checking,
+    /// The peer has pruned these bodies.
+    Denied,
 }
 
 impl Asked {
@@ -51,15 +58,18 @@ pub(super) struct Asking {
 }
 
 impl Asking {
-    /// The request that a peer's message answers, if `fits` accepts any. [`Self::finish`] must follow.
+    /// The request that a peer's message answers, if `fits` accepts any. [`Self::finish`] or
+    /// [`Self::deny`] must follow.
     pub fn answered(
         &mut self,
         peer: ValidatorId,
         now: Time,
         fits: impl Fn(&Request) -> bool,
     ) -> Option<Request> {
-        let position =
-            self.asked.iter().position(|it| it.peer == peer && !it.answered && fits(&it.request))?;
+        let position = self
+            .asked
+            .iter()
+            .position(|it| it.peer == peer && it.answer == Answer::Awaited && fits(&it.request))?;
         let answer_ms = now.since(self.asked[position].at);
         self.answer_ms.truncate(TIMED - 1);
         self.answer_ms.push_front(answer_ms);
@@ -68,19 +78,33 @@ impl Asking {
         self.helpers.push_front(Helper { peer, at: now, answer_ms });
         // The answers to polls are all alike, so one at a time is enough.
         if (self.asked[position].is_poll() && self.is_checking_a_poll())
-            || self.asked.iter().filter(|it| it.answered).count() >= CHECKED_AT_ONCE
+            || self.asked.iter().filter(|it| it.answer == Answer::Checking).count() >= CHECKED_AT_ONCE
         {
             self.asked.remove(position);
             return None;
         }
-        self.asked[position].answered = true;
+        self.asked[position].answer = Answer::Checking;
         Some(self.asked[position].request.clone())
     }
 
     /// A peer's answer has been checked.
     pub fn finish(&mut self, peer: ValidatorId) {
-        let position = self.asked.iter().rposition(|it| it.peer == peer && it.answered);
+        let position = self.asked.iter().rposition(|it| it.peer == peer && it.answer == Answer::Checking);
         position.and_then(|position| self.asked.remove(position));
+    }
+
+    /// Instead of [`Self::finish`], for a piece that a peer has pruned. It counts against the peer as
+    /// silence would, or else one that only ever denies would outrank an archive that missed a request.
+    pub fn deny(&mut self, peer: ValidatorId) {
+        let piece = self
+            .asked
+            .iter_mut()
+            .find(|it| it.peer == peer && it.answer == Answer::Checking && !it.is_poll());
+        piece.into_iter().for_each(|it| it.answer = Answer::Denied);
+    }
+
+    fn has_denied(&self, peer: ValidatorId) -> bool {
+        self.asked.iter().any(|it| it.peer == peer && it.answer == Answer::Denied)
     }
 
     pub fn forget_helper(&mut self, peer: ValidatorId) {
@@ -88,7 +112,7 @@ impl Asking {
     }
 
     pub fn is_checking_a_poll(&self) -> bool {
-        self.asked.iter().any(|it| it.answered && it.is_poll())
+        self.asked.iter().any(|it| it.answer == Answer::Checking && it.is_poll())
     }
 
     /// The pieces that are being checked, or are not yet overdue, and who was asked for each.
@@ -97,8 +121,12 @@ impl Asking {
         times.sort_unstable();
         let median = times.get(times.len() / 2).copied().unwrap_or_default();
         let wait = (median * 3 / 2 + chain.scaled(SLACK_MS)).min(chain.scaled(LONGEST_WAIT_MS));
-        let pieces =
-            self.asked.iter().filter(|it| !it.is_poll() && (it.answered || now.0.abs_diff(it.at.0) < wait));
+        let is_under_way = |it: &Asked| match it.answer {
+            Answer::Awaited => now.0.abs_diff(it.at.0) < wait,
+            Answer::Checking => true,
+            Answer::Denied => false,
+        };
+        let pieces = self.asked.iter().filter(|it| !it.is_poll() && is_under_way(it));
         pieces.map(|it| (it.peer, it.request.clone())).collect()
     }
 
@@ -115,8 +143,10 @@ impl Replica {
     pub(super) fn fetch(&mut self, peer: ValidatorId, request: Request) {
         let (asked, now) = (&mut self.catch_up.asking.asked, self.now);
         let mut places = 1..REMEMBERED;
-        asked.retain(|it| it.answered || (is_recent(&self.chain, now, it.at) && places.next().is_some()));
-        asked.push_front(Asked { peer, request: request.clone(), at: now, answered: false });
+        asked.retain(|it| {
+            it.answer == Answer::Checking || (is_recent(&self.chain, now, it.at) && places.next().is_some())
+        });
+        asked.push_front(Asked { peer, request: request.clone(), at: now, answer: Answer::Awaited });
         self.ask(peer, request);
     }
 
@@ -138,7 +168,9 @@ impl Replica {
         helpers.sort_by_key(|helper| helper.answer_ms);
         let peers = helpers.into_iter().map(|helper| helper.peer).chain(strangers);
         let idle = peers.filter(|peer| !busy.contains(peer) && self.trusts(*peer));
-        idle.min_by_key(|&peer| asking.pieces_owed_by(peer))
+        // Denials lead to a snapshot, so none is invited while a peer that may have the body is merely busy.
+        idle.filter(|&peer| busy.is_empty() || !asking.has_denied(peer))
+            .min_by_key(|&peer| asking.pieces_owed_by(peer))
     }
 
     fn signed_best(&self, peer: ValidatorId) -> bool {

@@ -45,6 +45,10 @@ impl Replica {
         };
         if segment.pruned && asked_for_bodies {
             self.on_denied(first_body);
+            if first_body.is_some() {
+                self.catch_up.asking.deny(from);
+                return Ok(());
+            }
         }
         let segment = self.news_in(segment, after)?;
         self.work(Task::CheckSegment { from, segment });
