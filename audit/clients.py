@@ -76,7 +76,13 @@ class Clients:
         wallet.nonce += "nonce" not in fields
         return wallet.sign(transfer | fields)
 
-    async def settle(self, signed, after=0, rival=None):
+    async def knock(self, node, signed):
+        """Submits to a node that has just been started, as soon as it listens."""
+        while not (answer := await self.call(node, "/v1/transfers?wait_ms=0", signed, knock=True)):
+            await asyncio.sleep(0.02)
+        return answer
+
+    async def settle(self, signed, after=0, rival=None, first=None):
         """The withdrawal procedure of docs/exchanges.md: go on until there is a receipt or a failure proof."""
         transfer, id = signed["transfer"], f.transfer_id(signed["transfer"])
         hint = {"rival": f.transfer_id(rival["transfer"])} if rival else {}
@@ -84,8 +90,11 @@ class Clients:
         await asyncio.sleep(after)
         answer = {}
         while True:
-            node = ARCHIVE if answer.get("code") == "history_unavailable" else self.any_node()
-            answer = await self.call(node, "/v1/transfers?wait_ms=8000", signed)
+            if first:
+                node, answer, first = first, await self.knock(first, signed), None
+            else:
+                node = ARCHIVE if answer.get("code") == "history_unavailable" else self.any_node()
+                answer = await self.call(node, "/v1/transfers?wait_ms=8000", signed)
             # Pending is a promise to forward it, so it is not sent again while the node says so.
             while answer.get("status") == "pending":
                 await asyncio.sleep(0.5)

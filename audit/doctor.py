@@ -3,6 +3,7 @@
 from copy import deepcopy
 
 import progress
+import returning
 import safety
 from record import Record
 
@@ -82,6 +83,16 @@ def slow_clients(events):
     return [event | {"at": event["at"] + 21} if event["kind"] == "call" else event for event in events]
 
 
+def knock(field, value):
+    return lambda event: event.get("knock") and has(field, value)(event)
+
+
+def say(**answer):
+    return lambda event: event.update(answer={"id": event["answer"]["id"], **answer})
+
+
+OVERDRAFT = say(status="refused", code="insufficient_funds")
+
 FORGERIES = {
     "crashes": [
         (safety.proofs_verify, edit(has("receipt"), put("answer", "receipt", "transfer", "amount", value="7777"))),
@@ -103,6 +114,18 @@ FORGERIES = {
         (progress.every_order_is_settled, edit(kind("order"), put("id", value=ZERO))),
         (progress.pending_is_held, forget_pending),
         (progress.no_node_ends_by_itself, lambda events: [*events, {"kind": "exited", "node": "v0", "code": 101}]),
+    ],
+    "returns": [
+        (returning.verdicts_are_current, edit(knock("code", "nonce_used"), say(status="pending"))),
+        (returning.verdicts_are_current, edit(knock("status", "expired"), say(status="pending"))),
+        (returning.verdicts_are_current, edit(knock("status", "pending"), OVERDRAFT)),
+        (returning.held_for_a_slot, edit(knock("code", "catching_up"), lambda e: e.update(sent=e["at"] - 1))),
+        (returning.held_for_a_slot, edit(knock("status", "pending"), lambda e: e.update(sent=e["at"] - 7))),
+        (returning.was_met_while_behind, drop(knock("code", "catching_up"))),
+    ],
+    "snapshots": [
+        (returning.proves_again, drop(lambda event: has("reason")(event) and event["node"] == "v0")),
+        (returning.an_archive_has_every_block, edit(kind("archive"), put("node", value="heir"))),
     ],
     "fork": [
         (safety.never_reverted, drop(kind("doubled"))),

@@ -14,6 +14,7 @@ from pathlib import Path
 import doctor
 import progress
 import record as records
+import returning
 import safety
 from proofs import Invalid, Verifier
 from stories import STORIES, play
@@ -61,7 +62,7 @@ def audit(story, options):
     if not options.recheck:
         make_record(story, options.tessel, folder)
     record = records.load(folder / "record.jsonl")
-    found = {check.__name__: list(check(record)) for check in safety.CHECKS + progress.CHECKS}
+    found = {check.__name__: list(check(record)) for check in safety.CHECKS + progress.CHECKS + returning.CHECKS}
     found["tessel_verify_agrees"] = list(offline_refusals(options.tessel, folder, record))
     found["forgeries_are_noticed"] = list(doctor.unnoticed(story, record, found))
     (folder / "breaches.json").write_text(json.dumps(found, indent=1))

@@ -77,8 +77,11 @@ class Network:
         text = re.sub(r"(?m)^peers = .*", 'peers = "peers.txt"', config.read_text())
         config.write_text(f'trace = "trace.jsonl"\nkeep_bodies = {keep_bodies}\n{text}')
 
-    def follower(self, name, *upstreams):
+    def follower(self, name, *upstreams, archive=False):
         self.init(self.add(name), *(f"--follow={self.nodes[upstream].url}" for upstream in upstreams))
+        if archive:
+            config = self.nodes[name].home / "config.toml"
+            config.write_text(config.read_text().replace("archive = false", "archive = true"))
         self.start(name)
 
     async def double(self, name):

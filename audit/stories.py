@@ -5,6 +5,7 @@ import random
 import time
 from asyncio import sleep
 
+from absence import Absence, entrust, examine
 from clients import Clients
 from network import VALIDATORS as ALL
 from network import Network
@@ -41,6 +42,24 @@ class Stage:
     async def recover(self, after, nodes=ALL):
         self.note("recover", after=after, nodes=nodes, within=RECOVERY_S)
         await sleep(RECOVERY_S)
+
+    async def away(self, names, seconds):
+        """Kills these nodes, and changes the fate of some transfers meanwhile."""
+        self.net.kill(*names)
+        absences = [Absence(self.clients, name) for name in names]
+        await asyncio.wait_for(asyncio.gather(*[absence.prepare() for absence in absences]), DRAIN_S)
+        await sleep(seconds)
+        return absences
+
+    def bring_back(self, absences):
+        self.net.start(*(absence.node for absence in absences))
+        self.clients.orders |= {asyncio.create_task(absence.greet()) for absence in absences}
+
+    async def examine(self, *names):
+        start = time.time()
+        await asyncio.gather(*[examine(self.clients, name) for name in names], sleep(4))
+        for name in names:
+            self.note("examined", node=name, since=start)
 
     async def drain(self):
         self.load.cancel()
@@ -203,6 +222,61 @@ async def pruned(s):
     await s.drain()
 
 
+async def returns(s):
+    """Nodes are sent transfers from the moment they are back, while their state would give wrong answers."""
+    await s.open()
+    await s.calm(12)
+    absences = await s.away(["v1", "follower"], 12)
+    s.relay.mute(ALL, ["v1"])
+    start = time.time()
+    s.bring_back(absences)
+    s.clients.orders.add(asyncio.create_task(entrust(s.clients, "v1", witness="v2")))
+    await sleep(6)
+    s.relay.heal()
+    await s.recover("one that heard nothing at first", [*ALL, "follower"])
+    s.note("met_while_behind", node="v1", since=start)
+    absences = await s.away(["v2", "v3"], 16)
+    s.net.wipe("v3")
+    s.relay.delay = (0.4, 0.7)
+    s.bring_back(absences)
+    await s.recover("an old and an empty disk, on delays of 0.4 to 0.7 s")
+    s.relay.heal()
+    absences = await s.away(["v4", "v5"], 12)
+    s.net.kill("v6")
+    await s.stall(8)
+    s.bring_back(absences)
+    await s.recover("two that were behind, and are needed", ALL[:6])
+    s.net.start("v6")
+    await s.drain()
+
+
+async def snapshots(s):
+    """Short slots again. Nodes come back by a snapshot, are sent transfers meanwhile, and then serve others."""
+    await s.open(slot_ms=500, keep_bodies=30)
+    await sleep(10)
+    absences = await s.away(["v0", "v1"], 110)
+    s.net.wipe("v0", part="data/store")
+    s.bring_back(absences)
+    await s.recover("two that are too far behind for blocks")
+    await s.examine("v0", "v1")
+    s.net.follower("heir", "v0", "v1")
+    s.clients.watch("heir")
+    # Its only source of old bodies is down for the first slot.
+    s.net.kill("follower")
+    s.net.follower("historian", "v0", "follower", archive=True)
+    s.clients.watch("historian")
+    await sleep(0.5)
+    s.net.start("follower")
+    await s.recover("new followers of those two", ["heir", "historian"])
+    s.note("archive", node="historian")
+    s.net.kill("v0", "v1", "v5", "v6")
+    s.net.start("v0", "v1")
+    await s.recover("those two restarted, and are needed", ALL[:5])
+    await s.examine("v0", "v1", "heir", "historian")
+    s.net.start("v5", "v6")
+    await s.drain()
+
+
 async def fork(s):
     """Three keys of seven run on both sides of a partition, and are gone before it heals."""
     await s.open(upstreams=("v3", "v4"))
@@ -232,7 +306,7 @@ async def fork(s):
     s.note("convicted", after="restarts and an empty disk", nodes=honest)
 
 
-STORIES = {story.__name__: story for story in (crashes, disks, backups, partitions, pruned, fork)}
+STORIES = {story.__name__: story for story in (crashes, disks, backups, partitions, pruned, returns, snapshots, fork)}
 
 
 async def play(story, tessel, folder, note):
