@@ -9,8 +9,8 @@ recovery table, the independent check and the tests.
 | Change | Why it was weaker | Now |
 |---|---|---|
 | `rejoin` went from slots of 1 s to 4 s, after a recovery of 6.2 s at a machine load of 120 | The test was not wrong: five slots are five slots | It is back as it was, and the other is `rejoin-slowly`. Run once each on f0cc1ca: 2.5 s simulated, and 3.8 s as a drill with the seed that failed, at a load of up to 125. `rejoin-slowly`, with the seed that once stalled for 184 s, took 11.4 s |
-| `explore` excused late recovery while a partition was bridged (e826772) | Promise 5 covers a side that makes a quorum with its bridge. The excuse had no limit, so it covered a stall for as long as the partition lasted | Removed. **Seeds 30395 and 37797 fail, and the system is not fixed** |
-| Failing seeds were moved to a list that may be late (131a6ea) | It pointed to an explanation that was not written | Two of its four pass, and must. **34093 and 95388 fail, and the system is not fixed.** [lab.md](../docs/lab.md#random-scenarios) and the threat model say so |
+| `explore` excused late recovery while a partition was bridged (e826772) | Promise 5 covers a side that makes a quorum with its bridge. The excuse had no limit, so it covered a stall for as long as the partition lasted | Removed. Seeds 30395 and 37797 then failed, until [0ef4ff1](late-without-an-adversary.md) fixed the system |
+| Failing seeds were moved to a list that may be late (131a6ea) | It pointed to an explanation that was not written | Two of its four pass, and must. 34093 and 95388 failed until 0ef4ff1, and the list is gone. Other restarts on slow links are [still late](../docs/liveness.md#after-a-restart) |
 | `explore` gave far-off clocks to at most half, after failures (f62859c) | Right for recovery, since most clocks set the time. But safety assumes nothing of clocks, and lost those runs too | A test gives wrong clocks to most or all in 160 scenarios, and checks all but recovery. Its first run flagged expiries that were early by the true clock. It now allows those only once a final block is past the last valid slot |
 | A restart counts as 1 ms of absence (f62859c, then f7acb18) | Right: a quorum that was restarted was not connected. But one who restarted just as the quorum returned no longer had to recover | It has to, and a doctored record shows the check failing |
 | A drill's test of every kind of row allowed any note but one, where it had allowed none (34cc0bb) | Only the note on a strained host had to be let through | It allows only that |
@@ -47,7 +47,7 @@ The corrections above change tests too. These verdicts come from reading 883adfa
 | `rejoin` at 1 s, and `rejoin-slowly` | Yes. The first is byte for byte the draft from before the change to 4 s. The second is the 4 s one, renamed |
 | `explore` no longer excuses a bridged partition | Yes. The excuse is gone, and nothing took its place |
 | Seeds 63273 and 65079 must pass | Yes |
-| Seeds 30395 and 37797 moved to the list that may be late | **No.** The tests had let them be late only while a partition was bridged, and now let them be late anywhere, if the chain goes on. `explore` does fail on them. So the tests pass with four known breaches of promise 5, which only a fix to the system can mend |
+| Seeds 30395 and 37797 moved to the list that may be late | **No.** The tests had let them be late only while a partition was bridged, and now let them be late anywhere, if the chain goes on. `explore` does fail on them. So the tests passed with four known breaches of promise 5, which only a fix to the system could mend. 0ef4ff1 did |
 | The test of wrong clocks | It only adds to what it found, but is **not quite** as strict as `explore` before f62859c. It deletes each due `expired` answer before checking, so it would also miss one given for a transfer that was paid. It should delete only those of transfers with no receipt |
 | One who restarts as the quorum returns must recover | Yes. Only spans of 1 ms are left out, which can add validators that must recover and never removes one |
 | The drill's notes; the fork scenarios' load; `fork_by` in `adversary-twins`; no late recovery in fixed scenarios | Yes. The notes still allow the one on a strained host, as said above |
@@ -72,3 +72,26 @@ given, was another, and so were the chain's id and its stewards. One run of each
 of the 399 voted again only after the load had ended, 60 s after their restart. The scenario sets no limit on that.
 
 Afterwards, as the second reader asked, the test of wrong clocks was made to keep an `expired` answer for a transfer that was paid.
+
+## Since fb2a366
+
+Read by someone who made none of these changes. Figures are from `53426fc`.
+
+| Change | Was the old test wrong? | At least as strict? |
+|---|---|---|
+| Wrong clocks: an `expired` answer is kept if the transfer was paid (9789ef5, before fb2a366, and unread until now) | Too lenient, as said above | Yes: it deletes fewer answers. It matches by row, so it still deletes one whose transfer was paid only under a repeated row. One payment in 30 has such a row |
+| Wrong clocks: an expiry is excused by that node's own report (a52e7fd) | Yes. The old test was run again. It fails seed 126 alone, which has a fork, and it looked only at the longer branch | Yes. Without a fork it is stricter, since another node's report no longer excuses. With one, a node answers for its own branch |
+| The surround vote's mark moved from `adversary-double-vote` to `adversary-surround-vote` (a52e7fd) | Yes. At fb2a366 the mark showed in 9 of seeds 1 to 20. It now shows in none of them, which is more than luck, and why was not traced | Yes. The old scenario is unchanged, must still be withstood, and must now record a double vote. The new one shows that lone surround votes are still caught |
+| The list of seeds that may be late is gone (0ef4ff1) | It excused real breaches | Stricter. All four must now keep every promise |
+| The saboteur sends its block again when the leader's is overdue (0ef4ff1) | No, it attacks a new rule | Yes. The first copy goes as before |
+| `stand_in_voter` expects 17 recipients, not 16 (0ef4ff1) | No, L4 changed | Yes. It is still exact |
+| `Progress` names the overdue moment, and checks `NeverPassedOver` (0ef4ff1) | No | Stricter. The moments are the same, and the new invariant is shown failing at 2.1 s |
+| `flood` also asks for bodies; `blast` also asks from a recent height | No. A request from height 0 now brings few bodies or none, so both would have become cheap to answer | Yes, nothing was removed. But `blast` guesses the height from the slot, and misses once several slots have failed. It never sends `Request::Bodies`, and neither of them sends `Request::Shards` |
+| The simulator's desk files a waiter when the replica has answered | Yes. The API does it so, and the old desk would have given a receipt for a held submission too early | Yes. Answers come no sooner, and a crash hangs up on the held ones too |
+| A segment's check costs 0.6 ms, 1 ms a certificate and something for bodies, not 1.6 ms a certificate | No, the code got faster | **Easier, and about fair.** In batches of 32 with 800 of 1,200 signers, a certificate took 1.04 to 1.08 ms, and singly 1.49. The model's ratio is 0.64, and the measured one 0.71 |
+| A preview is executed once for all (bc984a8) | No, it was slow | Nearly. Above 32 validators, one node's wrong draft would be hidden, as it already was for whole blocks. Each is still charged the time |
+| Links: broadcasts are spread, and hosts may share a link | No, the transport changed | Yes. Other messages take as long as before, and the older tests of links keep their limits |
+| The forks' histories may also be 750 to 800 blocks long | It had stopped outgrowing one answer, which now holds 512 headers | Yes. The old lengths are 15 draws in 16 |
+| The API's staged core refuses while it is behind | No, that refusal moved from the API into the replica | **Not by itself:** `a_node_that_is_catching_up_gives_proofs_but_nothing_stale` now tests the stand-in's refusal of a transfer. The independent check's `verdicts_are_current` and `held_for_a_slot` test the real one |
+| The fuzzer verifies a segment's certificates together, and asks for bodies | No, it follows the code | Yes |
+| The planted bug on a client's origin moved to `admitting.rs` | No, the line moved | Yes. Every planted bug still matches its file exactly once. They were not run again for this reading |

@@ -25,7 +25,12 @@ written by someone who read only the requirements, the documents, `/openapi.json
 | A node holds a pending transfer until it is settled or the node crashes | API | `pending_is_held` |
 | Bad input is refused, with a reason | API | `bad_input_is_refused` |
 | A node with an old or empty disk catches up before it answers | operators, API | `catches_up_before_answering` |
-| Such a node, or one with a damaged record, votes again by itself; also through a snapshot | operators, forks | `finality_resumes`, with a quorum that needs it |
+| Its `pending` and `insufficient_funds` never come from the state that it left with | API | `verdicts_are_current` |
+| It holds a submission until it has caught up, and refuses only after a slot | API | `held_for_a_slot`, `was_met_while_behind` |
+| It passes the transfer on all the same | API | `every_order_is_settled`, for one that is sent only once |
+| After a snapshot it gives receipts and every other proof, and can be followed | protocol, API | `proves_again`, `proofs_verify` |
+| An archive keeps every body | operators | `an_archive_has_every_block` |
+| A node with such a disk, or a damaged record, votes again by itself; also through a snapshot | operators, forks | `finality_resumes`, with a quorum that needs it |
 | One upstream cannot hold a follower back | operators | `finality_resumes` |
 | A node ends by itself only if its disk fails | operators | `no_node_ends_by_itself` |
 | Founders get the same id; a validator may come late or move; a second process or an open key file is refused; with no record it waits out a stall | operators | by hand |
@@ -41,6 +46,11 @@ A second reader compared the list with the requirements and the documents at `18
 ones are **not tested here** either: the odds in [liveness.md](../docs/liveness.md), and finality on links of 3 s and 6 s; that a lone
 offence is recorded and spread; forged and replayed datagrams, and false history from a peer; `/ready`, and each error's `retry`.
 S7 and the rules for starting are seen only through their effects.
+
+A third reader, who had read the code, compared the list with the documents at `53426fc`, and added the five rows on holding, snapshots and
+archives, with the stories `returns` and `snapshots`. No older check, story or limit was changed, and the new checks run on the older stories
+too. Also **not tested here**: the limit of 24,000 held submissions; a fork met by a node that has taken a snapshot, and so holds fewer
+finalize certificates; lost shards and shared links, since these blocks are small.
 
 ## Findings
 
