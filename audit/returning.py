@@ -69,7 +69,8 @@ def proves_again(record):
     for mark in record["examined"]:
         calls = [c for c in record.calls if c["node"] == mark["node"] and mark["since"] < c["at"] < mark["at"]]
         given = {kind for call in calls for kind, _ in proofs(call)}
-        given |= {"rival" if "rival" in p["reason"] else "expiry" for c in calls for k, p in proofs(c) if k == "failure"}
+        reasons = [proof["reason"] for call in calls for kind, proof in proofs(call) if kind == "failure"]
+        given |= {"rival" if "rival" in reason else "expiry" for reason in reasons}
         if missing := {"receipt", "block", "balance", "rival", "expiry"} - given:
             yield f"{mark['node']} gave no proof of these kinds before {mark['at']:.2f}: {sorted(missing)}"
 
