@@ -49,7 +49,7 @@ took. Run 8: 50 to 64 s, and 7.7 Mbit/s. The short retry stays for a node that i
 
 **It did not help on slow links.** In run 13 the mean sent after the heal fell from 7.1 to 2.5 Mbit/s, and clients' p99 wait from 63
 to 34 s. But the last validator was back after 75 s, against 62. So the duplicates were not what held it up. Our next guess is the
-round trips themselves, made one after another, with up to 3 s now lost on each peer that does not answer.
+round trips themselves, made one after another, with up to 3 s now lost on each peer that does not answer. [catching-up.md](catching-up.md) goes on from here.
 
 ## Smaller things
 
