@@ -12,7 +12,7 @@ use tessel_ledger::State;
 use tessel_protocol::fixture::{self, Credulous};
 use tessel_protocol::{Account, Address, Certificate, Chain, Genesis, Marks, Signers, Time, ValidatorId};
 use tessel_replica::{
-    Event, Input, Machine, Message, Observed, Output, Phase, Recipients, Replica, Role, Segment, Setup,
+    Event, Input, Machine, Message, Observed, Output, Phase, Recipients, Replica, Role, Segment, Setup, Wait,
     Witness,
 };
 use tessel_signer::{MemoryMedium, Signer};
@@ -51,7 +51,18 @@ fn meet(author: &mut Author, stores: &[Store; 2], now: Time) {
 fn run(
     replicas: &mut [Replica; 2],
     stores: &[Store; 2],
-    mut now: Time,
+    now: Time,
+    slots: u64,
+    trim: impl Fn(&mut Segment),
+) -> Vec<Event> {
+    run_by(replicas, stores, [now; 2], slots, trim)
+}
+
+/// The same, with a clock for each.
+fn run_by(
+    replicas: &mut [Replica; 2],
+    stores: &[Store; 2],
+    mut clocks: [Time; 2],
     slots: u64,
     trim: impl Fn(&mut Segment),
 ) -> Vec<Event> {
@@ -62,7 +73,7 @@ fn run(
         inputs.extend([(0, Input::Tick), (1, Input::Tick)]);
         while let Some((me, input)) = inputs.pop_front() {
             let (mut outputs, other) = (Vec::new(), ValidatorId(1 - me as u16));
-            replicas[me].handle(now, input, &mut outputs).unwrap();
+            replicas[me].handle(clocks[me], input, &mut outputs).unwrap();
             for output in outputs {
                 match output {
                     Output::Work(job) => inputs.push_back((me, Input::Done(job.run()))),
@@ -83,7 +94,7 @@ fn run(
                 }
             }
         }
-        now = now + SLOT_MS / 10;
+        clocks = clocks.map(|now| now + SLOT_MS / 10);
     }
     events
 }
@@ -129,6 +140,29 @@ fn an_old_disk_that_is_slow_to_catch_up_on_a_stalled_chain_waits_for_the_last_ju
         _ => None,
     });
     assert_eq!(resumed, Some(2 * u64::from(branch.slot.0)));
+}
+
+/// Its clock is ten slots behind at the start, and is put right too gently to count as a jump. No block
+/// is justified after the start, so its earlier life may have cast any vote.
+#[test]
+fn an_empty_disk_whose_clock_creeps_right_waits_on_a_stalled_chain() {
+    let (mut author, mut branch) = (author(3, 0), Branch::default());
+    branch.slot = branch.slot + 20;
+    let empty = author.disk(&branch);
+    author.grow(&mut branch, 9);
+    let stores = [empty, author.disk(&branch)];
+    let (mut now, mut behind) = (author.chain.start_of(branch.slot + 2), 10 * SLOT_MS);
+    let mut replicas = [
+        start(&mut author, 0, &stores[0], false, now - behind),
+        start(&mut author, 1, &stores[1], false, now),
+    ];
+    for _ in 0..50 {
+        for event in run_by(&mut replicas, &stores, [now - behind, now], 1, |_| ()) {
+            assert!(!matches!(event, Event::Resumed { .. }), "{event:?}");
+        }
+        (now, behind) = (now + SLOT_MS, behind.saturating_sub(SLOT_MS / 4));
+    }
+    assert_eq!(replicas[0].status().phase, Phase::Waiting(Wait::NoRecord));
 }
 
 /// Validator 0 has the certificate of a block of long ago, and validator 1 has that block on its disk.
