@@ -29,12 +29,13 @@ was never *known* to be more than 128 blocks behind.
 | `full-cut-off`, seed 1449090678 | 13.6 | 13.6 |
 | The same, slowed 12 times | 28.8 | 13.6 |
 | The stricter variant, 120 validators, slowed, seed 1 (and 2 to 7) | 35.8 | 18.5 (17.4 to 18.9) |
-| The stricter variant, 1,200 validators, slowed, seed 1 (and 2) | 39.3 | **22.2** (19.1) |
+| The stricter variant, 1,200 validators, slowed, seed 1 (and 2) | 39.3 | 19.4 (19.1) |
 | `far-behind` (30 validators, slowed 10 times), seed 1 | 25.0 | 15.4 |
 | `far-behind` as a real drill, seed 1 | 15.8 | 13.9 |
 
-The 800 themselves need 13.6 s there. The small drill has processors to spare, and met the promise before too. In the run of 22.2 s,
-399 were back within 19.6 s. The last asked for a chunk just as four polls filled its peer's queue, and lost 6 s.
+The 800 themselves need 13.6 s there. The small drill has processors to spare, and met the promise before too. The run of 19.4 s
+first took 22.2: one validator asked for a chunk just as four polls filled its peer's queue, and lost 6 s. Peers now keep room for
+pieces. Only that row was measured again afterwards.
 
 **Wrong guesses, and bugs on the way.**
 

@@ -20,6 +20,8 @@ pub(crate) const NEAR: u32 = 4;
 /// The most unfinalized blocks that a request may list as held.
 pub(crate) const HELD_LISTED: usize = 16;
 const SERVED_AT_ONCE: usize = 4;
+/// Room that polls cannot take. A poll is soon repeated elsewhere, but a lost piece costs a long wait.
+const KEPT_FOR_PIECES: usize = 2;
 /// A poll and a piece.
 const SERVED_TO_ONE: usize = 2;
 /// How far down from the highest certificate to look for a block that is held.
@@ -28,7 +30,8 @@ const NEWEST: usize = 16;
 impl Replica {
     /// Has a worker answer, for a few peers at a time. The others ask elsewhere.
     pub(crate) fn serve_later(&mut self, to: ValidatorId, request: &Request) {
-        let has_room = self.serving.len() < SERVED_AT_ONCE
+        let is_piece = matches!(request, Request::Bodies(_) | Request::Chunk { .. });
+        let has_room = self.serving.len() < SERVED_AT_ONCE + if is_piece { KEPT_FOR_PIECES } else { 0 }
             && self.serving.iter().filter(|&&peer| peer == to).count() < SERVED_TO_ONE;
         if has_room && !matches!(request, Request::Chain(request) if self.is_level_with(request)) {
             self.serving.push(to);
