@@ -37,6 +37,11 @@ node's own, and its own was read when the roll call *ended*, a round trip after 
 after this one began, so it is now read when the roll call begins. The waits that protect an old record still count from the end.
 The recoveries went from 22.2 and 20.3 s to 14.8 and 12.3 s.
 
+**The first version of this was unsafe** (0ef4ff1), and 100,000 random scenarios did not notice, since their clocks only jump. A review did.
+Answers far ahead are cut down to the node's own clock. If that clock started far behind and then *crept* right, every slot in the tally was
+from before the earlier life had ended, and an empty disk could resume on a stalled chain. Reading its own slot at the end had hidden that. So it is
+still read at the end if any answer was cut down, and `an_empty_disk_whose_clock_creeps_right_waits_on_a_stalled_chain` fails otherwise.
+
 **That mends the seeds, and not the class.** Random scenarios rarely draw it, so we tried it on purpose: 40 validators, of which 20 are
 killed, and restarted at 40 moments across a pair of slots. Runs over five slots, and the longest:
 

@@ -139,7 +139,7 @@ impl Replica {
             (self.joining.gate, self.joining.clock, self.stale) = (Gate::Open, Clock::Agreed, true);
         } else if let Some(roll_call) = &mut self.joining.roll_call {
             roll_call.hear(&self.chain, self.now, from, standing);
-            self.stale |= roll_call.tally(&self.chain).is_some();
+            self.stale |= roll_call.tally(&self.chain, self.now).is_some();
         } else if standing.nonce == self.joining.poll {
             self.joining.poll = self.rng.random();
             let doubt = &mut self.joining.doubt;
@@ -155,7 +155,7 @@ impl Replica {
 
     pub(crate) fn join(&mut self) -> Step {
         if let Some(roll_call) = &mut self.joining.roll_call {
-            let (nonce, tally) = (roll_call.nonce, roll_call.tally(&self.chain));
+            let (nonce, tally) = (roll_call.nonce, roll_call.tally(&self.chain, self.now));
             if tally.as_ref().is_none_or(|tally| tally.clock_off)
                 && let Some(absent) = roll_call.due(&self.chain, self.now)
             {

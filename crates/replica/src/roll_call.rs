@@ -27,6 +27,8 @@ pub struct RollCall {
     /// This node's slot when it began to ask, and then each answer's.
     own_slot: Slot,
     slots: Vec<Slot>,
+    /// Some answer was so far ahead that it was cut down to this node's own time.
+    cut_down: bool,
     /// Those whose clock agreed with this node's. The others are asked again.
     agreeing: Signers,
     pub next: Time,
@@ -50,6 +52,7 @@ impl RollCall {
             answered: chain.only(me),
             own_slot,
             slots: vec![own_slot],
+            cut_down: false,
             agreeing: chain.only(me),
             next: from,
             pause: REPEAT_MS,
@@ -71,18 +74,23 @@ impl RollCall {
         }
         if self.answered.insert(from) {
             // Clocks far ahead must not set the start slot, which would silence this node until then.
-            self.slots.push(chain.slot_at(standing.clock.min(now + clock_tolerance(chain))));
+            let latest = now + clock_tolerance(chain);
+            self.slots.push(chain.slot_at(standing.clock.min(latest)));
+            self.cut_down |= standing.clock > latest;
         }
         if !disagrees(chain, now, standing) {
             self.agreeing.insert(from);
         }
     }
 
-    pub fn tally(&mut self, chain: &Chain) -> Option<Tally> {
+    pub fn tally(&mut self, chain: &Chain, now: Time) -> Option<Tally> {
         (self.slots.len() >= chain.quorum()).then(|| {
             self.slots.sort_unstable_by(|a, b| b.cmp(a));
             let clock_off = 2 * self.agreeing.count() <= chain.size();
-            Tally { start_slot: self.slots[chain.overlap() - 1].max(self.own_slot), clock_off }
+            // It may be this node's clock that was behind, and has crept right since. Then every slot so
+            // far is too early, and only the present one, which a majority agrees with, can be trusted.
+            let own_slot = if self.cut_down { chain.slot_at(now) } else { self.own_slot };
+            Tally { start_slot: self.slots[chain.overlap() - 1].max(own_slot), clock_off }
         })
     }
 }
