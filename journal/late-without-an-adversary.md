@@ -68,3 +68,13 @@ Sixteen real processes on `world` at 3,000 transfers a second for 80 s, five of 
 | 3 | 6.26 s | 4.61 s | 2.53 s | 0.62 s |
 
 It costs one more delivery for each validator, in a strong slot that has a stand-in.
+
+## The slot after a crashed leader waited for nothing
+
+A leader that dies after saying that it is present loses its slot. If that was a quick one, the next leader had its quorum of reports within half a
+second, and still waited until T + 2.25 s. It now proposes at T + 0.75 s, if it has seen no block of the quick slot and the chain is not stalled.
+With 26 of 80 simulated validators killed 20 ms before a slot, on shared links and processors twice as slow, this happened in 5 seeds of 16. The longest
+wait went from 13.2 to 13.3 s to 11.6 to 11.8 s.
+
+The rest is the two slots themselves, and a block of 24,000 transfers that is spread and checked whole. Spreading it ahead was not built: a hostile
+leader could then propose the quick slot's block late, and the parts cut on the old parent would have used up what the relays allow.

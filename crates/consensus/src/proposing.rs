@@ -93,16 +93,20 @@ impl Consensus {
     /// L2: nobody can be bound above the slot just before, so a block on it needs no reports.
     ///
     /// On slow links only strong slots are justified. The next one does not wait either, if that has
-    /// only just happened and no block of the quick slot is in the way.
+    /// only just happened and no block of the quick slot is in the way. On a fast network an empty quick
+    /// slot means that its leader failed, and the reports show soon that nothing of it is hidden.
     fn may_propose_early(&self, now: Time, slot: Slot, head: Slot) -> bool {
         if head + 1 == slot {
             // A quick slot's block that is cut any later would only get in the next slot's way.
             return is_strong(slot) || now <= self.at(slot, timetable::PROMPT);
         }
+        let slow = self.closed < head && self.justified_at >= self.chain.start_of(slot - 1);
+        let soon = self.at(slot, timetable::STRONG_SOON);
+        let reported_at = self.rolls.get(&slot).and_then(|roll| roll.reported_at());
+        let fast = now >= soon && self.justified == head && reported_at.is_some_and(|at| at <= soon);
         is_strong(slot)
             && head + 2 == slot
-            && self.closed < head
-            && self.justified_at >= self.chain.start_of(slot - 1)
+            && (slow || fast)
             && !self.rolls.get(&(slot - 1)).is_some_and(|quick| quick.continued)
     }
 

@@ -13,6 +13,8 @@ pub const PRESENT: i64 = -HOP;
 pub const VOTE_FROM: i64 = -500;
 /// L7, in a strong slot: the last pair closes. The quarter second is for executing a full block.
 pub const CLOSE: i64 = 250;
+/// L2, in a strong slot: on a fast network, every honest report is in.
+pub const STRONG_SOON: i64 = CLOSE + FAST_MS as i64;
 /// L2, in a strong slot: every honest report is in.
 pub const STRONG_LATE: i64 = CLOSE + HOP;
 /// L1, in a strong slot: a sound leader's block has come.
@@ -83,7 +85,8 @@ pub(crate) fn stride(chain: &Chain, hop_ms: u64) -> u32 {
 pub(crate) fn next_moment(chain: &Chain, now: Time) -> Time {
     let slot = chain.slot_at(now);
     let coming = [FIRST_PRESENT, PRESENT, VOTE_FROM, 0].map(|moment| at(chain, slot + 1, moment));
-    let paired = [CLOSE, OVERDUE, STRONG_WAIT, VERDICT].map(|moment| at(chain, pair(slot), moment));
+    let paired =
+        [CLOSE, STRONG_SOON, OVERDUE, STRONG_WAIT, VERDICT].map(|moment| at(chain, pair(slot), moment));
     let moments = coming.into_iter().chain(paired).chain([late(chain, slot), last_wait(chain, slot)]);
     moments.filter(|&time| time > now).min().unwrap_or(now + chain.slot_ms())
 }
