@@ -58,8 +58,8 @@ round trips themselves, made one after another, with up to 3 s now lost on each 
 - AVX-512 for Ed25519 was first set aside, as it showed no gain on a processor that lacks it. On these hosts, 12,000 signatures in
   batches of 256 took 216, 208 and 185 ms without it, and 180, 151 and 133 with it. In batches of 2,048: 151, 146 and 130, against 152, 120 and 105.
 
-## Still open
+## The backlog under attack
 
 Under attack at the peak, the backlog grows without end (runs 9 and 10). The liveness rules were chosen for the time to the *first*
 final block, and they get it with small blocks. Throughput under a lasting attack was never in the recovery table. Benching a
-proposer that spoils its slot is the obvious thing to try.
+proposer that spoils its slot seemed the obvious thing to try, but [the cause was elsewhere](checking-by-turn.md).
