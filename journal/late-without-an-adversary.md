@@ -15,7 +15,8 @@ never got a quorum of reports and never proposed. The bridge waited for it in sl
 | It withdraws when it has no quorum of reports | Dropped on paper. It cannot tell being cut off from links of 3 s |
 | Voters ignore a steward that has once let them down | Dropped on paper. It costs a slot for each such steward, and at 1,200 the same one is rarely drawn twice |
 | When the leader's block is overdue, vote for the best block at hand | Built. Both seeds pass, but see below |
-| **The same, only for a block that skips no justified one** | Built and kept (0ef4ff1) |
+| The same, only for a block that skips no justified one | Built (0ef4ff1). It split slots on links at the limit |
+| **The same, and only if the leader's call came within a second** | Built and kept |
 
 The saboteur was taught to send its block again at the overdue moment. With 150 seeds a row, the runs over five slots with Byzantine validators on
 slow links went from 19.0% under the old rules to 22.8% with any block allowed: a lesser steward's empty block could now undo a justified one
@@ -24,8 +25,18 @@ that was about to be final. With the restriction it is 19.5%. The unrestricted r
 An honest leader's block comes before that moment whenever hops take under 2 s, so the argument for a strong slot is untouched. `Progress` now checks
 that (`NeverPassedOver`), and shows it failing at 2.1 s.
 
-**It has a price.** In one run of the table (`chaos`, none, `fixed`, seed 86), the leader was catching up and proposed 1.7 s late. By then 53
-validators had turned to a stand-in, and the slot was split.
+**The first rule that landed did harm, and only 1,200 real processes showed it.** After a heal onto links of 1.9 s, a saturated machine
+added 0.2 to 0.6 s. Six stewards proposed, each not yet having heard a better one. Their blocks came just after the overdue moment, each voter took the
+first, and the slot was split. We had seen the same in one run of the table, and had put it down as a rare price. The table has no links just over 2 s.
+These are the slots with a final block, of 480, among 60 simulated validators with 10 down (8 seeds of 60 slots):
+
+| One-way delay | 1.9 to 2.2 s | 1.9 to 2.6 s | 2.1 to 2.6 s | 3 to 3.5 s |
+|---|---|---|---|---|
+| With no such rule (fb2a366) | 162 | 143 | 117 | 116 |
+| Any overdue leader is passed over (c64b6e9) | 135 | 124 | 92 | 116 |
+| **Only one whose call came quickly** | 168 | 143 | 117 | 116 |
+
+So a bridge on links of over a second still follows the wrong steward. The 19.5% above was measured before this last condition.
 
 **A wrong guess** was that the rule would open slow networks, of over 2 s, to Byzantine stewards, and much thought went into guarding it. They were open
 already: such a steward's block comes before the honest leader's call does. [liveness.md](../docs/liveness.md) now says so.

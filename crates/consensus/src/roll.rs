@@ -8,6 +8,8 @@ use crate::{Call, STEWARDS};
 pub struct Roll {
     /// L1: the ranks that answered each call, a bit each.
     answered: [u16; 2],
+    /// L1: those whose second call came in half the time allowed.
+    near: u16,
     /// The parent's slot, for each steward whose signed header has been seen.
     proposed: [Option<Slot>; STEWARDS],
     /// L7: the highest head that each steward has shown.
@@ -31,7 +33,13 @@ impl Roll {
         (0..STEWARDS).find(|&rank| heard(rank) && self.shown[rank] >= floor)
     }
 
-    pub fn has_proposed(&self, rank: usize) -> bool {
+    /// Whether the best steward of the second call is near, and has not proposed.
+    pub fn is_kept_waiting(&self, floor: Slot) -> bool {
+        self.best(Call::Second, floor)
+            .is_some_and(|rank| self.near >> rank & 1 == 1 && !self.has_proposed(rank))
+    }
+
+    fn has_proposed(&self, rank: usize) -> bool {
         self.proposed[rank].is_some()
     }
 
@@ -48,6 +56,10 @@ impl Roll {
     pub fn note_present(&mut self, rank: usize, call: Call, head: Slot) {
         self.answered[call as usize] |= 1 << rank;
         self.shown[rank] = self.shown[rank].max(head);
+    }
+
+    pub fn note_near(&mut self, rank: usize) {
+        self.near |= 1 << rank;
     }
 
     pub fn note_proposal(&mut self, rank: usize, slot: Slot, parent: Slot) {

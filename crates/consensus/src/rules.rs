@@ -127,8 +127,13 @@ impl Consensus {
     pub fn receive(&mut self, now: Time, from: ValidatorId, signal: &Signal, out: &mut Vec<Action>) -> bool {
         match *signal {
             Signal::Present { slot, call, head } => {
-                let steward = self.steward_of(now, slot, from);
-                steward.map(|(rank, roll)| roll.note_present(rank, call, head)).is_some()
+                let near = call == Call::Second && now <= self.at(slot, timetable::NEAR);
+                let Some((rank, roll)) = self.steward_of(now, slot, from) else { return false };
+                roll.note_present(rank, call, head);
+                if near {
+                    roll.note_near(rank);
+                }
+                true
             }
             Signal::Vote { vote, share, again } => self.count_vote(now, from, (vote, share), again, out),
             Signal::Certified => false,
@@ -184,13 +189,12 @@ impl Consensus {
 
     /// L1: whether a strong slot's leader should have proposed by now, and has not. It may be heard by
     /// few and have no quorum of reports, while the rest follow another. So until the verdict, the best
-    /// steward whose block skips nothing takes its place.
+    /// steward whose block skips nothing takes its place. A distant leader is waited for: on links at
+    /// the limit several stewards may propose, and whose block comes first is chance.
     fn is_overdue(&self, now: Time, slot: Slot) -> bool {
-        let proposed =
-            |roll: &Roll| roll.best(Call::Second, self.floor).is_some_and(|r| roll.has_proposed(r));
         is_strong(slot)
             && (self.at(slot, timetable::OVERDUE)..self.at(slot, timetable::VERDICT)).contains(&now)
-            && !self.rolls.get(&slot).is_some_and(proposed)
+            && self.rolls.get(&slot).is_some_and(|roll| roll.is_kept_waiting(self.floor))
     }
 
     pub(crate) fn is_stalled(&self, slot: Slot) -> bool {

@@ -15,6 +15,8 @@ pub const VOTE_FROM: i64 = -500;
 pub const CLOSE: i64 = 250;
 /// L2, in a strong slot: on a fast network, every honest report is in.
 pub const STRONG_SOON: i64 = CLOSE + FAST_MS as i64;
+/// L1, in a strong slot: a steward whose second call has come by now is near. Its block would be in good time.
+pub const NEAR: i64 = CLOSE + HOP / 2;
 /// L2, in a strong slot: every honest report is in.
 pub const STRONG_LATE: i64 = CLOSE + HOP;
 /// L1, in a strong slot: a sound leader's block has come.
