@@ -95,3 +95,4 @@ Read by someone who made none of these changes. Figures are from `53426fc`.
 | The API's staged core refuses while it is behind | No, that refusal moved from the API into the replica | **Not by itself:** `a_node_that_is_catching_up_gives_proofs_but_nothing_stale` now tests the stand-in's refusal of a transfer. The independent check's `verdicts_are_current` and `held_for_a_slot` test the real one |
 | The fuzzer verifies a segment's certificates together, and asks for bodies | No, it follows the code | Yes |
 | The planted bug on a client's origin moved to `admitting.rs` | No, the line moved | Yes. Every planted bug still matches its file exactly once. They were not run again for this reading |
+| `pieces_that_are_false_or_never_come_are_fetched_elsewhere` was changed before it landed: twice the liars and seven chunks for three, but slots of 1 s for 0.5 s on `world`, and a liar caught in one of three seeds, not each of two | In part. The draft was run again at `b221f3e`, on 16 seeds. No promise broke in any, and a liar was caught in 7, which did not include its own two. Whether a liar is asked is chance | For the promises, yes: every seed must keep them. **For the catch, no:** two of its three seeds may catch no liar. A scenario in which a liar must be asked would be better |

@@ -64,6 +64,18 @@ upstreams it showed in two runs of three, so the story also has a follower with 
 times and never hit the only archive, where the API says to ask one after `history_unavailable`. It now does. The check and its
 limit are unchanged.
 
+**The status can trail a receipt.** At `b8c3f0f`, in `pruned`, a follower gave receipts of height 374, and a status asked for 2 ms later
+said 373. The core publishes a final block at once, and its status only after the rest of that step's work. Nothing is lost or reverted, and
+the next request saw 374. But `remembers_what_it_reported` is right to object, and is unchanged. That code is as it was at `fb2a366`.
+
+**One breach in that run was the tester's doing.** In `crashes`, a paused validator died of SIGHUP at the instant when the shell that had put the
+check in the background exited. A stopped `sleep` dies the same way. So that validator was restarted 8 s after it should have been resumed.
+Run the check in the foreground.
+
+**Reading the code found two faults that these stories did not.** An empty disk could sign too soon if its clock crept right (fixed in `9079584`).
+An archive could give up its history after one lost request (`2e89d54`). Each has a test in `crates/replica/tests`. `snapshots` aims at the second,
+but passed before the fix, so it is no guard against it.
+
 Smaller things:
 
 - A pruned node answered `history_unavailable` for that transfer although its rival was final 2 s before, in a block that the
@@ -88,3 +100,9 @@ after the fault ended, and may take 20 s. The counts leave out the fork.
 | `0e8319d` | all | 24,583 | 26 | 15.5 s, all killed at once | the follower; the client that missed the archive |
 | `8515e8f`, after both fixes | `disks`, `pruned` | 10,594 | 10 | 10.2 s, a lost store in a stall | none |
 | `1856d7c`, run once by the second reader | all | 24,093 | 26 | 12.7 s, one-way cuts healed to delays of 1.5 to 1.8 s | none |
+| `53426fc`, while the two stories were written | `returns`, `snapshots` | 8,070 | 6 | 10.2 s, two that were behind and are needed | Four, from two mistakes in `snapshots`: an archive's configuration, and a block that it never asked for |
+| `53426fc`, after mending those | `snapshots` | 5,325 | 3 | 1.5 s | none |
+| `b221f3e`, run once | all eight | 34,367 | 32 | 11.7 s, one-way cuts healed to delays of 1.5 to 1.8 s | none |
+| `b8c3f0f`, run once, since a rule had changed again | all eight | 31,659 | 32 | 13.2 s, the same | **The status that trailed a receipt**; the SIGHUP |
+
+These four runs had 10 or 16 cores, on a shared machine.
