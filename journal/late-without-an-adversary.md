@@ -16,7 +16,7 @@ never got a quorum of reports and never proposed. The bridge waited for it in sl
 | Voters ignore a steward that has once let them down | Dropped on paper. It costs a slot for each such steward, and at 1,200 the same one is rarely drawn twice |
 | When the leader's block is overdue, vote for the best block at hand | Built. Both seeds pass, but see below |
 | The same, only for a block that skips no justified one | Built (0ef4ff1). It split slots on links at the limit |
-| **The same, and only if the leader's call came within a second** | Built and kept |
+| **The same, and only if the leader's call came within half a second** | Built and kept |
 
 The saboteur was taught to send its block again at the overdue moment. With 150 seeds a row, the runs over five slots with Byzantine validators on
 slow links went from 19.0% under the old rules to 22.8% with any block allowed: a lesser steward's empty block could now undo a justified one
@@ -36,7 +36,8 @@ These are the slots with a final block, of 480, among 60 simulated validators wi
 | Any overdue leader is passed over (c64b6e9) | 135 | 124 | 92 | 116 |
 | **Only one whose call came quickly** | 168 | 143 | 117 | 116 |
 
-So a bridge on links of over a second still follows the wrong steward. The 19.5% above was measured before this last condition.
+Quickly first meant within a second (b8c3f0f, as measured here). Random scenario 70382 then had a leader on a lossy link of 0.9 s passed over just before its
+block came, so it now means half a second, as elsewhere in the rules. A bridge on slower links than that still follows the wrong steward. The 19.5% above was measured before this last condition.
 
 **A wrong guess** was that the rule would open slow networks, of over 2 s, to Byzantine stewards, and much thought went into guarding it. They were open
 already: such a steward's block comes before the honest leader's call does. [liveness.md](../docs/liveness.md) now says so.

@@ -8,7 +8,7 @@ use crate::{Call, STEWARDS};
 pub struct Roll {
     /// L1: the ranks that answered each call, a bit each.
     answered: [u16; 2],
-    /// L1: those whose second call came in half the time allowed.
+    /// L1: those whose second call came as on a fast network.
     near: u16,
     /// The parent's slot, for each steward whose signed header has been seen.
     proposed: [Option<Slot>; STEWARDS],

@@ -127,7 +127,7 @@ impl Consensus {
     pub fn receive(&mut self, now: Time, from: ValidatorId, signal: &Signal, out: &mut Vec<Action>) -> bool {
         match *signal {
             Signal::Present { slot, call, head } => {
-                let near = call == Call::Second && now <= self.at(slot, timetable::NEAR);
+                let near = call == Call::Second && now <= self.at(slot, timetable::STRONG_SOON);
                 let Some((rank, roll)) = self.steward_of(now, slot, from) else { return false };
                 roll.note_present(rank, call, head);
                 if near {

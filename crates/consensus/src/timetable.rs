@@ -13,10 +13,8 @@ pub const PRESENT: i64 = -HOP;
 pub const VOTE_FROM: i64 = -500;
 /// L7, in a strong slot: the last pair closes. The quarter second is for executing a full block.
 pub const CLOSE: i64 = 250;
-/// L2, in a strong slot: on a fast network, every honest report is in.
+/// L1, L2, in a strong slot: on a fast network, the second calls and every honest report are in.
 pub const STRONG_SOON: i64 = CLOSE + FAST_MS as i64;
-/// L1, in a strong slot: a steward whose second call has come by now is near. Its block would be in good time.
-pub const NEAR: i64 = CLOSE + HOP / 2;
 /// L2, in a strong slot: every honest report is in.
 pub const STRONG_LATE: i64 = CLOSE + HOP;
 /// L1, in a strong slot: a sound leader's block has come.

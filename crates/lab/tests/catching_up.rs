@@ -42,6 +42,20 @@ fn pieces_that_are_false_or_never_come_are_fetched_elsewhere() {
     assert!((0..3).into_par_iter().map(run).filter(|&caught| caught).count() > 0, "no liar was caught");
 }
 
+/// Above, whether a liar is asked is chance. Here it can reach nobody else at first.
+#[test]
+fn a_node_that_returns_among_liars_catches_them_and_then_catches_up() {
+    let scenario = r#"{"validators": 10, "duration_s": 100, "slot_ms": 1000, "network": "world",
+        "load": {"per_second": 200, "wallets": 1000}, "expect": {"voting_at_end": [9]},
+        "byzantine": [{"validators": [0, 1], "behaviour": "false_history"}],
+        "faults": [{"at_s": 1, "do": "kill", "validators": [9]}, {"at_s": 50, "do": "partition", "sides": [["2-8"], [9]]},
+            {"at_s": 50, "do": "restart", "validators": [9]}, {"at_s": 70, "do": "heal"}]}"#;
+    let scenario = serde_json::from_str(scenario).unwrap();
+    (0..4)
+        .into_par_iter()
+        .for_each(|seed| assert!(simulate(&scenario, seed, &[]).1, "seed {seed} caught no liar"));
+}
+
 /// Every transfer is in the next block. A refusal would cost a slot more, for the wallet's later nonces too.
 #[test]
 fn validators_that_are_catching_up_hold_no_transfer_up() {

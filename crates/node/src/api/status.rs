@@ -8,12 +8,17 @@ use crate::handle::Handle;
 
 pub fn of(node: &Handle) -> Result<NodeStatus, Rejection> {
     let (status, chain, time) = (node.status(), node.chain(), node.now());
+    // The core publishes a block before its status, and a client may already hold a receipt from that block.
+    let newer =
+        node.tip().block.as_ref().map(|block| (block.proof.header.height, block.proof.header.checkpoint()));
+    let (height, finalized) =
+        newer.filter(|newer| newer.0 > status.height).unwrap_or((status.height, status.finalized));
     let certified = status.best.finalized.as_ref().map(|certificate| certificate.vote.target().slot);
-    let known_slot = certified.unwrap_or_default().max(status.finalized.slot);
+    let known_slot = certified.unwrap_or_default().max(finalized.slot);
     let (phase, detail) = match if node.is_halted() { Core::Halted } else { status.phase } {
         Core::Starting => (Phase::Starting, Some("it has not yet heard from enough peers".to_owned())),
         Core::CatchingUp => {
-            let progress = format!("it has reached slot {} of {known_slot}", status.finalized.slot);
+            let progress = format!("it has reached slot {} of {known_slot}", finalized.slot);
             (Phase::CatchingUp, Some(progress))
         }
         Core::Waiting(reason) => (Phase::Waiting, Some(reason.to_string())),
@@ -36,10 +41,10 @@ pub fn of(node: &Handle) -> Result<NodeStatus, Rejection> {
         slot_ms: chain.slot_ms(),
         time,
         slot: chain.slot_at(time),
-        justified: status.justified,
-        finalized: status.finalized,
-        height: status.height,
-        known_height: status.anchored,
+        justified: status.justified.max(finalized),
+        finalized,
+        height,
+        known_height: status.anchored.max(height),
         known_slot,
         history_start: node.store().history_start()?,
         pending: status.pending,
