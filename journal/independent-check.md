@@ -66,7 +66,8 @@ limit are unchanged.
 
 **The status can trail a receipt.** At `b8c3f0f`, in `pruned`, a follower gave receipts of height 374, and a status asked for 2 ms later
 said 373. The core publishes a final block at once, and its status only after the rest of that step's work. Nothing is lost or reverted, and
-the next request saw 374. But `remembers_what_it_reported` is right to object, and is unchanged. That code is as it was at `fb2a366`.
+the next request saw 374. But `remembers_what_it_reported` is right to object, and is unchanged. That code was as at `fb2a366`.
+`fd8a64d` fixed it: the status now takes the published block when that is newer. The race is rare and has no test of its own, so one clean run shows little.
 
 **One breach in that run was the tester's doing.** In `crashes`, a paused validator died of SIGHUP at the instant when the shell that had put the
 check in the background exited. A stopped `sleep` dies the same way. So that validator was restarted 8 s after it should have been resumed.
@@ -104,5 +105,6 @@ after the fault ended, and may take 20 s. The counts leave out the fork.
 | `53426fc`, after mending those | `snapshots` | 5,325 | 3 | 1.5 s | none |
 | `b221f3e`, run once | all eight | 34,367 | 32 | 11.7 s, one-way cuts healed to delays of 1.5 to 1.8 s | none |
 | `b8c3f0f`, run once, since a rule had changed again | all eight | 31,659 | 32 | 13.2 s, the same | **The status that trailed a receipt**; the SIGHUP |
+| `fd8a64d`, run once, after the last fixes | all eight | 34,939 | 32 | 13.1 s, the same | none |
 
-These four runs had 10 or 16 cores, on a shared machine.
+The last five runs had 10 or 16 cores, on a shared machine.
