@@ -33,4 +33,15 @@ clients must time out and turn to another.
 13 Mbit/s in answers. With the rations it cost no slot in five runs, and 6 to 9 in three. In the one of those three that was sampled, the victims'
 threads spent over four fifths of their time waiting for a core, and in another a block of 2,500 transfers took 2 to 3 s to check. So the likely cause
 is the starved machine, pushed over the edge by the flood's own CPU. But both silent runs passed on the same machine, and the drill has not been
-run on a quiet one, or with the flooder on a host of its own. Until it has, the claim is only that a flood need not cost a slot.
+run on a quiet one, or with the flooder on a host of its own. So at that point the claim was only that a flood need not cost a slot.
+
+**With cores to itself** it has since cost none, in nine runs of nine, all with seed 1 and planned beforehand. The flooder of c64b6e9 also asks from a recent height.
+
+| Code | Machine | Slots missed | Finality p99, ms | Wait p99, s | Cores |
+|---|---|---|---|---|---|
+| fb2a366 | 12 cores set aside | 0, 0, 0 | 384, 384, 373 | 8.2, 8.2, 8.2 | 0.36, 0.35, 0.35 |
+| fb2a366 | 32 cores with no other work, in turn with the next | 0, 0, 0 | 402, 370, 368 | 8.2, 8.1, 8.2 | 0.44, 0.38, 0.44 |
+| c64b6e9 | The same | 0, 0, 0 | 366, 368, 364 | 5.2, 5.2, 5.2 | 0.43, 0.38, 0.45 |
+
+The shorter wait probably owes nothing to the defences. The flooder's own node never catches up, and such a node now [holds a transfer](catching-up.md) instead of
+refusing it. Neither flooding adversary asks for single shards, whose answers only unit tests show to be bounded.
