@@ -24,6 +24,8 @@ signature is believed, so a mutation reaches the code behind the check. A target
 The first runs were on the code of 5a3eb5a, and the second on b8a6c10, after the voting rules and the frames had changed. `replica` is not a decoder and manages
 under a thousand inputs a second, so it was stopped short.
 
+On fd8a64d, after requests for bodies and shards were added, `message` and `files` ran 10 million more each, and `replica` 0.77 million. The other decoders had not changed.
+
 None crashed. The one failure was a wrong assertion in the `message` target itself: a state is rebuilt from chunks without looking at their paths.
 
 **Not covered.** The libraries' own parsers (HTTP in hyper, curve points in blst and ed25519-zebra, fjall's files), and the splitting
