@@ -82,4 +82,5 @@ spread, came 19 and 28 ms later in those two. So we added `lan`, where it does n
 - Slices for one peer first joined that peer's queue, each charged for a whole shard, and a test showed a long backlog losing some.
   They now wait outside the lane until it has room.
 
-**Left open.** No rate is learned from losses. The simulator drops only what leaves a host, and none of this has run on many real hosts.
+**Left open.** No rate is learned from losses. The simulator drops only what leaves a host, and none of this has run on many real hosts. It has since run
+[behind links that the kernel limits](../docs/results/README.md#since-then).
