@@ -87,6 +87,8 @@ pub fn write_csv(mut rows: impl Iterator<Item = Row>, out: impl Write) -> Result
 /// Senders and recipients follow Zipf's law, each with a ranking of their own: of 400,000 wallets,
 /// the busiest sends 7% of everything.
 pub(crate) fn generate(scenario: &Scenario, load: Load, seed: u64) -> impl Iterator<Item = Row> + use<> {
+    let load =
+        Load { wallets: scenario.adversary_wallets().into_iter().fold(load.wallets, u32::min), ..load };
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
     let [senders, recipients] = [(); 2].map(|()| {
         let mut ranking: Vec<u32> = (0..load.wallets).collect();

@@ -147,6 +147,7 @@ impl Options {
         // What one of many hosts leaves in its output must be small enough to carry home.
         let logs = if layout.hosts.len() > 1 && self.data.is_some() { &data } else { &out }.join("logs");
         Ok(Site {
+            adversary_wallets: scenario.adversary_wallets(),
             scenario,
             layout,
             host,

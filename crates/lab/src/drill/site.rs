@@ -23,6 +23,8 @@ use crate::{report::write_json, scenario::Scenario};
 #[derive(Serialize, Deserialize)]
 pub struct Site {
     pub scenario: Scenario,
+    /// They follow from the scenario's rows, which are not written here.
+    pub adversary_wallets: Vec<u32>,
     pub layout: Layout,
     pub host: usize,
     pub data: PathBuf,

@@ -7,11 +7,11 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use nix::sys::{prctl, signal::Signal};
 use tessel_node::Hooks;
-use tessel_protocol::ValidatorId;
+use tessel_protocol::{ValidatorId, Wallet};
 
 use super::archive::PART_FILE;
 use super::{blast, recorder::Recorder, schedule::Schedule, site::Site, wire::Links};
-use crate::adversary::{self, Plot};
+use crate::adversary::{self, Plot, purse::Purse};
 use crate::conditions::{Conditions, Instance};
 use crate::scenario::{Behaviour, Network};
 
@@ -47,11 +47,18 @@ pub fn run(options: Options) -> Result<()> {
     let config = site.config(me);
     let (plan, start) = (site.layout.plan(&site.scenario), Arc::clone(&schedule.start));
     let scenario = Arc::new(site.scenario.clone());
+    let purse = Purse { wallets: site.adversary_wallets.clone(), sign: Wallet::sign };
     let hooks = Hooks {
         clock: Arc::new(schedule.clock(me.validator)),
         machine: Box::new(move |replica, chain| {
-            let plot =
-                Plot { chain: Arc::clone(chain), scenario, start, me: me.validator, seed: rand::random() };
+            let plot = Plot {
+                chain: Arc::clone(chain),
+                scenario,
+                start,
+                me: me.validator,
+                seed: rand::random(),
+                purse,
+            };
             let key = |colluder| Box::new(plan.keys(colluder).vote_key()) as _;
             recorder.around(adversary::corrupt(replica, plot, key), chain)
         }),
