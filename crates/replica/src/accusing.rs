@@ -2,7 +2,6 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use tessel_consensus::Signal;
 use tessel_protocol::{Certificate, Checkpoint, Offence, Share, Slot, ValidatorId, Verified, Vote};
 
 use crate::disk::Synced;
@@ -15,10 +14,16 @@ const FANOUT: usize = 4;
 /// A steward remembers the votes that it collected for so many slots.
 const WATCHED_SLOTS: u32 = 8;
 
+/// All that is kept of a vote's message. The rest is unchecked, and as large as the sender likes.
+struct Signed {
+    vote: Vote,
+    share: Share,
+}
+
 /// The last justify vote and the last finalize vote that each validator sent here, unverified.
 #[derive(Default)]
 pub struct Watch {
-    votes: Vec<[Option<Arc<Message>>; 2]>,
+    votes: Vec<[Option<Box<Signed>>; 2]>,
     last_used: Slot,
     /// The peers that were shown the fork in this slot.
     warned: BTreeSet<ValidatorId>,
@@ -33,11 +38,12 @@ impl Watch {
     }
 
     fn votes_of(&self, voter: ValidatorId) -> impl Iterator<Item = (Vote, &Share)> {
-        let messages = self.votes.get(voter.index()).into_iter().flatten().flatten();
-        messages.filter_map(|message| match &**message {
-            Message::Signal { signal: Signal::Vote { vote, share, .. }, .. } => Some((*vote, share)),
-            _ => None,
-        })
+        self.votes
+            .get(voter.index())
+            .into_iter()
+            .flatten()
+            .flatten()
+            .map(|signed| (signed.vote, &signed.share))
     }
 }
 
@@ -91,8 +97,7 @@ impl Replica {
     }
 
     /// Compares a lone vote with its sender's last votes, and with the newest certificates.
-    pub(crate) fn watch_vote(&mut self, from: ValidatorId, vote: Vote, message: &Arc<Message>) -> Step {
-        let Message::Signal { signal: Signal::Vote { share, .. }, .. } = &**message else { return Ok(()) };
+    pub(crate) fn watch_vote(&mut self, from: ValidatorId, vote: Vote, share: &Share) -> Step {
         let conflicts = |other: &Vote| other.conflict(&vote).is_some();
         let rival = match self.watch.votes_of(from).find(|(other, _)| conflicts(other)) {
             Some((other, share)) => self.lone(from, other, share),
@@ -105,10 +110,10 @@ impl Replica {
                 .map(|other| Certificate::clone(other))
                 .next(),
         };
-        self.watch.votes.resize(self.chain.size(), [None, None]);
+        self.watch.votes.resize_with(self.chain.size(), Default::default);
         self.watch.last_used = self.slot();
         if let Some(last) = self.watch.votes.get_mut(from.index()) {
-            last[usize::from(vote.is_finalize())] = Some(Arc::clone(message));
+            last[usize::from(vote.is_finalize())] = Some(Box::new(Signed { vote, share: *share }));
         }
         match rival.and_then(|rival| Some((rival, self.lone(from, vote, share)?))) {
             Some((first, second)) => self.accuse(Some(from), Offence::votes(first, second)),

@@ -173,10 +173,38 @@ impl Blocks {
         whole
     }
 
-    /// Body bytes that wait to be executed.
-    pub fn backlog(&self) -> usize {
-        let waiting = self.tree.values().filter(|block| matches!(block.stage, Stage::Waiting));
-        waiting.flat_map(|block| block.parts.iter().flatten()).map(Bytes::len).sum()
+    /// The size of the justified blocks that wait only for a worker. It shrinks whatever peers do,
+    /// so it is safe to stop fetching while it is large. Anything else may wait for ever.
+    pub fn backlog_bytes(&self) -> u64 {
+        let justified = self.whole().into_values().filter(|block| block.place >= Place::Justified);
+        justified.filter(|block| block.executed().is_none()).map(|block| block.header.body_bytes()).sum()
+    }
+
+    /// The tree's invariants.
+    pub fn check(&self) -> Result<(), String> {
+        let require = |holds: bool, what: &str| if holds { Ok(()) } else { Err(what.to_owned()) };
+        let (root, anchor) = (self.root.checkpoint, self.anchor.checkpoint);
+        require(root.slot <= anchor.slot, "the root is past the anchor")?;
+        let committed = self.root.header.as_ref().map(|header| header.state);
+        require(committed.is_none_or(|state| state == self.state.summary()), "the root has another state")?;
+        self.tree.iter().try_for_each(|(checkpoint, block)| {
+            let Header { slot, parent, .. } = *block.header;
+            let parent_place = self.tree.get(&parent).map(|parent| parent.place);
+            let is_rooted = parent == anchor || parent_place.is_some_and(|place| place == Place::Justified);
+            let placed = match block.place {
+                Place::Loose => true,
+                Place::Linked | Place::Justified => slot > anchor.slot && is_rooted,
+                Place::Final => slot <= anchor.slot,
+            };
+            require(slot == checkpoint.slot && slot > root.slot, "it is not after the root")
+                .and(require(placed, "it has no way to the anchor"))
+                .and(require(block.executed().is_none() || block.is_whole(), "it is valid without a body"))
+                .and(require(
+                    !self.kept.contains(checkpoint) || block.place >= Place::Justified,
+                    "it is kept",
+                ))
+                .map_err(|what| format!("the block of slot {slot}, which is {:?}: {what}", block.place))
+        })
     }
 
     pub fn move_root(&mut self, root: Tip, state: State) {

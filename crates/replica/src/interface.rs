@@ -52,6 +52,8 @@ pub trait Machine: Send {
     /// When to send [`Input::Tick`], if nothing else comes first.
     fn deadline(&self) -> Time;
     fn status(&self) -> Status;
+    /// Says which invariant is broken, if any is. The simulator asks after every step.
+    fn check(&self) -> Result<(), String>;
 }
 
 pub enum Input {

@@ -18,7 +18,7 @@ use crate::{Event, Fault, Message, Recipients, Replica, Request};
 /// A block is repaired when none of its shards has come for this long.
 const SILENCE_MS: u64 = 400;
 /// A node that is catching up gathers no new bodies while so many bytes wait to be executed.
-const BACKLOG_BYTES: usize = 32_000_000;
+const BACKLOG_BYTES: u64 = 32_000_000;
 
 pub struct Arrivals {
     pub assembler: Option<Assembler>,
@@ -107,7 +107,7 @@ impl Replica {
             .flat_map(|ahead| ahead.held(header.slot))
             .for_each(|(part, bytes)| block.fill(part, bytes));
         self.stale = true;
-        if self.blocks.backlog() < BACKLOG_BYTES {
+        if self.blocks.backlog_bytes() < BACKLOG_BYTES {
             // The header took one hop and the shards take two, so its delay says when they are due.
             let hop = self.now.since(self.chain.start_of(header.slot)).min(self.chain.slot_ms() / 2);
             let due = if self.missed_the_start(checkpoint) {

@@ -183,8 +183,8 @@ impl Replica {
                 if let Some(best) = best {
                     self.take_best(from, best)?;
                 }
-                if let Signal::Vote { vote, .. } = signal {
-                    self.watch_vote(from, *vote, message)?;
+                if let Signal::Vote { vote, share, .. } = signal {
+                    self.watch_vote(from, *vote, share)?;
                 }
                 self.on_signal(from, signal)?;
             }
@@ -347,6 +347,10 @@ impl Machine for Replica {
             .into_iter()
             .flatten()
             .fold(self.next_review(), Time::min)
+    }
+
+    fn check(&self) -> Result<(), String> {
+        self.blocks.check()
     }
 
     fn status(&self) -> Status {

@@ -87,6 +87,10 @@ impl Machine for Recorded {
         self.inner.deadline()
     }
 
+    fn check(&self) -> Result<(), String> {
+        self.inner.check()
+    }
+
     fn status(&self) -> Status {
         self.inner.status()
     }

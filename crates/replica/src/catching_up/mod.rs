@@ -109,9 +109,7 @@ impl Replica {
 
     fn chain_request(&self, near: bool) -> ChainRequest {
         let whole = self.blocks.whole();
-        let waiting = whole.values().filter(|block| block.executed().is_none());
-        let wants_bodies =
-            near && waiting.map(|block| block.header.body_bytes()).sum::<u64>() < PREFETCH_BYTES;
+        let wants_bodies = near && self.blocks.backlog_bytes() < PREFETCH_BYTES;
         let mut finals = whole.values().filter(|block| block.place == Place::Final);
         let bodies_after = finals.next_back().map_or(self.blocks.root.height(), |block| block.header.height);
         let held = whole.iter().rev().filter(|(_, block)| block.place == Place::Justified);
