@@ -4,7 +4,7 @@ use tessel_protocol::{Share, Slot, Time, ValidatorId, Vote};
 
 use crate::rules::MEMORY;
 use crate::tally::{Kind, Round};
-use crate::timetable::is_strong;
+use crate::timetable::{CURRENT_SLOTS, is_strong};
 use crate::{Action, Consensus, Signal};
 
 impl Consensus {
@@ -45,28 +45,36 @@ impl Consensus {
             out.extend(again.then_some(Action::Answer(from)));
             return false;
         }
-        let was_unrivalled = self.is_unrivalled(&vote);
-        if vote.is_well_formed() && self.counts(now, slot, kind) {
-            let (chain, mut liars) = (&*self.chain, Vec::new());
-            let round = self.rounds.entry((slot, kind)).or_insert_with(|| Round::new(chain));
-            let certificate = round.add(chain, from, vote, share, &mut liars);
-            out.extend(liars.into_iter().map(Action::Distrust).chain(certificate.map(Action::Certify)));
+        if !vote.is_well_formed() || !self.collects(now, slot, kind) {
+            return false;
         }
-        self.is_unrivalled(&vote) && !was_unrivalled
+        let (chain, mut liars) = (&*self.chain, Vec::new());
+        let round = self.rounds.entry((slot, kind)).or_insert_with(|| Round::new(chain));
+        let before = round.count(&vote);
+        let certificate = round.add(chain, from, vote, share, &mut liars);
+        out.extend(liars.into_iter().map(Action::Distrust).chain(certificate.map(Action::Certify)));
+        before <= chain.size() - chain.quorum() && self.is_unrivalled(&vote)
     }
 
-    /// L3: so many have cast this justify vote that the others make no quorum for another block.
+    /// L3: those who have not cast this justify vote are too few to make a quorum for another block.
     pub(crate) fn is_unrivalled(&self, vote: &Vote) -> bool {
         let round = self.rounds.get(&(vote.target().slot, Kind::Justify));
         round.is_some_and(|round| round.count(vote) > self.chain.size() - self.chain.quorum())
     }
 
-    fn counts(&mut self, now: Time, slot: Slot, kind: Kind) -> bool {
+    /// Whether an honest voter could have sent this validator such a vote (see `collectors`). Whoever
+    /// counts a vote tells everyone of its certificate, so the sender must not get to choose who does.
+    fn collects(&mut self, now: Time, slot: Slot, kind: Kind) -> bool {
         let recent = self.is_recent(now, slot);
         match kind {
             Kind::Justify if slot == self.proposed => recent,
             Kind::Justify => recent && (self.serves(slot + 1) || (is_strong(slot) && self.serves(slot + 2))),
-            Kind::Finalize => recent || (self.justified - MEMORY..=self.justified).contains(&slot),
+            Kind::Finalize => {
+                let current = self.chain.slot_at(now);
+                let repeated_in = slot.max(current - CURRENT_SLOTS).0..=current.0;
+                (recent || (self.justified - MEMORY..=self.justified).contains(&slot))
+                    && repeated_in.map(Slot).chain([slot]).any(|sent_in| self.serves(sent_in + 1))
+            }
         }
     }
 

@@ -2,7 +2,7 @@
 
 use tessel_protocol::{Marks, Slot, Time};
 
-use crate::rules::Refrain;
+use crate::rules::{Candidacy, Refrain};
 use crate::timetable::{self, is_strong};
 use crate::{Action, Call, Consensus, Signal, Size, View};
 
@@ -16,7 +16,7 @@ impl Consensus {
             self.considered = slot;
             let in_time = now <= due + self.chain.scaled(timetable::REPEAT_MS);
             if in_time && self.is_ready(slot, view) {
-                self.standing = (slot, view.head().slot);
+                self.standing = Candidacy { slot, head: view.head().slot };
                 self.calling = Some(Refrain { what: (slot, Call::First), next: now });
             }
         }
@@ -33,11 +33,11 @@ impl Consensus {
     pub(crate) fn call_again(&mut self, now: Time, slot: Slot, view: &impl View) {
         // If nobody at all has stood, a steward that was not ready in time displaces no one.
         let vacant = self.rolls.get(&slot).and_then(|roll| roll.best(Call::First, self.floor)).is_none();
-        if vacant && self.standing.0 < slot && self.is_ready(slot, view) {
-            self.standing = (slot, view.head().slot);
+        if vacant && self.standing.slot < slot && self.is_ready(slot, view) {
+            self.standing = Candidacy { slot, head: view.head().slot };
         }
         let proposed = self.rolls.get(&slot).is_some_and(|roll| roll.is_under_way(self.floor));
-        if self.standing.0 == slot && !(proposed && self.finalized + 1 >= slot) {
+        if self.standing.slot == slot && !(proposed && self.finalized + 1 >= slot) {
             self.calling = Some(Refrain { what: (slot, Call::Second), next: now });
         }
     }
@@ -53,7 +53,7 @@ impl Consensus {
         let (head, floor) = (view.head().slot, self.floor);
         let unused = now < ends && self.proposed.max(self.justified) < slot;
         // One that turns out to have been behind stays out: news of its return would come too late.
-        let passed_over = self.standing.1 < floor;
+        let passed_over = self.standing.head < floor;
         let Some((rank, roll)) = self.steward_of(now, slot, self.me) else { return };
         if unused && !passed_over && roll.best(call, floor).is_none_or(|best| rank <= best) {
             roll.note_present(rank, call, head);
@@ -107,7 +107,7 @@ impl Consensus {
         is_strong(slot)
             && head + 2 == slot
             && (slow || fast)
-            && !self.rolls.get(&(slot - 1)).is_some_and(|quick| quick.continued)
+            && !self.rolls.get(&(slot - 1)).is_some_and(|quick| quick.has_block_on(head))
     }
 
     /// L2: a full block that this leader lacks may be what binds its voters, and is worth a round trip.

@@ -14,8 +14,6 @@ pub struct Roll {
     proposed: [Option<Slot>; STEWARDS],
     /// L7: the highest head that each steward has shown.
     pub shown: [Slot; STEWARDS],
-    /// A block has been proposed whose parent is in the slot just before.
-    pub continued: bool,
     /// L6: the witness seats that have not seen the slot justified, a bit each.
     pub misses: u32,
     /// L7: who has reported to this steward, and whether they are a quorum.
@@ -48,6 +46,11 @@ impl Roll {
         self.proposed.iter().position(|&proposed| proposed >= Some(parent))
     }
 
+    /// Whether any steward has proposed on a parent in this slot.
+    pub fn has_block_on(&self, parent: Slot) -> bool {
+        self.proposed.contains(&Some(parent))
+    }
+
     /// Whether the best steward of the first call has proposed.
     pub fn is_under_way(&self, floor: Slot) -> bool {
         self.best(Call::First, floor).is_some_and(|rank| self.has_proposed(rank))
@@ -62,10 +65,9 @@ impl Roll {
         self.near |= 1 << rank;
     }
 
-    pub fn note_proposal(&mut self, rank: usize, slot: Slot, parent: Slot) {
+    pub fn note_proposal(&mut self, rank: usize, parent: Slot) {
         self.proposed[rank] = Some(parent);
         self.shown[rank] = self.shown[rank].max(parent);
-        self.continued |= parent + 1 == slot;
     }
 
     /// Says whether this report completes the quorum.

@@ -28,6 +28,14 @@ impl<T> Refrain<T> {
     }
 }
 
+/// L1: a steward's offer to lead a slot.
+#[derive(Default)]
+pub(crate) struct Candidacy {
+    pub slot: Slot,
+    /// Its head when it stood, or the source of a vote that it has cast since.
+    pub head: Slot,
+}
+
 /// One validator's progress through the slots.
 pub struct Consensus {
     pub(crate) chain: Arc<Chain>,
@@ -46,10 +54,9 @@ pub struct Consensus {
     pub(crate) floor: Slot,
     pub(crate) stalls_after: Slot,
 
-    /// L1: the last slot for which this node decided whether to stand, and the last that it stood
-    /// for, with its head at the time.
+    /// L1: the last slot for which this node decided whether to stand, and the last time that it did stand.
     pub(crate) considered: Slot,
-    pub(crate) standing: (Slot, Slot),
+    pub(crate) standing: Candidacy,
     /// L2, L6: the last slots that it proposed in, and gave its verdict on.
     pub(crate) proposed: Slot,
     pub(crate) judged: Slot,
@@ -80,7 +87,7 @@ impl Consensus {
             floor: Slot(0),
             stalls_after: Slot(0),
             considered: Slot(0),
-            standing: (Slot(0), Slot(0)),
+            standing: Candidacy::default(),
             proposed: Slot(0),
             judged: Slot(0),
             closed: Slot(0),
@@ -119,7 +126,7 @@ impl Consensus {
     /// Takes in a header whose proposer's signature has been checked.
     pub fn proposed(&mut self, now: Time, proposer: ValidatorId, slot: Slot, parent: Slot) {
         if let Some((rank, roll)) = self.steward_of(now, slot, proposer) {
-            roll.note_proposal(rank, slot, parent);
+            roll.note_proposal(rank, parent);
         }
     }
 

@@ -38,9 +38,9 @@ impl Consensus {
                 return; // S7. The disk is at work, and a later vote must not overtake this one.
             }
             marks = marks.after(&vote);
-            if vote.target().slot < self.standing.0 {
+            if vote.target().slot < self.standing.slot {
                 // L1: a steward that votes while it stands has not been left behind.
-                self.standing.1 = self.standing.1.max(vote.source().slot);
+                self.standing.head = self.standing.head.max(vote.source().slot);
             }
             self.cast(now, Cast { vote, repeats: 0 }, out);
         }

@@ -141,6 +141,10 @@ impl Stage {
                     &mut out,
                 );
             }
+            [count, how @ ("vote" | "repeat"), "finalize", target] => {
+                let (vote, again) = (finalize(number(target), 0), how == "repeat");
+                self.hear(count, Signal::Vote { vote, share: Share([0; 192]), again }, &mut out);
+            }
             _ => panic!("cannot read {line:?}"),
         }
         self.act(out);
