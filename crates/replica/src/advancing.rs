@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use tessel_ledger::{Draft, Executed, State};
 use tessel_protocol::{Checkpoint, Header, Vote};
-use tessel_store::SNAPSHOT_INTERVAL;
 
 use crate::ahead::Start;
 use crate::blocks::{Block, Place, Stage, Tip};
@@ -13,8 +12,6 @@ use crate::job::Task;
 use crate::replica::Step;
 use crate::{Durable, Event, FinalBlock, Output, Replica};
 
-/// Final headers that are further than this from both the root and the anchor are left to the store.
-const WINDOW: u32 = 256;
 /// A block that has not been justified, or linked, within so many slots is dropped.
 pub(crate) const PATIENCE: u32 = 8;
 
@@ -70,7 +67,8 @@ impl Replica {
     /// Drops the branches that the anchor has left behind.
     fn drop_abandoned(&mut self) {
         let anchor = self.blocks.anchor.checkpoint;
-        let between = self.blocks.root.height() + WINDOW + 1..self.blocks.anchor.height() - WINDOW;
+        let window = self.settings.limits.window_blocks;
+        let between = self.blocks.root.height() + window + 1..self.blocks.anchor.height() - window;
         let mut alive = vec![anchor];
         self.blocks.tree.retain(|&checkpoint, block| match block.place {
             Place::Final => !between.contains(&block.header.height),
@@ -209,7 +207,7 @@ impl Replica {
             height = height + 1;
             let failed = self.pool.settle(slot, &executed);
             self.out.extend((!failed.is_empty()).then_some(Output::Failed(failed)));
-            if height.0.is_multiple_of(SNAPSHOT_INTERVAL) {
+            if height.0.is_multiple_of(self.settings.limits.snapshot_interval_blocks) {
                 self.disk.batch().snapshot(height, executed.state);
             }
             if let Some(keep) = self.settings.keep_bodies.filter(|&keep| keep < height.0) {

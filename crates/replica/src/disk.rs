@@ -67,8 +67,8 @@ impl Disk {
         self.after_writing.take().unwrap_or_default()
     }
 
-    /// Whether so much is waiting that catching up should pause.
-    pub fn is_backed_up(&self) -> bool {
-        self.after_filling.len() > 512
+    /// How many writes wait for the disk to be free.
+    pub fn queued(&self) -> usize {
+        self.after_filling.len()
     }
 }

@@ -9,7 +9,7 @@ use tessel_protocol::{SignedTransfer, Slot, Time, TransferId, ValidatorId, Verif
 use tessel_signer::{Signer, SignerError};
 use tessel_store::{Batch, Store, StoreError};
 
-use crate::{Best, Done, Event, Job, Message};
+use crate::{Best, Done, Event, Job, Limits, Message};
 
 pub struct Setup {
     pub chain: Arc<Chain>,
@@ -37,12 +37,13 @@ pub struct Settings {
     /// How many final blocks keep their bodies. `None` makes an archive, which also catches up by
     /// blocks for as long as any peer has them.
     pub keep_bodies: Option<u32>,
+    pub limits: Limits,
 }
 
 impl Default for Settings {
     /// A day of bodies.
     fn default() -> Self {
-        Self { pool: PoolLimits::default(), keep_bodies: Some(21_600) }
+        Self { pool: PoolLimits::default(), keep_bodies: Some(21_600), limits: Limits::default() }
     }
 }
 

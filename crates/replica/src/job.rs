@@ -10,7 +10,7 @@ use tessel_protocol::{Time, ValidatorId, Verified};
 use tessel_store::{Store, StoreError};
 
 use crate::catching_up::{self, CheckedSegment};
-use crate::{Message, Request, Segment};
+use crate::{Limits, Message, Request, Segment};
 
 pub struct Job {
     pub(crate) chain: Arc<Chain>,
@@ -84,6 +84,7 @@ pub(crate) enum Task {
     Serve {
         to: ValidatorId,
         store: Store,
+        limits: Limits,
         request: Request,
     },
 }
@@ -221,8 +222,8 @@ impl Job {
             Task::Restore { header, chunks } => {
                 Outcome::Restored { state: State::from_chunks(&header.state, chunks).ok(), header }
             }
-            Task::Serve { to, store, request } => {
-                Outcome::Served { to, answer: crate::serve(&store, chain, &request) }
+            Task::Serve { to, store, limits, request } => {
+                Outcome::Served { to, answer: crate::serve(&store, chain, &limits, &request) }
             }
         });
         Done { outcome, issued: self.issued, checked_bytes }

@@ -6,19 +6,9 @@ use tessel_protocol::{Body, Certificate, Chain, Checkpoint, Header, Height, Slot
 use tessel_store::{Store, StoreError};
 
 use crate::job::Task;
-use crate::{Best, ChainRequest, Message, Recipients, Replica, Request, Segment, Standing};
+use crate::{Best, ChainRequest, Limits, Message, Recipients, Replica, Request, Segment, Standing};
 
-/// A segment ends at the first header after so many that has its own finalize certificate.
-const HEADERS: usize = 512;
-/// It never has more than this, which with its bodies still fits one message.
-pub(crate) const MOST_HEADERS: usize = 1_024;
-pub(crate) const MOST_BODIES: usize = 128;
 const BODY_BYTES: u64 = 3_000_000;
-/// A peer that lacks more final bodies than this is sent them with the headers only if all fit. It
-/// polls many peers, and would get the same few from each.
-pub(crate) const NEAR: u32 = 4;
-/// The most unfinalized blocks that a request may list as held.
-pub(crate) const HELD_LISTED: usize = 16;
 const SERVED_AT_ONCE: usize = 4;
 /// Room that polls cannot take. A poll is soon repeated elsewhere, but a lost piece costs a long wait.
 const KEPT_FOR_PIECES: usize = 2;
@@ -35,7 +25,12 @@ impl Replica {
             && self.serving.iter().filter(|&&peer| peer == to).count() < SERVED_TO_ONE;
         if has_room && !matches!(request, Request::Chain(request) if self.is_level_with(request)) {
             self.serving.push(to);
-            self.work(Task::Serve { to, store: self.store.clone(), request: request.clone() });
+            self.work(Task::Serve {
+                to,
+                store: self.store.clone(),
+                limits: self.settings.limits,
+                request: request.clone(),
+            });
         }
     }
 
@@ -62,11 +57,16 @@ impl Replica {
 }
 
 /// Answers a request, unless there is nothing to say. Changes nothing.
-pub fn serve(store: &Store, chain: &Chain, request: &Request) -> Result<Option<Message>, StoreError> {
+pub fn serve(
+    store: &Store,
+    chain: &Chain,
+    limits: &Limits,
+    request: &Request,
+) -> Result<Option<Message>, StoreError> {
     Ok(match *request {
-        Request::Chain(ref request) if request.held.len() > HELD_LISTED => None,
-        Request::Bodies(ref blocks) => bodies(store, blocks)?.map(Message::Segment),
-        Request::Chain(ref request) => segment(store, request)?.map(Message::Segment),
+        Request::Chain(ref request) if request.held.len() > limits.listed_blocks => None,
+        Request::Bodies(ref blocks) => bodies(store, limits, blocks)?.map(Message::Segment),
+        Request::Chain(ref request) => segment(store, limits, request)?.map(Message::Segment),
         Request::Chunk { height, index } => {
             store.snapshot_chunk(height, index)?.map(|chunk| Message::Chunk { height, chunk })
         }
@@ -91,15 +91,16 @@ pub fn serve(store: &Store, chain: &Chain, request: &Request) -> Result<Option<M
     })
 }
 
-fn segment(store: &Store, request: &ChainRequest) -> Result<Option<Segment>, StoreError> {
+fn segment(store: &Store, limits: &Limits, request: &ChainRequest) -> Result<Option<Segment>, StoreError> {
     let mut segment = Segment::default();
     let tip = store.anchored()?;
     let (tip_slot, tip_height) = tip.map_or((Slot(0), Height(0)), |tip| (tip.slot, tip.height));
-    segment.behind = tip_height > store.applied()?.map_or(Height(0), |applied| applied.height) + NEAR;
+    segment.behind =
+        tip_height > store.applied()?.map_or(Height(0), |applied| applied.height) + limits.near_blocks;
     let mut next = store.first_final_after(request.anchored)?;
     while let Some(header) = next.take().filter(|header| header.height <= tip_height) {
         let finalized = store.certificate_for(finalize(&header))?;
-        let enough = if finalized.is_some() { HEADERS } else { MOST_HEADERS };
+        let enough = if finalized.is_some() { limits.segment_headers } else { 2 * limits.segment_headers };
         if segment.headers.len() + 1 < enough {
             next = store.final_header(header.height + 1)?;
         }
@@ -111,10 +112,10 @@ fn segment(store: &Store, request: &ChainRequest) -> Result<Option<Segment>, Sto
     segment.certificates.extend(justification(store, segment.headers.last())?);
 
     let mut branch = if reached_tip { unfinalized(store, request, tip_slot)? } else { Vec::new() };
-    branch.truncate(MOST_HEADERS - segment.headers.len());
+    branch.truncate(2 * limits.segment_headers - segment.headers.len());
     segment.certificates.extend(justification(store, branch.last())?);
     if let Some(after) = request.bodies_after {
-        add_bodies(store, request, after + 1..=last_height, &branch, &mut segment)?;
+        add_bodies(store, limits, request, after + 1..=last_height, &branch, &mut segment)?;
     }
     segment.headers.extend(branch);
     let says_nothing = segment.headers.is_empty() && segment.bodies.is_empty() && !segment.pruned;
@@ -142,9 +143,11 @@ fn unfinalized(store: &Store, request: &ChainRequest, tip: Slot) -> Result<Vec<H
     Ok(branch)
 }
 
-/// Adds the bodies of the final blocks at `heights` and then of `branch`, as far as they fit. See [`NEAR`].
+/// Adds the bodies of the final blocks at `heights` and then of `branch`, as far as they fit.
+/// A peer that is far behind gets them only if all fit: it polls many, and would get the same few from each.
 fn add_bodies(
     store: &Store,
+    limits: &Limits,
     request: &ChainRequest,
     heights: std::ops::RangeInclusive<Height>,
     branch: &[Header],
@@ -164,30 +167,31 @@ fn add_bodies(
     }
     let finals = (first.0..=heights.end().0).map(|height| store.final_header(Height(height)));
     let headers = finals.chain(branch.iter().map(|header| Ok(Some(header.clone()))));
-    let fitting = fitting(headers)?;
+    let fitting = fitting(limits, headers)?;
     let lacked = (heights.end().0 + 1).saturating_sub(first.0);
-    if lacked <= NEAR || lacked as usize <= fitting.len() {
+    if lacked <= limits.near_blocks || lacked as usize <= fitting.len() {
         segment.bodies = read_bodies(store, fitting)?;
     }
     Ok(())
 }
 
 /// Answers [`Request::Bodies`].
-fn bodies(store: &Store, blocks: &[Checkpoint]) -> Result<Option<Segment>, StoreError> {
+fn bodies(store: &Store, limits: &Limits, blocks: &[Checkpoint]) -> Result<Option<Segment>, StoreError> {
     let Some(first) = blocks.first().map(|first| store.header(&first.hash)).transpose()?.flatten() else {
         return Ok(None);
     };
-    let bodies = read_bodies(store, fitting(blocks.iter().map(|block| store.header(&block.hash)))?)?;
+    let bodies = read_bodies(store, fitting(limits, blocks.iter().map(|block| store.header(&block.hash)))?)?;
     let pruned = bodies.is_empty() && first.height < store.history_start()?;
     Ok((pruned || !bodies.is_empty()).then(|| Segment { bodies, pruned, ..Segment::default() }))
 }
 
 /// The first of these blocks whose bodies fit one segment.
 fn fitting(
+    limits: &Limits,
     headers: impl Iterator<Item = Result<Option<Header>, StoreError>>,
 ) -> Result<Vec<Checkpoint>, StoreError> {
     let (mut blocks, mut bytes) = (Vec::new(), 0);
-    for header in headers.take(MOST_BODIES) {
+    for header in headers.take(limits.segment_bodies) {
         let Some(header) = header?.filter(|header| bytes + header.body_bytes() <= BODY_BYTES) else { break };
         bytes += header.body_bytes();
         blocks.push(header.checkpoint());

@@ -10,7 +10,10 @@ use std::{fs, os::unix::fs::MetadataExt, path::Path, time::Instant};
 
 use common::{World, write};
 use tessel_protocol::{Hash, TransferId};
-use tessel_store::{SNAPSHOT_INTERVAL, Store};
+use tessel_store::Store;
+
+/// As often as a node saves its state.
+const SNAPSHOT_INTERVAL: u32 = 64;
 
 const REPORT_EVERY: u32 = 256;
 

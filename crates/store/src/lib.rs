@@ -28,5 +28,4 @@ pub use disk::DiskEngine;
 pub use engine::{Change, Engine, Key, Order};
 pub use error::StoreError;
 pub use memory::MemoryEngine;
-pub use snapshot::SNAPSHOT_INTERVAL;
 pub use store::Store;

@@ -10,8 +10,6 @@ use tessel_protocol::{Chain, Header, Height, encode};
 
 use crate::{Change, Engine, Store, StoreError, key};
 
-/// A node saves its state at every height that is a multiple of this, so peers hold the same ones.
-pub const SNAPSHOT_INTERVAL: u32 = 64;
 /// Two, so that a peer can finish fetching one while the next appears.
 const KEPT: usize = 2;
 

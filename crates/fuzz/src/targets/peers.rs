@@ -8,7 +8,7 @@ use tessel_network::Priority;
 use tessel_network::shards::Assembler;
 use tessel_network::transport::{Intake, Seals, cut};
 use tessel_protocol::{Height, SignedTransfer, Slot, Time, ValidatorId, encode};
-use tessel_replica::{ChainRequest, Input, Message, Request, serve};
+use tessel_replica::{ChainRequest, Input, Limits, Message, Request, serve};
 
 use super::{binary, sequence};
 use crate::host::Host;
@@ -55,9 +55,10 @@ pub fn message(input: &[u8]) -> bool {
         }
         Message::Proposal { proposal, .. } => drop(proposal.verify(chain)),
         Message::Transfers { transfers, .. } => drop(SignedTransfer::verify_all(&transfers, chain)),
-        Message::Ask(request) => {
-            drop(serve(&SAMPLE.store, &SAMPLE.chain, &request).expect("no request is a store error"))
-        }
+        Message::Ask(request) => drop(
+            serve(&SAMPLE.store, &SAMPLE.chain, &Limits::default(), &request)
+                .expect("no request is a store error"),
+        ),
         Message::Segment(segment) => {
             segment.headers.iter().for_each(|header| {
                 _ = header.is_well_formed(chain) && header.extends(segment.headers.first())
@@ -90,7 +91,10 @@ pub fn requests() -> [Request; 4] {
 /// What a healthy run never sends.
 fn catching_up() -> impl Iterator<Item = Message> {
     let answer = |request| {
-        serve(&SAMPLE.store, &SAMPLE.chain, &request).ok().flatten().expect("the sample has an answer")
+        serve(&SAMPLE.store, &SAMPLE.chain, &Limits::default(), &request)
+            .ok()
+            .flatten()
+            .expect("the sample has an answer")
     };
     requests().map(answer).into_iter().chain(requests().map(Message::Ask))
 }

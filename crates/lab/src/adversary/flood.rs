@@ -24,10 +24,7 @@ impl Tactic for Flood {
         let requests = [
             Request::Chain(everything),
             Request::Bodies(vec![status.finalized; 32]),
-            Request::Chunk {
-                height: status.height - status.height.0 % tessel_store::SNAPSHOT_INTERVAL,
-                index: 0,
-            },
+            Request::Chunk { height: hand.scenario.limits.snapshot_before(status.height), index: 0 },
             Request::Proposal { slot, parts: vec![part] },
             Request::Standing { nonce: hand.rng.random(), asked: hand.now },
             Request::Offence { charge: 0 },

@@ -4,7 +4,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_protocol::{Chain, Height, Offence, Time, ValidatorId};
-use tessel_store::SNAPSHOT_INTERVAL;
 
 use super::{Findings, Promise, Run};
 use crate::record::{Block, Fact};
@@ -69,7 +68,8 @@ fn took_snapshot(run: &Run, who: ValidatorId) -> bool {
     let mut last = Height(0);
     own.skip_while(|entry| entry.at < wiped || entry.fact != Fact::Started).any(|entry| match entry.fact {
         Fact::Finalized(block) => {
-            block.height >= std::mem::replace(&mut last, block.height) + SNAPSHOT_INTERVAL
+            block.height
+                >= std::mem::replace(&mut last, block.height) + run.scenario.limits.snapshot_interval_blocks
         }
         _ => false,
     })

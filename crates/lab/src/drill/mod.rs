@@ -114,6 +114,7 @@ impl Options {
         let hosts = if self.hosts.is_empty() { vec![own_loopback.to_string()] } else { self.hosts.clone() };
         let host = self.host_index.unwrap_or(0);
         ensure!(host < hosts.len(), "--host-index must be below {}", hosts.len());
+        ensure!(scenario.limits == Default::default(), "real nodes cannot shrink their `limits`: use `sim`");
         let drawn = |start: Time| {
             u64::from(
                 Hash::of("tessel/drill", &start).0[..4].iter().fold(0, |n, &byte| n << 8 | u32::from(byte)),

@@ -24,7 +24,6 @@ use self::pieces::Pieces;
 pub(crate) use self::segments::{CheckedSegment, check};
 use crate::blocks::{Block, Place};
 use crate::replica::Step;
-use crate::serve::{HELD_LISTED, NEAR};
 use crate::{ChainRequest, Replica, Request};
 
 const POLL_MS: u64 = 500;
@@ -32,10 +31,6 @@ const POLL_MS: u64 = 500;
 const FOLLOW_MS: u64 = 200;
 /// A slot that is not final this long after its start may have been missed.
 const SUSPICION_MS: u64 = 1_500;
-/// No more bodies are fetched while so many bytes wait to be executed.
-const PREFETCH_BYTES: u64 = 12_000_000;
-/// So many final headers are in memory after the last state at hand, ready for their bodies.
-const RECALLED: u32 = 128;
 
 #[derive(Default)]
 pub struct CatchUp {
@@ -61,7 +56,7 @@ impl Replica {
     pub(crate) fn catch_up(&mut self) -> Step {
         let (root, snapshot) = (self.blocks.root.height(), self.snapshot_wanted());
         self.recall(snapshot.unwrap_or(root + 1))?;
-        let far = snapshot.is_some() || self.blocks.anchor.height() > root + NEAR;
+        let far = snapshot.is_some() || self.blocks.anchor.height() > root + self.settings.limits.near_blocks;
         self.catch_up.next = self.poll(!far);
         self.aim_at_snapshot(snapshot);
         if far && let Some(due) = self.fetch_pieces(snapshot.unwrap_or(root)) {
@@ -74,7 +69,9 @@ impl Replica {
     fn recall(&mut self, first: Height) -> Step {
         let finals = self.blocks.tree.values().filter(|block| block.place == Place::Final);
         let held: Vec<_> = finals.map(|block| block.header.height).collect();
-        let heights = (first.0..=self.blocks.anchor.height().min(first + RECALLED).0).map(Height);
+        let heights = (first.0
+            ..=self.blocks.anchor.height().min(first + self.settings.limits.window_blocks).0)
+            .map(Height);
         for height in heights.filter(|height| held.binary_search(height).is_err()) {
             let Some(header) = self.store.final_header(height)? else { break };
             self.blocks.insert(header.checkpoint(), Arc::new(header)).place = Place::Final;
@@ -90,7 +87,7 @@ impl Replica {
         let next = if rested { self.now } else { self.catch_up.polled } + pause;
         if !(rested || self.catch_up.eager)
             || self.catch_up.asking.is_checking_a_poll()
-            || self.disk.is_backed_up()
+            || self.disk.queued() > self.settings.limits.queued_writes
         {
             return next;
         }
@@ -109,14 +106,14 @@ impl Replica {
 
     fn chain_request(&self, near: bool) -> ChainRequest {
         let whole = self.blocks.whole();
-        let wants_bodies = near && self.blocks.backlog_bytes() < PREFETCH_BYTES;
+        let wants_bodies = near && self.blocks.backlog_bytes() < self.settings.limits.prefetch_bytes;
         let mut finals = whole.values().filter(|block| block.place == Place::Final);
         let bodies_after = finals.next_back().map_or(self.blocks.root.height(), |block| block.header.height);
         let held = whole.iter().rev().filter(|(_, block)| block.place == Place::Justified);
         ChainRequest {
             anchored: self.blocks.anchor.checkpoint.slot,
             bodies_after: wants_bodies.then_some(bodies_after),
-            held: held.map(|(checkpoint, _)| *checkpoint).take(HELD_LISTED).collect(),
+            held: held.map(|(checkpoint, _)| *checkpoint).take(self.settings.limits.listed_blocks).collect(),
             toward: self.lacking(wants_bodies),
         }
     }

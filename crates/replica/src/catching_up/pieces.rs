@@ -5,24 +5,17 @@ use std::sync::Arc;
 
 use tessel_ledger::{Chunk, State};
 use tessel_protocol::{Checkpoint, Header, Height, Time, ValidatorId};
-use tessel_store::SNAPSHOT_INTERVAL;
 
-use super::{PREFETCH_BYTES, RECALLED};
 use crate::blocks::Place;
 use crate::job::Task;
 use crate::replica::Step;
-use crate::serve::MOST_BODIES;
 use crate::{Replica, Request};
 
-/// With more bodies than this to fetch, a snapshot is quicker.
-const SNAPSHOT_GAP: u32 = 2 * SNAPSHOT_INTERVAL;
 /// So many peers in a row must lack the next body before a node gives up on it. An archive tries harder.
 const DENIALS: u32 = 4;
 const ARCHIVE_DENIALS: u32 = 32;
 /// After a denial nothing is asked for so long, since everyone may deny it.
 const DENIED_MS: u64 = 500;
-/// Bodies are asked for together until they make so many bytes.
-const PIECE_BYTES: u64 = 500_000;
 const PIECES_AT_ONCE: usize = 32;
 /// Requests are spaced so that all the answers come no faster than one peer would send them: 100 Mbit/s.
 const BYTES_PER_MS: u64 = 12_500;
@@ -43,15 +36,11 @@ struct Download {
     restoring: bool,
 }
 
-/// The height of the newest snapshot on a chain of this height.
-pub(super) fn snapshot_before(height: Height) -> Height {
-    height - height.0 % SNAPSHOT_INTERVAL
-}
-
 impl Replica {
     /// Whether a chain of this height is too far to reach by blocks. For an archive none is.
     pub(super) fn would_skip_to(&self, height: Height) -> bool {
-        self.settings.keep_bodies.is_some() && height > self.blocks.root.height() + SNAPSHOT_GAP
+        self.settings.keep_bodies.is_some()
+            && height > self.blocks.root.height() + self.settings.limits.snapshot_gap_blocks
     }
 
     /// The height of the snapshot to go on from, if that is better than going on from the root.
@@ -63,8 +52,10 @@ impl Replica {
         let wanted = self.would_skip_to(anchor) || denials >= enough;
         // Peers keep two, so one that was begun can be finished after the next appears.
         let begun = download.as_ref().map(|download| download.header.height);
-        let height = begun.filter(|&height| anchor < height + 2 * SNAPSHOT_INTERVAL);
-        Some(height.unwrap_or(snapshot_before(anchor))).filter(|&height| wanted && height > root)
+        let height =
+            begun.filter(|&height| anchor < height + 2 * self.settings.limits.snapshot_interval_blocks);
+        Some(height.unwrap_or(self.settings.limits.snapshot_before(anchor)))
+            .filter(|&height| wanted && height > root)
     }
 
     /// Begins, keeps or abandons the download.
@@ -83,7 +74,8 @@ impl Replica {
     pub(super) fn fetch_pieces(&mut self, base: Height) -> Option<Time> {
         // While many headers are still to come, peers have long replaced the snapshot.
         if base > self.blocks.root.height()
-            && self.best_slots().1 > self.blocks.anchor.checkpoint.slot + SNAPSHOT_INTERVAL
+            && self.best_slots().1
+                > self.blocks.anchor.checkpoint.slot + self.settings.limits.snapshot_interval_blocks
         {
             return None;
         }
@@ -109,17 +101,21 @@ impl Replica {
 
     /// The first bodies after `base` that are neither here nor `coming`, and their size.
     fn next_bodies(&self, base: Height, coming: &[Request]) -> Option<(Request, u64)> {
+        let limits = &self.settings.limits;
         let is_coming = |checkpoint| {
             coming.iter().any(|it| matches!(it, Request::Bodies(asked) if asked.contains(checkpoint)))
         };
         let unexecuted = self.blocks.tree.iter().filter(|(_, block)| {
             block.place >= Place::Justified
                 && block.executed().is_none()
-                && (base + 1..=base + RECALLED).contains(&block.header.height)
+                && (base + 1..=base + limits.window_blocks).contains(&block.header.height)
         });
         let (mut blocks, mut bytes, mut ahead) = (Vec::new(), 0, 0);
         for (checkpoint, block) in unexecuted {
-            if ahead >= PREFETCH_BYTES || bytes >= PIECE_BYTES || blocks.len() == MOST_BODIES {
+            if ahead >= limits.prefetch_bytes
+                || bytes >= limits.piece_bytes
+                || blocks.len() == limits.segment_bodies
+            {
                 break;
             }
             ahead += block.header.body_bytes();

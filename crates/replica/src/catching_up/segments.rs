@@ -6,12 +6,10 @@ use tessel_network::shards;
 use tessel_protocol::{Body, Certificate, Chain, Checkpoint, Header, PartRef, Slot, ValidatorId, Verified};
 use tessel_store::StoreError;
 
-use super::pieces::snapshot_before;
 use crate::blocks::Place;
 use crate::job::Task;
 use crate::replica::Step;
-use crate::serve::{MOST_BODIES, MOST_HEADERS};
-use crate::{ChainRequest, Replica, Request, Segment};
+use crate::{ChainRequest, Limits, Replica, Request, Segment};
 
 /// Of the blocks that a snapshot will cover, one in so many keeps its own finalize certificate. This
 /// node will give no receipts from them, and they are final through their descendants (S4).
@@ -29,7 +27,7 @@ pub(crate) struct CheckedSegment {
 
 impl Replica {
     pub(crate) fn on_segment(&mut self, from: ValidatorId, segment: &Segment) -> Step {
-        if !is_in_shape(segment) {
+        if !is_in_shape(segment, &self.settings.limits) {
             return self.distrust(from);
         }
         let request = self.catch_up.asking.answered(from, self.now, |request| answers(segment, request));
@@ -87,8 +85,10 @@ impl Replica {
         let finalized =
             certificates.iter().filter(|it| it.vote.is_finalize()).map(|it| it.vote.target().slot).max();
         let last = headers.iter().rfind(|header| Some(header.slot) <= finalized);
-        let snapshot =
-            last.map(|last| last.height).filter(|&last| self.would_skip_to(last)).map(snapshot_before);
+        let snapshot = last
+            .map(|last| last.height)
+            .filter(|&last| self.would_skip_to(last))
+            .map(|last| self.settings.limits.snapshot_before(last));
         headers.iter().find(|header| Some(header.height) == snapshot).map_or(Slot(0), |header| header.slot)
     }
 
@@ -135,9 +135,9 @@ impl Replica {
 
 /// Whether an honest peer could have sent this. Its headers are at most two runs, the final and the
 /// unfinalized, so they cannot be padded with good certificates that are no news.
-fn is_in_shape(Segment { headers, certificates, bodies, .. }: &Segment) -> bool {
-    headers.len() <= MOST_HEADERS
-        && bodies.len() <= MOST_BODIES
+fn is_in_shape(Segment { headers, certificates, bodies, .. }: &Segment, limits: &Limits) -> bool {
+    headers.len() <= 2 * limits.segment_headers
+        && bodies.len() <= limits.segment_bodies
         && certificates.len() <= headers.len() + 2
         && headers.chunk_by(|parent, child| child.parent == parent.checkpoint()).count() <= 2
 }

@@ -6,7 +6,7 @@ use axum::extract::State;
 use axum::http::{StatusCode, header::CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use tessel_protocol::encode;
-use tessel_replica::{Phase, Request};
+use tessel_replica::{Limits, Phase, Request};
 
 use super::{Called, Shared};
 use crate::api::{Rejection, extract};
@@ -31,7 +31,8 @@ pub async fn sync(State(api): Shared, Extension(caller): Called, body: Body) -> 
         return Ok(StatusCode::NO_CONTENT.into_response());
     }
     let answer = api.read(&caller, move |api, _| {
-        let message = tessel_replica::serve(api.node.store(), api.node.chain(), &request)?;
+        let message =
+            tessel_replica::serve(api.node.store(), api.node.chain(), &Limits::default(), &request)?;
         message.map(|message| api.budget.hold(encode(&message))).transpose()
     });
     let Some(answer) = answer.await? else { return Ok(StatusCode::NO_CONTENT.into_response()) };

@@ -1,0 +1,90 @@
+//! The sizes and windows of catching up.
+//!
+//! Real nodes use the defaults. Simulations shrink them, so that a run of a minute crosses the
+//! boundaries that a real chain takes an hour to reach.
+
+use serde::{Deserialize, Serialize};
+use tessel_protocol::Height;
+
+/// Each is valid from its value in [`Self::LEAST`] up to its default. All nodes of a chain need the
+/// same ones, since they judge each other's answers by them, and ask for snapshots by height.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// The most final headers in one answer, and the most unfinalized ones.
+    pub segment_headers: usize,
+    /// The most bodies in one answer.
+    pub segment_bodies: usize,
+    /// The most blocks in each list of those that a poll's sender already has.
+    pub listed_blocks: usize,
+    /// A node that lacks more final bodies than this fetches them as pieces, and not by polls.
+    pub near_blocks: u32,
+    /// Final headers further than this from both the root and the anchor are left to the store.
+    pub window_blocks: u32,
+    /// A node saves its state at every height that is a multiple of this.
+    pub snapshot_interval_blocks: u32,
+    /// With more bodies than this to fetch, a node prefers a snapshot.
+    pub snapshot_gap_blocks: u32,
+    /// No more bodies are fetched while certified ones of this size wait to be executed.
+    pub prefetch_bytes: u64,
+    /// Bodies are asked for together until they reach this size.
+    pub piece_bytes: u64,
+    /// Polling pauses while more writes than this wait for the disk.
+    pub queued_writes: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            segment_headers: 512,
+            segment_bodies: 128,
+            listed_blocks: 16,
+            near_blocks: 4,
+            window_blocks: 256,
+            snapshot_interval_blocks: 64,
+            snapshot_gap_blocks: 128,
+            prefetch_bytes: 12_000_000,
+            piece_bytes: 500_000,
+            queued_writes: 512,
+        }
+    }
+}
+
+impl Limits {
+    /// The smallest with which a node still catches up.
+    pub const LEAST: Self = Self {
+        segment_headers: 2,
+        segment_bodies: 1,
+        listed_blocks: 2,
+        near_blocks: 1,
+        window_blocks: 1,
+        snapshot_interval_blocks: 2,
+        snapshot_gap_blocks: 1,
+        prefetch_bytes: 1,
+        piece_bytes: 1,
+        queued_writes: 1,
+    };
+
+    pub fn is_valid(self) -> bool {
+        self == self.map(|value, least, most| value.clamp(least, most))
+    }
+
+    /// Replaces each limit by `change(value, least, default)`.
+    pub fn map(self, mut change: impl FnMut(u64, u64, u64) -> u64) -> Self {
+        let (least, most) = (Self::LEAST, Self::default());
+        macro_rules! each {
+            ($($field:ident),*) => {
+                Self { $($field: change(self.$field as u64, least.$field as u64, most.$field as u64) as _),* }
+            };
+        }
+        each! {
+            segment_headers, segment_bodies, listed_blocks, near_blocks, window_blocks,
+            snapshot_interval_blocks, snapshot_gap_blocks, prefetch_bytes, piece_bytes, queued_writes
+        }
+    }
+
+    /// The height of the newest snapshot on a chain of this height.
+    pub fn snapshot_before(&self, height: Height) -> Height {
+        height - height.0 % self.snapshot_interval_blocks
+    }
+}
