@@ -98,3 +98,9 @@ Read by someone who made none of these changes. Figures are from `53426fc`.
 | `pieces_that_are_false_or_never_come_are_fetched_elsewhere` was changed before it landed: twice the liars and seven chunks for three, but slots of 1 s for 0.5 s on `world`, and a liar caught in one of three seeds, not each of two | In part. The draft was run again at `b221f3e`, on 16 seeds. No promise broke in any, and a liar was caught in 7, which did not include its own two. Whether a liar is asked is chance | For the promises, yes: every seed must keep them. **For the catch, no:** two of its three seeds may catch no liar. A scenario in which a liar must be asked would be better |
 | `a_node_that_returns_among_liars_catches_them_and_then_catches_up` is added beside it (fd8a64d) | It answers the row above | Yes, the two together. The node can reach only liars for 20 s, and each of four seeds must distrust a peer, keep every promise and end with it voting. The older test is unchanged. The new one does not require a snapshot, so catching a false chunk is still left to chance. It was read, not run, for this verdict |
 | Seed 70382 joins those that once failed, and L1 passes over fewer leaders (fd8a64d) | No, the rule was wrong, and the rule was changed | Stricter. No seed, limit or workload was changed or removed, and the status was fixed with its check left as it was |
+
+## `explore` draws `mutate` for even seeds
+
+`seeds_that_once_failed_keep_every_promise`, `random_scenarios_keep_every_promise_and_reach_the_rare_branches` and
+`any_number_of_wrong_clocks_costs_only_time` now call `draw_scripted`, which is the old `draw`, so that each of their seeds
+still gives the scenario that it did. No expectation changed.

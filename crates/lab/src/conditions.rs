@@ -28,6 +28,7 @@ pub struct Lot {
     pub impairment: Impairment,
     pub skew_ms: i64,
     pub disk_ms: u32,
+    pub job_ms: u32,
     region: usize,
     twins: bool,
 }
@@ -69,6 +70,7 @@ impl Conditions {
                 Action::Delay { impairment, .. } => lot.impairment = *impairment,
                 Action::ClockSkew { ms, .. } => lot.skew_ms = *ms,
                 Action::SlowDisk { ms, .. } => lot.disk_ms = *ms,
+                Action::SlowJobs { ms, .. } => lot.job_ms = *ms,
                 Action::Kill { .. } | Action::PowerLoss { .. } => (lot.down, lot.paused) = (true, false),
                 Action::Restart { .. } => (lot.down, lot.paused) = (false, false),
                 Action::Pause { .. } => lot.paused = !lot.down,

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use rayon::prelude::*;
 use tessel_lab::check::Promise;
-use tessel_lab::explore::{self, Findings, draw, examine};
+use tessel_lab::explore::{self, Findings, draw, draw_scripted, draw_unscripted, examine};
 use tessel_lab::record::{Answer, Fact, Reason, Reply};
 use tessel_lab::recovery::{self, Before, Faulty, Links, Row, Setting};
 use tessel_lab::scenario::{Action, Behaviour, Fault, Group, Scenario};
@@ -17,7 +17,7 @@ const ONCE_FAILED: &[u64] = &[
     52489, 63273, 65079, 70382, 89472, 95388,
 ];
 
-fn explore(seeds: impl IntoParallelIterator<Item = u64>) -> Findings {
+fn explore(draw: fn(u64) -> Scenario, seeds: impl IntoParallelIterator<Item = u64>) -> Findings {
     let funds = Funds::new(explore::WALLETS).unwrap();
     let findings = seeds.into_par_iter().map(|seed| examine(&draw(seed), seed, &funds).unwrap());
     let findings = findings.reduce(Findings::default, Findings::and);
@@ -57,12 +57,12 @@ fn a_drawn_scenario_reads_back_from_its_files() {
 
 #[test]
 fn seeds_that_once_failed_keep_every_promise() {
-    explore(ONCE_FAILED.to_vec());
+    explore(draw_scripted, ONCE_FAILED.to_vec());
 }
 
 #[test]
 fn random_scenarios_keep_every_promise_and_reach_the_rare_branches() {
-    let findings = explore(0..500);
+    let findings = explore(draw_scripted, 0..500);
     for branch in [
         "crash inside the signer",
         "power cut that tears the signing record",
@@ -79,13 +79,21 @@ fn random_scenarios_keep_every_promise_and_reach_the_rare_branches() {
     }
 }
 
+#[test]
+fn the_unscripted_adversary_breaks_no_promise_and_is_felt() {
+    let findings = explore(draw_unscripted, 0..200);
+    for branch in ["rejects an invalid block", "records a double proposal", "distrusts a peer"] {
+        assert!(findings.tally.branches.contains_key(branch), "never reached: {branch}\n{findings}");
+    }
+}
+
 /// `explore` leaves most clocks right, since recovery needs that. Safety does not.
 #[test]
 fn any_number_of_wrong_clocks_costs_only_time() {
     let funds = Funds::new(explore::WALLETS).unwrap();
     let skews = [2_000, 6_000, 30_000, 3_600_000].into_iter().flat_map(|ms| [ms, -ms]).cycle();
     (0..160).zip(skews).par_bridge().for_each(|(seed, ms)| {
-        let mut scenario = draw(seed);
+        let mut scenario = draw_scripted(seed);
         let most: Group = scenario.ids().skip(seed as usize % 3).collect();
         let rest = scenario.ids().filter(|&validator| !most.contains(validator)).collect();
         let (from, to) = ((scenario.duration_s / 4.0).floor(), scenario.duration_s);

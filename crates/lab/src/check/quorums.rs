@@ -85,10 +85,10 @@ pub(super) fn members(run: &Run, conditions: &Conditions, side: u8, timely: bool
         let (link, skew_ms) = (lot.impairment, lot.skew_ms.unsigned_abs() as f64);
         let runs = run.is_honest(who) && !lot.down && !lot.paused && lot.side.is_none_or(|own| own == side);
         // A clock that is off looks to the others like a slow link, and so does a slow disk, which a
-        // vote may wait for twice.
+        // vote may wait for twice, and so do slow jobs, of which it may wait for four.
         let base = if link.exact { 0.0 } else { farthest };
-        let prompt = base + link.one_way_ms + link.jitter_ms + 2.0 * (skew_ms + f64::from(lot.disk_ms))
-            < slot_ms / 2.0
+        let own_ms = 2.0 * (skew_ms + f64::from(lot.disk_ms)) + 4.0 * f64::from(lot.job_ms);
+        let prompt = base + link.one_way_ms + link.jitter_ms + own_ms < slot_ms / 2.0
             && link.loss_percent <= TIMELY_LOSS_PERCENT;
         runs && link.loss_percent <= CONNECTED_LOSS_PERCENT && skew_ms < slot_ms && (prompt || !timely)
     };

@@ -130,8 +130,10 @@ fn note_method(scenario: &Scenario, real_network: bool, record: &mut Record) {
         "a drill cannot drop unsynced writes, so its power_loss was a SIGKILL. A simulation or a real power cut can",
     );
     note(
-        faults().any(|fault| fault.while_signing || matches!(fault.action, Action::SlowDisk { .. })),
-        "a drill cannot slow a disk, or aim a crash at the signer. A simulation can",
+        faults().any(|fault| {
+            fault.while_signing || matches!(fault.action, Action::SlowDisk { .. } | Action::SlowJobs { .. })
+        }),
+        "a drill cannot slow a disk or a job, or aim a crash at the signer. A simulation can",
     );
     note(
         faults().any(|fault| fault.outside),

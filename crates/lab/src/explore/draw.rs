@@ -15,13 +15,29 @@ use crate::workload::{Kind, Row};
 pub const WALLETS: u32 = 12;
 /// Sizes with every remainder by three, and a few with more validators than stewards.
 const SIZES: [usize; 20] = [1, 2, 3, 4, 4, 4, 4, 4, 4, 5, 5, 6, 6, 7, 7, 7, 7, 9, 10, 19];
+/// Sizes with room for a third of liars, who in the larger ones hold several stewards' seats in a row.
+const UNSCRIPTED_SIZES: [usize; 16] = [4, 4, 4, 4, 4, 4, 4, 5, 6, 7, 7, 7, 7, 10, 10, 19];
 /// Long enough for the checker to ask whether every validator has caught up.
 const CALM_S: f64 = 64.0;
 
-/// The scenario of a seed.
+/// The scenario of a seed. Even seeds have the unscripted adversary, and odd ones the scripted ones.
 pub fn draw(seed: u64) -> Scenario {
+    if seed.is_multiple_of(2) { draw_unscripted(seed) } else { draw_scripted(seed) }
+}
+
+pub fn draw_scripted(seed: u64) -> Scenario {
+    draw_with(seed, false)
+}
+
+/// A scenario whose only Byzantine behaviour is `mutate`.
+pub fn draw_unscripted(seed: u64) -> Scenario {
+    draw_with(seed, true)
+}
+
+fn draw_with(seed: u64, unscripted: bool) -> Scenario {
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed.rotate_left(32) ^ 0x5eed);
-    let validators = SIZES[rng.random_range(0..SIZES.len())];
+    let sizes = if unscripted { &UNSCRIPTED_SIZES[..] } else { &SIZES };
+    let validators = sizes[rng.random_range(0..sizes.len())];
     // A few runs are long enough for snapshots and pruning.
     let long = validators <= 7 && rng.random_ratio(1, 12);
     let scenario = Scenario {
@@ -38,15 +54,17 @@ pub fn draw(seed: u64) -> Scenario {
     untouched.shuffle(&mut rng);
     let drifters = untouched[..validators / 2].to_vec();
     let mut draft = Draft { scenario, rng, untouched, spare: (validators - 1) / 3, drifters };
-    let forks = validators >= 4 && draft.rng.random_ratio(1, 12);
+    let forks = !unscripted && validators >= 4 && draft.rng.random_ratio(1, 12);
     if forks {
         draft.fork();
+    } else if unscripted {
+        draft.mutants();
     } else {
         draft.adversaries();
         (0..draft.rng.random_range(1..=8)).for_each(|_| draft.episode());
     }
     // A few are busy enough for blocks to be spread ahead of their slots, in several parts.
-    let busy = !long && seed % 20 == 19;
+    let busy = !long && if unscripted { draft.rng.random_ratio(1, 6) } else { seed % 20 == 19 };
     draft.transfers(if long {
         0.3
     } else if busy {
@@ -87,6 +105,25 @@ impl Draft {
             };
             let from_s = self.rng.random_ratio(1, 3).then(|| self.span().0);
             self.scenario.byzantine.push(Byzantine { validators, behaviour, from_s });
+        }
+    }
+
+    /// `mutate`, with fewer faults around it than usual, since most of them would only spoil its timing.
+    fn mutants(&mut self) {
+        let count =
+            if self.rng.random_ratio(1, 4) { self.rng.random_range(0..=self.spare) } else { self.spare };
+        if count > 0 {
+            self.spare -= count;
+            let validators = self.untouched.drain(..count).collect();
+            let from_s = self.rng.random_ratio(1, 4).then(|| self.span().0);
+            self.scenario.byzantine.push(Byzantine { validators, behaviour: Behaviour::Mutate, from_s });
+        }
+        (0..self.pick(&[0, 0, 0, 1, 1, 2, 4, 8])).for_each(|_| self.episode());
+        if self.rng.random() {
+            let validators = if self.rng.random() { self.some() } else { self.scenario.ids().collect() };
+            let ms = self.pick(&[20, 400, 4_000, 4_000]);
+            self.add(0.0, Action::SlowJobs { validators: validators.clone(), ms });
+            self.add(self.scenario.duration_s, Action::SlowJobs { validators, ms: 0 });
         }
     }
 

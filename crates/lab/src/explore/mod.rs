@@ -10,7 +10,7 @@ use indicatif::ProgressBar;
 use rayon::prelude::*;
 use serde::Serialize;
 
-pub use self::draw::{WALLETS, draw};
+pub use self::draw::{WALLETS, draw, draw_scripted, draw_unscripted};
 use crate::check::{Promise, Violation, recovery_after};
 use crate::scenario::Scenario;
 use crate::sim::{Funds, Simulation, Tally};
@@ -27,6 +27,9 @@ pub struct Options {
     seeds: u64,
     #[arg(long, default_value_t = 0)]
     first_seed: u64,
+    /// Draw no Byzantine behaviour but `mutate`, whatever the seed
+    #[arg(long)]
+    unscripted: bool,
     /// Where explore.json goes, and each scenario that failed or was late, which `sim` replays from the same seed
     #[arg(long)]
     out: PathBuf,
@@ -55,7 +58,8 @@ pub struct Failure {
 }
 
 /// Returns whether every promise held in every scenario.
-pub fn run(&Options { seeds, first_seed, ref out }: &Options) -> Result<bool> {
+pub fn run(&Options { seeds, first_seed, unscripted, ref out }: &Options) -> Result<bool> {
+    let draw = if unscripted { draw_unscripted } else { draw };
     let (funds, progress) = (Funds::new(WALLETS)?, ProgressBar::new(seeds));
     fs::create_dir_all(out).with_context(|| format!("cannot make {}", out.display()))?;
     let findings = (first_seed..first_seed.saturating_add(seeds))

@@ -66,6 +66,11 @@ pub enum Action {
         validators: Group,
         ms: u32,
     },
+    /// Their jobs take up to this much longer, and so finish in any order. Only the simulator can do this.
+    SlowJobs {
+        validators: Group,
+        ms: u32,
+    },
 }
 
 /// What a link suffers, on top of its network's delay.
@@ -133,6 +138,7 @@ impl Action {
             | Self::SnapshotDisk { validators }
             | Self::RestoreDisk { validators }
             | Self::SlowDisk { validators, .. }
+            | Self::SlowJobs { validators, .. }
             | Self::ClockSkew { validators, .. } => std::slice::from_ref(validators),
             Self::Partition { sides } => sides,
             Self::Delay { validators, .. } => validators.as_slice(),

@@ -1,0 +1,126 @@
+//! Changing a real message: by fields taken from an invented one of its kind, or by making it longer.
+
+use std::sync::Arc;
+
+use tessel_protocol::{Certificate, MAX_PARTS, Offence, Signers};
+use tessel_replica::{Best, Message, Request};
+
+use super::invent::Inventor;
+use super::kind::Kind;
+
+impl Inventor<'_> {
+    pub fn alter(&mut self, message: &Message) -> Option<Message> {
+        let (mut message, mut donor) = (message.clone(), self.invent(Kind::of(message))?);
+        macro_rules! cross {
+            ($($field:expr => $other:expr),*) => {{
+                $(if self.dice.one_in(2) { std::mem::swap($field, $other) })*
+            }};
+        }
+        match (&mut message, &mut donor) {
+            (Message::Signal { signal, best }, Message::Signal { signal: other, best: other_best }) => {
+                cross!(signal => other, best => other_best)
+            }
+            (Message::Proposal { proposal, parts }, Message::Proposal { proposal: other, parts: sent }) => {
+                let (header, other) = (&mut proposal.header, &mut other.header);
+                if self.dice.one_in(2) {
+                    (header.parts, *parts) = (other.parts.clone(), sent.clone());
+                }
+                if self.dice.one_in(2) {
+                    (header.parent, header.height) = (other.parent, other.height);
+                    header.parent_certificate = other.parent_certificate.take();
+                }
+                cross!(&mut header.transfers_root => &mut other.transfers_root, &mut header.state => &mut other.state);
+                return self.sign(header.clone(), parts.clone());
+            }
+            (
+                Message::Preview { parent, parts, .. },
+                Message::Preview { parent: other, parts: named, .. },
+            ) => {
+                cross!(parent => other, parts => named)
+            }
+            (Message::Shard(shard), Message::Shard(other)) => {
+                cross!(&mut shard.slot => &mut other.slot, &mut shard.proposer => &mut other.proposer)
+            }
+            (
+                Message::Passed { certificate, blocks },
+                Message::Passed { certificate: other, blocks: more },
+            ) => {
+                cross!(certificate => other, blocks => more)
+            }
+            (Message::Standing(standing), Message::Standing(other)) => cross!(
+                &mut standing.clock => &mut other.clock,
+                &mut standing.best => &mut other.best,
+                &mut standing.halted => &mut other.halted
+            ),
+            (Message::Segment(segment), Message::Segment(other)) => {
+                cross!(&mut segment.certificates => &mut other.certificates, &mut segment.pruned => &mut other.pruned);
+                segment.headers.truncate(self.dice.near(segment.headers.len() as u32) as usize);
+                segment.bodies.truncate(self.dice.near(segment.bodies.len() as u32) as usize);
+            }
+            // The rest have so few fields that an invented one is as good.
+            _ => return Some(donor),
+        }
+        Some(message)
+    }
+
+    /// Lengthens whatever has a length.
+    pub fn pad(&mut self, message: &Message) -> Message {
+        let mut message = message.clone();
+        match &mut message {
+            Message::Signal { best, .. } => {
+                let own = self.hand.replica.status().best;
+                self.pad_best(best.get_or_insert(own))
+            }
+            Message::Standing(standing) => self.pad_best(&mut standing.best),
+            Message::Proposal { parts, .. } => {
+                parts.push(self.junk().bytes);
+                self.repeat(parts)
+            }
+            Message::Preview { parts, .. } => {
+                *parts = parts.iter().cycle().take(MAX_PARTS).copied().collect()
+            }
+            Message::Shard(shard) if self.plan.forges => shard.data = self.junk().bytes,
+            Message::Passed { certificate, blocks } => {
+                self.pad_bitmap(certificate);
+                self.repeat(blocks)
+            }
+            Message::Transfers { transfers, .. } => self.repeat(transfers),
+            Message::Segment(segment) => {
+                self.repeat(&mut segment.certificates);
+                self.repeat(&mut segment.bodies)
+            }
+            Message::Chunk { chunk, .. } => self.repeat(&mut chunk.accounts),
+            Message::Offence(Offence::Votes { first, .. }) => self.pad_bitmap(first),
+            Message::Ask(Request::Chain(request)) => self.repeat(&mut request.held),
+            Message::Ask(Request::Proposal { parts, .. }) => self.repeat(parts),
+            Message::Ask(Request::Shards { indices, .. }) => self.repeat(indices),
+            Message::Ask(Request::Bodies(blocks)) => self.repeat(blocks),
+            Message::Shard(_)
+            | Message::Received { .. }
+            | Message::Offence(Offence::Proposals { .. })
+            | Message::Ask(
+                Request::Standing { .. } | Request::Chunk { .. } | Request::Offence { .. } | Request::Fork,
+            ) => {}
+        }
+        message
+    }
+
+    fn pad_best(&mut self, best: &mut Arc<Best>) {
+        let Best { justified, finalized } = Arc::make_mut(best);
+        // An old one, since a node that has no use for a certificate may not look at it.
+        let kept = if self.dice.one_in(2) { justified } else { finalized };
+        *kept = self.memory.finalized.get(self.dice.age() + 1).cloned().or(kept.take());
+        kept.iter_mut().for_each(|certificate| self.pad_bitmap(certificate));
+    }
+
+    fn pad_bitmap(&self, certificate: &mut Certificate) {
+        let signers = self.hand.chain.validators().filter(|&signer| certificate.signers.contains(signer));
+        certificate.signers = Signers::of(8 * self.plan.largest_part_bytes, signers);
+    }
+
+    /// Repeats a list until it is about as long as the plan's largest part.
+    fn repeat<T: Clone + borsh::BorshSerialize>(&self, list: &mut Vec<T>) {
+        let times = self.plan.largest_part_bytes / borsh::object_length(list).unwrap_or(usize::MAX);
+        *list = list.iter().cycle().take(list.len() * times.max(2)).cloned().collect();
+    }
+}

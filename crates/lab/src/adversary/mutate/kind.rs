@@ -1,0 +1,104 @@
+//! The kinds of message. Every `match` on them is exhaustive, so a new one cannot be left out.
+
+use tessel_consensus::Signal;
+use tessel_protocol::Slot;
+use tessel_replica::{Message, Request};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
+pub enum Kind {
+    Present,
+    JustifyVote,
+    FinalizeVote,
+    Certified,
+    Miss,
+    Report,
+    Proposal,
+    Preview,
+    Shard,
+    Passed,
+    Transfers,
+    Received,
+    Standing,
+    Segment,
+    Chunk,
+    Offence,
+    AskStanding,
+    AskChain,
+    AskProposal,
+    AskChunk,
+    AskOffence,
+    AskFork,
+    AskShards,
+    AskBodies,
+}
+
+impl Kind {
+    pub fn all() -> &'static [Self] {
+        <Self as clap::ValueEnum>::value_variants()
+    }
+
+    pub fn of(message: &Message) -> Self {
+        match message {
+            Message::Signal { signal, .. } => match signal {
+                Signal::Present { .. } => Self::Present,
+                Signal::Vote { vote, .. } if vote.is_finalize() => Self::FinalizeVote,
+                Signal::Vote { .. } => Self::JustifyVote,
+                Signal::Certified => Self::Certified,
+                Signal::Miss(_) => Self::Miss,
+                Signal::Report(_) => Self::Report,
+            },
+            Message::Proposal { .. } => Self::Proposal,
+            Message::Preview { .. } => Self::Preview,
+            Message::Shard(_) => Self::Shard,
+            Message::Passed { .. } => Self::Passed,
+            Message::Transfers { .. } => Self::Transfers,
+            Message::Received { .. } => Self::Received,
+            Message::Standing(_) => Self::Standing,
+            Message::Segment(_) => Self::Segment,
+            Message::Chunk { .. } => Self::Chunk,
+            Message::Offence(_) => Self::Offence,
+            Message::Ask(request) => match request {
+                Request::Standing { .. } => Self::AskStanding,
+                Request::Chain(_) => Self::AskChain,
+                Request::Proposal { .. } => Self::AskProposal,
+                Request::Chunk { .. } => Self::AskChunk,
+                Request::Offence { .. } => Self::AskOffence,
+                Request::Fork => Self::AskFork,
+                Request::Shards { .. } => Self::AskShards,
+                Request::Bodies(_) => Self::AskBodies,
+            },
+        }
+    }
+
+    /// The kinds that do the same job by other routes. Withholding one alone seldom changes anything.
+    pub fn family(self) -> &'static [Self] {
+        use Kind::*;
+        match self {
+            Present | Miss | Report => &[Present, Miss, Report],
+            JustifyVote | FinalizeVote | Certified => &[JustifyVote, FinalizeVote, Certified],
+            Proposal | Preview | Shard | Passed | Segment | Chunk => {
+                &[Proposal, Preview, Shard, Passed, Segment, Chunk]
+            }
+            Transfers | Received => &[Transfers, Received],
+            Standing | Offence | AskStanding | AskOffence | AskFork => {
+                &[Standing, Offence, AskStanding, AskOffence, AskFork]
+            }
+            AskChain | AskProposal | AskChunk | AskShards | AskBodies => {
+                &[AskChain, AskProposal, AskChunk, AskShards, AskBodies]
+            }
+        }
+    }
+}
+
+/// The slot that a message is about, if it names one.
+pub fn slot_of(message: &Message) -> Option<Slot> {
+    match message {
+        Message::Signal { signal: Signal::Vote { vote, .. }, .. } => Some(vote.target().slot),
+        Message::Signal { signal: Signal::Present { slot, .. } | Signal::Miss(slot), .. }
+        | Message::Preview { slot, .. }
+        | Message::Ask(Request::Proposal { slot, .. } | Request::Shards { slot, .. }) => Some(*slot),
+        Message::Proposal { proposal, .. } => Some(proposal.header.slot),
+        Message::Shard(shard) => Some(shard.slot),
+        _ => None,
+    }
+}

@@ -1,0 +1,115 @@
+//! What the adversary has lately seen or made, from which it fills the fields of its messages.
+//! Every list is short, and newest first.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tessel_consensus::Signal;
+use tessel_ledger::State;
+use tessel_protocol::{
+    Certificate, Checkpoint, Hash, Header, PartRef, Proposal, Share, SignedTransfer, Slot,
+};
+use tessel_protocol::{StateSummary, ValidatorId, Vote};
+use tessel_replica::{Best, Message};
+
+use super::kind::Kind;
+use crate::adversary::Hand;
+
+const REMEMBERED: usize = 16;
+
+#[derive(Clone, PartialEq)]
+pub struct Part {
+    pub name: PartRef,
+    pub bytes: Bytes,
+}
+
+/// What a header says that its body leads to.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Outcome {
+    pub transfers: u32,
+    pub transfers_root: Hash,
+    pub state: StateSummary,
+}
+
+impl Outcome {
+    pub fn of(header: &Header) -> Self {
+        Self { transfers: header.transfers, transfers_root: header.transfers_root, state: header.state }
+    }
+}
+
+#[derive(Default)]
+pub struct Memory {
+    pub messages: BTreeMap<Kind, VecDeque<Arc<Message>>>,
+    pub proposals: VecDeque<Proposal>,
+    /// A quorum's certificates, the latest target first.
+    pub justified: VecDeque<Certificate>,
+    pub finalized: VecDeque<Certificate>,
+    pub states: VecDeque<(Checkpoint, State)>,
+    pub transfers: VecDeque<SignedTransfer>,
+    /// The bodies that it has made, and what they led to on the states that they were made for.
+    pub bodies: VecDeque<Vec<Part>>,
+    pub outcomes: VecDeque<Outcome>,
+    shares: BTreeMap<Vote, BTreeMap<ValidatorId, Share>>,
+}
+
+pub fn note<T>(list: &mut VecDeque<T>, newest: T) {
+    list.truncate(REMEMBERED - 1);
+    list.push_front(newest);
+}
+
+impl Memory {
+    pub fn read(&mut self, hand: &Hand, from: ValidatorId, message: &Arc<Message>) {
+        note(self.messages.entry(Kind::of(message)).or_default(), Arc::clone(message));
+        match &**message {
+            Message::Signal { signal: Signal::Vote { vote, share, .. }, .. } if !hand.colludes(from) => {
+                self.count(hand, *vote, from, *share)
+            }
+            Message::Proposal { proposal, .. } if !self.proposals.contains(proposal) => {
+                note(&mut self.proposals, Proposal::clone(proposal))
+            }
+            Message::Transfers { transfers, .. } if !hand.colludes(from) => {
+                transfers.iter().take(REMEMBERED).for_each(|&transfer| note(&mut self.transfers, transfer))
+            }
+            _ => {}
+        }
+    }
+
+    /// Makes the certificate as soon as the colluders' keys complete it, which is before anyone else can.
+    fn count(&mut self, hand: &Hand, vote: Vote, voter: ValidatorId, share: Share) {
+        let shares = self.shares.entry(vote).or_default();
+        let was_short = !hand.completes_a_quorum(shares.len());
+        shares.insert(voter, share);
+        if was_short && hand.completes_a_quorum(shares.len()) {
+            let certificate = hand.certify(vote, shares);
+            self.keep(&certificate);
+        }
+    }
+
+    pub fn keep_best(&mut self, best: &Best) {
+        best.justified.iter().chain(&best.finalized).for_each(|certificate| self.keep(certificate));
+    }
+
+    fn keep(&mut self, certificate: &Certificate) {
+        let list = if certificate.vote.is_finalize() { &mut self.finalized } else { &mut self.justified };
+        if list.iter().all(|kept| kept.vote != certificate.vote) {
+            let place = list.partition_point(|kept| kept.vote.target() > certificate.vote.target());
+            list.insert(place, certificate.clone());
+            list.truncate(REMEMBERED);
+        }
+    }
+
+    pub fn forget_votes_before(&mut self, slot: Slot) {
+        self.shares.retain(|vote, _| vote.target().slot >= slot);
+    }
+
+    pub fn header(&self, block: Checkpoint) -> Option<&Header> {
+        let headers = self.proposals.iter().map(|proposal| &proposal.header);
+        headers.filter(|header| header.slot == block.slot).find(|header| header.checkpoint() == block)
+    }
+
+    /// The state after a block, or failing that the last one known before it.
+    pub fn state(&self, block: Checkpoint) -> Option<&State> {
+        self.states.iter().find(|(known, _)| known.slot <= block.slot).map(|(_, state)| state)
+    }
+}

@@ -1,0 +1,220 @@
+//! An adversary that nobody scripted. It replays, delays, withholds, redirects, pads, alters and makes
+//! up messages of every kind, and signs them anew.
+//!
+//! A `plan` of a few habits is drawn from the chain's id, so that colluders share it and a seed
+//! replays it. A habit is a cue, a deed and an audience. Deeds take their material from `memory`:
+//! `invent` and `blocks` make messages of it, and `alter` crosses those with real ones.
+
+mod alter;
+mod blocks;
+mod dice;
+mod invent;
+mod kind;
+mod memory;
+mod plan;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rand::RngExt;
+use tessel_consensus::timetable::CURRENT_SLOTS;
+use tessel_protocol::{Slot, Time, ValidatorId};
+use tessel_replica::{Input, Message, Output, Recipients};
+
+use self::dice::Dice;
+use self::invent::Inventor;
+use self::kind::{Kind, slot_of};
+use self::memory::{Memory, note};
+use self::plan::{Audience, Cue, Deed, Habit, Plan, Slots, Whim};
+use super::{Hand, Tactic};
+
+/// A plan lasts this long, which is ample to tell a chain that has stopped from one that is slow.
+const ERA_SLOTS: u32 = 512;
+/// A habit is kept at most this often in a slot, since a deed may bring about its own cue.
+const DEEDS_PER_SLOT: usize = 8;
+
+#[derive(Default)]
+pub struct Mutate {
+    plan: Option<Arc<Plan>>,
+    memory: Memory,
+    /// The slot that was last entered, and how often each habit has been kept since.
+    entered: Slot,
+    deeds: BTreeMap<usize, usize>,
+    /// The habits that wait for the clock, each with the slot that it is about.
+    agenda: BTreeMap<Time, Vec<(usize, Slot)>>,
+}
+
+/// What calls for a deed.
+struct Occasion<'a> {
+    slot: Slot,
+    message: Option<&'a Message>,
+    correspondents: &'a [ValidatorId],
+}
+
+impl Tactic for Mutate {
+    fn notice(&mut self, input: &Input) {
+        if let Input::Submit { transfers, .. } = input {
+            transfers.iter().take(1).for_each(|transfer| note(&mut self.memory.transfers, **transfer));
+        }
+    }
+
+    fn hear(&mut self, hand: &mut Hand, from: ValidatorId, message: &Message) {
+        self.memory.read(hand, from, &Arc::new(message.clone()));
+        let Some(plan) = self.plan.clone().filter(|_| !hand.colludes(from)) else { return };
+        let (kind, slot) = (Kind::of(message), slot_of(message).unwrap_or(hand.slot()));
+        let occasion = Occasion { slot, message: Some(message), correspondents: &[from] };
+        for (number, habit) in plan.habits.iter().enumerate() {
+            if matches!(&habit.cue, Cue::Hears(kinds) if kinds.contains(&kind)) && applies(hand, habit, slot)
+            {
+                let to = audience(hand, &plan, habit, &occasion);
+                self.act(hand, &plan, number, &occasion, to);
+            }
+        }
+    }
+
+    fn alter(&mut self, hand: &mut Hand, output: Output) -> Option<Output> {
+        if let Output::Finalized(block) = &output {
+            note(&mut self.memory.states, (block.proof.header.checkpoint(), block.state.clone()));
+            self.memory.keep_best(&hand.replica.status().best);
+        }
+        let (Output::Send { message, .. }, Some(plan)) = (&output, self.plan.clone()) else {
+            return Some(output);
+        };
+        self.memory.read(hand, hand.me, message);
+        let (kind, slot) = (Kind::of(message), slot_of(message).unwrap_or(hand.slot()));
+        let meant = hand.recipients(&output);
+        let occasion = Occasion { slot, message: Some(message), correspondents: &meant };
+        let mut left = meant.clone();
+        for (number, habit) in plan.habits.iter().enumerate() {
+            let (Cue::InsteadOf(kinds) | Cue::Says(kinds)) = &habit.cue else { continue };
+            if kinds.contains(&kind) && applies(hand, habit, slot) {
+                let mut to = audience(hand, &plan, habit, &occasion);
+                if matches!(habit.cue, Cue::InsteadOf(_)) {
+                    to = left.extract_if(.., |recipient| to.contains(recipient)).collect();
+                }
+                self.act(hand, &plan, number, &occasion, to);
+            }
+        }
+        if left == meant {
+            return Some(output);
+        }
+        Some(Output::Send { to: Recipients::Some(left), message: Arc::clone(message) })
+    }
+
+    fn tick(&mut self, hand: &mut Hand) -> Time {
+        let plan = self.enter(hand);
+        while let Some(first) = self.agenda.first_entry().filter(|first| *first.key() <= hand.now) {
+            for (number, slot) in first.remove() {
+                let occasion = Occasion { slot, message: None, correspondents: &plan.victims };
+                let to = audience(hand, &plan, &plan.habits[number], &occasion);
+                self.act(hand, &plan, number, &occasion, to);
+            }
+        }
+        self.agenda.keys().next().into_iter().copied().fold(hand.chain.start_of(hand.slot() + 1), Time::min)
+    }
+}
+
+impl Mutate {
+    /// Once a slot, sets the clock for the habits that are about the next. Returns the plan in force.
+    fn enter(&mut self, hand: &mut Hand) -> Arc<Plan> {
+        let (now, era) = (hand.slot(), hand.slot().0 / ERA_SLOTS);
+        let last = std::mem::replace(&mut self.entered, now);
+        self.plan.take_if(|_| last.0 / ERA_SLOTS != era);
+        let plan = Arc::clone(self.plan.get_or_insert_with(|| Arc::new(Plan::draw(hand, era))));
+        if last == now {
+            return plan;
+        }
+        self.deeds.clear();
+        self.agenda.retain(|_, _| last + 1 == now && last.0 / ERA_SLOTS == era);
+        self.memory.forget_votes_before(now - CURRENT_SLOTS);
+        for (number, habit) in plan.habits.iter().enumerate() {
+            if let Cue::Clock { from_ms, to_ms } = habit.cue
+                && applies(hand, habit, now + 1)
+            {
+                let ms = dice(hand, habit, now + 1, "moment").below((to_ms - from_ms) as usize) as i64;
+                self.agenda.entry(hand.moment(now + 1, from_ms + ms)).or_default().push((number, now + 1));
+            }
+        }
+        plan
+    }
+
+    fn act(
+        &mut self,
+        hand: &mut Hand,
+        plan: &Plan,
+        number: usize,
+        occasion: &Occasion,
+        to: Vec<ValidatorId>,
+    ) {
+        let (habit, slot) = (&plan.habits[number], occasion.slot);
+        let deeds = self.deeds.entry(number).or_default();
+        if to.is_empty() || matches!(habit.deed, Deed::Nothing) || *deeds >= DEEDS_PER_SLOT {
+            return;
+        }
+        *deeds += 1;
+        self.memory.keep_best(&hand.replica.status().best);
+        let (dice, memory) = (dice(hand, habit, slot, "deed"), &mut self.memory);
+        let mut inventor = Inventor { hand, plan, memory, dice, slot, before: Vec::new(), after: Vec::new() };
+        let Some(message) = perform(&mut inventor, habit.deed, occasion.message) else { return };
+        let Inventor { before, after, .. } = inventor;
+        self.memory.read(hand, hand.me, &Arc::new(message.clone()));
+        let arrival = hand.now + hand.chain.scaled(habit.delay_ms);
+        for message in before.into_iter().chain(std::iter::repeat_n(message, habit.copies)).chain(after) {
+            hand.send_to_arrive(arrival, to.clone(), message);
+        }
+    }
+}
+
+fn perform(inventor: &mut Inventor, deed: Deed, cue: Option<&Message>) -> Option<Message> {
+    match deed {
+        Deed::Nothing => None,
+        Deed::Repeat => cue.cloned(),
+        Deed::Alter => inventor.alter(cue?),
+        Deed::Pad => Some(inventor.pad(cue?)),
+        Deed::Replay(kind) => {
+            Some(Message::clone(inventor.dice.recent(inventor.memory.messages.get(&kind)?)?))
+        }
+        Deed::Invent(kind) => inventor.invent(kind),
+    }
+}
+
+fn applies(hand: &mut Hand, habit: &Habit, slot: Slot) -> bool {
+    let leader = hand.stewards(slot)[0];
+    let is_its_kind = match habit.slots {
+        Slots::All => true,
+        Slots::Ours => hand.colludes(leader),
+        Slots::Theirs => !hand.colludes(leader),
+    };
+    is_its_kind
+        && slot.0 % ERA_SLOTS >= habit.asleep_slots
+        && (habit.rarity == 1 || Dice::about(&(habit.seed, slot)).one_in(habit.rarity))
+}
+
+fn dice(hand: &mut Hand, habit: &Habit, slot: Slot, purpose: &str) -> Dice {
+    let salt = match habit.whim {
+        Whim::Never => 0,
+        Whim::EachSlot => slot.0.into(),
+        Whim::EachTime => hand.rng.random::<u64>(),
+    };
+    Dice::about(&(habit.seed, salt, purpose))
+}
+
+fn audience(hand: &mut Hand, plan: &Plan, habit: &Habit, occasion: &Occasion) -> Vec<ValidatorId> {
+    let mut others = hand.others();
+    match habit.audience {
+        Audience::Everyone => others,
+        Audience::Victims => plan.victims.clone(),
+        Audience::AllButVictims => others.into_iter().filter(|other| !plan.victims.contains(other)).collect(),
+        Audience::Correspondents => occasion.correspondents.to_vec(),
+        Audience::NextLeader => hand.stewards(occasion.slot + 1)[..1].to_vec(),
+        Audience::BareQuorum => {
+            others.sort_by_key(|other| (!hand.colludes(*other), plan.victims.contains(other)));
+            others.truncate(hand.chain.quorum() - 1);
+            others
+        }
+        Audience::Anyone => {
+            let mut dice = dice(hand, habit, occasion.slot, "audience");
+            others.into_iter().filter(|_| dice.one_in(2)).collect()
+        }
+    }
+}

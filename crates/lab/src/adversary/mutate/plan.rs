@@ -1,0 +1,223 @@
+//! What the colluders do, drawn from the chain's id: a few habits, kept up for many slots.
+//!
+//! An adversary that did everything at random would undo its own work, and be ignored within a slot.
+//! So each plan uses few kinds of message, few victims and few moments (swarm testing), and repeats
+//! them until the right coincidence comes.
+
+use tessel_consensus::timetable::{CLOSE, FIRST_PRESENT, PRESENT, QUICK_LATE, STRONG_LATE, VOTE_FROM};
+use tessel_protocol::{MAX_BODY_BYTES, ValidatorId};
+
+use super::dice::Dice;
+use super::kind::Kind;
+use crate::adversary::Hand;
+
+/// A slot's length in the timetable's terms. Nothing about a slot is welcome earlier than this before it.
+pub const SLOT_MS: i64 = 4_000;
+
+#[derive(Debug)]
+pub struct Plan {
+    pub habits: Vec<Habit>,
+    pub victims: Vec<ValidatorId>,
+    pub largest_part_bytes: usize,
+    /// It also sends what can be proved false. Whoever gets that ignores it for the rest of the run.
+    pub forges: bool,
+}
+
+#[derive(Debug, Clone)]
+pub struct Habit {
+    pub cue: Cue,
+    pub slots: Slots,
+    /// The habit sleeps for this many of the plan's first slots.
+    pub asleep_slots: u32,
+    /// Of the slots left, it is kept in one in this many.
+    pub rarity: usize,
+    pub deed: Deed,
+    pub audience: Audience,
+    pub delay_ms: u64,
+    pub copies: usize,
+    pub whim: Whim,
+    pub seed: u64,
+}
+
+#[derive(Debug, Clone)]
+pub enum Cue {
+    /// The replica says one of these, and the audience gets the deed in its place.
+    InsteadOf(Vec<Kind>),
+    Says(Vec<Kind>),
+    Hears(Vec<Kind>),
+    /// A moment of each slot, between these two in the timetable's terms.
+    Clock {
+        from_ms: i64,
+        to_ms: i64,
+    },
+}
+
+/// Slots, by who their first steward is.
+#[derive(Debug, Clone, Copy)]
+pub enum Slots {
+    All,
+    Ours,
+    Theirs,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub enum Deed {
+    Nothing,
+    /// The cue's message, as it is, with some fields changed, or made longer.
+    Repeat,
+    Alter,
+    Pad,
+    Replay(Kind),
+    Invent(Kind),
+}
+
+#[derive(Debug, Clone, Copy)]
+pub enum Audience {
+    Everyone,
+    Victims,
+    AllButVictims,
+    /// Whoever sent the cue's message, or was to get it.
+    Correspondents,
+    NextLeader,
+    /// The colluders, and just enough others for a quorum.
+    BareQuorum,
+    Anyone,
+}
+
+/// How often a habit's choices (which parent, how many parts, and so on) are made afresh.
+#[derive(Debug, Clone, Copy)]
+pub enum Whim {
+    Never,
+    EachSlot,
+    /// And by each colluder for itself.
+    EachTime,
+}
+
+impl Plan {
+    pub fn draw(hand: &Hand, era: u32) -> Self {
+        let dice = &mut Dice::about(&(hand.chain.id(), era));
+        let mut habits = Vec::new();
+        let topics: Vec<_> = (0..1 + dice.below(5)).map(|_| dice.pick(Kind::all())).collect();
+        for _ in 0..dice.pick(&[0, 1, 2, 4, 8]) {
+            habits.push(Habit::any(dice, &topics));
+        }
+        for _ in 0..dice.pick(&[0, 0, 1, 2, 3]) {
+            habits.push(Habit::silence(dice));
+        }
+        if dice.one_in(2) {
+            habits.extend(candidacy(dice));
+        }
+        let mut honest: Vec<_> = hand.chain.validators().filter(|&other| !hand.colludes(other)).collect();
+        honest.sort_by_cached_key(|_| dice.number());
+        honest.truncate(dice.pick(&[1, 1, 2, hand.chain.size().div_ceil(3)]));
+        // Large parts take most of a simulation's time, so few plans have them.
+        let largest_part_bytes = match dice.below(64) {
+            0 => MAX_BODY_BYTES,
+            1..8 => MAX_BODY_BYTES / 8,
+            _ => dice.pick(&[400, 2_000, 8_000]),
+        };
+        Self { habits, victims: honest, largest_part_bytes, forges: dice.one_in(8) }
+    }
+}
+
+/// A steward's part in a slot, played out of turn: some previews, and then a header. Each makes its
+/// own choices, so they need not agree on a parent or a body.
+fn candidacy(dice: &mut Dice) -> Vec<Habit> {
+    let model = Habit {
+        slots: dice.pick(&[Slots::Ours, Slots::All]),
+        audience: if dice.one_in(2) { Audience::Everyone } else { Audience::draw(dice) },
+        whim: dice.pick(&[Whim::Never, Whim::EachSlot, Whim::EachSlot, Whim::EachTime]),
+        ..Habit::plain(dice, Cue::Says(Vec::new()), Deed::Nothing)
+    };
+    let previews = dice.pick(&[0, 1, 2, 2, 3]);
+    let mut moments: Vec<_> = (0..previews).map(|_| Cue::between(dice, -SLOT_MS, 0)).collect();
+    moments.push(Cue::between(dice, if previews > 0 { VOTE_FROM } else { -SLOT_MS }, STRONG_LATE));
+    let step = |(step, cue)| Habit {
+        cue,
+        deed: Deed::Invent(if step < previews { Kind::Preview } else { Kind::Proposal }),
+        seed: dice.number(),
+        ..model.clone()
+    };
+    let mut habits: Vec<_> = moments.into_iter().enumerate().map(step).collect();
+    if !dice.one_in(3) {
+        let cue = Cue::InsteadOf(vec![Kind::Present, Kind::Preview, Kind::Proposal]);
+        habits.push(Habit { cue, slots: Slots::Ours, audience: Audience::Everyone, ..model });
+    }
+    habits
+}
+
+impl Habit {
+    fn plain(dice: &mut Dice, cue: Cue, deed: Deed) -> Self {
+        let (slots, audience, whim) = (Slots::All, Audience::Everyone, Whim::Never);
+        let seed = dice.number();
+        Self { cue, slots, asleep_slots: 0, rarity: 1, deed, audience, delay_ms: 0, copies: 1, whim, seed }
+    }
+
+    /// Any deed on any cue, about the plan's topics.
+    fn any(dice: &mut Dice, topics: &[Kind]) -> Self {
+        let (cued, said) = (kinds(dice, topics), dice.pick(topics));
+        let cue = match dice.below(6) {
+            0 | 1 => Cue::InsteadOf(cued),
+            2 => Cue::Says(cued),
+            3 => Cue::Hears(cued),
+            _ => Cue::between(dice, -SLOT_MS, SLOT_MS),
+        };
+        let deed = match cue {
+            Cue::Clock { .. } => dice.pick(&[Deed::Replay(said), Deed::Invent(said), Deed::Invent(said)]),
+            _ => dice.pick(&[Deed::Repeat, Deed::Alter, Deed::Pad, Deed::Replay(said), Deed::Invent(said)]),
+        };
+        let longest_delay_ms = dice.pick(&[1, 1, 50, 500, 4_000, 20_000]);
+        Self {
+            slots: dice.pick(&[Slots::All, Slots::All, Slots::Ours, Slots::Theirs]),
+            rarity: dice.pick(&[1, 1, 2, 4]),
+            audience: Audience::draw(dice),
+            delay_ms: dice.below(longest_delay_ms) as u64,
+            copies: dice.pick(&[1, 1, 1, 1, 1, 2, 4, 32]),
+            whim: dice.pick(&[Whim::Never, Whim::EachSlot, Whim::EachTime]),
+            ..Self::plain(dice, cue, deed)
+        }
+    }
+
+    /// Never says some things, to some validators, from some slot on.
+    fn silence(dice: &mut Dice) -> Self {
+        let cue = Cue::InsteadOf(kinds(dice, &[Kind::JustifyVote, Kind::FinalizeVote, Kind::Proposal]));
+        let cue = if dice.one_in(3) { Cue::InsteadOf(kinds(dice, Kind::all())) } else { cue };
+        Self {
+            slots: dice.pick(&[Slots::All, Slots::Ours, Slots::Theirs]),
+            asleep_slots: if dice.one_in(3) { dice.below(20) as u32 } else { 0 },
+            audience: if dice.one_in(3) { Audience::Everyone } else { Audience::draw(dice) },
+            ..Self::plain(dice, cue, Deed::Nothing)
+        }
+    }
+}
+
+/// One of the topics, alone or with its family, or now and then everything.
+fn kinds(dice: &mut Dice, topics: &[Kind]) -> Vec<Kind> {
+    let topic = dice.pick(topics);
+    match dice.below(8) {
+        0 => Kind::all().to_vec(),
+        1..4 => topic.family().to_vec(),
+        _ => vec![topic],
+    }
+}
+
+impl Cue {
+    /// A stretch of time within these bounds. It is often at one, or where the timetable has a rule change.
+    fn between(dice: &mut Dice, from_ms: i64, to_ms: i64) -> Self {
+        let landmarks = [FIRST_PRESENT, PRESENT, VOTE_FROM, 0, CLOSE, STRONG_LATE, QUICK_LATE];
+        let landmark = dice.pick(&landmarks).clamp(from_ms, to_ms);
+        match dice.below(3) {
+            0 => Self::Clock { from_ms, to_ms: from_ms + 50 },
+            1 => Self::Clock { from_ms: from_ms.max(landmark - 200), to_ms: landmark + 200 },
+            _ => Self::Clock { from_ms, to_ms },
+        }
+    }
+}
+
+impl Audience {
+    fn draw(dice: &mut Dice) -> Self {
+        use Audience::*;
+        let few = dice.pick(&[AllButVictims, Correspondents, NextLeader, BareQuorum, Anyone]);
+        dice.pick(&[Everyone, Victims, few])
+    }
+}
