@@ -32,7 +32,7 @@ fn rebuild(
     let gathered: Vec<_> =
         shards.iter().filter_map(|(from, shard)| assembler.receive(*from, shard).gathered).collect();
     assert!(gathered.len() <= 1);
-    gathered.into_iter().next().map(|gathered| gathered.rebuild())
+    gathered.into_iter().next().map(|gathered| gathered.rebuild().map(|part| part.bytes().clone()))
 }
 
 #[test]
@@ -166,7 +166,7 @@ fn invented_parts_displace_only_their_inventors_shards() {
         .flat_map(|(_, shards)| shards)
         .for_each(|(_, shard)| drop(assembler.receive(liar, shard)));
     assert!(inventions.iter().map(|(part, _)| assembler.held(SLOT, part)).sum::<usize>() <= 36);
-    assert_eq!(assembler.want(SLOT, part).unwrap().rebuild(), Ok(noise(20_000, 0).into()));
+    assert_eq!(assembler.want(SLOT, part).unwrap().rebuild(), Ok(shards::Part::new(noise(20_000, 0).into())));
     assert!(assembler.want(SLOT, part).is_none());
     assembler.forget_before(SLOT + 1);
     assert_eq!(assembler.held(SLOT, &part), 0);

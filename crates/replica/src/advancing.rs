@@ -2,13 +2,11 @@
 
 use std::sync::Arc;
 
-use tessel_ledger::{Draft, Executed, State};
+use tessel_ledger::{Executed, State};
 use tessel_protocol::{Checkpoint, Header, Vote};
 
-use crate::ahead::Start;
-use crate::blocks::{Block, Place, Stage, Tip};
+use crate::blocks::{Block, Place, Tip};
 use crate::disk::Synced;
-use crate::job::Task;
 use crate::replica::Step;
 use crate::{Durable, Event, FinalBlock, Output, Replica};
 
@@ -22,7 +20,6 @@ impl Replica {
         self.anchor();
         self.apply();
         self.execute();
-        self.work_ahead();
     }
 
     /// S3: a quorum on a link from a justified source justifies its target.
@@ -106,42 +103,6 @@ impl Replica {
                 .move_root(Tip { checkpoint, header: Some(Arc::clone(&header)) }, executed.state.clone());
             self.disk.batch_then(Synced::Applied(Arc::clone(&header), executed)).apply(header);
         }
-    }
-
-    /// Starts executing each whole block whose parent's state is at hand.
-    fn execute(&mut self) {
-        // Each executed block holds its state until it is reported, so a slow disk must slow this too.
-        if self.blocks.root.height() > self.reported.height() + PATIENCE {
-            return;
-        }
-        let waiting = |block: &Block| block.place > Place::Loose && matches!(block.stage, Stage::Waiting);
-        let waiting = self.blocks.tree.iter().filter(|(_, block)| waiting(block));
-        let whole = waiting
-            .filter_map(|(&checkpoint, block)| Some((checkpoint, Arc::clone(&block.header), block.body()?)));
-        for (checkpoint, header, mut body) in whole.collect::<Vec<_>>() {
-            let Some(parent) = self.blocks.state_at(header.parent) else { continue };
-            let (done, draft) =
-                match self.ahead.as_mut().map_or(Start::Beginning, |ahead| ahead.start_of(&header)) {
-                    Start::Beginning => (0, Box::new(Draft::new(parent, &self.chain, header.slot))),
-                    Start::After(done, draft) => (done, draft),
-                    Start::Later => continue,
-                };
-            self.blocks.tree.entry(checkpoint).and_modify(|block| block.stage = Stage::Executing);
-            self.work(Task::Execute { draft, header, body: body.split_off(done) });
-        }
-    }
-
-    /// S7: a valid block goes to the disk at once, so that the sync overlaps the justify round.
-    pub(crate) fn on_executed(&mut self, checkpoint: Checkpoint, executed: Option<Executed>) {
-        let Some(block) = self.blocks.tree.get_mut(&checkpoint) else { return };
-        let (Some(executed), Some(body)) = (executed, block.body()) else {
-            block.stage = if block.is_whole() { Stage::Invalid } else { Stage::Waiting };
-            return self.emit(Event::Invalid { checkpoint });
-        };
-        let (header, transfers) = (Arc::clone(&block.header), Arc::clone(&executed.transfers));
-        block.stage = Stage::Valid(executed);
-        self.emit(Event::Block { checkpoint, parent: header.parent });
-        self.disk.batch_then(Synced::Block(checkpoint)).block(header, body, transfers);
     }
 
     pub(crate) fn on_written(&mut self) -> Step {

@@ -1,136 +1,146 @@
-//! Checking a body before its slot starts.
+//! Checking bodies that no certificate vouches for yet.
 //!
 //! A proposer that already knows its parent spreads most of its body early, and names the parts in
 //! previews. They are executed here as they come, so that only the last, small part stands between
 //! the header and the vote. A preview promises nothing: if the header turns out different, the
 //! block is executed from the start.
+//!
+//! Any steward can make up a full block that takes half a second to check. So only one job at a time
+//! works on what is uncertified, and an honest leader's block waits for that one at most.
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
-use tessel_ledger::Draft;
+use tessel_network::shards::Part;
 use tessel_protocol::{Checkpoint, Header, PartRef, Slot, ValidatorId};
 
-use crate::Replica;
-use crate::job::Task;
+use crate::validity::{Execution, Inputs};
 
+#[derive(Default)]
 pub struct Ahead {
-    slot: Slot,
+    /// One for each slot: that of the best steward known to be present.
+    previews: BTreeMap<Slot, Preview>,
+    /// Some preview's first parts, executed.
+    resting: Option<Execution>,
+    running: Option<Running>,
+}
+
+struct Preview {
     proposer: ValidatorId,
-    parent: Checkpoint,
-    /// The parts named so far. This list only grows.
-    named: Vec<PartRef>,
-    held: BTreeMap<PartRef, Bytes>,
-    /// How many of them the draft holds, or will once it is back.
-    applied: usize,
-    draft: Progress,
+    /// Its list of parts only grows.
+    named: Inputs,
+    held: BTreeMap<PartRef, Part>,
+    /// One of its parts is invalid.
+    spoiled: bool,
 }
 
-enum Progress {
-    Unstarted,
-    Resting(Box<Draft>),
-    Working,
-    /// A part was invalid, or the draft has gone on to become the block.
-    Over,
-}
-
-/// Where executing a block can start.
-pub enum Start {
-    Beginning,
-    /// After so many parts, which this draft holds.
-    After(usize, Box<Draft>),
-    /// Not yet: its first parts are being executed right now.
-    Later,
+#[derive(PartialEq)]
+enum Running {
+    Preview(Inputs),
+    Block(Checkpoint),
 }
 
 impl Ahead {
-    fn leads_to(&self, header: &Header) -> bool {
-        (self.slot, self.parent) == (header.slot, header.parent)
-            && header.parts.starts_with(&self.named[..self.applied])
-    }
-
-    pub fn fill(&mut self, slot: Slot, part: PartRef, bytes: &Bytes) {
-        if slot == self.slot && self.named.contains(&part) {
-            self.held.insert(part, bytes.clone());
-        }
-    }
-
-    /// The parts that have come for a slot.
-    pub fn held(&self, slot: Slot) -> impl Iterator<Item = (&PartRef, &Bytes)> {
-        self.held.iter().filter(move |_| slot == self.slot)
-    }
-
-    pub fn start_of(&mut self, header: &Header) -> Start {
-        if !self.leads_to(header) {
-            return Start::Beginning;
-        }
-        if matches!(self.draft, Progress::Working) {
-            return Start::Later;
-        }
-        match std::mem::replace(&mut self.draft, Progress::Over) {
-            Progress::Resting(draft) => Start::After(self.applied, draft),
-            _ => Start::Beginning,
-        }
-    }
-}
-
-impl Replica {
-    /// Follows one preview a slot: that of the best steward known to be present.
-    pub(crate) fn on_preview(
-        &mut self,
-        from: ValidatorId,
-        slot: Slot,
-        parent: Checkpoint,
-        parts: &[PartRef],
-    ) {
-        let expected = self.validator.as_mut().and_then(|validator| validator.rules.expected_proposer(slot));
-        if expected != Some(from) || !self.welcomes(slot, from) || !PartRef::fit_a_block(parts) {
-            return;
-        }
-        match self.ahead.as_ref().map(|ahead| (ahead.slot, ahead.proposer)) {
-            Some(followed) if followed == (slot, from) => {}
-            Some((followed, _)) if followed > slot => return,
-            _ => {
-                let (named, held, draft) = (Vec::new(), BTreeMap::new(), Progress::Unstarted);
-                self.ahead = Some(Ahead { slot, proposer: from, parent, named, held, applied: 0, draft });
+    /// Takes a preview from the steward who is expected to propose. Says whether it is followed.
+    pub fn follow(&mut self, proposer: ValidatorId, named: Inputs) -> bool {
+        match self.previews.get_mut(&named.slot).filter(|preview| preview.proposer == proposer) {
+            Some(preview) if preview.named.lead_to(&named) => preview.named = named,
+            Some(_) => return false,
+            None => {
+                let (slot, held) = (named.slot, BTreeMap::new());
+                self.previews.insert(slot, Preview { proposer, named, held, spoiled: false });
             }
         }
-        let Some(ahead) = &mut self.ahead else { return };
-        if ahead.parent == parent && parts.starts_with(&ahead.named) {
-            ahead.named = parts.to_vec();
-            parts.iter().for_each(|&part| self.want(slot, from, part, 0));
-        }
+        true
     }
 
-    /// Executes the next parts, if they and their parent's state are here.
-    pub(crate) fn work_ahead(&mut self) {
-        let (root, stale) = (self.blocks.root.checkpoint.slot, self.slot() - 2);
-        self.ahead.take_if(|ahead| ahead.slot <= root.max(stale));
-        let Some(ahead) = &mut self.ahead else { return };
-        let next = ahead.named[ahead.applied..].iter().map_while(|part| ahead.held.get(part).cloned());
-        let parts: Vec<_> = next.collect();
-        let draft = match (
-            std::mem::replace(&mut ahead.draft, Progress::Working),
-            self.blocks.state_at(ahead.parent),
-        ) {
-            (Progress::Resting(draft), _) if !parts.is_empty() => draft,
-            (Progress::Unstarted, Some(state)) if !parts.is_empty() => {
-                Box::new(Draft::new(state, &self.chain, ahead.slot))
-            }
-            (unchanged, _) => return ahead.draft = unchanged,
-        };
-        ahead.applied += parts.len();
-        let Ahead { slot, proposer, parent, .. } = *ahead;
-        let named = ahead.named[..ahead.applied].to_vec();
-        self.work(Task::Apply { slot, proposer, parent, named, draft, parts });
-    }
-
-    pub(crate) fn on_applied(&mut self, slot: Slot, proposer: ValidatorId, draft: Option<Box<Draft>>) {
-        // The steward known to be best only ever improves, so no second preview has this slot and proposer.
-        if let Some(ahead) =
-            self.ahead.as_mut().filter(|ahead| (ahead.slot, ahead.proposer) == (slot, proposer))
+    pub fn fill(&mut self, slot: Slot, part: &Part) {
+        if let Some(preview) = self.previews.get_mut(&slot)
+            && preview.named.parts.contains(&part.name())
         {
-            ahead.draft = draft.map_or(Progress::Over, Progress::Resting);
+            preview.held.insert(part.name(), part.clone());
         }
     }
+
+    pub fn part(&self, slot: Slot, name: &PartRef) -> Option<&Part> {
+        self.previews.get(&slot)?.held.get(name)
+    }
+
+    pub fn proposer(&self, slot: Slot) -> Option<ValidatorId> {
+        self.previews.get(&slot).map(|preview| preview.proposer)
+    }
+
+    pub fn named(&self, slot: Slot) -> &[PartRef] {
+        self.previews.get(&slot).map_or(&[], |preview| &preview.named.parts)
+    }
+
+    pub fn forget(&mut self, slot: Slot) {
+        self.previews.remove(&slot);
+    }
+
+    pub fn forget_before(&mut self, slot: Slot) {
+        self.previews.retain(|previewed, _| *previewed >= slot);
+        self.resting.take_if(|execution| execution.inputs().slot < slot);
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.running.is_some()
+    }
+
+    /// Whether a block's first parts are being executed right now.
+    pub fn is_working_on(&self, header: &Header) -> bool {
+        matches!(&self.running, Some(Running::Preview(inputs)) if inputs.lead_to(&Inputs::of(header)))
+    }
+
+    /// Hands over whatever has been executed of a block, whose preview is then of no more use.
+    pub fn hand_over(&mut self, header: &Header) -> Option<Execution> {
+        if self.proposer(header.slot) == Some(header.proposer) {
+            self.forget(header.slot);
+        }
+        self.resting.take_if(|execution| execution.inputs().lead_to(&Inputs::of(header)))
+    }
+
+    /// An uncertified block has gone to a worker. [`Self::block_checked`] must follow.
+    pub fn checking_block(&mut self, checkpoint: Checkpoint) {
+        self.running = Some(Running::Block(checkpoint));
+    }
+
+    pub fn block_checked(&mut self, checkpoint: Checkpoint) {
+        self.running.take_if(|running| *running == Running::Block(checkpoint));
+    }
+
+    /// The next parts of the preview that builds on `head`, with the execution to apply them to.
+    /// [`Self::applied`] must follow.
+    pub fn next_parts(
+        &mut self,
+        head: Checkpoint,
+        start: impl FnOnce(Slot) -> Option<Execution>,
+    ) -> Option<(Execution, Vec<Part>)> {
+        let Preview { named, held, spoiled, .. } = self.previews.get(&(head.slot + 1))?;
+        if self.running.is_some() || *spoiled || named.parent != head {
+            return None;
+        }
+        self.resting.take_if(|execution| !execution.inputs().lead_to(named));
+        let done = self.resting.as_ref().map_or(0, |execution| execution.inputs().parts.len());
+        let parts: Vec<_> = named.parts[done..].iter().map_while(|name| held.get(name).cloned()).collect();
+        if parts.is_empty() {
+            return None;
+        }
+        let execution = self.resting.take().or_else(|| start(named.slot))?;
+        let reached = Inputs { parts: named.parts[..done + parts.len()].to_vec(), ..*named };
+        self.running = Some(Running::Preview(reached));
+        Some((execution, parts))
+    }
+
+    /// Takes back an execution, or `None` if one of its new parts was invalid.
+    pub fn applied(&mut self, execution: Option<Execution>) {
+        if let (Some(Running::Preview(inputs)), None) = (self.running.take(), &execution)
+            && let Some(preview) = self.previews.get_mut(&inputs.slot)
+        {
+            preview.spoiled |= inputs.lead_to(&preview.named);
+        }
+        self.resting = execution;
+    }
 }
+
+#[cfg(test)]
+mod tests;

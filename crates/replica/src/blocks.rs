@@ -7,9 +7,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use bytes::Bytes;
 use tessel_ledger::{Executed, State};
+use tessel_network::shards::Part;
 use tessel_protocol::{Body, Chain, Checkpoint, Header, Height, PartRef, Slot, Vote};
+
+use crate::validity::{Execution, Valid};
 
 /// A place on the final chain. The genesis has no header.
 #[derive(Clone)]
@@ -42,7 +44,7 @@ pub enum Place {
 pub enum Stage {
     Waiting,
     Executing,
-    Valid(Executed),
+    Valid(Valid),
     Invalid,
 }
 
@@ -52,7 +54,7 @@ pub struct Block {
     pub stage: Stage,
     /// It came signed by its proposer and in time, so it may be voted for.
     pub proposed: bool,
-    parts: Vec<Option<Bytes>>,
+    parts: Vec<Option<Part>>,
 }
 
 impl Block {
@@ -64,8 +66,12 @@ impl Block {
         self.parts.iter().all(Option::is_some)
     }
 
-    pub fn body(&self) -> Option<Body> {
+    pub fn parts(&self) -> Option<Vec<Part>> {
         self.parts.iter().cloned().collect()
+    }
+
+    pub fn body(&self) -> Option<Body> {
+        self.parts.iter().map(|part| Some(part.as_ref()?.bytes().clone())).collect()
     }
 
     pub fn missing_parts(&self) -> Vec<PartRef> {
@@ -73,25 +79,19 @@ impl Block {
         parts.filter(|(_, held)| held.is_none()).map(|(part, _)| *part).collect()
     }
 
-    pub fn part(&self, wanted: &PartRef) -> Option<Bytes> {
-        self.header.parts.iter().zip(&self.parts).find(|(part, _)| *part == wanted)?.1.clone()
+    pub fn part(&self, name: &PartRef) -> Option<&Part> {
+        self.parts.iter().flatten().find(|part| part.name() == *name)
     }
 
-    /// Takes bytes that have been checked against `part`.
-    pub fn fill(&mut self, part: &PartRef, bytes: &Bytes) {
-        for (_, held) in self.header.parts.iter().zip(&mut self.parts).filter(|(wanted, _)| *wanted == part) {
-            *held = Some(bytes.clone());
-        }
-    }
-
-    /// Takes a body that has been checked against the header.
-    pub fn fill_all(&mut self, body: Body) {
-        self.parts = body.into_iter().map(Some).collect();
+    /// Takes a part, if the header names it.
+    pub fn fill(&mut self, part: &Part) {
+        let places = self.header.parts.iter().zip(&mut self.parts);
+        places.filter(|(name, _)| **name == part.name()).for_each(|(_, held)| *held = Some(part.clone()));
     }
 
     pub fn executed(&self) -> Option<&Executed> {
         match &self.stage {
-            Stage::Valid(executed) => Some(executed),
+            Stage::Valid(valid) => Some(valid.executed()),
             _ => None,
         }
     }
@@ -145,6 +145,15 @@ impl Blocks {
         self.tree.get(&checkpoint)?.executed().map(|executed| &executed.state)
     }
 
+    /// Starts executing a child of a block that has been executed.
+    pub fn start_child(&self, chain: &Chain, parent: Checkpoint, slot: Slot) -> Option<Execution> {
+        let header = match self.tree.get(&parent) {
+            Some(block) => Some(&*block.header),
+            None => self.root.header.as_deref(),
+        };
+        Execution::start(chain, header, self.state_at(parent)?, slot)
+    }
+
     /// The highest justified checkpoint whose block is held and valid.
     pub fn head(&self) -> Checkpoint {
         let held = |block: &Block| block.place >= Place::Justified && block.executed().is_some();
@@ -187,6 +196,10 @@ impl Blocks {
         require(root.slot <= anchor.slot, "the root is past the anchor")?;
         let committed = self.root.header.as_ref().map(|header| header.state);
         require(committed.is_none_or(|state| state == self.state.summary()), "the root has another state")?;
+        let mut proposed = self.tree.values().filter(|block| block.proposed);
+        let mut seats = BTreeSet::new();
+        let is_one_each = proposed.all(|block| seats.insert((block.header.slot, block.header.proposer)));
+        require(is_one_each, "a steward has two proposals held for one slot")?;
         self.tree.iter().try_for_each(|(checkpoint, block)| {
             let Header { slot, parent, .. } = *block.header;
             let parent_place = self.tree.get(&parent).map(|parent| parent.place);

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tessel_ledger::{Chunk, Draft, Executed, State};
-use tessel_network::shards::{self, Gathered, Shard};
-use tessel_protocol::{Body, Chain, Checkpoint, Header, PartRef, SignedTransfer, Slot};
+use tessel_ledger::{Chunk, State};
+use tessel_network::shards::{Gathered, Part, Shard};
+use tessel_protocol::{Chain, Checkpoint, Header, SignedTransfer, Slot};
 use tessel_protocol::{Time, ValidatorId, Verified};
 use tessel_store::{Store, StoreError};
 
 use crate::catching_up::{self, CheckedSegment};
+use crate::validity::{Cut, Execution, Finished, Valid};
 use crate::{Limits, Message, Request, Segment};
 
 pub struct Job {
@@ -27,42 +28,30 @@ pub struct Done {
 }
 
 pub(crate) enum Task {
-    /// `inline` is the last part if it goes with the header, and otherwise empty.
-    Build {
-        parent: Checkpoint,
-        draft: Box<Draft>,
-        inline: Bytes,
-    },
+    /// The cut is the last part if that goes with the header, and otherwise empty.
+    Build(Cut),
     Spread {
-        parent: Checkpoint,
+        cut: Cut,
         proposer: ValidatorId,
-        draft: Box<Draft>,
-        part: Bytes,
         last: bool,
     },
-    /// `named` lists all the parts that the draft holds afterwards.
     Apply {
-        slot: Slot,
-        proposer: ValidatorId,
-        parent: Checkpoint,
-        named: Vec<PartRef>,
-        draft: Box<Draft>,
-        parts: Vec<Bytes>,
+        execution: Execution,
+        parts: Vec<Part>,
     },
     Rebuild {
         slot: Slot,
         gathered: Gathered,
     },
     Commit {
-        from: ValidatorId,
         slot: Slot,
         parts: Vec<Bytes>,
     },
-    /// `body` holds the parts that `draft` does not.
+    /// `parts` are those that the execution still lacks.
     Execute {
-        draft: Box<Draft>,
+        execution: Execution,
+        parts: Vec<Part>,
         header: Arc<Header>,
-        body: Body,
     },
     CheckTransfers {
         senders: Vec<ValidatorId>,
@@ -90,54 +79,17 @@ pub(crate) enum Task {
 }
 
 pub(crate) enum Outcome {
-    Built(Built),
-    Spread {
-        parent: Checkpoint,
-        draft: Box<Draft>,
-        part: (PartRef, Bytes),
-        shards: Vec<(ValidatorId, Shard)>,
-    },
-    Applied {
-        slot: Slot,
-        proposer: ValidatorId,
-        draft: Option<Box<Draft>>,
-    },
-    /// `from` is the peer that sent them whole, if one did.
-    Parts {
-        from: Option<ValidatorId>,
-        slot: Slot,
-        parts: Vec<(PartRef, Bytes)>,
-    },
-    Executed {
-        checkpoint: Checkpoint,
-        executed: Option<Executed>,
-    },
+    Built(Finished),
+    Spread { execution: Execution, shards: Vec<(ValidatorId, Shard)> },
+    Applied(Option<Execution>),
+    Parts { slot: Slot, parts: Vec<Part> },
+    Valid(Valid),
+    Invalid(Checkpoint),
     Transfers(Vec<(ValidatorId, Option<Verified<SignedTransfer>>)>),
-    Segment {
-        from: ValidatorId,
-        segment: Option<CheckedSegment>,
-    },
-    Chunk {
-        from: ValidatorId,
-        header: Arc<Header>,
-        chunk: Option<Chunk>,
-    },
-    Restored {
-        header: Arc<Header>,
-        state: Option<State>,
-    },
-    Served {
-        to: ValidatorId,
-        answer: Result<Option<Message>, StoreError>,
-    },
-}
-
-/// A block that lacks only its header. `parts` holds the part that goes with it, if there is one.
-pub(crate) struct Built {
-    pub slot: Slot,
-    pub parent: Checkpoint,
-    pub executed: Executed,
-    pub parts: Vec<(PartRef, Bytes)>,
+    Segment { from: ValidatorId, segment: Option<CheckedSegment> },
+    Chunk { from: ValidatorId, header: Arc<Header>, chunk: Option<Chunk> },
+    Restored { header: Arc<Header>, state: Option<State> },
+    Served { to: ValidatorId, answer: Result<Option<Message>, StoreError> },
 }
 
 impl Job {
@@ -151,10 +103,10 @@ impl Job {
     pub fn cost_us(&self) -> u64 {
         let bytes = |parts: &[Bytes]| parts.iter().map(|part| part.len() as u64).sum::<u64>();
         50 + match &self.task {
-            Task::Build { inline: part, .. } | Task::Spread { part, .. } => part.len() as u64 / 40,
+            Task::Build(cut) | Task::Spread { cut, .. } => cut.bytes() as u64 / 40,
             Task::Rebuild { gathered, .. } => u64::from(gathered.part().bytes) / 100,
             Task::Commit { parts, .. } => bytes(parts) / 300,
-            Task::Execute { body: parts, .. } | Task::Apply { parts, .. } => bytes(parts) / 4,
+            Task::Execute { .. } | Task::Apply { .. } => self.checked_bytes() as u64 / 4,
             Task::CheckTransfers { transfers, .. } => 25 * transfers.len() as u64,
             Task::CheckSegment { segment, .. } => {
                 let certificates = (segment.headers.len() + segment.certificates.len()) as u64;
@@ -168,8 +120,8 @@ impl Job {
 
     pub(crate) fn checked_bytes(&self) -> usize {
         match &self.task {
-            Task::Execute { body: parts, .. } | Task::Apply { parts, .. } => {
-                parts.iter().map(Bytes::len).sum()
+            Task::Execute { parts, .. } | Task::Apply { parts, .. } => {
+                parts.iter().map(|part| part.bytes().len()).sum()
             }
             _ => 0,
         }
@@ -179,35 +131,28 @@ impl Job {
         let chain = &*self.chain;
         let checked_bytes = self.checked_bytes();
         let outcome = Box::new(match self.task {
-            Task::Build { parent, draft, inline } => {
-                let parts = Vec::from_iter((!inline.is_empty()).then(|| (shards::commit(&inline), inline)));
-                Outcome::Built(Built { slot: draft.slot(), parent, executed: draft.finish(), parts })
-            }
-            Task::Spread { parent, proposer, mut draft, part: bytes, last } => {
-                let (part, shards) = shards::encode(chain, draft.slot(), proposer, &bytes);
+            Task::Build(cut) => Outcome::Built(cut.keep().finish()),
+            Task::Spread { cut, proposer, last } => {
+                let (mut execution, shards) = cut.spread(chain, proposer);
                 if !last {
-                    draft.settle();
+                    execution.settle();
                 }
-                Outcome::Spread { parent, draft, part: (part, bytes), shards }
+                Outcome::Spread { execution, shards }
             }
-            Task::Apply { slot, proposer, draft, parts, .. } => {
-                let mut draft = apply(chain, draft, &parts);
-                draft.iter_mut().for_each(|draft| draft.settle());
-                Outcome::Applied { slot, proposer, draft }
+            Task::Apply { execution, parts } => {
+                let mut execution = execution.apply(chain, parts);
+                execution.iter_mut().for_each(Execution::settle);
+                Outcome::Applied(execution)
             }
             Task::Rebuild { slot, gathered } => {
-                let part = gathered.part();
-                let parts = gathered.rebuild().map(|bytes| (part, bytes)).into_iter().collect();
-                Outcome::Parts { from: None, slot, parts }
+                Outcome::Parts { slot, parts: gathered.rebuild().into_iter().collect() }
             }
-            Task::Commit { from, slot, parts } => {
-                let parts = parts.into_iter().map(|bytes| (shards::commit(&bytes), bytes)).collect();
-                Outcome::Parts { from: Some(from), slot, parts }
+            Task::Commit { slot, parts } => {
+                Outcome::Parts { slot, parts: parts.into_iter().map(Part::new).collect() }
             }
-            Task::Execute { draft, header, body } => {
-                let executed = apply(chain, draft, &body).map(|draft| draft.finish());
-                let executed = executed.filter(|executed| executed.matches(&header));
-                Outcome::Executed { checkpoint: header.checkpoint(), executed }
+            Task::Execute { execution, parts, header } => {
+                let valid = execution.apply(chain, parts).and_then(|whole| whole.finish().validate(&header));
+                valid.map_or_else(|| Outcome::Invalid(header.checkpoint()), Outcome::Valid)
             }
             Task::CheckTransfers { senders, transfers } => {
                 let verified = SignedTransfer::verify_all(&transfers, chain).into_iter().map(Result::ok);
@@ -228,8 +173,4 @@ impl Job {
         });
         Done { outcome, issued: self.issued, checked_bytes }
     }
-}
-
-fn apply(chain: &Chain, mut draft: Box<Draft>, parts: &[Bytes]) -> Option<Box<Draft>> {
-    parts.iter().try_for_each(|part| draft.apply(part, chain)).is_ok().then_some(draft)
 }

@@ -12,7 +12,7 @@
 //! then. The signer alone syncs in line, so that no signature can leave before its record.
 //!
 //! A block's life, and where to read about it: `proposing` cuts it, `receiving` and `mending` put it
-//! together, `blocks` and `advancing` execute, keep and finalize it, and `voting` signs for it.
+//! together, `executing` and `validity` judge it, `advancing` keeps and finalizes it, and `voting` signs for it.
 //! `witness` compares every certificate with those before it. `joining` decides when a started node
 //! may sign, and `catching_up` fetches what it missed.
 
@@ -20,10 +20,12 @@ mod accusing;
 mod admitting;
 mod advancing;
 mod ahead;
+mod allowance;
 mod blocks;
 mod catching_up;
 mod disk;
 mod event;
+mod executing;
 mod forwarding;
 mod interface;
 mod job;
@@ -39,7 +41,10 @@ mod roll_call;
 mod serve;
 mod sharing;
 mod speed;
+#[cfg(test)]
+mod testing;
 mod unchecked;
+mod validity;
 mod voting;
 mod witness;
 

@@ -84,6 +84,10 @@ impl Mending {
         self.awaited.remove(&(slot, part));
     }
 
+    pub fn keep_only(&mut self, slot: Slot, parts: &[PartRef]) {
+        self.awaited.retain(|key, _| key.0 != slot || parts.contains(&key.1));
+    }
+
     /// Notes a valid shard. If its part is awaited, says when the last should have come.
     pub fn hear(&mut self, from: ValidatorId, shard: &Shard, now: Time) -> Option<Time> {
         if let Some(heard) = self.heard.get_mut(from.index()) {

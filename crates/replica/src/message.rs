@@ -130,9 +130,9 @@ impl Message {
             Self::Proposal { parts, .. } if parts.iter().all(|part| part.len() <= INLINE_BYTES) => {
                 Priority::Urgent
             }
-            Self::Proposal { .. } | Self::Shard(_) | Self::Transfers { .. } => Priority::Block,
+            Self::Shard(_) | Self::Transfers { .. } => Priority::Block,
             Self::Standing(_) | Self::Offence(_) | Self::Preview { .. } => Priority::Block,
-            Self::Segment(_) | Self::Chunk { .. } => Priority::Bulk,
+            Self::Proposal { .. } | Self::Segment(_) | Self::Chunk { .. } => Priority::Bulk,
         }
     }
 

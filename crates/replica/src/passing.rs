@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use tessel_consensus::Size;
-use tessel_network::shards;
+use tessel_network::shards::Part;
 use tessel_protocol::{Body, Certificate, Checkpoint, Header, ValidatorId};
 
 use crate::blocks::{Block, Place};
@@ -65,7 +65,7 @@ impl Replica {
             if let Some(block) = self.blocks.tree.get_mut(&checkpoint).filter(|block| !block.is_whole()) {
                 let parts = body.iter().flatten().take(header.parts.len());
                 for part in parts.filter(|part| (1..=INLINE_BYTES).contains(&part.len())) {
-                    block.fill(&shards::commit(part), part);
+                    block.fill(&Part::new(part.clone()));
                 }
                 self.stale = true;
                 if !block.is_whole() {

@@ -5,18 +5,15 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use tessel_consensus::Size;
-use tessel_ledger::Draft;
 use tessel_network::shards::Shard;
-use tessel_protocol::{
-    Certificate, Checkpoint, Header, MAX_BODY_BYTES, PartRef, Proposal, Slot, Time, ValidatorId,
-};
+use tessel_protocol::{Certificate, Checkpoint, Header, MAX_BODY_BYTES, Proposal, Slot, Time, ValidatorId};
 
 use crate::blocks::Place;
-use crate::job::{Built, Task};
+use crate::job::Task;
 use crate::message::INLINE_BYTES;
 use crate::replica::Step;
+use crate::validity::{Execution, Finished, Inputs};
 use crate::voting::unless_refused;
 use crate::{Event, Message, Recipients, Replica};
 
@@ -33,8 +30,7 @@ pub struct Building {
     slot: Slot,
     parent: Checkpoint,
     /// `None` while a job has it.
-    draft: Option<Box<Draft>>,
-    parts: Vec<(PartRef, Bytes)>,
+    execution: Option<Execution>,
     last_cut: Time,
     /// The rules have said to propose, so the next part is the last.
     due: bool,
@@ -58,11 +54,10 @@ impl Replica {
 
     fn begin(&mut self, slot: Slot, parent: Checkpoint, size: Size) {
         if !self.building.as_ref().is_some_and(|building| building.is(slot, parent, size)) {
-            self.building = self.blocks.state_at(parent).map(|state| Building {
+            self.building = self.blocks.start_child(&self.chain, parent, slot).map(|execution| Building {
                 slot,
                 parent,
-                draft: Some(Box::new(Draft::new(state, &self.chain, slot))),
-                parts: Vec::new(),
+                execution: Some(execution),
                 last_cut: Time(0),
                 due: false,
                 complete: false,
@@ -82,52 +77,46 @@ impl Replica {
         }
         let early = self.next_cut().is_some_and(|cut| cut <= self.now);
         let Some(building) = self.building.as_mut().filter(|building| building.due || early) else { return };
-        let Some(mut draft) = building.draft.take() else { return };
-        let parent = building.parent;
+        let Some(execution) = building.execution.take() else { return };
         building.last_cut = self.now;
-        let worthwhile = expected == Some(proposer) && self.pool.len() >= draft.transfers() + EARLY_TRANSFERS;
+        let worthwhile =
+            expected == Some(proposer) && self.pool.len() >= execution.transfers() + EARLY_TRANSFERS;
         let check_ms = self.chain.scaled(if building.due { LAST_CHECK_MS } else { EARLY_CHECK_MS });
         let most = match building.size {
             Size::Small => INLINE_BYTES,
             Size::Full => self.speed.bytes_in(check_ms).min(MAX_BODY_BYTES),
         };
-        let part = if building.due || worthwhile { self.pool.fill(&mut draft, most) } else { Bytes::new() };
-        building.complete = building.due;
-        if building.due && part.len() <= INLINE_BYTES {
-            self.work(Task::Build { parent, draft, inline: part });
-        } else if part.is_empty() {
-            building.draft = Some(draft);
+        if !building.due && !worthwhile {
+            return building.execution = Some(execution);
+        }
+        let (cut, last) = (execution.cut(&self.pool, most), building.due);
+        building.complete = last;
+        if last && cut.bytes() <= INLINE_BYTES {
+            self.work(Task::Build(cut));
+        } else if cut.bytes() == 0 {
+            building.execution = Some(cut.keep());
         } else {
-            let last = building.complete;
-            self.work(Task::Spread { parent, proposer, draft, part, last });
+            self.work(Task::Spread { cut, proposer, last });
         }
     }
 
     pub(crate) fn next_cut(&self) -> Option<Time> {
-        let building = self.building.as_ref().filter(|building| building.draft.is_some())?;
+        let building = self.building.as_ref().filter(|building| building.execution.is_some())?;
         let cuts = EARLY_CUTS_MS.map(|ms| self.chain.start_of(building.slot) - self.chain.scaled(ms));
         cuts.into_iter().find(|&cut| cut > building.last_cut)
     }
 
-    pub(crate) fn on_spread(
-        &mut self,
-        parent: Checkpoint,
-        draft: Box<Draft>,
-        part: (PartRef, Bytes),
-        shards: Vec<(ValidatorId, Shard)>,
-    ) {
-        let slot = draft.slot();
+    pub(crate) fn on_spread(&mut self, execution: Execution, shards: Vec<(ValidatorId, Shard)>) {
+        let Inputs { parent, slot, parts } = execution.inputs();
         let lent =
-            |building: &&mut Building| building.is(slot, parent, Size::Full) && building.draft.is_none();
+            |building: &&mut Building| building.is(slot, parent, Size::Full) && building.execution.is_none();
         let Some(building) = self.building.as_mut().filter(lent) else { return };
-        building.parts.push(part);
         if building.complete {
             // Shards take two hops and the header one, so they do not wait for it to be made.
-            self.work(Task::Build { parent, draft, inline: Bytes::new() });
+            self.work(Task::Build(execution.into()));
             return self.hand_out(shards);
         }
-        building.draft = Some(draft);
-        let parts = building.parts.iter().map(|(part, _)| *part).collect();
+        building.execution = Some(execution);
         self.hand_out(shards);
         self.send(Recipients::Everyone, Message::Preview { slot, parent, parts });
     }
@@ -141,17 +130,18 @@ impl Replica {
         mine.into_iter().for_each(|(_, shard)| self.send_shard(None, Arc::new(Message::Shard(shard))));
     }
 
-    pub(crate) fn on_built(&mut self, mut built: Built) -> Step {
-        let finished =
-            |building: &mut Building| (building.slot, building.parent) == (built.slot, built.parent);
-        let Some(building) = self.building.take_if(finished) else { return Ok(()) };
-        built.parts.splice(..0, building.parts);
+    pub(crate) fn on_built(&mut self, built: Finished) -> Step {
+        let Inputs { slot, parent, .. } = *built.inputs();
+        if self.building.take_if(|building| (building.slot, building.parent) == (slot, parent)).is_none() {
+            return Ok(());
+        }
         let Some(header) =
             self.header_for(&built).filter(|header| self.may_sign() && self.blocks.links(header))
         else {
             return Ok(());
         };
-        let checkpoint = header.checkpoint();
+        let Some(valid) = built.validate(&header) else { return Ok(()) };
+        let checkpoint = valid.checkpoint();
         let Some(validator) = &mut self.validator else { return Ok(()) };
         let Some(signature) = unless_refused(validator.signer.sign_proposal(checkpoint))? else {
             return Ok(());
@@ -160,18 +150,17 @@ impl Replica {
         self.emit(Event::Proposed { checkpoint, parent });
         self.emit(Event::Seen { checkpoint, proposer, transfers });
 
-        let body: Vec<_> = built.parts.into_iter().map(|(_, bytes)| bytes).collect();
         let block = self.blocks.insert(checkpoint, Arc::new(header.clone()));
         (block.proposed, block.place) = (true, Place::Linked);
-        block.fill_all(body);
+        self.on_valid(valid);
         self.remember(Proposal { header, signature });
         self.announce_proposal(checkpoint.slot);
-        self.on_executed(checkpoint, Some(built.executed));
         Ok(())
     }
 
     /// S2: the header, with its parent's certificate. `None` if the parent was abandoned meanwhile.
-    fn header_for(&self, Built { slot, parent, executed, parts, .. }: &Built) -> Option<Header> {
+    fn header_for(&self, built: &Finished) -> Option<Header> {
+        let (Inputs { slot, parent, parts }, executed) = (built.inputs(), built.executed());
         let parent_header = if *parent == self.blocks.root.checkpoint {
             self.blocks.root.header.as_ref()
         } else {
@@ -187,7 +176,7 @@ impl Replica {
             proposer: self.me()?,
             parent: *parent,
             parent_certificate,
-            parts: parts.iter().map(|(part, _)| *part).collect(),
+            parts: parts.clone(),
             transfers: executed.transfers.len() as u32,
             transfers_root: executed.transfers.root(),
             state: executed.state.summary(),

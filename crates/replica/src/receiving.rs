@@ -5,18 +5,23 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tessel_consensus::timetable::CURRENT_SLOTS;
-use tessel_network::shards::{self, Assembler, Shard};
-use tessel_protocol::{Checkpoint, Header, MAX_PARTS, Offence, PartRef, Proposal, Slot, Time, ValidatorId};
+use tessel_consensus::timetable::{self, CURRENT_SLOTS};
+use tessel_network::shards::{self, Assembler, Part, Shard};
+use tessel_protocol::{Checkpoint, Header, MAX_BODY_BYTES, MAX_PARTS, Offence, PartRef, Proposal};
+use tessel_protocol::{Slot, Time, ValidatorId};
 
-use crate::blocks::Block;
+use crate::blocks::{Block, Place, Stage};
 use crate::job::Task;
 use crate::message::INLINE_BYTES;
 use crate::replica::Step;
+use crate::validity::Inputs;
 use crate::{Event, Fault, Message, Recipients, Replica, Request};
 
 /// A block is repaired when none of its shards has come for this long.
 const SILENCE_MS: u64 = 400;
+/// A steward other than the first is heard from this moment on, which is when the first's call has
+/// reached everyone on a fast network. An honest one says nothing until a quarter of a second later.
+const STAND_INS_FROM: i64 = timetable::PRESENT - 250;
 /// A node that is catching up gathers no new bodies while so many bytes wait to be executed.
 const BACKLOG_BYTES: u64 = 32_000_000;
 
@@ -26,16 +31,16 @@ pub struct Arrivals {
     proposals: BTreeMap<(Slot, ValidatorId), Proposal>,
     /// When to ask for what is missing of each current slot.
     repairs: BTreeMap<Slot, Time>,
-    /// Peers whose whole parts are being checked.
-    checking: BTreeSet<ValidatorId>,
+    /// Whole parts are taken once from the proposer, and once for each time that a peer is asked.
+    invited: BTreeSet<(Slot, ValidatorId)>,
     /// Peers that have had a body from this node, by slot. Each gets one.
     repaired: BTreeSet<(Slot, ValidatorId)>,
 }
 
 impl Arrivals {
     pub fn new(assembler: Option<Assembler>) -> Self {
-        let (checking, repaired) = (BTreeSet::new(), BTreeSet::new());
-        Self { assembler, proposals: BTreeMap::new(), repairs: BTreeMap::new(), checking, repaired }
+        let (invited, repaired) = (BTreeSet::new(), BTreeSet::new());
+        Self { assembler, proposals: BTreeMap::new(), repairs: BTreeMap::new(), invited, repaired }
     }
 
     pub fn deadline(&self) -> Option<Time> {
@@ -46,16 +51,76 @@ impl Arrivals {
         let current = slot - CURRENT_SLOTS..=slot + 1;
         self.proposals.retain(|(slot, _), _| current.contains(slot));
         self.repairs.retain(|slot, _| current.contains(slot));
+        self.invited.retain(|(slot, _)| current.contains(slot));
         self.repaired.retain(|(slot, _)| current.contains(slot));
         self.assembler.iter_mut().for_each(|assembler| assembler.forget_before(*current.start()));
     }
 }
 
 impl Replica {
+    /// Whether to take in, or relay, anything of a steward's block.
     pub(crate) fn welcomes(&mut self, slot: Slot, proposer: ValidatorId) -> bool {
         let now = self.now;
         !self.halted
+            && slot >= self.best_slots().0
             && self.validator.as_mut().is_some_and(|validator| validator.rules.welcomes(now, slot, proposer))
+            && (now >= timetable::at(&self.chain, slot, STAND_INS_FROM)
+                || self.roster.stewards(slot)[0] == proposer)
+    }
+
+    /// Whether a block is certified, or could still be: one that skips a final block never will.
+    fn is_viable(&self, header: &Header) -> bool {
+        header.parent.slot >= self.best_slots().1 || self.is_certified(header)
+    }
+
+    fn is_certified(&self, header: &Header) -> bool {
+        self.witness.get(&header.link()).is_some()
+    }
+
+    /// Whether a block's body is worth holding and checking.
+    pub(crate) fn wants(&mut self, header: &Header) -> bool {
+        self.is_certified(header) || (self.is_viable(header) && self.welcomes(header.slot, header.proposer))
+    }
+
+    /// Follows one preview a slot: that of the best steward known to be present.
+    pub(crate) fn on_preview(
+        &mut self,
+        from: ValidatorId,
+        slot: Slot,
+        parent: Checkpoint,
+        parts: &[PartRef],
+    ) {
+        let expected = self.validator.as_mut().and_then(|validator| validator.rules.expected_proposer(slot));
+        if expected == Some(from)
+            && PartRef::fit_a_block(parts)
+            && self.welcomes(slot, from)
+            && !self.arrivals.proposals.contains_key(&(slot, from))
+            && self.ahead.follow(from, Inputs { parent, slot, parts: parts.to_vec() })
+        {
+            self.drop_passed_over(slot);
+            parts.iter().for_each(|&part| self.want(slot, from, part, 0));
+        }
+    }
+
+    /// Lets go of what a slot's worse stewards have named, so that they cannot add up. A block that
+    /// has been found valid stays, since this validator may have voted for it.
+    fn drop_passed_over(&mut self, slot: Slot) {
+        let is_unproved = |block: &&mut Block| {
+            block.place < Place::Justified && matches!(block.stage, Stage::Waiting | Stage::Invalid)
+        };
+        let unproved = self.blocks.of_slot(slot).filter(is_unproved);
+        for header in unproved.map(|block| Arc::clone(&block.header)).collect::<Vec<_>>() {
+            if !self.wants(&header) {
+                self.blocks.tree.remove(&header.checkpoint());
+            }
+        }
+        if self.ahead.proposer(slot).is_some_and(|proposer| !self.welcomes(slot, proposer)) {
+            self.ahead.forget(slot);
+        }
+        let mut named = self.ahead.named(slot).to_vec();
+        self.blocks.of_slot(slot).for_each(|block| named.extend(&block.header.parts));
+        self.arrivals.assembler.iter_mut().for_each(|assembler| assembler.keep_only(slot, &named));
+        self.mending.keep_only(slot, &named);
     }
 
     pub(crate) fn on_proposal(&mut self, from: ValidatorId, proposal: &Proposal, parts: &[Bytes]) -> Step {
@@ -73,14 +138,16 @@ impl Replica {
                 }
             }
         }
-        let missing: Vec<_> = self.blocks.of_slot(slot).flat_map(|block| block.missing_parts()).collect();
-        let fits = |bytes: &&Bytes| missing.iter().any(|part| part.bytes as usize == bytes.len());
+        let Some(block) = self.blocks.tree.get(&proposal.header.checkpoint()) else { return Ok(()) };
+        let missing = block.missing_parts();
         // A part that is already here may have the length of one that is missing.
-        let useful = parts.iter().filter(fits).take(MAX_PARTS).cloned();
+        let fits = |bytes: &&Bytes| missing.iter().any(|part| part.bytes as usize == bytes.len());
+        let useful = parts.iter().take(MAX_PARTS).filter(fits).cloned();
         let (small, large): (Vec<_>, Vec<_>) = useful.partition(|part| part.len() <= INLINE_BYTES);
-        self.on_parts(None, slot, small.into_iter().map(|bytes| (shards::commit(&bytes), bytes)).collect());
-        if !large.is_empty() && self.arrivals.checking.len() < 4 && self.arrivals.checking.insert(from) {
-            self.work(Task::Commit { from, slot, parts: large });
+        small.into_iter().for_each(|bytes| self.on_part(slot, &Part::new(bytes)));
+        let large_bytes = large.iter().map(Bytes::len).sum();
+        if (1..=MAX_BODY_BYTES).contains(&large_bytes) && self.arrivals.invited.remove(&(slot, from)) {
+            self.work(Task::Commit { slot, parts: large });
         }
         Ok(())
     }
@@ -96,16 +163,14 @@ impl Replica {
         }
         self.remember(proposal.clone());
         let checkpoint = header.checkpoint();
-        if checkpoint.slot <= self.blocks.anchor.checkpoint.slot {
+        if checkpoint.slot <= self.blocks.anchor.checkpoint.slot || !self.is_viable(header) {
             return Ok(false);
         }
         self.emit(Event::Seen { checkpoint, proposer: header.proposer, transfers: header.transfers });
-        let block = self.blocks.insert(checkpoint, Arc::new(header.clone()));
-        block.proposed = true;
-        self.ahead
-            .iter()
-            .flat_map(|ahead| ahead.held(header.slot))
-            .for_each(|(part, bytes)| block.fill(part, bytes));
+        self.blocks.insert(checkpoint, Arc::new(header.clone())).proposed = true;
+        self.arrivals.invited.insert((header.slot, header.proposer));
+        header.parts.iter().for_each(|name| _ = self.reuse(header.slot, name));
+        self.drop_passed_over(header.slot);
         self.stale = true;
         if self.blocks.backlog_bytes() < BACKLOG_BYTES {
             // The header took one hop and the shards take two, so its delay says when they are due.
@@ -155,9 +220,18 @@ impl Replica {
         self.arrivals.proposals.insert((slot, proposer), proposal);
     }
 
+    /// Gives a part that is here already to all who name it. Says whether it was.
+    fn reuse(&mut self, slot: Slot, name: &PartRef) -> bool {
+        let previewed = self.ahead.part(slot, name).cloned();
+        let part =
+            previewed.or_else(|| self.blocks.of_slot(slot).find_map(|block| block.part(name).cloned()));
+        part.inspect(|part| self.on_part(slot, part)).is_some()
+    }
+
     /// Starts gathering a part that its proposer has named. Its shards should start to come within `hop_ms`.
     pub(crate) fn want(&mut self, slot: Slot, proposer: ValidatorId, part: PartRef, hop_ms: u64) {
-        let Some(assembler) = &mut self.arrivals.assembler else { return };
+        let is_here = self.reuse(slot, &part);
+        let Some(assembler) = self.arrivals.assembler.as_mut().filter(|_| !is_here) else { return };
         match assembler.want(slot, part) {
             Some(gathered) => self.work(Task::Rebuild { slot, gathered }),
             None if assembler.held(slot, &part) < shards::needed(&part) => {
@@ -194,16 +268,11 @@ impl Replica {
         Ok(())
     }
 
-    pub(crate) fn on_parts(&mut self, from: Option<ValidatorId>, slot: Slot, parts: Vec<(PartRef, Bytes)>) {
-        if let Some(from) = from {
-            self.arrivals.checking.remove(&from);
-        }
-        for (part, bytes) in parts {
-            self.mending.forget(slot, part);
-            self.blocks.of_slot(slot).for_each(|block| block.fill(&part, &bytes));
-            self.ahead.iter_mut().for_each(|ahead| ahead.fill(slot, part, &bytes));
-            self.stale = true;
-        }
+    pub(crate) fn on_part(&mut self, slot: Slot, part: &Part) {
+        self.mending.forget(slot, part.name());
+        self.blocks.of_slot(slot).for_each(|block| block.fill(part));
+        self.ahead.fill(slot, part);
+        self.stale = true;
     }
 
     pub(crate) fn is_repairing(&self, block: &Block) -> bool {
@@ -223,6 +292,7 @@ impl Replica {
             let parts = missing.unwrap_or_default();
             let small = parts.iter().map(|part| part.bytes).sum::<u32>() < 100_000;
             for peer in self.some_peers(if small { 3 } else { 1 }) {
+                self.arrivals.invited.insert((slot, peer));
                 self.ask(peer, Request::Proposal { slot, parts: parts.clone() });
             }
             self.arrivals.repairs.insert(slot, self.now + self.chain.scaled(SILENCE_MS));
@@ -241,8 +311,12 @@ impl Replica {
         self.send(Recipients::Everyone, Message::Proposal { proposal: proposal.into(), parts });
     }
 
+    /// The slot's certified proposal, or else the best-ranked one that could still be certified.
     pub(crate) fn best_proposal(&mut self, slot: Slot) -> Option<&Proposal> {
-        self.roster.stewards(slot).iter().find_map(|&steward| self.arrivals.proposals.get(&(slot, steward)))
+        let stewards = self.roster.stewards(slot).to_vec();
+        let proposals = stewards.iter().filter_map(|&steward| self.arrivals.proposals.get(&(slot, steward)));
+        let viable = proposals.filter(|proposal| self.is_viable(&proposal.header));
+        viable.min_by_key(|proposal| !self.is_certified(&proposal.header))
     }
 
     /// Answers with the best-ranked proposal held for the slot.
@@ -251,8 +325,13 @@ impl Replica {
         let checkpoint = proposal.header.checkpoint();
         let asked_for = |part: &&PartRef| wanted.contains(part) || part.bytes as usize <= INLINE_BYTES;
         let block = self.blocks.tree.get(&checkpoint);
-        let parts: Vec<_> =
-            proposal.header.parts.iter().filter(asked_for).filter_map(|part| block?.part(part)).collect();
+        let parts: Vec<_> = proposal
+            .header
+            .parts
+            .iter()
+            .filter(asked_for)
+            .filter_map(|part| Some(block?.part(part)?.bytes().clone()))
+            .collect();
         if parts.iter().all(|part| part.len() <= INLINE_BYTES) || self.arrivals.repaired.insert((slot, to)) {
             self.send(Recipients::One(to), Message::Proposal { proposal: proposal.into(), parts });
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tessel_consensus::{Consensus, Roster, Signal};
 use tessel_ledger::{Executed, Pool};
-use tessel_network::shards::Assembler;
+use tessel_network::shards::{Assembler, Part};
 use tessel_protocol::{Certificate, Chain, Evidence, Slot, Time, ValidatorId};
 use tessel_store::Store;
 
@@ -14,6 +14,7 @@ use crate::accusing::Watch;
 use crate::admitting::Unanswered;
 use crate::advancing::PATIENCE;
 use crate::ahead::Ahead;
+use crate::allowance::{Allowance, Answer};
 use crate::blocks::{Blocks, Place, Tip};
 use crate::catching_up::CatchUp;
 use crate::disk::Disk;
@@ -61,7 +62,8 @@ pub struct Replica {
     pub(crate) speed: Speed,
     pub(crate) arrivals: Arrivals,
     pub(crate) mending: Mending,
-    pub(crate) ahead: Option<Ahead>,
+    pub(crate) ahead: Ahead,
+    pub(crate) allowance: Allowance,
     pub(crate) catch_up: CatchUp,
     /// The peers whose requests are being answered from the store.
     pub(crate) serving: Vec<ValidatorId>,
@@ -110,7 +112,8 @@ impl Replica {
             mending: Mending::new(&chain),
             building: None,
             speed: Speed::default(),
-            ahead: None,
+            ahead: Ahead::default(),
+            allowance: Allowance::default(),
             catch_up: CatchUp::default(),
             serving: Vec::new(),
             forwarding: Forwarding::default(),
@@ -153,7 +156,7 @@ impl Replica {
             let Some(body) = (if matters { self.store.body(&checkpoint)? } else { None }) else { continue };
             let block = self.blocks.insert(checkpoint, Arc::new(header));
             block.place = if is_final { Place::Final } else { Place::Loose };
-            block.fill_all(body);
+            body.into_iter().for_each(|bytes| block.fill(&Part::new(bytes)));
         }
         self.call_roll();
         Ok(())
@@ -194,6 +197,8 @@ impl Replica {
             Message::Shard(shard) => self.on_shard(from, shard, message)?,
             Message::Transfers { batch, transfers } => self.on_transfers(from, *batch, transfers),
             Message::Received { batch } => self.pool.acknowledge(from, *batch),
+            Message::Ask(Request::Standing { .. }) if !self.allowance.spend(from, Answer::Standing) => {}
+            Message::Ask(Request::Proposal { .. }) if !self.allowance.spend(from, Answer::Proposal) => {}
             Message::Ask(Request::Standing { nonce, asked }) => self.tell_standing(from, *nonce, *asked),
             Message::Ask(Request::Proposal { slot, parts }) => self.tell_proposal(from, *slot, parts),
             Message::Ask(Request::Shards { slot, part, indices }) => {
@@ -213,10 +218,11 @@ impl Replica {
         self.stale |= !matches!(*outcome, Outcome::Transfers(_) | Outcome::Served { .. });
         match *outcome {
             Outcome::Built(built) => self.on_built(built)?,
-            Outcome::Spread { parent, draft, part, shards } => self.on_spread(parent, draft, part, shards),
-            Outcome::Applied { slot, proposer, draft } => self.on_applied(slot, proposer, draft),
-            Outcome::Parts { from, slot, parts } => self.on_parts(from, slot, parts),
-            Outcome::Executed { checkpoint, executed } => self.on_executed(checkpoint, executed),
+            Outcome::Spread { execution, shards } => self.on_spread(execution, shards),
+            Outcome::Applied(execution) => self.ahead.applied(execution),
+            Outcome::Parts { slot, parts } => parts.iter().for_each(|part| self.on_part(slot, part)),
+            Outcome::Valid(valid) => self.on_valid(valid),
+            Outcome::Invalid(checkpoint) => self.on_invalid(checkpoint),
             Outcome::Transfers(checked) => self.on_checked_transfers(checked)?,
             Outcome::Segment { from, segment } => self.on_checked_segment(from, segment)?,
             Outcome::Chunk { from, header, chunk } => self.on_checked_chunk(from, header, chunk)?,
@@ -241,6 +247,8 @@ impl Replica {
             self.watch.forget_before(slot);
             self.arrivals.enter(slot);
             self.mending.enter(slot);
+            self.ahead.forget_before(slot - 1);
+            self.allowance = Allowance::default();
             self.drop_stale_blocks();
             self.poll_a_peer();
         }

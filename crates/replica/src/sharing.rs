@@ -2,19 +2,27 @@
 
 use std::collections::VecDeque;
 
-use tessel_protocol::{Checkpoint, PartRef, Slot, ValidatorId};
+use tessel_network::shards::Part;
+use tessel_protocol::{Checkpoint, PartRef, Slot};
 
 use crate::job::{Outcome, Task};
+use crate::validity::{Execution, Inputs};
 use crate::{Done, Job};
 
 const REMEMBERED: usize = 32;
 
-/// All that a job's result depends on. A header commits to its body and to its parent's state.
+/// All that a job's result depends on, read from what the job really holds.
 #[derive(PartialEq)]
 enum Subject {
     Part(Slot, PartRef),
-    Preview(Slot, ValidatorId, Checkpoint, Vec<PartRef>),
-    Block(Checkpoint),
+    Preview(Inputs),
+    Block(Inputs, Checkpoint),
+}
+
+fn inputs(execution: &Execution, parts: &[Part]) -> Inputs {
+    let mut inputs = execution.inputs();
+    inputs.parts.extend(parts.iter().map(Part::name));
+    inputs
 }
 
 /// Runs jobs for the replicas of one chain, and those that all of them would repeat only once.
@@ -25,10 +33,10 @@ impl SharedJobs {
     pub fn run(&mut self, job: Job) -> Done {
         let subject = match &job.task {
             Task::Rebuild { slot, gathered } => Subject::Part(*slot, gathered.part()),
-            Task::Apply { slot, proposer, parent, named, .. } => {
-                Subject::Preview(*slot, *proposer, *parent, named.clone())
+            Task::Apply { execution, parts } => Subject::Preview(inputs(execution, parts)),
+            Task::Execute { execution, parts, header } => {
+                Subject::Block(inputs(execution, parts), header.checkpoint())
             }
-            Task::Execute { header, .. } => Subject::Block(header.checkpoint()),
             _ => return job.run(),
         };
         let known = self.0.iter().find(|(known, _)| *known == subject);
@@ -50,15 +58,10 @@ impl SharedJobs {
 
 fn copy(outcome: &Outcome) -> Option<Outcome> {
     match outcome {
-        Outcome::Parts { from, slot, parts } => {
-            Some(Outcome::Parts { from: *from, slot: *slot, parts: parts.clone() })
-        }
-        Outcome::Applied { slot, proposer, draft } => {
-            Some(Outcome::Applied { slot: *slot, proposer: *proposer, draft: draft.clone() })
-        }
-        Outcome::Executed { checkpoint, executed } => {
-            Some(Outcome::Executed { checkpoint: *checkpoint, executed: executed.clone() })
-        }
+        Outcome::Parts { slot, parts } => Some(Outcome::Parts { slot: *slot, parts: parts.clone() }),
+        Outcome::Applied(execution) => Some(Outcome::Applied(execution.clone())),
+        Outcome::Valid(valid) => Some(Outcome::Valid(valid.clone())),
+        Outcome::Invalid(checkpoint) => Some(Outcome::Invalid(*checkpoint)),
         _ => None,
     }
 }

@@ -6,6 +6,7 @@ use tessel_consensus::{Action, Candidate, Consensus, Signal, Size, View};
 use tessel_protocol::{Checkpoint, Marks, Slot, ValidatorId, Vote};
 use tessel_signer::{Signer, SignerError};
 
+use crate::allowance::Answer;
 use crate::blocks::{Blocks, Place};
 use crate::passing::size_of;
 use crate::replica::Step;
@@ -112,6 +113,7 @@ impl Replica {
                     self.tell_stewards(&to, Signal::Report(slot), true)?;
                 }
                 Action::Announce(signal) => self.send(Recipients::Everyone, self.signal(signal, true)),
+                Action::Answer(to) if !self.allowance.spend(to, Answer::Certificates) => {}
                 Action::Answer(to) => self.send(Recipients::One(to), self.signal(Signal::Certified, true)),
                 Action::Certify(certificate) => self.accept(&certificate)?,
                 Action::Closed { slot, head } => self.emit(Event::Closed { slot, head }),

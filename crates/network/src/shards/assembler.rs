@@ -103,6 +103,11 @@ impl Assembler {
         indices.map(|index| (relays.of(index), index)).collect()
     }
 
+    /// Gives up on a slot's other parts. One that is wanted again is gathered afresh.
+    pub fn keep_only(&mut self, slot: Slot, parts: &[PartRef]) {
+        self.wanted.retain(|key, _| key.0 != slot || parts.contains(&key.1));
+    }
+
     pub fn forget_before(&mut self, slot: Slot) {
         self.wanted.retain(|key, _| key.0 >= slot);
         self.relayed.retain(|key, _| key.0 >= slot);

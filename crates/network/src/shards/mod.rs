@@ -12,6 +12,7 @@
 
 mod assembler;
 mod layout;
+mod part;
 mod relays;
 
 use std::collections::BTreeMap;
@@ -21,6 +22,7 @@ use bytes::Bytes;
 use tessel_protocol::{Chain, Hash, MAX_BODY_BYTES, MAX_PARTS, PartRef, Slot, ValidatorId, merkle};
 
 pub use assembler::{Assembler, Received};
+pub use part::Part;
 use relays::Relays;
 
 /// The rate at which a large part reaches each validator.
@@ -126,8 +128,8 @@ impl Gathered {
     }
 
     /// Decodes the part and checks it against its root. For a large one this takes milliseconds.
-    pub fn rebuild(self) -> Result<Bytes, Misfit> {
-        let part = layout::code(self.part.bytes as usize).decode(&self.pieces).ok_or(Misfit)?;
-        (commit(&part) == self.part).then_some(part).ok_or(Misfit)
+    pub fn rebuild(self) -> Result<Part, Misfit> {
+        let part = Part::new(layout::code(self.part.bytes as usize).decode(&self.pieces).ok_or(Misfit)?);
+        (part.name() == self.part).then_some(part).ok_or(Misfit)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tessel_network::shards;
+use tessel_network::shards::Part;
 use tessel_protocol::{Body, Certificate, Chain, Checkpoint, Header, PartRef, Slot, ValidatorId, Verified};
 use tessel_store::StoreError;
 
@@ -21,8 +21,7 @@ const BATCH: usize = 32;
 pub(crate) struct CheckedSegment {
     headers: Vec<(Checkpoint, Arc<Header>)>,
     certificates: Vec<Verified<Certificate>>,
-    /// Each with the commitments that its parts really have.
-    bodies: Vec<(Checkpoint, Vec<PartRef>, Body)>,
+    bodies: Vec<(Checkpoint, Vec<Part>)>,
 }
 
 impl Replica {
@@ -119,14 +118,14 @@ impl Replica {
                 self.blocks.insert(checkpoint, header);
             }
         }
-        for (checkpoint, parts, body) in bodies {
+        for (checkpoint, parts) in bodies {
             let Some(block) = self.blocks.tree.get_mut(&checkpoint).filter(|block| !block.is_whole()) else {
                 continue;
             };
-            if block.header.parts != parts {
+            if !parts.iter().map(Part::name).eq(block.header.parts.iter().copied()) {
                 return self.distrust(from);
             }
-            block.fill_all(body);
+            parts.iter().for_each(|part| block.fill(part));
             self.catch_up.eager = true;
         }
         Ok(())
@@ -170,7 +169,7 @@ pub(crate) fn check(
     let body = |(checkpoint, body): (Checkpoint, Body)| {
         let sizes = body.iter().map(|part| PartRef { root: checkpoint.hash, bytes: part.len() as u32 });
         PartRef::fit_a_block(&sizes.collect::<Vec<_>>())
-            .then(|| (checkpoint, body.iter().map(|part| shards::commit(part)).collect(), body))
+            .then(|| (checkpoint, body.into_iter().map(Part::new).collect()))
     };
     Some(CheckedSegment {
         headers: headers.into_iter().map(header).collect::<Option<_>>()?,
