@@ -104,3 +104,11 @@ Read by someone who made none of these changes. Figures are from `53426fc`.
 `seeds_that_once_failed_keep_every_promise`, `random_scenarios_keep_every_promise_and_reach_the_rare_branches` and
 `any_number_of_wrong_clocks_costs_only_time` now call `draw_scripted`, which is the old `draw`, so that each of their seeds
 still gives the scenario that it did. No expectation changed.
+
+## When the checker learnt `inclusion`
+
+Not yet read by anyone but its author.
+
+| Change | Why |
+|---|---|
+| `any_number_of_wrong_clocks_costs_only_time` lets `inclusion` pass, but only in a run that also breaks `recovery` | It always waived liveness: with most clocks an hour ahead the chain stalls, and then nobody is paid. Every check that it made before, it still makes |

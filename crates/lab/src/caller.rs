@@ -27,6 +27,9 @@ use crate::scenario::{Action, Group, Scenario};
 const OVERDRAFT_TRIES: u8 = 3;
 /// For how many slots a node that let a client down is passed over as a second choice.
 const SHUNNED_SLOTS: u64 = 8;
+/// A receipt within this many slots of the first acceptance keeps the acceptances out of the record.
+/// It is under the checker's limit for inclusion.
+const PROMPT_SLOTS: u64 = 12;
 
 /// The nodes, as all of one program's clients know them.
 pub struct Directory {
@@ -101,7 +104,8 @@ pub struct Call {
     overdrafts: u8,
     wake: Option<Time>,
     over: bool,
-    pending: Option<Answer>,
+    /// Honest nodes' acceptances, and each refusal by which one of those nodes gave the row up again.
+    custody: Vec<Answer>,
     false_receipt: Option<Answer>,
     last_word: Option<Answer>,
 }
@@ -117,7 +121,7 @@ impl Call {
             overdrafts: 0,
             wake: None,
             over: false,
-            pending: None,
+            custody: Vec::new(),
             false_receipt: None,
             last_word: None,
         };
@@ -161,13 +165,24 @@ impl Call {
         match reply {
             Some(Reply::Receipt { .. }) => {
                 directory.nodes[node.index()].shunned_until.store(0, Relaxed);
-                (self.over, self.pending, self.last_word) = (true, None, answer);
+                (self.over, self.last_word) = (true, answer);
+                if self
+                    .custody
+                    .first()
+                    .is_some_and(|first| now.since(first.at) < PROMPT_SLOTS * directory.slot_ms)
+                {
+                    self.custody = Vec::new();
+                }
             }
             Some(Reply::FalseReceipt) if honest || self.false_receipt.is_none() => {
                 self.false_receipt = answer
             }
-            Some(Reply::Pending) if honest => self.pending = answer,
+            Some(Reply::Pending) if honest => self.custody.extend(answer),
             Some(Reply::Refused(reason)) if honest => {
+                let held = self.custody.iter().rfind(|earlier| earlier.node == node);
+                if held.is_some_and(|held| held.reply == Reply::Pending) {
+                    self.custody.extend(answer);
+                }
                 self.last_word = answer;
                 self.overdrafts += u8::from(reason == Reason::InsufficientFunds);
                 self.over = self.overdrafts == OVERDRAFT_TRIES
@@ -181,8 +196,9 @@ impl Call {
     }
 
     /// What belongs in the record.
-    pub fn answers(&self) -> impl Iterator<Item = Answer> + use<> {
-        [self.pending, self.false_receipt, self.last_word].into_iter().flatten()
+    pub fn answers(&self) -> impl Iterator<Item = Answer> {
+        let earlier = self.custody.iter().copied().filter(|&answer| Some(answer) != self.last_word);
+        earlier.chain(self.false_receipt).chain(self.last_word)
     }
 
     fn plan(&mut self, now: Time, reply: Option<Reply>, directory: &Directory) {

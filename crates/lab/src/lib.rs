@@ -17,6 +17,7 @@ pub mod recovery;
 pub mod report;
 pub mod scenario;
 pub mod sim;
+pub mod stores;
 pub mod wallets;
 pub mod watch;
 pub mod workload;

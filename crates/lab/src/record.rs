@@ -3,9 +3,12 @@
 //!
 //! Every time here is by the true clock, whatever a validator's own clock said.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
-use tessel_protocol::{Checkpoint, Evidence, Header, Height, Slot, StateSummary, Time, ValidatorId, Vote};
+use tessel_protocol::{Checkpoint, Evidence, Header, Height, Slot, StateSummary, Time, Transfer};
+use tessel_protocol::{ValidatorId, Vote};
 
 #[derive(Debug, Default, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Record {
@@ -23,6 +26,8 @@ pub struct Record {
     pub answers: Vec<Answer>,
     /// The evidence that each validator last held.
     pub evidence: Vec<(ValidatorId, Evidence)>,
+    /// What came of executing the final blocks again. Each host of a drill adds its own.
+    pub executions: Vec<Execution>,
     /// Validators whose host left no record.
     pub unrecorded: Vec<ValidatorId>,
     /// Rows whose client left no record, in order.
@@ -58,6 +63,8 @@ pub enum Fact {
         fork: bool,
     },
     Sampled(Sample),
+    /// Its store could not be read, or would not start a node at the end of the run, with this error.
+    Unreadable(String),
 }
 
 /// The steps of a block toward finality.
@@ -94,6 +101,28 @@ impl From<&Header> for Block {
     }
 }
 
+/// A final block, executed by the checker from the bytes that an honest node stored.
+#[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Execution {
+    pub block: Block,
+    /// Why the block is not valid, if it is not.
+    pub flaw: Option<String>,
+    /// By their places. One of many hosts leaves out those of the workload.
+    pub transfers: BTreeMap<u32, Transfer>,
+    pub least_fee: u64,
+}
+
+impl Execution {
+    pub fn valid(header: &Header, transfers: Vec<Transfer>) -> Self {
+        let least_fee = transfers.iter().map(|transfer| transfer.fee).min().unwrap_or(0);
+        Self { block: header.into(), flaw: None, transfers: (0..).zip(transfers).collect(), least_fee }
+    }
+
+    pub fn flawed(header: &Header, flaw: String) -> Self {
+        Self { flaw: Some(flaw), ..Self::valid(header, Vec::new()) }
+    }
+}
+
 /// What a validator used since its last sample. A simulation leaves out what it cannot know.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Sample {
@@ -120,7 +149,7 @@ pub struct Answer {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Reply {
-    /// The node took the transfer on. This need not be recorded if a receipt followed.
+    /// The node took the transfer on. This need not be recorded if a receipt soon followed.
     Pending,
     /// A receipt that verified, for this place in this block.
     Receipt {

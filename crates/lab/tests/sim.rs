@@ -122,7 +122,11 @@ fn any_number_of_wrong_clocks_costs_only_time() {
                 && !paid.contains(&answer.row))
         });
         let mut violations = run.check().violations;
-        violations.retain(|violation| violation.promise != Promise::Recovery);
+        // Nobody is paid while the chain is stalled.
+        if violations.iter().any(|violation| violation.promise == Promise::Recovery) {
+            violations
+                .retain(|violation| !matches!(violation.promise, Promise::Recovery | Promise::Inclusion));
+        }
         assert_eq!(violations, [], "seed {seed}, clocks off by {ms} ms");
     });
 }

@@ -1,63 +1,82 @@
-//! The checker's own ledger, as plain as it can be, with wallets known by their numbers.
+//! The checker's ledger as the final chain leaves it, with each account's past.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
+use std::ops::Range;
 
-use tessel_protocol::{Account, Hash, Slot, merkle};
+use tessel_protocol::{Account, Chain, Slot, Transfer, TransferId};
 
-use crate::wallets::{FEE, FIRST_BALANCE, Wallets};
+use super::ledger::{Ledger, Unpayable, covers};
+use crate::wallets::{FIRST_BALANCE, Wallets};
 use crate::workload::Row;
 
+/// An account after the block of a slot.
 #[derive(Clone, Copy)]
-pub struct Holding {
-    wallet: u32,
-    pub balance: u64,
-    pub nonce: u64,
-    pub changed: Slot,
+struct Standing {
+    slot: Slot,
+    balance: u64,
+    nonce: u64,
 }
 
-/// The accounts in the order of their numbers.
-#[derive(Clone)]
-pub struct Books {
-    pub holdings: Vec<Holding>,
-    newcomers: BTreeMap<u32, usize>,
-    pub funded: u32,
+pub struct Books<'a> {
+    chain: &'a Chain,
+    wallets: &'a Wallets,
+    last_valid_slot: Slot,
+    ledger: Ledger,
+    funded: usize,
+    /// By account number, for each block that changed the account.
+    pasts: HashMap<usize, Vec<Standing>>,
+    /// What the chain holds that no client has a receipt for, and in which slot.
+    pub unreceipted: HashMap<TransferId, Slot>,
+    /// The slot of the first final block whose contents are not all known. From there on, the books
+    /// are only a lower bound on every nonce.
+    pub gap: Option<Slot>,
 }
 
-impl Books {
-    pub fn new(funded: u32) -> Self {
-        let holding = |wallet| Holding { wallet, balance: FIRST_BALANCE, nonce: 0, changed: Slot(0) };
-        Self { holdings: (0..funded).map(holding).collect(), newcomers: BTreeMap::new(), funded }
+impl<'a> Books<'a> {
+    pub fn new(chain: &'a Chain, wallets: &'a Wallets, last_valid_slot: Slot) -> Self {
+        let ledger = Ledger::new(wallets.accounts());
+        let (funded, pasts, unreceipted) = (ledger.accounts().len(), HashMap::new(), HashMap::new());
+        Self { chain, wallets, last_valid_slot, ledger, funded, pasts, unreceipted, gap: None }
     }
 
-    pub fn number(&self, wallet: u32) -> Option<usize> {
-        if wallet < self.funded { Some(wallet as usize) } else { self.newcomers.get(&wallet).copied() }
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
     }
 
-    /// The sender's account, if the transfer can be paid from it now.
-    pub fn payer(&self, row: &Row) -> Option<usize> {
-        let number = self.number(row.from)?;
-        let Holding { balance, nonce, .. } = self.holdings[number];
-        (nonce == row.nonce && row.amount.checked_add(FEE)? <= balance).then_some(number)
+    pub fn is_funded(&self, wallet: u32) -> bool {
+        (wallet as usize) < self.funded
     }
 
-    pub fn pay(&mut self, row: &Row, slot: Slot) -> bool {
-        let Some(payer) = self.payer(row) else { return false };
-        let payee = self.number(row.to).unwrap_or_else(|| {
-            self.newcomers.insert(row.to, self.holdings.len());
-            self.holdings.push(Holding { wallet: row.to, balance: 0, nonce: 0, changed: slot });
-            self.holdings.len() - 1
-        });
-        let from = &mut self.holdings[payer];
-        (from.balance, from.nonce, from.changed) = (from.balance - row.amount - FEE, from.nonce + 1, slot);
-        let to = &mut self.holdings[payee];
-        (to.balance, to.changed) = (to.balance + row.amount, slot);
-        true
+    pub fn transfer(&self, row: &Row) -> Transfer {
+        self.wallets.transfer(row, self.chain, self.last_valid_slot)
     }
 
-    pub fn root(&self, wallets: &Wallets) -> Hash {
-        let leaf = |&Holding { wallet, balance, nonce, .. }: &Holding| {
-            Account { address: wallets.address(wallet), balance, nonce }.leaf()
-        };
-        merkle::Tree::new(self.holdings.iter().map(leaf).collect()).root()
+    pub fn pay(&mut self, transfer: &Transfer, slot: Slot) -> Result<(), Unpayable> {
+        for number in self.ledger.pay(transfer)? {
+            let Account { balance, nonce, .. } = self.ledger.accounts()[number];
+            let past = self.pasts.entry(number).or_default();
+            past.pop_if(|last| last.slot == slot);
+            past.push(Standing { slot, balance, nonce });
+        }
+        Ok(())
+    }
+
+    /// The slot of the last block that changed an account.
+    pub fn changed(&self, number: usize) -> Slot {
+        self.pasts.get(&number).and_then(|past| past.last()).map_or(Slot(0), |last| last.slot)
+    }
+
+    /// From the block that left a transfer next in turn and affordable to the one that used its
+    /// nonce, if any did. In between the sender's balance can only grow.
+    pub fn payable(&self, transfer: &Transfer) -> Option<Range<Slot>> {
+        let number = self.ledger.number(&transfer.from)?;
+        let past = self.pasts.get(&number).map_or(&[][..], Vec::as_slice);
+        let first =
+            (number < self.funded).then_some(Standing { slot: Slot(0), balance: FIRST_BALANCE, nonce: 0 });
+        let (before, after) = past.split_at(past.partition_point(|then| then.nonce <= transfer.nonce));
+        let in_turn = &before[before.partition_point(|then| then.nonce < transfer.nonce)..];
+        let can_pay = |then: &&Standing| then.nonce == transfer.nonce && covers(then.balance, transfer);
+        let from = first.iter().chain(in_turn).find(can_pay)?.slot;
+        Some(from..after.first().map_or(Slot(u32::MAX), |then| then.slot))
     }
 }

@@ -16,7 +16,7 @@ pub struct Fate<'a> {
     pub row: Row,
     /// The earliest receipt.
     pub receipt: Option<&'a Answer>,
-    /// The weightiest refusal by an honest node.
+    /// The latest of the weightiest refusals by honest nodes.
     pub refusal: Option<&'a Answer>,
     /// The latest acceptance by an honest node.
     pub pending: Option<&'a Answer>,
@@ -102,6 +102,11 @@ impl<'a> Fates<'a> {
         fates
     }
 
+    pub fn of_well_signed(&self, row: u32) -> Option<&Fate<'a>> {
+        let &(kind, place) = self.rows.get(row as usize)?;
+        (kind == Kind::Ok).then(|| &self.list[place as usize])
+    }
+
     fn note(&mut self, run: &Run, answer: &'a Answer) {
         let Some(&(kind, place)) = self.rows.get(answer.row as usize) else { return };
         let fate = &mut self.list[place as usize];
@@ -117,7 +122,11 @@ impl<'a> Fates<'a> {
             Reply::Pending if fate.pending.is_none_or(|known| known.at < answer.at) => {
                 fate.pending = Some(answer)
             }
-            Reply::Refused(reason) if fate.refused() < Some(reason) => fate.refusal = Some(answer),
+            Reply::Refused(why)
+                if fate.refusal.is_none_or(|known| (reason(known), known.at) < (Some(why), answer.at)) =>
+            {
+                fate.refusal = Some(answer)
+            }
             _ => {}
         }
     }

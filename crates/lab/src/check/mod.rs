@@ -1,32 +1,39 @@
-//! The one checker, which judges a run from outside: from what clients sent and got back, and from
-//! the signatures that really left each node. It shares no logic with the nodes, only the
-//! protocol's types.
+//! The one checker, which judges a run from outside: from what clients sent and got back, from
+//! the signatures that really left each node, and from the blocks that honest nodes stored. It shares
+//! no logic with the nodes, only the protocol's types, the arithmetic of signatures and the erasure code.
 
 mod books;
 mod evidence;
 mod expectations;
 mod fates;
 mod finality;
+mod halting;
+mod inclusion;
+mod ledger;
 mod liveness;
 mod money;
 mod quorums;
 mod signatures;
 mod unpaid;
+mod validity;
 
 use std::collections::BTreeMap;
 
 use serde::Serialize;
-use tessel_protocol::{Chain, Height, Slot, Time, ValidatorId};
+use tessel_protocol::{Chain, Checkpoint, Height, Slot, Time, ValidatorId};
 
 pub use self::fates::{Fate, Outcome};
 pub use self::finality::History;
 pub use self::liveness::recovery_after;
+pub use self::validity::execute;
 use self::{books::Books, fates::Fates, signatures::Signatures};
-use crate::record::{Entry, Fact, Record};
+use crate::record::{Answer, Entry, Execution, Fact, Record};
 use crate::{scenario::Scenario, wallets::Wallets};
 
 /// One broken promise can break a million times. The report gives so many examples and a count.
 const EXAMPLES: usize = 10;
+/// How long after a fault is due the process that it ends may still be heard from.
+const FAULT_SLACK_MS: u64 = 1_000;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -41,6 +48,14 @@ pub enum Promise {
     HonestSigning,
     /// 5. With an honest quorum connected, finality resumes within five slots.
     Recovery,
+    /// A node that has halted on a fork reports no more blocks as final, and gives no receipt.
+    Halting,
+    /// Every final block, executed again from the stored bytes, gives what its header says.
+    Validity,
+    /// Every honest node's store can be read, and starts a node again.
+    Storage,
+    /// A transfer that an honest node accepted, and that can be paid, is final in time.
+    Inclusion,
     /// The balances are those that the acknowledged transfers give, and every fee is burned.
     Conservation,
     AppliedOnce,
@@ -80,19 +95,25 @@ pub fn check<'a>(scenario: &Scenario, chain: &Chain, wallets: &Wallets, record: 
     let culprits = evidence::check(&run, chain, &history, &mut findings);
     let offenders = signatures.offenders().chain(culprits.iter().copied()).collect();
     history.check(&run, &signatures, &offenders, &mut findings);
+    halting::check(&run, &mut findings);
+    validity::check(&run, &history, &mut findings);
     let mut fates = Fates::gather(&run);
     fates.check(&run, chain, &history, &signatures, &mut findings);
-    let (books, complete) = money::check(&run, chain, wallets, &fates.list, &history, &mut findings);
+    let books = money::check(&run, chain, wallets, &fates.list, &history, &mut findings);
     if history.fork.is_none() && !history.halted {
-        unpaid::check(&run, chain, (&books, complete), &fates.list, &history, &mut findings);
+        unpaid::check(&run, chain, &books, &fates.list, &history, &mut findings);
+        inclusion::check(&run, chain, &books, &fates, &history, &mut findings);
     }
     unpaid::mark_owed(books, &mut fates.list);
     let recoveries_ms = liveness::check(&run, &history, &mut findings);
     for entry in run.honest_entries() {
-        if let Fact::Died(words) = &entry.fact {
-            let (who, when) = (entry.validator, run.when(entry.at));
-            findings.violate(Promise::NoCrash, || format!("validator {who} died at {when}: {words}"));
-        }
+        let (promise, what, words) = match &entry.fact {
+            Fact::Died(words) => (Promise::NoCrash, "died", words),
+            Fact::Unreadable(words) => (Promise::Storage, "could not read its store", words),
+            _ => continue,
+        };
+        let (who, when) = (entry.validator, run.when(entry.at));
+        findings.violate(promise, || format!("validator {who} {what} at {when}: {words}"));
     }
     expectations::check(&run, chain, &mut findings);
     let (violations, notes) = findings.finish();
@@ -132,6 +153,18 @@ impl<'s, 'r> Run<'s, 'r> {
             }
         }
         heights
+    }
+
+    fn valid_executions(&self) -> BTreeMap<Checkpoint, &'r Execution> {
+        let valid = self.record.executions.iter().filter(|execution| execution.flaw.is_none());
+        valid.map(|execution| (execution.block.checkpoint, execution)).collect()
+    }
+
+    /// When the scenario ends the process that accepted a transfer, and its pool with it.
+    fn forgets(&self, accepted: &Answer) -> Option<Time> {
+        let faults = self.scenario.faults.iter();
+        let endings = faults.filter(|fault| fault.action.ends_process() && fault.action.names(accepted.node));
+        endings.map(|fault| self.record.start + fault.at_ms()).find(|&at| at + FAULT_SLACK_MS >= accepted.at)
     }
 
     /// How many validators a fork must convict. Like the quorum, it is not taken from the code under test.

@@ -1,87 +1,140 @@
-//! Money is conserved, and nothing is paid twice: the acknowledged transfers, played through the
-//! checker's own books, must come out as the final headers say.
+//! Money is conserved, and nothing is paid twice: the acknowledged transfers, and whatever else the
+//! stored bodies hold, played through the checker's own books, must come out as the final headers say.
 
-use tessel_protocol::{Chain, Checkpoint, Slot};
+use std::collections::{BTreeMap, BTreeSet};
 
+use tessel_protocol::{Chain, Checkpoint, Slot, Transfer};
+
+use super::ledger::Unpayable;
 use super::{Books, Fate, Findings, History, Promise, Run};
-use crate::record::Block;
+use crate::record::{Block, Execution};
 use crate::wallets::{FEE, Wallets};
 
 /// A transfer, with the place that its receipt names.
-struct Payment<'f> {
+struct Receipted<'f> {
     block: Checkpoint,
     index: u32,
     fate: &'f Fate<'f>,
 }
 
-/// Returns the books after all that has a receipt, and whether that is all that the chain holds.
-pub(super) fn check(
+/// What is known of a final block's transfers.
+struct Contents<'a> {
+    block: Block,
+    receipted: &'a [Receipted<'a>],
+    stored: Option<&'a BTreeMap<u32, Transfer>>,
+}
+
+impl Contents<'_> {
+    /// The stored transfers that no client has a receipt for: an attacker's own, or ones whose client gave up.
+    fn unreceipted(&self) -> impl Iterator<Item = (u32, Transfer)> {
+        let has_receipt = |index| self.receipted.binary_search_by_key(&index, |it| it.index).is_ok();
+        let stored = self.stored.into_iter().flatten().map(|(&index, &transfer)| (index, transfer));
+        stored.filter(move |&(index, _)| !has_receipt(index))
+    }
+
+    fn unknown(&self) -> usize {
+        (self.block.transfers as usize).saturating_sub(self.receipted.len() + self.unreceipted().count())
+    }
+}
+
+/// Returns the books after all that is known to be in the chain.
+pub(super) fn check<'a>(
     run: &Run,
-    chain: &Chain,
-    wallets: &Wallets,
+    chain: &'a Chain,
+    wallets: &'a Wallets,
     fates: &[Fate],
     history: &History,
     findings: &mut Findings,
-) -> (Books, bool) {
-    let payment = |fate| Fate::place(fate).map(|(block, index)| Payment { block, index, fate });
-    let mut paid: Vec<_> = fates.iter().filter_map(payment).collect();
-    paid.sort_by_key(|payment| (payment.block, payment.index));
-    let contents = |block: &Block| {
-        let first = paid.partition_point(|payment| payment.block < block.checkpoint);
-        &paid[first..paid.partition_point(|payment| payment.block <= block.checkpoint)]
+) -> Books<'a> {
+    let receipted = |fate| Fate::place(fate).map(|(block, index)| Receipted { block, index, fate });
+    let mut receipted: Vec<_> = fates.iter().filter_map(receipted).collect();
+    receipted.sort_by_key(|it| (it.block, it.index));
+    let executions = run.valid_executions();
+    let contents = |block: Block| {
+        let first = receipted.partition_point(|it| it.block < block.checkpoint);
+        let receipted = &receipted[first..receipted.partition_point(|it| it.block <= block.checkpoint)];
+        Contents { block, receipted, stored: executions.get(&block.checkpoint).map(|it| &it.transfers) }
     };
-    let unexplained = |block: &Block| (block.transfers as usize).saturating_sub(contents(block).len());
+    let blocks: Vec<_> = final_blocks(history, &executions).map(contents).collect();
+    let parents = [chain.origin()].into_iter().chain(blocks.iter().map(|it| it.block.checkpoint));
+    let known =
+        blocks.iter().zip(parents).take_while(|(it, parent)| it.block.parent == *parent && it.unknown() == 0);
+    let (known, rest) = blocks.split_at(known.count());
 
-    let (mut books, mut last) = (Books::new(run.scenario.funded_wallets()), None::<&Block>);
-    let mut blocks = history.blocks.iter().map(|(block, _)| block).peekable();
-    while let Some(block) = blocks.next_if(|block| {
-        block.parent == last.map_or(chain.origin(), |last| last.checkpoint) && unexplained(block) == 0
-    }) {
-        play(block, contents(block), &mut books, findings);
-        last = Some(block);
-    }
-    let played = last.map_or(Slot(0), |block| block.checkpoint.slot);
-    if last.is_some_and(|block| block.state.root != books.root(wallets)) {
+    let mut books = Books::new(chain, wallets, run.last_valid_slot(chain));
+    known.iter().for_each(|contents| play(contents, &mut books, findings));
+    let played = known.last().map_or(Slot(0), |last| last.block.checkpoint.slot);
+    if known.last().is_some_and(|last| last.block.state.root != books.ledger().tree().root()) {
         let detail = || format!("the balances of slot {played} are not what the receipts give");
         findings.violate(Promise::Conservation, detail);
     }
-    check_fees(history, findings);
-
-    let complete = blocks.peek().is_none();
-    if !complete {
-        check_gap(played, blocks.map(unexplained).sum(), fates, history, findings);
-    }
-    // Past a gap the books are only a lower bound on every nonce.
-    for payment in paid.iter().filter(|payment| payment.block.slot > played) {
-        books.pay(&payment.fate.row, payment.block.slot);
-    }
-    (books, complete)
-}
-
-fn play(block: &Block, payments: &[Payment], books: &mut Books, findings: &mut Findings) {
-    let slot = block.checkpoint.slot;
-    for (expected, Payment { index, fate: Fate { number, row, .. }, .. }) in (0..).zip(payments) {
-        let (promise, flaw) = if *index != expected || *index >= block.transfers {
-            (Promise::Acknowledgment, "it has no place of its own there")
-        } else if books.pay(row, slot) {
-            continue;
-        } else if books.number(row.from).is_some_and(|from| books.holdings[from].nonce > row.nonce) {
-            (Promise::AppliedOnce, "its nonce was used")
-        } else {
-            (Promise::Conservation, "it is an overdraft or out of turn")
-        };
-        findings.violate(promise, || format!("row {number} has a receipt for slot {slot}, but {flaw}"));
-    }
-}
-
-fn check_fees(history: &History, findings: &mut Findings) {
-    let mut fees = 0;
-    for ((block, _), height) in history.blocks.iter().zip(1..) {
-        if block.height.0 != height {
-            return;
+    // A block that is not valid has been reported as that, and what it holds is anyone's guess.
+    if run.record.executions.iter().all(|execution| execution.flaw.is_none()) {
+        check_fees(&blocks, &books, findings);
+        if !rest.is_empty() {
+            check_gap(played, rest.iter().map(Contents::unknown).sum(), fates, history, findings);
         }
-        fees += FEE * u64::from(block.transfers);
-        let (slot, burned) = (block.checkpoint.slot, block.state.burned);
+    }
+    books.gap = rest.first().map(|first| first.block.checkpoint.slot);
+    for Receipted { block, fate, .. } in receipted.iter().filter(|it| it.block.slot > played) {
+        let _ = books.pay(&books.transfer(&fate.row), block.slot);
+    }
+    books
+}
+
+/// The blocks that were reported final, and those among their ancestors that were only stored.
+fn final_blocks(
+    history: &History,
+    executions: &BTreeMap<Checkpoint, &Execution>,
+) -> impl Iterator<Item = Block> {
+    let (mut blocks, mut seen) = (Vec::new(), BTreeSet::new());
+    for &(reported, _) in &history.blocks {
+        let ancestry =
+            std::iter::successors(Some(reported), |block| Some(executions.get(&block.parent)?.block));
+        blocks.extend(ancestry.take_while(|block| seen.insert(block.checkpoint)));
+    }
+    blocks.sort_by_key(|block| block.height);
+    blocks.into_iter()
+}
+
+fn play(contents: &Contents, books: &mut Books, findings: &mut Findings) {
+    let slot = contents.block.checkpoint.slot;
+    let mut payments: BTreeMap<_, _> =
+        contents.unreceipted().map(|(index, it)| (index, (it, None))).collect();
+    books.unreceipted.extend(payments.values().map(|(transfer, _)| (transfer.id(), slot)));
+    let mut violate = |promise, row: u32, flaw: &str| {
+        findings.violate(promise, || format!("row {row} has a receipt for slot {slot}, but {flaw}"))
+    };
+    for &Receipted { index, fate, .. } in contents.receipted {
+        let transfer = books.transfer(&fate.row);
+        if index >= contents.block.transfers || payments.contains_key(&index) {
+            violate(Promise::Acknowledgment, fate.number, "it has no place of its own there");
+            continue;
+        }
+        if contents.stored.and_then(|stored| stored.get(&index)).is_some_and(|stored| *stored != transfer) {
+            violate(Promise::Acknowledgment, fate.number, "the stored body holds another transfer there");
+        }
+        payments.insert(index, (transfer, Some(fate.number)));
+    }
+    for (transfer, row) in payments.into_values() {
+        match (books.pay(&transfer, slot), row) {
+            (Err(Unpayable::NonceUsed), Some(row)) => {
+                violate(Promise::AppliedOnce, row, "its nonce was used")
+            }
+            (Err(_), Some(row)) => violate(Promise::Conservation, row, "it is an overdraft or out of turn"),
+            // The stored transfers were paid when they were executed, so only a receipt can be at fault.
+            (Ok(()), _) | (_, None) => {}
+        }
+    }
+}
+
+fn check_fees(blocks: &[Contents], books: &Books, findings: &mut Findings) {
+    let mut fees = 0;
+    for (contents, _) in blocks.iter().zip(1..).take_while(|(it, height)| it.block.height.0 == *height) {
+        fees += contents.receipted.iter().map(|it| books.transfer(&it.fate.row).fee).sum::<u64>();
+        fees += contents.unreceipted().map(|(_, transfer)| transfer.fee).sum::<u64>();
+        fees += FEE * contents.unknown() as u64;
+        let (slot, burned) = (contents.block.checkpoint.slot, contents.block.state.burned);
         if burned != fees {
             let detail = || format!("slot {slot} counts {burned} as burned, not {fees}");
             findings.violate(Promise::Conservation, detail);
@@ -89,7 +142,7 @@ fn check_fees(history: &History, findings: &mut Findings) {
     }
 }
 
-/// Some blocks hold transfers for which no client has a receipt. They must be ones still awaited.
+/// Some blocks hold transfers of which the record has neither receipt nor bytes. They must be ones still awaited.
 fn check_gap(played: Slot, unexplained: usize, fates: &[Fate], history: &History, findings: &mut Findings) {
     let awaited = fates.iter().filter(|fate| fate.receipt.is_none() && !fate.is_ruled_out()).count();
     let gap = format!("after slot {played} the chain holds {unexplained} transfers with no receipt");

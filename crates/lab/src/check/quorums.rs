@@ -7,7 +7,7 @@ use tessel_protocol::{Time, ValidatorId};
 use super::Run;
 use crate::conditions::Conditions;
 use crate::record::Fact;
-use crate::scenario::{Action, Group, REGIONS};
+use crate::scenario::{Action, Group, Network, REGIONS, Scenario};
 
 /// With more loss than this, a validator does not count as connected.
 const CONNECTED_LOSS_PERCENT: f64 = 10.0;
@@ -22,6 +22,8 @@ pub(super) struct Epoch {
     pub quorum: BTreeSet<ValidatorId>,
     /// Whether its delays are under half a slot, so that promise 5 applies.
     pub timely: bool,
+    /// Whether it is timely, and its links are no slower than `world`'s are with slots of 4 s.
+    pub fast: bool,
 }
 
 pub(super) fn epochs(run: &Run) -> Vec<Epoch> {
@@ -66,20 +68,33 @@ pub(super) fn epochs(run: &Run) -> Vec<Epoch> {
             voters.max_by_key(BTreeSet::len).filter(|side| side.len() >= run.scenario.quorum())
         };
         match quorum(true) {
-            Some(quorum) => Epoch { from, to, quorum, timely: true },
-            None => Epoch { from, to, quorum: quorum(false).unwrap_or_default(), timely: false },
+            Some(quorum) => {
+                Epoch { from, to, fast: is_fast(run, &conditions, &quorum), quorum, timely: true }
+            }
+            None => Epoch { from, to, quorum: quorum(false).unwrap_or_default(), timely: false, fast: false },
         }
     };
     times.windows(2).map(epoch).collect()
 }
 
+fn farthest_ms(network: Network) -> f64 {
+    let pairs = (0..REGIONS.len()).flat_map(|a| (0..REGIONS.len()).map(move |b| (a, b)));
+    pairs.map(|(a, b)| network.one_way_ms(a, b)).fold(0.0, f64::max)
+}
+
+fn is_fast(run: &Run, conditions: &Conditions, quorum: &BTreeSet<ValidatorId>) -> bool {
+    let scale = f64::from(run.scenario.slot_ms) / f64::from(Scenario::default().slot_ms);
+    let (base_ms, limit_ms) = (farthest_ms(conditions.network), scale * farthest_ms(Network::World));
+    quorum.iter().map(|&who| conditions.of(who).impairment).all(|link| {
+        let base_ms = if link.exact { 0.0 } else { base_ms };
+        base_ms + link.one_way_ms + link.jitter_ms <= limit_ms && link.loss_percent == 0.0
+    })
+}
+
 /// The honest validators that run and are connected on one side.
 pub(super) fn members(run: &Run, conditions: &Conditions, side: u8, timely: bool) -> BTreeSet<ValidatorId> {
     let slot_ms = run.slots_ms(1) as f64;
-    let regions = 0..REGIONS.len();
-    let farthest = (regions.clone().flat_map(|a| regions.clone().map(move |b| (a, b))))
-        .map(|(a, b)| conditions.network.one_way_ms(a, b))
-        .fold(0.0, f64::max);
+    let farthest = farthest_ms(conditions.network);
     let takes_part = |&who: &ValidatorId| {
         let lot = conditions.of(who);
         let (link, skew_ms) = (lot.impairment, lot.skew_ms.unsigned_abs() as f64);

@@ -14,14 +14,14 @@ use crate::workload::Kind;
 /// One that no node ever accepts gets twice as many, since its client may first try several that are faulty.
 const CHANCES: usize = 5;
 /// A body smaller than this had room.
-const ROOMY_BYTES: u32 = 1_500_000;
+pub(super) const ROOMY_BYTES: u32 = 1_500_000;
 
 /// Looks for transfers that were next in turn and affordable, and yet were refused or dropped.
-/// Unless the books are `complete`, a rival with the same nonce may have been paid unseen.
+/// If the books have a gap, a rival with the same nonce may have been paid unseen.
 pub(super) fn check(
     run: &Run,
     chain: &Chain,
-    (books, complete): (&Books, bool),
+    books: &Books,
     fates: &[Fate],
     history: &History,
     findings: &mut Findings,
@@ -30,18 +30,23 @@ pub(super) fn check(
     let mut rivals = BTreeMap::new();
     unpaid().for_each(|fate| *rivals.entry((fate.row.from, fate.row.nonce)).or_insert(0) += 1);
     let (heights, last_valid) = (run.last_heights(), run.last_valid_slot(chain));
-    for fate in unpaid().filter(|fate| complete || rivals[&(fate.row.from, fate.row.nonce)] == 1) {
-        let (number, Some(payer)) = (fate.number, books.payer(&fate.row)) else { continue };
+    for fate in unpaid().filter(|fate| books.gap.is_none() || rivals[&(fate.row.from, fate.row.nonce)] == 1) {
+        let (number, transfer) = (fate.number, books.transfer(&fate.row));
+        // One that is in the chain is lost all the same if its client is never told.
+        let included = books.unreceipted.get(&transfer.id()).copied();
+        let payable = || books.ledger().payer(&transfer).ok().map(|payer| books.changed(payer));
+        let Some(changed) = included.or_else(payable) else { continue };
         let wrongly = match fate.refused() {
             Some(Reason::NonceUsed) => Some("for a nonce that is unused"),
             Some(Reason::Invalid) => Some("as invalid, and is not"),
+            Some(Reason::Expired) if included.is_some() => Some("as expired, and is final"),
             _ => None,
         };
         if let Some(wrongly) = wrongly {
             findings.violate(Promise::Acknowledgment, || format!("row {number} was refused {wrongly}"));
         }
         let chances = |since: Time, until: Time, seen: Height| {
-            let since = chain.slot_at(since).max(books.holdings[payer].changed);
+            let since = chain.slot_at(since).max(changed);
             let had_room = |(block, at): &&(Block, Time)| {
                 (since + 1..=last_valid).contains(&block.checkpoint.slot)
                     && (*at <= until && block.height <= seen)
@@ -83,10 +88,8 @@ fn calm_since(run: &Run, accepted: &Answer) -> Option<Time> {
     let at = |fault: &Fault| run.record.start + fault.at_ms();
     let touches =
         |fault: &&Fault| fault.action.names(accepted.node) || matches!(fault.action, Action::Heal {});
-    let faults = || run.scenario.faults.iter().filter(touches);
-    // The answer may have been on its way when the node was killed.
-    let ended = faults().any(|fault| fault.action.ends_process() && at(fault) + 1000 >= accepted.at);
-    (!ended).then(|| faults().map(at).fold(accepted.at, Time::max))
+    let faults = run.scenario.faults.iter().filter(touches);
+    run.forgets(accepted).is_none().then(|| faults.map(at).fold(accepted.at, Time::max))
 }
 
 /// Marks what a chain that went on could still have paid. A transfer that was refused for lack of
@@ -97,8 +100,10 @@ pub(super) fn mark_owed(mut books: Books, fates: &mut [Fate]) {
     unpaid.sort_by_key(|fate| fate.row.nonce);
     for fate in unpaid {
         let row = fate.row;
-        let poor = row.from >= books.funded || row.amount >= FIRST_BALANCE;
+        let poor = !books.is_funded(row.from) || row.amount >= FIRST_BALANCE;
         let excused = fate.refused() == Some(Reason::InsufficientFunds) && poor;
-        fate.owed = !excused && books.pay(&row, Slot(0)) && !fate.unrecorded;
+        let transfer = books.transfer(&row);
+        let included = books.unreceipted.contains_key(&transfer.id());
+        fate.owed = !excused && (included || books.pay(&transfer, Slot(0)).is_ok()) && !fate.unrecorded;
     }
 }

@@ -20,11 +20,11 @@ use tessel_protocol::{Evidence, Time, ValidatorId, encode};
 use super::columns::{Answers, Entries};
 use super::layout::Layout;
 use super::log::{self, Line};
-use crate::record::{Answer, Entry};
+use crate::record::{Answer, Entry, Execution};
 
 pub const PART_FILE: &str = "part.json";
 pub const SEALED: &str = "sealed";
-const MAGIC: &[u8; 16] = b"tessel-record/1\n";
+const MAGIC: &[u8; 16] = b"tessel-record/2\n";
 
 /// Which part of which drill a record is.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
@@ -43,6 +43,7 @@ pub struct Archive {
     pub entries: Vec<Entry>,
     pub answers: Vec<Answer>,
     pub evidence: Vec<(ValidatorId, Evidence)>,
+    pub executions: Vec<Execution>,
     pub traces: Vec<(ValidatorId, Vec<u8>)>,
     pub notes: Vec<String>,
 }
@@ -56,11 +57,19 @@ impl Archive {
 
     /// Replaces a folder of logs by one file, and returns its path.
     pub fn seal(folder: &Path, end: Time) -> Result<PathBuf> {
-        let Self { part, entries, answers, evidence, traces, notes, .. } = Self::read(folder)?;
+        let Self { part, entries, answers, evidence, executions, traces, notes, .. } = Self::read(folder)?;
         // Pressing hard is worth its time only for records that must be carried home.
         let level = if part.layout.hosts.len() > 1 { 19 } else { 1 };
-        let body =
-            encode(&(part, end, Entries::from(entries), Answers::from(answers), evidence, traces, notes));
+        let body = encode(&(
+            part,
+            end,
+            Entries::from(entries),
+            Answers::from(answers),
+            evidence,
+            executions,
+            traces,
+            notes,
+        ));
         let (draft, path) = (folder.join("draft"), folder.with_extension(SEALED));
         let mut file = File::create(&draft)?;
         file.write_all(MAGIC)?;
@@ -78,16 +87,24 @@ impl Archive {
         let (mut file, mut magic) = (BufReader::new(File::open(path)?), [0; MAGIC.len()]);
         file.read_exact(&mut magic)?;
         ensure!(magic == *MAGIC, "it is of another kind or version");
-        let (part, end, entries, answers, evidence, traces, notes): (_, _, Entries, Answers, _, _, _) =
-            borsh::from_slice(&zstd::decode_all(file)?)?;
+        let (part, end, entries, answers, evidence, executions, traces, notes): (
+            _,
+            _,
+            Entries,
+            Answers,
+            _,
+            _,
+            _,
+            _,
+        ) = borsh::from_slice(&zstd::decode_all(file)?)?;
         let (entries, answers) = entries.unpack().zip(answers.unpack()).context("it is damaged")?;
-        Ok(Self { part, end: Some(end), entries, answers, evidence, traces, notes })
+        Ok(Self { part, end: Some(end), entries, answers, evidence, executions, traces, notes })
     }
 
     fn gather(folder: &Path) -> Result<Self> {
         let part = serde_json::from_slice(&fs::read(folder.join(PART_FILE))?)?;
-        let (entries, answers, evidence, traces, notes) = Default::default();
-        let mut archive = Self { part, end: None, entries, answers, evidence, traces, notes };
+        let (entries, answers, evidence, executions, traces, notes) = Default::default();
+        let mut archive = Self { part, end: None, entries, answers, evidence, executions, traces, notes };
         let mut paths = fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
         paths.sort();
         for path in paths {
@@ -114,6 +131,7 @@ impl Archive {
             Line::Entry(entry) => self.entries.push(entry),
             Line::Answer(answer) => self.answers.push(answer),
             Line::Note(note) => self.notes.push(note),
+            Line::Execution(execution) => self.executions.push(execution),
             Line::Over(_) => {}
         }
     }

@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tessel_protocol::encode;
 
-use crate::record::{Answer, Entry};
+use crate::record::{Answer, Entry, Execution};
 
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum Line {
@@ -20,6 +20,7 @@ pub enum Line {
     /// The client is done with this row, and a drill that is started again need not send it.
     Over(u32),
     Note(String),
+    Execution(Execution),
 }
 
 pub struct Log(File);

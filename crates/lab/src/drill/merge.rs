@@ -87,6 +87,7 @@ pub(super) fn combine(scenario: &Scenario, archives: &mut Vec<Archive>, out: &Pa
         record.entries.append(&mut archive.entries);
         record.answers.append(&mut archive.answers);
         record.evidence.append(&mut archive.evidence);
+        record.executions.append(&mut archive.executions);
         record.notes.append(&mut archive.notes);
         for (validator, trace) in archive.traces.drain(..) {
             fs::write(out.join(format!("traces/{validator}.jsonl")), trace)?;

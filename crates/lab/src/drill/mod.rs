@@ -16,6 +16,7 @@ pub mod merge;
 mod recorder;
 mod schedule;
 mod site;
+mod stores;
 pub mod validator;
 mod wire;
 

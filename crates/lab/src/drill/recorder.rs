@@ -8,11 +8,12 @@ use std::{fs, io, path::PathBuf};
 use anyhow::Result;
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
-use tessel_protocol::{Chain, Time, ValidatorId, encode};
+use tessel_protocol::{Chain, Header, Time, ValidatorId, encode};
 use tessel_replica::{Fault, Input, Machine, Output, Status};
+use tessel_store::Store;
 
 use super::log::{Line, Log};
-use super::site::Site;
+use super::{site::Site, stores::Shelf};
 use crate::record::{Entry, Fact, Sample};
 use crate::{clock, conditions::Instance, watch::Watch};
 
@@ -24,11 +25,17 @@ pub struct Recorder {
     evidence_file: PathBuf,
     watch: Watch,
     meter: Meter,
+    /// Only an honest validator has one.
+    shelf: Option<Shelf>,
+    /// Blocks that were reported in the last step. They are copied before the next, which is the first
+    /// that could prune them, so that no receipt waits for the copy.
+    uncopied: Vec<Header>,
 }
 
 struct Recorded {
     inner: Box<dyn Machine>,
     chain: Arc<Chain>,
+    store: Store,
     recorder: Recorder,
 }
 
@@ -43,7 +50,16 @@ impl Recorder {
             _ => {}
         }
         let meter = Meter { since: now, ..Meter::default() };
-        Ok(Self { me: me.validator, log, evidence_file: file("evidence"), watch: Watch::default(), meter })
+        let shelf = site.scenario.is_honest(me.validator).then(|| Shelf::open(site)).transpose()?;
+        Ok(Self {
+            me: me.validator,
+            log,
+            evidence_file: file("evidence"),
+            watch: Watch::default(),
+            meter,
+            shelf,
+            uncopied: Vec::new(),
+        })
     }
 
     /// The counter that the wire adds to.
@@ -51,12 +67,23 @@ impl Recorder {
         Arc::clone(&self.meter.sent_bytes)
     }
 
-    pub fn around(self, inner: Box<dyn Machine>, chain: &Arc<Chain>) -> Box<dyn Machine> {
-        Box::new(Recorded { inner, chain: Arc::clone(chain), recorder: self })
+    pub fn around(self, inner: Box<dyn Machine>, chain: &Arc<Chain>, store: &Store) -> Box<dyn Machine> {
+        Box::new(Recorded { inner, chain: Arc::clone(chain), store: store.clone(), recorder: self })
+    }
+
+    fn copy_final_blocks(&mut self, store: &Store) -> Result<()> {
+        let headers = std::mem::take(&mut self.uncopied);
+        let Some(shelf) = &self.shelf else { return Ok(()) };
+        headers.iter().try_for_each(|header| shelf.copy(store, header))
     }
 
     fn record(&mut self, chain: &Chain, outputs: &[Output]) -> Result<()> {
         let at = clock::now();
+        for output in outputs {
+            if let Output::Finalized(block) = output {
+                self.uncopied.push(block.proof.header.clone());
+            }
+        }
         let facts = outputs.iter().filter_map(|output| self.watch.see(chain, self.me, output));
         let facts = facts.chain(self.meter.sample(at).map(Fact::Sampled));
         let lines: Vec<_> = facts.map(|fact| Line::Entry(Entry { at, validator: self.me, fact })).collect();
@@ -73,9 +100,9 @@ impl Machine for Recorded {
     fn handle(&mut self, now: Time, input: Input, out: &mut Vec<Output>) -> Result<(), Fault> {
         let is_vote = matches!(&input, Input::Message { message, .. } if message.is_consensus());
         self.recorder.meter.vote_deliveries += u32::from(is_vote);
-        let first = out.len();
+        let (first, copied) = (out.len(), self.recorder.copy_final_blocks(&self.store));
         let result = self.inner.handle(now, input, out);
-        if let Err(error) = self.recorder.record(&self.chain, &out[first..]) {
+        if let Err(error) = copied.and_then(|()| self.recorder.record(&self.chain, &out[first..])) {
             // To go on unrecorded would make the drill prove less than it says.
             eprintln!("error: {error:#}");
             std::process::exit(2);

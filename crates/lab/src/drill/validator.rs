@@ -50,7 +50,7 @@ pub fn run(options: Options) -> Result<()> {
     let purse = Purse { wallets: site.adversary_wallets.clone(), sign: Wallet::sign };
     let hooks = Hooks {
         clock: Arc::new(schedule.clock(me.validator)),
-        machine: Box::new(move |replica, chain| {
+        machine: Box::new(move |replica, chain, store| {
             let plot = Plot {
                 chain: Arc::clone(chain),
                 scenario,
@@ -60,7 +60,7 @@ pub fn run(options: Options) -> Result<()> {
                 purse,
             };
             let key = |colluder| Box::new(plan.keys(colluder).vote_key()) as _;
-            recorder.around(adversary::corrupt(replica, plot, key), chain)
+            recorder.around(adversary::corrupt(replica, plot, key), chain, store)
         }),
         wire: Box::new(|socket| links.impair(socket)),
     };

@@ -6,16 +6,17 @@ use std::time::SystemTime;
 use tessel_network::Wire;
 use tessel_protocol::{Chain, Time};
 use tessel_replica::Machine;
+use tessel_store::Store;
 
 pub type Clock = Arc<dyn Fn() -> Time + Send + Sync>;
-pub type WrapMachine = Box<dyn FnOnce(Box<dyn Machine>, &Arc<Chain>) -> Box<dyn Machine> + Send>;
+pub type WrapMachine = Box<dyn FnOnce(Box<dyn Machine>, &Arc<Chain>, &Store) -> Box<dyn Machine> + Send>;
 pub type WrapWire = Box<dyn FnOnce(Box<dyn Wire>) -> Box<dyn Wire> + Send>;
 
 /// The default changes nothing, and is all that the `tessel` program uses.
 pub struct Hooks {
     /// The time by which slots are counted.
     pub clock: Clock,
-    /// Wraps the replica.
+    /// Wraps the replica, and may read its store.
     pub machine: WrapMachine,
     /// Wraps the socket that sealed datagrams leave by. It is called on the sending thread.
     pub wire: WrapWire,
@@ -23,7 +24,7 @@ pub struct Hooks {
 
 impl Default for Hooks {
     fn default() -> Self {
-        Self { clock: Arc::new(now), machine: Box::new(|machine, _| machine), wire: Box::new(|wire| wire) }
+        Self { clock: Arc::new(now), machine: Box::new(|machine, _, _| machine), wire: Box::new(|wire| wire) }
     }
 }
 

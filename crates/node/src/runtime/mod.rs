@@ -73,7 +73,7 @@ impl Node {
         let (Hooks { clock, machine, wire }, setup) = (hooks, load(&config)?);
         let (chain, store) = (Arc::clone(&setup.chain), setup.store.clone());
         let tip = Tip::at(store.applied()?.as_ref(), setup.state.clone());
-        let machine = machine(Box::new(Replica::new(setup, clock())?), &chain);
+        let machine = machine(Box::new(Replica::new(setup, clock())?), &chain, &store);
 
         let listener = TcpListener::bind(config.http)
             .with_context(|| format!("cannot listen on TCP {}", config.http))?;

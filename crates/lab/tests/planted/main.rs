@@ -1,6 +1,9 @@
 //! Every check must be able to fail. Each test takes the record of a good simulated run, plants in
 //! it what one bug would have left there, and expects the checker to name the broken promise.
 
+mod inclusion;
+mod validity;
+
 use std::sync::{Arc, LazyLock};
 
 use serde_json::{Value, json};
@@ -61,6 +64,11 @@ impl Case {
         );
         assert!(check(&case.scenario, &case.chain, &FUNDS.wallets, &case.record).history.fork.is_some());
         case
+    }
+
+    fn keeps(&self, promise: Promise) -> bool {
+        let violations = check(&self.scenario, &self.chain, &FUNDS.wallets, &self.record).violations;
+        violations.iter().all(|found| found.promise != promise)
     }
 
     #[track_caller]
@@ -291,4 +299,23 @@ fn a_crash() {
     let mut case = Case::good();
     case.add(0, Fact::Died("signal: 6".into()));
     case.breaks(Promise::NoCrash, "validator 0 died");
+}
+
+#[test]
+fn a_store_that_does_not_reopen() {
+    let mut case = Case::good();
+    case.add(0, Fact::Unreadable("the body at height 3 is missing".into()));
+    case.breaks(Promise::Storage, "validator 0 could not read its store");
+}
+
+#[test]
+fn a_block_or_a_receipt_after_a_halt() {
+    let mut case = Case::forked();
+    let block = case.block(1);
+    case.add(0, Fact::Finalized(block));
+    case.breaks(Promise::Halting, "validator 0 halted at");
+
+    let mut case = Case::forked();
+    case.say(0, 130, Reply::Receipt { block: block.checkpoint, index: 0 });
+    case.breaks(Promise::Halting, "gave a receipt for row 0");
 }

@@ -1,0 +1,53 @@
+//! The checker's own reading of a block's body, as docs/formats.md gives it.
+
+use anyhow::{Context, Result, bail, ensure};
+use tessel_protocol::{Account, Address, ChainId, SignedTransfer, Slot, Transfer, WalletSignature};
+
+use crate::check::ledger::Ledger;
+
+/// What is left of one part of a body.
+pub struct Part<'a>(pub &'a [u8]);
+
+impl Part<'_> {
+    /// The next transfer, with the addresses and the nonce that `ledger` gives it.
+    pub fn transfer(&mut self, ledger: &Ledger, chain: ChainId, slot: Slot) -> Result<SignedTransfer> {
+        let account = |number: u64| {
+            let found = ledger.accounts().get(usize::try_from(number)?).copied();
+            found.with_context(|| format!("there is no account {number}"))
+        };
+        let sender = self.number()?;
+        let Account { address: from, nonce, .. } = account(sender / 2)?;
+        let to = match self.number()? {
+            0 => Some(Address(self.bytes()?))
+                .filter(|address| ledger.number(address).is_none())
+                .context("it opens a second account for an address")?,
+            number => account(number - 1)?.address,
+        };
+        let (amount, fee, lifetime) = (self.number()?, self.number()?, self.number()?);
+        let last_valid_slot = u32::try_from(u128::from(slot.0) + u128::from(lifetime));
+        let last_valid_slot = Slot(last_valid_slot.context("its last valid slot is out of range")?);
+        let tag = if sender % 2 == 1 { Some(self.number()?) } else { None };
+        let transfer = Transfer { chain, from, to, amount, fee, nonce, last_valid_slot, tag };
+        Ok(SignedTransfer { transfer, signature: WalletSignature(self.bytes()?) })
+    }
+
+    fn bytes<const N: usize>(&mut self) -> Result<[u8; N]> {
+        let (bytes, rest) = self.0.split_first_chunk().context("it is cut short")?;
+        self.0 = rest;
+        Ok(*bytes)
+    }
+
+    /// LEB128, in the fewest bytes.
+    fn number(&mut self) -> Result<u64> {
+        let mut number = 0;
+        for place in 0..10 {
+            let [byte] = self.bytes()?;
+            number += u128::from(byte % 128) << (7 * place);
+            if byte < 128 {
+                ensure!(byte > 0 || place == 0, "a number is padded");
+                return u64::try_from(number).context("a number is too large");
+            }
+        }
+        bail!("a number is too long")
+    }
+}

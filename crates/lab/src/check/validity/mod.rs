@@ -1,0 +1,129 @@
+//! Every final block is valid: executed again from the bytes that honest nodes stored, it gives what
+//! its header says.
+//!
+//! Bodies are too large to carry away from a drill's hosts. So [`execute`] runs where the stores
+//! are, and the record keeps what it found.
+
+mod compact;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use rayon::prelude::*;
+use tessel_network::shards;
+use tessel_protocol::{Account, Body, Chain, Checkpoint, Header, Height, MAX_BODY_BYTES, MAX_PARTS};
+use tessel_protocol::{SignedTransfer, Transfer};
+
+use self::compact::Part;
+use super::ledger::{Ledger, Tree, leaf};
+use super::{Findings, History, Promise, Run};
+use crate::record::Execution;
+use crate::stores::StoredBlock;
+
+const SIGNATURES_PER_BATCH: usize = 1_024;
+
+/// The state after some block.
+#[derive(Clone)]
+struct State {
+    height: Height,
+    ledger: Ledger,
+    tree: Tree,
+}
+
+/// Executes each block whose ancestors are all among `stored` and valid, on every branch.
+/// `stored` may hold several copies of a block, and any that differs from its header is a flaw.
+pub fn execute(chain: &Chain, genesis: Vec<Account>, stored: &[StoredBlock]) -> Vec<Execution> {
+    let flawed = |header: &Header, flaw| Execution::flawed(header, format!("{flaw:#}"));
+    let mut executions = Vec::new();
+    let mut children: BTreeMap<Checkpoint, Vec<(&Header, &Body)>> = BTreeMap::new();
+    for block @ StoredBlock { header, .. } in stored {
+        match committed_body(block) {
+            Ok(body) => children.entry(header.parent).or_default().push((header, body)),
+            Err(flaw) => executions.push(flawed(header, flaw)),
+        }
+    }
+    let ledger = Ledger::new(genesis);
+    let mut tips = vec![(chain.origin(), State { height: Height(0), tree: ledger.tree(), ledger })];
+    while let Some((parent, state)) = tips.pop() {
+        let children = children.remove(&parent).unwrap_or_default();
+        // The last child takes the state itself, so only a fork costs a copy.
+        for (mut state, (header, body)) in std::iter::repeat_n(state, children.len()).zip(children) {
+            match state.advance(chain, header, body) {
+                Ok(transfers) => {
+                    executions.push(Execution::valid(header, transfers));
+                    tips.push((header.checkpoint(), state));
+                }
+                Err(flaw) => executions.push(flawed(header, flaw)),
+            }
+        }
+    }
+    executions
+}
+
+/// The erasure code under a part's root is the nodes' own.
+fn committed_body(StoredBlock { header, body }: &StoredBlock) -> Result<&Body> {
+    let body = body.as_ref().context("a node that reported it has no body for it")?;
+    let bytes: usize = body.iter().map(|part| part.len()).sum();
+    ensure!(body.len() <= MAX_PARTS && bytes <= MAX_BODY_BYTES, "its body is too large");
+    ensure!(body.iter().all(|part| !part.is_empty()), "a part of its body is empty");
+    let commitments: Vec<_> = body.iter().map(|part| shards::commit(part)).collect();
+    ensure!(commitments == header.parts, "a stored body is not the one that its header commits to");
+    Ok(body)
+}
+
+impl State {
+    fn advance(&mut self, chain: &Chain, header: &Header, body: &Body) -> Result<Vec<Transfer>> {
+        self.height = self.height + 1;
+        ensure!(header.height == self.height, "its height should be {}", self.height);
+        let (mut paid, mut changed) = (Vec::new(), BTreeSet::new());
+        for mut part in body.iter().map(|part| Part(part)) {
+            while !part.0.is_empty() {
+                let place = || format!("transfer {}", paid.len());
+                let signed = part.transfer(&self.ledger, chain.id(), header.slot).with_context(place)?;
+                let accounts = self.ledger.pay(&signed.transfer).map_err(|why| anyhow!("{why:?}"));
+                changed.extend(accounts.with_context(place)?);
+                paid.push(signed);
+            }
+        }
+        self.tree.set(changed.into_iter().map(|number| (number, self.ledger.leaf(number))).collect());
+        check_transfers(chain, header, &paid)?;
+        let (claimed, accounts, burned) = (header.state, self.ledger.accounts().len(), self.ledger.burned());
+        ensure!(
+            claimed.accounts as usize == accounts,
+            "it counts {} accounts, not {accounts}",
+            claimed.accounts
+        );
+        ensure!(claimed.burned == burned, "it counts {} as burned, not {burned}", claimed.burned);
+        ensure!(claimed.root == self.tree.root(), "its state root is not that of the accounts after it");
+        Ok(paid.into_iter().map(|signed| signed.transfer).collect())
+    }
+}
+
+fn check_transfers(chain: &Chain, header: &Header, paid: &[SignedTransfer]) -> Result<()> {
+    let claim = |signed: &SignedTransfer| (signed.transfer.from, signed.transfer.id(), signed.signature);
+    let claims: Vec<_> = paid.iter().map(claim).collect();
+    ensure!(
+        claims.par_chunks(SIGNATURES_PER_BATCH).all(|batch| chain.scheme().verify_transfers(batch)),
+        "a transfer is not signed by its sender, for this chain and the sender's next nonce"
+    );
+    let (claimed, count) = (header.transfers, paid.len());
+    ensure!(claimed as usize == count, "its header counts {claimed} transfers, and its body holds {count}");
+    let root = Tree::new(claims.iter().map(|(_, id, _)| leaf(&[&id.0]))).root();
+    ensure!(header.transfers_root == root, "its transfers root is not that of its body");
+    Ok(())
+}
+
+pub(super) fn check(run: &Run, history: &History, findings: &mut Findings) {
+    let executions = &run.record.executions;
+    let flaws = executions.iter().filter_map(|it| Some((it.block.checkpoint.slot, it.flaw.as_ref()?)));
+    for (slot, flaw) in flaws.collect::<BTreeSet<_>>() {
+        findings.violate(Promise::Validity, || format!("the block of slot {slot} is final, but {flaw}"));
+    }
+    let executed: BTreeSet<_> = executions.iter().map(|execution| execution.block.checkpoint).collect();
+    let missed = history.blocks.iter().filter(|(block, _)| !executed.contains(&block.checkpoint)).count();
+    findings.notes.extend((missed > 0).then(|| {
+        format!(
+            "{missed} final blocks were not executed again: they or an ancestor are invalid or unrecorded"
+        )
+    }));
+}

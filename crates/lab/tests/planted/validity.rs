@@ -1,0 +1,142 @@
+//! Blocks that the nodes' own ledger built, with real signatures, and then one thing wrong in each.
+
+use bytes::Bytes;
+use tessel_lab::check::execute;
+use tessel_lab::record::Execution;
+use tessel_lab::stores::StoredBlock;
+use tessel_ledger::{Draft, Origin, Pool, PoolLimits, State};
+use tessel_network::shards;
+use tessel_node::devnet::{Devnet, Plan};
+use tessel_protocol::{Header, Transfer, Wallet};
+
+use super::*;
+
+static DEVNET: LazyLock<Devnet> = LazyLock::new(|| {
+    Devnet::derive(Plan { seed: 1, validators: 1, wallets: 5, start: Time(0), slot_ms: 4000 }).unwrap()
+});
+
+/// In each block wallet 0 pays 1, 1 pays itself with a tag, and 2 opens an account.
+fn blocks(count: u32) -> Vec<StoredBlock> {
+    let (chain, mut state) = (&DEVNET.chain, State::new(DEVNET.accounts.clone(), 0).unwrap());
+    let (mut blocks, mut parent) = (Vec::new(), chain.origin());
+    for height in 1..=count {
+        let (slot, nonce) = (Slot(2 * height), u64::from(height - 1));
+        let mut pool = Pool::new(chain, PoolLimits::default(), state.clone(), Slot(0));
+        for (from, to, tag) in [(0, 1, None), (1, 1, Some(u64::MAX)), (2, 10 + height, None)] {
+            let row = Row { from, to, nonce, ..row(0, 0, 100, Kind::Ok) };
+            let transfer = Transfer { tag, ..FUNDS.wallets.transfer(&row, chain, Slot(500)) };
+            pool.admit(Wallet::dev(from).sign(transfer).verify(chain).unwrap(), Origin::Client, Time(0))
+                .unwrap();
+        }
+        let mut draft = Draft::new(&state, chain, slot);
+        let body = vec![pool.fill(&mut draft, 100), pool.fill(&mut draft, 1_000)];
+        let executed = draft.finish();
+        let header = Header {
+            slot,
+            height: Height(height),
+            proposer: ValidatorId(0),
+            parent,
+            parent_certificate: None,
+            parts: body.iter().map(|part| shards::commit(part)).collect(),
+            transfers: 3,
+            transfers_root: executed.transfers.root(),
+            state: executed.state.summary(),
+        };
+        (state, parent) = (executed.state, header.checkpoint());
+        blocks.push(StoredBlock { header, body: Some(body) });
+    }
+    blocks
+}
+
+fn flaws(blocks: &[StoredBlock]) -> Vec<String> {
+    execute(&DEVNET.chain, DEVNET.accounts.clone(), blocks).into_iter().filter_map(|it| it.flaw).collect()
+}
+
+/// Changes the second block, and expects just that flaw.
+#[track_caller]
+fn flawed(words: &str, change: impl FnOnce(&mut StoredBlock)) {
+    let mut blocks = blocks(2);
+    change(&mut blocks[1]);
+    let flaws = flaws(&blocks);
+    assert!(flaws.len() == 1 && flaws[0].contains(words), "{flaws:?}");
+}
+
+/// The same, with a header that commits to the changed first part. That part is one transfer:
+/// sender, recipient, amount and fee in a byte each, then the lifetime and the signature.
+#[track_caller]
+fn flawed_part(words: &str, change: impl FnOnce(&mut Vec<u8>)) {
+    flawed(words, |StoredBlock { header, body }| {
+        let part = &mut body.as_mut().unwrap()[0];
+        let mut bytes = part.to_vec();
+        change(&mut bytes);
+        (header.parts[0], *part) = (shards::commit(&bytes), bytes.into());
+    });
+}
+
+#[test]
+fn the_two_ledgers_agree_on_good_blocks_in_any_order_and_on_both_sides_of_a_fork() {
+    let mut blocks = blocks(12);
+    let mut rival = blocks[5].clone();
+    rival.header.proposer = ValidatorId(1);
+    blocks.push(rival);
+    blocks.reverse();
+    let executions = execute(&DEVNET.chain, DEVNET.accounts.clone(), &blocks);
+    assert_eq!(executions.len(), 13);
+    assert!(executions.iter().all(|it| it.flaw.is_none() && it.transfers.len() == 3), "{executions:?}");
+}
+
+#[test]
+fn a_header_that_is_not_what_its_body_gives() {
+    flawed("state root", |block| block.header.state.root = Hash::ZERO);
+    flawed("accounts", |block| block.header.state.accounts += 1);
+    flawed("as burned", |block| block.header.state.burned -= 1);
+    flawed("transfers root", |block| block.header.transfers_root = Hash::ZERO);
+    flawed("height", |block| block.header.height = Height(3));
+    flawed("counts 3 transfers, and its body holds 0", |block| {
+        (block.header.parts, block.body) = (vec![], Some(vec![]))
+    });
+}
+
+#[test]
+fn a_stored_body_that_is_missing_or_another() {
+    flawed("no body", |block| block.body = None);
+    flawed("commits to", |block| block.body.as_mut().unwrap().reverse());
+    let mut blocks = blocks(1);
+    blocks.push(StoredBlock { body: Some(vec![Bytes::from_static(b"other")]), ..blocks[0].clone() });
+    assert_eq!(flaws(&blocks).len(), 1);
+}
+
+#[test]
+fn a_transfer_that_breaks_a_rule() {
+    let replayed = blocks(1).remove(0).body.unwrap()[0].to_vec();
+    flawed_part("not signed", |part| *part = replayed);
+    flawed_part("not signed", |part| part[2] += 1);
+    flawed_part("no account 50", |part| part[0] = 100);
+    flawed_part("Overdraft", |part| _ = part.splice(2..3, [0xff, 0xff, 0xff, 0xff, 0x7f]));
+    flawed_part("second account", |part| {
+        _ = part.splice(1..2, [&[0][..], &DEVNET.accounts[1].address.0].concat())
+    });
+    flawed_part("padded", |part| _ = part.splice(3..4, [0x81, 0]));
+    flawed_part("cut short", |part| part.push(0));
+}
+
+#[test]
+fn a_flaw_is_a_violation_and_so_is_a_receipt_for_another_transfer() {
+    let mut case = Case::good();
+    case.record.executions[3].flaw = Some("it is wrong".into());
+    case.breaks(Promise::Validity, "is final, but it is wrong");
+
+    let mut case = Case::good();
+    let stored = case.record.executions.iter_mut().flat_map(|it: &mut Execution| it.transfers.values_mut());
+    stored.for_each(|transfer| transfer.tag = Some(1));
+    case.breaks(Promise::Acknowledgment, "the stored body holds another transfer");
+}
+
+#[test]
+fn transfers_that_no_client_sent_are_no_violation() {
+    let mut case = Case::simulate(json!({"validators": 4, "duration_s": 20}), vec![row(0, 0, 5, Kind::Ok)]);
+    case.scenario.transfers.clear();
+    case.record.answers.clear();
+    let verdict = check(&case.scenario, &case.chain, &FUNDS.wallets, &case.record);
+    assert_eq!((verdict.violations, verdict.notes), (vec![], vec![]));
+}
