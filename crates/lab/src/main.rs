@@ -32,6 +32,8 @@ enum Command {
     Recovery(recovery::Options),
     /// Simulate many small random scenarios, and check every promise in each
     Explore(explore::Options),
+    /// Print a hash of all that the nodes put out in each random scenario, to compare two builds
+    Fingerprint(sim::transcript::Options),
     /// Write the random scenario that `explore` draws from a seed, so that `sim` can record it
     Draw {
         #[arg(long)]
@@ -68,6 +70,7 @@ enum Command {
 fn run(command: Command) -> anyhow::Result<bool> {
     match command {
         Command::Sim { scenario, seed, out } => sim::command(&Scenario::read(&scenario)?, seed, &out),
+        Command::Fingerprint(options) => sim::transcript::fingerprint(&options),
         Command::Explore(options) => explore::run(&options),
         Command::Draw { seed, out } => explore::draw(seed).write(&out).map(|()| true),
         Command::Recovery(options) => recovery::run(&options),
