@@ -138,7 +138,8 @@ class Clients:
     async def newcomer(self):
         """A new account, which spends all its money, and tries to before it has any."""
         wallet = next(self.newcomers)
-        funding = self.sign(self.hot_wallet(), to=wallet.address, amount="50")
+        fee = sum(map(int, self.network.genesis["fees"].values()))
+        funding = self.sign(self.hot_wallet(), to=wallet.address, amount="50", fee=str(fee))
         await asyncio.gather(self.settle(funding), self.settle(self.sign(wallet, amount="49")))
 
     async def batch(self):
@@ -160,6 +161,8 @@ class Clients:
             self.sign(wallet, nonce="0", chain="11" * 32),
             self.sign(wallet, nonce="0", amount=str(2**64 - 1)),
             self.sign(wallet, nonce="0", fee="0"),
+            self.sign(wallet, nonce="0", to=f.Wallet(2**31).address),
+            self.sign(wallet, nonce="0", to=f.address(bytes(32)), fee="1000"),
             json.dumps(good)[: random.randrange(1, 300)],
             "[" * 1000,
         ]

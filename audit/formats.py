@@ -37,6 +37,12 @@ def key_of(text):
     return bytes(codecs.convertbits(data, 5, 8, False))
 
 
+def is_weak(text):
+    """Whether an address is a key of low order, by its y coordinate."""
+    p, order_8 = 2**255 - 19, 0x05FC536D880238B13933C6D305ACDFD5F098EFF289F4C345B027B2C28F95E826
+    return int.from_bytes(key_of(text), "little") % 2**255 % p in (0, 1, p - 1, order_8, p - order_8)
+
+
 class Wallet:
     """Development wallet `number`, with the counter of nonces that its owner keeps."""
 
@@ -68,6 +74,7 @@ def chain_id(g):
         return counted(v["name"].encode()) + bytes.fromhex(v["vote_key"] + v["proof_of_possession"] + v["network_key"])
 
     head = uint(4, g["version"]) + counted(g["name"].encode()) + uint(8, g["start"]) + uint(4, g["slot_ms"])
+    head += uint(8, g["fees"]["least"]) + uint(8, g["fees"]["opening"])
     return digest(
         "tessel/genesis", head + uint(8, g["supply"]) + state(g["state"]) + listed(validator, g["validators"])
     )

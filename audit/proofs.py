@@ -28,6 +28,7 @@ def signed_by(keys, message, signature):
 
 class Verifier:
     def __init__(self, genesis):
+        require(genesis["version"] == 2, "another version")
         self.id = f.chain_id(genesis).hex()
         self.keys = [validator["vote_key"] for validator in genesis["validators"]]
         self.quorum = (2 * len(self.keys) + 2) // 3

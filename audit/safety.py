@@ -83,11 +83,15 @@ def bad_input_is_refused(record):
             yield f"{where(call)}: bad input got {call['status']} {answer}"
 
 
-def execute(accounts, transfer, slot):
+def execute(accounts, transfer, slot, fees):
     """Pays a transfer, or returns why no block may hold it."""
     sender, cost = accounts.get(transfer["from"]), int(transfer["amount"]) + int(transfer["fee"])
     if slot > transfer["last_valid_slot"]:
         return "has expired"
+    if f.is_weak(transfer["from"]) or f.is_weak(transfer["to"]):
+        return "names a key of low order"
+    if int(transfer["fee"]) < int(fees["least"]) + (0 if transfer["to"] in accounts else int(fees["opening"])):
+        return "burns too little"
     if not sender or sender["nonce"] != int(transfer["nonce"]) or sender["balance"] < cost:
         return "is an overdraft, or out of turn"
     sender["balance"] -= cost
@@ -112,7 +116,8 @@ def money_adds_up(record):
             header = block["finality"]["header"]
             for transfer in block["transfers"]:
                 id = f.transfer_id(transfer)
-                if fault := execute(accounts, transfer, header["slot"]) or (id not in sent and "was never signed"):
+                fault = execute(accounts, transfer, header["slot"], record.genesis["fees"])
+                if fault := fault or (id not in sent and "was never signed"):
                     yield f"block {height}: {id} {fault}"
             burned = int(record.genesis["supply"]) - sum(account["balance"] for account in accounts.values())
             state = {

@@ -112,3 +112,13 @@ Not yet read by anyone but its author.
 | Change | Why |
 |---|---|
 | `any_number_of_wrong_clocks_costs_only_time` lets `inclusion` pass, but only in a run that also breaks `recovery` | It always waived liveness: with most clocks an hour ahead the chain stalls, and then nobody is paid. Every check that it made before, it still makes |
+
+## Fees in the genesis
+
+Not yet read by anyone else.
+
+| Change | Was the old test wrong? | At least as strict? |
+|---|---|---|
+| The checker expects a block to burn its receipts' fees, not 1 for each transfer | No, the rule changed | The same for transfers with receipts. One with no receipt may have burned the least fee or both fees |
+| Transfers to new wallets add the opening fee in the vectors, the fuzzer's sample, the API's `live` test, the SDK's tests and the independent check. The founders' test pays 489 and fees of 11, not 499 and 1 | No, the rule changed | Yes. The ledger's older tests run with an opening fee of 0, and the forks' histories with no fees, as they did |
+| The genesis version that must be refused is 1, not 2 | No, the format changed | Yes |

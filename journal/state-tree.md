@@ -28,6 +28,6 @@ Four and eight are within the noise of each other. Four was the first guess, and
 Addresses are found through a few shared sorted runs of (fingerprint, number), at 16 bytes an account. The fingerprint is a
 hash, not a prefix, since anyone can pay any 32 bytes and so choose a prefix.
 
-**What it costs.** There is no proof that an address has no account. And nothing but a fee of 1 limits new accounts, which
-are never removed and all live in memory, at about 110 bytes each: a full block can open 19,000. A chain with real money
-needs a price for that.
+**What it costs.** There is no proof that an address has no account. And nothing but a fee of 1 limited new accounts, which
+are never removed and all live in memory, at about 110 bytes each: a full block can open 19,000. That was finding 16 of the
+first audits, and there is now [a fee for opening one](fees.md).

@@ -25,7 +25,7 @@ if (!existsSync(orderFile)) {
   const wallet = new Wallet(readFileSync(keyFile, "utf8"));
   const { nonce } = (await client.account(wallet.address, { minSlot: chain.slotNow() })).account;
   const last_valid_slot = chain.slotNow() + VALID_SLOTS;
-  save(orderFile, wallet.sign({ chain: chain.id, to, amount, fee: "1", nonce, last_valid_slot }));
+  save(orderFile, await client.sign(wallet, { to, amount, nonce, last_valid_slot }));
 }
 
 const signed: SignedTransfer = JSON.parse(readFileSync(orderFile, "utf8"));

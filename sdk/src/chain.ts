@@ -50,13 +50,14 @@ export class Chain {
   /** Accepts the parsed JSON of a genesis. This checks a signature for each validator, so do it once. */
   constructor(json: unknown) {
     this.genesis = parse(Genesis, json);
-    const { validators, slot_ms } = this.genesis;
+    const { validators, slot_ms, fees } = this.genesis;
     this.id = hash("tessel/genesis", Genesis, this.genesis);
     this.size = validators.length;
     this.quorum = Math.ceil((2 * this.size) / 3);
     this.origin = { slot: 0, hash: this.id };
     ensure(this.size >= 1 && this.size <= 2048, "a genesis lists 1 to 2,048 validators");
     ensure(slot_ms >= 50 && slot_ms <= 3_600_000, "a slot lasts from 50 ms to an hour");
+    ensure(BigInt(fees.least) + BigInt(fees.opening) < 1n << 64n, "the fees add up to 2^64 or more");
     for (const field of ["vote_key", "network_key"] as const) {
       ensure(new Set(validators.map((entry) => entry[field])).size === this.size, `a ${field} is repeated`);
     }

@@ -6,6 +6,7 @@ import { type AccountProof, Cursor, type FailureProof, type FeedBlock, type Rece
 import { type SignedTransfer, type Transfer, transferId } from "./formats.js";
 import { type Ask, Nodes, Problem } from "./nodes.js";
 import { verifyAccount, verifyFailure, verifyFeedBlock, verifyReceipt } from "./proofs.js";
+import type { Wallet } from "./wallet.js";
 
 /** A node gets so many slots to come up with something, before the next is asked. */
 const PATIENCE_SLOTS = 3;
@@ -52,6 +53,22 @@ export class Client {
   }
 
   /**
+   * Signs a payment with the least fee for it. The sums come from the genesis, and only a proof of the
+   * payee's account leaves the opening fee out. So a node that lies can cost you that fee, and no more.
+   * Throws `RangeError`, with nothing signed, if the fee would be over `maxFee`.
+   */
+  async sign(
+    wallet: Wallet,
+    payment: Omit<Transfer, "chain" | "from" | "fee">,
+    { signal, maxFee }: Abortable & { maxFee?: bigint } = {},
+  ): Promise<SignedTransfer> {
+    const { least, opening } = this.chain.genesis.fees;
+    const fee = BigInt(least) + ((await this.#hasAccount(payment.to, signal)) ? 0n : BigInt(opening));
+    if (maxFee !== undefined && fee > maxFee) throw new RangeError(`the fee would be ${fee}, over ${maxFee}`);
+    return wallet.sign({ ...payment, chain: this.chain.id, fee: String(fee) });
+  }
+
+  /**
    * Submits a transfer until it is proved paid, or proved to have failed for good. It is safe to call
    * this again for the same transfer, at any time. An overdraft ends when the transfer expires.
    *
@@ -90,8 +107,7 @@ export class Client {
   ): Promise<AccountProof> {
     parse(Address, address);
     return this.#nodes.until(signal, async (ask) => {
-      const proof = verifyAccount(this.chain, await ask(`/v1/accounts/${address}/proof`));
-      ensure(proof.account.address === address, "the proof is about another account");
+      const proof = await this.#accountOf(address, ask);
       return proof.finality.header.slot >= minSlot ? proof : undefined;
     });
   }
@@ -138,6 +154,26 @@ export class Client {
       }));
       yield { deposits, cursor: step.cursor };
     }
+  }
+
+  async #accountOf(address: string, ask: Ask): Promise<AccountProof> {
+    const proof = verifyAccount(this.chain, await ask(`/v1/accounts/${address}/proof`));
+    ensure(proof.account.address === address, "the proof is about another account");
+    return proof;
+  }
+
+  /** A yes is proved. A no is one node's word. */
+  async #hasAccount(address: string, signal: AbortSignal | undefined): Promise<boolean> {
+    parse(Address, address);
+    return this.#nodes.until(signal, async (ask) => {
+      try {
+        await this.#accountOf(address, ask);
+        return true;
+      } catch (trouble) {
+        if (trouble instanceof Problem && trouble.code === "not_found") return false;
+        throw trouble;
+      }
+    });
   }
 
   #receiptOf(id: string, answer: Record<string, unknown>): Receipt {

@@ -1,5 +1,6 @@
 // Types that are described once, and give both the check of a value's JSON and its Borsh.
 
+import { ed25519 } from "@noble/curves/ed25519.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { bech32m } from "@scure/base";
@@ -53,10 +54,12 @@ export const u64: Type<string> = (value, out) => {
   littleEndian(BigInt(value), 8, out);
 };
 
-export const version: Type<number> = (value, out) => {
-  ensure(value === 1, "only version 1 is known");
-  u32(value, out);
-};
+export function versioned(known: number): Type<number> {
+  return (value, out) => {
+    ensure(value === known, `only version ${known} is known`);
+    u32(value, out);
+  };
+}
 
 function unhex(value: unknown): Uint8Array {
   const isHex = typeof value === "string" && value.length % 2 === 0 && /^[0-9a-f]*$/.test(value);
@@ -97,9 +100,20 @@ function keyOf(address: unknown): Uint8Array | undefined {
   return key && key.length === 32 ? key : undefined;
 }
 
-/** Whether this is an address with a correct checksum. */
+/** Whether anyone can sign for this key, by the rules of ZIP 215. */
+function hasLowOrder(key: Uint8Array): boolean {
+  try {
+    return ed25519.Point.fromBytes(key, true).isSmallOrder();
+  } catch {
+    // It is no point at all, so nobody can.
+    return false;
+  }
+}
+
+/** Whether this is an address that can be paid: its checksum is correct, and its key is not of low order. */
 export function isAddress(value: unknown): boolean {
-  return keyOf(value) !== undefined;
+  const key = keyOf(value);
+  return key !== undefined && !hasLowOrder(key);
 }
 
 export const address: Type<string> = (value, out) => {

@@ -1,7 +1,9 @@
 // The types of docs/formats.md. Amounts, nonces and tags stay strings of digits: use BigInt on them.
 
 import { type Json, address, bytes, fixed, hash, list, optional, struct } from "./encoding.js";
-import { text, time, u16, u32, u64, variants, version } from "./encoding.js";
+import { text, time, u16, u32, u64, variants, versioned } from "./encoding.js";
+
+const version = versioned(1);
 
 export const Hash = fixed(32);
 const Signature = fixed(96);
@@ -33,10 +35,11 @@ export type Account = Json<typeof Account>;
 const State = struct({ root: Hash, accounts: u32, burned: u64 });
 
 export const Genesis = struct({
-  version,
+  version: versioned(2),
   name: text,
   start: time,
   slot_ms: u32,
+  fees: struct({ least: u64, opening: u64 }),
   supply: u64,
   state: State,
   validators: list(

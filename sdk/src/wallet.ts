@@ -1,7 +1,7 @@
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 
-import { addressOf, ensure, hash, u32 } from "./encoding.js";
+import { addressOf, ensure, hash, isAddress, u32 } from "./encoding.js";
 import { type SignedTransfer, type Transfer, transferId } from "./formats.js";
 
 /** A secret key. It is held in a private field, which neither JSON nor a log shows. */
@@ -25,8 +25,9 @@ export class Wallet {
     return new Wallet(hash("tessel/dev-wallet", u32, number));
   }
 
-  /** Throws `Invalid` for a mistyped address or an impossible number. */
+  /** Throws `Invalid` for a mistyped address, a key of low order or an impossible number. */
   sign(payment: Omit<Transfer, "from">): SignedTransfer {
+    ensure(isAddress(payment.to), "the recipient is mistyped, or is a key for which anyone can sign");
     const transfer = { ...payment, from: this.address };
     return { transfer, signature: bytesToHex(ed25519.sign(hexToBytes(transferId(transfer)), this.#seed)) };
   }

@@ -81,13 +81,24 @@ after(async () => {
 
 test("a transfer is paid once, however often it is sent", async () => {
   const payee = Wallet.dev(100).address;
-  const signed = pay(1, { to: payee, tag: "7" });
+  const signed = pay(1, { to: payee, fee: "11", tag: "7" });
   const first = await client.send(signed, { signal });
   assert.ok(first.paid && (await client.send(signed, { signal })).paid);
   verifyOffline(await client.receipt(transferId(signed.transfer), { signal }));
   const proof = await client.account(payee, { signal, minSlot: chain.slotNow() + 1 });
   assert.equal(proof.account.balance, "5");
   verifyOffline(proof);
+});
+
+test("the opening fee is added only for a payee with no account, and never past a limit", async () => {
+  const [payer, to] = [Wallet.dev(10), Wallet.dev(102).address];
+  const payment = (nonce: string) => ({ to, amount: "5", nonce, last_valid_slot: chain.slotNow() + 1000 });
+  await assert.rejects(client.sign(payer, payment("0"), { signal, maxFee: 10n }), RangeError);
+  const opening = await client.sign(payer, payment("0"), { signal });
+  assert.ok((await client.send(opening, { signal })).paid);
+  await client.account(to, { signal });
+  const later = await client.sign(payer, payment("1"), { signal, maxFee: 1n });
+  assert.deepEqual([opening.transfer.fee, later.transfer.fee], ["11", "1"]);
 });
 
 test("an overdraft and a transfer behind a gap end in proof that they expired", async () => {
@@ -147,7 +158,7 @@ test("the deposit example credits each deposit once, though it is killed again a
 test("the withdrawal example pays once, though it is killed and run again", async () => {
   const [key, order, customer] = [join(dir, "hot.key"), join(dir, "order.json"), Wallet.dev(101).address];
   const hotWallet = execFileSync(tessel, ["wallet", "new", key], { encoding: "utf8" }).trim();
-  assert.ok((await client.send(pay(9, { to: hotWallet, amount: "100" }), { signal })).paid);
+  assert.ok((await client.send(pay(9, { to: hotWallet, amount: "100", fee: "11" }), { signal })).paid);
   const withdraw = () => example("withdraw", key, customer, "30", order);
   const interrupted = withdraw();
   await until(() => existsSync(order)).finally(() => stop(interrupted, "SIGKILL"));

@@ -36,6 +36,19 @@ test("a paid transfer is reported paid, whatever the first nodes say", async (t)
   });
 });
 
+test("a node that denies an account costs the payer the opening fee, and no more", async (t) => {
+  const proof = pinned("a new wallet");
+  const feeAt = async (to: string, ...answers: unknown[]) => {
+    const client = new Client(chain, await Promise.all(answers.map((answer) => node(t, { "/": answer }))));
+    const payment = { to, amount: "5", nonce: "0", last_valid_slot: 9 };
+    return (await client.sign(Wallet.dev(0), payment)).transfer.fee;
+  };
+  const denial = { code: "not_found", message: "", retry: true, fees: { least: "999", opening: "999" } };
+  assert.equal(await feeAt(proof.account.address, proof), "1");
+  assert.equal(await feeAt(proof.account.address, denial), "11");
+  assert.equal(await feeAt(Wallet.dev(9).address, proof, denial), "11");
+});
+
 test("no node can hide, repeat or skip a deposit, or hold the client up", async (t) => {
   const feed = (proof: unknown) => node(t, { "/v1/feed": proof });
   const urls = await Promise.all([

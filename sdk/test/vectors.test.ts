@@ -123,3 +123,11 @@ test("a typing mistake in an address is refused", () => {
     Invalid,
   );
 });
+
+test("no key of low order is an address to pay", () => {
+  assert.equal(vectors.weak_addresses.length, 14);
+  for (const to of vectors.weak_addresses) {
+    assert.ok(!isAddress(to), to);
+    assert.throws(() => Wallet.dev(0).sign({ ...vectors.transfers[0].transfer, to }), Invalid);
+  }
+});

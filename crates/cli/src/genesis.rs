@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use serde_json::json;
 use tessel_node::founding::{self, Founding};
 use tessel_node::now;
-use tessel_protocol::{Account, Time};
+use tessel_protocol::{Account, Fees, Time};
 
 use crate::keys::Entry;
 use crate::report::{Report, read};
@@ -33,6 +33,12 @@ pub struct Arguments {
     /// The length of a slot.
     #[arg(long, default_value_t = 4_000, value_name = "MS")]
     slot_ms: u32,
+    /// The least that any transfer burns.
+    #[arg(long, default_value_t = Fees::DEFAULT.least, value_name = "UNITS")]
+    least_fee: u64,
+    /// What a transfer burns on top of that to open an account, which every validator then keeps for ever.
+    #[arg(long, default_value_t = Fees::DEFAULT.opening, value_name = "UNITS")]
+    opening_fee: u64,
     /// The folder to write to.
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
@@ -45,7 +51,8 @@ impl Arguments {
             entries.into_iter().map(|entry| (entry.validator, entry.address)).unzip();
         let start = self.start.map_or(now() + 300_000, |seconds| Time(seconds.saturating_mul(1_000)));
         let accounts = read_balances(&self.balances)?;
-        let founding = Founding { name: self.name, start, slot_ms: self.slot_ms, validators, accounts };
+        let fees = Fees { least: self.least_fee, opening: self.opening_fee };
+        let founding = Founding { name: self.name, start, slot_ms: self.slot_ms, fees, validators, accounts };
         let chain = founding.chain()?;
         founding::write(&self.out, &chain, &founding.accounts, &peers)?;
         let (id, size, supply) = (chain.id(), chain.size(), chain.genesis().supply);

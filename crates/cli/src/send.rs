@@ -33,9 +33,10 @@ pub struct Arguments {
     /// What the payee gets.
     #[arg(long)]
     amount: u64,
-    /// What is burned on top of that.
-    #[arg(long, default_value_t = 1)]
-    fee: u64,
+    /// What is burned on top of that: exactly this, whatever the node says. [default: the chain's least
+    /// fee, plus its opening fee unless the node proves that the payee has an account]
+    #[arg(long)]
+    fee: Option<u64>,
     /// A number for the payee, such as the one by which an exchange knows your account.
     #[arg(long)]
     tag: Option<u64>,
@@ -60,6 +61,10 @@ impl Arguments {
     pub async fn run(self, format: Format) -> Result<Report> {
         let (payer, to) =
             (wallet::open(&self.from).context("--from")?, wallet::address(&self.to).context("--to")?);
+        ensure!(
+            !to.is_weak(),
+            "--to: {to} is a key of low order, for which anyone can sign; check the address"
+        );
         if let Some(folder) = self.receipt.as_ref().and_then(|file| file.parent()) {
             ensure!(
                 folder.as_os_str().is_empty() || folder.is_dir(),
@@ -119,10 +124,18 @@ impl Arguments {
             from,
             to,
             amount: self.amount,
-            fee: self.fee,
+            fee: match self.fee {
+                Some(fee) => fee,
+                None => once_serving(deadline, async || client.fee_for(to).await).await?,
+            },
             nonce: match self.nonce {
                 Some(nonce) => nonce,
-                None => next_nonce(client, from, deadline).await?,
+                None => {
+                    once_serving(deadline, async || client.endpoint().account(from).await)
+                        .await?
+                        .account
+                        .nonce
+                }
             },
             last_valid_slot: client.chain().slot_at(now()) + self.valid_for,
             tag: self.tag,
@@ -131,13 +144,13 @@ impl Arguments {
 }
 
 /// Waits for a node that is still catching up, since its answer would be stale.
-async fn next_nonce(client: &Client, payer: Address, deadline: Instant) -> Result<u64, Error> {
+async fn once_serving<T>(deadline: Instant, ask: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
     loop {
-        match client.endpoint().account(payer).await {
+        match ask().await {
             Err(Error::Node(problem)) if problem.retry && Instant::now() < deadline => {
                 tokio::time::sleep(RETRY_PAUSE).await;
             }
-            answer => return Ok(answer?.account.nonce),
+            answer => return answer,
         }
     }
 }
@@ -158,8 +171,10 @@ async fn deliver(client: &Client, signed: &SignedTransfer, deadline: Instant) ->
         let answer = client.submit(signed, wait).await;
         let passing = match &answer {
             Ok(Outcome::Pending) => true,
-            // Funds may come, but not by waiting here.
-            Ok(Outcome::Refused(problem)) => problem.retry && problem.code != "insufficient_funds",
+            // Funds may come, and so may the payee's account, but not by waiting here.
+            Ok(Outcome::Refused(problem)) => {
+                problem.retry && !matches!(&*problem.code, "insufficient_funds" | "opening_fee_missing")
+            }
             Ok(Outcome::Finalized { .. } | Outcome::Expired) => false,
             Err(error) => error.is_passing(),
         };

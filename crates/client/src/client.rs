@@ -112,6 +112,13 @@ impl Client {
         Ok(Some(proof))
     }
 
+    /// The least fee for paying `payee`. The sums come from the genesis, and only a proof of the payee's
+    /// account leaves the opening fee out. So a node that lies can cost the payer that fee, and no more.
+    pub async fn fee_for(&self, payee: Address) -> Result<u64, Error> {
+        let fees = self.chain().fees();
+        Ok(if self.account_proof(payee).await?.is_some() { fees.least } else { fees.with_opening() })
+    }
+
     /// Proof that a transfer can never be paid. `rival` is the transfer that used its nonce, if known.
     /// If there is no such proof, the node's [`Problem`](crate::Problem) says why.
     pub async fn failure(

@@ -99,7 +99,7 @@ impl Sample {
             from: self.accounts[number as usize % 3].address,
             to: Wallet::dev(number as u32 % 8).address(),
             amount: 1 << number,
-            fee: 1,
+            fee: if number % 8 < 6 { 1 } else { self.chain.fees().with_opening() },
             nonce: number / 3,
             last_valid_slot: Slot(1_000),
             tag: number.is_multiple_of(5).then_some(number),

@@ -7,9 +7,6 @@ use crate::workload::{Kind, Row};
 
 pub use tessel_node::devnet::FIRST_BALANCE;
 
-/// What every transfer of a workload burns.
-pub const FEE: u64 = 1;
-
 /// The funded wallets' addresses, which are slow to derive.
 pub struct Wallets(Vec<Address>);
 
@@ -39,7 +36,7 @@ impl Wallets {
             from: self.address(row.from),
             to: self.address(row.to),
             amount: row.amount,
-            fee: FEE,
+            fee: row.fee(chain.genesis()),
             nonce: row.nonce,
             last_valid_slot,
             tag: None,

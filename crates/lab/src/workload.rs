@@ -6,7 +6,7 @@ use anyhow::{Result, bail, ensure};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::SliceRandom};
 use rand_distr::Zipf;
 use serde::{Deserialize, Serialize};
-use tessel_protocol::ValidatorId;
+use tessel_protocol::{Genesis, ValidatorId};
 
 use crate::scenario::{Load, Scenario, ms};
 
@@ -33,6 +33,12 @@ pub enum Kind {
 }
 
 impl Row {
+    /// What the row burns. Every row that pays a wallet with no account at the start adds the opening
+    /// fee, even once the wallet has one: equal rows must be one transfer, whenever they are sent.
+    pub fn fee(&self, genesis: &Genesis) -> u64 {
+        if self.to < genesis.state.accounts { genesis.fees.least } else { genesis.fees.with_opening() }
+    }
+
     /// Rows that agree on this are one transfer.
     pub fn identity(&self) -> (u32, u64, u32, u64) {
         (self.from, self.nonce, self.to, self.amount)

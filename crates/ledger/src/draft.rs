@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use tessel_protocol::{Account, AccountNumber, Address, Chain, ChainId, Header, MAX_BODY_BYTES};
+use tessel_protocol::{Account, AccountNumber, Address, Chain, ChainId, Fees, Header, MAX_BODY_BYTES};
 use tessel_protocol::{SignedTransfer, Slot, Transfer, TransferId, WalletSignature, merkle};
 
 use crate::compact::{Compact, Recipient};
@@ -24,6 +24,7 @@ struct Changes {
 #[derive(Clone)]
 pub struct Draft {
     chain: ChainId,
+    fees: Fees,
     slot: Slot,
     state: State,
     changes: Changes,
@@ -57,6 +58,7 @@ impl Draft {
         let (state, changes) = (parent.clone(), Changes::default());
         Self {
             chain: chain.id(),
+            fees: chain.fees(),
             slot,
             state,
             changes,
@@ -150,12 +152,21 @@ impl Draft {
             Recipient::New(address) if self.number_of(&address).is_some() => {
                 return Err(InvalidBlock::RepeatedAddress);
             }
+            // No state holds such an account either, so senders and known recipients need no check.
+            Recipient::New(address) if address.is_weak() => return Err(InvalidBlock::WeakAddress),
             Recipient::New(address) => {
                 let number =
                     self.state.new_number(self.changes.opened.len()).ok_or(InvalidBlock::Exhausted)?;
                 (number, Account { address, balance: 0, nonce: 0 })
             }
         };
+        let least_fee = match compact.to {
+            Recipient::Known(_) => self.fees.least,
+            Recipient::New(_) => self.fees.with_opening(),
+        };
+        if compact.fee < least_fee {
+            return Err(InvalidBlock::FeeTooLow);
+        }
         let transfer = compact.expand(self.chain, &sender, recipient.address);
         let left = transfer.cost().and_then(|cost| sender.balance.checked_sub(cost));
         let balance = left.ok_or(InvalidBlock::Overdraft)?;

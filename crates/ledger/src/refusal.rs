@@ -12,8 +12,17 @@ pub enum Refusal {
     BadSignature,
     #[error("the amount and the fee add up to 2^64 or more")]
     Overflow,
-    #[error("the fee is lower than this node accepts; sign the transfer again with a higher one")]
-    FeeTooLow,
+    #[error(
+        "the sender or the recipient is a key of low order, for which anyone can sign; check the address"
+    )]
+    WeakAddress,
+    #[error("the fee is under this chain's least; sign the transfer again with a fee of {least} or more")]
+    FeeTooLow { least: u64 },
+    #[error(
+        "the recipient has no final account, and the fee does not pay for opening one; sign the transfer \
+         again with the same nonce and a fee of {needed}, or send it again once the account exists"
+    )]
+    OpeningFeeMissing { needed: u64 },
     #[error("the sender's final balance does not cover the amount and the fee; send it again once it does")]
     InsufficientFunds,
     #[error("another transfer of this sender with this nonce is final")]
@@ -41,7 +50,9 @@ impl Refusal {
             Self::WrongChain => "wrong_chain",
             Self::BadSignature => "bad_signature",
             Self::Overflow => "overflow",
-            Self::FeeTooLow => "fee_too_low",
+            Self::WeakAddress => "weak_address",
+            Self::FeeTooLow { .. } => "fee_too_low",
+            Self::OpeningFeeMissing { .. } => "opening_fee_missing",
             Self::InsufficientFunds => "insufficient_funds",
             Self::NonceUsed => "nonce_used",
             Self::Expired => "expired",
@@ -58,6 +69,7 @@ impl Refusal {
         matches!(
             self,
             Self::InsufficientFunds
+                | Self::OpeningFeeMissing { .. }
                 | Self::Busy
                 | Self::Stalled
                 | Self::CatchingUp
@@ -71,6 +83,7 @@ impl From<TransferError> for Refusal {
         match error {
             TransferError::WrongChain => Self::WrongChain,
             TransferError::BadSignature => Self::BadSignature,
+            TransferError::WeakAddress => Self::WeakAddress,
         }
     }
 }
@@ -85,6 +98,10 @@ pub enum InvalidBlock {
     UnknownAccount,
     #[error("a transfer opens an account for an address that has one")]
     RepeatedAddress,
+    #[error("a transfer opens an account for a key of low order, for which anyone can sign")]
+    WeakAddress,
+    #[error("a transfer burns less than the least fee, or opens an account without the fee for that")]
+    FeeTooLow,
     #[error("a transfer costs more than its sender has")]
     Overdraft,
     #[error("a transfer needs a nonce or an account number beyond the last")]

@@ -14,6 +14,8 @@ const LOADED_AT_ONCE: usize = 1 << 14;
 pub enum StateError {
     #[error("the address {0} has two accounts")]
     RepeatedAddress(Address),
+    #[error("the address {0} is a key of low order, from which anyone could spend")]
+    WeakAddress(Address),
     #[error("the balances and the burned fees add up to 2^64 or more")]
     SupplyOverflow,
     #[error("there are 2^32 accounts or more")]
@@ -42,6 +44,9 @@ impl State {
         loop {
             let mut changes = Vec::new();
             for account in accounts.by_ref().take(LOADED_AT_ONCE) {
+                if account.address.is_weak() {
+                    return Err(StateError::WeakAddress(account.address));
+                }
                 supply = supply.checked_add(account.balance).ok_or(StateError::SupplyOverflow)?;
                 changes.push((state.new_number(changes.len()).ok_or(StateError::TooManyAccounts)?, account));
             }

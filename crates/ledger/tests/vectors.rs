@@ -27,7 +27,8 @@ impl Story {
         let chain =
             Chain::new(Genesis { start, supply, state: state.summary(), ..fixture::genesis(4) }).unwrap();
         let pay = |from, to, amount, nonce| transfer(&chain, from, to, amount, nonce);
-        let tagged = Transfer { tag: Some(u64::MAX), ..pay(0, 2, (1 << 53) + 1, 1) };
+        let tagged =
+            Transfer { tag: Some(u64::MAX), fee: chain.fees().with_opening(), ..pay(0, 2, (1 << 53) + 1, 1) };
         let slots = [
             (1, vec![(0, pay(0, 1, 5, 0)), (0, tagged), (0, pay(0, 0, 0, 2))]),
             (3, vec![(2, pay(2, 1, 7, 0))]),
@@ -236,6 +237,7 @@ fn the_published_vectors_are_what_the_code_makes() {
     let mut vectors = story.encodings();
     vectors["genesis"] = json!(story.chain.genesis());
     vectors["genesis_bytes"] = hex::encode(encode(&("tessel/genesis", story.chain.genesis()))).into();
+    vectors["weak_addresses"] = json!(fixture::weak_addresses());
     vectors["chain"] = json!(story.chain.id());
     vectors["proofs"] = [story.receipts(), story.failures(), story.feeds(), story.evidence()].concat().into();
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/vectors.json");

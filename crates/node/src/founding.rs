@@ -9,7 +9,7 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
 use tessel_ledger::State;
-use tessel_protocol::{Account, Chain, Genesis, Time, ValidatorEntry, encode};
+use tessel_protocol::{Account, Chain, Fees, Genesis, Time, ValidatorEntry, encode};
 
 use crate::files;
 
@@ -25,6 +25,7 @@ pub struct Founding {
     /// When slot 0 starts.
     pub start: Time,
     pub slot_ms: u32,
+    pub fees: Fees,
     pub validators: Vec<ValidatorEntry>,
     pub accounts: Vec<Account>,
 }
@@ -38,6 +39,7 @@ impl Founding {
             name: self.name.clone(),
             start: self.start,
             slot_ms: self.slot_ms,
+            fees: self.fees,
             supply: self.accounts.iter().map(|account| account.balance).sum(),
             state: state.summary(),
             validators: self.validators.clone(),

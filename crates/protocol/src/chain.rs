@@ -4,7 +4,7 @@ use std::{ops::Deref, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Address, ChainId, Checkpoint, Genesis, GenesisError, Hash, Share, Signature, Signers};
+use crate::{Address, ChainId, Checkpoint, Fees, Genesis, GenesisError, Hash, Share, Signature, Signers};
 use crate::{Slot, Time, TransferId, ValidatorId, Vote, WalletSignature, bls, encode};
 
 /// Everything that a validator's key ever signs, its proof of possession aside.
@@ -93,6 +93,10 @@ impl Chain {
 
     pub fn genesis(&self) -> &Genesis {
         &self.genesis
+    }
+
+    pub fn fees(&self) -> Fees {
+        self.genesis.fees
     }
 
     pub fn scheme(&self) -> &dyn Scheme {

@@ -1,8 +1,12 @@
 //! Chains whose validators' keys anyone can derive, for tests.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
-use crate::{Address, Certificate, Chain, Checkpoint, Genesis, Hash, Header, Height, NetworkKey, Proposal};
+use curve25519_dalek::{MontgomeryPoint, constants::EIGHT_TORSION, edwards::CompressedEdwardsY};
+
+use crate::{
+    Address, Certificate, Chain, Checkpoint, Fees, Genesis, Hash, Header, Height, NetworkKey, Proposal,
+};
 use crate::{Scheme, Share, Signature, Signers, SigningKey, Slot, StateSummary, Statement, Time};
 use crate::{TransferId, ValidatorEntry, ValidatorId, Vote, WalletSignature, bls};
 
@@ -16,13 +20,16 @@ pub fn genesis(validators: u16) -> Genesis {
         name: format!("validator {i}"),
         vote_key: key(i).public_key(),
         proof_of_possession: key(i).proof_of_possession(),
-        network_key: NetworkKey(Hash::of("tessel/fixture-network", &i).0),
+        network_key: NetworkKey(
+            MontgomeryPoint::mul_base_clamped(Hash::of("tessel/fixture-network", &i).0).0,
+        ),
     };
     Genesis {
         version: Genesis::VERSION,
         name: "fixture".into(),
         start: Time(0),
         slot_ms: 4_000,
+        fees: Fees::DEFAULT,
         supply: 0,
         state: StateSummary { root: Hash::ZERO, accounts: 0, burned: 0 },
         validators: (0..validators).map(entry).collect(),
@@ -61,6 +68,20 @@ impl SigningKey for Credulous {
     fn sign(&self, _: &[u8]) -> Share {
         Share([0; 192])
     }
+}
+
+/// Every spelling of a point of low order. They are worked out on the curve, not read from the table
+/// that [`Address::is_weak`] uses.
+pub fn weak_addresses() -> Vec<Address> {
+    let canonical = EIGHT_TORSION.map(|point| point.compress().0);
+    // Only a y below 19 has a second spelling, as y + p.
+    let beyond_p = (0xed..=0xff).map(|low| std::array::from_fn(|i| if i == 0 { low } else { 0xff }));
+    let with_either_sign = |y: [u8; 32]| {
+        [0, 0x80].map(|sign| std::array::from_fn(|i| if i == 31 { y[i] & 0x7f | sign } else { y[i] }))
+    };
+    let spellings: BTreeSet<_> = canonical.into_iter().chain(beyond_p).flat_map(with_either_sign).collect();
+    let is_weak = |key: &_| CompressedEdwardsY(*key).decompress().is_some_and(|point| point.is_small_order());
+    spellings.into_iter().filter(is_weak).map(Address).collect()
 }
 
 /// A made-up block. Those of different branches differ.

@@ -6,7 +6,7 @@ use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{ChainId, Hash, NetworkKey, Signature, StateSummary, Time, bls, decimal};
+use crate::{ChainId, Fees, Hash, NetworkKey, Signature, StateSummary, Time, bls, decimal};
 
 /// With more, a signed header would no longer fit one datagram.
 pub const MAX_VALIDATORS: usize = 2_048;
@@ -30,6 +30,7 @@ pub struct Genesis {
     /// When slot 0 starts.
     pub start: Time,
     pub slot_ms: u32,
+    pub fees: Fees,
     /// The sum of the first balances.
     #[serde(with = "decimal")]
     #[schema(value_type = decimal::Decimal)]
@@ -47,6 +48,8 @@ pub enum GenesisError {
     Size(usize),
     #[error("the genesis has slots of {0} ms, and they must last from 50 ms to an hour")]
     SlotLength(u32),
+    #[error("the least fee and the opening fee add up to 2^64 or more")]
+    Fees,
     #[error("validator {0} repeats a key of an earlier validator")]
     RepeatedKey(usize),
     #[error("validator {0} has an invalid key, or has not proved that it holds it")]
@@ -54,7 +57,7 @@ pub enum GenesisError {
 }
 
 impl Genesis {
-    pub const VERSION: u32 = 1;
+    pub const VERSION: u32 = 2;
 
     pub fn id(&self) -> ChainId {
         ChainId(Hash::of("tessel/genesis", self).0)
@@ -71,6 +74,7 @@ impl Genesis {
         if !(50..=3_600_000).contains(&self.slot_ms) {
             return Err(GenesisError::SlotLength(self.slot_ms));
         }
+        self.fees.least.checked_add(self.fees.opening).ok_or(GenesisError::Fees)?;
         let (mut vote_keys, mut network_keys) = (HashSet::new(), HashSet::new());
         let repeats = |entry: &ValidatorEntry| {
             !vote_keys.insert(entry.vote_key) || !network_keys.insert(entry.network_key)

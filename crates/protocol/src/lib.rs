@@ -16,6 +16,7 @@ mod encoding;
 mod evidence;
 mod failure;
 mod feed;
+mod fees;
 #[cfg(feature = "fixture")]
 pub mod fixture;
 mod genesis;
@@ -34,6 +35,7 @@ pub use encoding::{ChainId, Hash, NetworkKey, ParseError, Share, Signature, Tran
 pub use evidence::{Charge, Evidence, EvidenceError, Offence};
 pub use failure::{FailureProof, FailureReason};
 pub use feed::{Cursor, FeedBlock};
+pub use fees::Fees;
 pub use genesis::{Genesis, GenesisError, MAX_VALIDATORS, ValidatorEntry};
 pub use receipt::{AccountProof, FinalityProof, ProofError, Receipt};
 pub use state::{Account, AccountNumber, StateSummary};

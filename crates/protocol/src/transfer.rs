@@ -57,13 +57,13 @@ pub enum TransferError {
     WrongChain,
     #[error("the signature is not the sender's")]
     BadSignature,
+    #[error("the sender or the recipient is a key of low order, for which anyone can sign")]
+    WeakAddress,
 }
 
 impl SignedTransfer {
     pub fn verify(self, chain: &Chain) -> Result<Verified<Self>, TransferError> {
-        if self.transfer.chain != chain.id() {
-            return Err(TransferError::WrongChain);
-        }
+        self.check_form(chain)?;
         let signed = chain.scheme().verify_transfers(&[self.claim()]);
         signed.then(|| Verified::new(self)).ok_or(TransferError::BadSignature)
     }
@@ -71,10 +71,20 @@ impl SignedTransfer {
     /// Verifies each, in one batch if they are all good.
     pub fn verify_all(transfers: &[Self], chain: &Chain) -> Vec<Result<Verified<Self>, TransferError>> {
         let all_good = transfers.len() > 1
-            && transfers.iter().all(|signed| signed.transfer.chain == chain.id())
+            && transfers.iter().all(|signed| signed.check_form(chain).is_ok())
             && chain.scheme().verify_transfers(&transfers.iter().map(Self::claim).collect::<Vec<_>>());
         let verify = |&signed: &Self| if all_good { Ok(Verified::new(signed)) } else { signed.verify(chain) };
         transfers.iter().map(verify).collect()
+    }
+
+    fn check_form(&self, chain: &Chain) -> Result<(), TransferError> {
+        if self.transfer.chain != chain.id() {
+            Err(TransferError::WrongChain)
+        } else if self.transfer.from.is_weak() || self.transfer.to.is_weak() {
+            Err(TransferError::WeakAddress)
+        } else {
+            Ok(())
+        }
     }
 
     fn claim(&self) -> (Address, TransferId, WalletSignature) {

@@ -11,6 +11,26 @@ use crate::{Hash, ParseError, SignedTransfer, Transfer};
 
 const PREFIX: Hrp = Hrp::parse_unchecked("tsl");
 
+/// The y coordinates of the eight points whose order divides 8, little-endian, in every spelling that
+/// ZIP-215 reads. With either sign bit they make 14 keys.
+const LOW_ORDER: [[u8; 32]; 7] = [
+    spelled(0x00, 0x00, 0x00), // 0
+    spelled(0x01, 0x00, 0x00), // 1
+    spelled(0xec, 0xff, 0x7f), // p - 1
+    spelled(0xed, 0xff, 0x7f), // p, which is 0 again
+    spelled(0xee, 0xff, 0x7f), // p + 1, which is 1 again
+    *b"\x26\xe8\x95\x8f\xc2\xb2\x27\xb0\x45\xc3\xf4\x89\xf2\xef\x98\xf0\
+       \xd5\xdf\xac\x05\xd3\xc6\x33\x39\xb1\x38\x02\x88\x6d\x53\xfc\x05",
+    *b"\xc7\x17\x6a\x70\x3d\x4d\xd8\x4f\xba\x3c\x0b\x76\x0d\x10\x67\x0f\
+       \x2a\x20\x53\xfa\x2c\x39\xcc\xc6\x4e\xc7\xfd\x77\x92\xac\x03\x7a",
+];
+
+const fn spelled(first: u8, between: u8, last: u8) -> [u8; 32] {
+    let mut bytes = [between; 32];
+    (bytes[0], bytes[31]) = (first, last);
+    bytes
+}
+
 hex_bytes!(
     /// A wallet's Ed25519 signature.
     WalletSignature, 64
@@ -21,6 +41,14 @@ hex_bytes!(
 pub struct Address(pub [u8; 32]);
 
 impl Address {
+    /// Whether this is a key of low order, for which anyone can make a signature that [`Self::verify`]
+    /// accepts. Such an address never gets an account, so it neither pays nor is paid.
+    pub fn is_weak(&self) -> bool {
+        let mut y = self.0;
+        y[31] &= 0x7f;
+        LOW_ORDER.contains(&y)
+    }
+
     pub fn verify(&self, message: &[u8], signature: &WalletSignature) -> bool {
         let signature = ed25519_zebra::Signature::from_bytes(&signature.0);
         VerificationKey::try_from(self.0).is_ok_and(|key| key.verify(&signature, message).is_ok())

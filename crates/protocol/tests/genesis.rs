@@ -92,7 +92,8 @@ fn repeated_keys_are_refused() {
 #[test]
 fn the_shape_is_checked() {
     assert_eq!(error_after(|_| ()), None);
-    assert_eq!(error_after(|genesis| genesis.version = 2), Some(GenesisError::Version(2)));
+    assert_eq!(error_after(|genesis| genesis.version = 1), Some(GenesisError::Version(1)));
+    assert_eq!(error_after(|genesis| genesis.fees.opening = u64::MAX), Some(GenesisError::Fees));
     assert_eq!(error_after(|genesis| genesis.validators.clear()), Some(GenesisError::Size(0)));
     assert_eq!(error_after(|genesis| genesis.slot_ms = 0), Some(GenesisError::SlotLength(0)));
 }

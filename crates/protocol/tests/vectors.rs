@@ -71,6 +71,8 @@ fn zip215() {
     };
     let cases: Vec<_> = file.as_array().unwrap().iter().map(parse).collect();
     assert_eq!(cases.len(), 196);
+    // These are all of its keys of low order. Their signatures verify, and no transfer may name them.
+    assert!(cases.iter().all(|(address, _)| address.is_weak()));
     assert!(cases.iter().all(|(address, signature)| verify_both_ways(address.0, b"Zcash", signature.0)));
     assert!(Address::verify_batch(cases.iter().map(|(address, signature)| (
         address,

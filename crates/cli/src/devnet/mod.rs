@@ -13,7 +13,7 @@ use tessel_node::Config;
 use tessel_node::devnet::{self, Devnet, Plan};
 use tessel_node::founding::{GENESIS_FILE, read_chain};
 use tessel_node::now;
-use tessel_protocol::{Chain, Height, MAX_VALIDATORS};
+use tessel_protocol::{Chain, Fees, Height, MAX_VALIDATORS};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
 
@@ -40,6 +40,12 @@ pub struct Arguments {
     /// The length of a slot. [default: 4000]
     #[arg(long, value_name = "MS")]
     slot_ms: Option<u32>,
+    /// The least that any transfer burns. [default: 1]
+    #[arg(long, value_name = "UNITS")]
+    least_fee: Option<u64>,
+    /// What a transfer burns on top of that to open an account. [default: 10]
+    #[arg(long, value_name = "UNITS")]
+    opening_fee: Option<u64>,
     /// Where the chain is kept. It gets genesis.json, and nodes.json once the chain is live.
     #[arg(long, default_value = "devnet")]
     dir: PathBuf,
@@ -90,7 +96,7 @@ impl Arguments {
             ));
             let (accounts, slot_ms) = (devnet::accounts(wallets), self.slot_ms.unwrap_or(4_000));
             let plan = Plan { seed: rand::random(), validators, wallets, start: now(), slot_ms };
-            Devnet::with_accounts(plan, accounts)?.write_local(&self.dir)?;
+            Devnet::with_fees(plan, accounts, self.fees_or(Fees::DEFAULT))?.write_local(&self.dir)?;
         }
         let chain = read_chain(&genesis)?;
         let (validators, wallets, slot_ms) =
@@ -102,7 +108,20 @@ impl Arguments {
             "{dir} holds a chain of {validators} validators, {wallets} wallets and {slot_ms} ms slots; leave the \
              options out to resume it, or give another --dir"
         );
+        let fees @ Fees { least, opening } = chain.fees();
+        ensure!(
+            self.fees_or(fees) == fees,
+            "{dir} holds a chain whose least fee is {least} and whose opening fee is {opening}; leave the \
+             options out to resume it, or give another --dir"
+        );
         Ok(chain)
+    }
+
+    fn fees_or(&self, usual: Fees) -> Fees {
+        Fees {
+            least: self.least_fee.unwrap_or(usual.least),
+            opening: self.opening_fee.unwrap_or(usual.opening),
+        }
     }
 
     /// Returns only when the devnet cannot go on.

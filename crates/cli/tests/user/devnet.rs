@@ -65,3 +65,18 @@ fn wallets_pay_and_what_cannot_be_paid_is_explained() {
     assert!(shell.ok(&format!("evidence {node}")).contains("no evidence"));
     assert!(devnet.stop(Signal::SIGTERM).success());
 }
+
+#[test]
+fn the_opening_fee_is_added_only_for_a_payee_with_no_account() {
+    let shell = Shell::new();
+    let (devnet, nodes) =
+        start(&shell, "--validators 1 --wallets 1 --slot-ms 500 --least-fee 3 --opening-fee 40");
+    let fees = &shell.json(&format!("status --node {}", nodes[0]))["fees"];
+    assert_eq!((&fees["least"], &fees["opening"]), (&"3".into(), &"40".into()));
+    let send = format!("send --node {} --from dev:0 --to dev:7 --amount 5", nodes[0]);
+    shell.fails(&format!("{send} --fee 42"), "a fee of 43");
+    assert_eq!(shell.json(&send)["transfer"]["fee"], "43");
+    assert_eq!(shell.json(&send)["transfer"]["fee"], "3");
+    assert!(devnet.stop(Signal::SIGTERM).success());
+    shell.fails("devnet --dir net --opening-fee 41", "opening fee is 40");
+}

@@ -3,6 +3,7 @@ use std::{fs, net::SocketAddr, os::unix::fs::PermissionsExt};
 
 use nix::sys::signal::Signal;
 use tessel_node::devnet::free_addresses;
+use tessel_protocol::Address;
 
 use crate::shell::Shell;
 
@@ -17,7 +18,7 @@ fn found(shell: &Shell, addresses: &[SocketAddr], starts_in_s: i64) {
     let start =
         SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs().saturating_add_signed(starts_in_s);
     shell.ok(&format!(
-        "genesis --name test --balances balances.csv --start {start} --slot-ms 1000 --out net{entries}"
+        "genesis --name test --balances balances.csv --start {start} --slot-ms 1000 --least-fee 2 --opening-fee 9 --out net{entries}"
     ));
     for (number, address) in addresses.iter().enumerate() {
         shell.ok(&format!("init --home v{number} --network net --udp {address} --http {address}"));
@@ -38,7 +39,7 @@ fn founders_who_come_late_start_a_chain_and_a_follower_serves_it() {
     let mut follower = shell.start("node --config follower/config.toml");
     follower.wait_until(|| shell.answers(&url));
     shell.ok(&format!(
-        "send --node {url} --genesis net/genesis.json --from treasury.key --to dev:0 --amount 499"
+        "send --node {url} --genesis net/genesis.json --from treasury.key --to dev:0 --amount 489"
     ));
     shell.fails("signer export --home v0 history.json", "another process holds the signing record");
     assert!(follower.stop(Signal::SIGTERM).success());
@@ -106,6 +107,7 @@ fn a_genesis_is_not_made_from_bad_entries_or_balances() {
     let most = u64::MAX;
     for (balances, words) in [
         ("dev:0,1\ndev:0,2".into(), "two accounts"),
+        (format!("{},1", Address([0; 32])), "low order"),
         ("dev:0,1\n\ndev:1,-2".into(), "line 3"),
         (format!("dev:0,{most}\ndev:1,1"), "2^64"),
     ] {

@@ -1,4 +1,5 @@
 use serde_json::Value;
+use tessel_protocol::Address;
 
 use crate::shell::Shell;
 
@@ -69,6 +70,7 @@ fn mistakes_are_caught_before_anything_is_sent() {
     let send =
         |from: &str, to: &str| format!("send --node http://127.0.0.1:2 --from {from} --to {to} --amount 1");
     shell.fails(&send("a.key", &address[..61]), "typing mistake");
+    shell.fails(&send("a.key", &Address([0; 32]).to_string()), "low order");
     shell.fails(&send(&address, "dev:0"), "an address cannot sign");
     shell.fails(&send("dev:x", "dev:0"), "is not like dev:0");
     shell.fails(&send("b.key", "dev:0"), "is no file");

@@ -1,7 +1,7 @@
 //! Where a node and an account stand.
 
 use serde::{Deserialize, Serialize};
-use tessel_protocol::{Account, ChainId, Checkpoint, Height, Signers, Slot, Time, ValidatorId};
+use tessel_protocol::{Account, ChainId, Checkpoint, Fees, Height, Signers, Slot, Time, ValidatorId};
 use utoipa::ToSchema;
 
 /// What a node is doing.
@@ -56,6 +56,8 @@ pub struct NodeStatus {
     /// When slot 0 started.
     pub start: Time,
     pub slot_ms: u64,
+    /// As in the genesis. A client that signs should read them from its own copy of that.
+    pub fees: Fees,
     /// The node's clock.
     pub time: Time,
     /// The current slot by that clock.

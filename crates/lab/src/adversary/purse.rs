@@ -9,8 +9,6 @@ use tessel_ledger::{Draft, Executed, State};
 use tessel_network::shards;
 use tessel_protocol::{Chain, Header, SignedTransfer, Slot, Transfer, Wallet};
 
-use crate::wallets::FEE;
-
 /// How many slots a transfer stays valid after the one that it is made for. It is spelt in one byte.
 const LIFETIME_SLOTS: u32 = 100;
 
@@ -47,12 +45,12 @@ impl Purse {
             from: sender.address,
             to: recipient.address,
             amount: order.amount,
-            fee: FEE,
+            fee: chain.fees().least,
             nonce,
             last_valid_slot: slot + LIFETIME_SLOTS,
             tag: None,
         };
-        let affordable = sender.balance / order.amount.saturating_add(FEE);
+        let affordable = sender.balance / order.amount.saturating_add(chain.fees().least);
         let nonces = (sender.nonce..sender.nonce + affordable).take(order.count);
         nonces.map(|nonce| (self.sign)(&wallet, transfer(nonce))).collect()
     }

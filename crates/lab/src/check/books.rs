@@ -34,7 +34,7 @@ pub struct Books<'a> {
 
 impl<'a> Books<'a> {
     pub fn new(chain: &'a Chain, wallets: &'a Wallets, last_valid_slot: Slot) -> Self {
-        let ledger = Ledger::new(wallets.accounts());
+        let ledger = Ledger::new(wallets.accounts(), chain.fees());
         let (funded, pasts, unreceipted) = (ledger.accounts().len(), HashMap::new(), HashMap::new());
         Self { chain, wallets, last_valid_slot, ledger, funded, pasts, unreceipted, gap: None }
     }

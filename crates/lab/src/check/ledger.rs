@@ -4,13 +4,14 @@
 use std::collections::HashMap;
 
 use sha2::{Digest, Sha256};
-use tessel_protocol::{Account, Address, Hash, Transfer};
+use tessel_protocol::{Account, Address, Fees, Hash, Transfer};
 
 #[derive(Clone)]
 pub struct Ledger {
     /// In the order of their numbers.
     accounts: Vec<Account>,
     numbers: HashMap<Address, usize>,
+    fees: Fees,
     burned: u64,
 }
 
@@ -20,12 +21,14 @@ pub enum Unpayable {
     NonceUsed,
     OutOfTurn,
     Overdraft,
+    FeeTooLow,
+    WeakRecipient,
 }
 
 impl Ledger {
-    pub fn new(accounts: Vec<Account>) -> Self {
+    pub fn new(accounts: Vec<Account>, fees: Fees) -> Self {
         let numbers = accounts.iter().map(|account| account.address).zip(0..).collect();
-        Self { accounts, numbers, burned: 0 }
+        Self { accounts, numbers, fees, burned: 0 }
     }
 
     pub fn accounts(&self) -> &[Account] {
@@ -44,12 +47,17 @@ impl Ledger {
     pub fn payer(&self, transfer: &Transfer) -> Result<usize, Unpayable> {
         let number = self.number(&transfer.from).ok_or(Unpayable::Overdraft)?;
         let Account { balance, nonce, .. } = self.accounts[number];
+        let opening = if self.numbers.contains_key(&transfer.to) { 0 } else { self.fees.opening };
         if transfer.nonce < nonce {
             Err(Unpayable::NonceUsed)
         } else if transfer.nonce > nonce {
             Err(Unpayable::OutOfTurn)
         } else if !covers(balance, transfer) {
             Err(Unpayable::Overdraft)
+        } else if transfer.to.is_weak() {
+            Err(Unpayable::WeakRecipient)
+        } else if transfer.fee < self.fees.least + opening {
+            Err(Unpayable::FeeTooLow)
         } else {
             Ok(number)
         }

@@ -3,12 +3,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tessel_protocol::{Chain, Checkpoint, Slot, Transfer};
+use tessel_protocol::{Chain, Checkpoint, Fees, Slot, Transfer};
 
 use super::ledger::Unpayable;
 use super::{Books, Fate, Findings, History, Promise, Run};
 use crate::record::{Block, Execution};
-use crate::wallets::{FEE, Wallets};
+use crate::wallets::Wallets;
 
 /// A transfer, with the place that its receipt names.
 struct Receipted<'f> {
@@ -70,7 +70,7 @@ pub(super) fn check<'a>(
     }
     // A block that is not valid has been reported as that, and what it holds is anyone's guess.
     if run.record.executions.iter().all(|execution| execution.flaw.is_none()) {
-        check_fees(&blocks, &books, findings);
+        check_fees(chain.fees(), &blocks, &books, findings);
         if !rest.is_empty() {
             check_gap(played, rest.iter().map(Contents::unknown).sum(), fates, history, findings);
         }
@@ -128,13 +128,19 @@ fn play(contents: &Contents, books: &mut Books, findings: &mut Findings) {
     }
 }
 
-fn check_fees(blocks: &[Contents], books: &Books, findings: &mut Findings) {
+fn check_fees(Fees { least, opening }: Fees, blocks: &[Contents], books: &Books, findings: &mut Findings) {
     let mut fees = 0;
     for (contents, _) in blocks.iter().zip(1..).take_while(|(it, height)| it.block.height.0 == *height) {
         fees += contents.receipted.iter().map(|it| books.transfer(&it.fate.row).fee).sum::<u64>();
         fees += contents.unreceipted().map(|(_, transfer)| transfer.fee).sum::<u64>();
-        fees += FEE * contents.unknown() as u64;
+        let unknown = contents.unknown() as u64;
+        fees += least * unknown;
         let (slot, burned) = (contents.block.checkpoint.slot, contents.block.state.burned);
+        // A transfer that is not known is some row, and so burned the least fee, with or without the opening fee.
+        fees = (0..=unknown)
+            .map(|openings| fees + openings * opening)
+            .find(|&sum| sum == burned)
+            .unwrap_or(fees);
         if burned != fees {
             let detail = || format!("slot {slot} counts {burned} as burned, not {fees}");
             findings.violate(Promise::Conservation, detail);

@@ -84,9 +84,11 @@ impl Desk {
                 return self.look_up(store, transfer).unwrap_or(Finding::Refused(Reason::Passing));
             }
             Refusal::InsufficientFunds => Reason::InsufficientFunds,
-            Refusal::WrongChain | Refusal::BadSignature | Refusal::Overflow | Refusal::FeeTooLow => {
-                Reason::Invalid
-            }
+            Refusal::WrongChain
+            | Refusal::BadSignature
+            | Refusal::Overflow
+            | Refusal::WeakAddress
+            | Refusal::FeeTooLow { .. } => Reason::Invalid,
             _ => Reason::Passing,
         })
     }

@@ -5,7 +5,9 @@
 //! easy to forge, so the simulated adversaries are trusted to sign only with the keys they are given.
 
 use anyhow::Result;
-use tessel_protocol::{Address, Chain, Genesis, NetworkKey, Scheme, Share, Signature, Signers, SigningKey};
+use tessel_protocol::{
+    Address, Chain, Fees, Genesis, NetworkKey, Scheme, Share, Signature, Signers, SigningKey,
+};
 use tessel_protocol::{SignedTransfer, StateSummary, Time, Transfer, TransferId, ValidatorEntry};
 use tessel_protocol::{ValidatorId, WalletSignature, bls};
 use xxhash_rust::xxh3::xxh3_64;
@@ -86,6 +88,7 @@ impl Founding {
             name: format!("simulation {seed}"),
             start,
             slot_ms,
+            fees: Fees::DEFAULT,
             supply,
             state,
             validators: keys.iter().map(entry).collect(),

@@ -319,3 +319,14 @@ fn a_block_or_a_receipt_after_a_halt() {
     case.say(0, 130, Reply::Receipt { block: block.checkpoint, index: 0 });
     case.breaks(Promise::Halting, "gave a receipt for row 0");
 }
+
+#[test]
+fn rows_that_pay_a_new_wallet_add_the_opening_fee_and_equal_rows_stay_one_transfer() {
+    let opening = |at_ms| Row { to: 20, ..row(at_ms, 0, 500, Kind::Ok) };
+    let all_but_the_fees = Row { to: 21, ..row(20_000, 20, 489, Kind::Ok) };
+    let rows = vec![opening(0), all_but_the_fees, opening(24_000)];
+    let case = Case::simulate(json!({"validators": 4, "duration_s": 40}), rows);
+    let verdict = check(&case.scenario, &case.chain, &FUNDS.wallets, &case.record);
+    let state = verdict.history.blocks.last().unwrap().0.state;
+    assert_eq!((state.accounts, state.burned), (22, 2 * 11));
+}

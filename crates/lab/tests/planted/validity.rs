@@ -116,6 +116,9 @@ fn a_transfer_that_breaks_a_rule() {
     flawed_part("second account", |part| {
         _ = part.splice(1..2, [&[0][..], &DEVNET.accounts[1].address.0].concat())
     });
+    flawed_part("FeeTooLow", |part| part[3] = 0);
+    flawed_part("FeeTooLow", |part| _ = part.splice(1..2, [&[0][..], &[7; 32]].concat()));
+    flawed_part("WeakRecipient", |part| _ = part.splice(1..2, [0; 33]));
     flawed_part("padded", |part| _ = part.splice(3..4, [0x81, 0]));
     flawed_part("cut short", |part| part.push(0));
 }

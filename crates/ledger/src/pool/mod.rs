@@ -25,7 +25,9 @@ mod settle;
 use std::collections::{BTreeMap, HashMap};
 use std::ops::RangeInclusive;
 
-use tessel_protocol::{Account, AccountNumber, Chain, SignedTransfer, Slot, Time, Transfer, TransferId};
+use tessel_protocol::{
+    Account, AccountNumber, Chain, Fees, SignedTransfer, Slot, Time, Transfer, TransferId,
+};
 use tessel_protocol::{ValidatorId, Verified};
 
 use crate::{Refusal, State};
@@ -50,8 +52,6 @@ pub struct PoolLimits {
     pub clients: usize,
     /// Transfers held for all peers together.
     pub peers: usize,
-    /// The lowest fee accepted. With none, a wallet could fill blocks for ever at no cost.
-    pub min_fee: u64,
     /// For how many final blocks a client's transfer that cannot run is kept even when room is short.
     pub patience: u32,
 }
@@ -59,7 +59,7 @@ pub struct PoolLimits {
 impl Default for PoolLimits {
     /// Three full blocks of each kind.
     fn default() -> Self {
-        Self { clients: 80_000, peers: 80_000, min_fee: 1, patience: 64 }
+        Self { clients: 80_000, peers: 80_000, patience: 64 }
     }
 }
 
@@ -141,6 +141,7 @@ impl Sender {
 
 pub struct Pool {
     limits: PoolLimits,
+    fees: Fees,
     /// The last final state, and its slot.
     state: State,
     slot: Slot,
@@ -160,6 +161,7 @@ impl Pool {
     pub fn new(chain: &Chain, limits: PoolLimits, state: State, slot: Slot) -> Self {
         Self {
             limits,
+            fees: chain.fees(),
             state,
             slot,
             blocks: 0,
@@ -255,14 +257,23 @@ impl Pool {
         let cost = transfer.cost().ok_or(Refusal::Overflow)?;
         let sender = self.state.find(&transfer.from);
         if sender.is_some_and(|(_, account)| transfer.nonce < account.nonce) {
-            Err(Refusal::NonceUsed)
-        } else if transfer.last_valid_slot <= self.slot {
-            Err(Refusal::Expired)
-        } else if transfer.fee < self.limits.min_fee {
-            Err(Refusal::FeeTooLow)
-        } else {
-            sender.filter(|(_, account)| cost <= account.balance).ok_or(Refusal::InsufficientFunds)
+            return Err(Refusal::NonceUsed);
         }
+        if transfer.last_valid_slot <= self.slot {
+            return Err(Refusal::Expired);
+        }
+        if transfer.fee < self.fees.least {
+            return Err(Refusal::FeeTooLow { least: self.fees.least });
+        }
+        let sender =
+            sender.filter(|(_, account)| cost <= account.balance).ok_or(Refusal::InsufficientFunds)?;
+        // Accounts are never closed, so a fee that is enough in the final state is enough in every later
+        // block. The pool therefore holds nothing that waits for its recipient's account.
+        let needed = self.fees.with_opening();
+        if transfer.fee < needed && self.state.find(&transfer.to).is_none() {
+            return Err(Refusal::OpeningFeeMissing { needed });
+        }
+        Ok(sender)
     }
 
     /// Drops peers' transfers that were last offered before `time`.

@@ -2,7 +2,7 @@ use proptest::prelude::*;
 use tessel_ledger::{Draft, InvalidBlock, Origin, State, Transfers};
 use tessel_protocol::{Account, MAX_BODY_BYTES, Slot, Transfer, merkle};
 
-use crate::fixture::{Node, RICH, accounts, address, sign};
+use crate::fixture::{Node, RICH, accounts, address, spell};
 
 /// The rules of payment, as plainly as they can be written.
 fn pay(accounts: &mut Vec<Account>, transfer: &Transfer) {
@@ -14,11 +14,6 @@ fn pay(accounts: &mut Vec<Account>, transfer: &Transfer) {
         Some(recipient) => recipient.balance += transfer.amount,
         None => accounts.push(Account { address: transfer.to, balance: transfer.amount, nonce: 0 }),
     }
-}
-
-/// One transfer in its compact form, from its leading bytes and its signature.
-fn spell(fields: &[&[u8]], transfer: Transfer) -> Vec<u8> {
-    [&fields.concat()[..], &sign(transfer).signature.0].concat()
 }
 
 proptest! {

@@ -1,7 +1,9 @@
 //! A chain on which signatures cost nothing, and a node reduced to its pool.
 
 use tessel_ledger::{Draft, Executed, Forward, Origin, Pool, PoolLimits, Refusal, State};
-use tessel_protocol::{Account, Address, Chain, Genesis, Hash, MAX_BODY_BYTES, NetworkKey, Scheme, Share};
+use tessel_protocol::{
+    Account, Address, Chain, Fees, Genesis, Hash, MAX_BODY_BYTES, NetworkKey, Scheme, Share,
+};
 use tessel_protocol::{Signature, SignedTransfer, Signers, Slot, Time, Transfer, TransferId};
 use tessel_protocol::{ValidatorEntry, Verified, WalletSignature, bls};
 
@@ -13,6 +15,11 @@ struct Echo;
 pub fn sign(transfer: Transfer) -> SignedTransfer {
     let id = transfer.id().0;
     SignedTransfer { transfer, signature: WalletSignature(std::array::from_fn(|i| id[i % 32])) }
+}
+
+/// One transfer in its compact form, from its leading bytes and its signature.
+pub fn spell(fields: &[&[u8]], transfer: Transfer) -> Vec<u8> {
+    [&fields.concat()[..], &sign(transfer).signature.0].concat()
 }
 
 impl Scheme for Echo {
@@ -51,6 +58,15 @@ impl Node {
     }
 
     pub fn with_limits(wallets: u32, balance: u64, limits: PoolLimits) -> Self {
+        Self::found(wallets, balance, limits, Fees { least: 1, opening: 0 })
+    }
+
+    /// On the other chains here, an account is opened for the least fee.
+    pub fn with_fees(wallets: u32, balance: u64, fees: Fees) -> Self {
+        Self::found(wallets, balance, PoolLimits::default(), fees)
+    }
+
+    fn found(wallets: u32, balance: u64, limits: PoolLimits, fees: Fees) -> Self {
         let state = State::new(accounts(wallets, balance), 0).unwrap();
         let entry = |i| ValidatorEntry {
             name: String::new(),
@@ -63,6 +79,7 @@ impl Node {
             name: "ledger".into(),
             start: Time(0),
             slot_ms: 4_000,
+            fees,
             supply: u64::from(wallets) * balance,
             state: state.summary(),
             validators: (0..16).map(entry).collect(),

@@ -1,7 +1,9 @@
 //! The ledger from outside: its commitments against plain models, and the pool against its abusers.
 
 mod blocks;
+mod fees;
 mod fixture;
 mod forwarding;
 mod pool;
 mod state;
+mod weak_keys;

@@ -3,7 +3,7 @@ use tessel_protocol::{MAX_BODY_BYTES, Slot, Time, Transfer, ValidatorId};
 
 use crate::fixture::{Node, RICH, address};
 
-const SMALL: PoolLimits = PoolLimits { clients: 100, peers: 2_000, min_fee: 1, patience: 5 };
+const SMALL: PoolLimits = PoolLimits { clients: 100, peers: 2_000, patience: 5 };
 
 fn peer(number: u16) -> Origin {
     Origin::Peer(ValidatorId(number))
@@ -21,7 +21,7 @@ fn what_the_final_state_rules_out_is_refused() {
         (Transfer { from: address(7), ..good }, Refusal::InsufficientFunds),
         (Transfer { from: address(1), ..good }, Refusal::NonceUsed),
         (Transfer { last_valid_slot: Slot(1), ..good }, Refusal::Expired),
-        (Transfer { fee: 0, ..good }, Refusal::FeeTooLow),
+        (Transfer { fee: 0, ..good }, Refusal::FeeTooLow { least: 1 }),
     ];
     for (transfer, refusal) in cases {
         assert_eq!(node.admit(transfer, Origin::Client), Err(refusal));

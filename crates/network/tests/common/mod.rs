@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tessel_network::NetworkSecret;
-use tessel_protocol::{Address, Chain, Genesis, Hash, Scheme, Share, Signature, Signers, StateSummary, Time};
+use tessel_protocol::{
+    Address, Chain, Fees, Genesis, Hash, Scheme, Share, Signature, Signers, StateSummary, Time,
+};
 use tessel_protocol::{TransferId, ValidatorEntry, WalletSignature, bls};
 
 struct NoSignatures;
@@ -39,6 +41,7 @@ pub fn chain(name: &str, validators: u16) -> Arc<Chain> {
         name: name.into(),
         start: Time(0),
         slot_ms: 4_000,
+        fees: Fees::DEFAULT,
         supply: 0,
         state: StateSummary { root: Hash::ZERO, accounts: 0, burned: 0 },
         validators: (0..validators).map(entry).collect(),

@@ -39,6 +39,7 @@ pub fn of(node: &Handle) -> Result<NodeStatus, Rejection> {
         quorum: chain.quorum(),
         start: chain.genesis().start,
         slot_ms: chain.slot_ms(),
+        fees: chain.fees(),
         time,
         slot: chain.slot_at(time),
         justified: status.justified.max(finalized),

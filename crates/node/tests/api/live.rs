@@ -10,8 +10,9 @@ use crate::*;
 
 fn withdrawal(chain: &Chain, nonce: u64, amount: u64) -> SignedTransfer {
     let (wallet, to) = (Wallet::dev(0), Wallet::dev(1_000).address());
+    let fee = chain.fees().with_opening();
     let (chain, from, last_valid_slot) = (chain.id(), wallet.address(), Slot(100_000));
-    wallet.sign(Transfer { chain, from, to, amount, fee: 1, nonce, last_valid_slot, tag: Some(nonce) })
+    wallet.sign(Transfer { chain, from, to, amount, fee, nonce, last_valid_slot, tag: Some(nonce) })
 }
 
 /// Does what the documents tell a client to do: sends the transfer again while that can help.

@@ -109,8 +109,7 @@ impl Author {
         let (amount, fee, nonce, last_valid_slot, tag) = (0, 0, 0, branch.slot, None);
         let transfer = Transfer { chain, from, to: from, amount, fee, nonce, last_valid_slot, tag };
         let signed = SignedTransfer { transfer, signature: WalletSignature([0; 64]) };
-        let limits = PoolLimits { min_fee: 0, ..PoolLimits::default() };
-        let mut pool = Pool::new(&self.chain, limits, self.state.clone(), Slot(0));
+        let mut pool = Pool::new(&self.chain, PoolLimits::default(), self.state.clone(), Slot(0));
         pool.admit(signed.verify(&self.chain).unwrap(), Origin::Client, Time(0)).unwrap();
         let mut draft = Draft::new(&self.state, &self.chain, branch.slot);
         let (part, Executed { state, transfers }) = (pool.fill(&mut draft, 1_000), draft.finish());

@@ -10,7 +10,9 @@ use history::{Author, Branch, conflict};
 use proptest::prelude::*;
 use tessel_ledger::State;
 use tessel_protocol::fixture::{self, Credulous};
-use tessel_protocol::{Account, Address, Certificate, Chain, Genesis, Marks, Signers, Time, ValidatorId};
+use tessel_protocol::{
+    Account, Address, Certificate, Chain, Fees, Genesis, Marks, Signers, Time, ValidatorId,
+};
 use tessel_replica::{
     Event, Input, Machine, Message, Observed, Output, Phase, Recipients, Replica, Role, Segment, Setup, Wait,
     Witness,
@@ -22,7 +24,9 @@ const SLOT_MS: u64 = 4_000;
 
 fn author(validators: u16, seed: u64) -> Author {
     let state = State::new(vec![Account { address: Address([1; 32]), balance: 0, nonce: 0 }], 0).unwrap();
-    let genesis = Genesis { state: state.summary(), slot_ms: SLOT_MS as u32, ..fixture::genesis(validators) };
+    let fees = Fees { least: 0, opening: 0 };
+    let genesis =
+        Genesis { fees, state: state.summary(), slot_ms: SLOT_MS as u32, ..fixture::genesis(validators) };
     Author::new(Arc::new(Chain::with_scheme(genesis, Box::new(Credulous)).unwrap()), state, seed)
 }
 

@@ -42,7 +42,7 @@ pub fn execute(chain: &Chain, genesis: Vec<Account>, stored: &[StoredBlock]) -> 
             Err(flaw) => executions.push(flawed(header, flaw)),
         }
     }
-    let ledger = Ledger::new(genesis);
+    let ledger = Ledger::new(genesis, chain.fees());
     let mut tips = vec![(chain.origin(), State { height: Height(0), tree: ledger.tree(), ledger })];
     while let Some((parent, state)) = tips.pop() {
         let children = children.remove(&parent).unwrap_or_default();
