@@ -1,4 +1,4 @@
-//! The sizes and windows of catching up.
+//! The sizes and windows of catching up, and of spreading a block ahead.
 //!
 //! Real nodes use the defaults. Simulations shrink them, so that a run of a minute crosses the
 //! boundaries that a real chain takes an hour to reach.
@@ -31,6 +31,8 @@ pub struct Limits {
     pub piece_bytes: u64,
     /// Polling pauses while more writes than this wait for the disk.
     pub queued_writes: usize,
+    /// Fewer new transfers than this are not worth an early part of their own.
+    pub early_transfers: usize,
 }
 
 impl Default for Limits {
@@ -46,6 +48,7 @@ impl Default for Limits {
             prefetch_bytes: 12_000_000,
             piece_bytes: 500_000,
             queued_writes: 512,
+            early_transfers: 64,
         }
     }
 }
@@ -63,6 +66,7 @@ impl Limits {
         prefetch_bytes: 1,
         piece_bytes: 1,
         queued_writes: 1,
+        early_transfers: 1,
     };
 
     pub fn is_valid(self) -> bool {
@@ -79,7 +83,8 @@ impl Limits {
         }
         each! {
             segment_headers, segment_bodies, listed_blocks, near_blocks, window_blocks,
-            snapshot_interval_blocks, snapshot_gap_blocks, prefetch_bytes, piece_bytes, queued_writes
+            snapshot_interval_blocks, snapshot_gap_blocks, prefetch_bytes, piece_bytes, queued_writes,
+            early_transfers
         }
     }
 

@@ -19,8 +19,6 @@ use crate::{Event, Message, Recipients, Replica};
 
 /// How long before its slot each early part is cut. Each is checked while the next is on its way.
 const EARLY_CUTS_MS: [u64; 6] = [2_400, 1_700, 1_100, 600, 280, 90];
-/// Fewer new transfers than this are not worth a part of their own.
-const EARLY_TRANSFERS: usize = 64;
 /// How long an early part, and the last, may take the others to check.
 const EARLY_CHECK_MS: u64 = 500;
 const LAST_CHECK_MS: u64 = 1_300;
@@ -79,8 +77,8 @@ impl Replica {
         let Some(building) = self.building.as_mut().filter(|building| building.due || early) else { return };
         let Some(execution) = building.execution.take() else { return };
         building.last_cut = self.now;
-        let worthwhile =
-            expected == Some(proposer) && self.pool.len() >= execution.transfers() + EARLY_TRANSFERS;
+        let worthwhile = expected == Some(proposer)
+            && self.pool.len() >= execution.transfers() + self.settings.limits.early_transfers;
         let check_ms = self.chain.scaled(if building.due { LAST_CHECK_MS } else { EARLY_CHECK_MS });
         let most = match building.size {
             Size::Small => INLINE_BYTES,
