@@ -64,7 +64,7 @@ fn draw_with(seed: u64, unscripted: bool) -> Scenario {
         (0..draft.rng.random_range(1..=8)).for_each(|_| draft.episode());
     }
     // A few are busy enough for blocks to be spread ahead of their slots, in several parts.
-    let busy = !long && if unscripted { draft.rng.random_ratio(1, 6) } else { seed % 20 == 19 };
+    let busy = !long && if unscripted { draft.rng.random_ratio(1, 20) } else { seed % 20 == 19 };
     draft.transfers(if long {
         0.3
     } else if busy {
@@ -119,8 +119,9 @@ impl Draft {
             self.scenario.byzantine.push(Byzantine { validators, behaviour: Behaviour::Mutate, from_s });
         }
         (0..self.pick(&[0, 0, 0, 1, 1, 2, 4, 8])).for_each(|_| self.episode());
-        if self.rng.random() {
-            let validators = if self.rng.random() { self.some() } else { self.scenario.ids().collect() };
+        if self.rng.random_ratio(2, 3) {
+            let validators =
+                if self.rng.random_ratio(1, 4) { self.some() } else { self.scenario.ids().collect() };
             let ms = self.pick(&[20, 400, 4_000, 4_000]);
             self.add(0.0, Action::SlowJobs { validators: validators.clone(), ms });
             self.add(self.scenario.duration_s, Action::SlowJobs { validators, ms: 0 });

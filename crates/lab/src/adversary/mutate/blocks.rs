@@ -1,39 +1,75 @@
 //! Making up parts, bodies and headers: valid ones, junk, and pieces of one put in another.
 
 use bytes::Bytes;
+use tessel_consensus::{Call, Signal};
 use tessel_ledger::State;
 use tessel_network::shards::{self, Shard};
-use tessel_protocol::{Body, Checkpoint, Header, Height, MAX_BODY_BYTES, MAX_PARTS, SignedTransfer};
-use tessel_protocol::{Vote, merkle};
+use tessel_protocol::{Body, Certificate, Checkpoint, Header, MAX_BODY_BYTES, MAX_PARTS, SignedTransfer};
+use tessel_protocol::{Slot, Vote, merkle};
 use tessel_replica::Message;
 
+use self::Quirk::*;
 use super::invent::Inventor;
-use super::memory::{Outcome, Part, note};
+use super::memory::{Made, Outcome, Part, note};
 use crate::adversary::purse::{self, Order};
 
 /// About what one transfer takes in a body.
 const TRANSFER_BYTES: usize = 70;
 
+/// A way in which a preview or a proposal departs from an honest one. Each has few, since a message
+/// that is wrong in every field gets no further than the first check.
+#[derive(Clone, Copy, PartialEq)]
+enum Quirk {
+    /// The sender does not say that it is present, or says so with an old head.
+    Unannounced,
+    OldHead,
+    OldParent,
+    Junk,
+    NoBody,
+    ShortOfShards,
+    WrongHeight,
+    /// The header commits to what some other body led to.
+    OtherOutcome,
+}
+
+const PREVIEW_QUIRKS: &[Quirk] = &[Unannounced, OldHead, OldHead, OldParent, Junk, NoBody, ShortOfShards];
+const PROPOSAL_QUIRKS: &[Quirk] = &[
+    OldHead,
+    OldParent,
+    Junk,
+    Junk,
+    NoBody,
+    ShortOfShards,
+    WrongHeight,
+    OtherOutcome,
+    OtherOutcome,
+    OtherOutcome,
+];
+
 impl Inventor<'_> {
     pub fn preview(&mut self) -> Option<Message> {
-        self.stand();
-        let parent = self.dice.recent(&self.memory.justified)?.vote.target();
-        let body = self.body(parent);
+        let quirks = self.quirks(PREVIEW_QUIRKS);
+        self.stand(&quirks);
+        let parent = self.parent(&quirks)?.vote.target();
+        let body = self.body(parent, &quirks);
         self.outcome(parent, &body);
-        self.spread(&body);
+        self.spread(&body, &quirks);
         Some(Message::Preview { slot: self.slot, parent, parts: body.iter().map(|part| part.name).collect() })
     }
 
     pub fn proposal(&mut self) -> Option<Message> {
-        self.stand();
-        let certificate = self.certificate(false)?;
+        let quirks = self.quirks(PROPOSAL_QUIRKS);
+        self.stand(&quirks);
+        let certificate = self.parent(&quirks)?;
         let parent = certificate.vote.target();
-        let body = self.body(parent);
-        let Outcome { transfers, transfers_root, state } = self.claimed_outcome(parent, &body)?;
-        let height = self.memory.header(parent)?.height + 1;
+        let body = self.body(parent, &quirks);
+        let truth = self.outcome(parent, &body);
+        let claim = truth.filter(|_| !quirks.contains(&OtherOutcome)).or_else(|| self.other_outcome(truth));
+        let Outcome { transfers, transfers_root, state } = claim?;
+        let steps = if quirks.contains(&WrongHeight) { self.dice.pick(&[0, 2, u32::MAX]) } else { 1 };
         let header = Header {
             slot: self.slot,
-            height: Height(self.dice.near(height.0)),
+            height: self.memory.header(parent)?.height + steps,
             proposer: self.hand.me,
             parent,
             parent_certificate: Some(certificate),
@@ -42,13 +78,12 @@ impl Inventor<'_> {
             transfers_root,
             state,
         };
-        if !self.dice.one_in(4) {
-            let votes = [header.link(), Vote::Finalize { target: header.checkpoint() }];
-            self.after.extend(votes.map(|vote| self.hand.vote(vote, false)));
-        }
+        let votes = [header.link(), Vote::Finalize { target: header.checkpoint() }];
+        let votes = votes.into_iter().take(self.dice.pick(&[0, 1, 1, 2, 2]));
+        self.after.extend(votes.map(|vote| self.hand.vote(vote, false)));
         let mut whole = Vec::new();
-        if self.dice.one_in(3) {
-            self.spread(&body);
+        if quirks.contains(&ShortOfShards) || self.dice.one_in(4) {
+            self.spread(&body, &quirks);
         } else {
             whole.extend(distinct(&body).map(|part| part.bytes.clone()));
         }
@@ -64,7 +99,7 @@ impl Inventor<'_> {
     }
 
     pub fn shard(&mut self) -> Option<Message> {
-        let part = self.dice.recent(&self.memory.bodies).and_then(|body| body.last().cloned());
+        let part = self.dice.recent(&self.memory.bodies).and_then(|made| made.parts.last().cloned());
         let part = part.unwrap_or_else(|| self.junk());
         let mut shards = self.shards(&part);
         let mut shard = shards.swap_remove(self.dice.below(shards.len()));
@@ -90,39 +125,51 @@ impl Inventor<'_> {
         if self.forges() {
             return Some(vec![self.junk().bytes]);
         }
-        let find = |name| self.memory.bodies.iter().flatten().find(|part| part.name == name);
+        let find = |name| self.memory.parts().find(|part| part.name == name);
         header.parts.iter().map(|&name| Some(find(name)?.bytes.clone())).collect()
     }
 
-    /// Says first that it is present, as a steward would.
-    fn stand(&mut self) {
-        let present = self.present();
-        self.before.extend((!self.dice.one_in(4)).then_some(present));
+    fn quirks(&mut self, possible: &[Quirk]) -> Vec<Quirk> {
+        (0..self.dice.pick(&[0, 0, 0, 1, 1, 1, 1, 1, 2, 3])).map(|_| self.dice.pick(possible)).collect()
     }
 
-    /// Nothing, a new part, or an earlier body: as it was, cut short, or carried on.
-    fn body(&mut self, parent: Checkpoint) -> Vec<Part> {
-        let earlier = self.dice.recent(&self.memory.bodies).cloned().unwrap_or_default();
-        let mut body = match self.dice.below(8) {
-            0 | 1 => return Vec::new(),
-            2 => earlier[..self.dice.below(earlier.len() + 1)].to_vec(),
-            3 => earlier.iter().cloned().chain(self.valid_part(parent, &earlier)).collect(),
-            4..7 => Vec::from_iter(self.valid_part(parent, &[])),
-            _ => vec![self.junk()],
-        };
-        if self.dice.one_in(4) {
-            body = body.iter().cycle().take(MAX_PARTS).cloned().collect();
+    /// Says first that it is present, as a steward would.
+    fn stand(&mut self, quirks: &[Quirk]) {
+        let age = if quirks.contains(&OldHead) { self.dice.pick(&[1, 1, 1, 2]) } else { 0 };
+        let head = self.memory.justified.get(age).map_or(Slot(0), |it| it.vote.target().slot);
+        let signal = Signal::Present { slot: self.slot, call: Call::First, head };
+        self.before
+            .extend((!quirks.contains(&Unannounced)).then_some(Message::Signal { signal, best: None }));
+    }
+
+    /// The certificate of the last justified block or of the last final one, which are mostly the same.
+    fn parent(&mut self, quirks: &[Quirk]) -> Option<Certificate> {
+        let latest =
+            if self.dice.one_in(3) { self.hand.replica.status().finalized.slot } else { self.slot - 1 };
+        let age = if quirks.contains(&OldParent) { 1 + self.dice.age() } else { 0 };
+        self.memory.justified.iter().filter(|it| it.vote.target().slot <= latest).nth(age).cloned()
+    }
+
+    /// The body that it last made for this slot, as it was or carried on, or else a new one.
+    fn body(&mut self, parent: Checkpoint, quirks: &[Quirk]) -> Vec<Part> {
+        if quirks.contains(&NoBody) {
+            return Vec::new();
+        }
+        let last = self.memory.bodies.front().filter(|made| made.slot == self.slot && !self.dice.one_in(4));
+        let mut parts = last.map(|made| made.parts.clone()).unwrap_or_default();
+        if quirks.contains(&Junk) {
+            parts.extend(vec![self.junk(); self.dice.pick(&[1, MAX_PARTS])]);
+        } else if parts.is_empty() || self.dice.one_in(2) {
+            parts.extend(self.valid_part(parent, &parts));
         }
         let mut bytes = 0;
-        body.truncate(MAX_PARTS);
-        body.retain(|part| {
+        parts.truncate(MAX_PARTS);
+        parts.retain(|part| {
             bytes += part.bytes.len();
             bytes <= MAX_BODY_BYTES
         });
-        if !body.is_empty() {
-            note(&mut self.memory.bodies, body.clone());
-        }
-        body
+        note(&mut self.memory.bodies, Made { slot: self.slot, parts: parts.clone() });
+        parts
     }
 
     /// A part that succeeds after `earlier`, on the parent's state as far as that is known.
@@ -147,7 +194,7 @@ impl Inventor<'_> {
 
     pub fn junk(&mut self) -> Part {
         let bytes = Bytes::from(vec![self.dice.pick(&[0, 1, 0xff]); self.part_bytes()]);
-        let known = self.memory.bodies.iter().flatten().find(|part| part.bytes == bytes);
+        let known = self.memory.parts().find(|part| part.bytes == bytes);
         known.cloned().unwrap_or_else(|| Part { name: shards::commit(&bytes), bytes })
     }
 
@@ -170,21 +217,22 @@ impl Inventor<'_> {
             transfers_root: executed.transfers.root(),
             state: executed.state.summary(),
         };
+        self.memory.outcomes.retain(|&known| known != outcome);
         note(&mut self.memory.outcomes, outcome);
         Some(outcome)
     }
 
-    /// The true outcome, or that of another body, its own or anyone's.
-    fn claimed_outcome(&mut self, parent: Checkpoint, body: &[Part]) -> Option<Outcome> {
-        let own = self.dice.recent(&self.memory.outcomes).copied();
-        let seen = self.dice.recent(&self.memory.proposals).map(|it| Outcome::of(&it.header));
-        let truth = self.outcome(parent, body);
-        self.dice.pick(&[truth, truth, truth, own, own, seen]).or(seen)
+    /// The outcome of another body: mostly one of its own, and otherwise anyone's.
+    fn other_outcome(&mut self, truth: Option<Outcome>) -> Option<Outcome> {
+        let own = self.memory.outcomes.iter().copied().filter(|&outcome| Some(outcome) != truth);
+        let seen = self.memory.proposals.iter().map(|proposal| Outcome::of(&proposal.header));
+        let own = own.take(if self.dice.one_in(4) { 0 } else { usize::MAX });
+        own.chain(seen).take(1 + self.dice.age()).last()
     }
 
     /// Sends just enough shards of each part, or one too few, or none.
-    fn spread(&mut self, body: &[Part]) {
-        let lacking = self.dice.pick(&[0, 0, 0, 0, 0, 0, 1, usize::MAX]);
+    fn spread(&mut self, body: &[Part], quirks: &[Quirk]) {
+        let lacking = if quirks.contains(&ShortOfShards) { self.dice.pick(&[1, usize::MAX]) } else { 0 };
         for part in distinct(body) {
             let shards =
                 self.shards(part).into_iter().take(shards::needed(&part.name).saturating_sub(lacking));

@@ -87,7 +87,7 @@ impl Inventor<'_> {
         self.dice.one_in(4) && self.plan.forges
     }
 
-    pub fn present(&mut self) -> Message {
+    fn present(&mut self) -> Message {
         let head = self.dice.recent(&self.memory.justified).map_or(Slot(0), |it| it.vote.target().slot);
         let head = if self.dice.one_in(8) { Slot(self.dice.near(self.slot.0)) } else { head };
         let call = self.dice.pick(&[Call::First, Call::First, Call::First, Call::Second]);

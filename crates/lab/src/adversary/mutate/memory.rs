@@ -24,6 +24,12 @@ pub struct Part {
     pub bytes: Bytes,
 }
 
+/// A body, and the slot that it was made for.
+pub struct Made {
+    pub slot: Slot,
+    pub parts: Vec<Part>,
+}
+
 /// What a header says that its body leads to.
 #[derive(Clone, Copy, PartialEq)]
 pub struct Outcome {
@@ -48,8 +54,9 @@ pub struct Memory {
     pub states: VecDeque<(Checkpoint, State)>,
     pub transfers: VecDeque<SignedTransfer>,
     /// The bodies that it has made, and what they led to on the states that they were made for.
-    pub bodies: VecDeque<Vec<Part>>,
+    pub bodies: VecDeque<Made>,
     pub outcomes: VecDeque<Outcome>,
+    headers: BTreeMap<Checkpoint, Header>,
     shares: BTreeMap<Vote, BTreeMap<ValidatorId, Share>>,
 }
 
@@ -66,7 +73,8 @@ impl Memory {
                 self.count(hand, *vote, from, *share)
             }
             Message::Proposal { proposal, .. } if !self.proposals.contains(proposal) => {
-                note(&mut self.proposals, Proposal::clone(proposal))
+                note(&mut self.proposals, Proposal::clone(proposal));
+                self.headers.insert(proposal.header.checkpoint(), proposal.header.clone());
             }
             Message::Transfers { transfers, .. } if !hand.colludes(from) => {
                 transfers.iter().take(REMEMBERED).for_each(|&transfer| note(&mut self.transfers, transfer))
@@ -99,13 +107,19 @@ impl Memory {
         }
     }
 
-    pub fn forget_votes_before(&mut self, slot: Slot) {
+    /// Forgets older votes, and older headers unless they were justified.
+    pub fn forget_before(&mut self, slot: Slot) {
         self.shares.retain(|vote, _| vote.target().slot >= slot);
+        let is_justified = |block| self.justified.iter().any(|it| it.vote.target() == block);
+        self.headers.retain(|&block, _| block.slot >= slot || is_justified(block));
+    }
+
+    pub fn parts(&self) -> impl Iterator<Item = &Part> {
+        self.bodies.iter().flat_map(|made| &made.parts)
     }
 
     pub fn header(&self, block: Checkpoint) -> Option<&Header> {
-        let headers = self.proposals.iter().map(|proposal| &proposal.header);
-        headers.filter(|header| header.slot == block.slot).find(|header| header.checkpoint() == block)
+        self.headers.get(&block)
     }
 
     /// The state after a block, or failing that the last one known before it.

@@ -126,7 +126,7 @@ impl Mutate {
         }
         self.deeds.clear();
         self.agenda.retain(|_, _| last + 1 == now && last.0 / ERA_SLOTS == era);
-        self.memory.forget_votes_before(now - CURRENT_SLOTS);
+        self.memory.forget_before(now - CURRENT_SLOTS);
         for (number, habit) in plan.habits.iter().enumerate() {
             if let Cue::Clock { from_ms, to_ms } = habit.cue
                 && applies(hand, habit, now + 1)
@@ -193,6 +193,7 @@ fn applies(hand: &mut Hand, habit: &Habit, slot: Slot) -> bool {
 fn dice(hand: &mut Hand, habit: &Habit, slot: Slot, purpose: &str) -> Dice {
     let salt = match habit.whim {
         Whim::Never => 0,
+        Whim::EachFinalBlock => hand.replica.status().height.0.into(),
         Whim::EachSlot => slot.0.into(),
         Whim::EachTime => hand.rng.random::<u64>(),
     };

@@ -88,6 +88,8 @@ pub enum Audience {
 #[derive(Debug, Clone, Copy)]
 pub enum Whim {
     Never,
+    /// So that whatever has stopped the chain is kept up.
+    EachFinalBlock,
     EachSlot,
     /// And by each colluder for itself.
     EachTime,
@@ -104,8 +106,18 @@ impl Plan {
         for _ in 0..dice.pick(&[0, 0, 1, 2, 3]) {
             habits.push(Habit::silence(dice));
         }
-        if dice.one_in(2) {
-            habits.extend(candidacy(dice));
+        let faces = match dice.below(8) {
+            0 | 1 => vec![],
+            2..5 => vec![Audience::Everyone],
+            5 => vec![Audience::draw(dice)],
+            _ => vec![Audience::Victims, Audience::AllButVictims],
+        };
+        for &audience in &faces {
+            habits.extend(candidacy(dice, audience));
+        }
+        if !faces.is_empty() && !dice.one_in(4) {
+            let cue = Cue::InsteadOf(vec![Kind::Present, Kind::Preview, Kind::Proposal, Kind::Shard]);
+            habits.push(Habit { slots: Slots::Ours, ..Habit::plain(dice, cue, Deed::Nothing) });
         }
         let mut honest: Vec<_> = hand.chain.validators().filter(|&other| !hand.colludes(other)).collect();
         honest.sort_by_cached_key(|_| dice.number());
@@ -122,28 +134,24 @@ impl Plan {
 
 /// A steward's part in a slot, played out of turn: some previews, and then a header. Each makes its
 /// own choices, so they need not agree on a parent or a body.
-fn candidacy(dice: &mut Dice) -> Vec<Habit> {
-    let model = Habit {
-        slots: dice.pick(&[Slots::Ours, Slots::All]),
-        audience: if dice.one_in(2) { Audience::Everyone } else { Audience::draw(dice) },
-        whim: dice.pick(&[Whim::Never, Whim::EachSlot, Whim::EachSlot, Whim::EachTime]),
-        ..Habit::plain(dice, Cue::Says(Vec::new()), Deed::Nothing)
-    };
-    let previews = dice.pick(&[0, 1, 2, 2, 3]);
-    let mut moments: Vec<_> = (0..previews).map(|_| Cue::between(dice, -SLOT_MS, 0)).collect();
-    moments.push(Cue::between(dice, if previews > 0 { VOTE_FROM } else { -SLOT_MS }, STRONG_LATE));
-    let step = |(step, cue)| Habit {
-        cue,
-        deed: Deed::Invent(if step < previews { Kind::Preview } else { Kind::Proposal }),
-        seed: dice.number(),
-        ..model.clone()
-    };
-    let mut habits: Vec<_> = moments.into_iter().enumerate().map(step).collect();
-    if !dice.one_in(3) {
-        let cue = Cue::InsteadOf(vec![Kind::Present, Kind::Preview, Kind::Proposal]);
-        habits.push(Habit { cue, slots: Slots::Ours, audience: Audience::Everyone, ..model });
+fn candidacy(dice: &mut Dice, audience: Audience) -> Vec<Habit> {
+    let slots = dice.pick(&[Slots::Ours, Slots::All]);
+    let whim = dice.pick(&[Whim::EachFinalBlock, Whim::EachFinalBlock, Whim::EachSlot, Whim::EachTime]);
+    // Nodes follow one steward's previews at a time, so those say most when everyone gets them.
+    let has_previews = dice.one_in(4) != matches!(audience, Audience::Everyone);
+    let mut steps = Vec::new();
+    if !has_previews {
+        steps.push((Cue::between(dice, -SLOT_MS, STRONG_LATE), Kind::Proposal));
+    } else {
+        steps.push((Cue::between(dice, -SLOT_MS, 0), Kind::Preview));
+        for _ in 0..dice.pick(&[0, 1, 1, 2]) {
+            let rival = Cue::Hears(vec![dice.pick(&[Kind::Present, Kind::Preview, Kind::Preview])]);
+            steps.push((if dice.one_in(2) { rival } else { Cue::between(dice, PRESENT, 0) }, Kind::Preview));
+        }
+        steps.push((Cue::between(dice, 0, STRONG_LATE), Kind::Proposal));
     }
-    habits
+    let habit = |(cue, kind)| Habit { slots, audience, whim, ..Habit::plain(dice, cue, Deed::Invent(kind)) };
+    steps.into_iter().map(habit).collect()
 }
 
 impl Habit {
@@ -173,19 +181,22 @@ impl Habit {
             audience: Audience::draw(dice),
             delay_ms: dice.below(longest_delay_ms) as u64,
             copies: dice.pick(&[1, 1, 1, 1, 1, 2, 4, 32]),
-            whim: dice.pick(&[Whim::Never, Whim::EachSlot, Whim::EachTime]),
+            whim: dice.pick(&[Whim::Never, Whim::EachFinalBlock, Whim::EachSlot, Whim::EachTime]),
             ..Self::plain(dice, cue, deed)
         }
     }
 
     /// Never says some things, to some validators, from some slot on.
     fn silence(dice: &mut Dice) -> Self {
-        let cue = Cue::InsteadOf(kinds(dice, &[Kind::JustifyVote, Kind::FinalizeVote, Kind::Proposal]));
-        let cue = if dice.one_in(3) { Cue::InsteadOf(kinds(dice, Kind::all())) } else { cue };
+        let cue = Cue::InsteadOf(match dice.below(4) {
+            0 | 1 => Kind::JustifyVote.family().to_vec(),
+            2 => kinds(dice, &[Kind::JustifyVote, Kind::FinalizeVote, Kind::Proposal]),
+            _ => kinds(dice, Kind::all()),
+        });
         Self {
             slots: dice.pick(&[Slots::All, Slots::Ours, Slots::Theirs]),
             asleep_slots: if dice.one_in(3) { dice.below(20) as u32 } else { 0 },
-            audience: if dice.one_in(3) { Audience::Everyone } else { Audience::draw(dice) },
+            audience: if dice.one_in(2) { Audience::Everyone } else { Audience::draw(dice) },
             ..Self::plain(dice, cue, Deed::Nothing)
         }
     }
@@ -206,9 +217,9 @@ impl Cue {
     fn between(dice: &mut Dice, from_ms: i64, to_ms: i64) -> Self {
         let landmarks = [FIRST_PRESENT, PRESENT, VOTE_FROM, 0, CLOSE, STRONG_LATE, QUICK_LATE];
         let landmark = dice.pick(&landmarks).clamp(from_ms, to_ms);
-        match dice.below(3) {
-            0 => Self::Clock { from_ms, to_ms: from_ms + 50 },
-            1 => Self::Clock { from_ms: from_ms.max(landmark - 200), to_ms: landmark + 200 },
+        match dice.below(4) {
+            0 | 1 => Self::Clock { from_ms, to_ms: from_ms + 50 },
+            2 => Self::Clock { from_ms: from_ms.max(landmark - 200), to_ms: landmark + 200 },
             _ => Self::Clock { from_ms, to_ms },
         }
     }
