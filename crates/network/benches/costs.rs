@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use common::{chain, noise, secret};
 use tessel_network::shards::{self, Assembler};
-use tessel_network::transport::{Intake, Seals, Setup, Transport, UdpWire, cut};
+use tessel_network::transport::{Intake, Purpose, Seals, Setup, Transport, UdpWire, cut};
 use tessel_network::{Datagram, Priority, Wire};
 use tessel_protocol::{Chain, MAX_BODY_BYTES, Slot, ValidatorId, encode};
 
@@ -103,7 +103,12 @@ fn broadcast(chain: &Chain) -> std::io::Result<()> {
     chain.validators().for_each(|peer| transport.set_address(peer, address));
     for (priority, bytes) in [(Priority::Urgent, 330), (Priority::Block, 1_417)] {
         let time = median(|| {
-            transport.send(chain.validators().skip(1).collect(), priority, noise(bytes, 0).into());
+            transport.send(
+                chain.validators().skip(1).collect(),
+                priority,
+                Purpose::Own,
+                noise(bytes, 0).into(),
+            );
             let mut left = chain.size() - 1;
             while left > 0 {
                 left -= sent.recv().unwrap();

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use common::{chain, noise, secret};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use tessel_network::transport::{Delivery, Setup, Transport, UdpWire};
+use tessel_network::transport::{Delivery, Purpose, Setup, Transport, UdpWire};
 use tessel_network::{Datagram, Priority, Wire};
 use tessel_protocol::ValidatorId;
 
@@ -58,7 +58,12 @@ fn short_and_long_messages_reach_every_peer() {
     // Each fits the smallest socket buffer whole, so none is lost however busy the machine is.
     for (priority, bytes) in [(Priority::Urgent, 300), (Priority::Block, 1_417), (Priority::Bulk, 50_000)] {
         ends[0].socket.send_to(&noise(300, 1), ends[1].socket.local_addr().unwrap()).unwrap();
-        ends[0].transport.send(vec![ValidatorId(1), ValidatorId(2)], priority, noise(bytes, 0).into());
+        ends[0].transport.send(
+            vec![ValidatorId(1), ValidatorId(2)],
+            priority,
+            Purpose::Own,
+            noise(bytes, 0).into(),
+        );
         for end in &ends[1..] {
             let delivery = end.deliveries.recv_timeout(PATIENCE).unwrap();
             assert_eq!((delivery.from, delivery.priority), (ValidatorId(0), priority));
@@ -72,6 +77,6 @@ fn short_and_long_messages_reach_every_peer() {
 fn an_answer_is_completed_through_more_loss_than_its_parity_covers() {
     let [asker, asked, _] = network(0.4);
     asker.transport.invite(ValidatorId(1));
-    asked.transport.send(vec![ValidatorId(0)], Priority::Bulk, noise(2_000_000, 0).into());
+    asked.transport.send(vec![ValidatorId(0)], Priority::Bulk, Purpose::Answer, noise(2_000_000, 0).into());
     assert_eq!(asker.deliveries.recv_timeout(PATIENCE).unwrap().into_message().unwrap(), noise(2_000_000, 0));
 }

@@ -70,7 +70,7 @@ pub struct ValidatorConfig {
 }
 
 fn default_pace() -> u32 {
-    200
+    tessel_network::transport::DEFAULT_PACE_MBIT_S
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

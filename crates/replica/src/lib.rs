@@ -34,6 +34,7 @@ mod limits;
 mod mending;
 mod message;
 mod passing;
+mod posting;
 mod proposing;
 mod receiving;
 mod replica;

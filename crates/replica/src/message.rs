@@ -7,8 +7,8 @@ use bytes::Bytes;
 use tessel_consensus::Signal;
 use tessel_ledger::Chunk;
 use tessel_network::Priority;
-use tessel_network::shards::{self, Shard};
-use tessel_protocol::{Body, Certificate, Chain, Checkpoint, Header, Height, Offence, PartRef, Proposal};
+use tessel_network::shards::Shard;
+use tessel_protocol::{Body, Certificate, Checkpoint, Header, Height, Offence, PartRef, Proposal};
 use tessel_protocol::{SignedTransfer, Slot, Time};
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
@@ -133,14 +133,6 @@ impl Message {
             Self::Shard(_) | Self::Transfers { .. } => Priority::Block,
             Self::Standing(_) | Self::Offence(_) | Self::Preview { .. } => Priority::Block,
             Self::Proposal { .. } | Self::Segment(_) | Self::Chunk { .. } => Priority::Bulk,
-        }
-    }
-
-    /// Over how many milliseconds a broadcast of this is spread. Zero means as fast as the pace allows.
-    pub fn spread_ms(&self, chain: &Chain) -> u64 {
-        match self {
-            Self::Shard(shard) => chain.scaled(shards::spread_ms(&shard.part)),
-            _ => 0,
         }
     }
 

@@ -1,115 +1,199 @@
-//! The network: pacing as the real transport does it, then each link's delay and loss.
+//! The network: the transport's own outbox, then each link's delay and loss.
+//!
+//! Messages are not encoded, cut or sealed. A datagram stands for its place in a message and its length.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rand::{Rng, seq::SliceRandom};
-use tessel_network::Priority;
-use tessel_network::transport::{datagrams, slices};
+use tessel_network::transport::{DEFAULT_PACE_MBIT_S, PACKET_OVERHEAD_BYTES, datagrams};
+use tessel_network::transport::{Datagrams, Departure, Outbox, Parcel, Purpose, Quota};
 use tessel_protocol::ValidatorId;
 use tessel_replica::{Message, Recipients};
 
 use super::shared_links::Flight;
-use super::{Happening, Simulation};
+use super::{Happening, Place, Simulation};
 use crate::conditions::Instance;
 use crate::scenario::Impairment;
 
-/// What a datagram takes besides its message: the IP and UDP headers, and the seal.
-const OVERHEAD_BYTES: usize = 83;
-/// A node's default pace.
-const PACE_MBIT_S: u64 = 200;
-
-/// Some of the recipients of a broadcast that is spread over time.
-pub struct Slice {
-    from: Instance,
-    life: u16,
-    to: Vec<ValidatorId>,
-    message: Arc<Message>,
+/// A message on its way, to any number of peers.
+pub struct Letter {
+    pub message: Arc<Message>,
+    pub datagrams: Datagrams,
+    /// How many of its datagrams each recipient has, where they are followed one by one.
+    counted: RefCell<BTreeMap<ValidatorId, usize>>,
 }
 
-/// When each of a node's three lanes is next free, in nanoseconds.
-#[derive(Default)]
-pub struct Uplink([u64; 3]);
+impl Letter {
+    /// What each of its datagrams takes on a link.
+    pub fn packet_bytes(&self) -> usize {
+        self.datagrams.frame_bytes + PACKET_OVERHEAD_BYTES
+    }
+
+    /// Counts a datagram that has reached `peer`, and says whether it completes the message.
+    pub fn completes(&self, peer: ValidatorId) -> bool {
+        self.datagrams.total == 1 || {
+            let mut counted = self.counted.borrow_mut();
+            let count = counted.entry(peer).or_default();
+            *count += 1;
+            *count == self.datagrams.needed
+        }
+    }
+}
+
+#[derive(Clone)]
+struct Posted(Rc<Letter>);
+
+#[derive(Clone)]
+struct Frame {
+    letter: Rc<Letter>,
+    is_last: bool,
+}
+
+impl Parcel for Posted {
+    type Frame = Frame;
+
+    fn bytes(&self) -> usize {
+        self.0.datagrams.bytes()
+    }
+
+    fn cut(self) -> Vec<Frame> {
+        let total = self.0.datagrams.total;
+        (1..=total).map(|number| Frame { letter: Rc::clone(&self.0), is_last: number == total }).collect()
+    }
+
+    fn frame_bytes(frame: &Frame) -> usize {
+        frame.letter.datagrams.frame_bytes
+    }
+}
+
+/// What a replica has sent, before it is in the outbox.
+pub struct Post {
+    pub to: Recipients,
+    pub purpose: Purpose,
+    pub message: Arc<Message>,
+}
+
+/// A process's end of the network.
+pub struct Uplink {
+    /// The outbox counts time in instants. Only their differences matter, so this one changes no run.
+    epoch: Instant,
+    outbox: Outbox<Posted>,
+    /// When the sending thread next wakes, on the agenda.
+    wakes_ms: Option<u64>,
+    /// Until when the core thread waits for the signer. What leaves before then counts as leaving then.
+    signed_ms: u64,
+    /// What each peer will still take from an attacker. It is kept here, and for attackers only,
+    /// since a quota for every pair of 1,200 validators would take 90 MB.
+    quotas: Option<Vec<Quota>>,
+}
 
 impl Uplink {
-    /// When the first of `count` datagrams has left, and how long each takes.
-    fn pace(&mut self, priority: Priority, bytes: usize, count: usize, now_ns: u64) -> (u64, u64) {
-        let ns_per_byte = match priority {
-            Priority::Urgent => 8_000 / (4 * PACE_MBIT_S),
-            Priority::Block => 8_000 / PACE_MBIT_S,
-            Priority::Bulk => 8_000 / 100,
+    pub fn new(validators: usize, is_honest: bool) -> Self {
+        let epoch = Instant::now();
+        let quotas = (!is_honest).then(|| vec![Quota::new(epoch); validators]);
+        Self {
+            epoch,
+            outbox: Outbox::new(validators, DEFAULT_PACE_MBIT_S, epoch),
+            wakes_ms: None,
+            signed_ms: 0,
+            quotas,
+        }
+    }
+
+    fn instant(&self, ms: u64) -> Instant {
+        self.epoch + Duration::from_millis(ms)
+    }
+
+    pub fn heeds(&mut self, from: ValidatorId, message: &Message, now_ms: u64) -> bool {
+        message.is_heeded(|| self.outbox.may_answer(from, self.instant(now_ms)))
+    }
+
+    /// Whether the recipient's quota has room for a datagram.
+    fn is_admitted(&mut self, to: ValidatorId, frame: &Frame, now: Instant) -> bool {
+        let Some(quota) = self.quotas.as_mut().and_then(|quotas| quotas.get_mut(to.index())) else {
+            return true;
         };
-        let free_ns = &mut self.0[priority as usize];
-        let (start_ns, gap_ns) = (now_ns.max(*free_ns), ns_per_byte * bytes as u64);
-        *free_ns = start_ns + gap_ns * count as u64;
-        (start_ns + gap_ns, gap_ns)
+        let is_fragment = frame.letter.datagrams.total > 1;
+        let admitted = quota.admit(is_fragment, now);
+        if admitted && is_fragment && frame.is_last {
+            quota.decode(now);
+        }
+        admitted
     }
 }
 
 impl Simulation<'_> {
-    pub(super) fn send(&mut self, from: Instance, to: &Recipients, message: &Arc<Message>, after_ms: u64) {
-        let mut to = match to {
-            Recipients::Everyone => self.chain.validators().filter(|&to| to != from.validator).collect(),
-            Recipients::One(to) => return self.transmit(from, &[*to], message, after_ms),
-            Recipients::Some(list) => list.clone(),
-        };
-        let spread = Duration::from_millis(message.spread_ms(&self.chain));
-        // The transport always shuffles. It matters only where the last fare much worse than the first.
-        if self.hosts.is_some() || !spread.is_zero() {
-            to.shuffle(&mut self.rng);
-        }
-        let Some(life) = self.node(self.place(from)).map(|node| node.life) else { return };
-        for (after, to) in slices(&to, spread) {
-            if after.is_zero() {
-                self.transmit(from, to, message, after_ms);
-            } else {
-                let slice = Box::new(Slice { from, life, to: to.to_vec(), message: Arc::clone(message) });
-                self.schedule(self.now() + after_ms + after.as_millis() as u64, Happening::Due(slice));
-            }
-        }
-    }
-
-    pub(super) fn on_due(&mut self, Slice { from, life, to, message }: &Slice) {
-        if self.lives(self.place(*from), *life) {
-            self.transmit(*from, to, message, 0);
-        }
-    }
-
-    fn transmit(&mut self, from: Instance, to: &[ValidatorId], message: &Arc<Message>, after_ms: u64) {
-        let at = self.place(from);
+    /// Sends a message of a step that waited `signing_ms` for the signer's disk.
+    pub(super) fn send(&mut self, at: Place, Post { to, purpose, message }: Post, signing_ms: u64) {
         let Some(node) = self.nodes[at as usize].as_deref_mut() else { return };
         let Some(process) = &mut node.process else { return };
-        let length = borsh::object_length(&**message).unwrap_or(usize::MAX);
-        let Some((needed, total)) = datagrams(length) else { return };
-        let (datagram_bytes, priority) = (length / needed + OVERHEAD_BYTES, message.priority());
-        let now_ns = (self.agenda.now() + after_ms) * 1_000_000;
-        for &peer in to {
-            node.sent_bytes += (total * datagram_bytes) as u64;
-            let (first_ns, gap_ns) = process.uplink.pace(priority, datagram_bytes, total, now_ns);
-            let left_ns = |datagram: usize| first_ns + gap_ns * datagram as u64;
-            let Some(Instance { twin, .. }) = self.conditions.route(from, peer) else { continue };
+        let Some(datagrams) = borsh::object_length(&*message).ok().and_then(datagrams) else { return };
+        let mut to = match to {
+            Recipients::Everyone => {
+                self.chain.validators().filter(|&to| to != node.instance.validator).collect()
+            }
+            Recipients::One(to) => vec![to],
+            Recipients::Some(list) => list,
+        };
+        // The transport always shuffles. It matters only where the last fare much worse than the first,
+        // and a large chain is simulated faster when its nodes are visited in order.
+        if self.hosts.is_some() || matches!(purpose, Purpose::Relay { over, .. } if !over.is_zero()) {
+            to.shuffle(&mut self.rng);
+        }
+        let (priority, now) = (message.priority(), process.uplink.instant(self.agenda.now()));
+        let letter = Rc::new(Letter { message, datagrams, counted: RefCell::default() });
+        process.uplink.outbox.push(to, priority, purpose, Posted(letter), now);
+        process.uplink.signed_ms = process.uplink.signed_ms.max(self.agenda.now() + signing_ms);
+        self.transmit(at);
+    }
+
+    pub(super) fn on_paced(&mut self, at: Place) {
+        let now_ms = self.agenda.now();
+        let Some(process) = self.node(at).and_then(|node| node.process.as_mut()) else { return };
+        if process.uplink.wakes_ms.take_if(|&mut due_ms| due_ms == now_ms).is_some() {
+            self.transmit(at);
+        }
+    }
+
+    /// Does what the sending thread does: sends all that is due, and sleeps until more is.
+    fn transmit(&mut self, at: Place) {
+        let Some(node) = self.nodes[at as usize].as_deref_mut() else { return };
+        let Some(process) = &mut node.process else { return };
+        let (uplink, now_ms, from) = (&mut process.uplink, self.agenda.now(), node.instance.validator);
+        let (now, leaves_ms) = (uplink.instant(now_ms), now_ms.max(uplink.signed_ms));
+        while let Some(Departure { to: peer, frame, .. }) = uplink.outbox.pop(now) {
+            node.sent_bytes += frame.letter.packet_bytes() as u64;
+            let route = self.conditions.route(node.instance, peer);
+            let Some(Instance { twin, .. }) = route.filter(|_| uplink.is_admitted(peer, &frame, now)) else {
+                continue;
+            };
             let to = u32::from(twin) * self.chain.size() as u32 + u32::from(peer.0);
-            let (from, message) = (from.validator, Arc::clone(message));
-            let link = self.conditions.link(from, peer);
+            let (link, letter) = (self.conditions.link(from, peer), frame.letter);
             if let Some(hosts) = &mut self.hosts
                 && let Some(host) = hosts.between(from, peer)
             {
-                let flight =
-                    Rc::new(Flight { from, to, link, message, datagram_bytes, lacking: needed.into() });
-                for datagram in 0..total {
-                    hosts.offer(host, left_ns(datagram) / 1_000_000, Rc::clone(&flight), &mut self.agenda);
-                }
-            } else if let Some(us) = cross(link, needed, total, &mut self.rng) {
-                let arrival_us = left_ns(total - 1) / 1_000 + us;
-                self.agenda.add(arrival_us.div_ceil(1_000), Happening::Arrival { to, from, message });
+                hosts.offer(host, Flight { from, peer, to, link, letter }, &mut self.agenda);
+            } else if frame.is_last
+                && let Some(us) = cross(link, letter.datagrams, &mut self.rng)
+            {
+                let arrival = Happening::Arrival { to, from, message: Arc::clone(&letter.message) };
+                self.agenda.add(leaves_ms + us / 1_000 + 1, arrival);
             }
+        }
+        let due_ms = uplink.outbox.pause(now).map(|pause| now_ms + pause.as_micros().div_ceil(1_000) as u64);
+        if let Some(due_ms) = due_ms.filter(|&due_ms| uplink.wakes_ms.is_none_or(|wakes| due_ms < wakes)) {
+            uplink.wakes_ms = Some(due_ms);
+            self.agenda.add(due_ms, Happening::Paced(at));
         }
     }
 }
 
-/// How many microseconds until `needed` of `total` datagrams have crossed a link, if so many do.
-fn cross(link: Impairment, needed: usize, total: usize, rng: &mut impl Rng) -> Option<u64> {
+/// How many microseconds until enough of a message's datagrams have crossed a link, if enough do.
+fn cross(link: Impairment, Datagrams { needed, total, .. }: Datagrams, rng: &mut impl Rng) -> Option<u64> {
     if total == 1 {
         return link.draw_us(rng);
     }

@@ -3,29 +3,26 @@
 //! Who loses depends on the order in which datagrams reach the queue, so each is followed by itself.
 //! Only the way out is modelled: what a host receives is about as much, and less bunched.
 
-use std::cell::Cell;
-use std::collections::BTreeMap;
 use std::fmt;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use rand::seq::SliceRandom;
 use tessel_protocol::ValidatorId;
-use tessel_replica::{Input, Message};
+use tessel_replica::Input;
 
 use super::agenda::Agenda;
+use super::links::Letter;
 use super::{Happening, Place, Simulation};
 use crate::scenario::{Impairment, SharedLinks};
 
-/// One message on its way to one peer.
+/// One datagram on its way to one peer, or to the twin of it at the place `to`.
 pub struct Flight {
     pub from: ValidatorId,
+    pub peer: ValidatorId,
     pub to: Place,
     pub link: Impairment,
-    pub message: Arc<Message>,
-    pub datagram_bytes: usize,
-    /// How many more of its datagrams must arrive.
-    pub lacking: Cell<usize>,
+    pub letter: Rc<Letter>,
 }
 
 #[derive(Debug, Default, Clone, Copy)]
@@ -49,8 +46,8 @@ impl fmt::Display for Drops {
 
 #[derive(Default)]
 struct Host {
-    /// Datagrams, by the millisecond in which their senders' pace lets them go.
-    coming: BTreeMap<u64, Vec<Rc<Flight>>>,
+    /// The datagrams that their senders' pace has let go in the last millisecond.
+    coming: Vec<Flight>,
     /// When the queue will be empty.
     free_ns: u64,
 }
@@ -74,18 +71,12 @@ impl Hosts {
         Some(host(from)).filter(|&own| own != host(to))
     }
 
-    pub(super) fn offer(
-        &mut self,
-        host: usize,
-        at_ms: u64,
-        flight: Rc<Flight>,
-        agenda: &mut Agenda<Happening>,
-    ) {
-        let datagrams = self.hosts[host].coming.entry(at_ms).or_insert_with(|| {
-            agenda.add(at_ms, Happening::Offered(host));
-            Vec::new()
-        });
-        datagrams.push(flight);
+    pub(super) fn offer(&mut self, host: usize, flight: Flight, agenda: &mut Agenda<Happening>) {
+        let coming = &mut self.hosts[host].coming;
+        if coming.is_empty() {
+            agenda.add(agenda.now() + 1, Happening::Offered(host));
+        }
+        coming.push(flight);
     }
 
     /// When a datagram leaves the host, unless the queue is full.
@@ -105,23 +96,23 @@ impl Hosts {
 impl Simulation<'_> {
     pub(super) fn on_offered(&mut self, host: usize) {
         let (now, Some(hosts)) = (self.agenda.now(), &mut self.hosts) else { return };
-        let mut datagrams = hosts.hosts[host].coming.remove(&now).unwrap_or_default();
+        let mut datagrams = std::mem::take(&mut hosts.hosts[host].coming);
         // Otherwise whoever began first would always get the room.
         datagrams.shuffle(&mut self.rng);
         for flight in datagrams {
-            if let Some(left_ns) = hosts.enqueue(host, flight.datagram_bytes, now * 1_000_000)
+            if let Some(left_ns) = hosts.enqueue(host, flight.letter.packet_bytes(), now * 1_000_000)
                 && let Some(us) = flight.link.draw_us(&mut self.rng)
             {
-                self.agenda.add((left_ns / 1_000 + us).div_ceil(1_000), Happening::Crossed(flight));
+                self.agenda.add((left_ns / 1_000 + us).div_ceil(1_000), Happening::Crossed(flight.into()));
             }
         }
     }
 
     pub(super) fn on_crossed(&mut self, flight: &Flight) {
-        if flight.lacking.replace(flight.lacking.get().saturating_sub(1)) == 1 {
+        if flight.letter.completes(flight.peer) {
             self.deliver(
                 flight.to,
-                Input::Message { from: flight.from, message: Arc::clone(&flight.message) },
+                Input::Message { from: flight.from, message: Arc::clone(&flight.letter.message) },
             );
         }
     }

@@ -23,13 +23,13 @@ pub struct Counters {
     pub sent_datagrams: Tally,
     pub received_bytes: Tally,
     pub received_datagrams: Tally,
-    /// Messages that found no room in the outbox.
+    /// Messages that found no room in the outbox, and answers beyond their asker's ration.
     pub unsent_messages: Tally,
     /// Messages for which the owner of the transport had no room. It counts them itself.
     pub unread_messages: Tally,
     /// Datagrams that no validator sealed for this one, or that held nonsense.
     pub invalid_datagrams: Tally,
     pub replayed_datagrams: Tally,
-    /// Datagrams beyond their sender's budget.
+    /// Datagrams beyond their sender's quota.
     pub excess_datagrams: Tally,
 }

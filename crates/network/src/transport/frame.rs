@@ -14,8 +14,9 @@ const WHOLE: u8 = 0x00;
 const FRAGMENT: u8 = 0x10;
 const STALE: u8 = 0x20;
 const HOLDING: u8 = 0x30;
+const LABEL_AND_INDEX_BYTES: usize = 10;
 /// What is left of a datagram after a [`Label`] and an index, rounded down to an even length.
-const MAX_PIECE_BYTES: usize = (MAX_SHORT_MESSAGE_BYTES - 10) / 2 * 2;
+const MAX_PIECE_BYTES: usize = (MAX_SHORT_MESSAGE_BYTES - LABEL_AND_INDEX_BYTES) / 2 * 2;
 
 /// Tells one sender's long messages apart.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -94,13 +95,31 @@ pub fn cut(priority: Priority, message: &[u8]) -> Vec<Bytes> {
     (0..).zip(code.encode(message)).map(frame).collect()
 }
 
-/// How many datagrams of a message this long must arrive, and how many are sent. `None` if it is too long.
-pub fn datagrams(bytes: usize) -> Option<(usize, usize)> {
-    if bytes <= MAX_SHORT_MESSAGE_BYTES {
-        Some((1, 1))
-    } else {
-        code(bytes).map(|code| (code.needed, code.total))
+/// How a message travels.
+#[derive(Debug, Clone, Copy)]
+pub struct Datagrams {
+    /// How many must arrive, and how many are sent.
+    pub needed: usize,
+    pub total: usize,
+    /// The length of each one's frame.
+    pub frame_bytes: usize,
+}
+
+impl Datagrams {
+    /// The length of all their frames.
+    pub fn bytes(&self) -> usize {
+        self.total * self.frame_bytes
     }
+}
+
+/// What [`cut`] makes of a message of this length. `None` if it is too long.
+pub fn datagrams(bytes: usize) -> Option<Datagrams> {
+    if bytes <= MAX_SHORT_MESSAGE_BYTES {
+        return Some(Datagrams { needed: 1, total: 1, frame_bytes: 1 + bytes });
+    }
+    let code = code(bytes)?;
+    let frame_bytes = 1 + LABEL_AND_INDEX_BYTES + code.piece_bytes();
+    Some(Datagrams { needed: code.needed, total: code.total, frame_bytes })
 }
 
 /// At 10% loss, `0.9 m` of `m` fragments arrive, give or take `0.3 √m`. The total is the least that

@@ -1,6 +1,6 @@
 //! From datagrams to messages. Nothing here does IO or reads a clock.
 //!
-//! A peer pays from its budget only for what it sealed and sent just now. Forgeries fail to open,
+//! A peer pays from its quota only for what it sealed and sent just now. Forgeries fail to open,
 //! and replays fall in or behind the window, so neither can starve the peer that they imitate. A
 //! node that has just started has no window yet, and gets one from the peer's first live datagram.
 //!
@@ -16,15 +16,8 @@ use tessel_protocol::ValidatorId;
 use super::frame::{self, Fragment, Frame, Holding};
 use super::reassembly::{Pieces, Reassembly};
 use super::replay::{Freshness, Window};
-use super::{Budget, Counters, MAX_DATAGRAM_BYTES, Priority, Seals};
+use super::{Budget, Counters, MAX_DATAGRAM_BYTES, Priority, Quota, Seals};
 
-/// 2,500 a second, or 10,000 at once: two validators' halves of every full block, with room to spare.
-const WHOLE_COST: Duration = Duration::from_micros(400);
-/// 12,500 a second, which is above the fastest that a node sends to one that is catching up.
-const FRAGMENT_COST: Duration = Duration::from_micros(80);
-/// Decoding takes half a millisecond however short the message, so a peer gets 50 a second.
-const DECODING_COST: Duration = Duration::from_millis(20);
-const BURST: Duration = Duration::from_secs(4);
 const CHORES_GAP: Duration = Duration::from_millis(100);
 const NOTICE_GAP: Duration = Duration::from_millis(250);
 /// Shared out among the peers' replay windows. With few peers, each sends more that can be reordered.
@@ -64,8 +57,7 @@ impl Delivery {
 
 struct Peer {
     window: Window,
-    wholes: Budget,
-    fragments: Budget,
+    quota: Quota,
     notices: Budget,
 }
 
@@ -85,8 +77,7 @@ impl Intake {
         let once = Budget::new(Duration::ZERO, now);
         let peer = |_| Peer {
             window: Window::new((WINDOW_WORDS / validators).clamp(128, 1_024)),
-            wholes: Budget::new(BURST, now),
-            fragments: Budget::new(BURST, now),
+            quota: Quota::new(now),
             notices: once,
         };
         let (peers, reassembly) = ((0..validators).map(peer).collect(), Reassembly::new(validators));
@@ -148,7 +139,7 @@ impl Intake {
 
     fn reassemble(&mut self, from: ValidatorId, fragment: Fragment, now: Instant) -> Option<Pieces> {
         let pieces = self.reassembly.add(from, fragment, now)?;
-        self.peers[from.index()].fragments.spend(DECODING_COST, now);
+        self.peers[from.index()].quota.decode(now);
         Some(pieces)
     }
 
@@ -162,10 +153,7 @@ impl Intake {
             self.counters.replayed_datagrams.add(1);
             return false;
         }
-        let paid = match frame {
-            Frame::Fragment(..) => peer.fragments.try_spend(FRAGMENT_COST, now),
-            _ => peer.wholes.try_spend(WHOLE_COST, now),
-        };
+        let paid = peer.quota.admit(matches!(frame, Frame::Fragment(..)), now);
         self.counters.excess_datagrams.add((!paid).into());
         paid
     }

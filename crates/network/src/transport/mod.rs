@@ -5,8 +5,8 @@
 //! in part is completed here.
 //!
 //! ```text
-//! send -> outbox (priority, fairness, pace) -> frames -> seal -> wire
-//! socket -> open -> replay window -> the peer's budget -> reassembly -> deliver
+//! send -> outbox (lanes, rations, pace) -> frames -> seal -> wire
+//! socket -> open -> replay window -> the peer's quota -> reassembly -> deliver
 //! ```
 //!
 //! One thread runs each line. Datagrams go only to the addresses that the operator listed, never
@@ -17,12 +17,13 @@ mod counters;
 mod frame;
 mod intake;
 mod outbox;
+mod quota;
 mod reassembly;
 mod replay;
 mod resend;
 mod seal;
+mod sending;
 mod socket;
-mod spreading;
 mod threads;
 
 use std::net::SocketAddr;
@@ -31,11 +32,12 @@ use tessel_protocol::ValidatorId;
 
 use budget::Budget;
 pub use counters::{Counters, Tally};
-pub use frame::{cut, datagrams};
+pub use frame::{Datagrams, cut, datagrams};
 pub use intake::{Delivery, Intake};
+pub use outbox::{Departure, Outbox, Parcel, Purpose};
+pub use quota::Quota;
 pub use seal::Seals;
 pub use socket::UdpWire;
-pub use spreading::slices;
 pub use threads::{Setup, Transport};
 
 /// What fits a 1,500-byte packet under IPv6.
@@ -44,8 +46,12 @@ pub const MAX_DATAGRAM_BYTES: usize = 1_452;
 pub const MAX_SHORT_MESSAGE_BYTES: usize = MAX_DATAGRAM_BYTES - seal::OVERHEAD_BYTES - 1;
 /// The longest message of all.
 pub const MAX_MESSAGE_BYTES: usize = 4_500_000;
+/// What a frame takes on a link besides itself: the seal, UDP and IPv6.
+pub const PACKET_OVERHEAD_BYTES: usize = 82;
+/// The pace of shards, unless the operator sets another.
+pub const DEFAULT_PACE_MBIT_S: u32 = 200;
 
-/// Which messages leave first. Nothing is sent while something more pressing waits.
+/// How pressing a message is. With its [`Purpose`], that decides its lane in the [`Outbox`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)] //
 #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub enum Priority {

@@ -4,7 +4,7 @@
 //! no long message would ever arrive whole, however often it was asked for. So the asker says which
 //! fragments it holds, and gets the others again.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -19,38 +19,48 @@ const MAX_ROUNDS: u8 = 32;
 const KEEP: Duration = Duration::from_secs(8);
 
 struct Answer {
-    to: ValidatorId,
     label: Label,
     frames: Vec<Bytes>,
     sent: Instant,
     rounds: u8,
 }
 
-/// Oldest first.
+/// What is kept for one peer, oldest first.
 #[derive(Default)]
-pub(super) struct Answers(VecDeque<Answer>);
+struct Kept {
+    answers: VecDeque<Answer>,
+    frames: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Answers(BTreeMap<ValidatorId, Kept>);
 
 impl Answers {
-    /// Keeps the frames of a message that has just left, if it was a long one.
+    /// Keeps the frames of an answer that has just left, if it was a long one and left for the first
+    /// time. When there is no room, the peer for which most is kept loses its oldest.
     pub fn keep(&mut self, to: ValidatorId, frames: Vec<Bytes>, now: Instant) {
         let Some(Frame::Fragment(_, first)) = frames.first().and_then(|frame| Frame::parse(frame)) else {
             return;
         };
-        self.0.push_back(Answer { to, label: first.label, frames, sent: now, rounds: 0 });
-        let mut total: usize = self.0.iter().map(|answer| answer.frames.len()).sum();
-        while total > MAX_FRAMES
-            && let Some(oldest) = self.0.pop_front()
+        let (label, kept) = (first.label, self.0.entry(to).or_default());
+        if frames.len() < first.code.total || kept.answers.iter().any(|answer| answer.label == label) {
+            return;
+        }
+        kept.frames += frames.len();
+        kept.answers.push_back(Answer { label, frames, sent: now, rounds: 0 });
+        while self.0.values().map(|kept| kept.frames).sum::<usize>() > MAX_FRAMES
+            && let Some(most) = self.0.values_mut().max_by_key(|kept| kept.frames)
+            && let Some(oldest) = most.answers.pop_front()
         {
-            total -= oldest.frames.len();
+            most.frames -= oldest.frames.len();
         }
     }
 
     /// The frames that `peer` lacks of a message that it was sent.
     pub fn missing(&mut self, peer: ValidatorId, holding: &Holding, now: Instant) -> Vec<Bytes> {
-        let asked = |answer: &&mut Answer| {
-            (answer.to, answer.label) == (peer, holding.label) && answer.rounds < MAX_ROUNDS
-        };
-        let Some(answer) = self.0.iter_mut().find(asked) else { return Vec::new() };
+        let asked = |answer: &&mut Answer| answer.label == holding.label && answer.rounds < MAX_ROUNDS;
+        let answer = self.0.get_mut(&peer).and_then(|kept| kept.answers.iter_mut().find(asked));
+        let Some(answer) = answer else { return Vec::new() };
         (answer.sent, answer.rounds) = (now, answer.rounds + 1);
         (0..)
             .zip(&answer.frames)
@@ -60,6 +70,10 @@ impl Answers {
     }
 
     pub fn expire(&mut self, now: Instant) {
-        self.0.retain(|answer| now.saturating_duration_since(answer.sent) < KEEP);
+        self.0.retain(|_, kept| {
+            kept.answers.retain(|answer| now.saturating_duration_since(answer.sent) < KEEP);
+            kept.frames = kept.answers.iter().map(|answer| answer.frames.len()).sum();
+            kept.frames > 0
+        });
     }
 }

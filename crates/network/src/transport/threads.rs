@@ -11,8 +11,9 @@ use parking_lot::{Condvar, Mutex, RwLock};
 use rand::seq::SliceRandom;
 use tessel_protocol::{Chain, ValidatorId};
 
-use super::outbox::Outbox;
-use super::{Counters, Datagram, Delivery, Intake, MAX_DATAGRAM_BYTES, Priority, Seals, Wire, socket};
+use super::sending::Sending;
+use super::{Counters, Datagram, Delivery, Intake, MAX_DATAGRAM_BYTES, Priority, Purpose, Seals};
+use super::{Wire, socket};
 use crate::NetworkSecret;
 
 /// How soon an idle thread notices that it should stop.
@@ -37,7 +38,7 @@ struct Shared {
     seals: Arc<Seals>,
     counters: Arc<Counters>,
     addresses: RwLock<Vec<Option<SocketAddr>>>,
-    outbox: Mutex<Outbox>,
+    outbox: Mutex<Sending>,
     queued: Condvar,
     intake: Mutex<Intake>,
     stopping: AtomicBool,
@@ -58,7 +59,7 @@ impl Transport {
         let seals = Arc::new(Seals::new(chain, me, secret, clock_us));
         let shared = Arc::new(Shared {
             addresses: RwLock::new(vec![None; chain.size()]),
-            outbox: Mutex::new(Outbox::new(chain.size(), mbit_s, Instant::now())),
+            outbox: Mutex::new(Sending::new(chain.size(), mbit_s, Instant::now())),
             queued: Condvar::new(),
             intake: Mutex::new(Intake::new(Arc::clone(&seals), Arc::clone(&counters), Instant::now())),
             stopping: AtomicBool::new(false),
@@ -80,20 +81,11 @@ impl Transport {
         }
     }
 
-    /// Queues a message, or drops it if too much is waiting.
-    pub fn send(&self, to: Vec<ValidatorId>, priority: Priority, message: Bytes) {
-        self.queue(to, |outbox, to| outbox.push(to, priority, message));
-    }
-
-    /// Like [`Self::send`] for a shard, but it leaves evenly `over` so long, if the pace allows.
-    pub fn spread(&self, to: Vec<ValidatorId>, message: Bytes, over: Duration) {
-        self.queue(to, |outbox, to| outbox.spread(to, message, over, Instant::now()));
-    }
-
-    fn queue(&self, mut to: Vec<ValidatorId>, push: impl FnOnce(&mut Outbox, Vec<ValidatorId>) -> bool) {
+    /// Queues a message, or drops it if too much is waiting or its asker has had its ration.
+    pub fn send(&self, mut to: Vec<ValidatorId>, priority: Priority, purpose: Purpose, message: Bytes) {
         // In a fixed order the same peers would always hear last, and from everyone at once.
         to.shuffle(&mut rand::rng());
-        let queued = push(&mut self.shared.outbox.lock(), to);
+        let queued = self.shared.outbox.lock().push(to, priority, purpose, message, Instant::now());
         self.shared.counters.unsent_messages.add((!queued).into());
         self.shared.queued.notify_one();
     }
@@ -167,7 +159,7 @@ impl Shared {
             drop(intake);
             if !notices.is_empty() || !holdings.is_empty() {
                 let mut outbox = self.outbox.lock();
-                notices.into_iter().for_each(|(to, frame)| outbox.push_frame(to, frame));
+                notices.into_iter().for_each(|(to, frame)| outbox.push_notice(to, frame, now));
                 holdings.iter().for_each(|(peer, holding)| outbox.complete(*peer, holding, now));
                 self.queued.notify_one();
             }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use tessel_protocol::Time;
+use tessel_protocol::{Time, ValidatorId};
 use tessel_replica::{Input, Machine, Message, Output};
 
 use super::disk::Disk;
@@ -73,21 +73,22 @@ impl Core {
 
     fn step(&mut self, input: Input) -> Result<()> {
         let (now, mut outputs) = ((self.clock)(), Vec::new());
+        let heard = input.sender();
         let handled = self.machine.handle(now, input, &mut outputs);
         // Traced first, so that a kill cannot leave a vote at a peer that the trace knows nothing of.
         self.trace.record(now, &outputs);
         handled?;
-        outputs.into_iter().for_each(|output| self.carry_out(now, output));
+        outputs.into_iter().for_each(|output| self.carry_out(now, heard, output));
         if self.status_due <= Instant::now() {
             self.publish_status();
         }
         Ok(())
     }
 
-    fn carry_out(&mut self, now: Time, output: Output) {
+    fn carry_out(&mut self, now: Time, heard: Option<ValidatorId>, output: Output) {
         match output {
             Output::Send { to, message } => match &self.link {
-                Link::Peers(peers) => peers.send(to, &message),
+                Link::Peers(peers) => peers.send(to, &message, heard),
                 Link::Upstreams(upstreams) => upstreams.send(to, &message),
             },
             Output::Work(job) => {

@@ -66,13 +66,13 @@ impl Peers {
         Ok(Self { transport, chain: Arc::clone(chain), others })
     }
 
-    /// A request for history is a few bytes, and its answer megabytes from the disk.
     pub fn heeds(&self, from: ValidatorId, message: &Message) -> bool {
-        !matches!(message, Message::Ask(Request::Chain(_) | Request::Chunk { .. } | Request::Bodies(_)))
-            || self.transport.may_answer(from)
+        message.is_heeded(|| self.transport.may_answer(from))
     }
 
-    pub fn send(&self, to: Recipients, message: &Message) {
+    /// `heard` is the peer whose message the replica was handling, if any.
+    pub fn send(&self, to: Recipients, message: &Message, heard: Option<ValidatorId>) {
+        let purpose = message.purpose(&self.chain, &to, heard);
         let to = match to {
             Recipients::Everyone => self.others.clone(),
             Recipients::One(peer) => vec![peer],
@@ -83,11 +83,7 @@ impl Peers {
         {
             self.transport.invite(*peer);
         }
-        let bytes = encode(message).into();
-        match message.spread_ms(&self.chain) {
-            ms if ms > 0 && to.len() > 1 => self.transport.spread(to, bytes, Duration::from_millis(ms)),
-            _ => self.transport.send(to, message.priority(), bytes),
-        }
+        self.transport.send(to, message.priority(), purpose, encode(message).into());
     }
 }
 

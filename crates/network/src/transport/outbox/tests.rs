@@ -1,19 +1,43 @@
+use bytes::Bytes;
+
+use super::lane::{MAX_LANE_BYTES, RESERVED_BYTES};
 use super::*;
+use crate::transport::{Datagrams, cut, datagrams};
 
 fn peers(numbers: std::ops::Range<u16>) -> Vec<ValidatorId> {
     numbers.map(ValidatorId).collect()
 }
 
-fn message(bytes: usize) -> Bytes {
-    vec![7; bytes].into()
+impl Parcel for Datagrams {
+    type Frame = usize;
+
+    fn bytes(&self) -> usize {
+        Datagrams::bytes(self)
+    }
+
+    fn cut(self) -> Vec<usize> {
+        vec![self.frame_bytes; self.total]
+    }
+
+    fn frame_bytes(frame: &usize) -> usize {
+        *frame
+    }
+}
+
+fn message(bytes: usize) -> Datagrams {
+    datagrams(bytes).unwrap()
+}
+
+fn relay(proposer: u16, over: Duration) -> Purpose {
+    Purpose::Relay { proposer: ValidatorId(proposer), over }
 }
 
 /// Everything that waits, with the time at which it left.
-fn drain(outbox: &mut Outbox, start: Instant) -> Vec<(Duration, u16)> {
+fn drain(outbox: &mut Outbox<Datagrams>, start: Instant) -> Vec<(Duration, u16)> {
     let (mut now, mut sent) = (start, Vec::new());
     while let Some(pause) = outbox.pause(now) {
         now += pause;
-        sent.extend(std::iter::from_fn(|| outbox.pop(now)).map(|(to, _)| (now - start, to.0)));
+        sent.extend(std::iter::from_fn(|| outbox.pop(now)).map(|left| (now - start, left.to.0)));
     }
     sent
 }
@@ -22,10 +46,10 @@ fn drain(outbox: &mut Outbox, start: Instant) -> Vec<(Duration, u16)> {
 fn an_urgent_message_overtakes_all_that_waits() {
     let now = Instant::now();
     let mut outbox = Outbox::new(16, 200, now);
-    outbox.push(peers(1..2), Priority::Bulk, message(100));
-    outbox.push(peers(2..4), Priority::Block, message(100));
-    assert_eq!(outbox.pop(now).unwrap().0, ValidatorId(2));
-    outbox.push(peers(4..5), Priority::Urgent, message(100));
+    outbox.push(peers(1..2), Priority::Bulk, Purpose::Answer, message(100), now);
+    outbox.push(peers(2..4), Priority::Block, Purpose::Own, message(100), now);
+    assert_eq!(outbox.pop(now).unwrap().to, ValidatorId(2));
+    outbox.push(peers(4..5), Priority::Urgent, Purpose::Own, message(100), now);
     assert_eq!(drain(&mut outbox, now).iter().map(|sent| sent.1).collect::<Vec<_>>(), [4, 3, 1]);
 }
 
@@ -33,7 +57,7 @@ fn an_urgent_message_overtakes_all_that_waits() {
 fn shards_leave_at_the_pace() {
     let now = Instant::now();
     let mut outbox = Outbox::new(1_200, 120, now);
-    outbox.push(peers(0..1_200), Priority::Block, message(1_417));
+    outbox.push(peers(0..1_200), Priority::Block, Purpose::Own, message(1_417), now);
     let sent = drain(&mut outbox, now);
     assert_eq!(sent.len(), 1_200);
     assert!((110..125).contains(&sent[1_199].0.as_millis()), "1,200 packets of 12,000 bits take 120 ms");
@@ -43,9 +67,9 @@ fn shards_leave_at_the_pace() {
 fn a_greedy_peer_delays_neither_a_broadcast_nor_another_peer() {
     let now = Instant::now();
     let mut outbox = Outbox::new(16, 200, now);
-    outbox.push(peers(1..2), Priority::Block, message(2_000_000));
-    outbox.push(peers(2..3), Priority::Block, message(100));
-    outbox.push(peers(3..13), Priority::Block, message(100));
+    outbox.push(peers(1..2), Priority::Block, Purpose::Own, message(2_000_000), now);
+    outbox.push(peers(2..3), Priority::Block, Purpose::Own, message(100), now);
+    outbox.push(peers(3..13), Priority::Block, Purpose::Own, message(100), now);
     let last_of_others = drain(&mut outbox, now).iter().rposition(|sent| sent.1 != 1).unwrap();
     assert!(last_of_others < 21);
 }
@@ -57,15 +81,14 @@ fn a_full_lane_refuses_more_but_keeps_room_for_everyone() {
     let mut accepted = 0;
     for bytes in [2_000_000, 1_000] {
         for peer in 0..399 {
-            while outbox.push(peers(peer..peer + 1), Priority::Block, message(bytes)) {
+            while outbox.push(peers(peer..peer + 1), Priority::Block, Purpose::Own, message(bytes), now) {
                 accepted += bytes;
             }
         }
     }
     assert!(accepted <= MAX_LANE_BYTES + RESERVED_BYTES);
-    assert!(outbox.push(peers(500..501), Priority::Block, message(1_400)));
-    assert!(outbox.push(peers(0..1_200), Priority::Block, message(1_400)));
-    assert!(!outbox.push(peers(500..501), Priority::Bulk, message(MAX_MESSAGE_BYTES + 1)));
+    assert!(outbox.push(peers(500..501), Priority::Block, Purpose::Own, message(1_400), now));
+    assert!(outbox.push(peers(0..1_200), Priority::Block, Purpose::Own, message(1_400), now));
 }
 
 #[test]
@@ -73,7 +96,7 @@ fn a_peer_that_asks_for_history_without_end_is_rationed() {
     let (start, greedy) = (Instant::now(), ValidatorId(1));
     let (mut outbox, mut now, mut answers) = (Outbox::new(16, 200, start), start, 0);
     while outbox.may_answer(greedy, now) {
-        outbox.push(vec![greedy], Priority::Bulk, message(3_000_000));
+        outbox.push(vec![greedy], Priority::Bulk, Purpose::Answer, message(3_000_000), now);
         assert!(!outbox.may_answer(greedy, now) && outbox.may_answer(ValidatorId(2), now));
         now += drain(&mut outbox, now).last().unwrap().0;
         answers += 1;
@@ -87,7 +110,13 @@ fn a_spread_broadcast_leaves_evenly_and_reaches_everyone_once() {
     for validators in [2, 15, 1_200] {
         let now = Instant::now();
         let mut outbox = Outbox::new(1_200, 200, now);
-        outbox.spread(peers(0..validators), message(1_417), Duration::from_millis(600), now);
+        outbox.push(
+            peers(0..validators),
+            Priority::Block,
+            relay(0, Duration::from_millis(600)),
+            message(1_417),
+            now,
+        );
         let sent = drain(&mut outbox, now);
         assert!(sent.iter().map(|sent| sent.1).eq(0..validators));
         for (left, peer) in sent {
@@ -101,10 +130,10 @@ fn a_spread_broadcast_leaves_evenly_and_reaches_everyone_once() {
 fn nothing_waits_for_a_spread_broadcast() {
     let now = Instant::now();
     let mut outbox = Outbox::new(1_200, 200, now);
-    outbox.spread(peers(0..600), message(1_417), Duration::from_secs(1), now);
-    outbox.push(peers(600..1_000), Priority::Block, message(1_417));
-    outbox.push(peers(1_000..1_001), Priority::Block, message(1_417));
-    outbox.push(peers(1_001..1_002), Priority::Bulk, message(1_417));
+    outbox.push(peers(0..600), Priority::Block, relay(0, Duration::from_secs(1)), message(1_417), now);
+    outbox.push(peers(600..1_000), Priority::Block, Purpose::Own, message(1_417), now);
+    outbox.push(peers(1_000..1_001), Priority::Block, Purpose::Own, message(1_417), now);
+    outbox.push(peers(1_001..1_002), Priority::Bulk, Purpose::Answer, message(1_417), now);
     let last_of_others = drain(&mut outbox, now).into_iter().rfind(|sent| sent.1 >= 600).unwrap();
     assert!(last_of_others.0.as_millis() < 30, "400 packets of 12,000 bits take 24 ms");
 }
@@ -114,9 +143,112 @@ fn a_spread_broadcast_keeps_to_the_pace_and_is_not_lost_among_too_many() {
     let now = Instant::now();
     let mut outbox = Outbox::new(1_200, 120, now);
     for _ in 0..200 {
-        assert!(outbox.spread(peers(0..250), message(1_417), Duration::from_secs(1), now));
+        assert!(outbox.push(
+            peers(0..250),
+            Priority::Block,
+            relay(0, Duration::from_secs(1)),
+            message(1_417),
+            now
+        ));
     }
     let sent = drain(&mut outbox, now);
     assert_eq!(sent.len(), 50_000);
     assert!(sent[49_999].0.as_millis() > 4_900, "50,000 packets of 12,000 bits take 5 s");
+}
+
+#[test]
+fn a_message_is_weighed_by_the_frames_that_it_is_cut_into() {
+    for bytes in [0, 1_417, 1_418, 5_000, 100_001] {
+        let frames: Vec<_> = cut(Priority::Bulk, &vec![7; bytes]).iter().map(Bytes::len).collect();
+        assert_eq!(message(bytes).cut(), frames);
+    }
+}
+
+/// Peers 0 to `askers` each have an answer queued every millisecond for two seconds. After one, the
+/// node `acts`. Returns when each frame left since then, and for whom.
+fn amid_answers(
+    validators: usize,
+    askers: u16,
+    priority: Priority,
+    bytes: usize,
+    acts: impl Fn(&mut Outbox<Datagrams>, Instant),
+) -> Vec<(u64, u16)> {
+    let start = Instant::now();
+    let (mut outbox, mut sent) = (Outbox::new(validators, 200, start), Vec::new());
+    for ms in 0..2_000 {
+        let now = start + Duration::from_millis(ms);
+        for asker in 0..askers {
+            outbox.push(peers(asker..asker + 1), priority, Purpose::Answer, message(bytes), now);
+        }
+        if ms == 1_000 {
+            acts(&mut outbox, now);
+        }
+        let left = std::iter::from_fn(|| outbox.pop(now));
+        sent.extend(left.filter(|_| ms >= 1_000).map(|left| (ms - 1_000, left.to.0)));
+    }
+    sent
+}
+
+/// Finding 9 of the first audits.
+#[test]
+fn no_flood_of_answers_delays_or_displaces_a_proposers_shards() {
+    let hand_out = |outbox: &mut Outbox<_>, now| {
+        for relay in (400..1_200).cycle().take(3_200) {
+            assert!(outbox.push(peers(relay..relay + 1), Priority::Block, Purpose::Own, message(1_417), now));
+        }
+    };
+    let undisturbed = amid_answers(1_200, 0, Priority::Urgent, 0, hand_out);
+    assert_eq!(undisturbed.len(), 3_200);
+    for priority in [Priority::Urgent, Priority::Block, Priority::Bulk] {
+        for bytes in [1_000, 5_000, 2_000_000] {
+            let mut sent = amid_answers(1_200, 399, priority, bytes, hand_out);
+            sent.retain(|sent| sent.1 >= 400);
+            assert!(sent == undisturbed, "{} left amid answers of {bytes} at {priority:?}", sent.len());
+        }
+    }
+}
+
+#[test]
+fn a_flood_of_answers_leaves_room_for_a_reply_to_another_peer() {
+    let reply = |outbox: &mut Outbox<_>, now| {
+        assert!(outbox.push(peers(500..501), Priority::Urgent, Purpose::Answer, message(600), now));
+    };
+    let sent = amid_answers(1_200, 399, Priority::Urgent, 5_000, reply);
+    assert!(sent.iter().any(|&(ms, to)| to == 500 && ms <= 50), "399 packets of 12,000 bits take 48 ms");
+}
+
+#[test]
+fn a_peer_that_asks_for_replies_without_end_is_rationed() {
+    let frames = amid_answers(1_200, 1, Priority::Urgent, 999, |_, _| {}).len();
+    assert!((22..=23).contains(&frames), "{frames} kB in a second");
+}
+
+#[test]
+fn shards_leave_while_the_urgent_lane_is_out_of_pace() {
+    let now = Instant::now();
+    let mut outbox = Outbox::new(1_200, 200, now);
+    outbox.push(peers(1..1_200), Priority::Urgent, Purpose::Own, message(10_000), now);
+    outbox.push(peers(0..1), Priority::Block, Purpose::Own, message(1_417), now);
+    assert!(std::iter::from_fn(|| outbox.pop(now)).any(|left| left.to == ValidatorId(0)));
+}
+
+#[test]
+fn a_hostile_stewards_shards_take_only_its_share_from_the_leaders() {
+    let now = Instant::now();
+    let mut outbox = Outbox::new(16, 200, now);
+    for _ in 0..300 {
+        outbox.push(peers(0..8), Priority::Block, relay(1, Duration::ZERO), message(1_417), now);
+    }
+    outbox.push(peers(8..16), Priority::Block, relay(2, Duration::ZERO), message(1_417), now);
+    assert!(drain(&mut outbox, now).iter().rposition(|sent| sent.1 >= 8).unwrap() < 16);
+}
+
+#[test]
+fn requests_that_find_nothing_are_rationed_too() {
+    let (now, greedy) = (Instant::now(), ValidatorId(1));
+    let mut outbox = Outbox::<Datagrams>::new(16, 200, now);
+    assert_eq!((0..1_000).filter(|_| outbox.may_answer(greedy, now)).count(), 201);
+    assert!(outbox.may_answer(ValidatorId(2), now));
+    let later = now + Duration::from_secs(1);
+    assert_eq!((0..1_000).filter(|_| outbox.may_answer(greedy, later)).count(), 50);
 }

@@ -1,0 +1,168 @@
+//! Messages that share one pace, and take turns.
+//!
+//! Broadcasts have every other turn, and messages to one peer have the rest. The first take turns by
+//! whose block they relay, and the second by recipient. So a peer that is sent a lot, or a hostile
+//! proposer whose shards are relayed, takes no more than its share from anyone else.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound::{Excluded, Unbounded};
+use std::time::{Duration, Instant};
+
+use tessel_protocol::ValidatorId;
+
+use super::{Departure, Parcel};
+use crate::transport::{Budget, PACKET_OVERHEAD_BYTES};
+
+pub const MAX_LANE_BYTES: usize = 24 << 20;
+const MAX_FLOW_BYTES: usize = 12 << 20;
+/// Shared out evenly, as what may wait for each peer even when its lane is full.
+pub const RESERVED_BYTES: usize = 24 << 20;
+/// Roughly what a message takes in a queue besides its content.
+const ENTRY_BYTES: usize = 128;
+/// How far ahead of its pace a lane may run.
+pub const BURST: Duration = Duration::from_millis(4);
+
+pub struct Entry<P: Parcel> {
+    /// Until its turn comes. Then it is cut into `frames`.
+    parcel: Option<P>,
+    frames: Vec<P::Frame>,
+    to: Vec<ValidatorId>,
+    sent: usize,
+    weight: usize,
+}
+
+impl<P: Parcel> Entry<P> {
+    pub fn new(to: Vec<ValidatorId>, parcel: P) -> Self {
+        let bytes = parcel.bytes();
+        let entry = Self::sharing(to, parcel);
+        Self { weight: entry.weight + bytes, ..entry }
+    }
+
+    /// An entry whose content is counted with a later one.
+    pub fn sharing(to: Vec<ValidatorId>, parcel: P) -> Self {
+        let weight = ENTRY_BYTES + size_of_val(&to[..]);
+        Self { parcel: Some(parcel), frames: Vec::new(), to, sent: 0, weight }
+    }
+}
+
+struct Flow<P: Parcel> {
+    entries: VecDeque<Entry<P>>,
+    bytes: usize,
+}
+
+/// The peer that a flow is charged to. The node's own broadcasts are charged to nobody.
+type Account = Option<ValidatorId>;
+
+/// Flows that each send one frame in turn. None of them is empty.
+struct Turns<P: Parcel> {
+    flows: BTreeMap<Account, Flow<P>>,
+    last: Account,
+    bytes: usize,
+}
+
+impl<P: Parcel> Turns<P> {
+    fn new() -> Self {
+        Self { flows: BTreeMap::new(), last: None, bytes: 0 }
+    }
+
+    fn waiting(&self, account: Account) -> usize {
+        self.flows.get(&account).map_or(0, |flow| flow.bytes)
+    }
+
+    fn join(&mut self, account: Account, entry: Entry<P>) {
+        let flow = self.flows.entry(account).or_insert_with(|| Flow { entries: VecDeque::new(), bytes: 0 });
+        flow.bytes += entry.weight;
+        self.bytes += entry.weight;
+        flow.entries.push_back(entry);
+    }
+
+    fn pop(&mut self) -> Option<Departure<P::Frame>> {
+        let (&account, flow) = match self.flows.range_mut((Excluded(self.last), Unbounded)).next() {
+            Some(next) => next,
+            None => self.flows.iter_mut().next()?,
+        };
+        self.last = account;
+        let entry = flow.entries.front_mut()?;
+        if let Some(parcel) = entry.parcel.take() {
+            entry.frames = parcel.cut();
+        }
+        // Each frame goes to everyone before the next goes to anyone, so no peer gets a burst.
+        let (to, frame) = (entry.to[entry.sent % entry.to.len()], &entry.frames[entry.sent / entry.to.len()]);
+        let mut departure = Departure { to, frame: frame.clone(), answer: Vec::new() };
+        entry.sent += 1;
+        if entry.sent == entry.to.len() * entry.frames.len() {
+            flow.bytes -= entry.weight;
+            self.bytes -= entry.weight;
+            departure.answer = flow.entries.pop_front()?.frames;
+            if flow.entries.is_empty() {
+                self.flows.remove(&account);
+            }
+        }
+        Some(departure)
+    }
+}
+
+pub struct Lane<P: Parcel> {
+    mbit_s: u64,
+    pace: Budget,
+    reserved_bytes: usize,
+    to_one: Turns<P>,
+    to_many: Turns<P>,
+    many_went_last: bool,
+}
+
+impl<P: Parcel> Lane<P> {
+    pub fn new(validators: usize, mbit_s: u64, now: Instant) -> Self {
+        Self {
+            mbit_s: mbit_s.max(1),
+            pace: Budget::new(BURST, now),
+            reserved_bytes: (RESERVED_BYTES / validators).min(MAX_FLOW_BYTES),
+            to_one: Turns::new(),
+            to_many: Turns::new(),
+            many_went_last: false,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.to_one.flows.is_empty() && self.to_many.flows.is_empty()
+    }
+
+    /// The bytes that wait for this peer alone.
+    pub fn waiting_for(&self, peer: ValidatorId) -> usize {
+        self.to_one.waiting(Some(peer))
+    }
+
+    /// Queues an entry, which may be relayed for a `proposer`. Says whether there was room.
+    pub fn push(&mut self, proposer: Option<ValidatorId>, entry: Entry<P>) -> bool {
+        let crowded = self.to_one.bytes + self.to_many.bytes + entry.weight > MAX_LANE_BYTES;
+        let (turns, account) = match (&entry.to[..], proposer) {
+            ([], _) => return true,
+            ([peer], None) => (&mut self.to_one, Some(*peer)),
+            _ => (&mut self.to_many, proposer),
+        };
+        let limit = if crowded && account.is_some() { self.reserved_bytes } else { MAX_FLOW_BYTES };
+        let fits = turns.waiting(account) + entry.weight <= limit;
+        if fits {
+            turns.join(account, entry);
+        }
+        fits
+    }
+
+    /// The next frame, if the pace allows one. The last of a message comes with all its frames.
+    pub fn pop(&mut self, now: Instant) -> Option<Departure<P::Frame>> {
+        if self.is_empty() || self.pace.is_spent(now) {
+            return None;
+        }
+        self.many_went_last =
+            !self.to_many.flows.is_empty() && (!self.many_went_last || self.to_one.flows.is_empty());
+        let departure = if self.many_went_last { self.to_many.pop() } else { self.to_one.pop() }?;
+        let bits = 8 * (P::frame_bytes(&departure.frame) + PACKET_OVERHEAD_BYTES) as u64;
+        self.pace.spend(Duration::from_nanos(1_000 * bits / self.mbit_s), now);
+        Some(departure)
+    }
+
+    /// How long until the pace allows the next frame. `None` if there is none.
+    pub fn wait(&self, now: Instant) -> Option<Duration> {
+        (!self.is_empty()).then(|| self.pace.wait(now))
+    }
+}

@@ -1,0 +1,47 @@
+//! What a host must know of a message to put it in the right queue. Both hosts, the node and the
+//! simulator, ask here.
+
+use std::time::Duration;
+
+use tessel_network::shards;
+use tessel_network::transport::Purpose;
+use tessel_protocol::{Chain, ValidatorId};
+
+use crate::{Input, Message, Recipients, Request};
+
+impl Input {
+    /// The peer that this came from, if it is a message.
+    pub fn sender(&self) -> Option<ValidatorId> {
+        match self {
+            Self::Message { from, .. } => Some(*from),
+            _ => None,
+        }
+    }
+}
+
+impl Message {
+    /// Why this is sent `to` these peers. `heard` is the peer whose message the replica was handling, if any.
+    pub fn purpose(&self, chain: &Chain, to: &Recipients, heard: Option<ValidatorId>) -> Purpose {
+        match (self, to) {
+            (Self::Transfers { .. }, _) => Purpose::Own,
+            // A proposer hands out shards, and a node asks for what it lacks, without being prompted.
+            (Self::Shard(_) | Self::Ask(_), Recipients::One(peer)) if heard != Some(*peer) => Purpose::Own,
+            (_, Recipients::One(_)) => Purpose::Answer,
+            (Self::Shard(shard), _) => {
+                let over = Duration::from_millis(chain.scaled(shards::spread_ms(&shard.part)));
+                Purpose::Relay { proposer: shard.proposer, over }
+            }
+            _ => Purpose::Own,
+        }
+    }
+
+    /// Whether the replica should see this. A request of a few bytes can take megabytes from the
+    /// disk, so one that is not answered from memory is dropped unless the outbox `may_answer` its sender.
+    pub fn is_heeded(&self, may_answer: impl FnOnce() -> bool) -> bool {
+        match self {
+            Self::Ask(Request::Standing { .. } | Request::Proposal { .. } | Request::Shards { .. }) => true,
+            Self::Ask(_) => may_answer(),
+            _ => true,
+        }
+    }
+}
