@@ -75,3 +75,13 @@ It found no server error. It found the description too generous in three ways th
 checksum, `7.0` is not taken for `7`, and `/v1/sync` takes Borsh. And the stream of transfers answers 200 before it has read a bad
 line. `crates/node/tests/schemathesis/` makes those allowances, and counts a 413 as a refusal. It also hung on the feed's stream, which is why that takes
 `wait_ms`.
+
+## After the first audits
+
+- **The tip and the status are one value.** The core used to publish a block and then, at the end of its step, the status, and
+  `/v1/status` patched itself from the tip. That missed a snapshot's tip, and no test took up a snapshot. Patching that case too
+  would have kept the race for the next reader, so the core now publishes both at once, before any receipt of that step.
+- **An abandoned block hid a receipt.** The index of transfers also names blocks that were never final. If a snapshot had skipped such a
+  height, the lookup stopped there with `history_unavailable`, though a later block that the node held had paid the transfer.
+- **A proof could leave after a halt,** if its request was already waiting for a reader. Every proof now checks again when it is made.
+- **The simulator had its own rule for a failed transfer,** and a kinder one: it looked up whatever the pool dropped. Both now run `History`.

@@ -122,3 +122,13 @@ Not yet read by anyone else.
 | The checker expects a block to burn its receipts' fees, not 1 for each transfer | No, the rule changed | The same for transfers with receipts. One with no receipt may have burned the least fee or both fees |
 | Transfers to new wallets add the opening fee in the vectors, the fuzzer's sample, the API's `live` test, the SDK's tests and the independent check. The founders' test pays 489 and fees of 11, not 499 and 1 | No, the rule changed | Yes. The ledger's older tests run with an opening fee of 0, and the forks' histories with no fees, as they did |
 | The genesis version that must be refused is 1, not 2 | No, the format changed | Yes |
+
+## When the simulator took the API's rule
+
+Not yet read by anyone but its author.
+
+| Change | Why |
+|---|---|
+| `not_lost` no longer counts a block as having room if its body is 433 to 512 bytes and it was final over half a slot late | That is a small block of L2 with no room for one more. `inclusion` gives no such excuse, and a new test pins both bounds |
+| The simulator passes on what the pool says of a dropped transfer, and no longer looks it up again | The API does so. The second look could have hidden a wrong answer |
+| The API's stage publishes each output with its status | The core does so now. No expectation changed |

@@ -26,3 +26,8 @@ blocks hash alike share one load, and each still starts its own replica.
 A full block excuses only the time since the last honest one, so that one full block cannot excuse a long capture.
 A first version timed expiry by the true clock alone, and blamed a chain whose clocks were an hour ahead for transfers that it
 had rightly expired.
+
+**The lost transfer of `bouncing.json`, seed 1, was the checker's mistake.** On those links the chain is mostly stalled, and L2 then
+allows only small blocks, of seven transfers. Five of the seven honest blocks that left row 432 out were such blocks, and full, but the
+checker took any body under 1.5 MB to have room. Its node held the row throughout: mend the links, and all 600 are paid.
+The first guess was that forwarded transfers missed a proposer who was not the expected one.

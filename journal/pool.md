@@ -38,3 +38,10 @@ its id twice, and the half-empty nodes of the trees. A backlog from fewer sender
 
 **Left open.** A fee buys no priority. And someone with one funded wallet can keep three quarters of one node's client room
 full for nothing, by sending gapped transfers again when they are given back. That node then takes only runnable transfers.
+
+## Invariants
+
+`Pool::check` runs after every step of the simulator: the counts, and 32 transfers singly, so that its cost does not grow with the load.
+The pool's own tests call it too, and there it found that a client's payable transfer was no longer forwarded, after four blocks, if
+a rival had come first. That rival may be a peer's, which nobody need forward. Earlier tests had rivals only from clients, of
+which one is enough. Whatever the final state can pay is now renewed.

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
+use tessel_client::Outcome;
 use tessel_protocol::{Checkpoint, Evidence, Header, Height, Slot, StateSummary, Time, Transfer};
 use tessel_protocol::{ValidatorId, Vote};
 
@@ -159,6 +160,26 @@ pub enum Reply {
     /// A claim of finality whose receipt did not verify, or was for another transfer.
     FalseReceipt,
     Refused(Reason),
+}
+
+impl From<Outcome> for Reply {
+    /// A receipt must have been verified.
+    fn from(outcome: Outcome) -> Self {
+        match outcome {
+            Outcome::Pending => Self::Pending,
+            Outcome::Finalized { receipt } => {
+                Self::Receipt { block: receipt.finality.header.checkpoint(), index: receipt.index }
+            }
+            Outcome::Expired => Self::Refused(Reason::Expired),
+            Outcome::Refused(problem) => Self::Refused(match &*problem.code {
+                "insufficient_funds" => Reason::InsufficientFunds,
+                "nonce_used" => Reason::NonceUsed,
+                "expired" => Reason::Expired,
+                code if problem.retry || code == "halted" => Reason::Passing,
+                _ => Reason::Invalid,
+            }),
+        }
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Serialize)]

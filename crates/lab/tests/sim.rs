@@ -214,3 +214,17 @@ fn every_row_of_the_recovery_table_recovers() {
         assert!(trial.recovery_ms <= limit_ms, "{row} took {} ms", trial.recovery_ms);
     });
 }
+
+/// On these links the chain is mostly stalled, so its blocks are small and transfers queue for them.
+#[test]
+fn transfers_that_wait_behind_full_small_blocks_are_paid_once_the_links_mend() {
+    let file = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../spec/replay/bouncing.json");
+    let mut scenario = Scenario::read(&file).unwrap();
+    let funds = Funds::new(scenario.funded_wallets()).unwrap();
+    assert_eq!(sim::run(&scenario, 1, &funds, None).unwrap().check().violations, []);
+
+    let mend = serde_json::json!({"at_s": scenario.end_ms() / 1000, "do": "delay"});
+    scenario.faults.push(serde_json::from_value(mend).unwrap());
+    let run = sim::run(&scenario, 1, &funds, None).unwrap();
+    assert!(run.check().fates.iter().all(|fate| fate.receipt.is_some()));
+}

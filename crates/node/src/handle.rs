@@ -1,6 +1,6 @@
 //! What passes between the core thread and the HTTP API.
 //!
-//! The core never waits for the API. It swaps in the latest status, state and evidence, and puts
+//! The core never waits for the API. It swaps in the latest status and state as one value, and puts
 //! news on bounded channels that drop the oldest when the API falls behind. In the other direction
 //! goes one thing only: transfers whose signatures have been checked.
 
@@ -55,6 +55,24 @@ impl Tip {
         let (height, slot) = header.map(|header| (header.height, header.slot)).unwrap_or_default();
         Self { height, slot, state, block: None }
     }
+
+    /// The tip that an output moves to, if it moves it.
+    pub fn after(output: &Output) -> Option<Self> {
+        match output {
+            Output::Finalized(block) => {
+                let tip = Self::at(Some(&block.proof.header), block.state.clone());
+                Some(Self { block: Some(Arc::clone(block)), ..tip })
+            }
+            Output::Skipped { header, state } => Some(Self::at(Some(header), state.clone())),
+            _ => None,
+        }
+    }
+}
+
+/// The core after one of its steps. Apart, a status could be older than a balance already given.
+struct View {
+    tip: Arc<Tip>,
+    status: Arc<Status>,
 }
 
 /// News about transfers, in the order in which it happened.
@@ -73,8 +91,7 @@ struct Shared {
     submit: Box<dyn Fn(Input) -> bool + Send + Sync>,
     clock: Box<dyn Fn() -> Time + Send + Sync>,
     counters: Box<dyn Fn() -> Vec<Counter> + Send + Sync>,
-    tip: ArcSwap<Tip>,
-    status: ArcSwap<Status>,
+    view: ArcSwap<View>,
     evidence: ArcSwapOption<Evidence>,
     halted: AtomicBool,
     notices: broadcast::Sender<Notice>,
@@ -90,9 +107,8 @@ pub fn connect(wiring: Wiring) -> (Publisher, Handle) {
         submit,
         clock,
         counters,
-        tip: ArcSwap::from_pointee(tip),
         halted: AtomicBool::new(matches!(status.phase, Phase::Halted)),
-        status: ArcSwap::from_pointee(status),
+        view: ArcSwap::from_pointee(View { tip: tip.into(), status: status.into() }),
         evidence: ArcSwapOption::empty(),
         notices: broadcast::Sender::new(NOTICES),
         events: broadcast::Sender::new(EVENTS),
@@ -104,38 +120,30 @@ pub fn connect(wiring: Wiring) -> (Publisher, Handle) {
 pub struct Publisher(Arc<Shared>);
 
 impl Publisher {
-    /// Passes on whatever in `output` concerns clients. Call it for every output, in order.
-    pub fn output(&self, now: Time, output: Output) {
-        match output {
-            Output::Admitted { ticket, results } => self.notify(Notice::Admitted { ticket, results }),
-            Output::Finalized(block) => {
-                let tip = Tip::at(Some(&block.proof.header), block.state.clone());
-                self.0.tip.store(Arc::new(Tip { block: Some(Arc::clone(&block)), ..tip }));
-                self.notify(Notice::Finalized(block));
-            }
-            Output::Skipped { header, state } => {
-                self.0.tip.store(Arc::new(Tip::at(Some(&header), state)));
-                self.notify(Notice::Skipped(header.height));
-            }
-            Output::Failed(failures) => self.notify(Notice::Failed(failures)),
-            Output::Evidence(evidence) => {
-                let fork = evidence.proves_fork(&self.0.chain);
-                self.0.evidence.store(Some(evidence));
-                if fork {
-                    self.halt();
-                }
-            }
-            Output::Event(event) => drop(self.0.events.send((now, event))),
-            Output::Send { .. } | Output::Work(_) | Output::Write(_) => {}
-        }
-    }
-
-    /// Call it after each run of inputs, once their outputs have been passed on.
-    pub fn status(&self, status: Status) {
-        if matches!(status.phase, Phase::Halted) {
+    /// Passes on all that concerns clients in the outputs of one step, with the status after that step.
+    /// A halt is seen first, then the tip and the status together, and only then any receipt.
+    pub fn publish(&self, now: Time, outputs: Vec<Output>, status: Status) {
+        let evidence = outputs.iter().rev().find_map(|output| match output {
+            Output::Evidence(evidence) => Some(evidence),
+            _ => None,
+        });
+        evidence.into_iter().for_each(|evidence| self.0.evidence.store(Some(Arc::clone(evidence))));
+        if status.phase == Phase::Halted || evidence.is_some_and(|it| it.proves_fork(&self.0.chain)) {
             self.halt();
         }
-        self.0.status.store(Arc::new(status));
+        let moved = outputs.iter().rev().find_map(Tip::after);
+        let tip = moved.map_or_else(|| Arc::clone(&self.0.view.load().tip), Arc::new);
+        self.0.view.store(Arc::new(View { tip, status: status.into() }));
+        for output in outputs {
+            match output {
+                Output::Admitted { ticket, results } => self.notify(Notice::Admitted { ticket, results }),
+                Output::Finalized(block) => self.notify(Notice::Finalized(block)),
+                Output::Skipped { header, .. } => self.notify(Notice::Skipped(header.height)),
+                Output::Failed(failures) => self.notify(Notice::Failed(failures)),
+                Output::Event(event) => drop(self.0.events.send((now, event))),
+                Output::Evidence(_) | Output::Send { .. } | Output::Work(_) | Output::Write(_) => {}
+            }
+        }
     }
 
     fn halt(&self) {
@@ -168,12 +176,12 @@ impl Handle {
     }
 
     pub fn status(&self) -> Arc<Status> {
-        self.0.status.load_full()
+        Arc::clone(&self.0.view.load().status)
     }
 
     /// Every block up to this tip is already in the store, unless it was pruned or skipped.
     pub fn tip(&self) -> Arc<Tip> {
-        self.0.tip.load_full()
+        Arc::clone(&self.0.view.load().tip)
     }
 
     pub fn evidence(&self) -> Option<Arc<Evidence>> {

@@ -124,7 +124,7 @@ impl Replica {
             let included = justified.take(2).any(|block| block.transfers.position(&id).is_some());
             if !held
                 && !included
-                && let Ok((_, sender)) = self.pool.check(&signed.transfer)
+                && let Ok((_, sender)) = self.pool.screen(&signed.transfer)
             {
                 self.forwarding.unchecked.push(from, signed.transfer.nonce - sender.nonce, *signed);
             }

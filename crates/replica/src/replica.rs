@@ -358,7 +358,8 @@ impl Machine for Replica {
     }
 
     fn check(&self) -> Result<(), String> {
-        self.blocks.check()
+        self.blocks.check()?;
+        self.pool.check()
     }
 
     fn status(&self) -> Status {

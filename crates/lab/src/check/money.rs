@@ -68,12 +68,9 @@ pub(super) fn check<'a>(
         let detail = || format!("the balances of slot {played} are not what the receipts give");
         findings.violate(Promise::Conservation, detail);
     }
-    // A block that is not valid has been reported as that, and what it holds is anyone's guess.
-    if run.record.executions.iter().all(|execution| execution.flaw.is_none()) {
-        check_fees(chain.fees(), &blocks, &books, findings);
-        if !rest.is_empty() {
-            check_gap(played, rest.iter().map(Contents::unknown).sum(), fates, history, findings);
-        }
+    check_fees(chain.fees(), &blocks, &books, findings);
+    if !rest.is_empty() {
+        check_gap(played, rest.iter().map(Contents::unknown).sum(), fates, history, findings);
     }
     books.gap = rest.first().map(|first| first.block.checkpoint.slot);
     for Receipted { block, fate, .. } in receipted.iter().filter(|it| it.block.slot > played) {

@@ -1,6 +1,7 @@
 //! Asks of each transfer that has no receipt whether it could have been paid.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use tessel_protocol::{Chain, Height, Slot, Time};
 
@@ -15,6 +16,8 @@ use crate::workload::Kind;
 const CHANCES: usize = 5;
 /// A body smaller than this had room.
 pub(super) const ROOMY_BYTES: u32 = 1_500_000;
+/// Unless it is one of L2's small blocks, of at most 512 bytes, and one more of a workload's transfers would not fit.
+const FULL_SMALL_BYTES: RangeInclusive<u32> = 433..=512;
 
 /// Looks for transfers that were next in turn and affordable, and yet were refused or dropped.
 /// If the books have a gap, a rival with the same nonce may have been paid unseen.
@@ -47,13 +50,13 @@ pub(super) fn check(
         }
         let chances = |since: Time, until: Time, seen: Height| {
             let since = chain.slot_at(since).max(changed);
-            let had_room = |(block, at): &&(Block, Time)| {
+            let is_chance = |(block, at): &&(Block, Time)| {
                 (since + 1..=last_valid).contains(&block.checkpoint.slot)
                     && (*at <= until && block.height <= seen)
-                    && block.body_bytes < ROOMY_BYTES
+                    && had_room(chain, block, *at)
                     && run.is_honest(block.proposer)
             };
-            history.blocks.iter().filter(had_room).count()
+            history.blocks.iter().filter(is_chance).count()
         };
         let (answer, what) = match (fate.pending, fate.refusal, fate.refused()) {
             (_, _, Some(Reason::InsufficientFunds)) => continue,
@@ -81,6 +84,12 @@ pub(super) fn check(
             findings.violate(Promise::NotLost, detail);
         }
     }
+}
+
+/// A small block is proposed only when its slot is half over, or the chain is stalled.
+fn had_room(chain: &Chain, block: &Block, final_at: Time) -> bool {
+    let late = final_at > chain.start_of(block.checkpoint.slot) + chain.slot_ms() / 2;
+    block.body_bytes < ROOMY_BYTES && !(late && FULL_SMALL_BYTES.contains(&block.body_bytes))
 }
 
 /// From when a node held a transfer undisturbed. `None` if it did not stay up.

@@ -6,7 +6,7 @@ use tessel_client::{Client, Error, Outcome, Pipeline};
 use tessel_protocol::ValidatorId;
 
 use super::Prepared;
-use crate::record::{Reason, Reply};
+use crate::record::Reply;
 use crate::workload::Kind;
 
 /// Who replied, and what. `None` is a connection that failed.
@@ -30,18 +30,8 @@ pub(super) fn send(node: ValidatorId, link: Option<&(Client, Pipeline)>, item: &
 
 fn reply(outcome: Result<Outcome, Error>) -> Option<Reply> {
     Some(match outcome {
-        Ok(Outcome::Pending) => Reply::Pending,
-        Ok(Outcome::Finalized { receipt }) => {
-            Reply::Receipt { block: receipt.finality.header.checkpoint(), index: receipt.index }
-        }
-        Ok(Outcome::Expired) => Reply::Refused(Reason::Expired),
-        Ok(Outcome::Refused(problem)) | Err(Error::Node(problem)) => Reply::Refused(match &*problem.code {
-            "insufficient_funds" => Reason::InsufficientFunds,
-            "nonce_used" => Reason::NonceUsed,
-            "expired" => Reason::Expired,
-            code if problem.retry || code == "halted" => Reason::Passing,
-            _ => Reason::Invalid,
-        }),
+        Ok(outcome) => outcome.into(),
+        Err(Error::Node(problem)) => Outcome::Refused(problem).into(),
         Err(Error::Proof(_) | Error::Nonsense(_)) => Reply::FalseReceipt,
         Err(_) => return None,
     })

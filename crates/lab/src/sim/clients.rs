@@ -1,14 +1,16 @@
-//! The clients, and the desk at each node that stands in for its HTTP API.
+//! The clients, and the desk at each node that stands in for its HTTP API. What became of a
+//! transfer is decided by the API's own [`History`].
 //!
 //! Clients reach every node at once and without loss. They verify each receipt from the genesis.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::Result;
-use tessel_ledger::{Refusal, State};
-use tessel_protocol::{Chain, FinalityProof, Header, Height, Receipt, Slot, Time, Transfer, TransferId};
-use tessel_protocol::{ValidatorId, Verified};
-use tessel_replica::{FinalBlock, Input, Output};
+use tessel_client::Outcome;
+use tessel_ledger::Refusal;
+use tessel_node::api::{self, History};
+use tessel_node::handle::Tip;
+use tessel_protocol::{Chain, FinalityProof, Receipt, Time, Transfer, TransferId, ValidatorId, Verified};
+use tessel_replica::{Input, Output};
 use tessel_store::Store;
 
 use super::{Happening, Place, Simulation, scheme};
@@ -54,65 +56,16 @@ impl Clients {
 
 /// The last final state of a node, and the rows that wait there for an outcome.
 pub struct Desk {
-    height: Height,
-    slot: Slot,
-    state: State,
+    tip: Tip,
+    history: History,
     /// As in the API, a row hears of no block until the replica has answered its submission.
     submitted: BTreeSet<u32>,
     waiting: BTreeMap<TransferId, Vec<u32>>,
 }
 
-/// What a desk says of a transfer that its pool does not hold.
-enum Finding {
-    Paid(Box<Option<Receipt>>),
-    Refused(Reason),
-}
-
 impl Desk {
-    pub fn new(tip: Option<&Header>, state: State) -> Self {
-        let (height, slot) = tip.map(|tip| (tip.height, tip.slot)).unwrap_or_default();
-        Self { height, slot, state, submitted: BTreeSet::new(), waiting: BTreeMap::new() }
-    }
-
-    fn advance(&mut self, tip: &Header, state: &State) {
-        (self.height, self.slot, self.state) = (tip.height, tip.slot, state.clone());
-    }
-
-    fn judge(&self, store: &Store, transfer: &Transfer, refusal: Refusal) -> Finding {
-        Finding::Refused(match refusal {
-            Refusal::NonceUsed | Refusal::Expired | Refusal::HistoryUnavailable => {
-                return self.look_up(store, transfer).unwrap_or(Finding::Refused(Reason::Passing));
-            }
-            Refusal::InsufficientFunds => Reason::InsufficientFunds,
-            Refusal::WrongChain
-            | Refusal::BadSignature
-            | Refusal::Overflow
-            | Refusal::WeakAddress
-            | Refusal::FeeTooLow { .. } => Reason::Invalid,
-            _ => Reason::Passing,
-        })
-    }
-
-    /// As in the API: a transfer that comes too late for the pool may be final already.
-    fn look_up(&self, store: &Store, transfer: &Transfer) -> Result<Finding> {
-        if self.state.find(&transfer.from).map_or(0, |(_, account)| account.nonce) <= transfer.nonce {
-            let expired = self.slot >= transfer.last_valid_slot;
-            return Ok(Finding::Refused(if expired { Reason::Expired } else { Reason::Passing }));
-        }
-        let id = transfer.id();
-        for height in store.locate(&id)?.into_iter().filter(|&height| height <= self.height) {
-            let (Some(transfers), Some(proof)) =
-                (store.transfers(height, &self.state)?, store.finality_proof(height)?)
-            else {
-                return Ok(Finding::Refused(Reason::Passing));
-            };
-            if let Some(index) = transfers.position(&id) {
-                let block = FinalBlock { proof, transfers: transfers.into(), state: self.state.clone() };
-                return Ok(Finding::Paid(block.receipt(index).into()));
-            }
-        }
-        let whole = store.history_start()? <= Height(1);
-        Ok(Finding::Refused(if whole { Reason::NonceUsed } else { Reason::Passing }))
+    pub fn new(tip: Tip, store: Store) -> Self {
+        Self { tip, history: History::new(store), submitted: BTreeSet::new(), waiting: BTreeMap::new() }
     }
 }
 
@@ -194,10 +147,12 @@ impl Simulation<'_> {
         let Some(node) = self.nodes[at as usize].as_deref_mut() else { return };
         let (me, Some(process)) = (node.instance.validator, &mut node.process) else { return };
         let desk = &mut process.desk;
+        if let Some(tip) = Tip::after(&news) {
+            desk.tip = tip;
+        }
         match news {
             Output::Admitted { ticket, results } => self.admitted(at, me, ticket as u32, &results),
             Output::Finalized(block) => {
-                desk.advance(&block.proof.header, &block.state);
                 let paid = desk.waiting.extract_if(.., |id, _| block.transfers.position(id).is_some());
                 for (id, rows) in paid.collect::<Vec<_>>() {
                     let receipt = block.transfers.position(&id).and_then(|index| block.receipt(index));
@@ -205,7 +160,6 @@ impl Simulation<'_> {
                     rows.into_iter().for_each(|row| self.reply(row, me, Some(reply)));
                 }
             }
-            Output::Skipped { header, state } => desk.advance(&header, &state),
             Output::Failed(failures) => failures.into_iter().for_each(|(id, why)| self.refuse(at, id, why)),
             Output::Evidence(evidence) if evidence.proves_fork(&self.chain) => {
                 let waiting: Vec<_> = desk.waiting.keys().copied().collect();
@@ -216,30 +170,42 @@ impl Simulation<'_> {
     }
 
     fn admitted(&mut self, at: Place, me: ValidatorId, row: u32, results: &[Result<(), Refusal>]) {
-        let id = self.transfer(row).id();
+        let transfer = self.transfer(row);
         let Some(process) = self.node(at).and_then(|node| node.process.as_mut()) else { return };
-        process.desk.submitted.remove(&row);
-        let waiting = process.desk.waiting.entry(id).or_default();
-        waiting.extend((!waiting.contains(&row)).then_some(row));
-        match *results {
-            [Err(refusal)] => self.refuse(at, id, refusal),
-            _ => self.reply(row, me, Some(Reply::Pending)),
-        }
+        let desk = &mut process.desk;
+        desk.submitted.remove(&row);
+        let fate = match *results {
+            [Err(refusal)] if History::must_decide(refusal) => desk.history.fate(&desk.tip, &transfer),
+            [Err(refusal)] => Err(refusal.into()),
+            _ => {
+                let waiting = desk.waiting.entry(transfer.id()).or_default();
+                waiting.extend((!waiting.contains(&row)).then_some(row));
+                return self.reply(row, me, Some(Reply::Pending));
+            }
+        };
+        let reply = self.hear(transfer.id(), fate.into());
+        self.reply(row, me, Some(reply));
     }
 
+    /// Tells all who wait for a transfer that the pool has let it go.
     fn refuse(&mut self, at: Place, id: TransferId, refusal: Refusal) {
-        let process = self.node(at).and_then(|node| node.process.as_mut());
-        let Some(rows) = process.and_then(|process| process.desk.waiting.remove(&id)) else { return };
-        let transfer = self.transfer(rows[0]);
-        let Some(node) = self.nodes[at as usize].as_deref() else { return };
-        let (me, Some(process)) = (node.instance.validator, &node.process) else { return };
-        let reply = match process.desk.judge(&process.store, &transfer, refusal) {
-            Finding::Paid(receipt) => {
-                self.tally.reach("receipt from the store");
-                self.clients.verify(&self.chain, id, *receipt)
-            }
-            Finding::Refused(reason) => Reply::Refused(reason),
+        let Some(node) = self.node(at) else { return };
+        let me = node.instance.validator;
+        let Some(rows) = node.process.as_mut().and_then(|process| process.desk.waiting.remove(&id)) else {
+            return;
         };
+        let reply = self.hear(id, api::Answer::Rejected(refusal.into()));
         rows.into_iter().for_each(|row| self.reply(row, me, Some(reply)));
+    }
+
+    /// What a client makes of the API's answer.
+    fn hear(&mut self, id: TransferId, answer: api::Answer) -> Reply {
+        match answer.into() {
+            Outcome::Finalized { receipt } => {
+                self.tally.reach("receipt from the store");
+                self.clients.verify(&self.chain, id, Some(*receipt))
+            }
+            other => other.into(),
+        }
     }
 }

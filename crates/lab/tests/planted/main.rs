@@ -330,3 +330,18 @@ fn rows_that_pay_a_new_wallet_add_the_opening_fee_and_equal_rows_stay_one_transf
     let state = verdict.history.blocks.last().unwrap().0.state;
     assert_eq!((state.accounts, state.burned), (22, 2 * 11));
 }
+
+#[test]
+fn only_a_late_small_block_that_is_full_has_no_room() {
+    let with_blocks = |body_bytes, late_ms| {
+        let mut case = Case::good();
+        case.scenario.transfers.push(row(21_000, 7, 5, Kind::Ok));
+        case.say(4, 21, Reply::Pending);
+        case.reports().for_each(|(at, _, block)| (*at, block.body_bytes) = (*at + late_ms, body_bytes));
+        case
+    };
+    assert!(with_blocks(500, 2_500).keeps(Promise::NotLost));
+    for (body_bytes, late_ms) in [(500, 0), (400, 2_500), (600, 2_500)] {
+        with_blocks(body_bytes, late_ms).breaks(Promise::NotLost, "lost row 4");
+    }
+}

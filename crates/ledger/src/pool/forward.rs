@@ -87,6 +87,16 @@ impl Outbox {
         self.places.contains_key(&arrival)
     }
 
+    pub fn len(&self) -> usize {
+        self.queue.len()
+    }
+
+    pub fn is_consistent(&self) -> bool {
+        let agrees =
+            |lane: &Lane| lane.by_due.len() == lane.unacknowledged.len() && lane.cursor <= self.next_place;
+        self.places.len() == self.queue.len() && self.lanes.values().all(agrees)
+    }
+
     pub fn push(&mut self, arrival: u64, signed: &Verified<SignedTransfer>) {
         self.places.insert(arrival, self.next_place);
         self.queue.insert(self.next_place, signed.clone());

@@ -36,6 +36,19 @@ impl Holdings {
         self.peers.get(&peer).map(load).unwrap_or_default()
     }
 
+    /// Whether the transfer is filed under its peer, and as what it is.
+    pub fn files(&self, key: Key, entry: &Entry) -> bool {
+        let Origin::Peer(peer) = entry.origin else { return false };
+        let filed =
+            |held: &Holding| (if entry.runnable { &held.runnable } else { &held.waiting }).contains(&key);
+        self.peers.get(&peer).is_some_and(filed) && self.by_load.contains(&(self.load(peer), peer))
+    }
+
+    pub fn is_consistent(&self) -> bool {
+        self.by_load.len() == self.peers.len()
+            && self.by_load.iter().map(|((_, all), _)| all).sum::<usize>() == self.len
+    }
+
     pub fn insert(&mut self, key: Key, entry: &Entry) {
         self.edit(entry, |keys| keys.insert(key));
     }

@@ -19,6 +19,7 @@
 mod fill;
 mod forward;
 mod holdings;
+mod invariants;
 mod renew;
 mod settle;
 
@@ -111,6 +112,12 @@ impl From<Account> for Means {
     }
 }
 
+impl Means {
+    fn can_pay(&self, transfer: &Transfer) -> bool {
+        transfer.nonce == self.nonce && transfer.cost().is_some_and(|cost| cost <= self.balance)
+    }
+}
+
 /// A sender that has transfers in the pool.
 struct Sender {
     /// Its account in the final state.
@@ -124,13 +131,9 @@ struct Sender {
 }
 
 impl Sender {
-    fn can_run(&self, transfer: &Transfer) -> bool {
-        transfer.nonce == self.ahead.nonce && transfer.cost().is_some_and(|cost| cost <= self.ahead.balance)
-    }
-
     /// Counts `transfer` as paid, if it can come next.
     fn run(&mut self, transfer: &Transfer) -> bool {
-        let runs = self.can_run(transfer);
+        let runs = self.ahead.can_pay(transfer);
         if runs {
             self.ahead.nonce = self.ahead.nonce.saturating_add(1);
             self.ahead.balance -= transfer.amount + transfer.fee;
@@ -202,11 +205,11 @@ impl Pool {
         if let Some(outcome) = self.offer_again(&id, origin, now) {
             return outcome;
         }
-        let (number, account) = self.check(&signed.transfer)?;
+        let (number, account) = self.screen(&signed.transfer)?;
         let account = Means::from(account);
         let newcomer =
             Sender { account, ahead: account, moved_at_block: self.blocks, last_arrival: self.arrivals };
-        let runnable = self.senders.get(&number).unwrap_or(&newcomer).can_run(&signed.transfer);
+        let runnable = self.senders.get(&number).unwrap_or(&newcomer).ahead.can_pay(&signed.transfer);
         let key = Key { sender: number, nonce: signed.transfer.nonce, arrival: self.arrivals };
         if (!runnable && self.entries.range(Key::rivals(number, key.nonce)).count() >= MAX_RIVALS)
             || (origin == Origin::Client && !self.has_client_room(runnable))
@@ -253,7 +256,7 @@ impl Pool {
 
     /// All that the final state says against a transfer. It needs no signature, so a peer's
     /// transfer can be turned away before that is checked. Returns the sender's account.
-    pub fn check(&self, transfer: &Transfer) -> Result<(AccountNumber, Account), Refusal> {
+    pub fn screen(&self, transfer: &Transfer) -> Result<(AccountNumber, Account), Refusal> {
         let cost = transfer.cost().ok_or(Refusal::Overflow)?;
         let sender = self.state.find(&transfer.from);
         if sender.is_some_and(|(_, account)| transfer.nonce < account.nonce) {

@@ -8,10 +8,10 @@ use std::sync::Arc;
 
 use tessel_protocol::{Chain, MAX_BODY_BYTES, Slot, ValidatorId};
 
-use super::{Key, Origin, Pool};
+use super::{Entry, Key, Origin, Pool, Sender};
 use crate::{Transfers, compact};
 
-/// After so many final blocks with no change to its account, only a sender's runnable transfers are sent.
+/// After so many final blocks with no change to its account, only a sender's transfers that can be paid are sent.
 const IDLE_BLOCKS: u32 = 4;
 /// The smallest allowance, however many validators there are.
 const LEAST: usize = 64;
@@ -50,6 +50,14 @@ impl Pool {
         self.outbox.aim(slot, proposers);
     }
 
+    /// Whether a transfer is among those that [`Self::renew`] chooses from.
+    pub(super) fn is_renewed(&self, sender: &Sender, entry: &Entry) -> bool {
+        let idle = self.blocks - sender.moved_at_block >= IDLE_BLOCKS;
+        // Only the first of some rivals is runnable, and that may be a peer's, which nobody need forward.
+        let payable = sender.account.can_pay(&entry.signed.transfer);
+        entry.origin == Origin::Client && (entry.runnable || payable || !idle)
+    }
+
     /// Queues again what was last sent for an earlier slot, unless it is in one of these blocks, which
     /// are not final yet. Senders take turns, as they do in a block. A turn is counted from the account's
     /// nonce, not from what this node holds, so all nodes first send what the proposer can use first.
@@ -59,10 +67,8 @@ impl Pool {
         }
         let mut due = Vec::new();
         for (&number, sender) in &self.senders {
-            let idle = self.blocks - sender.moved_at_block >= IDLE_BLOCKS;
             let unsent = self.entries.range(Key::span(number, 0, u64::MAX)).filter(|(key, entry)| {
-                entry.origin == Origin::Client
-                    && (entry.runnable || !idle)
+                self.is_renewed(sender, entry)
                     && !self.outbox.contains(key.arrival)
                     && in_blocks.iter().all(|block| block.position(&entry.id).is_none())
             });

@@ -100,7 +100,9 @@ impl Node {
     }
 
     pub fn admit(&mut self, transfer: Transfer, origin: Origin) -> Result<(), Refusal> {
-        self.pool.admit(self.verified(transfer), origin, self.now)
+        let outcome = self.pool.admit(self.verified(transfer), origin, self.now);
+        assert_eq!(self.pool.check(), Ok(()));
+        outcome
     }
 
     /// A client's payment of 1 from `from` to wallet 0.
@@ -126,7 +128,9 @@ impl Node {
 
     pub fn settle(&mut self, block: &Executed) -> Vec<(TransferId, Refusal)> {
         (self.slot, self.state) = (self.slot + 1, block.state.clone());
-        self.pool.settle(self.slot, block)
+        let failed = self.pool.settle(self.slot, block);
+        assert_eq!(self.pool.check(), Ok(()));
+        failed
     }
 
     /// Builds a full block from this pool and makes it final.

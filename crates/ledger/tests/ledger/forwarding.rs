@@ -124,3 +124,15 @@ fn a_backlog_drains_in_nearly_full_blocks_without_swamping_a_proposer() {
     println!("{} blocks, of {blocks:?} transfers; at most {most_offered} offered for one", blocks.len());
     assert!(blocks.len() <= 16 && most_offered <= 64_000);
 }
+
+/// The peer need not forward its rival to anyone.
+#[test]
+fn a_transfer_that_can_be_paid_is_renewed_though_a_peers_rival_came_first() {
+    let mut node = Node::new(2, RICH);
+    node.admit(node.transfer(1, 0, 7, 0), Origin::Peer(SECOND)).unwrap();
+    node.submit(1, 0).unwrap();
+    for _ in 0..10 {
+        assert_eq!(count(&next_slot(&mut node), FIRST), 1);
+        node.settle(&node.build(0));
+    }
+}

@@ -16,7 +16,7 @@ use tokio::sync::broadcast::{Receiver, error::RecvError};
 use tokio::sync::watch;
 
 use super::mailbox::{Answer, Proof, Waiter};
-use super::{Api, Rejection, lock};
+use super::{Api, History, Rejection, lock};
 use crate::handle::{Handle, Notice};
 
 /// How many failures are kept for clients that poll instead of waiting.
@@ -98,7 +98,7 @@ impl Desk {
                     watch.held = true;
                     watch.waiters.push(waiter);
                 }
-                Err(Refusal::NonceUsed | Refusal::Expired) => api.judge.refer(signed.transfer, waiter),
+                Err(refusal) if History::must_decide(refusal) => api.judge.refer(signed.transfer, waiter),
                 Err(refusal) => waiter.reject(refusal),
             }
         }
@@ -126,8 +126,7 @@ impl Desk {
         }
     }
 
-    /// These need no judge: the pool saw every block since it admitted them, or else says
-    /// [`Refusal::HistoryUnavailable`].
+    /// These need no judge: see [`History::must_decide`].
     fn failed(&self, failures: Vec<(TransferId, Refusal)>) {
         let mut files = lock(&self.files);
         for (id, refusal) in failures {

@@ -1,28 +1,29 @@
-//! Final blocks, from the tip or the store. All of this may block, so it runs under [`Api::read`](super::Api::read).
+//! Final blocks, from the tip or the store, and what they say of a transfer. The simulator's nodes
+//! answer their clients from here too. All of this may block, so the API runs it on its readers.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use tessel_ledger::{Refusal, Transfers};
-use tessel_protocol::{AccountProof, Address, FeedBlock, FinalityProof, Height, TransferId};
+use tessel_protocol::{AccountProof, Address, FeedBlock, FinalityProof, Height, Transfer, TransferId};
 use tessel_store::Store;
 
 use super::budget::Budget;
 use super::mailbox::Proof;
 use super::{Rejection, lock};
-use crate::handle::{Handle, Tip};
+use crate::handle::Tip;
 
 /// Few, since a full block takes 6 MB here, and 8 MB more as JSON.
 const CACHED: usize = 2;
 const UNCERTIFIED: Rejection = Rejection::Undecided("this node holds no certificate to prove that with");
 
 pub struct History {
-    node: Handle,
+    store: Store,
     recent: Mutex<VecDeque<Arc<Block>>>,
 }
 
-pub struct Block {
+pub(super) struct Block {
     pub finality: Arc<FinalityProof>,
     pub transfers: Arc<Transfers>,
     /// Made once, and shared by everyone who follows the feed.
@@ -30,11 +31,36 @@ pub struct Block {
 }
 
 impl History {
-    pub fn new(node: Handle) -> Self {
-        Self { node, recent: Mutex::default() }
+    pub fn new(store: Store) -> Self {
+        Self { store, recent: Mutex::default() }
     }
 
-    pub fn block(&self, tip: &Tip, height: Height) -> Result<Arc<Block>, Rejection> {
+    /// Whether a transfer that the pool turned away for this reason may be final already, so that
+    /// only [`Self::fate`] can tell. One that the pool drops later needs no second look: the pool
+    /// saw every block since it admitted it, or else says [`Refusal::HistoryUnavailable`].
+    pub fn must_decide(refusal: Refusal) -> bool {
+        matches!(refusal, Refusal::NonceUsed | Refusal::Expired)
+    }
+
+    /// The transfer's receipt, or why it has none. `Expired` and `NonceUsed` are for good.
+    pub fn fate(&self, tip: &Tip, transfer: &Transfer) -> Result<Proof, Rejection> {
+        let next_nonce = tip.state.find(&transfer.from).map_or(0, |(_, account)| account.nonce);
+        if next_nonce <= transfer.nonce {
+            // Had any block held it, its nonce would be used. That needs no history.
+            return Err(match tip.slot >= transfer.last_valid_slot {
+                true => Refusal::Expired.into(),
+                false => Rejection::Undecided("the transfer is not final, and has not yet failed for good"),
+            });
+        }
+        if let Some(proof) = self.find(tip, &transfer.id())? {
+            return Ok(proof);
+        }
+        // Read after the search, so that pruning in between cannot pass for absence.
+        let whole = self.store.history_start()? <= Height(1);
+        Err(if whole { Refusal::NonceUsed } else { Refusal::HistoryUnavailable }.into())
+    }
+
+    pub(super) fn block(&self, tip: &Tip, height: Height) -> Result<Arc<Block>, Rejection> {
         if height == Height(0) || height > tip.height {
             return Err(Rejection::NotFound("this node has no final block at that height"));
         }
@@ -52,9 +78,13 @@ impl History {
     }
 
     /// The receipt of a transfer in a block up to `tip`, if this node holds that block.
-    pub fn find(&self, tip: &Tip, id: &TransferId) -> Result<Option<Proof>, Rejection> {
-        for height in self.node.store().locate(id)?.into_iter().filter(|&height| height <= tip.height) {
-            let block = self.block(tip, height)?;
+    pub(super) fn find(&self, tip: &Tip, id: &TransferId) -> Result<Option<Proof>, Rejection> {
+        for height in self.store.locate(id)?.into_iter().filter(|&height| height <= tip.height) {
+            let block = match self.block(tip, height) {
+                // The index also names blocks that were abandoned, and a later height may be the true one.
+                Err(Rejection::Refused(Refusal::HistoryUnavailable)) => continue,
+                block => block?,
+            };
             if let Some(index) = block.transfers.position(id) {
                 return Ok(Some(Proof::new(&block.finality, &block.transfers, index)));
             }
@@ -63,7 +93,7 @@ impl History {
     }
 
     /// `None` if the account was never paid.
-    pub fn account(&self, tip: &Tip, address: &Address) -> Result<Option<AccountProof>, Rejection> {
+    pub(super) fn account(&self, tip: &Tip, address: &Address) -> Result<Option<AccountProof>, Rejection> {
         let Some((number, account)) = tip.state.find(address) else { return Ok(None) };
         let (path, finality) = (tip.state.path(number), self.finality(tip, tip.height)?);
         Ok(Some(AccountProof { version: AccountProof::VERSION, account, number, path, finality }))
@@ -73,16 +103,14 @@ impl History {
         if let Some(block) = tip.block.as_ref().filter(|_| height == tip.height) {
             return Ok(block.proof.clone());
         }
-        let proof = self.node.store().finality_proof(height)?;
+        let proof = self.store.finality_proof(height)?;
         proof.ok_or(UNCERTIFIED)
     }
 
     fn load(&self, tip: &Tip, height: Height) -> Result<Block, Rejection> {
         let transfers = match &tip.block {
             Some(block) if height == tip.height => Arc::clone(&block.transfers),
-            _ => {
-                Arc::new(self.node.store().transfers(height, &tip.state)?.ok_or(Refusal::HistoryUnavailable)?)
-            }
+            _ => Arc::new(self.store.transfers(height, &tip.state)?.ok_or(Refusal::HistoryUnavailable)?),
         };
         Ok(Block { finality: Arc::new(self.finality(tip, height)?), transfers, json: Mutex::default() })
     }

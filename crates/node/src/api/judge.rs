@@ -1,19 +1,17 @@
 //! Decides the fate of a transfer that comes too late for the pool, and so may be final already.
 //!
 //! An exchange that hears "expired" or "nonce used" will pay again. So the pool's word is not passed
-//! on: both are derived here, from a final state and from a history known to have no gap.
+//! on: the history derives both, from a final state and from blocks known to have no gap.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tessel_ledger::Refusal;
-use tessel_protocol::{Height, Transfer};
+use tessel_protocol::Transfer;
 use tokio::sync::mpsc;
 
 use super::callers::Caller;
 use super::mailbox::{Proof, Waiter};
 use super::{Api, Rejection};
-use crate::handle::Tip;
 
 /// Room for a client that lost its connection at twice the peak load, and sends everything again.
 const QUEUE: usize = 50_000;
@@ -63,25 +61,7 @@ fn sit(api: &Api, claims: &[(Transfer, Arc<Caller>)]) -> Vec<Result<Proof, Rejec
     order.sort_by_cached_key(|(_, (transfer, _))| std::cmp::Reverse(place(transfer)));
     let mut verdicts = vec![Err(BUSY); claims.len()];
     for (case, (transfer, caller)) in order.into_iter().take_while(|_| start.elapsed() < SITTING) {
-        verdicts[case] = caller.pay_for(|| fate(api, &tip, transfer));
+        verdicts[case] = caller.pay_for(|| api.history.fate(&tip, transfer));
     }
     verdicts
-}
-
-/// The transfer's receipt, or why it has none. `Expired` and `NonceUsed` are for good.
-pub fn fate(api: &Api, tip: &Tip, transfer: &Transfer) -> Result<Proof, Rejection> {
-    let next_nonce = tip.state.find(&transfer.from).map_or(0, |(_, account)| account.nonce);
-    if next_nonce <= transfer.nonce {
-        // Had any block held it, its nonce would be used. That needs no history.
-        return Err(match tip.slot >= transfer.last_valid_slot {
-            true => Refusal::Expired.into(),
-            false => Rejection::Undecided("the transfer is not final, and has not yet failed for good"),
-        });
-    }
-    if let Some(proof) = api.history.find(tip, &transfer.id())? {
-        return Ok(proof);
-    }
-    // Read after the search, so that pruning in between cannot pass for absence.
-    let whole = api.node.store().history_start()? <= Height(1);
-    Err(if whole { Refusal::NonceUsed } else { Refusal::HistoryUnavailable }.into())
 }

@@ -32,12 +32,14 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use tessel_ledger::Refusal;
 
+pub use history::History;
 pub use limits::Limits;
+pub use mailbox::{Answer, Proof};
+pub use rejection::Rejection;
 pub use server::Server;
 
 use crate::handle::{Handle, Tip};
 use callers::Caller;
-use rejection::Rejection;
 
 /// What the routes and the stages share.
 struct Api {
@@ -47,7 +49,7 @@ struct Api {
     intake: intake::Intake,
     desk: desk::Desk,
     judge: judge::Judge,
-    history: history::History,
+    history: History,
     timeline: timeline::Timeline,
     metrics: metrics::Metrics,
 }
@@ -64,7 +66,7 @@ impl Api {
             intake,
             desk: desk::Desk::new(node.tip().height),
             judge,
-            history: history::History::new(node.clone()),
+            history: History::new(node.store().clone()),
             timeline: timeline::Timeline::default(),
             metrics: metrics::Metrics::new(),
             node,
@@ -87,6 +89,16 @@ impl Api {
         self.budget
             .read(move || caller.spend(0).and_then(|()| caller.pay_for(|| work(&api, &api.node.tip()))))
             .await
+    }
+
+    /// The same for a proof. The node may halt while the work waits for its turn.
+    async fn prove<T: Send + 'static>(
+        self: &Arc<Self>,
+        caller: &Arc<Caller>,
+        work: impl FnOnce(&Self, &Tip) -> Result<T, Rejection> + Send + 'static,
+    ) -> Result<T, Rejection> {
+        let proof = self.read(caller, work).await;
+        self.check_not_halted().and(proof)
     }
 
     /// Proofs stay true while a node is behind, so only a fork stops them.

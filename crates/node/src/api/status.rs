@@ -8,11 +8,7 @@ use crate::handle::Handle;
 
 pub fn of(node: &Handle) -> Result<NodeStatus, Rejection> {
     let (status, chain, time) = (node.status(), node.chain(), node.now());
-    // The core publishes a block before its status, and a client may already hold a receipt from that block.
-    let newer =
-        node.tip().block.as_ref().map(|block| (block.proof.header.height, block.proof.header.checkpoint()));
-    let (height, finalized) =
-        newer.filter(|newer| newer.0 > status.height).unwrap_or((status.height, status.finalized));
+    let (height, finalized) = (status.height, status.finalized);
     let certified = status.best.finalized.as_ref().map(|certificate| certificate.vote.target().slot);
     let known_slot = certified.unwrap_or_default().max(finalized.slot);
     let (phase, detail) = match if node.is_halted() { Core::Halted } else { status.phase } {

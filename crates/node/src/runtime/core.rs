@@ -50,7 +50,7 @@ impl Core {
             match self.inbox.next(Duration::from_millis(sleep)) {
                 Next::Input(input) => self.step(input)?,
                 Next::Mail(mail) => self.read(mail)?,
-                Next::Idle => self.publish_status(),
+                Next::Idle => self.publish((self.clock)(), Vec::new()),
                 Next::Closed => return Ok(()),
             }
         }
@@ -78,14 +78,15 @@ impl Core {
         // Traced first, so that a kill cannot leave a vote at a peer that the trace knows nothing of.
         self.trace.record(now, &outputs);
         handled?;
-        outputs.into_iter().for_each(|output| self.carry_out(now, heard, output));
-        if self.status_due <= Instant::now() {
-            self.publish_status();
+        let news: Vec<_> = outputs.into_iter().filter_map(|output| self.carry_out(heard, output)).collect();
+        if !news.is_empty() || self.status_due <= Instant::now() {
+            self.publish(now, news);
         }
         Ok(())
     }
 
-    fn carry_out(&mut self, now: Time, heard: Option<ValidatorId>, output: Output) {
+    /// Returns the output if it is news for the log or the API.
+    fn carry_out(&mut self, heard: Option<ValidatorId>, output: Output) -> Option<Output> {
         match output {
             Output::Send { to, message } => match &self.link {
                 Link::Peers(peers) => peers.send(to, &message, heard),
@@ -96,20 +97,16 @@ impl Core {
                 self.workers.push(job.is_urgent(), move || inbox.push_own(Input::Done(job.run())));
             }
             Output::Write(batch) => self.disk.write(batch),
-            news => {
-                if !matches!(news, Output::Admitted { .. }) {
-                    self.status_due = Instant::now();
-                }
-                self.log.output(now, &news);
-                self.publisher.output(now, news);
-            }
+            news => return Some(news),
         }
+        None
     }
 
-    fn publish_status(&mut self) {
+    fn publish(&mut self, now: Time, news: Vec<Output>) {
         let status = self.machine.status();
-        self.log.status((self.clock)(), &status);
-        self.publisher.status(status);
+        news.iter().for_each(|output| self.log.output(now, output));
+        self.log.status(now, &status);
+        self.publisher.publish(now, news, status);
         self.status_due = Instant::now() + STATUS_EVERY;
     }
 }

@@ -121,3 +121,33 @@ fn pages_of_the_feed_follow_their_cursor_and_wait_at_the_tip() {
         assert_eq!(tokio::join!(heights("after=5&wait_ms=25000"), block).0, [6]);
     });
 }
+
+#[test]
+fn an_abandoned_block_behind_a_snapshot_does_not_hide_a_later_receipt() {
+    let stage = stage();
+    let paid = stage.payment(0, 0);
+    stage.core().receive(paid);
+    stage.core().abandon_and_skip();
+    stage.core().finalize();
+    assert_eq!(word(stage.run(stage.client.submit(&paid, NOW))), "finalized");
+    assert_eq!(stage.run(raw(&stage, &format!("/v1/transfers/{}", paid.transfer.id()), None)).0, 200);
+}
+
+#[test]
+fn a_status_is_never_older_than_a_tip_that_was_seen_before_it() {
+    let stage = Stage::new(1, Limits::default());
+    std::thread::scope(|scope| {
+        let core = scope.spawn(|| {
+            for _ in 0..100 {
+                stage.core().abandon_and_skip();
+                stage.core().finalize();
+            }
+        });
+        while !core.is_finished() {
+            let (tip, status) = (stage.handle.tip(), stage.handle.status());
+            assert!(status.height >= tip.height && status.finalized.slot >= tip.slot, "{status:?}");
+        }
+    });
+    stage.core().abandon_and_skip();
+    assert_eq!(stage.run(stage.client.endpoint().status()).unwrap().height, Height(201));
+}

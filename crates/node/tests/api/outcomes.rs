@@ -251,3 +251,15 @@ fn a_halted_node_issues_no_receipt_and_says_why_everywhere() {
         assert!(client.evidence().await.unwrap().unwrap().proves_fork(&stage.chain));
     });
 }
+
+/// The replica's phase says so a sync earlier than its evidence does.
+#[test]
+fn a_block_that_is_reported_as_the_node_halts_yields_no_receipt() {
+    let stage = stage();
+    stage.run(async {
+        let mut ticket = stage.client.pipeline().submit(stage.payment(0, 0));
+        assert!(ticket.accepted().await);
+        stage.core().finalize_as_it_halts();
+        assert_eq!(word(ticket.settled().await), "halted");
+    });
+}

@@ -7,12 +7,12 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
 use tessel_client::{Client, Verifier};
-use tessel_ledger::{Draft, Origin, Pool, PoolLimits, State};
+use tessel_ledger::{Draft, Executed, Origin, Pool, PoolLimits, State};
 use tessel_node::api::{Limits, Server};
 use tessel_node::devnet;
-use tessel_node::handle::{self, Publisher, Tip, Wiring};
+use tessel_node::handle::{self, Handle, Publisher, Tip, Wiring};
+use tessel_protocol::{Body, MAX_BODY_BYTES, Slot, Time, Transfer, ValidatorId, Vote, Wallet, fixture};
 use tessel_protocol::{Certificate, Chain, Evidence, Genesis, Header, Height, Offence, SignedTransfer};
-use tessel_protocol::{MAX_BODY_BYTES, Slot, Time, Transfer, ValidatorId, Vote, Wallet, fixture};
 use tessel_replica::{Event, FinalBlock, Input, Output, Phase, Status};
 use tessel_store::{Batch, MemoryEngine, Store};
 
@@ -22,6 +22,7 @@ pub struct Stage {
     pub chain: Arc<Chain>,
     pub client: Client,
     pub url: String,
+    pub handle: Handle,
     core: Arc<Mutex<Core>>,
     server: Server,
 }
@@ -33,6 +34,7 @@ pub struct Core {
     state: State,
     tip: Option<(Header, Certificate)>,
     status: Status,
+    halting: bool,
     clock: Arc<AtomicU64>,
     publisher: OnceLock<Publisher>,
     /// While this is `Some`, submissions queue here, as they would behind a core that is busy.
@@ -68,7 +70,14 @@ impl Stage {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
         let client = Client::new(&url, Verifier::new(chain.clone())).unwrap();
-        Self { server: Server::start(listener, handle, limits).unwrap(), chain, client, url, core }
+        Self {
+            server: Server::start(listener, handle.clone(), limits).unwrap(),
+            chain,
+            client,
+            url,
+            handle,
+            core,
+        }
     }
 
     pub fn core(&self) -> MutexGuard<'_, Core> {
@@ -118,6 +127,7 @@ impl Core {
             clock: Arc::default(),
             publisher: OnceLock::new(),
             queue: None,
+            halting: false,
             status,
             state,
             chain,
@@ -151,9 +161,30 @@ impl Core {
     }
 
     /// The same in a given slot, proposed, justified and final so many milliseconds into it.
-    pub fn finalize_in(&mut self, slot: Slot, [proposed, justified, finalized]: [u64; 3]) -> Instant {
+    pub fn finalize_in(&mut self, slot: Slot, times: [u64; 3]) -> Instant {
+        self.advance(slot, times, false)
+    }
+
+    /// The status that comes with the block is the first to say that the node has halted.
+    pub fn finalize_as_it_halts(&mut self) {
+        self.halting = true;
+        self.finalize();
+    }
+
+    /// Stores a block of all that the pool can run, which is never final. Then takes up a snapshot of
+    /// an empty block of that height.
+    pub fn abandon_and_skip(&mut self) {
+        let slot = self.status.finalized.slot + 1;
+        let (header, body, executed) = self.build(slot, MAX_BODY_BYTES);
+        let mut batch = Batch::default();
+        batch.block(header.into(), body, executed.transfers);
+        self.store.write(batch).unwrap();
+        self.advance(slot + 1, [20, 150, 280], true);
+    }
+
+    fn build(&self, slot: Slot, max_bytes: usize) -> (Header, Body, Executed) {
         let mut draft = Draft::new(&self.state, &self.chain, slot);
-        let part = self.pool.fill(&mut draft, MAX_BODY_BYTES);
+        let part = self.pool.fill(&mut draft, max_bytes);
         let body: Vec<_> = [part].into_iter().filter(|part| !part.is_empty()).collect();
         let executed = draft.finish();
         let header = Header {
@@ -161,12 +192,17 @@ impl Core {
             height: self.status.height + 1,
             proposer: ValidatorId(self.voters[slot.0 as usize * 7919 % self.voters.len()]),
             parent: self.status.finalized,
-            parent_certificate: self.tip.take().map(|(_, justification)| justification),
+            parent_certificate: self.tip.clone().map(|(_, justification)| justification),
             parts: body.iter().map(|part| tessel_network::shards::commit(part)).collect(),
             transfers: executed.transfers.len() as u32,
             transfers_root: executed.transfers.root(),
             state: executed.state.summary(),
         };
+        (header, body, executed)
+    }
+
+    fn advance(&mut self, slot: Slot, [proposed, justified, finalized]: [u64; 3], skip: bool) -> Instant {
+        let (header, body, executed) = self.build(slot, if skip { 0 } else { MAX_BODY_BYTES });
         let (checkpoint, height, start) = (header.checkpoint(), header.height, self.chain.start_of(slot));
         let votes = [header.link(), Vote::Finalize { target: checkpoint }];
         let certificates = votes.map(|vote| fixture::certificate(&self.chain, vote, self.voters.clone()));
@@ -175,7 +211,10 @@ impl Core {
         batch.block(stored.clone(), body, executed.transfers.clone());
         certificates.iter().for_each(|signed| batch.certificate(signed.clone().verify(&self.chain).unwrap()));
         batch.anchor(stored.clone());
-        batch.apply(stored);
+        match skip {
+            true => batch.skip_to(stored.clone(), executed.state.clone()),
+            false => batch.apply(stored.clone()),
+        }
         self.store.write(batch).unwrap();
 
         self.event(
@@ -192,14 +231,21 @@ impl Core {
         let block =
             FinalBlock { proof, transfers: executed.transfers.clone(), state: executed.state.clone() };
         let told = Instant::now();
-        self.output(Output::Finalized(block.into()));
-        let failed = self.pool.settle(slot, &executed);
-        self.output(Output::Failed(failed));
-
-        (self.state, self.tip) = (executed.state, Some((header, certificates[0].clone())));
         (self.status.justified, self.status.finalized) = (checkpoint, checkpoint);
         (self.status.height, self.status.anchored) = (height, height);
-        self.enter(self.status.phase);
+        if self.halting {
+            self.status.phase = Phase::Halted;
+        }
+        self.output(match skip {
+            true => Output::Skipped { header: stored, state: executed.state.clone() },
+            false => Output::Finalized(block.into()),
+        });
+        let failed = match skip {
+            true => self.pool.skip_to(slot, executed.state.clone()),
+            false => self.pool.settle(slot, &executed),
+        };
+        self.output(Output::Failed(failed));
+        (self.state, self.tip) = (executed.state, Some((header, certificates[0].clone())));
         told
     }
 
@@ -232,7 +278,7 @@ impl Core {
 
     pub fn enter(&mut self, phase: Phase) {
         self.status.phase = phase;
-        self.publisher.get().unwrap().status(self.status.clone());
+        self.publish(Vec::new());
     }
 
     pub fn set_clock(&mut self, time: Time) {
@@ -245,6 +291,11 @@ impl Core {
     }
 
     fn output(&self, output: Output) {
-        self.publisher.get().unwrap().output(Time(self.clock.load(Ordering::Relaxed)), output);
+        self.publish(vec![output]);
+    }
+
+    fn publish(&self, outputs: Vec<Output>) {
+        let now = Time(self.clock.load(Ordering::Relaxed));
+        self.publisher.get().unwrap().publish(now, outputs, self.status.clone());
     }
 }

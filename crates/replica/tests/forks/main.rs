@@ -1,6 +1,7 @@
 //! Promise 2, for random pairs of histories. Two real replicas start from their disks, with no
 //! quorum and no culprit in reach, and have five slots to find out.
 
+mod halting;
 mod history;
 
 use std::collections::VecDeque;

@@ -35,6 +35,6 @@ pub async fn account_proof(
     Path(address): Path<Address>,
 ) -> Result<Json<AccountProof>, Rejection> {
     api.check_serving()?;
-    let proof = api.read(&caller, move |api, tip| api.history.account(tip, &address)).await?;
+    let proof = api.prove(&caller, move |api, tip| api.history.account(tip, &address)).await?;
     proof.map(Json).ok_or(Rejection::NotFound("no final block has paid this address"))
 }

@@ -157,7 +157,5 @@ async fn wait_beyond(api: &Api, after: Height, wait: Duration) -> Result<Height,
 
 async fn read(api: &Arc<Api>, caller: &Arc<Caller>, height: Height) -> Result<Bytes, Rejection> {
     let read = move |api: &Api, tip: &_| api.history.block(tip, height)?.json(api.node.store(), &api.budget);
-    let json = api.read(caller, read).await;
-    api.check_not_halted()?;
-    json.inspect(|json| caller.charge_bytes(json.len()))
+    api.prove(caller, read).await.inspect(|json| caller.charge_bytes(json.len()))
 }

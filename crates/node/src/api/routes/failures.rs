@@ -9,7 +9,7 @@ use tessel_protocol::{FailureProof, FailureReason, Height, Transfer};
 use super::{Called, Shared};
 use crate::api::extract::{self, MAX_TRANSFER_BYTES};
 use crate::api::mailbox::Proof;
-use crate::api::{Api, Rejection, judge};
+use crate::api::{Api, Rejection};
 use crate::handle::Tip;
 
 /// How many of the latest blocks are searched for a rival that the client did not name.
@@ -33,12 +33,12 @@ pub async fn failure(
         return Err(Refusal::WrongChain.into());
     }
     api.check_serving()?;
-    api.read(&caller, move |api, tip| prove(api, tip, request)).await.map(Json)
+    api.prove(&caller, move |api, tip| prove(api, tip, request)).await.map(Json)
 }
 
 fn prove(api: &Api, tip: &Tip, request: FailureRequest) -> Result<FailureProof, Rejection> {
     let FailureRequest { transfer, rival } = request;
-    let reason = match judge::fate(api, tip, &transfer) {
+    let reason = match api.history.fate(tip, &transfer) {
         Ok(_) => return Err(Rejection::Paid),
         Err(Rejection::Refused(Refusal::Expired)) => {
             let unpaid = Rejection::Unprovable("the sender has no account, and that has no proof");

@@ -102,7 +102,7 @@ pub async fn transfer(
     let (sender, mut mailbox) = mailbox::open(Arc::clone(&caller));
     let held = api.desk.watch(id, sender.waiter(0)?);
     if !held {
-        if let Some(proof) = api.read(&caller, move |api, tip| api.history.find(tip, &id)).await? {
+        if let Some(proof) = api.prove(&caller, move |api, tip| api.history.find(tip, &id)).await? {
             return Ok(respond(id, Answer::Final(proof.into())));
         }
         api.check_serving()?;

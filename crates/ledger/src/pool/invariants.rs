@@ -1,0 +1,65 @@
+//! What must be true of the pool between any two calls.
+
+use super::{Entry, Key, Means, Origin, Pool};
+
+/// The most transfers that one check looks at singly. Which they are changes with each arrival and block.
+const CHECKED_TRANSFERS: usize = 32;
+
+impl Pool {
+    /// Says which invariant is broken, if any is. Its cost does not grow with the number of transfers.
+    pub fn check(&self) -> Result<(), String> {
+        self.check_counts().map_err(|broken| format!("the pool {broken}"))?;
+        let accounts = u64::from(self.state.summary().accounts.max(1));
+        let sender = ((self.arrivals + u64::from(self.blocks)) % accounts) as u32;
+        let first = Key { sender, nonce: 0, arrival: 0 };
+        let mut sample =
+            self.entries.range(first..).chain(self.entries.range(..first)).take(CHECKED_TRANSFERS);
+        sample.try_for_each(|(&key, entry)| {
+            self.check_entry(key, entry)
+                .map_err(|broken| format!("the pool's transfer {} {broken}", entry.id))
+        })
+    }
+
+    fn check_counts(&self) -> Result<(), &'static str> {
+        require(self.keys.len() == self.len(), "has more or fewer ids than transfers")?;
+        require(self.senders.len() <= self.len(), "keeps a sender that has no transfer")?;
+        require(
+            self.holdings.is_consistent() && self.holdings.len() <= self.len(),
+            "miscounts its peers' transfers",
+        )?;
+        require(self.holdings.len() <= self.limits.peers, "is over its limit for peers")?;
+        require(self.client_len() <= self.limits.clients, "is over its limit for clients")?;
+        require(self.outbox.is_consistent(), "has an outbox whose indices disagree")?;
+        require(self.outbox.len() <= self.client_len(), "forwards more than its clients gave it")
+    }
+
+    fn check_entry(&self, key: Key, entry: &Entry) -> Result<(), &'static str> {
+        let (transfer, is_clients) = (&entry.signed.transfer, entry.origin == Origin::Client);
+        let account = self.state.get(key.sender).ok_or("has no account")?;
+        let sender = self.senders.get(&key.sender).ok_or("has no sender")?;
+        require(self.keys.get(&entry.id) == Some(&key), "cannot be found by its id")?;
+        require(
+            (account.address, key.nonce) == (transfer.from, transfer.nonce),
+            "is filed under another's key",
+        )?;
+        require(sender.account == Means::from(account), "is judged by an old balance or nonce")?;
+        require(transfer.nonce >= account.nonce, "has a nonce that is used")?;
+        require(transfer.last_valid_slot > self.slot, "has expired")?;
+        require(
+            !entry.runnable || transfer.nonce < sender.ahead.nonce,
+            "is runnable, and not counted as paid",
+        )?;
+        require(is_clients || self.holdings.files(key, entry), "is not charged to its peer")?;
+        require(is_clients || !self.outbox.contains(key.arrival), "is a peer's, and is being forwarded")?;
+        let payable =
+            transfer.nonce == account.nonce && transfer.cost().is_some_and(|cost| cost <= account.balance);
+        require(
+            !(is_clients && payable) || self.is_renewed(sender, entry),
+            "can be paid, and will not be forwarded again",
+        )
+    }
+}
+
+fn require(holds: bool, otherwise: &'static str) -> Result<(), &'static str> {
+    holds.then_some(()).ok_or(otherwise)
+}
