@@ -132,3 +132,10 @@ Not yet read by anyone but its author.
 | `not_lost` no longer counts a block as having room if its body is 433 to 512 bytes and it was final over half a slot late | That is a small block of L2 with no room for one more. `inclusion` gives no such excuse, and a new test pins both bounds |
 | The simulator passes on what the pool says of a dropped transfer, and no longer looks it up again | The API does so. The second look could have hidden a wrong answer |
 | The API's stage publishes each output with its status | The core does so now. No expectation changed |
+
+## Changed with the mending of catching up, and awaiting a second reader
+
+| Change | Why |
+|---|---|
+| `archive.rs` expected an archive to take a snapshot after asking a silent upstream at least 16 times. `an_archive_gives_up_history_only_when_every_upstream_has_denied_it` replaces it | The test was wrong: giving up on a silent upstream is finding 14. The new one still wants 16 tries, forbids the snapshot meanwhile, and requires it once that upstream denies too |
+| `explore` shrinks the limits of most seeds, and lets such a run be late if it recovers and passes with the real limits | Five slots are promised for the real limits. Tests that call `draw` run the scenarios that they always did |

@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use rayon::prelude::*;
+use tessel_lab::explore::{self, Findings};
 use tessel_lab::report::Report;
 use tessel_lab::scenario::Scenario;
 use tessel_lab::sim::{self, Funds};
@@ -66,4 +67,27 @@ fn validators_that_are_catching_up_hold_no_transfer_up() {
     let (rejoin_ms, wait_ms) = (report.rejoin_ms.p50, report.phases[0].figures.wait_ms.p99);
     assert!(rejoin_ms > 16_000, "they were behind for only {rejoin_ms} ms");
     assert!(wait_ms < 6_000, "the p99 wait was {wait_ms} ms");
+}
+
+/// Findings 6, 7 and 8 of the first audits, each of which stopped the chain for good.
+#[test]
+fn the_chain_goes_on_after_blocks_that_are_final_at_once_and_after_a_lost_snapshot() {
+    [("bare", "final through a descendant"), ("no-snapshot", "crash that loses a snapshot")]
+        .par_iter()
+        .for_each(|(name, branch)| {
+            let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").join(name);
+            simulate(&Scenario::read(&folder).unwrap(), 1, &[branch]);
+        });
+}
+
+#[test]
+fn random_scenarios_with_shrunk_limits_keep_every_promise() {
+    let funds = Funds::new(explore::WALLETS).unwrap();
+    let examine = |seed| explore::examine(&explore::shrink(explore::draw(seed), seed, true), seed, &funds);
+    let findings = (0..300).into_par_iter().map(|seed| examine(seed).unwrap());
+    let findings = findings.reduce(Findings::default, Findings::and);
+    assert!(findings.failures.is_empty(), "{findings}");
+    for branch in ["takes up a snapshot", "serves bodies alone", "crash that loses a snapshot"] {
+        assert!(findings.tally.branches.contains_key(branch), "never reached: {branch}\n{findings}");
+    }
 }

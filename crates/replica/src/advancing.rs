@@ -1,5 +1,6 @@
 //! Moving blocks on: linked, justified, executed, kept, final, reported.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tessel_ledger::{Executed, State};
@@ -61,14 +62,15 @@ impl Replica {
         self.drop_abandoned();
     }
 
-    /// Drops the branches that the anchor has left behind.
+    /// Drops the branches that the anchor has left behind. Of the final blocks that are far from both
+    /// the root and the anchor, it drops those that `recall` can bring back just as they are.
     fn drop_abandoned(&mut self) {
         let anchor = self.blocks.anchor.checkpoint;
         let window = self.settings.limits.window_blocks;
         let between = self.blocks.root.height() + window + 1..self.blocks.anchor.height() - window;
-        let mut alive = vec![anchor];
+        let mut alive = BTreeSet::from([anchor]);
         self.blocks.tree.retain(|&checkpoint, block| match block.place {
-            Place::Final => !between.contains(&block.header.height),
+            Place::Final => !(between.contains(&block.header.height) && block.is_only_a_header()),
             Place::Loose => checkpoint.slot > anchor.slot,
             Place::Linked | Place::Justified => {
                 let descends = alive.contains(&block.header.parent);
@@ -101,7 +103,12 @@ impl Replica {
             let header = Arc::clone(&block.header);
             self.blocks
                 .move_root(Tip { checkpoint, header: Some(Arc::clone(&header)) }, executed.state.clone());
+            let height = header.height;
             self.disk.batch_then(Synced::Applied(Arc::clone(&header), executed)).apply(header);
+            // In the same batch, so that no crash leaves the block applied and its snapshot forgotten.
+            if self.settings.limits.snapshot_before(height) == height {
+                self.disk.batch().snapshot(height, self.blocks.state.clone());
+            }
         }
     }
 
@@ -151,12 +158,11 @@ impl Replica {
     fn report(&mut self, header: Arc<Header>, executed: Executed) -> Step {
         let (checkpoint, height) = (header.checkpoint(), header.height);
         self.keep(checkpoint);
+        let proof = self.prover.prove(&self.store, &header)?;
         self.reported = Tip { checkpoint, header: Some(header) };
         self.emit(Event::Finalized { checkpoint, height });
-        if let Some(proof) = self.store.finality_proof(height)? {
-            let Executed { state, transfers } = executed.clone();
-            self.out.push(Output::Finalized(Arc::new(FinalBlock { proof, transfers, state })));
-        }
+        let Executed { state, transfers } = executed.clone();
+        self.out.push(Output::Finalized(Arc::new(FinalBlock { proof, transfers, state })));
         self.unsettled.push_back((checkpoint.slot, executed));
         Ok(())
     }
@@ -168,9 +174,6 @@ impl Replica {
             height = height + 1;
             let failed = self.pool.settle(slot, &executed);
             self.out.extend((!failed.is_empty()).then_some(Output::Failed(failed)));
-            if height.0.is_multiple_of(self.settings.limits.snapshot_interval_blocks) {
-                self.disk.batch().snapshot(height, executed.state);
-            }
             if let Some(keep) = self.settings.keep_bodies.filter(|&keep| keep < height.0) {
                 self.disk.batch().prune(height + 1 - keep);
             }

@@ -66,6 +66,10 @@ impl Block {
         self.parts.iter().all(Option::is_some)
     }
 
+    pub fn is_only_a_header(&self) -> bool {
+        matches!(self.stage, Stage::Waiting) && self.parts.iter().all(Option::is_none)
+    }
+
     pub fn parts(&self) -> Option<Vec<Part>> {
         self.parts.iter().cloned().collect()
     }
@@ -152,6 +156,10 @@ impl Blocks {
             None => self.root.header.as_deref(),
         };
         Execution::start(chain, header, self.state_at(parent)?, slot)
+    }
+
+    pub fn final_at(&self, height: Height) -> Option<&Block> {
+        self.tree.values().find(|block| block.place == Place::Final && block.header.height == height)
     }
 
     /// The highest justified checkpoint whose block is held and valid.

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tessel_ledger::{PoolLimits, Refusal, State, Transfers};
-use tessel_protocol::{Chain, Checkpoint, Evidence, FinalityProof, Header, Height, Receipt};
+use tessel_protocol::{Chain, Checkpoint, Evidence, Header, Height, Receipt};
 use tessel_protocol::{SignedTransfer, Slot, Time, TransferId, ValidatorId, Verified};
 use tessel_signer::{Signer, SignerError};
 use tessel_store::{Batch, Store, StoreError};
 
-use crate::{Best, Done, Event, Job, Limits, Message};
+use crate::{Best, Done, Event, Job, Limits, Message, SharedProof};
 
 pub struct Setup {
     pub chain: Arc<Chain>,
@@ -116,7 +116,7 @@ pub enum Fault {
 }
 
 pub struct FinalBlock {
-    pub proof: FinalityProof,
+    pub proof: SharedProof,
     pub transfers: Arc<Transfers>,
     pub state: State,
 }
@@ -125,7 +125,7 @@ impl FinalBlock {
     /// The receipt for the transfer at `index`, if the block has so many.
     pub fn receipt(&self, index: u32) -> Option<Receipt> {
         let transfer = *self.transfers.list().get(index as usize)?;
-        let (path, finality) = (self.transfers.path(index), self.proof.clone());
+        let (path, finality) = (self.transfers.path(index), self.proof.to_proof());
         Some(Receipt { version: Receipt::VERSION, transfer, index, path, finality })
     }
 }

@@ -101,7 +101,10 @@ pub struct ChainRequest {
     pub anchored: Slot,
     /// The height up to which it has the final blocks' bodies. `None` asks for no bodies.
     pub bodies_after: Option<Height>,
-    /// Unfinalized blocks that it holds whole, with their ancestors.
+    /// Some unfinalized blocks whose headers it has, with their ancestors'. An answer that cannot hold
+    /// all the headers after `anchored` goes on from the last of these that is on its way.
+    pub justified: Vec<Checkpoint>,
+    /// Some unfinalized blocks that it holds whole, with their ancestors.
     pub held: Vec<Checkpoint>,
     /// A justified block that it lacks, which may not be the highest.
     pub toward: Option<Checkpoint>,

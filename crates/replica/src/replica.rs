@@ -23,7 +23,9 @@ use crate::job::{Outcome, Task};
 use crate::joining::Joining;
 use crate::mending::Mending;
 use crate::proposing::Building;
+use crate::proving::Prover;
 use crate::receiving::Arrivals;
+use crate::serving::Serving;
 use crate::speed::Speed;
 use crate::voting::Validator;
 use crate::{Done, Durable, Event, Fault, Input, Job, Machine, Message, Output, Recipients, Request, Role};
@@ -49,6 +51,7 @@ pub struct Replica {
     /// The last block reported final, and those that the pool has yet to hear of.
     pub(crate) reported: Tip,
     pub(crate) unsettled: VecDeque<(Slot, Executed)>,
+    pub(crate) prover: Prover,
     pub(crate) pool: Pool,
     pub(crate) unanswered: Unanswered,
 
@@ -65,8 +68,7 @@ pub struct Replica {
     pub(crate) ahead: Ahead,
     pub(crate) allowance: Allowance,
     pub(crate) catch_up: CatchUp,
-    /// The peers whose requests are being answered from the store.
-    pub(crate) serving: Vec<ValidatorId>,
+    pub(crate) serving: Serving,
     pub(crate) forwarding: Forwarding,
 
     pub(crate) now: Time,
@@ -103,6 +105,7 @@ impl Replica {
             witness: Witness::load(store.clone(), anchor.checkpoint.slot)?,
             reported: root.clone(),
             unsettled: VecDeque::new(),
+            prover: Prover::default(),
             blocks: Blocks::new(anchor, root, state),
             watch: Watch::default(),
             halted: evidence.proves_fork(&chain),
@@ -115,7 +118,7 @@ impl Replica {
             ahead: Ahead::default(),
             allowance: Allowance::default(),
             catch_up: CatchUp::default(),
-            serving: Vec::new(),
+            serving: Serving::default(),
             forwarding: Forwarding::default(),
             now,
             entered: None,

@@ -1,58 +1,23 @@
 //! Answering those who are behind, from the store alone.
 
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
-use tessel_protocol::{Body, Certificate, Chain, Checkpoint, Header, Height, Slot, Time, ValidatorId, Vote};
+use tessel_protocol::{Body, Certificate, Chain, Checkpoint, Header, Height, Slot, Time, Vote};
 use tessel_store::{Store, StoreError};
 
-use crate::job::Task;
-use crate::{Best, ChainRequest, Limits, Message, Recipients, Replica, Request, Segment, Standing};
+use crate::{Best, ChainRequest, Limits, Message, Request, Segment, Standing};
 
 const BODY_BYTES: u64 = 3_000_000;
-const SERVED_AT_ONCE: usize = 4;
-/// Room that polls cannot take. A poll is soon repeated elsewhere, but a lost piece costs a long wait.
-const KEPT_FOR_PIECES: usize = 2;
-/// A poll and a piece.
-const SERVED_TO_ONE: usize = 2;
 /// How far down from the highest certificate to look for a block that is held.
 const NEWEST: usize = 16;
 
-impl Replica {
-    /// Has a worker answer, for a few peers at a time. The others ask elsewhere.
-    pub(crate) fn serve_later(&mut self, to: ValidatorId, request: &Request) {
-        let is_piece = matches!(request, Request::Bodies(_) | Request::Chunk { .. });
-        let has_room = self.serving.len() < SERVED_AT_ONCE + if is_piece { KEPT_FOR_PIECES } else { 0 }
-            && self.serving.iter().filter(|&&peer| peer == to).count() < SERVED_TO_ONE;
-        if has_room && !matches!(request, Request::Chain(request) if self.is_level_with(request)) {
-            self.serving.push(to);
-            self.work(Task::Serve {
-                to,
-                store: self.store.clone(),
-                limits: self.settings.limits,
-                request: request.clone(),
-            });
-        }
-    }
-
-    /// Whether the store has nothing for this peer, as far as can be told without reading it.
-    fn is_level_with(&self, request: &ChainRequest) -> bool {
-        let head = self.blocks.head();
-        let holds_head = request.held.contains(&head);
-        // A block that this node voted for and gave up on is gone from memory, but not from the store.
-        let may_have = |block: Checkpoint| self.blocks.kept.contains(&block) || block.slot + 2 < self.slot();
-        request.anchored >= self.blocks.anchor.checkpoint.slot
-            && request.bodies_after.is_none_or(|after| after >= self.reported.height() || holds_head)
-            && (head.slot <= request.anchored || holds_head)
-            && !request.toward.is_some_and(may_have)
-    }
-
-    pub(crate) fn on_served(&mut self, to: ValidatorId, answer: Option<Message>) {
-        if let Some(position) = self.serving.iter().position(|&peer| peer == to) {
-            self.serving.remove(position);
-        }
-        if let Some(answer) = answer {
-            self.send(Recipients::One(to), answer);
-        }
+/// Whether a request's lists are as short as an honest node's.
+pub(crate) fn is_in_bounds(request: &Request, limits: &Limits) -> bool {
+    match request {
+        Request::Chain(request) => request.held.len().max(request.justified.len()) <= limits.listed_blocks,
+        Request::Bodies(blocks) => blocks.len() <= limits.segment_bodies,
+        _ => true,
     }
 }
 
@@ -64,7 +29,7 @@ pub fn serve(
     request: &Request,
 ) -> Result<Option<Message>, StoreError> {
     Ok(match *request {
-        Request::Chain(ref request) if request.held.len() > limits.listed_blocks => None,
+        _ if !is_in_bounds(request, limits) => None,
         Request::Bodies(ref blocks) => bodies(store, limits, blocks)?.map(Message::Segment),
         Request::Chain(ref request) => segment(store, limits, request)?.map(Message::Segment),
         Request::Chunk { height, index } => {
@@ -77,8 +42,10 @@ pub fn serve(
         Request::Fork => store.evidence()?.and_then(|found| found.fork(chain).cloned()).map(Message::Offence),
         // A validator is answered from memory. This is for followers, which need no clock from it.
         Request::Standing { nonce, asked } => {
-            let finalized = store.anchored()?.map(|tip| store.certificate_for(finalize(&tip))).transpose()?;
-            let best = Arc::new(Best { justified: None, finalized: finalized.flatten() });
+            // Between them, the tip's two certificates conflict with any other branch that passes its slot.
+            let tip = store.anchored()?;
+            let finalized = tip.as_ref().map_or(Ok(None), |tip| store.certificate_for(finalize(tip)))?;
+            let best = Arc::new(Best { justified: justification(store, tip.as_ref())?, finalized });
             let evidence = store.evidence()?;
             let halted = evidence.as_ref().is_some_and(|evidence| evidence.proves_fork(chain));
             let found = evidence.map(|evidence| evidence.charges).unwrap_or_default();
@@ -97,29 +64,60 @@ fn segment(store: &Store, limits: &Limits, request: &ChainRequest) -> Result<Opt
     let (tip_slot, tip_height) = tip.map_or((Slot(0), Height(0)), |tip| (tip.slot, tip.height));
     segment.behind =
         tip_height > store.applied()?.map_or(Height(0), |applied| applied.height) + limits.near_blocks;
-    let mut next = store.first_final_after(request.anchored)?;
-    while let Some(header) = next.take().filter(|header| header.height <= tip_height) {
-        let finalized = store.certificate_for(finalize(&header))?;
-        let enough = if finalized.is_some() { limits.segment_headers } else { 2 * limits.segment_headers };
-        if segment.headers.len() + 1 < enough {
-            next = store.final_header(header.height + 1)?;
+    if let Some(first) = first_final_to_send(store, limits, request, tip_height)? {
+        for height in (first.0..=tip_height.0).take(limits.segment_headers) {
+            let Some(header) = store.final_header(Height(height))? else { break };
+            segment.certificates.extend(store.certificate_for(finalize(&header))?);
+            segment.headers.push(header);
         }
-        segment.certificates.extend(finalized);
-        segment.headers.push(header);
     }
     let reached_tip = segment.headers.last().is_none_or(|last| last.height == tip_height);
     let last_height = segment.headers.last().map_or(tip_height, |last| last.height);
     segment.certificates.extend(justification(store, segment.headers.last())?);
 
-    let mut branch = if reached_tip { unfinalized(store, request, tip_slot)? } else { Vec::new() };
-    branch.truncate(2 * limits.segment_headers - segment.headers.len());
-    segment.certificates.extend(justification(store, branch.last())?);
+    let branch = if reached_tip { unfinalized(store, request, tip_slot)? } else { Vec::new() };
+    let sent = stretch_to_send(&branch, limits, request);
+    segment.certificates.extend(justification(store, branch[sent.clone()].last())?);
     if let Some(after) = request.bodies_after {
-        add_bodies(store, limits, request, after + 1..=last_height, &branch, &mut segment)?;
+        add_bodies(store, limits, request, after + 1..=last_height, &branch[..sent.end], &mut segment)?;
     }
-    segment.headers.extend(branch);
+    segment.headers.extend_from_slice(&branch[sent]);
     let says_nothing = segment.headers.is_empty() && segment.bodies.is_empty() && !segment.pruned;
     Ok((!says_nothing).then_some(segment))
+}
+
+/// A run of final headers need not hold a finalize certificate, and then leaves the asker's anchor
+/// where it was. So if not all fit, the run starts at the last one that the asker has.
+fn first_final_to_send(
+    store: &Store,
+    limits: &Limits,
+    request: &ChainRequest,
+    tip: Height,
+) -> Result<Option<Height>, StoreError> {
+    let Some(first) = store.first_final_after(request.anchored)? else { return Ok(None) };
+    let all_fit = tip < first.height + limits.segment_headers as u32;
+    let known = if all_fit { Height(0) } else { last_final_of(store, &request.justified)? };
+    Ok(Some(first.height.max(known)))
+}
+
+/// The same for a branch that is not final.
+fn stretch_to_send(branch: &[Header], limits: &Limits, request: &ChainRequest) -> Range<usize> {
+    let known = branch.iter().rposition(|header| request.justified.contains(&header.checkpoint()));
+    let end = branch.len().min(known.unwrap_or(0) + limits.segment_headers);
+    end.saturating_sub(limits.segment_headers)..end
+}
+
+/// The greatest height of those of these blocks that are final here, or else 0.
+fn last_final_of(store: &Store, blocks: &[Checkpoint]) -> Result<Height, StoreError> {
+    let mut last = Height(0);
+    for block in blocks {
+        if let Some(header) = store.header(&block.hash)?
+            && store.final_header(header.height)?.as_ref() == Some(&header)
+        {
+            last = last.max(header.height);
+        }
+    }
+    Ok(last)
 }
 
 /// The justified headers after the final tip that the asker lacks, oldest first.
@@ -149,21 +147,18 @@ fn add_bodies(
     store: &Store,
     limits: &Limits,
     request: &ChainRequest,
-    heights: std::ops::RangeInclusive<Height>,
+    heights: RangeInclusive<Height>,
     branch: &[Header],
     segment: &mut Segment,
 ) -> Result<(), StoreError> {
-    let mut first = *heights.start();
-    for held in &request.held {
-        if let Some(header) = store.header(&held.hash)?
-            && store.final_header(header.height)?.as_ref() == Some(&header)
-        {
-            first = first.max(header.height + 1);
-        }
-    }
+    let first = (last_final_of(store, &request.held)? + 1).max(*heights.start());
     if first < store.history_start()? {
-        segment.pruned = true;
-        return Ok(());
+        // Bodies from before a snapshot that this node took up may still be here.
+        let body = store.final_header(first)?.map(|header| store.body(&header.checkpoint())).transpose()?;
+        segment.pruned = body.flatten().is_none();
+        if segment.pruned {
+            return Ok(());
+        }
     }
     let finals = (first.0..=heights.end().0).map(|height| store.final_header(Height(height)));
     let headers = finals.chain(branch.iter().map(|header| Ok(Some(header.clone()))));

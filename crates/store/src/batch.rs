@@ -51,7 +51,8 @@ impl Batch {
 
     /// Saves the state after an applied block. The newest two snapshots are kept.
     ///
-    /// A snapshot can be recomputed, so a store on disk does not make the batch wait for it.
+    /// A snapshot can be recomputed, so a store on disk does not make the batch wait for it. If a crash
+    /// loses it, [`Store::load_state`](crate::Store::load_state) saves it again.
     pub fn snapshot(&mut self, height: Height, state: State) {
         self.0.push(Step::Snapshot(height, state));
     }

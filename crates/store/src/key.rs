@@ -18,6 +18,8 @@ pub const IDENTITY: &[u8] = b"m/identity";
 pub const TIPS: &[u8] = b"m/tips";
 /// [`Shelf`](crate::snapshot::Shelf).
 pub const SHELF: &[u8] = b"m/snapshots";
+/// The height of the last snapshot that a batch asked for, whether or not it was saved.
+pub const SNAPSHOT_DUE: &[u8] = b"m/snapshot-due";
 pub const EVIDENCE: &[u8] = b"m/evidence";
 /// The height below which index entries lead nowhere, so that an engine may drop them.
 pub const INDEX_FLOOR: &[u8] = b"m/index-floor";

@@ -7,9 +7,6 @@ use tessel_protocol::{TransferId, Verified, Vote};
 use crate::transaction::Stored;
 use crate::{Order, Store, StoreError, key};
 
-/// The most headers between a block and the finalize certificate that proves it.
-const MAX_DESCENDANTS: usize = 4_096;
-
 impl Store {
     pub fn header(&self, hash: &Hash) -> Result<Option<Header>, StoreError> {
         self.engine().read(&key::header(hash))
@@ -109,9 +106,10 @@ impl Store {
     }
 
     /// S4: the anchored header at a height, with the nearest finalize certificate that covers it.
+    /// Nothing bounds how far that is, since a minority can withhold its finalize votes for any time.
     pub fn finality_proof(&self, height: Height) -> Result<Option<FinalityProof>, StoreError> {
         let mut headers = Vec::new();
-        for height in (height.0..=u32::MAX).take(1 + MAX_DESCENDANTS) {
+        for height in height.0..=u32::MAX {
             let Some(header) = self.final_header(Height(height))? else { break };
             let vote = Vote::Finalize { target: header.checkpoint() };
             headers.push(header);

@@ -80,7 +80,8 @@ impl Store {
     }
 
     /// The state at the applied tip: the newest snapshot, or else the genesis, and the blocks since.
-    /// Each is checked against its header.
+    /// Each is checked against its header. A snapshot that a crash lost is saved on the way, since
+    /// peers ask for it by its height.
     pub fn load_state(
         &self,
         chain: &Chain,
@@ -90,8 +91,12 @@ impl Store {
             Some(&height) => (height, self.load_snapshot(&self.applied_header(height)?)?),
             None => (Height(0), genesis()?),
         };
+        let due: Option<Height> = self.engine().read(key::SNAPSHOT_DUE)?;
         for height in (start.0..self.tips()?.applied.height.0).map(|parent| Height(parent + 1)) {
             state = self.replay(&self.applied_header(height)?, &state, chain)?;
+            if due == Some(height) {
+                self.save_snapshot(height, state.clone())?;
+            }
         }
         Ok(state)
     }

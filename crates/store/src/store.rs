@@ -63,6 +63,13 @@ impl Store {
 
     /// Takes all the batch's steps or none, and returns once they are synced.
     pub fn write(&self, batch: Batch) -> Result<(), StoreError> {
+        self.write_but_for_snapshot(batch)?
+            .map_or(Ok(()), |(height, state)| self.save_snapshot(height, state))
+    }
+
+    /// The first half of [`Self::write`]. It returns the snapshot that the batch asks for, so that a
+    /// simulation can let time pass, and the power fail, before that is saved.
+    pub fn write_but_for_snapshot(&self, batch: Batch) -> Result<Option<(Height, State)>, StoreError> {
         let mut writer = self.writer.lock().unwrap_or_else(PoisonError::into_inner);
         if writer.saving.as_ref().is_some_and(JoinHandle::is_finished) {
             writer.finish_saving()?;
@@ -85,7 +92,13 @@ impl Store {
             changes.extend(snapshot::stage(self.engine(), height, &state)?);
         }
         self.engine.write(changes)?;
-        saved.map_or(Ok(()), |(height, state)| writer.save(Arc::clone(&self.engine), height, state))
+        Ok(saved)
+    }
+
+    /// The second half. A store on disk returns at once, and saves it on a thread.
+    pub fn save_snapshot(&self, height: Height, state: State) -> Result<(), StoreError> {
+        let mut writer = self.writer.lock().unwrap_or_else(PoisonError::into_inner);
+        writer.save(Arc::clone(&self.engine), height, state)
     }
 }
 

@@ -82,6 +82,7 @@ impl<'a> Transaction<'a> {
             Step::Anchor(header) => self.anchor(header),
             Step::Apply(header) => self.apply(header),
             Step::Snapshot(height, _) => {
+                self.put(key::SNAPSHOT_DUE.into(), height);
                 require(*height <= self.tips.applied.height, "save the state at", *height)
             }
             Step::SkipTo(header, _) => self.skip_to(header),

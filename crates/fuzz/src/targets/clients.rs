@@ -73,14 +73,14 @@ pub fn answer_seeds() -> Vec<Vec<u8>> {
         account,
         number: 2,
         path,
-        finality: block.proof.clone(),
+        finality: block.proof.to_proof(),
     };
     let rival = FailureReason::Replaced { rival: receipt.clone() };
     let justification = SAMPLE.store.certificate_for(last.proof.header.link()).ok().flatten();
     let justification = justification.expect("the block is justified");
     let transfers = last.transfers.list().to_vec();
     let fed =
-        FeedBlock { version: FeedBlock::VERSION, finality: last.proof.clone(), justification, transfers };
+        FeedBlock { version: FeedBlock::VERSION, finality: last.proof.to_proof(), justification, transfers };
     let status = TransferStatus {
         id: receipt.transfer.id(),
         outcome: Outcome::Finalized { receipt: receipt.clone().into() },
@@ -92,7 +92,7 @@ pub fn answer_seeds() -> Vec<Vec<u8>> {
         to_json(&FailureProof::new(Transfer { amount: 0, ..receipt.transfer }, rival)),
         to_json(&BlockPage { blocks: vec![fed] }),
         to_json(&BatchStatus { transfers: vec![status] }),
-        to_json(&Update::Finalized { finality: block.proof.clone().into(), included }),
+        to_json(&Update::Finalized { finality: block.proof.to_proof().into(), included }),
     ]
 }
 

@@ -77,8 +77,13 @@ pub fn message(input: &[u8]) -> bool {
 }
 
 pub fn requests() -> [Request; 4] {
-    let chain =
-        ChainRequest { anchored: Slot(0), bodies_after: Some(Height(0)), held: Vec::new(), toward: None };
+    let chain = ChainRequest {
+        anchored: Slot(0),
+        bodies_after: Some(Height(0)),
+        justified: Vec::new(),
+        held: Vec::new(),
+        toward: None,
+    };
     let bodies = Request::Bodies(SAMPLE.blocks.iter().map(|block| block.proof.header.checkpoint()).collect());
     [
         Request::Chain(chain),

@@ -65,7 +65,11 @@ fn make_up(hand: &mut Hand, tip: &FinalBlock, transfers: Vec<Verified<SignedTran
     };
     let certificate = match hand.rng.random() {
         true => hand.counterfeit(Vote::Finalize { target: header.checkpoint() }),
-        false => tip.proof.certificate.clone(),
+        false => tip.proof.certificate().clone(),
     };
-    FinalBlock { proof: FinalityProof { header, descendants: Vec::new(), certificate }, transfers, state }
+    FinalBlock {
+        proof: FinalityProof { header, descendants: Vec::new(), certificate }.into(),
+        transfers,
+        state,
+    }
 }

@@ -33,6 +33,7 @@ impl Tactic for FarFuture {
             Request::Chain(ChainRequest {
                 anchored: slot,
                 bodies_after,
+                justified: vec![target],
                 held: vec![target],
                 toward: Some(target),
             }),

@@ -19,8 +19,13 @@ impl Tactic for Flood {
         let noise: [u8; 1_000] = hand.rng.random();
         let proposer = hand.stewards(slot)[0];
         let (part, shards) = shards::encode(&hand.chain, slot, proposer, &noise);
-        let everything =
-            ChainRequest { anchored: Slot(0), bodies_after: Some(Height(0)), held: Vec::new(), toward: None };
+        let everything = ChainRequest {
+            anchored: Slot(0),
+            bodies_after: Some(Height(0)),
+            justified: Vec::new(),
+            held: Vec::new(),
+            toward: None,
+        };
         let requests = [
             Request::Chain(everything),
             Request::Bodies(vec![status.finalized; 32]),

@@ -48,6 +48,7 @@ fn frames(chain: &Chain, me: ValidatorId) -> Vec<bytes::Bytes> {
         Request::Chain(ChainRequest {
             anchored: Slot(0),
             bodies_after: Some(after),
+            justified: Vec::new(),
             held: Vec::new(),
             toward: None,
         })

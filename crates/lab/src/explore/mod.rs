@@ -1,6 +1,7 @@
 //! Searching for broken promises in random scenarios.
 
 mod draw;
+mod shrink;
 
 use std::fs;
 use std::path::PathBuf;
@@ -9,8 +10,10 @@ use anyhow::{Context, Result};
 use indicatif::ProgressBar;
 use rayon::prelude::*;
 use serde::Serialize;
+use tessel_replica::Limits;
 
 pub use self::draw::{WALLETS, draw, draw_scripted, draw_unscripted};
+pub use self::shrink::shrink;
 use crate::check::{Promise, Violation, recovery_after};
 use crate::scenario::Scenario;
 use crate::sim::{Funds, Simulation, Tally};
@@ -46,6 +49,8 @@ pub struct Findings {
     /// The seeds in which Byzantine validators held finality up for over five slots, but not for good.
     /// No protocol can rule that out, so these are counted, and are not failures.
     pub held_up: Vec<u64>,
+    /// The seeds that were late only because shrunk limits take more round trips.
+    pub slowed: Vec<u64>,
     #[serde(flatten)]
     pub tally: Tally,
     pub failures: Vec<Failure>,
@@ -59,7 +64,7 @@ pub struct Failure {
 
 /// Returns whether every promise held in every scenario.
 pub fn run(&Options { seeds, first_seed, unscripted, ref out }: &Options) -> Result<bool> {
-    let draw = if unscripted { draw_unscripted } else { draw };
+    let draw = |seed| shrink(if unscripted { draw_unscripted(seed) } else { draw(seed) }, seed, !unscripted);
     let (funds, progress) = (Funds::new(WALLETS)?, ProgressBar::new(seeds));
     fs::create_dir_all(out).with_context(|| format!("cannot make {}", out.display()))?;
     let findings = (first_seed..first_seed.saturating_add(seeds))
@@ -84,7 +89,8 @@ pub fn examine(scenario: &Scenario, seed: u64, funds: &Funds) -> Result<Findings
     let (with_byzantine, mut violations) = (!scenario.byzantine.is_empty(), verdict.violations);
     let is_late = |violation: &Violation| violation.promise == Promise::Recovery;
     let held_up = with_byzantine && violations.iter().any(is_late) && goes_on(scenario, seed, funds)?;
-    violations.retain(|violation| !(held_up && is_late(violation)));
+    let slowed = !with_byzantine && violations.iter().any(is_late) && is_only_slowed(scenario, seed, funds)?;
+    violations.retain(|violation| !((held_up || slowed) && is_late(violation)));
     Ok(Findings {
         scenarios: 1,
         slots: run.chain.slot_at(run.record.end).0.into(),
@@ -92,9 +98,18 @@ pub fn examine(scenario: &Scenario, seed: u64, funds: &Funds) -> Result<Findings
         forks: verdict.history.fork.is_some().into(),
         with_byzantine: with_byzantine.into(),
         held_up: held_up.then_some(seed).into_iter().collect(),
+        slowed: slowed.then_some(seed).into_iter().collect(),
         failures: (!violations.is_empty()).then_some(Failure { seed, violations }).into_iter().collect(),
         tally: run.tally,
     })
+}
+
+/// Whether a scenario with shrunk limits recovers in the end, and keeps every promise with the real ones.
+fn is_only_slowed(scenario: &Scenario, seed: u64, funds: &Funds) -> Result<bool> {
+    let unshrunk = Scenario { limits: Limits::default(), ..scenario.clone() };
+    Ok(unshrunk != *scenario
+        && goes_on(scenario, seed, funds)?
+        && examine(&unshrunk, seed, funds)?.failures.is_empty())
 }
 
 /// Whether every honest validator finalizes a new block after the scenario's end, if there is a quorum of them.
@@ -112,6 +127,7 @@ impl Findings {
         self.forks += other.forks;
         self.with_byzantine += other.with_byzantine;
         self.held_up.extend(other.held_up);
+        self.slowed.extend(other.slowed);
         self.tally.add(other.tally);
         self.failures.extend(other.failures);
         self
@@ -120,7 +136,8 @@ impl Findings {
 
 impl std::fmt::Display for Findings {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { scenarios, slots, transfers, forks, with_byzantine, held_up, tally, failures } = self;
+        let Self { scenarios, slots, transfers, forks, with_byzantine, held_up, slowed, tally, failures } =
+            self;
         let held_up = held_up.len();
         writeln!(f, "Faults injected")?;
         tally.faults.iter().try_for_each(|(name, count)| writeln!(f, "{count:12}  {name}"))?;
@@ -136,6 +153,7 @@ impl std::fmt::Display for Findings {
             f,
             "Of {with_byzantine} with Byzantine validators, {held_up} were held up for over five slots."
         )?;
+        writeln!(f, "{} others were that late only with shrunk limits.", slowed.len())?;
         writeln!(f, "{} broke a promise.", failures.len())
     }
 }

@@ -101,7 +101,7 @@ impl History {
 
     fn finality(&self, tip: &Tip, height: Height) -> Result<FinalityProof, Rejection> {
         if let Some(block) = tip.block.as_ref().filter(|_| height == tip.height) {
-            return Ok(block.proof.clone());
+            return Ok(block.proof.to_proof());
         }
         let proof = self.store.finality_proof(height)?;
         proof.ok_or(UNCERTIFIED)

@@ -1,6 +1,6 @@
 //! Whom to ask, which answers are welcome, and how long to wait for one.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use tessel_protocol::{Chain, Time, ValidatorId};
 
@@ -10,8 +10,10 @@ use crate::{Replica, Request};
 const REMEMBERED: usize = 96;
 /// A request, or a peer's help, counts for so many slots.
 const REMEMBERED_SLOTS: u64 = 8;
-/// While so many answers are being checked, further ones are dropped.
+/// While this many answers to polls, or to requests for pieces, wait to be checked, more are dropped.
 const CHECKED_AT_ONCE: usize = 16;
+/// A peer that has denied a body is not asked for another within this time.
+const DENIED_MS: u64 = 500;
 /// The wait for a piece is half as long again as the median of so many answers took, plus some
 /// slack, up to a limit. A median, so that a few peers cannot stretch it by dawdling.
 const TIMED: usize = 7;
@@ -32,8 +34,8 @@ struct Asked {
 enum Answer {
     Awaited,
     Checking,
-    /// The peer has pruned these bodies.
-    Denied,
+    /// The peer said at this time that it has pruned these bodies.
+    Denied(Time),
 }
 
 impl Asked {
@@ -76,10 +78,10 @@ impl Asking {
         self.forget_helper(peer);
         self.helpers.truncate(HELPERS - 1);
         self.helpers.push_front(Helper { peer, at: now, answer_ms });
-        // The answers to polls are all alike, so one at a time is enough.
-        if (self.asked[position].is_poll() && self.is_checking_a_poll())
-            || self.asked.iter().filter(|it| it.answer == Answer::Checking).count() >= CHECKED_AT_ONCE
-        {
+        let is_poll = self.asked[position].is_poll();
+        let checking =
+            self.asked.iter().filter(|it| it.answer == Answer::Checking && it.is_poll() == is_poll);
+        if checking.count() >= CHECKED_AT_ONCE {
             self.asked.remove(position);
             return None;
         }
@@ -95,16 +97,18 @@ impl Asking {
 
     /// Instead of [`Self::finish`], for a piece that a peer has pruned. It counts against the peer as
     /// silence would, or else one that only ever denies would outrank an archive that missed a request.
-    pub fn deny(&mut self, peer: ValidatorId) {
+    pub fn deny(&mut self, peer: ValidatorId, now: Time) {
         let piece = self
             .asked
             .iter_mut()
             .find(|it| it.peer == peer && it.answer == Answer::Checking && !it.is_poll());
-        piece.into_iter().for_each(|it| it.answer = Answer::Denied);
+        piece.into_iter().for_each(|it| it.answer = Answer::Denied(now));
     }
 
-    fn has_denied(&self, peer: ValidatorId) -> bool {
-        self.asked.iter().any(|it| it.peer == peer && it.answer == Answer::Denied)
+    pub fn recent_deniers(&self, chain: &Chain, now: Time) -> BTreeSet<ValidatorId> {
+        let is_recent = |at: Time| now.0.abs_diff(at.0) < chain.scaled(DENIED_MS);
+        let denied = self.asked.iter().filter(|it| matches!(it.answer, Answer::Denied(at) if is_recent(at)));
+        denied.map(|it| it.peer).collect()
     }
 
     pub fn forget_helper(&mut self, peer: ValidatorId) {
@@ -124,7 +128,7 @@ impl Asking {
         let is_under_way = |it: &Asked| match it.answer {
             Answer::Awaited => now.0.abs_diff(it.at.0) < wait,
             Answer::Checking => true,
-            Answer::Denied => false,
+            Answer::Denied(_) => false,
         };
         let pieces = self.asked.iter().filter(|it| !it.is_poll() && is_under_way(it));
         pieces.map(|it| (it.peer, it.request.clone())).collect()
@@ -159,18 +163,16 @@ impl Replica {
 
     /// The best peer to ask for a piece, since a wrong choice costs more than a round trip. Those who
     /// have helped come first, the quickest before the rest, and those who left one unanswered last.
-    pub(super) fn supplier(&mut self, busy: &[ValidatorId]) -> Option<ValidatorId> {
-        let mut strangers = self.some_peers(busy.len() + STRANGERS);
+    pub(super) fn supplier(&mut self, excluded: &BTreeSet<ValidatorId>) -> Option<ValidatorId> {
+        let mut strangers = self.some_peers(excluded.len() + STRANGERS);
         strangers.sort_by_key(|&peer| !self.signed_best(peer));
         let asking = &self.catch_up.asking;
         let mut helpers: Vec<_> =
             asking.helpers.iter().filter(|helper| is_recent(&self.chain, self.now, helper.at)).collect();
         helpers.sort_by_key(|helper| helper.answer_ms);
         let peers = helpers.into_iter().map(|helper| helper.peer).chain(strangers);
-        let idle = peers.filter(|peer| !busy.contains(peer) && self.trusts(*peer));
-        // Denials lead to a snapshot, so none is invited while a peer that may have the body is merely busy.
-        idle.filter(|&peer| busy.is_empty() || !asking.has_denied(peer))
-            .min_by_key(|&peer| asking.pieces_owed_by(peer))
+        let eligible = peers.filter(|peer| !excluded.contains(peer) && self.trusts(*peer));
+        eligible.min_by_key(|&peer| asking.pieces_owed_by(peer))
     }
 
     fn signed_best(&self, peer: ValidatorId) -> bool {

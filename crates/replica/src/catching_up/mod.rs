@@ -8,23 +8,29 @@
 //! 2. If that leaves the node far behind, it knows by then exactly what it lacks. It asks many peers
 //!    at once, each for a different **piece**: some bodies, or a chunk of a snapshot.
 //!
-//! `asking` chooses the peers and times them, `pieces` is the second step, and `segments` takes the
-//! answers in. Nothing is believed before it is checked against certificates (S6).
+//! `polls` and `pieces` are the two steps, `asking` chooses the peers and times them, `segments` takes
+//! the answers in, and `denials` says when to give up on a body.
+//! Nothing is believed before it is checked against certificates (S6).
 
 mod asking;
+mod denials;
 mod pieces;
+mod polls;
 mod segments;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tessel_protocol::{Checkpoint, Height, Time, ValidatorId};
+use tessel_protocol::{Height, Time, ValidatorId};
 
 use self::asking::Asking;
+use self::denials::Denials;
 use self::pieces::Pieces;
+use self::segments::PollAnswer;
 pub(crate) use self::segments::{CheckedSegment, check};
-use crate::blocks::{Block, Place};
+use crate::blocks::Place;
 use crate::replica::Step;
-use crate::{ChainRequest, Replica, Request};
+use crate::{Replica, Request};
 
 const POLL_MS: u64 = 500;
 /// A follower hears of nothing unless it asks.
@@ -36,7 +42,12 @@ const SUSPICION_MS: u64 = 1_500;
 pub struct CatchUp {
     asking: Asking,
     pieces: Pieces,
+    denials: Option<Denials>,
+    /// The first is being checked. They are mostly alike, so the others will have little news by their turn.
+    poll_answers: VecDeque<PollAnswer>,
     polled: Time,
+    /// How many polls have been sent since nothing was lacking.
+    polls_in_want: usize,
     /// There is news, so the next poll need not wait.
     eager: bool,
     pub next: Time,
@@ -55,11 +66,11 @@ impl CatchUp {
 impl Replica {
     pub(crate) fn catch_up(&mut self) -> Step {
         let (root, snapshot) = (self.blocks.root.height(), self.snapshot_wanted());
-        self.recall(snapshot.unwrap_or(root + 1))?;
+        snapshot.into_iter().chain([root + 1]).try_for_each(|first| self.recall(first))?;
         let far = snapshot.is_some() || self.blocks.anchor.height() > root + self.settings.limits.near_blocks;
         self.catch_up.next = self.poll(!far);
         self.aim_at_snapshot(snapshot);
-        if far && let Some(due) = self.fetch_pieces(snapshot.unwrap_or(root)) {
+        if far && let Some(due) = self.fetch_pieces(snapshot) {
             self.catch_up.next = self.catch_up.next.min(due);
         }
         Ok(())
@@ -69,10 +80,8 @@ impl Replica {
     fn recall(&mut self, first: Height) -> Step {
         let finals = self.blocks.tree.values().filter(|block| block.place == Place::Final);
         let held: Vec<_> = finals.map(|block| block.header.height).collect();
-        let heights = (first.0
-            ..=self.blocks.anchor.height().min(first + self.settings.limits.window_blocks).0)
-            .map(Height);
-        for height in heights.filter(|height| held.binary_search(height).is_err()) {
+        let last = self.blocks.anchor.height().min(first + self.settings.limits.window_blocks);
+        for height in (first.0..=last.0).map(Height).filter(|height| held.binary_search(height).is_err()) {
             let Some(header) = self.store.final_header(height)? else { break };
             self.blocks.insert(header.checkpoint(), Arc::new(header)).place = Place::Final;
         }
@@ -92,6 +101,9 @@ impl Replica {
             return next;
         }
         let request = self.chain_request(near);
+        if request.toward.is_none() {
+            self.catch_up.polls_in_want = 0;
+        }
         let overdue = self.chain.slot_at(self.now - self.chain.scaled(SUSPICION_MS));
         if request.toward.is_none() && !(rested && (follower || request.anchored < overdue)) {
             return next;
@@ -100,37 +112,8 @@ impl Replica {
         // An informant is asked as well, not instead, since a hostile one would never answer.
         peers.extend(self.catch_up.informant.take().filter(|informant| !peers.contains(informant)));
         peers.into_iter().for_each(|peer| self.fetch(peer, Request::Chain(request.clone())));
+        self.catch_up.polls_in_want += usize::from(request.toward.is_some());
         (self.catch_up.polled, self.catch_up.eager) = (self.now, false);
         self.now + pause
-    }
-
-    fn chain_request(&self, near: bool) -> ChainRequest {
-        let whole = self.blocks.whole();
-        let wants_bodies = near && self.blocks.backlog_bytes() < self.settings.limits.prefetch_bytes;
-        let mut finals = whole.values().filter(|block| block.place == Place::Final);
-        let bodies_after = finals.next_back().map_or(self.blocks.root.height(), |block| block.header.height);
-        let held = whole.iter().rev().filter(|(_, block)| block.place == Place::Justified);
-        ChainRequest {
-            anchored: self.blocks.anchor.checkpoint.slot,
-            bodies_after: wants_bodies.then_some(bodies_after),
-            held: held.map(|(checkpoint, _)| *checkpoint).take(self.settings.limits.listed_blocks).collect(),
-            toward: self.lacking(wants_bodies),
-        }
-    }
-
-    /// A certified block that cannot be reached from the root with what is here or on its way.
-    fn lacking(&self, with_bodies: bool) -> Option<Checkpoint> {
-        let best = self.witness.best();
-        let certified = best.finalized.iter().chain(&best.justified).map(|best| best.vote.target());
-        let proposals = self.blocks.tree.values().rev().filter(|block| block.proposed);
-        let base = if with_bodies { self.blocks.root.checkpoint } else { self.blocks.anchor.checkpoint };
-        // The shards of a current proposal are still arriving, or being repaired.
-        let coming = |block: &Block| !with_bodies || block.is_whole() || self.is_repairing(block);
-        let reaches = |tip: Checkpoint| {
-            let ancestry = self.blocks.ancestry(tip).take_while(|(_, block)| coming(block));
-            ancestry.map(|(_, block)| block.header.parent).any(|parent| parent.slot <= base.slot)
-        };
-        let targets = proposals.map(|block| block.header.parent).take(1).chain(certified);
-        targets.filter(|target| target.slot > base.slot).find(|&target| !reaches(target))
     }
 }

@@ -1,21 +1,18 @@
 //! Fetching bodies and a snapshot, from many peers at once and each piece from one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tessel_ledger::{Chunk, State};
-use tessel_protocol::{Checkpoint, Header, Height, Time, ValidatorId};
+use tessel_protocol::{Header, Height, Time, ValidatorId};
 
 use crate::blocks::Place;
 use crate::job::Task;
 use crate::replica::Step;
 use crate::{Replica, Request};
 
-/// So many peers in a row must lack the next body before a node gives up on it. An archive tries harder.
-const DENIALS: u32 = 4;
-const ARCHIVE_DENIALS: u32 = 32;
-/// After a denial nothing is asked for so long, since everyone may deny it.
-const DENIED_MS: u64 = 500;
+/// When no chunk has come for this long, bodies are fetched from the root as well. Nobody may have the snapshot.
+const SNAPSHOT_PATIENCE_SLOTS: u64 = 2;
 const PIECES_AT_ONCE: usize = 32;
 /// Requests are spaced so that all the answers come no faster than one peer would send them: 100 Mbit/s.
 const BYTES_PER_MS: u64 = 12_500;
@@ -23,10 +20,18 @@ const BYTES_PER_MS: u64 = 12_500;
 #[derive(Default)]
 pub(super) struct Pieces {
     download: Option<Download>,
-    /// How many peers have lacked the body after this height.
-    denials: (Height, u32),
+    /// When the wait for the next chunk began.
+    awaiting_chunk: Option<Time>,
     /// No piece is asked for during this time.
     pause: std::ops::Range<Time>,
+}
+
+type Peers = BTreeSet<ValidatorId>;
+
+struct Piece {
+    request: Request,
+    /// About how large the answer will be.
+    bytes: u64,
 }
 
 /// A snapshot on its way.
@@ -46,61 +51,81 @@ impl Replica {
     /// The height of the snapshot to go on from, if that is better than going on from the root.
     pub(super) fn snapshot_wanted(&self) -> Option<Height> {
         let (root, anchor) = (self.blocks.root.height(), self.blocks.anchor.height());
-        let Pieces { download, denials, .. } = &self.catch_up.pieces;
-        let denials = if denials.0 == root { denials.1 } else { 0 };
-        let enough = if self.settings.keep_bodies.is_some() { DENIALS } else { ARCHIVE_DENIALS };
-        let wanted = self.would_skip_to(anchor) || denials >= enough;
+        let (limits, download) = (&self.settings.limits, &self.catch_up.pieces.download);
+        let wanted = self.would_skip_to(anchor) || self.gives_up_on_next_body();
         // Peers keep two, so one that was begun can be finished after the next appears.
         let begun = download.as_ref().map(|download| download.header.height);
-        let height =
-            begun.filter(|&height| anchor < height + 2 * self.settings.limits.snapshot_interval_blocks);
-        Some(height.unwrap_or(self.settings.limits.snapshot_before(anchor)))
-            .filter(|&height| wanted && height > root)
+        let height = begun.filter(|&height| anchor < height + 2 * limits.snapshot_interval_blocks);
+        Some(height.unwrap_or(limits.snapshot_before(anchor))).filter(|&height| wanted && height > root)
     }
 
     /// Begins, keeps or abandons the download.
     pub(super) fn aim_at_snapshot(&mut self, height: Option<Height>) {
-        let download = &mut self.catch_up.pieces.download;
+        let Pieces { download, awaiting_chunk, .. } = &mut self.catch_up.pieces;
         if download.as_ref().map(|download| download.header.height) != height {
-            let mut finals = self.blocks.tree.values().filter(|block| block.place == Place::Final);
-            let header = finals
-                .find(|block| Some(block.header.height) == height)
-                .map(|block| Arc::clone(&block.header));
+            let header = height.and_then(|height| self.blocks.final_at(height)).map(|it| it.header.clone());
             *download = header.map(|header| Download { header, chunks: BTreeMap::new(), restoring: false });
         }
+        awaiting_chunk.take_if(|_| height.is_none());
     }
 
-    /// Asks for the next pieces on the way from the state at `base`. Returns when to go on, if that is soon.
-    pub(super) fn fetch_pieces(&mut self, base: Height) -> Option<Time> {
+    /// Asks for the next pieces. Returns when to go on, if that is soon.
+    pub(super) fn fetch_pieces(&mut self, snapshot: Option<Height>) -> Option<Time> {
         // While many headers are still to come, peers have long replaced the snapshot.
-        if base > self.blocks.root.height()
-            && self.best_slots().1
-                > self.blocks.anchor.checkpoint.slot + self.settings.limits.snapshot_interval_blocks
-        {
+        let replaced = self.blocks.anchor.checkpoint.slot + self.settings.limits.snapshot_interval_blocks;
+        if snapshot.is_some() && self.best_slots().1 > replaced {
             return None;
         }
         while !self.catch_up.pieces.pause.contains(&self.now) {
-            let (busy, coming): (Vec<_>, Vec<_>) =
+            let (mut excluded, coming): (Peers, Vec<_>) =
                 self.catch_up.asking.under_way(&self.chain, self.now).into_iter().unzip();
-            let (request, bytes) = self.next_chunk(&coming).or_else(|| self.next_bodies(base, &coming))?;
-            let peer = self.supplier(&busy).filter(|_| busy.len() < PIECES_AT_ONCE)?;
+            if coming.len() >= PIECES_AT_ONCE {
+                return None;
+            }
+            excluded.extend(self.catch_up.asking.recent_deniers(&self.chain, self.now));
+            let (peer, Piece { request, bytes }) = match snapshot {
+                None => self.on_the_way_by_bodies(&coming, &excluded),
+                Some(height) => self.on_either_way(height, &coming, &excluded),
+            }?;
             self.fetch(peer, request);
             self.catch_up.pieces.pause = self.now..self.now + bytes / BYTES_PER_MS;
         }
         Some(self.catch_up.pieces.pause.end)
     }
 
-    /// The first chunk that is neither here nor `coming`, and its size.
-    fn next_chunk(&self, coming: &[Request]) -> Option<(Request, u64)> {
+    /// The next bodies after the root, and whom to ask for them.
+    fn on_the_way_by_bodies(&mut self, coming: &[Request], excluded: &Peers) -> Option<(ValidatorId, Piece)> {
+        let piece = self.next_bodies(self.blocks.root.height(), coming)?;
+        Some((self.supplier(&(excluded | &self.deniers()))?, piece))
+    }
+
+    /// The next piece of a snapshot or of what follows it. Once that stalls, each way gets half the requests.
+    fn on_either_way(
+        &mut self,
+        snapshot: Height,
+        coming: &[Request],
+        excluded: &Peers,
+    ) -> Option<(ValidatorId, Piece)> {
+        let since = *self.catch_up.pieces.awaiting_chunk.get_or_insert(self.now);
+        let stalled = self.now.0.abs_diff(since.0) > SNAPSHOT_PATIENCE_SLOTS * self.chain.slot_ms();
+        let piece = self.next_chunk(coming).or_else(|| self.next_bodies(snapshot, coming));
+        let by_bodies = stalled && (piece.is_none() || self.random_below(2) == 0);
+        let bodies = if by_bodies { self.on_the_way_by_bodies(coming, excluded) } else { None };
+        bodies.or_else(|| piece.and_then(|piece| Some((self.supplier(excluded)?, piece))))
+    }
+
+    /// The first chunk that is neither here nor `coming`.
+    fn next_chunk(&self, coming: &[Request]) -> Option<Piece> {
         let Download { header, chunks, .. } =
             self.catch_up.pieces.download.as_ref().filter(|it| !it.restoring)?;
         let missing = (0..Chunk::count(&header.state)).filter(|index| !chunks.contains_key(index));
         let mut requests = missing.map(|index| Request::Chunk { height: header.height, index });
-        Some((requests.find(|request| !coming.contains(request))?, Chunk::most_bytes(&header.state)))
+        let request = requests.find(|request| !coming.contains(request))?;
+        Some(Piece { request, bytes: Chunk::most_bytes(&header.state) })
     }
 
-    /// The first bodies after `base` that are neither here nor `coming`, and their size.
-    fn next_bodies(&self, base: Height, coming: &[Request]) -> Option<(Request, u64)> {
+    /// The first bodies after `base` that are neither here nor `coming`.
+    fn next_bodies(&self, base: Height, coming: &[Request]) -> Option<Piece> {
         let limits = &self.settings.limits;
         let is_coming = |checkpoint| {
             coming.iter().any(|it| matches!(it, Request::Bodies(asked) if asked.contains(checkpoint)))
@@ -119,24 +144,12 @@ impl Replica {
                 break;
             }
             ahead += block.header.body_bytes();
-            if !block.is_whole() && !self.is_repairing(block) && !is_coming(checkpoint) {
+            if !block.is_whole() && !self.is_arriving(block) && !is_coming(checkpoint) {
                 bytes += block.header.body_bytes();
                 blocks.push(*checkpoint);
             }
         }
-        (!blocks.is_empty()).then_some((Request::Bodies(blocks), bytes))
-    }
-
-    /// A peer says that it has pruned a body. `first` is that body, unless it is simply the next one.
-    pub(super) fn on_denied(&mut self, first: Option<&Checkpoint>) {
-        let (root, pieces) = (self.blocks.root.height(), &mut self.catch_up.pieces);
-        let is_next =
-            |first| self.blocks.tree.get(first).is_some_and(|block| block.header.height == root + 1);
-        if first.is_none_or(is_next) {
-            pieces.denials =
-                (root, if pieces.denials.0 == root { pieces.denials.1.saturating_add(1) } else { 1 });
-        }
-        pieces.pause = self.now..self.now + self.chain.scaled(DENIED_MS);
+        (!blocks.is_empty()).then_some(Piece { request: Request::Bodies(blocks), bytes })
     }
 
     pub(crate) fn on_chunk(&mut self, from: ValidatorId, height: Height, chunk: &Chunk) {
@@ -159,7 +172,9 @@ impl Replica {
         let Some(chunk) = chunk else { return self.distrust(from) };
         let current = |download: &&mut Download| download.header == header && !download.restoring;
         let Some(download) = self.catch_up.pieces.download.as_mut().filter(current) else { return Ok(()) };
-        download.chunks.insert(chunk.index, chunk);
+        if download.chunks.insert(chunk.index, chunk).is_none() {
+            self.catch_up.pieces.awaiting_chunk = None;
+        }
         if download.chunks.len() == Chunk::count(&header.state) as usize {
             download.restoring = true;
             let chunks = std::mem::take(&mut download.chunks).into_values().collect();
@@ -169,8 +184,10 @@ impl Replica {
     }
 
     pub(crate) fn on_restored(&mut self, header: Arc<Header>, state: Option<State>) {
-        (self.catch_up.pieces.download, self.catch_up.eager) = (None, true);
-        if let Some(state) = state {
+        self.catch_up.eager = true;
+        // The download is abandoned if the bodies turn up meanwhile.
+        let wanted = self.catch_up.pieces.download.take_if(|download| download.header == header).is_some();
+        if let Some(state) = state.filter(|_| wanted) {
             self.skip_to(header, state);
         }
     }

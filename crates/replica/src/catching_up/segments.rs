@@ -24,31 +24,66 @@ pub(crate) struct CheckedSegment {
     bodies: Vec<(Checkpoint, Vec<Part>)>,
 }
 
+/// The answer to a poll, until it has been checked.
+pub(super) struct PollAnswer {
+    from: ValidatorId,
+    anchored: Slot,
+    segment: Segment,
+}
+
 impl Replica {
     pub(crate) fn on_segment(&mut self, from: ValidatorId, segment: &Segment) -> Step {
+        let Some(request) =
+            self.catch_up.asking.answered(from, self.now, |request| answers(segment, request))
+        else {
+            return Ok(());
+        };
         if !is_in_shape(segment, &self.settings.limits) {
+            self.catch_up.asking.finish(from);
             return self.distrust(from);
         }
-        let request = self.catch_up.asking.answered(from, self.now, |request| answers(segment, request));
-        // One who gives a little at a time would otherwise be asked for the rest, and so set the pace.
-        let is_short = matches!(&request, Some(Request::Bodies(blocks)) if !blocks.iter().eq(segment.bodies.iter().map(|(block, _)| block)));
-        if is_short || segment.pruned || segment.behind {
+        if segment.pruned || segment.behind {
             self.catch_up.asking.forget_helper(from);
         }
-        let (after, asked_for_bodies, first_body) = match &request {
-            Some(Request::Chain(request)) => (request.anchored, request.bodies_after.is_some(), None),
-            Some(Request::Bodies(blocks)) => (self.blocks.anchor.checkpoint.slot, true, blocks.first()),
-            _ => return Ok(()),
-        };
-        if segment.pruned && asked_for_bodies {
-            self.on_denied(first_body);
-            if first_body.is_some() {
-                self.catch_up.asking.deny(from);
-                return Ok(());
-            }
+        match request {
+            Request::Chain(request) => self.on_poll_answer(from, &request, segment),
+            Request::Bodies(blocks) => self.on_bodies(from, &blocks, segment),
+            _ => Ok(()),
         }
-        let segment = self.news_in(segment, after)?;
-        self.work(Task::CheckSegment { from, segment });
+    }
+
+    /// No answer is dropped for another's sake, so a peer whose answers are slow to check and bring
+    /// nothing cannot keep the honest ones out. It gets one check for each poll that it was sent.
+    fn on_poll_answer(&mut self, from: ValidatorId, request: &ChainRequest, segment: &Segment) -> Step {
+        if let Some(after) = request.bodies_after.filter(|_| segment.pruned) {
+            self.on_denied(from, after + 1);
+        }
+        let answer = PollAnswer { from, anchored: request.anchored, segment: segment.clone() };
+        self.catch_up.poll_answers.push_back(answer);
+        if self.catch_up.poll_answers.len() == 1 { self.check_next_poll_answer() } else { Ok(()) }
+    }
+
+    fn check_next_poll_answer(&mut self) -> Step {
+        if let Some(PollAnswer { from, anchored, segment }) = self.catch_up.poll_answers.front() {
+            self.work(Task::CheckSegment { from: *from, segment: self.news_in(segment, *anchored)? });
+        }
+        Ok(())
+    }
+
+    fn on_bodies(&mut self, from: ValidatorId, asked: &[Checkpoint], segment: &Segment) -> Step {
+        // One who gives a little at a time would otherwise be asked for the rest, and so set the pace.
+        if segment.bodies.len() < asked.len() {
+            self.catch_up.asking.forget_helper(from);
+        }
+        if segment.pruned {
+            self.catch_up.asking.deny(from, self.now);
+            if let Some(first) = asked.first().and_then(|first| self.blocks.tree.get(first)) {
+                self.on_denied(from, first.header.height);
+            }
+        } else {
+            let segment = self.news_in(segment, self.blocks.anchor.checkpoint.slot)?;
+            self.work(Task::CheckSegment { from, segment });
+        }
         Ok(())
     }
 
@@ -106,9 +141,18 @@ impl Replica {
 
     pub(crate) fn on_checked_segment(&mut self, from: ValidatorId, segment: Option<CheckedSegment>) -> Step {
         self.catch_up.asking.finish(from);
-        let Some(CheckedSegment { headers, certificates, bodies }) = segment else {
-            return self.distrust(from);
-        };
+        match segment {
+            Some(segment) => self.take_segment(from, segment)?,
+            None => self.distrust(from)?,
+        }
+        match self.catch_up.poll_answers.pop_front_if(|answer| answer.from == from) {
+            Some(_) => self.check_next_poll_answer(),
+            None => Ok(()),
+        }
+    }
+
+    fn take_segment(&mut self, from: ValidatorId, segment: CheckedSegment) -> Step {
+        let CheckedSegment { headers, certificates, bodies } = segment;
         certificates.iter().try_for_each(|certificate| self.accept(certificate))?;
         for (checkpoint, header) in headers {
             if checkpoint.slot > self.blocks.anchor.checkpoint.slot
@@ -141,16 +185,18 @@ fn is_in_shape(Segment { headers, certificates, bodies, .. }: &Segment, limits: 
         && headers.chunk_by(|parent, child| child.parent == parent.checkpoint()).count() <= 2
 }
 
-/// Whether a segment could be the answer to a request.
+/// Whether a segment could be the answer to a request. Bodies are kept until they are executed, so
+/// none are taken that were not asked for.
 fn answers(Segment { headers, bodies, pruned, .. }: &Segment, request: &Request) -> bool {
     match request {
         // Only the first header of each run follows one that the asker had.
         Request::Chain(ChainRequest { anchored, bodies_after, .. }) => {
-            (!headers.is_empty() || bodies_after.is_some())
+            (bodies_after.is_some() || (bodies.is_empty() && !headers.is_empty()))
                 && headers.iter().filter(|header| header.parent.slot <= *anchored).count() <= 2
         }
         Request::Bodies(blocks) => {
-            headers.is_empty() && bodies.first().map_or(*pruned, |(first, _)| blocks.first() == Some(first))
+            let sent: Vec<_> = bodies.iter().map(|(block, _)| *block).collect();
+            headers.is_empty() && blocks.starts_with(&sent) && sent.is_empty() == *pruned
         }
         _ => false,
     }

@@ -65,6 +65,7 @@ impl Inventor<'_> {
             Kind::AskChain => Message::Ask(Request::Chain(ChainRequest {
                 anchored: Slot(self.dice.near(slot.0.saturating_sub(2))),
                 bodies_after: Some(self.height()).filter(|_| !self.dice.one_in(4)),
+                justified: self.checkpoints(),
                 held: self.checkpoints(),
                 toward: self.checkpoints().pop(),
             })),

@@ -1,0 +1,175 @@
+//! A real follower with one worker and a disk, whose upstreams are played by a function.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+use bytes::Bytes;
+use tessel_protocol::{Time, ValidatorId};
+use tessel_replica::{FinalBlock, Input, Machine, Message, Output, Recipients, Replica, Request};
+use tessel_replica::{Role, Settings, Setup};
+use tessel_store::{Change, Engine, Key, MemoryEngine, Order, Store, StoreError};
+
+use crate::history::{Block, History};
+
+pub const ARCHIVE: Option<u32> = None;
+pub const PRUNING: Option<u32> = Some(21_600);
+const SYNC_MS: u64 = 2;
+
+/// A disk that loses power once it has taken a given number of writes.
+pub struct Disk {
+    engine: MemoryEngine,
+    pub writes_left: AtomicU32,
+    pub reads: AtomicU32,
+}
+
+impl Engine for Disk {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
+        self.reads.fetch_add(1, Relaxed);
+        self.engine.get(key)
+    }
+
+    fn scan(
+        &self,
+        range: RangeInclusive<Key>,
+        order: Order,
+        limit: usize,
+    ) -> Result<Vec<(Key, Bytes)>, StoreError> {
+        self.engine.scan(range, order, limit)
+    }
+
+    fn write(&self, changes: Vec<Change>) -> Result<(), StoreError> {
+        let left = self.writes_left.load(Relaxed).checked_sub(1).ok_or(std::io::Error::other("no power"))?;
+        self.writes_left.store(left, Relaxed);
+        self.engine.write(changes)
+    }
+}
+
+pub struct Follower<'a> {
+    history: &'a History,
+    upstreams: u16,
+    keep_bodies: Option<u32>,
+    pub disk: Arc<Disk>,
+    pub store: Store,
+    pub replica: Replica,
+    pub now: Time,
+    /// The round trip to each upstream.
+    pub round_trips_ms: Vec<u64>,
+    /// Inputs on their way, by time of arrival.
+    agenda: BTreeMap<Time, Vec<Input>>,
+    worker_free: Time,
+    pub reported: Vec<Arc<FinalBlock>>,
+    /// Those whose own requests it has answered.
+    pub served: Vec<ValidatorId>,
+}
+
+impl<'a> Follower<'a> {
+    /// Starts on an empty disk, just after the history's last slot.
+    pub fn new(history: &'a History, upstreams: u16, keep_bodies: Option<u32>) -> Self {
+        let last = history.blocks.last().unwrap().header.slot;
+        Self::starting_at(history.chain.start_of(last + 1), history, upstreams, keep_bodies)
+    }
+
+    pub fn starting_at(now: Time, history: &'a History, upstreams: u16, keep_bodies: Option<u32>) -> Self {
+        let disk =
+            Arc::new(Disk { engine: MemoryEngine::default(), writes_left: u32::MAX.into(), reads: 0.into() });
+        let store = Store::new(disk.clone(), history.chain.id()).unwrap();
+        Self {
+            replica: start(history, &store, upstreams, keep_bodies, now),
+            history,
+            upstreams,
+            keep_bodies,
+            disk,
+            store,
+            now,
+            round_trips_ms: vec![50; upstreams.into()],
+            agenda: BTreeMap::new(),
+            worker_free: now,
+            reported: Vec::new(),
+            served: Vec::new(),
+        }
+    }
+
+    pub fn restart(&mut self) {
+        self.disk.writes_left.store(u32::MAX, Relaxed);
+        self.agenda.clear();
+        self.replica = start(self.history, &self.store, self.upstreams, self.keep_bodies, self.now);
+    }
+
+    pub fn height(&self) -> u32 {
+        self.replica.status().height.0
+    }
+
+    /// The heights up to its own that it passed over by snapshots.
+    pub fn holes(&self) -> Vec<u32> {
+        let is_hole = |block: &&Block| self.store.body(&block.header.checkpoint()).unwrap().is_none();
+        let passed = self.history.blocks[..self.height() as usize].iter();
+        passed.filter(is_hole).map(|block| block.header.height.0).collect()
+    }
+
+    /// A message that it has not asked for.
+    pub fn tell(&mut self, from: u16, message: Message) {
+        self.schedule(self.now, Input::Message { from: ValidatorId(from), message: message.into() });
+    }
+
+    /// `upstream` answers for each upstream by its number. After a power cut the follower starts again.
+    pub fn run(&mut self, ms: u64, mut upstream: impl FnMut(u16, &Request) -> Option<Message>) {
+        let end = self.now + ms;
+        while self.now < end {
+            let due = self.agenda.keys().copied().chain([self.replica.deadline(), end]).min().unwrap();
+            self.now = due.max(self.now + 1);
+            let later = self.agenda.split_off(&(self.now + 1));
+            let arrived = std::mem::replace(&mut self.agenda, later).into_values().flatten();
+            if arrived.chain([Input::Tick]).try_for_each(|input| self.step(input, &mut upstream)).is_err() {
+                self.restart();
+            }
+        }
+    }
+
+    fn step(
+        &mut self,
+        input: Input,
+        upstream: &mut impl FnMut(u16, &Request) -> Option<Message>,
+    ) -> Result<(), StoreError> {
+        let mut outputs = Vec::new();
+        self.replica.handle(self.now, input, &mut outputs).unwrap();
+        for output in outputs {
+            match output {
+                Output::Work(job) => {
+                    self.worker_free = self.worker_free.max(self.now) + job.cost_us() / 1_000;
+                    self.schedule(self.worker_free, Input::Done(job.run()));
+                }
+                Output::Write(batch) => {
+                    self.store
+                        .write(batch)
+                        .inspect_err(|error| assert!(matches!(error, StoreError::Io(_)), "{error}"))?;
+                    self.schedule(self.now + SYNC_MS, Input::Written);
+                }
+                Output::Finalized(block) => self.reported.push(block),
+                Output::Send { to: Recipients::One(peer), message } => match &*message {
+                    Message::Ask(request) => {
+                        if let Some(answer) = upstream(peer.0, request) {
+                            let arrival = self.now + self.round_trips_ms[peer.index()];
+                            self.schedule(arrival, Input::Message { from: peer, message: answer.into() });
+                        }
+                    }
+                    _ => self.served.push(peer),
+                },
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn schedule(&mut self, at: Time, input: Input) {
+        self.agenda.entry(at).or_default().push(input);
+    }
+}
+
+fn start(history: &History, store: &Store, upstreams: u16, keep_bodies: Option<u32>, now: Time) -> Replica {
+    let state = store.load_state(&history.chain, || Ok(history.genesis.clone())).unwrap();
+    let settings = Settings { keep_bodies, limits: history.limits, ..Settings::default() };
+    let (chain, role) = (Arc::clone(&history.chain), Role::Follower { upstreams });
+    Replica::new(Setup { chain, role, store: store.clone(), state, seed: now.0, settings }, now).unwrap()
+}

@@ -1,0 +1,112 @@
+//! A made-up chain, and the stores of honest nodes that have followed it.
+
+use std::sync::Arc;
+
+use tessel_ledger::{Draft, Executed, Origin, Pool, PoolLimits, State};
+use tessel_network::shards;
+use tessel_protocol::fixture::{self, Credulous};
+use tessel_protocol::{Account, Address, Body, Chain, Genesis, Header, Height, SignedTransfer, Slot, Time};
+use tessel_protocol::{Transfer, Vote, WalletSignature};
+use tessel_replica::{Limits, Message, Request, serve};
+use tessel_store::{Batch, MemoryEngine, Store};
+
+#[derive(Clone)]
+pub struct Block {
+    pub header: Arc<Header>,
+    body: Body,
+    executed: Executed,
+    /// It has a finalize certificate of its own. Every block has a justify certificate.
+    finalized: bool,
+}
+
+#[derive(Clone)]
+pub struct History {
+    pub chain: Arc<Chain>,
+    pub genesis: State,
+    pub limits: Limits,
+    pub blocks: Vec<Block>,
+}
+
+impl History {
+    /// A block in each slot up to `length`. `finalized` is asked about each height.
+    pub fn new(limits: Limits, length: u32, mut finalized: impl FnMut(u32) -> bool) -> Self {
+        let account = Account { address: Address([1; 32]), balance: 1 << 40, nonce: 0 };
+        let genesis = State::new(vec![account], 0).unwrap();
+        let founded = Genesis { state: genesis.summary(), supply: account.balance, ..fixture::genesis(1) };
+        let chain = Arc::new(Chain::with_scheme(founded, Box::new(Credulous)).unwrap());
+        let mut history = Self { chain, genesis, limits, blocks: Vec::new() };
+        (1..=length).for_each(|slot| history.add(slot, finalized(slot)));
+        history
+    }
+
+    /// Adds a block in which the only account pays itself.
+    pub fn add(&mut self, slot: u32, finalized: bool) {
+        let (chain, parent) = (&self.chain, self.blocks.last());
+        let state = parent.map_or(&self.genesis, |parent| &parent.executed.state);
+        let Account { address: from, nonce, .. } = state.get(0).unwrap();
+        let (amount, fee, last_valid_slot, tag) = (1, 1_000, Slot(slot), None);
+        let transfer =
+            Transfer { chain: chain.id(), from, to: from, amount, fee, nonce, last_valid_slot, tag };
+        let signed = SignedTransfer { transfer, signature: WalletSignature([0; 64]) };
+        let mut pool = Pool::new(chain, PoolLimits::default(), state.clone(), Slot(0));
+        pool.admit(signed.verify(chain).unwrap(), Origin::Client, Time(0)).unwrap();
+        let mut draft = Draft::new(state, chain, Slot(slot));
+        let (part, executed) = (pool.fill(&mut draft, 1_000), draft.finish());
+        let header = Header {
+            parts: vec![shards::commit(&part)],
+            transfers: 1,
+            transfers_root: executed.transfers.root(),
+            state: executed.state.summary(),
+            ..fixture::header(chain, parent.map(|parent| &*parent.header), slot)
+        };
+        self.blocks.push(Block { header: header.into(), body: vec![part], executed, finalized });
+    }
+
+    /// The store of an archive that has every block.
+    pub fn store(&self) -> Store {
+        let store = Store::new(Arc::new(MemoryEngine::default()), self.chain.id()).unwrap();
+        self.publish(&store, Slot(u32::MAX));
+        store
+    }
+
+    /// The store of a node that keeps as few bodies as it may.
+    pub fn pruned_store(&self) -> Store {
+        let store = self.store();
+        prune(&store);
+        store
+    }
+
+    /// Brings a store up to a slot.
+    pub fn publish(&self, store: &Store, last: Slot) {
+        let applied = store.applied().unwrap().map_or(0, |tip| tip.height.0 as usize);
+        let new = &self.blocks[applied..self.blocks.partition_point(|block| block.header.slot <= last)];
+        let finals = new.iter().rposition(|block| block.finalized).map_or(0, |last| last + 1);
+        for (place, Block { header, body, executed, finalized }) in new.iter().enumerate() {
+            let mut batch = Batch::default();
+            let finalize = finalized.then(|| Vote::Finalize { target: header.checkpoint() });
+            for vote in [header.link()].into_iter().chain(finalize) {
+                batch.certificate(fixture::quorum(&self.chain, vote).verify(&self.chain).unwrap());
+            }
+            batch.block(header.clone(), body.clone(), executed.transfers.clone());
+            if place < finals {
+                batch.anchor(header.clone());
+                batch.apply(header.clone());
+                if self.limits.snapshot_before(header.height) == header.height {
+                    batch.snapshot(header.height, executed.state.clone());
+                }
+            }
+            store.write(batch).unwrap();
+        }
+    }
+
+    /// An honest node's answer.
+    pub fn answer(&self, store: &Store, request: &Request) -> Option<Message> {
+        serve(store, &self.chain, &self.limits, request).unwrap()
+    }
+}
+
+pub fn prune(store: &Store) {
+    let mut batch = Batch::default();
+    batch.prune(Height(u32::MAX));
+    store.write(batch).unwrap();
+}
