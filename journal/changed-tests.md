@@ -139,3 +139,4 @@ Not yet read by anyone but its author.
 |---|---|
 | `archive.rs` expected an archive to take a snapshot after asking a silent upstream at least 16 times. `an_archive_gives_up_history_only_when_every_upstream_has_denied_it` replaces it | The test was wrong: giving up on a silent upstream is finding 14. The new one still wants 16 tries, forbids the snapshot meanwhile, and requires it once that upstream denies too |
 | `explore` shrinks the limits of most seeds, and lets such a run be late if it recovers and passes with the real limits | Five slots are promised for the real limits. Tests that call `draw` run the scenarios that they always did |
+| With shrunk limits and pruning, a transfer that is in the chain, and whose client was last refused for a passing reason, is not lost once its block is pruned | Seed 5126 failed. Every node kept one body, so the receipt was gone a slot after the payment, and `history_unavailable` is the documented answer. Runs with the real limits are judged as before |
