@@ -140,3 +140,12 @@ Not yet read by anyone but its author.
 | `archive.rs` expected an archive to take a snapshot after asking a silent upstream at least 16 times. `an_archive_gives_up_history_only_when_every_upstream_has_denied_it` replaces it | The test was wrong: giving up on a silent upstream is finding 14. The new one still wants 16 tries, forbids the snapshot meanwhile, and requires it once that upstream denies too |
 | `explore` shrinks the limits of most seeds, and lets such a run be late if it recovers and passes with the real limits | Five slots are promised for the real limits. Tests that call `draw` run the scenarios that they always did |
 | With shrunk limits and pruning, a transfer that is in the chain, and whose client was last refused for a passing reason, is not lost once its block is pruned | Seed 5126 failed. Every node kept one body, so the receipt was gone a slot after the payment, and `history_unavailable` is the documented answer. Runs with the real limits are judged as before |
+
+## Promise 4, after the first audits
+
+| Change | Why |
+|---|---|
+| The checker leaves a validator out of the honest quorum from when it gives up a record that was put back, until its next vote | It must wait, as with no record. Giving up a record that was never put back is a new violation |
+| In `an_old_disk_that_is_slow_to_catch_up...` no certificate names the validator | Certificates did name it, and the test required it to resume: that was finding 5. The assertion is the same, and the other case has its own test |
+| The signer's tests first show it a certificate | It signs nothing far ahead of a quorum. What they assert is the same |
+| `Restarts` lets the signer be asked for any slot, and no longer assumes a sane clock | Stricter |

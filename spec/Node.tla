@@ -21,6 +21,7 @@ MemoryFrom(stored) ==
     [certified |-> stored.certified,
      valid     |-> {},         \* The links of the blocks that it has executed.
      anchor    |-> stored.anchor,
+     reached   |-> 0,          \* S8. The last slot that a quorum is known to have reached.
      conflict  |-> FALSE,      \* Two certificates conflict, and nobody is accused yet.
      halted    |-> stored.halted,
      timing    |-> NoTiming]
@@ -55,7 +56,15 @@ Accept(certificate) ==
     /\ IF Contradicted(memory.certified, certificate.vote) # {}
        THEN Remember([memory EXCEPT !.conflict = ~memory.halted])
        ELSE Remember([memory EXCEPT !.certified = @ \cup {certificate.vote},
+                                    !.reached = Max(@, certificate.vote.target.slot),
                                     !.timing = AfterCertificate(@, certificate.vote)])
+
+(* S8. Validators sign, with their reports, that their clocks have reached  *)
+(* a slot. That stands in for a certificate while the chain is stalled.     *)
+Reach(slot, signers) ==
+    /\ Running
+    /\ Rule("S8 a slot is reached by a quorum", HasQuorum([signers |-> signers]))
+    /\ Remember([memory EXCEPT !.reached = Max(@, slot)])
 
 Execute(link) ==
     /\ Running
@@ -115,7 +124,7 @@ Accuse(a, b, culprits, halts) ==
 (* Signing. The signer's own steps are those of Signer.tla.                 *)
 Vote(now, vote) ==
     /\ Running /\ NotHalted
-    /\ Sign(vote)
+    /\ Sign(vote, memory.reached)
     /\ Rule("S3 a justify vote is for a valid child of its source", vote.kind = "justify" => vote \in memory.valid)
     /\ Rule("S3, S4 a vote's source is justified", IsJustified(vote.source))
     /\ Rule("S7 a vote's source is kept", IsKept(vote.source))
@@ -129,7 +138,7 @@ SignerOnly(action) == Running /\ action /\ UNCHANGED <<parent, memory, disk>>
 Propose(proposal) ==
     /\ NotHalted
     /\ Rule("L2 a proposal's parent is justified", IsJustified(proposal.source))
-    /\ SignerOnly(Sign(proposal))
+    /\ SignerOnly(Sign(proposal, memory.reached))
 
 (* Rejoining and resuming raise the source mark, so S7 holds for them too.  *)
 GoOn(checkpoint, fromRecord) ==

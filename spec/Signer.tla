@@ -7,7 +7,7 @@ EXTENDS Rules
 
 VARIABLES phase,       \* "down", "starting", "waiting" or "signing".
           marks,       \* The marks in memory.
-          quietUntil,  \* While waiting: the last slot that an earlier life may have signed for.
+          quietUntil,  \* While waiting: the slot after the start slot.
           unrecorded,  \* What is signed, but not yet on disk.
           record,      \* On disk: whether there is a record, its marks, and what it says was signed.
           sent         \* Every signature that ever left.
@@ -21,8 +21,14 @@ SignerInit ==
     /\ phase = "down" /\ marks = NoMarks /\ quietUntil = 0
     /\ unrecorded = {} /\ record = CleanRecord /\ sent = {}
 
-Sign(message) ==
+(* S8. reached is the last slot that a quorum's signatures have shown it to *)
+(* have reached. The signer reads no clock.                                 *)
+Lead == 2
+
+Sign(message, reached) ==
     /\ Rule("nothing is signed until the start is complete", phase = "signing")
+    /\ Rule("S8 nothing is signed far ahead of a quorum",
+            message.target.slot <= reached + (IF message.kind = "finalize" THEN 0 ELSE Lead))
     /\ Permits(marks, message)
     /\ marks' = Higher(marks, MarksOf(message))
     /\ unrecorded' = unrecorded \cup {message}
@@ -70,21 +76,30 @@ Survey(startSlot) ==
     /\ marks' = Higher(marks, QuietMarks(startSlot + 1))
     /\ UNCHANGED <<unrecorded, record, sent>>
 
-GoOnFrom(checkpoint) ==
+(* The validator's own signature turns up on a vote that its record lacks.  *)
+LoseRecord ==
+    /\ phase # "down" /\ record.exists
+    /\ record' = [record EXCEPT !.exists = FALSE]
+    /\ phase' = IF phase = "signing" THEN "starting" ELSE phase
+    /\ UNCHANGED <<marks, quietUntil, unrecorded, sent>>
+
+GoOnFrom(floor) ==
     /\ Rule("a validator asks a quorum before it goes on", phase = "waiting")
     /\ phase' = "signing" /\ quietUntil' = 0
-    /\ marks' = Higher(marks, Marks(2 * checkpoint.slot, 0, 0))
+    /\ marks' = Higher(marks, floor)
     /\ UNCHANGED <<unrecorded, record, sent>>
 
-(* Step 2. A checkpoint justified after the quiet slots is a source above   *)
-(* all that was ever signed, whatever the disk held.                        *)
+(* Step 2. The last quiet slot may have a certificate already, so an        *)
+(* earlier life can have signed for Lead slots more. A checkpoint that late *)
+(* is a source above all that was ever signed, whatever the disk held.      *)
 Rejoin(checkpoint) ==
-    /\ Rule("rejoining needs a checkpoint after the quiet slots", checkpoint.slot > quietUntil)
-    /\ GoOnFrom(checkpoint)
+    LET last == quietUntil + Lead
+    IN  /\ Rule("rejoining needs a checkpoint after the quiet slots", checkpoint.slot >= last)
+        /\ GoOnFrom(Marks(2 * checkpoint.slot, 2 * last, last))
 
 (* Step 3. No such checkpoint comes, so the chain may need this validator.  *)
 (* It trusts its record, raised to the highest checkpoint that it knows.    *)
 Resume(checkpoint) ==
     /\ Rule("a missing record is not a clean one", record.exists)
-    /\ GoOnFrom(checkpoint)
+    /\ GoOnFrom(Marks(2 * checkpoint.slot, 0, 0))
 =============================================================================

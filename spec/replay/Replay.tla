@@ -9,6 +9,7 @@ VARIABLES trace,    \* Which of the traces.
 
 Take(step) ==
     CASE step.do = "Accept"   -> Accept(step.certificate)
+      [] step.do = "Reach"    -> Reach(step.slot, step.signers)
       [] step.do = "Execute"  -> Execute(step.link)
       [] step.do = "Justify"  -> Justify(step.link)
       [] step.do = "Finalize" -> Finalize(step.checkpoint)
@@ -29,6 +30,7 @@ Take(step) ==
       [] step.do = "LoseDisk" -> LoseDisk
       [] step.do = "Restart"  -> Restart(step)
       [] step.do = "Survey"   -> SignerOnly(Survey(step.slot))
+      [] step.do = "GiveUp"   -> SignerOnly(LoseRecord)
       [] step.do = "Rejoin"   -> GoOn(step.checkpoint, FALSE) /\ Rule("rejoining raises the marks", marks' = step.marks)
       [] step.do = "Resume"   -> GoOn(step.checkpoint, TRUE) /\ Rule("resuming raises the marks", marks' = step.marks)
 

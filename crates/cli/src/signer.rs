@@ -72,6 +72,12 @@ impl Command {
                  them), and proposals after slot {proposal}.",
                 signer.id()
             ),
+            None if signer.record_is_behind() => {
+                format!(
+                    "Validator {}'s signing record lacks a vote that it signed, and counts as none.",
+                    signer.id()
+                )
+            }
             None => format!("Validator {} has no signing record.", signer.id()),
         };
         Ok(Report::new(text, json!({ "validator": signer.id(), "marks": signer.marks() })))

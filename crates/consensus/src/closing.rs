@@ -5,9 +5,10 @@
 //! after the next block was cut, and so take their votes away, slot after slot. Closing ends that:
 //! after its report a validator binds itself to nothing that the next proposer has not heard of.
 
-use tessel_protocol::{Slot, Time, ValidatorId, Vote};
+use tessel_protocol::{Share, Slot, Time, ValidatorId, Vote};
 
 use crate::rules::Refrain;
+use crate::tally::Reports;
 use crate::timetable::{self, is_strong, pair};
 use crate::{Action, Consensus, STEWARDS, Signal, View};
 
@@ -72,9 +73,28 @@ impl Consensus {
     }
 
     /// L7: counts a report. Says whether it completes the quorum.
-    pub(crate) fn count_report(&mut self, now: Time, from: ValidatorId, slot: Slot) -> bool {
-        self.steward_of(now, slot + 1, self.me).is_some()
-            && self.rolls.entry(slot + 1).or_default().note_report(&self.chain, now, from)
+    pub(crate) fn count_report(
+        &mut self,
+        now: Time,
+        from: ValidatorId,
+        slot: Slot,
+        share: Share,
+        out: &mut Vec<Action>,
+    ) -> bool {
+        if self.steward_of(now, slot + 1, self.me).is_none() {
+            return false;
+        }
+        let reports = self
+            .rolls
+            .entry(slot + 1)
+            .or_default()
+            .reports
+            .get_or_insert_with(|| Reports::new(&self.chain, slot));
+        let mut liars = Vec::new();
+        let reached = reports.add(&self.chain, now, from, share, &mut liars);
+        let completes = reached.is_some();
+        out.extend(liars.into_iter().map(Action::Distrust).chain(reached.map(Action::Reached)));
+        completes
     }
 
     /// L7: the next proposer releases everyone as far as its own head, since it will build no lower.

@@ -1,11 +1,10 @@
 //! What goes into the rules, and what comes out.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tessel_protocol::{Certificate, Checkpoint, Marks, Share, Slot, ValidatorId, Verified, Vote};
+use tessel_protocol::{Certificate, Checkpoint, Marks, Reached, Share, Slot, ValidatorId, Verified, Vote};
 
 /// What one validator's rules say to another's. The sender's best certificates may travel with it.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-#[expect(clippy::large_enum_variant, reason = "most signals are votes")]
 pub enum Signal {
     /// L1: the sender is a steward of `slot`, ready to propose on a block no earlier than `head`.
     Present { slot: Slot, call: Call, head: Slot },
@@ -15,8 +14,8 @@ pub enum Signal {
     Certified,
     /// L6: the sender is a witness of this strong slot, and has not seen it justified.
     Miss(Slot),
-    /// L7: the sender has closed this slot. Its head comes along.
-    Report(Slot),
+    /// L7: the sender has closed this slot. Its head comes along, and its share of a [`Reached`].
+    Report { slot: Slot, share: Share },
 }
 
 /// L1: the roll is called before every slot, and again in a strong slot that is not under way.
@@ -64,7 +63,7 @@ pub trait View {
     fn justified(&self) -> impl Iterator<Item = Vote>;
     /// S7: whether a checkpoint's certificate, block and unfinalized ancestors are synced.
     fn is_kept(&self, checkpoint: Checkpoint) -> bool;
-    /// The blocks that could be voted for.
+    /// The blocks that could be voted for, and that are not too far ahead for the signer (S8).
     fn candidates(&self) -> impl Iterator<Item = Candidate>;
 }
 
@@ -88,6 +87,8 @@ pub enum Action {
     Answer(ValidatorId),
     /// L4: a quorum has voted. Take the certificate in like any other.
     Certify(Verified<Certificate>),
+    /// S8: a quorum has reported. With that the next slot's block can be signed, and it goes out with the block.
+    Reached(Verified<Reached>),
     /// This validator sent a signature that no honest one would.
     Distrust(ValidatorId),
 }

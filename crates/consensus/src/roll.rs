@@ -1,7 +1,8 @@
 //! What a validator has heard about one slot.
 
-use tessel_protocol::{Chain, Signers, Slot, Time, ValidatorId};
+use tessel_protocol::{Slot, Time};
 
+use crate::tally::Reports;
 use crate::{Call, STEWARDS};
 
 #[derive(Default)]
@@ -16,11 +17,8 @@ pub struct Roll {
     pub shown: [Slot; STEWARDS],
     /// L6: the witness seats that have not seen the slot justified, a bit each.
     pub misses: u32,
-    /// L7: who has reported to this steward, and whether they are a quorum.
-    reporters: Option<Signers>,
-    reported: bool,
-    /// L9: when nine tenths of a quorum had. The last few say more about loss than about delay.
-    mostly_reported_at: Time,
+    /// L7: the reports of the slot before, if this validator is a steward.
+    pub reports: Option<Reports>,
 }
 
 impl Roll {
@@ -70,19 +68,8 @@ impl Roll {
         self.shown[rank] = self.shown[rank].max(parent);
     }
 
-    /// Says whether this report completes the quorum.
-    pub fn note_report(&mut self, chain: &Chain, now: Time, from: ValidatorId) -> bool {
-        let reporters = self.reporters.get_or_insert_with(|| Signers::none(chain.size()));
-        let count = if reporters.insert(from) { reporters.count() } else { return false };
-        if count + chain.quorum().div_ceil(10) <= chain.quorum().max(2) {
-            self.mostly_reported_at = now;
-        }
-        self.reported |= count == chain.quorum();
-        count == chain.quorum()
-    }
-
     /// When most of the reports were in, once a quorum is.
     pub fn reported_at(&self) -> Option<Time> {
-        self.reported.then_some(self.mostly_reported_at)
+        self.reports.as_ref()?.complete_at()
     }
 }

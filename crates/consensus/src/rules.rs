@@ -145,7 +145,7 @@ impl Consensus {
             Signal::Vote { vote, share, again } => self.count_vote(now, from, (vote, share), again, out),
             Signal::Certified => false,
             Signal::Miss(slot) => self.count_miss(now, from, slot),
-            Signal::Report(slot) => self.count_report(now, from, slot),
+            Signal::Report { slot, share } => self.count_report(now, from, slot, share, out),
         }
     }
 

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use tessel_protocol::{Certificate, Chain, Share, Signature, Signers, Slot, Statement};
-use tessel_protocol::{ValidatorId, Verified, Vote};
+use tessel_protocol::{Certificate, Chain, Reached, Share, Signature, Signers, Slot, Statement};
+use tessel_protocol::{Time, ValidatorId, Verified, Vote};
 
 /// The kinds of vote, of which an honest validator signs one a slot.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,7 +30,7 @@ pub type Rounds = BTreeMap<(Slot, Kind), Round>;
 #[derive(Default)]
 struct Pile {
     shares: Vec<(ValidatorId, Share)>,
-    /// The first so many shares add up correctly.
+    /// How many of the shares, from the first on, are known to add up correctly.
     checked: usize,
 }
 
@@ -44,8 +44,8 @@ impl Round {
         self.piles.get(vote).map_or(0, |pile| pile.shares.len())
     }
 
-    /// Counts a share. If it completes a quorum, checks the sum. One that is not a
-    /// certificate is searched for bad shares, whose senders are added to `liars`.
+    /// Counts a share. Returns the certificate if it completes a quorum, and adds the senders of
+    /// any bad shares to `liars`.
     pub fn add(
         &mut self,
         chain: &Chain,
@@ -57,19 +57,79 @@ impl Round {
         if self.done || !self.heard.insert(from) {
             return None;
         }
+        let verify = |signers, signature| Certificate { vote, signers, signature }.verify(chain).ok();
         let pile = self.piles.entry(vote).or_default();
         pile.shares.push((from, share));
-        if pile.shares.len() < chain.quorum() {
+        let accepted = pile.add_up(chain, &Statement::Vote(vote), verify, liars)?;
+        (self.done, self.piles) = (true, BTreeMap::new());
+        Some(accepted)
+    }
+}
+
+/// L7: the reports that one slot is closed.
+pub struct Reports {
+    slot: Slot,
+    heard: Signers,
+    pile: Pile,
+    done: bool,
+    /// L9: when nine tenths of a quorum were in. The last few say more about loss than about delay.
+    mostly_in_at: Time,
+}
+
+impl Reports {
+    pub fn new(chain: &Chain, slot: Slot) -> Self {
+        let heard = Signers::none(chain.size());
+        Self { slot, heard, pile: Pile::default(), done: false, mostly_in_at: Time(0) }
+    }
+
+    /// Counts a report, as [`Round::add`] does a vote.
+    pub fn add(
+        &mut self,
+        chain: &Chain,
+        now: Time,
+        from: ValidatorId,
+        share: Share,
+        liars: &mut Vec<ValidatorId>,
+    ) -> Option<Verified<Reached>> {
+        if self.done || !self.heard.insert(from) {
             return None;
         }
-        let accepted = sum(chain, &pile.shares)
-            .and_then(|(signers, signature)| Certificate { vote, signers, signature }.verify(chain).ok());
+        if self.heard.count() + chain.quorum().div_ceil(10) <= chain.quorum().max(2) {
+            self.mostly_in_at = now;
+        }
+        let slot = self.slot;
+        let verify = |signers, signature| Reached { slot, signers, signature }.verify(chain);
+        self.pile.shares.push((from, share));
+        let reached = self.pile.add_up(chain, &Statement::Reached(slot), verify, liars);
+        self.done = reached.is_some();
+        reached
+    }
+
+    /// When most of the reports were in, once a quorum is.
+    pub fn complete_at(&self) -> Option<Time> {
+        self.done.then_some(self.mostly_in_at)
+    }
+}
+
+impl Pile {
+    /// Once the shares are a quorum, has their sum verified. One that fails is searched for bad shares.
+    fn add_up<T>(
+        &mut self,
+        chain: &Chain,
+        statement: &Statement,
+        verify: impl FnOnce(Signers, Signature) -> Option<T>,
+        liars: &mut Vec<ValidatorId>,
+    ) -> Option<T> {
+        if self.shares.len() < chain.quorum() {
+            return None;
+        }
+        let accepted = sum(chain, &self.shares).and_then(|(signers, signature)| verify(signers, signature));
         if accepted.is_some() {
-            (self.done, self.piles) = (true, BTreeMap::new());
+            *self = Self::default();
         } else {
-            let suspects = pile.shares.split_off(pile.checked);
-            sift(chain, &Statement::Vote(vote), &suspects, &mut pile.shares, liars);
-            pile.checked = pile.shares.len();
+            let suspects = self.shares.split_off(self.checked);
+            sift(chain, statement, &suspects, &mut self.shares, liars);
+            self.checked = self.shares.len();
         }
         accepted
     }

@@ -130,9 +130,11 @@ impl Stage {
                     self.rules.receive(self.now, from, &Signal::Miss(slot), &mut out);
                 }
             }
-            [count, "report", "closing", slot] => {
-                self.hear(count, Signal::Report(Slot(number(slot))), &mut out)
-            }
+            [count, "report", "closing", slot] => self.hear(
+                count,
+                Signal::Report { slot: Slot(number(slot)), share: Share([0; 192]) },
+                &mut out,
+            ),
             [count, how @ ("vote" | "repeat"), "justify", source, "->", target] => {
                 let vote = justify(number(source), number(target), 0);
                 self.hear(
@@ -217,6 +219,7 @@ fn describe(action: &Action) -> String {
         Action::Announce(_) => "tell everyone: certificates".into(),
         Action::Answer(to) => format!("answer {to}"),
         Action::Certify(certificate) => format!("certify {}", name(&certificate.vote)),
+        Action::Reached(reached) => format!("a quorum has reached {}", reached.slot),
         Action::Distrust(validator) => format!("distrust {validator}"),
     }
     .to_lowercase()

@@ -66,6 +66,8 @@ pub enum Fact {
     Sampled(Sample),
     /// Its store could not be read, or would not start a node at the end of the run, with this error.
     Unreadable(String),
+    /// It gave up its signing record as an old copy.
+    LostRecord,
 }
 
 /// The steps of a block toward finality.

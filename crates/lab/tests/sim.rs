@@ -67,6 +67,7 @@ fn random_scenarios_keep_every_promise_and_reach_the_rare_branches() {
         "crash inside the signer",
         "power cut that tears the signing record",
         "final through a descendant",
+        "finds its record to be behind",
         "proves a fork by double votes",
         "proves a fork by surround votes",
         "receipt from the store",

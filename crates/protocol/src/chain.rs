@@ -15,6 +15,8 @@ pub enum Statement {
     Proposal(Checkpoint),
     /// Signed to see that a key is the right one. It says nothing, and is never sent.
     Probe,
+    /// S8: "My clock has reached this slot." No two of these conflict.
+    Reached(Slot),
 }
 
 /// The arithmetic of signatures. Nodes use [`bls::Keys`]; a simulator may use something cheaper.

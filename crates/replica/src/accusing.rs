@@ -11,7 +11,8 @@ use crate::{Best, Event, Message, Observed, Recipients, Replica, Request, Standi
 /// Each node tells so many others of an offence that is news to it, and polling reaches the rest.
 /// The one that halts it goes to everyone, since few may be left to pass it on.
 const FANOUT: usize = 4;
-/// A steward remembers the votes that it collected for so many slots.
+/// A steward remembers the votes that it collected until a block this many slots later is final. In a
+/// stall it keeps them, since a voter that returns with an old record needs to be shown them.
 const WATCHED_SLOTS: u32 = 8;
 
 /// All that is kept of a vote's message. The rest is unchecked, and as large as the sender likes.
@@ -30,9 +31,9 @@ pub struct Watch {
 }
 
 impl Watch {
-    pub fn forget_before(&mut self, slot: Slot) {
+    pub fn forget_before(&mut self, finalized: Slot) {
         self.warned.clear();
-        if self.last_used + WATCHED_SLOTS < slot {
+        if self.last_used + WATCHED_SLOTS < finalized {
             self.votes = Vec::new();
         }
     }
@@ -51,7 +52,7 @@ impl Replica {
     /// Takes in the certificates that a peer attached to a message.
     pub(crate) fn take_best(&mut self, from: ValidatorId, best: &Best) -> Step {
         for certificate in best.justified.iter().chain(&best.finalized) {
-            if !self.witness.knows(&certificate.vote)? && !self.take_certificate(from, certificate)? {
+            if self.is_news(certificate)? && !self.take_certificate(from, certificate)? {
                 return Ok(());
             }
         }
@@ -62,6 +63,11 @@ impl Replica {
             self.catch_up.ask_first(from, false);
         }
         Ok(())
+    }
+
+    /// Whether a peer's certificate is worth verifying.
+    pub(crate) fn is_news(&self, certificate: &Certificate) -> Result<bool, crate::Fault> {
+        Ok(!self.witness.knows(&certificate.vote)? || self.belies_record(certificate))
     }
 
     /// Verifies a peer's certificate and accepts it, or distrusts the peer. Says which.
@@ -78,6 +84,7 @@ impl Replica {
 
     /// The one way in for a certificate, wherever it came from.
     pub(crate) fn accept(&mut self, certificate: &Verified<Certificate>) -> Step {
+        self.compare_with_record(certificate)?;
         let observed = self.witness.observe(certificate)?;
         if !matches!(observed, Observed::Known) {
             self.emit(Event::Accepted { vote: certificate.vote, signers: certificate.signers.clone() });
@@ -87,7 +94,7 @@ impl Replica {
             Observed::New => {
                 self.disk.batch_then(Synced::Certificate(certificate.vote)).certificate(certificate.clone());
                 self.stale = true;
-                self.tell_rules(certificate.vote)?;
+                self.tell_rules(certificate)?;
                 self.compare_watched(certificate)
             }
             Observed::Conflicts(others) => others.iter().try_for_each(|other| {
@@ -134,6 +141,12 @@ impl Replica {
             }
         }
         Ok(())
+    }
+
+    /// The last vote that a validator sent here.
+    pub(crate) fn last_vote_of(&self, voter: ValidatorId) -> Option<Certificate> {
+        let (vote, share) = self.watch.votes_of(voter).max_by_key(|(vote, _)| vote.span().target)?;
+        self.lone(voter, vote, share)
     }
 
     fn lone(&self, voter: ValidatorId, vote: Vote, share: &Share) -> Option<Certificate> {

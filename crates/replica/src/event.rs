@@ -37,6 +37,15 @@ pub enum Event {
         /// The checkpoint to which the source mark was raised.
         head: Checkpoint,
     },
+    /// This validator's signature turned up on a vote that its record lacks. The record counts as none.
+    RecordLost {
+        vote: Vote,
+    },
+    /// S8: a quorum's word that it has reached a slot was verified.
+    Reached {
+        slot: Slot,
+        signers: Signers,
+    },
     /// A quorum's certificate was verified, or read back from the disk.
     Accepted {
         vote: Vote,

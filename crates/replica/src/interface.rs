@@ -165,6 +165,12 @@ pub enum Wait {
          with its history, or `tessel signer init` to accept the risk of a conflicting vote"
     )]
     NoRecord,
+    #[error(
+        "its signing record lacks a vote that it signed, so it is an old copy, and the chain is not advancing; \
+         make sure that its key runs nowhere else, then stop it and run `tessel signer import` with its \
+         latest history, or `tessel signer init` to accept the risk of a conflicting vote"
+    )]
+    RecordBehind,
     #[error("its clock is most of a slot, or more, away from most of its peers'; set the clock")]
     ClockOff,
 }

@@ -4,10 +4,12 @@
 //! the chain can do without it:
 //!
 //! 1. A roll call of a quorum gives the start slot, and the highest certificates.
-//! 2. Nothing is signed up to the slot after that. Once a later block is justified and kept, the
-//!    source mark is raised to it. No earlier vote can conflict with one above those marks.
-//! 3. If the chain is not advancing, it may need this validator, which then goes on from its record.
-//!    Without one, it waits.
+//! 2. A certificate may exist for the slot after that, so an earlier life can have signed for two slots
+//!    more (S8). Once a block of that slot or a later one is justified and kept, the source mark is
+//!    raised to it. No earlier vote can conflict with one above those marks.
+//! 3. If the chain is not advancing, it may need this validator, which then goes on from its record,
+//!    after the slot that follows the start slot. Without one, or if anyone has shown it to be behind
+//!    (see `forgetting`), it waits.
 //!
 //! A clock that jumps calls for a new roll call, and so does one that seems to have drifted.
 
@@ -15,6 +17,7 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use tessel_protocol::{Marks, Slot, Time, ValidatorId};
+use tessel_signer::LEAD_SLOTS;
 
 use crate::replica::Step;
 use crate::roll_call::{RollCall, Tally, clock_tolerance, disagrees};
@@ -105,6 +108,14 @@ impl Replica {
         self.joining.roll_call = self.me().map(|me| RollCall::new(&self.chain, me, nonce, self.now));
     }
 
+    /// Goes back to step 1, if signing has resumed from a record that is now lost.
+    pub(crate) fn start_over(&mut self) {
+        if self.joining.gate == Gate::Open {
+            (self.joining.gate, self.stale) = (Gate::Unsurveyed, true);
+            self.call_roll();
+        }
+    }
+
     /// Once a slot: compares notes with one peer. This is also how forks and evidence are found.
     pub(crate) fn poll_a_peer(&mut self) {
         self.joining.poll = self.rng.random();
@@ -120,6 +131,7 @@ impl Replica {
             asked,
             clock: self.now,
             best: Arc::clone(self.witness.best()),
+            askers_vote: self.last_vote_of(to).map(Box::new),
             charges: self.evidence.charges.len() as u16,
             culprits: self.evidence.charges.iter().map(|charge| charge.culprits.len() as u16).sum(),
             halted: self.halted,
@@ -135,6 +147,9 @@ impl Replica {
             self.catch_up.informant = Some(from);
         }
         self.compare_evidence(from, standing);
+        if let Some(vote) = &standing.askers_vote {
+            self.on_own_vote(from, vote)?;
+        }
         if self.validator.is_none() {
             (self.joining.gate, self.joining.clock, self.stale) = (Gate::Open, Clock::Agreed, true);
         } else if let Some(roll_call) = &mut self.joining.roll_call {
@@ -183,7 +198,10 @@ impl Replica {
         }
         (self.joining.clock, self.joining.roll_call) = (Clock::Agreed, None);
         if self.joining.gate == Gate::Unsurveyed {
-            let (ended, justified) = (start_slot.max(self.slot()), self.best_slots().0);
+            // Step 2 counts on no certificate being later, even if the clocks have all been set back.
+            let justified = self.best_slots().0;
+            let start_slot = start_slot.max(justified - 1);
+            let ended = start_slot.max(self.slot());
             let chain_is_live = justified > Slot(0) && justified + 2 >= ended;
             self.joining.gate = Gate::Rejoining(Survey { start_slot, ended, chain_is_live });
             self.emit(Event::Surveyed { start_slot });
@@ -193,7 +211,8 @@ impl Replica {
     /// Steps 2 and 3. Either raises the source mark only to a block that is kept (S7).
     fn rejoin(&mut self, survey @ Survey { start_slot, ended, .. }: Survey) -> Step {
         let (head, (justified, finalized)) = (self.blocks.head(), self.best_slots());
-        let from_record = head.slot <= start_slot + 1;
+        let last_signed = start_slot + 1 + LEAD_SLOTS;
+        let from_record = head.slot < last_signed;
         if head.slot < finalized {
             self.joining.lagged = self.slot();
         }
@@ -203,7 +222,13 @@ impl Replica {
         let Some(validator) = &mut self.validator else { return Ok(()) };
         let allowed = !from_record || (needed && validator.signer.marks().is_some());
         if allowed && self.blocks.kept.contains(&head) {
-            validator.signer.raise(Marks::floor(head.slot, start_slot + 1))?;
+            if from_record {
+                validator.signer.skip_to(Marks::floor(head.slot, start_slot + 1))?;
+            } else {
+                // Only a justify vote can be for that last slot, so the head may be finalized even there.
+                let floor = Marks::floor(head.slot, last_signed);
+                validator.signer.raise(Marks { target: floor.target - 1, ..floor })?;
+            }
             let marks = validator.signer.marks().unwrap_or_default();
             self.joining.gate = Gate::Open;
             self.emit(Event::Resumed { marks, from_record, head });
@@ -212,7 +237,7 @@ impl Replica {
     }
 
     fn is_needed(&self, Survey { ended, chain_is_live, .. }: Survey) -> bool {
-        let second_miss = (self.best_slots().0 + 2).clamp(ended + 1, ended + 3);
+        let second_miss = (self.best_slots().0 + 2).clamp(ended + 1, ended + 2 + LEAD_SLOTS);
         !chain_is_live || self.now >= self.chain.start_of(second_miss) + self.chain.scaled(LAST_CHANCE_MS)
     }
 
@@ -222,15 +247,18 @@ impl Replica {
     }
 
     pub(crate) fn phase(&self) -> Phase {
-        let has_record = self.validator.as_ref().is_none_or(|validator| validator.signer.marks().is_some());
+        let signer = self.validator.as_ref().map(|validator| &validator.signer);
+        let lack = signer
+            .filter(|signer| signer.marks().is_none())
+            .map(|signer| if signer.record_is_behind() { Wait::RecordBehind } else { Wait::NoRecord });
         match (self.joining.clock, self.joining.gate) {
             _ if self.halted => Phase::Halted,
             (Clock::Unchecked, _) => Phase::Starting,
             _ if self.lags() || !self.joining.caught_up => Phase::CatchingUp,
             (Clock::Off, _) => Phase::Waiting(Wait::ClockOff),
             (_, Gate::Open) => Phase::Running,
-            (_, Gate::Rejoining(survey)) if !has_record && self.is_needed(survey) => {
-                Phase::Waiting(Wait::NoRecord)
+            (_, Gate::Rejoining(survey)) if self.is_needed(survey) => {
+                Phase::Waiting(lack.unwrap_or(Wait::Rejoining))
             }
             _ => Phase::Waiting(Wait::Rejoining),
         }

@@ -9,7 +9,7 @@ use tessel_ledger::Chunk;
 use tessel_network::Priority;
 use tessel_network::shards::Shard;
 use tessel_protocol::{Body, Certificate, Checkpoint, Header, Height, Offence, PartRef, Proposal};
-use tessel_protocol::{SignedTransfer, Slot, Time};
+use tessel_protocol::{Reached, SignedTransfer, Slot, Time};
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub enum Message {
@@ -22,6 +22,8 @@ pub enum Message {
     Proposal {
         proposal: Box<Proposal>,
         parts: Vec<Bytes>,
+        /// S8: a quorum's word that the slot is near, if the parent's certificate is too old to show it.
+        reached: Option<Box<Reached>>,
     },
     /// Justified blocks, newest first, and the newest one's certificate. Only small ones have their bodies.
     Passed {
@@ -89,6 +91,8 @@ pub struct Standing {
     /// The answering node's clock.
     pub clock: Time,
     pub best: Arc<Best>,
+    /// The last vote that the asker sent here, with its signature, in case its record lacks it.
+    pub askers_vote: Option<Box<Certificate>>,
     pub charges: u16,
     pub culprits: u16,
     pub halted: bool,

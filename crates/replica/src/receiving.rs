@@ -308,7 +308,7 @@ impl Replica {
         let body = self.blocks.tree.get(&proposal.header.checkpoint()).and_then(Block::body);
         let parts = body.into_iter().flatten().filter(|part| part.len() <= INLINE_BYTES).collect();
         self.pass_on(proposal.header.parent, Recipients::Everyone);
-        self.send(Recipients::Everyone, Message::Proposal { proposal: proposal.into(), parts });
+        self.send(Recipients::Everyone, self.proposal_message(proposal, parts));
     }
 
     /// The slot's certified proposal, or else the best-ranked one that could still be certified.
@@ -333,7 +333,7 @@ impl Replica {
             .filter_map(|part| Some(block?.part(part)?.bytes().clone()))
             .collect();
         if parts.iter().all(|part| part.len() <= INLINE_BYTES) || self.arrivals.repaired.insert((slot, to)) {
-            self.send(Recipients::One(to), Message::Proposal { proposal: proposal.into(), parts });
+            self.send(Recipients::One(to), self.proposal_message(proposal, parts));
         }
     }
 }

@@ -21,6 +21,7 @@ use crate::disk::Disk;
 use crate::forwarding::Forwarding;
 use crate::job::{Outcome, Task};
 use crate::joining::Joining;
+use crate::keeping_pace::Pace;
 use crate::mending::Mending;
 use crate::proposing::Building;
 use crate::proving::Prover;
@@ -91,7 +92,7 @@ impl Replica {
             Role::Validator(signer) => {
                 let rules = Consensus::new(Arc::clone(&chain), signer.id());
                 let assembler = Assembler::new(Arc::clone(&chain), signer.id());
-                (Some(Validator { signer, rules }), Some(assembler), chain.size())
+                (Some(Validator { signer, rules, pace: Pace::default() }), Some(assembler), chain.size())
             }
         };
         let mut replica = Self {
@@ -145,6 +146,7 @@ impl Replica {
         for certificate in self.witness.recent().cloned().collect::<Vec<_>>() {
             self.emit(Event::Accepted { vote: certificate.vote, signers: certificate.signers.clone() });
             if let Some(validator) = &mut self.validator {
+                validator.signer.see_certificate(&certificate);
                 validator.rules.certified(self.now, certificate.vote, &mut Vec::new());
             }
         }
@@ -162,7 +164,7 @@ impl Replica {
             body.into_iter().for_each(|bytes| block.fill(&Part::new(bytes)));
         }
         self.call_roll();
-        Ok(())
+        self.compare_store_with_record()
     }
 
     fn take(&mut self, input: Input) -> Step {
@@ -194,7 +196,10 @@ impl Replica {
                 }
                 self.on_signal(from, signal)?;
             }
-            Message::Proposal { proposal, parts } => self.on_proposal(from, proposal, parts)?,
+            Message::Proposal { proposal, parts, reached } => {
+                reached.iter().try_for_each(|reached| self.on_reached(from, reached))?;
+                self.on_proposal(from, proposal, parts)?;
+            }
             Message::Preview { slot, parent, parts } => self.on_preview(from, *slot, *parent, parts),
             Message::Passed { certificate, blocks } => self.on_passed(from, certificate, blocks)?,
             Message::Shard(shard) => self.on_shard(from, shard, message)?,
@@ -247,7 +252,7 @@ impl Replica {
         let slot = self.slot();
         if self.entered.replace(slot) != Some(slot) {
             self.distrusted.retain(|_, since| since.0.abs_diff(slot.0) < DISTRUST_SLOTS);
-            self.watch.forget_before(slot);
+            self.watch.forget_before(self.blocks.anchor.checkpoint.slot);
             self.arrivals.enter(slot);
             self.mending.enter(slot);
             self.ahead.forget_before(slot - 1);
@@ -361,6 +366,7 @@ impl Machine for Replica {
     }
 
     fn check(&self) -> Result<(), String> {
+        self.validator.iter().try_for_each(|validator| validator.signer.check())?;
         self.blocks.check()?;
         self.pool.check()
     }

@@ -51,7 +51,8 @@ pub fn serve(
             let found = evidence.map(|evidence| evidence.charges).unwrap_or_default();
             let (charges, culprits) =
                 (found.len() as u16, found.iter().map(|c| c.culprits.len() as u16).sum());
-            let standing = Standing { nonce, asked, clock: Time(0), best, charges, culprits, halted };
+            let standing =
+                Standing { nonce, asked, clock: Time(0), best, askers_vote: None, charges, culprits, halted };
             Some(Message::Standing(standing))
         }
         Request::Proposal { .. } | Request::Shards { .. } => None,

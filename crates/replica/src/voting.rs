@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use tessel_consensus::{Action, Candidate, Consensus, Signal, Size, View};
-use tessel_protocol::{Checkpoint, Marks, Slot, ValidatorId, Vote};
-use tessel_signer::{Signer, SignerError};
+use tessel_protocol::{Certificate, Checkpoint, Marks, Slot, ValidatorId, Verified, Vote};
+use tessel_signer::{LEAD_SLOTS, Signer, SignerError};
 
 use crate::allowance::Answer;
 use crate::blocks::{Blocks, Place};
+use crate::keeping_pace::Pace;
 use crate::passing::size_of;
 use crate::replica::Step;
 use crate::{Event, Fault, Message, Recipients, Replica};
@@ -16,11 +17,14 @@ use crate::{Event, Fault, Message, Recipients, Replica};
 pub struct Validator {
     pub signer: Signer,
     pub rules: Consensus,
+    pub pace: Pace,
 }
 
 struct Surroundings<'a> {
     blocks: &'a Blocks,
     marks: Option<Marks>,
+    /// S8: the last slot for which the signer would sign.
+    horizon: Slot,
 }
 
 impl View for Surroundings<'_> {
@@ -54,11 +58,13 @@ impl View for Surroundings<'_> {
 
     fn candidates(&self) -> impl Iterator<Item = Candidate> {
         let valid = self.blocks.tree.iter().filter(|(_, block)| block.proposed && block.executed().is_some());
-        valid.map(|(&checkpoint, block)| Candidate {
-            checkpoint,
-            parent: block.header.parent,
-            proposer: block.header.proposer,
-            size: size_of(&block.header),
+        valid.filter(|(checkpoint, _)| checkpoint.slot <= self.horizon).map(|(&checkpoint, block)| {
+            Candidate {
+                checkpoint,
+                parent: block.header.parent,
+                proposer: block.header.proposer,
+                size: size_of(&block.header),
+            }
         })
     }
 }
@@ -78,17 +84,19 @@ impl Replica {
 
     pub(crate) fn poll_rules(&mut self) -> Step {
         let (may_sign, mut actions) = (self.may_sign(), Vec::new());
-        if let Some(Validator { signer, rules }) = &mut self.validator {
-            let view = Surroundings { blocks: &self.blocks, marks: signer.marks().filter(|_| may_sign) };
+        if let Some(Validator { signer, rules, .. }) = &mut self.validator {
+            let (marks, horizon) = (signer.marks().filter(|_| may_sign), signer.reached() + LEAD_SLOTS);
+            let view = Surroundings { blocks: &self.blocks, marks, horizon };
             rules.poll(self.now, &view, &mut actions);
         }
         self.act(actions)
     }
 
-    pub(crate) fn tell_rules(&mut self, certified: Vote) -> Step {
+    pub(crate) fn tell_rules(&mut self, certificate: &Verified<Certificate>) -> Step {
         let mut actions = Vec::new();
         if let Some(validator) = &mut self.validator {
-            validator.rules.certified(self.now, certified, &mut actions);
+            validator.signer.see_certificate(certificate);
+            validator.rules.certified(self.now, certificate.vote, &mut actions);
         }
         self.act(actions)
     }
@@ -108,10 +116,8 @@ impl Replica {
                 Action::Propose { slot, parent, size } => self.propose(slot, parent, size),
                 Action::Remind(slot) => self.announce_proposal(slot),
                 Action::Vote { vote, to, again } => self.vote(vote, &to, again)?,
-                Action::Report { slot, head, to } => {
-                    self.pass_on(head, self.others(&to));
-                    self.tell_stewards(&to, Signal::Report(slot), true)?;
-                }
+                Action::Report { slot, head, to } => self.report_closed(slot, head, &to)?,
+                Action::Reached(reached) => self.see_reached(reached),
                 Action::Announce(signal) => self.send(Recipients::Everyone, self.signal(signal, true)),
                 Action::Answer(to) if !self.allowance.spend(to, Answer::Certificates) => {}
                 Action::Answer(to) => self.send(Recipients::One(to), self.signal(Signal::Certified, true)),
@@ -122,6 +128,13 @@ impl Replica {
             }
         }
         Ok(())
+    }
+
+    fn report_closed(&mut self, slot: Slot, head: Checkpoint, to: &[ValidatorId]) -> Step {
+        let Some(validator) = &self.validator else { return Ok(()) };
+        let share = validator.signer.sign_reached(slot);
+        self.pass_on(head, self.others(to));
+        self.tell_stewards(to, Signal::Report { slot, share }, true)
     }
 
     /// The signer records the vote, and syncs, before it gives out the signature.

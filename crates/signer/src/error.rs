@@ -17,6 +17,8 @@ pub enum SignerError {
     UnsafeVote { vote: Span, marks: Marks },
     #[error("a proposal for slot {slot} could be a second one: the mark is slot {mark}")]
     UnsafeProposal { slot: Slot, mark: Slot },
+    #[error("slot {slot} is too far ahead (S8): a quorum is only known to have reached slot {reached}")]
+    TooEarly { slot: Slot, reached: Slot },
     #[error("the signing record cannot be read or written ({0}): repair the disk, then start again")]
     Disk(io::Error),
     #[error("an earlier write to the signing record failed: repair the disk, then start again")]
@@ -44,6 +46,9 @@ impl From<io::Error> for SignerError {
 impl SignerError {
     /// Whether the signer is of no further use, as against having refused one request by its rules.
     pub fn is_fatal(&self) -> bool {
-        !matches!(self, Self::NoRecord | Self::UnsafeVote { .. } | Self::UnsafeProposal { .. })
+        !matches!(
+            self,
+            Self::NoRecord | Self::UnsafeVote { .. } | Self::UnsafeProposal { .. } | Self::TooEarly { .. }
+        )
     }
 }

@@ -7,12 +7,15 @@
 //! - A disk error poisons the signer: after a failed sync nobody knows what the disk holds.
 //! - A record that is missing, or that may have lost its last entry, is *no* record, never a clean
 //!   one. The signer then refuses until [`Signer::raise`] tells it where it is safe to start.
-//! - An old copy of a record looks healthy, and nothing here can tell. That is why a node asks its
-//!   peers at every start, and raises the marks before it signs.
+//! - An old copy of a record looks healthy. That is why a node asks its peers at every start, and
+//!   gives the record up if anyone shows it a vote that the record [denies](Signer::denies).
+//! - Nothing is signed more than [`LEAD_SLOTS`] ahead of a quorum (S8), and no clock is read here. So a
+//!   validator that has lost its record knows how far its earlier self can have gone.
 //!
 //! [`Interchange`] carries the marks to another machine, in the format of EIP-3076.
 
 mod error;
+mod history;
 mod interchange;
 mod medium;
 mod record;
@@ -21,4 +24,4 @@ mod signer;
 pub use error::SignerError;
 pub use interchange::{Interchange, InterchangeError};
 pub use medium::{FileMedium, Medium, MemoryMedium};
-pub use signer::Signer;
+pub use signer::{LEAD_SLOTS, Signer};

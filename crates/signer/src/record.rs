@@ -13,11 +13,12 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tessel_protocol::{ChainId, Checkpoint, Hash, Marks, ValidatorId, Vote, encode};
+use tessel_protocol::{ChainId, Hash, Marks, ValidatorId, encode};
 
+use crate::history::History;
 use crate::{Medium, SignerError};
 
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 const PAGE_BYTES: usize = 4096;
 const STAMP_BYTES: usize = 8;
 const CHECKSUM_BYTES: usize = 32;
@@ -25,15 +26,6 @@ const CHECKSUM_BYTES: usize = 32;
 const CELL_BYTES: usize = 320;
 const CONTENT_BYTES: usize = CELL_BYTES - CHECKSUM_BYTES - 2 * STAMP_BYTES;
 pub(crate) const RECORD_BYTES: usize = 4 * PAGE_BYTES;
-
-/// What a validator must remember.
-#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct History {
-    pub marks: Marks,
-    /// The last justify vote and the last finalize vote, which may always be repeated.
-    pub votes: [Option<Vote>; 2],
-    pub proposal: Option<Checkpoint>,
-}
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct Entry {
@@ -128,12 +120,16 @@ impl Record {
         if self.poisoned {
             return Err(SignerError::Poisoned);
         }
-        self.trusted.then_some(&self.entry.history).ok_or(SignerError::NoRecord)
+        (self.trusted && !self.is_behind()).then_some(&self.entry.history).ok_or(SignerError::NoRecord)
+    }
+
+    pub fn is_behind(&self) -> bool {
+        self.entry.history.behind
     }
 
     /// Joins the marks with `floor`. This is the only way from no record to a record.
     pub fn raise(&mut self, floor: Marks) -> Result<(), SignerError> {
-        let raised = History { marks: self.entry.history.marks.join(floor), ..self.entry.history };
+        let raised = self.entry.history.vouched_for(floor);
         if self.history().is_ok_and(|history| *history == raised) { Ok(()) } else { self.save(raised) }
     }
 

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::{Arc, Mutex};
 
 use tessel_protocol::fixture::{Credulous, checkpoint, credulous_chain, finalize, justify};
-use tessel_protocol::{Chain, Marks, Statement, ValidatorId};
+use tessel_protocol::{Certificate, Chain, Marks, Signature, Statement, ValidatorId, Verified};
 use tessel_signer::{Medium, MemoryMedium, Signer, SignerError};
 
 /// What a power cut makes of one write.
@@ -116,10 +116,16 @@ struct Life {
 /// Starts a signer, and asks it for everything in `requests`, even after its disk has failed.
 fn live(chain: &Arc<Chain>, disk: Disk, fuse: usize, requests: &[Statement]) -> Life {
     let disk = Arc::new(Mutex::new(Disk { fuse, blown: false, ..disk }));
+    let certificate = &Verified::from_own_disk(Certificate {
+        vote: finalize(2, 0),
+        signers: chain.only(ValidatorId(0)),
+        signature: Signature([0; 96]),
+    });
     let (mut signed, mut had_record) = (Vec::new(), false);
     if let Ok(mut signer) =
         Signer::open(chain.clone(), ValidatorId(0), Box::new(Credulous), Box::new(Handle(disk.clone())))
     {
+        signer.see_certificate(certificate);
         had_record = signer.marks().is_some();
         for request in requests {
             let outcome = match *request {
@@ -127,6 +133,7 @@ fn live(chain: &Arc<Chain>, disk: Disk, fuse: usize, requests: &[Statement]) -> 
                 Statement::Proposal(block) => signer.sign_proposal(block).map(drop),
                 // Stands for a validator's first start.
                 Statement::Probe => signer.raise(Marks::default()),
+                Statement::Reached(_) => unreachable!("it is not recorded"),
             };
             assert_eq!(outcome.as_ref().is_err_and(SignerError::is_fatal), disk.lock().unwrap().blown);
             signed.extend(outcome.ok().map(|()| *request));

@@ -4,12 +4,16 @@ use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 
 use serde_json::json;
-use tessel_protocol::fixture::{Credulous, chain, checkpoint, credulous_chain, finalize, justify, key};
-use tessel_protocol::{Chain, Marks, Slot, Statement, ValidatorId};
+use tessel_protocol::fixture::{
+    self, Credulous, chain, checkpoint, credulous_chain, finalize, justify, key, quorum,
+};
+use tessel_protocol::{Chain, Marks, Reached, Signers, Slot, Statement, ValidatorId};
 use tessel_signer::{FileMedium, Interchange, InterchangeError, Medium, MemoryMedium, Signer, SignerError};
 
 fn open(chain: &Arc<Chain>, me: u16, medium: impl Medium + 'static) -> Result<Signer, SignerError> {
-    Signer::open(chain.clone(), ValidatorId(me), Box::new(key(me)), Box::new(medium))
+    let mut signer = Signer::open(chain.clone(), ValidatorId(me), Box::new(key(me)), Box::new(medium))?;
+    signer.see_certificate(&quorum(chain, justify(3, 5, 0)).verify(chain).unwrap());
+    Ok(signer)
 }
 
 /// Validator 0, having proposed, justified and finalized slot 5.
@@ -79,6 +83,63 @@ fn a_missing_record_is_not_a_clean_one() {
     assert!(matches!(signer.export(), Err(SignerError::NoRecord)));
     signer.raise(Marks::floor(Slot(5), Slot(5))).unwrap();
     assert_refuses_conflicts(&mut signer);
+}
+
+#[test]
+fn nothing_is_signed_more_than_two_slots_ahead_of_a_quorum() {
+    let chain = chain(3);
+    let mut signer = veteran(&chain, MemoryMedium::default());
+    for vote in [justify(5, 8, 0), finalize(6, 0)] {
+        assert!(matches!(signer.sign_vote(vote), Err(SignerError::TooEarly { .. })), "{vote:?}");
+    }
+    assert!(matches!(signer.sign_proposal(checkpoint(8, 0)), Err(SignerError::TooEarly { .. })));
+    assert_eq!(signer.marks(), Some(VETERAN));
+
+    let reached = |slot, said, members: &[u16]| {
+        let signature = fixture::signature(&chain, &Statement::Reached(Slot(said)), members);
+        let signers = Signers::of(3, members.iter().copied().map(ValidatorId));
+        Reached { slot: Slot(slot), signers, signature }.verify(&chain)
+    };
+    assert!(reached(6, 6, &[0]).is_none() && reached(6, 5, &[0, 1]).is_none());
+    signer.see_reached(&reached(6, 6, &[0, 1]).unwrap());
+    signer.sign_vote(justify(5, 8, 0)).unwrap();
+    signer.sign_proposal(checkpoint(8, 0)).unwrap();
+    signer.check().unwrap();
+}
+
+#[test]
+fn raising_the_marks_at_a_start_does_not_hide_that_a_record_is_behind() {
+    let (chain, medium) = (chain(1), MemoryMedium::default());
+    veteran(&chain, medium.clone()).skip_to(Marks::floor(Slot(5), Slot(9))).unwrap();
+    let mut signer = open(&chain, 0, medium.clone()).unwrap();
+    signer.skip_to(Marks::floor(Slot(5), Slot(11))).unwrap();
+    signer.see_certificate(&quorum(&chain, justify(5, 12, 0)).verify(&chain).unwrap());
+    signer.sign_vote(justify(5, 12, 0)).unwrap();
+    let signer = open(&chain, 0, medium).unwrap();
+    for signed in [justify(3, 5, 0), finalize(5, 0), justify(5, 12, 0)] {
+        assert!(!signer.denies(&signed), "{signed:?}");
+    }
+    for unknown in [justify(5, 6, 0), finalize(11, 0), finalize(12, 0)] {
+        assert!(signer.denies(&unknown), "{unknown:?}");
+    }
+}
+
+#[test]
+fn a_record_that_was_given_up_is_none_until_someone_vouches_for_new_marks() {
+    let (chain, medium) = (chain(1), MemoryMedium::default());
+    let mut signer = veteran(&chain, medium.clone());
+    signer.skip_to(Marks::floor(Slot(5), Slot(9))).unwrap();
+    signer.give_up_record().unwrap();
+    let mut signer = open(&chain, 0, medium).unwrap();
+    assert!(signer.marks().is_none() && signer.record_is_behind());
+    assert!(matches!(signer.sign_vote(finalize(5, 0)), Err(SignerError::NoRecord)));
+    assert!(matches!(signer.skip_to(VETERAN), Err(SignerError::NoRecord)));
+    assert!(matches!(signer.export(), Err(SignerError::NoRecord)));
+
+    // As by an import. It settles only the votes that it covers.
+    signer.raise(Marks::floor(Slot(7), Slot(7))).unwrap();
+    assert!(!signer.denies(&finalize(7, 0)) && signer.denies(&justify(7, 8, 0)));
+    assert_eq!(signer.marks(), Some(Marks::floor(Slot(7), Slot(9))));
 }
 
 #[test]

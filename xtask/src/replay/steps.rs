@@ -79,6 +79,10 @@ impl Speller {
                 return vec![propose, Step::new("Record"), send];
             }
             Event::Surveyed { start_slot } => Step::new("Survey").with("slot", start_slot),
+            Event::RecordLost { .. } => Step::new("GiveUp"),
+            Event::Reached { slot, signers } => {
+                Step::new("Reach").with("slot", slot).with("signers", spell_signers(signers))
+            }
             Event::Accepted { vote, signers } => {
                 Step::new("Accept").with("certificate", signed(self.vote(vote), spell_signers(signers)))
             }

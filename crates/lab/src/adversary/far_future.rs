@@ -48,7 +48,7 @@ impl Tactic for FarFuture {
             hand.vote(Vote::Finalize { target }, true),
             say(Signal::Present { slot, call: Call::First, head: slot }),
             say(Signal::Miss(slot)),
-            say(Signal::Report(slot)),
+            hand.report(slot),
         ];
         let shard = shards.into_iter().map(|(_, shard)| Message::Shard(shard)).take(1);
         for message in signals.into_iter().chain(requests.map(Message::Ask)).chain(shard) {

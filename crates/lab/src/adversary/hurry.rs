@@ -17,7 +17,7 @@ impl Tactic for Hurry {
         let (slot, say) = (hand.slot(), |signal| Message::Signal { signal, best: None });
         if is_strong(slot) {
             let stewards = hand.stewards(slot);
-            hand.send(stewards, say(Signal::Report(slot - 1)));
+            hand.send(stewards, hand.report(slot - 1));
             let seats = [hand.stewards(slot + 1), hand.stewards(slot + 2)].concat();
             let held = seats.iter().filter(|&&seat| hand.colludes(seat)).count();
             // Only a few are told, or the quick slot would take over.

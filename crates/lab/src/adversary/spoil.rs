@@ -23,10 +23,12 @@ impl Tactic for Spoil {
     }
 
     fn alter(&mut self, hand: &mut Hand, output: Output) -> Option<Output> {
-        let Some(&Message::Signal { signal: Signal::Vote { vote, again, .. }, .. }) = sent(&output) else {
-            return Some(output);
+        let Some(Message::Signal { signal, .. }) = sent(&output) else { return Some(output) };
+        let signal = match *signal {
+            Signal::Vote { vote, again, .. } => Signal::Vote { vote, share: bad_share(hand), again },
+            Signal::Report { slot, .. } => Signal::Report { slot, share: bad_share(hand) },
+            _ => return Some(output),
         };
-        let signal = Signal::Vote { vote, share: bad_share(hand), again };
         let mut stewards = hand.recipients(&output);
         stewards.retain(|_| hand.rng.random_ratio(1, 8));
         hand.send(stewards, Message::Signal { signal, best: None });

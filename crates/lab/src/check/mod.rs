@@ -12,6 +12,7 @@ mod inclusion;
 mod ledger;
 mod liveness;
 mod money;
+mod old_records;
 mod quorums;
 mod signatures;
 mod unpaid;
@@ -115,6 +116,7 @@ pub fn check<'a>(scenario: &Scenario, chain: &Chain, wallets: &Wallets, record: 
         let (who, when) = (entry.validator, run.when(entry.at));
         findings.violate(promise, || format!("validator {who} {what} at {when}: {words}"));
     }
+    old_records::check(&run, &mut findings);
     expectations::check(&run, chain, &mut findings);
     let (violations, notes) = findings.finish();
     Verdict { violations, notes, history, fates: fates.list, recoveries_ms, culprits }

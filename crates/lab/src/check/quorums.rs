@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_protocol::{Time, ValidatorId};
 
-use super::Run;
+use super::{Run, old_records};
 use crate::conditions::Conditions;
 use crate::record::Fact;
 use crate::scenario::{Action, Group, Network, REGIONS, Scenario};
@@ -32,6 +32,8 @@ pub(super) fn epochs(run: &Run) -> Vec<Epoch> {
     // A process that is ended and started again at one time is away for a millisecond.
     let endings = run.scenario.faults.iter().filter(|fault| fault.action.ends_process());
     times.extend(endings.map(|fault| start + fault.at_ms() + 1));
+    let absences = old_records::absences(run);
+    times.extend(absences.iter().flat_map(|absence| [absence.from, absence.until]));
     times.retain(|&time| time < end);
     times.extend([start, end]);
     times.sort();
@@ -42,10 +44,10 @@ pub(super) fn epochs(run: &Run) -> Vec<Epoch> {
     let mut voteless_until = BTreeMap::new();
     let epoch = |pair: &[Time]| {
         let (from, to) = (pair[0], pair[1]);
-        let mut ended = BTreeSet::new();
+        let mut away = BTreeSet::new();
         while let Some(fault) = faults.next_if(|fault| start + fault.at_ms() <= from) {
             let named = fault.action.groups().iter().flat_map(Group::iter);
-            ended.extend(named.filter(|&who| fault.action.ends_process() && !conditions.of(who).down));
+            away.extend(named.filter(|&who| fault.action.ends_process() && !conditions.of(who).down));
             conditions.apply(&fault.action);
             if let Action::Wipe { validators } = &fault.action {
                 voteless_until.extend(validators.iter().map(|who| (who, Time(u64::MAX))));
@@ -58,11 +60,13 @@ pub(super) fn epochs(run: &Run) -> Vec<Epoch> {
                 }
             }
         }
+        let absent = absences.iter().filter(|absence| (absence.from..absence.until).contains(&from));
+        away.extend(absent.map(|absence| absence.validator));
         let quorum = |timely| {
             let sides = (0..conditions.sides().max(1)).map(|side| members(run, &conditions, side, timely));
             let voters = sides.map(|mut side| {
                 side.retain(|who| voteless_until.get(who).is_none_or(|&until| until <= from));
-                side.retain(|who| !ended.contains(who));
+                side.retain(|who| !away.contains(who));
                 side
             });
             voters.max_by_key(BTreeSet::len).filter(|side| side.len() >= run.scenario.quorum())

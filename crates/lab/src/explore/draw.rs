@@ -78,6 +78,13 @@ fn draw_with(seed: u64, unscripted: bool) -> Scenario {
     if !forks && draft.rng.random_ratio(1, 6) {
         draft.relapse();
     }
+    // One seed in eight, and none of those that are kept as tests because they once failed.
+    if !forks
+        && matches!(seed % 16, 8 | 15)
+        && let Some(&drifter) = draft.drifters.first()
+    {
+        super::creep::add(&mut draft.scenario, seed, &draft.untouched[..draft.spare], drifter);
+    }
     draft.scenario.faults.sort_by_key(Fault::at_ms);
     draft.scenario
 }
@@ -94,12 +101,14 @@ struct Draft {
 
 impl Draft {
     fn adversaries(&mut self) {
-        let all = <Behaviour as clap::ValueEnum>::value_variants();
+        // `Lure` does nothing without a creeping clock, so it comes only with one.
+        let mut all = <Behaviour as clap::ValueEnum>::value_variants().to_vec();
+        all.retain(|&behaviour| behaviour != Behaviour::Lure);
         while self.rng.random_ratio(1, 2)
             && let Some(validators) = self.sacrifice()
         {
             // A flood costs as much to simulate as a hundred other runs, so it is rare.
-            let behaviour = match self.pick(all) {
+            let behaviour = match self.pick(&all) {
                 Behaviour::Flood if !self.rng.random_ratio(1, 50) => Behaviour::Lie,
                 drawn => drawn,
             };

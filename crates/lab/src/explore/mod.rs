@@ -1,5 +1,6 @@
 //! Searching for broken promises in random scenarios.
 
+mod creep;
 mod draw;
 mod shrink;
 

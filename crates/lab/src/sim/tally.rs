@@ -33,6 +33,7 @@ impl Tally {
     pub(super) fn phase(&mut self, phase: Phase) {
         match phase {
             Phase::Waiting(Wait::NoRecord) => self.reach("waits for want of a record"),
+            Phase::Waiting(Wait::RecordBehind) => self.reach("waits because its record is behind"),
             Phase::Waiting(Wait::ClockOff) => self.reach("waits because its clock is off"),
             _ => {}
         }
@@ -57,6 +58,7 @@ fn of_event(event: &Event) -> Option<&'static str> {
         Event::Started { marks: None, .. } => "starts with no record",
         Event::Resumed { from_record: false, .. } => "rejoins a live chain",
         Event::Resumed { marks, .. } if marks.source > 0 => "rejoins a stalled chain from its record",
+        Event::RecordLost { .. } => "finds its record to be behind",
         Event::Invalid { .. } => "rejects an invalid block",
         Event::Closed { slot, .. } if is_strong(*slot) => "closes a strong slot on misses",
         Event::Released { .. } => "is released by the next leader",

@@ -71,6 +71,13 @@ impl Log {
                     "ignoring a peer for a while: it sent what no honest one would"
                 );
             }
+            Output::Event(Event::RecordLost { vote }) => {
+                let slot = vote.target().slot.0;
+                error!(
+                    slot,
+                    "the signing record lacks a vote of this validator's: it is an old copy, or the key runs twice"
+                );
+            }
             Output::Event(event) => debug!(?event),
             _ => {}
         }

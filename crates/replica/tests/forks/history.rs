@@ -41,19 +41,29 @@ pub struct Author {
     signed: Vec<Vec<Vote>>,
     /// Those who have broken S5.
     pub offenders: BTreeSet<ValidatorId>,
+    /// One whose votes are in no certificate.
+    pub unheard: Option<ValidatorId>,
 }
 
 impl Author {
     pub fn new(chain: Arc<Chain>, state: State, seed: u64) -> Self {
         let signed = vec![Vec::new(); chain.size()];
-        Self { chain, state, rng: SmallRng::seed_from_u64(seed), signed, offenders: BTreeSet::new() }
+        Self {
+            chain,
+            state,
+            rng: SmallRng::seed_from_u64(seed),
+            signed,
+            offenders: BTreeSet::new(),
+            unheard: None,
+        }
     }
 
     /// Makes as few new offenders as it can, so that a third is all that there is to convict.
     pub fn certify(&mut self, vote: Vote) -> Certificate {
         let breaks =
             |voter: &ValidatorId| self.signed[voter.index()].iter().any(|earlier| conflict(earlier, &vote));
-        let mut voters: Vec<_> = self.chain.validators().collect();
+        let mut voters: Vec<_> =
+            self.chain.validators().filter(|&voter| Some(voter) != self.unheard).collect();
         voters.shuffle(&mut self.rng);
         voters.sort_by_key(|voter| (!self.offenders.contains(voter), breaks(voter)));
         voters.truncate(self.chain.quorum());

@@ -118,10 +118,11 @@ fn length() -> impl Strategy<Value = usize> {
 }
 
 /// The old disk may have lost a finalize vote for the last justified block. A link from the last
-/// final block would surround it.
+/// final block would surround it. No certificate names the validator, so it cannot find that out.
 #[test]
 fn an_old_disk_that_is_slow_to_catch_up_on_a_stalled_chain_waits_for_the_last_justified_block() {
     let (mut author, mut branch) = (author(3, 0), Branch::default());
+    author.unheard = Some(ValidatorId(0));
     let old = author.disk(&branch);
     author.grow(&mut branch, 9);
     let stores = [old, author.disk(&branch)];
@@ -145,6 +146,25 @@ fn an_old_disk_that_is_slow_to_catch_up_on_a_stalled_chain_waits_for_the_last_ju
         _ => None,
     });
     assert_eq!(resumed, Some(2 * u64::from(branch.slot.0)));
+}
+
+/// Only the oldest certificates name it, so it learns of them by catching up, or else from its own store.
+#[test]
+fn a_record_is_lost_once_any_certificate_shows_it_to_be_behind() {
+    for has_the_chain in [false, true] {
+        let (mut author, mut branch) = (author(3, 0), Branch::default());
+        let empty = author.disk(&branch);
+        author.unheard = Some(ValidatorId(2));
+        author.grow(&mut branch, 2);
+        author.unheard = Some(ValidatorId(0));
+        author.grow(&mut branch, 20);
+        let stores = [if has_the_chain { author.disk(&branch) } else { empty }, author.disk(&branch)];
+        let now = author.chain.start_of(branch.slot + 10);
+        let mut replicas = [0, 1].map(|me| start(&mut author, me, &stores[usize::from(me)], me == 0, now));
+        let events = run(&mut replicas, &stores, now, 10, |_| ());
+        assert!(!events.iter().any(|event| matches!(event, Event::Resumed { .. })));
+        assert_eq!(replicas[0].status().phase, Phase::Waiting(Wait::RecordBehind));
+    }
 }
 
 /// Its clock is ten slots behind at the start, and is put right too gently to count as a jump. No block

@@ -20,7 +20,10 @@ impl Inventor<'_> {
             (Message::Signal { signal, best }, Message::Signal { signal: other, best: other_best }) => {
                 cross!(signal => other, best => other_best)
             }
-            (Message::Proposal { proposal, parts }, Message::Proposal { proposal: other, parts: sent }) => {
+            (
+                Message::Proposal { proposal, parts, .. },
+                Message::Proposal { proposal: other, parts: sent, .. },
+            ) => {
                 let (header, other) = (&mut proposal.header, &mut other.header);
                 if self.dice.one_in(2) {
                     (header.parts, *parts) = (other.parts.clone(), sent.clone());

@@ -95,7 +95,8 @@ impl Inventor<'_> {
         let header = Header { proposer: self.hand.me, ..header };
         let is_safe = self.plan.forges || header.is_well_formed(&self.hand.chain);
         let Message::Proposal { proposal, .. } = self.hand.propose(header) else { return None };
-        is_safe.then_some(Message::Proposal { proposal, parts })
+        let reached = self.hand.reached().map(Box::new);
+        is_safe.then_some(Message::Proposal { proposal, parts, reached })
     }
 
     pub fn shard(&mut self) -> Option<Message> {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tessel_consensus::{Call, Signal};
+use tessel_protocol::Statement;
 use tessel_protocol::{Certificate, Checkpoint, Header, Height, Offence, PartRef, Slot, Time, Vote};
 use tessel_replica::{Best, ChainRequest, Message, Request, Segment, Standing};
 
@@ -39,7 +40,9 @@ impl Inventor<'_> {
             }
             Kind::Certified => Message::Signal { signal: Signal::Certified, best: Some(self.best()) },
             Kind::Miss => self.signal(Signal::Miss(slot)),
-            Kind::Report => self.signal(Signal::Report(slot)),
+            Kind::Report => {
+                self.signal(Signal::Report { slot, share: self.hand.sign(Statement::Reached(slot)) })
+            }
             Kind::Proposal => self.proposal()?,
             Kind::Preview => self.preview()?,
             Kind::Shard => self.shard()?,
@@ -154,6 +157,7 @@ impl Inventor<'_> {
             asked,
             clock: self.time(),
             best: if self.dice.one_in(4) { Arc::default() } else { self.best() },
+            askers_vote: self.certificate(true).map(Box::new),
             charges: self.dice.near(0) as u16,
             culprits: self.dice.near(0) as u16,
             halted: self.dice.one_in(4),

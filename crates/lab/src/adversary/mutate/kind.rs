@@ -45,7 +45,7 @@ impl Kind {
                 Signal::Vote { .. } => Self::JustifyVote,
                 Signal::Certified => Self::Certified,
                 Signal::Miss(_) => Self::Miss,
-                Signal::Report(_) => Self::Report,
+                Signal::Report { .. } => Self::Report,
             },
             Message::Proposal { .. } => Self::Proposal,
             Message::Preview { .. } => Self::Preview,

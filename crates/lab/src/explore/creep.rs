@@ -1,0 +1,51 @@
+//! Adds a clock that creeps, in steps too small to count as jumps, to a drawn scenario.
+//!
+//! If the scenario can spare them, the clock's owner then loses its disk, and another validator
+//! offers it blocks for the slots that its clock shows.
+
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+use tessel_protocol::ValidatorId;
+
+use crate::scenario::{Action, Behaviour, Byzantine, Fault, Group, Scenario};
+
+const MOST_STEP_MS: i64 = 1_900;
+const MOST_STEPS: u64 = 16;
+
+/// `spare` may yet lie or lose a disk. If it is empty, the clock is `drifter`'s.
+pub fn add(scenario: &mut Scenario, seed: u64, spare: &[ValidatorId], drifter: ValidatorId) {
+    // A stream of its own leaves the rest of the seed's scenario as it was.
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed.rotate_left(32) ^ 0xc10c);
+    let only = |validator: ValidatorId| Group::from_iter([validator]);
+    let (victim, quarter_ms) = (only(*spare.first().unwrap_or(&drifter)), scenario.duration_ms() / 4);
+    let skew = |ms| Action::ClockSkew { validators: victim.clone(), ms };
+    let mut add = |at_ms: u64, action| scenario.faults.push(Fault::new(at_ms as f64 / 1000.0, action));
+
+    // It creeps away in the first half of the faults' time, and is right again by their end.
+    let (from_ms, steps) = (rng.random_range(0..quarter_ms), rng.random_range(2..=MOST_STEPS));
+    let pause_ms = rng.random_range(1..=quarter_ms / steps);
+    let step_ms = rng.random_range(200..=MOST_STEP_MS) * if rng.random_ratio(1, 4) { -1 } else { 1 };
+    let back_ms = rng.random_range(2 * quarter_ms..3 * quarter_ms);
+    (1..=steps).for_each(|step| add(from_ms + step * pause_ms, skew(step as i64 * step_ms)));
+    if rng.random() {
+        (1..=steps).for_each(|step| add(back_ms + step * pause_ms, skew((steps - step) as i64 * step_ms)));
+    } else {
+        add(back_ms, skew(0));
+    }
+
+    if !spare.is_empty() {
+        let lost_ms = back_ms + rng.random_range(0..=steps * pause_ms);
+        if rng.random() {
+            add(lost_ms, Action::Wipe { validators: victim.clone() });
+        } else {
+            add(rng.random_range(0..back_ms), Action::SnapshotDisk { validators: victim.clone() });
+            add(lost_ms, Action::RestoreDisk { validators: victim.clone() });
+        }
+    }
+    if let Some(&liar) = spare.get(1) {
+        scenario.byzantine.push(Byzantine {
+            validators: only(liar),
+            behaviour: Behaviour::Lure,
+            from_s: None,
+        });
+    }
+}

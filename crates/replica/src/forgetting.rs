@@ -1,0 +1,54 @@
+//! Finding out that the signing record is an old copy.
+//!
+//! Nothing on the disk need show it. But each vote that the record lacks went to sixteen stewards, and
+//! most are in a certificate. One such signature is proof, and the record then counts as lost, since
+//! there may be more that nobody shows. Only this validator's key can make one, so no liar can.
+
+use tessel_protocol::{Certificate, ValidatorId};
+
+use crate::replica::Step;
+use crate::{Event, Replica};
+
+/// How many stored certificates a start looks at, from the record's last vote on.
+const SEARCHED_CERTIFICATES: usize = 1_024;
+
+impl Replica {
+    /// Whether a certificate, if it verifies, proves the record to be behind. Another copy of it, with
+    /// other signers, may have proved nothing, so such a one is worth verifying even if its vote is known.
+    pub(crate) fn belies_record(&self, certificate: &Certificate) -> bool {
+        self.validator.as_ref().is_some_and(|validator| {
+            certificate.signers.contains(validator.signer.id()) && validator.signer.denies(&certificate.vote)
+        })
+    }
+
+    /// Gives the record up if a certificate, whose signature has been checked, proves it to be behind.
+    pub(crate) fn compare_with_record(&mut self, certificate: &Certificate) -> Step {
+        let is_behind = self.belies_record(certificate);
+        let Some(validator) = self.validator.as_mut().filter(|_| is_behind) else { return Ok(()) };
+        validator.signer.give_up_record()?;
+        self.emit(Event::RecordLost { vote: certificate.vote });
+        self.start_over();
+        Ok(())
+    }
+
+    /// Takes a peer's copy of the last vote that this validator sent it.
+    pub(crate) fn on_own_vote(&mut self, from: ValidatorId, vote: &Certificate) -> Step {
+        if !self.belies_record(vote) {
+            return Ok(());
+        }
+        match vote.check_signature(&self.chain) {
+            Ok(()) => self.compare_with_record(vote),
+            Err(_) => self.distrust(from),
+        }
+    }
+
+    /// The record may have been put back without the store. Peers will not send what the store has.
+    pub(crate) fn compare_store_with_record(&mut self) -> Step {
+        let Some(marks) = self.validator.as_ref().and_then(|validator| validator.signer.marks()) else {
+            return Ok(());
+        };
+        let mut later = self.store.certificates_from(marks.target + 1, SEARCHED_CERTIFICATES)?;
+        later.extend(self.witness.recent().cloned());
+        later.iter().try_for_each(|certificate| self.compare_with_record(certificate))
+    }
+}

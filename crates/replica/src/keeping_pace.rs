@@ -1,0 +1,45 @@
+//! S8 in a stall: showing the signer, and the voters, that a quorum has reached a block's slot.
+//!
+//! The signer signs nothing far ahead of a quorum, and as a rule a block's parent is recent enough to
+//! show that it is not. Otherwise its proposer has waited for a quorum of reports, and their sum goes
+//! out with the header. That takes no further message.
+
+use bytes::Bytes;
+use tessel_protocol::{Proposal, Reached, ValidatorId, Verified};
+use tessel_signer::LEAD_SLOTS;
+
+use crate::replica::Step;
+use crate::{Event, Message, Replica};
+
+/// The latest sum of reports that this validator has made or been sent.
+#[derive(Default)]
+pub struct Pace(Option<Verified<Reached>>);
+
+impl Replica {
+    pub(crate) fn on_reached(&mut self, from: ValidatorId, reached: &Reached) -> Step {
+        if self.validator.as_ref().is_some_and(|validator| validator.signer.reached() < reached.slot) {
+            let Some(reached) = reached.clone().verify(&self.chain) else { return self.distrust(from) };
+            self.see_reached(reached);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn see_reached(&mut self, reached: Verified<Reached>) {
+        let Some(validator) = &mut self.validator else { return };
+        let event = Event::Reached { slot: reached.slot, signers: reached.signers.clone() };
+        validator.signer.see_reached(&reached);
+        if validator.pace.0.as_ref().is_none_or(|latest| latest.slot < reached.slot) {
+            validator.pace = Pace(Some(reached));
+        }
+        self.emit(event);
+        self.stale = true;
+    }
+
+    /// A proposal as it is sent, with all that a voter's signer needs.
+    pub(crate) fn proposal_message(&self, proposal: Proposal, parts: Vec<Bytes>) -> Message {
+        let is_needed = proposal.header.parent.slot + LEAD_SLOTS < proposal.header.slot;
+        let latest = self.validator.as_ref().and_then(|validator| validator.pace.0.as_deref());
+        let reached = latest.filter(|_| is_needed).cloned().map(Box::new);
+        Message::Proposal { proposal: proposal.into(), parts, reached }
+    }
+}
