@@ -1,0 +1,231 @@
+//! The attacks of the first audits do no harm. Each test also checks that its attack was mounted.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::sync::{Arc, Weak};
+
+use rayon::prelude::*;
+use tessel_consensus::Signal;
+use tessel_lab::check::{Promise, Violation};
+use tessel_lab::report::Report;
+use tessel_lab::scenario::{Behaviour, Scenario};
+use tessel_lab::sim::{Funds, Simulation};
+use tessel_protocol::{Checkpoint, Header, Time, ValidatorId};
+use tessel_replica::{Best, Event, Message, Output, Recipients, Request};
+
+/// Something that a node did.
+struct Deed<'a> {
+    at: Time,
+    by: ValidatorId,
+    is_honest: bool,
+    output: &'a Output,
+}
+
+impl Deed<'_> {
+    fn message(&self) -> Option<&Message> {
+        if let Output::Send { message, .. } = self.output { Some(message) } else { None }
+    }
+
+    fn attack(&self) -> Option<&Message> {
+        self.message().filter(|_| !self.is_honest)
+    }
+
+    fn attacking_header(&self) -> Option<&Header> {
+        let Some(Message::Proposal { proposal, .. }) = self.attack() else { return None };
+        Some(&proposal.header).filter(|header| header.proposer == self.by)
+    }
+
+    fn honest_event(&self) -> Option<&Event> {
+        if let Output::Event(event) = self.output { Some(event).filter(|_| self.is_honest) } else { None }
+    }
+}
+
+fn scenario(attack: &str) -> Scenario {
+    let folder = format!("{}/../../scenarios/audit-{attack}", env!("CARGO_MANIFEST_DIR"));
+    Scenario::read(Path::new(&folder)).unwrap()
+}
+
+fn run(scenario: &Scenario, seed: u64, mut see: impl FnMut(Deed)) -> Report {
+    let funds = Funds::new(scenario.funded_wallets()).unwrap();
+    let mut simulation = Simulation::new(scenario, seed, &funds, None).unwrap();
+    simulation.listen(|at, by, output| see(Deed { at, by, is_honest: scenario.is_honest(by), output }));
+    simulation.run_until(scenario.end_ms());
+    let run = simulation.finish().unwrap();
+    Report::new(&run.scenario, &run.chain, &run.record, &run.check())
+}
+
+/// Colluders that lead several slots in a row can stall them, which the rules do not promise to prevent.
+fn but_for_stalls(report: &Report) -> Vec<&Violation> {
+    report.violations.iter().filter(|violation| violation.promise != Promise::Recovery).collect()
+}
+
+fn on_three_seeds(test: impl Fn(u64) + Send + Sync) {
+    (1..=3).into_par_iter().for_each(test);
+}
+
+#[test]
+fn a_header_with_no_body_and_an_old_draft_is_valid_nowhere() {
+    on_three_seeds(|seed| {
+        let (mut returns, mut ghosts) = (BTreeSet::new(), BTreeSet::new());
+        let mut verdicts = BTreeMap::<Checkpoint, Vec<bool>>::new();
+        let report = run(&scenario("ghost"), seed, |deed| {
+            if let Some(Message::Preview { slot, parts, .. }) = deed.attack() {
+                returns.extend(parts.is_empty().then_some(*slot));
+            }
+            let is_ghost = |header: &&Header| header.transfers > 0 && returns.contains(&header.slot);
+            ghosts.extend(deed.attacking_header().filter(is_ghost).map(Header::checkpoint));
+            match deed.honest_event() {
+                Some(Event::Block { checkpoint, .. }) => verdicts.entry(*checkpoint).or_default().push(true),
+                Some(Event::Invalid { checkpoint }) => verdicts.entry(*checkpoint).or_default().push(false),
+                _ => {}
+            }
+        });
+        let verdicts: Vec<bool> =
+            ghosts.iter().filter_map(|ghost| verdicts.remove(ghost)).flatten().collect();
+        assert!(!verdicts.contains(&true), "seed {seed}: an honest node found a ghost block valid");
+        assert!(verdicts.len() >= 6, "seed {seed}: ghost blocks were judged only {} times", verdicts.len());
+        assert_eq!(report.violations, [], "seed {seed}");
+    });
+}
+
+#[test]
+fn validators_that_hold_junk_still_fetch_a_justified_block() {
+    on_three_seeds(|seed| {
+        let (mut withheld, mut junk_bytes) = (BTreeSet::new(), BTreeMap::new());
+        let (victim, mut fetched) = (ValidatorId(15), 0);
+        let report = run(&scenario("starve"), seed, |deed| {
+            match deed.attacking_header() {
+                Some(header) if header.transfers > 0 => drop(withheld.insert(header.checkpoint())),
+                Some(header) => drop(junk_bytes.insert(header.checkpoint(), header.body_bytes())),
+                None => {}
+            }
+            if let Some(Event::Block { checkpoint, .. }) = deed.honest_event().filter(|_| deed.by == victim) {
+                fetched += usize::from(withheld.contains(checkpoint));
+            }
+        });
+        let mut stalling = scenario("starve");
+        stalling.byzantine[0].behaviour = Behaviour::Stall;
+        let [missed, led] = [&report, &run(&stalling, seed, |_| {})].map(|report| report.whole.missed_slots);
+        assert!(missed <= led, "seed {seed}: {missed} slots were missed, and the colluders led only {led}");
+        assert!(but_for_stalls(&report).is_empty(), "seed {seed}: {:?}", report.violations);
+        assert!(junk_bytes.values().sum::<u64>() > 100_000_000, "seed {seed}: too little junk was sent");
+        assert!(fetched >= 2, "seed {seed}: the victim fetched {fetched} of {} blocks", withheld.len());
+    });
+}
+
+/// Finding 3 is not mended: the rules still let the colluders keep the lead. The checker must say so.
+#[test]
+fn colluders_that_keep_the_lead_are_reported_for_leaving_transfers_out() {
+    [1, 2].into_par_iter().for_each(|seed| {
+        let report = run(&scenario("capture"), seed, |_| {});
+        let broken: BTreeSet<_> = report.violations.iter().map(|violation| violation.promise).collect();
+        assert_eq!(broken, [Promise::Inclusion].into(), "seed {seed}");
+        assert_eq!(report.whole.missed_slots, 0, "seed {seed}");
+    });
+}
+
+#[test]
+fn a_leader_that_is_asked_for_a_proposal_without_end_is_not_delayed() {
+    on_three_seeds(|seed| {
+        let (mut requests, mut answers) = (0, 0);
+        let scenario = scenario("echo");
+        let report = run(&scenario, seed, |deed| match (deed.message(), deed.output) {
+            (Some(Message::Ask(Request::Proposal { .. })), _) => requests += usize::from(!deed.is_honest),
+            (Some(Message::Proposal { .. }), Output::Send { to: Recipients::One(to), .. }) => {
+                answers += usize::from(deed.is_honest && !scenario.is_honest(*to));
+            }
+            _ => {}
+        });
+        assert!(requests > 100_000 && answers > 0, "seed {seed}: {requests} requests, {answers} answers");
+        assert!(answers < requests / 100, "seed {seed}: {answers} answers to {requests} requests");
+        assert_eq!((report.violations, report.whole.missed_slots), (vec![], 0), "seed {seed}");
+    });
+}
+
+#[test]
+fn a_vote_that_is_sent_to_everyone_does_not_make_everyone_answer() {
+    on_three_seeds(|seed| {
+        let attacked = scenario("amplify");
+        let mut broadcasts = 0;
+        let report = run(&attacked, seed, |deed| {
+            if let Some(Message::Signal { signal: Signal::Vote { .. }, .. }) = deed.attack()
+                && let Output::Send { to: Recipients::Some(to), .. } = deed.output
+            {
+                broadcasts += to.len();
+            }
+        });
+        let calm = run(&Scenario { byzantine: Vec::new(), ..attacked.clone() }, seed, |_| {});
+        let [under_attack, usual] = [&report, &calm].map(|report| report.whole.vote_deliveries_per_slot);
+        assert!(
+            broadcasts >= report.whole.slots * (attacked.validators - 1),
+            "seed {seed}: {broadcasts} votes"
+        );
+        assert!(under_attack < usual * 5 / 4, "seed {seed}: {under_attack} deliveries a slot, not {usual}");
+        assert_eq!(report.violations, [], "seed {seed}");
+    });
+}
+
+#[test]
+fn nothing_of_a_padded_vote_is_kept() {
+    /// Long enough for a message of 4.4 MB to be paced out and handled.
+    const DELIVERY_MS: u64 = 2_000;
+    on_three_seeds(|seed| {
+        let (mut paddings, mut kept) = (Vec::<(Time, Weak<Best>)>::new(), 0);
+        let report = run(&scenario("hoard"), seed, |deed| {
+            if let Some(Message::Signal { best: Some(best), .. }) = deed.attack()
+                && borsh::object_length(&**best).unwrap() > 4_000_000
+            {
+                paddings.push((deed.at, Arc::downgrade(best)));
+            }
+            let delivered = paddings.iter().filter(|(sent, _)| *sent + DELIVERY_MS < deed.at);
+            kept = kept.max(delivered.filter(|(_, padding)| padding.strong_count() > 0).count());
+        });
+        assert!(paddings.len() >= 10, "seed {seed}: only {} padded votes were sent", paddings.len());
+        assert_eq!(kept, 0, "seed {seed}: padded votes were kept");
+        assert_eq!(report.violations, [], "seed {seed}");
+    });
+}
+
+#[test]
+fn a_preview_for_the_next_slot_does_not_delay_this_one() {
+    on_three_seeds(|seed| {
+        let mut evictions = BTreeSet::new();
+        let report = run(&scenario("evict"), seed, |deed| {
+            if let Some(Message::Preview { slot, parts, .. }) = deed.attack() {
+                evictions.extend(parts.is_empty().then_some(*slot));
+            }
+        });
+        let finality = report.whole.block_finality_ms;
+        assert!(evictions.len() >= report.whole.slots, "seed {seed}: only {} previews", evictions.len());
+        assert!(finality.p50 < 500, "seed {seed}: {finality:?}");
+        assert_eq!(report.violations, [], "seed {seed}");
+    });
+}
+
+#[test]
+fn junk_that_waits_does_not_delay_an_honest_leaders_block() {
+    on_three_seeds(|seed| {
+        let (mut junk, mut most_junk) = (BTreeSet::new(), 0);
+        let (mut proposed, mut slowest_ms) = (BTreeMap::new(), 0);
+        let report = run(&scenario("backlog"), seed, |deed| {
+            junk.extend(deed.attacking_header().map(Header::checkpoint));
+            match deed.honest_event() {
+                Some(Event::Finalized { checkpoint, .. }) => junk.retain(|junk| junk.slot > checkpoint.slot),
+                Some(Event::Proposed { checkpoint, .. }) => {
+                    proposed.insert(*checkpoint, deed.at);
+                    most_junk = most_junk.max(junk.len());
+                }
+                Some(Event::Block { checkpoint, .. }) => {
+                    slowest_ms = proposed.get(checkpoint).map_or(0, |&at| deed.at.since(at)).max(slowest_ms);
+                }
+                _ => {}
+            }
+        });
+        assert!(
+            most_junk >= 17,
+            "seed {seed}: no honest block was proposed amid more than {most_junk} of junk"
+        );
+        assert!(slowest_ms < 600, "seed {seed}: an honest block took {slowest_ms} ms to be found valid");
+        assert!(but_for_stalls(&report).is_empty(), "seed {seed}: {:?}", report.violations);
+    });
+}
