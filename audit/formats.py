@@ -4,6 +4,7 @@ from functools import cache
 from hashlib import sha256
 
 from bech32m import codecs
+from nacl.bindings import crypto_core_ed25519_is_valid_point
 from nacl.signing import SigningKey
 
 
@@ -41,6 +42,12 @@ def is_weak(text):
     """Whether an address is a key of low order, by its y coordinate."""
     p, order_8 = 2**255 - 19, 0x05FC536D880238B13933C6D305ACDFD5F098EFF289F4C345B027B2C28F95E826
     return int.from_bytes(key_of(text), "little") % 2**255 % p in (0, 1, p - 1, order_8, p - order_8)
+
+
+def is_proper(network_key):
+    """Whether an X25519 key is canonical and of prime order, judged by the same point on Ed25519."""
+    p, u = 2**255 - 19, int.from_bytes(bytes.fromhex(network_key), "little")
+    return u < p - 1 and crypto_core_ed25519_is_valid_point(uint(32, (u - 1) * pow(u + 1, -1, p) % p))
 
 
 class Wallet:

@@ -33,7 +33,9 @@ class Verifier:
         self.keys = [validator["vote_key"] for validator in genesis["validators"]]
         self.quorum = (2 * len(self.keys) + 2) // 3
         self.origin = {"slot": 0, "hash": self.id}
+        require(len({validator["name"] for validator in genesis["validators"]}) == len(self.keys), "a repeated name")
         for validator in genesis["validators"]:
+            require(f.is_proper(validator["network_key"]), "an improper network key")
             key = G1Element.from_bytes(bytes.fromhex(validator["vote_key"]))
             proof = G2Element.from_bytes(bytes.fromhex(validator["proof_of_possession"]))
             require(PopSchemeMPL.pop_verify(key, proof), "a bad proof of possession")

@@ -15,7 +15,7 @@ def account_histories(record, blocks):
     histories = defaultdict(lambda: [(0, 0, 0)], {a: [(0, it["balance"], 0)] for a, it in accounts.items()})
     for height, block in sorted(blocks.items()):
         for transfer in block["transfers"]:
-            execute(accounts, transfer, block["finality"]["header"]["slot"])
+            execute(accounts, transfer, block["finality"]["header"]["slot"], record.genesis["fees"])
         for address in {t[end] for t in block["transfers"] for end in ("from", "to")} & accounts.keys():
             histories[address].append((height, accounts[address]["balance"], accounts[address]["nonce"]))
     return histories

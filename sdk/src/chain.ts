@@ -1,6 +1,7 @@
 // A checked genesis, and the validators' signatures that can be checked against it.
 
 import { bls12_381 } from "@noble/curves/bls12-381.js";
+import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 
 import { Invalid, ensure, hash, inDomain, parse, struct } from "./encoding.js";
@@ -37,6 +38,19 @@ function provedKey({ vote_key, proof_of_possession }: Genesis["validators"][numb
   return key;
 }
 
+/** Whether an X25519 key is the canonical spelling of a point of prime order. */
+function isProper(networkKey: string): boolean {
+  const { Point } = ed25519;
+  const { Fp } = Point;
+  try {
+    const u = Fp.fromBytes(hexToBytes(networkKey));
+    return Point.fromBytes(Fp.toBytes(Fp.div(Fp.sub(u, 1n), Fp.add(u, 1n)))).isTorsionFree();
+  } catch {
+    // The library throws for a number of p or more, and for what is not on the curve.
+    return false;
+  }
+}
+
 export class Chain {
   readonly genesis: Genesis;
   readonly id: string;
@@ -58,8 +72,11 @@ export class Chain {
     ensure(this.size >= 1 && this.size <= 2048, "a genesis lists 1 to 2,048 validators");
     ensure(slot_ms >= 50 && slot_ms <= 3_600_000, "a slot lasts from 50 ms to an hour");
     ensure(BigInt(fees.least) + BigInt(fees.opening) < 1n << 64n, "the fees add up to 2^64 or more");
-    for (const field of ["vote_key", "network_key"] as const) {
+    for (const field of ["name", "vote_key", "network_key"] as const) {
       ensure(new Set(validators.map((entry) => entry[field])).size === this.size, `a ${field} is repeated`);
+    }
+    for (const [number, { network_key }] of validators.entries()) {
+      ensure(isProper(network_key), `validator ${number} has an invalid network key`);
     }
     this.#keys = validators.map(provedKey);
   }

@@ -83,7 +83,8 @@ function counted(raw: Uint8Array, out: number[]): void {
 export const bytes: Type<string> = (value, out) => counted(unhex(value), out);
 
 export const text: Type<string> = (value, out) => {
-  ensure(typeof value === "string", "expected a string");
+  // Half of a surrogate pair has no UTF-8, and would be hashed as U+FFFD is.
+  ensure(typeof value === "string" && !/\p{Surrogate}/u.test(value), "expected a string");
   counted(utf8ToBytes(value), out);
 };
 

@@ -18,6 +18,7 @@ export type {
   Transfer,
 } from "./formats.js";
 export { transferId } from "./formats.js";
+export { parseJson } from "./json.js";
 export { Forked, Problem } from "./nodes.js";
 export { verifyAccount, verifyFailure, verifyFeedBlock, verifyReceipt } from "./proofs.js";
 export { Wallet } from "./wallet.js";

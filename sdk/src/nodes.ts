@@ -3,6 +3,7 @@
 import type { Chain } from "./chain.js";
 import { Invalid, ensure } from "./encoding.js";
 import { type Verdict, verifyEvidence } from "./evidence.js";
+import { parseJson } from "./json.js";
 
 /** Room for a page of the feed that ends with a full block. */
 const MAX_ANSWER_BYTES = 32 << 20;
@@ -48,7 +49,7 @@ async function readObject(response: Response): Promise<Record<string, unknown>> 
     }
     text += decoder.decode(read.value, { stream: true });
   }
-  const json: unknown = JSON.parse(text);
+  const json = parseJson(text);
   ensure(typeof json === "object" && json !== null, "the answer is not an object");
   return json as Record<string, unknown>;
 }

@@ -169,3 +169,47 @@ test("the withdrawal example pays once, though it is killed and run again", asyn
     "30",
   );
 });
+
+/** A funded key file, and a way to run the withdrawal example from it to its end, or until it is killed. */
+async function hotWallet(name: string, funder: number) {
+  const key = join(dir, `${name}.key`);
+  const to = execFileSync(tessel, ["wallet", "new", key], { encoding: "utf8" }).trim();
+  assert.ok((await client.send(pay(funder, { to, amount: "1000", fee: "11" }), { signal })).paid);
+  return async (order: string, payee: string, amount: string, killAfterMs?: number) => {
+    const child = example("withdraw", key, payee, amount, join(dir, `${name}-${order}`));
+    if (killAfterMs !== undefined) setTimeout(() => child.kill("SIGKILL"), killAfterMs);
+    const [status] = await once(child, "exit", { signal });
+    return status;
+  };
+}
+
+async function balanceOf(address: string): Promise<string> {
+  return (await client.account(address, { signal, minSlot: chain.slotNow() + 1 })).account.balance;
+}
+
+test("equal orders that run at once are each paid, and one order that runs twice at once is paid once", async () => {
+  const [withdraw, customer] = [await hotWallet("busy", 11), Wallet.dev(103).address];
+  const statuses = await Promise.all([..."abca"].map((order) => withdraw(order, customer, "30")));
+  assert.deepEqual(statuses, [0, 0, 0, 0]);
+  assert.equal(await balanceOf(customer), "90");
+  assert.equal(new Set([..."abc"].map((order) => read(`busy-${order}.receipt`).transfer.nonce)).size, 3);
+});
+
+test("an order's file does not pay for another payee or amount, and an overdraft is not called paid", async () => {
+  const [withdraw, customer] = [await hotWallet("reused", 12), Wallet.dev(104).address];
+  assert.equal(await withdraw("a", customer, "30"), 0);
+  assert.equal(await withdraw("a", Wallet.dev(105).address, "30"), 2);
+  assert.equal(await withdraw("a", customer, "31"), 2);
+  assert.equal(await withdraw("b", customer, "1000"), 1);
+  assert.equal(await balanceOf(customer), "30");
+});
+
+test("equal orders are each paid once, though their runs are killed at random", async () => {
+  const [withdraw, customer] = [await hotWallet("killed", 13), Wallet.dev(106).address];
+  const persist = async (order: string) => {
+    for (let run = 0; run < 5; run++) await withdraw(order, customer, "30", Math.random() * 3000);
+    return withdraw(order, customer, "30");
+  };
+  assert.deepEqual(await Promise.all([..."abc"].map(persist)), [0, 0, 0]);
+  assert.equal(await balanceOf(customer), "90");
+});

@@ -3,7 +3,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { bytesToHex } from "@noble/hashes/utils.js";
+import { ed25519 } from "@noble/curves/ed25519.js";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 
 import { inDomain } from "../src/encoding.js";
 import { Genesis, Header, Transfer } from "../src/formats.js";
@@ -106,6 +107,19 @@ test("a genesis with a repeated, unproved or null key is refused", () => {
   const nothing = { vote_key: "c0".padEnd(96, "0"), proof_of_possession: "c0".padEnd(192, "0") };
   const repeated = { vote_key: first.vote_key, proof_of_possession: first.proof_of_possession };
   for (const change of [repeated, { proof_of_possession: first.proof_of_possession }, nothing]) {
+    const validators = [first, { ...second, ...change }, ...rest];
+    assert.throws(() => new Chain({ ...vectors.genesis, validators }), Invalid);
+  }
+});
+
+test("a genesis with a repeated name, or a network key of low order or another's twin, is refused", () => {
+  const [first, second, ...rest] = vectors.genesis.validators;
+  const { Fp } = ed25519.Point;
+  const key = hexToBytes(first.network_key);
+  const twins = [key.with(31, key[31]! | 0x80), Fp.toBytes(Fp.inv(Fp.fromBytes(key)))];
+  const keys = [...twins, ...[0n, 1n, Fp.ORDER - 1n].map((u) => Fp.toBytes(u))];
+  const changes = keys.map((key) => ({ network_key: bytesToHex(key) }));
+  for (const change of [{ name: first.name }, { name: "\ud800" }, ...changes]) {
     const validators = [first, { ...second, ...change }, ...rest];
     assert.throws(() => new Chain({ ...vectors.genesis, validators }), Invalid);
   }

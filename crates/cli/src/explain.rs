@@ -65,6 +65,15 @@ pub fn failure(proof: &FailureProof, chain: &Chain) -> String {
         FailureReason::Expired { .. } => {
             format!("its last valid slot, {}, passed with its nonce unused", proof.transfer.last_valid_slot)
         }
+        FailureReason::Replaced { rival: Receipt { transfer: paid, .. } }
+            if (paid.to, paid.amount, paid.tag)
+                == (proof.transfer.to, proof.transfer.amount, proof.transfer.tag) =>
+        {
+            format!(
+                "transfer {} has PAID this payee this amount with its nonce; it may be your earlier try",
+                paid.id()
+            )
+        }
         FailureReason::Replaced { rival } => {
             format!("transfer {} was paid with its nonce", rival.transfer.id())
         }

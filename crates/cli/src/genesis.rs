@@ -69,7 +69,7 @@ impl Arguments {
 }
 
 fn read_entry(path: &Path) -> Result<Entry> {
-    serde_json::from_slice(&read(path)?)
+    tessel_protocol::json::read(&read(path)?)
         .with_context(|| format!("{} is not a validator's entry", path.display()))
 }
 

@@ -10,6 +10,7 @@ mod remote;
 mod report;
 mod send;
 mod signer;
+mod turn;
 mod verify;
 mod wallet;
 

@@ -11,6 +11,7 @@ use tessel_protocol::{Address, FailureProof, SignedTransfer, Transfer};
 
 use crate::remote::Remote;
 use crate::report::{Format, Report, save};
+use crate::turn::Turn;
 use crate::{explain, wallet};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
@@ -20,6 +21,9 @@ const LONGEST_WAIT: Duration = Duration::from_secs(20);
 ///
 /// Exits 0 only with a verified receipt. Unless it is proved to have failed, the transfer may still be
 /// paid, up to its last valid slot: to try again with no risk of paying twice, give the same --nonce.
+///
+/// Commands on this machine that pay from one wallet take turns. If several machines share a wallet, give
+/// each payment a --nonce of its own: equal payments with one nonce may be one transfer, paid once.
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
@@ -74,6 +78,10 @@ impl Arguments {
         }
         let client = self.remote.connect().await?;
         let deadline = Instant::now() + Duration::from_secs(self.timeout.into());
+        let turn = match self.nonce {
+            Some(_) => None,
+            None => Some(Turn::take(&self.from, client.chain(), deadline).await?),
+        };
         let transfer = self.transfer(&client, payer.address(), to, deadline).await?;
         let id = transfer.id();
         format.progress(&format!(
@@ -82,8 +90,11 @@ impl Arguments {
         ));
         let sent = Instant::now();
         let outcome = deliver(&client, &payer.sign(transfer), deadline).await;
-        let mut json =
-            json!({ "id": id, "transfer": transfer, "wait_ms": sent.elapsed().as_millis() as u64 });
+        let waited = sent.elapsed();
+        let mut json = json!({ "id": id, "transfer": transfer, "wait_ms": waited.as_millis() as u64 });
+        if let Some(turn) = turn {
+            turn.end(client.chain(), transfer.last_valid_slot - self.valid_for).await;
+        }
         let outcome = outcome.with_context(|| explain::undecided(&transfer))?;
         if let Some(proof) = failure(&client, transfer, &outcome).await {
             save(self.failure.as_deref(), &proof)?;
@@ -98,7 +109,7 @@ impl Arguments {
                 })?;
                 format!(
                     "Final after {:.1} s. {}",
-                    sent.elapsed().as_secs_f64(),
+                    waited.as_secs_f64(),
                     explain::receipt(receipt, client.chain())
                 )
             }

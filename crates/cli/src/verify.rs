@@ -3,10 +3,10 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
-use serde::Deserialize;
-use serde_json::{Value, from_slice, json};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 use tessel_protocol::{
-    AccountProof, Chain, Cursor, Evidence, FailureProof, FeedBlock, Genesis, Height, Receipt,
+    AccountProof, Chain, Cursor, Evidence, FailureProof, FeedBlock, Genesis, Height, Receipt, json,
 };
 
 use crate::explain;
@@ -33,11 +33,11 @@ const KINDS: [(&str, &str, Check); 6] = [
     ("charges", "evidence", evidence),
     ("account", "balance", account),
     ("reason", "failure", failure),
-    ("justification", "feed", |file, chain| feed(&[from_slice(file)?], chain)),
-    ("blocks", "feed", |file, chain| feed(&from_slice::<Page>(file)?.blocks, chain)),
+    ("justification", "feed", |file, chain| feed(&[json::read(file)?], chain)),
+    ("blocks", "feed", |file, chain| feed(&json::read::<Page>(file)?.blocks, chain)),
 ];
 
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Page {
     blocks: Vec<FeedBlock>,
@@ -51,11 +51,11 @@ impl Arguments {
     /// An error means that there was nothing to judge.
     fn judge(&self) -> Result<Report> {
         let (file, name) = (read(&self.file)?, self.file.display());
-        let fields: Value = from_slice(&file).with_context(|| format!("{name} is not JSON"))?;
+        let fields: Value = serde_json::from_slice(&file).with_context(|| format!("{name} is not JSON"))?;
         let Some(&(_, kind, check)) = KINDS.iter().find(|(field, ..)| fields.get(field).is_some()) else {
             bail!("{name} is no receipt, evidence, balance proof, failure proof or feed block");
         };
-        let genesis: Genesis = from_slice(&read(&self.genesis)?)
+        let genesis: Genesis = json::read(&read(&self.genesis)?)
             .with_context(|| format!("{} is not a genesis", self.genesis.display()))?;
         let chain = Chain::new(genesis).context("the genesis is invalid");
         Ok(match chain.and_then(|chain| check(&file, &chain)) {
@@ -72,7 +72,7 @@ impl Arguments {
 }
 
 fn receipt(file: &[u8], chain: &Chain) -> Result<(String, Value)> {
-    let receipt: Receipt = from_slice(file)?;
+    let receipt: Receipt = json::read(file)?;
     receipt.verify(chain)?;
     let (transfer, header) = (receipt.transfer, &receipt.finality.header);
     let json =
@@ -81,7 +81,7 @@ fn receipt(file: &[u8], chain: &Chain) -> Result<(String, Value)> {
 }
 
 fn evidence(file: &[u8], chain: &Chain) -> Result<(String, Value)> {
-    let evidence: Evidence = from_slice(file)?;
+    let evidence: Evidence = json::read(file)?;
     let culprits: Vec<_> = evidence.verify(chain)?.iter().collect();
     Ok((
         explain::evidence(&evidence, chain),
@@ -90,7 +90,7 @@ fn evidence(file: &[u8], chain: &Chain) -> Result<(String, Value)> {
 }
 
 fn account(file: &[u8], chain: &Chain) -> Result<(String, Value)> {
-    let proof: AccountProof = from_slice(file)?;
+    let proof: AccountProof = json::read(file)?;
     proof.verify(chain)?;
     Ok((
         explain::account(&proof, chain),
@@ -99,7 +99,7 @@ fn account(file: &[u8], chain: &Chain) -> Result<(String, Value)> {
 }
 
 fn failure(file: &[u8], chain: &Chain) -> Result<(String, Value)> {
-    let proof: FailureProof = from_slice(file)?;
+    let proof: FailureProof = json::read(file)?;
     proof.verify(chain)?;
     Ok((explain::failure(&proof, chain), json!({ "id": proof.id, "transfer": proof.transfer })))
 }

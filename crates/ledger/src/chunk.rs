@@ -1,7 +1,7 @@
 //! A state in pieces, each of which can be checked alone, for snapshots.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tessel_protocol::{Account, Hash, StateSummary, merkle};
+use tessel_protocol::{Account, Hash, StateSummary, bounded_list, merkle};
 
 use crate::tree::tree_over;
 use crate::{State, StateError};
@@ -9,12 +9,16 @@ use crate::{State, StateError};
 /// A chunk is a whole subtree of this level, so one path proves all of it.
 const LEVEL: u32 = 14;
 const ACCOUNTS: u32 = 1 << LEVEL;
+/// There are fewer than 2^32 accounts.
+const MAX_PATH_HASHES: usize = (u32::BITS - LEVEL) as usize;
 
 /// 16,384 consecutive accounts (the last chunk may have fewer), and the path from their subtree to the root.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Chunk {
     pub index: u32,
+    #[borsh(deserialize_with = "bounded_list::<{ ACCOUNTS as usize }, _>")]
     pub accounts: Vec<Account>,
+    #[borsh(deserialize_with = "bounded_list::<MAX_PATH_HASHES, _>")]
     pub path: Vec<Hash>,
 }
 

@@ -3,13 +3,14 @@
 //! Only the genesis needs to be trusted. The first accounts are checked against it, and a wrong
 //! address in the peers file only loses the datagrams sent there.
 
+use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::str::FromStr;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tessel_ledger::State;
-use tessel_protocol::{Account, Chain, Fees, Genesis, Time, ValidatorEntry, encode};
+use tessel_protocol::{Account, Chain, Fees, Genesis, Time, ValidatorEntry, encode, json};
 
 use crate::files;
 
@@ -51,7 +52,14 @@ impl Founding {
 pub fn write(folder: &Path, chain: &Chain, accounts: &[Account], peers: &[String]) -> Result<()> {
     let line = |(number, address)| format!("{address} # validator {number}\n");
     let peers: String = peers.iter().enumerate().map(line).collect();
-    parse_peers(&peers, chain.size())?;
+    let mut numbers = HashMap::new();
+    for (number, address) in parse_peers(&peers, chain.size())?.into_iter().enumerate() {
+        if let Some(earlier) = numbers.insert(address, number) {
+            bail!(
+                "validators {earlier} and {number} have the same address; each needs a host:port of its own"
+            );
+        }
+    }
     files::create(&folder.join(ACCOUNTS_FILE), &encode(&accounts), files::PUBLIC)?;
     files::create(&folder.join(PEERS_FILE), peers.as_bytes(), files::PUBLIC)?;
     files::create(&folder.join(GENESIS_FILE), &serde_json::to_vec_pretty(chain.genesis())?, files::PUBLIC)
@@ -59,8 +67,8 @@ pub fn write(folder: &Path, chain: &Chain, accounts: &[Account], peers: &[String
 
 /// Reads a genesis and checks every proof of possession in it.
 pub fn read_chain(path: &Path) -> Result<Chain> {
-    let json = files::read(path)?;
-    let parse = || anyhow::Ok(Chain::new(serde_json::from_slice(&json)?)?);
+    let text = files::read(path)?;
+    let parse = || anyhow::Ok(Chain::new(json::read(&text)?)?);
     parse().with_context(|| format!("{} is not a valid genesis", path.display()))
 }
 
@@ -93,7 +101,7 @@ pub fn parse_peers(text: &str, validators: usize) -> Result<Vec<PeerAddress>> {
 }
 
 /// Where a validator listens for datagrams.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub enum PeerAddress {
     Fixed(SocketAddr),
     /// To be looked up, again and again.
@@ -118,7 +126,7 @@ impl FromStr for PeerAddress {
     fn from_str(text: &str) -> Result<Self> {
         let named = || {
             let (host, port) = text.rsplit_once(':').filter(|(host, _)| !host.is_empty())?;
-            Some(Self::Named { host: host.into(), port: port.parse().ok()? })
+            Some(Self::Named { host: host.to_ascii_lowercase(), port: port.parse().ok()? })
         };
         let address = text.parse().ok().map(Self::Fixed).or_else(named);
         address.with_context(|| format!("`{text}` is not of the form host:port"))

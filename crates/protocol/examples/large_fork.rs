@@ -23,9 +23,9 @@ fn main() -> Result<(), Box<dyn Error>> {
     fs::write(&evidence_file, serde_json::to_vec(&evidence)?)?;
 
     let start = Instant::now();
-    let chain = Chain::new(serde_json::from_slice(&fs::read(genesis_file)?)?)?;
+    let chain = Chain::new(tessel_protocol::json::read(&fs::read(genesis_file)?)?)?;
     let (genesis_time, json) = (start.elapsed(), fs::read(evidence_file)?);
-    let culprits = serde_json::from_slice::<Evidence>(&json)?.verify(&chain)?.count();
+    let culprits = tessel_protocol::json::read::<Evidence>(&json)?.verify(&chain)?.count();
     println!("{culprits} culprits in {} bytes", json.len());
     println!("verified in {:.0?}, of which {genesis_time:.0?} for the genesis", start.elapsed());
     Ok(())

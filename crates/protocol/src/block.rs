@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{Certificate, Chain, Checkpoint, Hash, Height, Signature, Slot, StateSummary, Statement};
-use crate::{ValidatorId, Verified, Vote};
+use crate::{ValidatorId, Verified, Vote, bounded_list};
 
 /// The most that a block may take, header included.
 pub const MAX_BLOCK_BYTES: usize = 2_000_000;
@@ -47,6 +47,7 @@ pub struct Header {
     pub parent: Checkpoint,
     /// S2: the certificate that justified the parent. Only a child of the genesis has none.
     pub parent_certificate: Option<Certificate>,
+    #[borsh(deserialize_with = "bounded_list::<MAX_PARTS, _>")]
     pub parts: Vec<PartRef>,
     /// How many transfers the body holds.
     pub transfers: u32,

@@ -6,12 +6,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::encoding::{as_text, is_lower_case};
-use crate::{Chain, ParseError, Signature, Statement, ValidatorId, Verified, Vote};
+use crate::encoding::{as_text, bounded_list, is_lower_case};
+use crate::{Chain, MAX_VALIDATORS, ParseError, Signature, Statement, ValidatorId, Verified, Vote};
+
+/// No longer bitmap fits any chain, so none decodes.
+const MAX_BITMAP_BYTES: usize = MAX_VALIDATORS / 8;
 
 /// A set of validators. Validator `i` is bit `i % 8` of byte `i / 8`, lowest bit first.
 #[derive(Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Signers(Vec<u8>);
+pub struct Signers(#[borsh(deserialize_with = "bounded_list::<MAX_BITMAP_BYTES, _>")] Vec<u8>);
 
 impl Signers {
     /// Nobody, out of so many validators.
@@ -68,12 +71,13 @@ impl FromStr for Signers {
     type Err = ParseError;
 
     fn from_str(text: &str) -> Result<Self, ParseError> {
-        let bytes = hex::decode(text).ok().filter(|_| is_lower_case(text));
-        bytes.map(Self).ok_or(ParseError("a bitmap in lower-case hex"))
+        let bytes =
+            hex::decode(text).ok().filter(|bytes| is_lower_case(text) && bytes.len() <= MAX_BITMAP_BYTES);
+        bytes.map(Self).ok_or(ParseError("a bitmap of at most 256 bytes, in lower-case hex"))
     }
 }
 
-as_text!(Signers, "^([0-9a-f]{2})*$");
+as_text!(Signers, &format!("^([0-9a-f]{{2}}){{0,{MAX_BITMAP_BYTES}}}$"));
 
 /// One vote, signed by every validator in `signers`.
 ///

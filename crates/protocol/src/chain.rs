@@ -79,6 +79,7 @@ impl Chain {
     /// rest of a quorum.
     pub fn new(genesis: Genesis) -> Result<Self, GenesisError> {
         genesis.check_shape()?;
+        genesis.check_identities()?;
         let keys = bls::Keys::new(&genesis.validators)?;
         Self::with_scheme(genesis, Box::new(keys))
     }

@@ -1,6 +1,8 @@
 //! Fixed-size byte strings, hashing, and how both are written as text.
 
-use borsh::BorshSerialize;
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
 use sha2::{Digest, Sha256};
 use utoipa::openapi::{ObjectBuilder, RefOr, Schema, Type};
 
@@ -123,6 +125,21 @@ impl Hash {
 /// The Borsh encoding of a value.
 pub fn encode(value: &impl BorshSerialize) -> Vec<u8> {
     borsh::to_vec(value).expect("no value of ours holds 2^32 items, and a vector takes any write")
+}
+
+/// Decodes a Borsh list of at most `MOST` items, and refuses a longer one before it reads any. It is for
+/// `#[borsh(deserialize_with)]`, so that whoever keeps a decoded value need not wonder how large it is.
+pub fn bounded_list<const MOST: usize, T: BorshDeserialize>(
+    reader: &mut impl io::Read,
+) -> io::Result<Vec<T>> {
+    let count = u32::deserialize_reader(reader)?;
+    if count as usize > MOST {
+        return Err(io::Error::new(
+            io::ErrorKind::InvalidData,
+            format!("{count} items where {MOST} is the most"),
+        ));
+    }
+    Vec::deserialize_reader(&mut io::Read::chain(&count.to_le_bytes()[..], reader))
 }
 
 /// Writes 64-bit numbers as JSON strings, since many JSON readers round above 2^53.

@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 
 use borsh::BorshSerialize;
+use curve25519_dalek::MontgomeryPoint;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -52,6 +53,10 @@ pub enum GenesisError {
     Fees,
     #[error("validator {0} repeats a key of an earlier validator")]
     RepeatedKey(usize),
+    #[error("validator {0} has the name of an earlier validator; evidence must tell them apart")]
+    RepeatedName(usize),
+    #[error("validator {0} has a network key that no secret gives; make its entry with `tessel keys`")]
+    NetworkKey(usize),
     #[error("validator {0} has an invalid key, or has not proved that it holds it")]
     Unproved(usize),
 }
@@ -81,4 +86,27 @@ impl Genesis {
         };
         self.validators.iter().position(repeats).map_or(Ok(()), |i| Err(GenesisError::RepeatedKey(i)))
     }
+
+    /// What matters only among real validators, who chose their own names and keys.
+    pub(crate) fn check_identities(&self) -> Result<(), GenesisError> {
+        let mut names = HashSet::new();
+        for (number, entry) in self.validators.iter().enumerate() {
+            if !names.insert(&entry.name) {
+                return Err(GenesisError::RepeatedName(number));
+            }
+            if !is_proper(entry.network_key) {
+                return Err(GenesisError::NetworkKey(number));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Whether this is the canonical spelling of a point of prime order, as every honest key is.
+///
+/// A key of low order shares its secrets with everyone. X25519 also ignores the top bit, reduces modulo
+/// p and clears any component of low order, so other bytes can stand for another validator's key.
+fn is_proper(key: NetworkKey) -> bool {
+    let point = MontgomeryPoint(key.0).to_edwards(0);
+    point.is_some_and(|point| point.is_torsion_free() && point.to_montgomery().0 == key.0)
 }

@@ -20,6 +20,7 @@ mod fees;
 #[cfg(feature = "fixture")]
 pub mod fixture;
 mod genesis;
+pub mod json;
 pub mod merkle;
 mod reached;
 mod receipt;
@@ -32,7 +33,9 @@ mod wallet;
 pub use block::{Body, Header, MAX_BLOCK_BYTES, MAX_BODY_BYTES, MAX_PARTS, PartRef, Proposal};
 pub use certificate::{Certificate, CertificateError, Signers};
 pub use chain::{Chain, Scheme, SigningKey, Statement, Verified};
-pub use encoding::{ChainId, Hash, NetworkKey, ParseError, Share, Signature, TransferId, decimal, encode};
+pub use encoding::{
+    ChainId, Hash, NetworkKey, ParseError, Share, Signature, TransferId, bounded_list, decimal, encode,
+};
 pub use evidence::{Charge, Evidence, EvidenceError, Offence};
 pub use failure::{FailureProof, FailureReason};
 pub use feed::{Cursor, FeedBlock};

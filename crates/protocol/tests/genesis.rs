@@ -1,6 +1,7 @@
 //! A genesis is accepted only if every key is distinct and proved.
 
 use blst::min_pk::{AggregatePublicKey, AggregateSignature, PublicKey, Signature as Point};
+use curve25519_dalek::{MontgomeryPoint, constants::EIGHT_TORSION};
 use tessel_protocol::fixture::{Credulous, genesis, key};
 use tessel_protocol::{Chain, Genesis, GenesisError, Signature, SigningKey, bls};
 
@@ -87,6 +88,35 @@ fn repeated_keys_are_refused() {
     assert_eq!(error_after(copy_vote_key), Some(GenesisError::RepeatedKey(2)));
     let error = error_after(|genesis| genesis.validators[3].network_key = genesis.validators[1].network_key);
     assert_eq!(error, Some(GenesisError::RepeatedKey(3)));
+}
+
+#[test]
+fn a_repeated_name_is_refused() {
+    let error = error_after(|genesis| genesis.validators[2].name = genesis.validators[0].name.clone());
+    assert_eq!(error, Some(GenesisError::RepeatedName(2)));
+}
+
+#[test]
+fn a_network_key_of_low_order_or_the_twin_of_another_is_refused() {
+    let victim = MontgomeryPoint(genesis(1).validators[0].network_key.0);
+    let shifted =
+        EIGHT_TORSION[1..].iter().map(|torsion| (victim.to_edwards(0).unwrap() + torsion).to_montgomery());
+    let mut top_bit_set = victim;
+    top_bit_set.0[31] |= 0x80;
+    let twins: Vec<_> = shifted.chain([top_bit_set]).collect();
+    // The attack works: any peer agrees on the same secret with the twin as with the victim.
+    assert!(twins.iter().all(|twin| twin.mul_clamped([7; 32]) == victim.mul_clamped([7; 32])));
+
+    // p - 1, p and p + 1 have low order, and p + 9 is the base point spelled again.
+    let near_p = [0xec, 0xed, 0xee, 0xf6].map(|low| {
+        let mut key = [0xff; 32];
+        (key[0], key[31]) = (low, 0x7f);
+        MontgomeryPoint(key)
+    });
+    for key in twins.into_iter().chain(EIGHT_TORSION.map(|point| point.to_montgomery())).chain(near_p) {
+        let error = error_after(|genesis| genesis.validators[1].network_key.0 = key.0);
+        assert_eq!(error, Some(GenesisError::NetworkKey(1)), "{key:?}");
+    }
 }
 
 #[test]

@@ -80,3 +80,14 @@ fn the_opening_fee_is_added_only_for_a_payee_with_no_account() {
     assert!(devnet.stop(Signal::SIGTERM).success());
     shell.fails("devnet --dir net --opening-fee 41", "opening fee is 40");
 }
+
+#[test]
+fn equal_commands_at_once_each_pay_and_a_second_try_says_that_the_first_paid() {
+    let shell = Shell::new();
+    let (devnet, nodes) = start(&shell, "--validators 1 --wallets 2 --slot-ms 500");
+    let send = format!("send --node {} --from dev:0 --to dev:1 --amount 5", nodes[0]);
+    std::thread::scope(|scope| (0..3).for_each(|_| _ = scope.spawn(|| shell.ok(&send))));
+    assert_eq!(shell.json(&format!("balance dev:1 --node {}", nodes[0]))["balance"], "1000000015");
+    shell.fails(&format!("{send} --nonce 2"), "may be your earlier try");
+    assert!(devnet.stop(Signal::SIGTERM).success());
+}

@@ -104,6 +104,17 @@ fn a_genesis_is_not_made_from_bad_entries_or_balances() {
     shell.fails(&format!("{genesis} rogue.json"), "validator 1 has an invalid key");
     shell.fails(&format!("{genesis} v0/entry.json"), "validator 1 repeats a key");
     shell.fails(&format!("{genesis} net/peers.txt"), "is not a validator's entry");
+    let first = shell.read_json("v0/entry.json");
+    for (field, value, words) in [
+        ("/validator/name", first["validator"]["name"].clone(), "the name of an earlier validator"),
+        ("/address", first["address"].clone(), "validators 0 and 1 have the same address"),
+        ("/validator/network_key", "00".repeat(32).into(), "a network key that no secret gives"),
+    ] {
+        let mut entry = shell.read_json("v1/entry.json");
+        *entry.pointer_mut(field).unwrap() = value;
+        shell.write("rogue.json", entry);
+        shell.fails(&format!("{genesis} rogue.json"), words);
+    }
     let most = u64::MAX;
     for (balances, words) in [
         ("dev:0,1\ndev:0,2".into(), "two accounts"),

@@ -77,3 +77,22 @@ fn mistakes_are_caught_before_anything_is_sent() {
     shell.fails(&send("a.key", "dev:0"), "check that it is running");
     shell.fails("status --node localhost --json", r#"{"error":"#);
 }
+
+#[test]
+fn a_proof_or_a_genesis_in_another_spelling_is_refused() {
+    let (shell, proofs) = with_vectors();
+    let receipt = proofs[0]["proof"].to_string();
+    shell.write("proof.json", receipt.replace(r#""kind":"finalize""#, r#""kind":1"#));
+    shell.fails("verify proof.json --genesis genesis.json", "NOT valid");
+    let mut listed = proofs[0]["proof"].clone();
+    let parent = &mut listed["finality"]["header"]["parent"];
+    *parent = Value::from([parent["slot"].take(), parent["hash"].take()]);
+    shell.write("proof.json", listed);
+    shell.fails("verify proof.json --genesis genesis.json", "$.finality.header.parent is not spelled as");
+
+    let mut genesis = shell.read_json("genesis.json");
+    genesis["fees"] = Value::from([genesis["fees"]["least"].take(), genesis["fees"]["opening"].take()]);
+    shell.write("genesis.json", genesis);
+    shell.write("proof.json", receipt);
+    shell.exits(2, "verify proof.json --genesis genesis.json");
+}

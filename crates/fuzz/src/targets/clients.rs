@@ -7,16 +7,17 @@ use tessel_protocol::{AccountProof, Address, Cursor, Evidence, FailureProof, Fai
 use tessel_protocol::{Receipt, SignedTransfer, Slot, Time, Transfer, TransferId, encode};
 use tessel_replica::{Limits, Request, serve};
 
-use super::{binary, json, peers, to_json};
+use super::{binary, json, peers, strict_json, to_json};
 use crate::sample::SAMPLE;
 
 /// The body of any request to the API, or a segment of its path.
 pub fn request(input: &[u8]) -> bool {
     let text = std::str::from_utf8(input).unwrap_or_default();
-    let submitted =
-        json(input).map(|one| vec![one]).or_else(|| json(input).map(|batch: Batch| batch.transfers));
+    let submitted = strict_json(input)
+        .map(|one| vec![one])
+        .or_else(|| strict_json(input).map(|batch: Batch| batch.transfers));
     submitted.map(|transfers| admit(&transfers)).is_some()
-        || json::<FailureRequest>(input).is_some()
+        || strict_json::<FailureRequest>(input).is_some()
         || text.parse::<Address>().is_ok_and(|address| SAMPLE.first_state.find(&address).is_some())
         || text.parse::<TransferId>().is_ok_and(|id| SAMPLE.store.locate(&id).is_ok())
         || binary::<Request>(input)

@@ -17,6 +17,13 @@ fn json<T: DeserializeOwned + Serialize + PartialEq + Debug>(input: &[u8]) -> Op
     Some(value)
 }
 
+/// The same for what a node or `tessel verify` reads, which has one spelling.
+fn strict_json<T: DeserializeOwned + Serialize + PartialEq + Debug>(input: &[u8]) -> Option<T> {
+    let value: T = json(input)?;
+    assert_eq!(tessel_protocol::json::read(&to_json(&value)).ok().as_ref(), Some(&value));
+    tessel_protocol::json::read(input).ok()
+}
+
 fn to_json(value: &impl Serialize) -> Vec<u8> {
     serde_json::to_vec(value).expect("what was read can be written")
 }

@@ -1,5 +1,5 @@
 use tessel_ledger::{Chunk, State, StateError};
-use tessel_protocol::{Account, merkle};
+use tessel_protocol::{Account, Hash, encode, merkle};
 
 use crate::fixture::{accounts, address};
 
@@ -63,4 +63,13 @@ fn false_chunks_are_refused() {
         assert_eq!(State::from_chunks(&summary, chunks).unwrap_err(), StateError::WrongChunks);
     }
     assert_eq!(state.chunk(u32::MAX), None);
+}
+
+#[test]
+fn a_padded_chunk_does_not_decode() {
+    let decodes = |count, path| {
+        let chunk = Chunk { index: 0, accounts: accounts(count, 1), path: vec![Hash::ZERO; path] };
+        borsh::from_slice::<Chunk>(&encode(&chunk)).is_ok()
+    };
+    assert!(decodes(16_384, 18) && !decodes(16_385, 18) && !decodes(16_384, 19));
 }

@@ -7,7 +7,7 @@ use axum::extract::FromRequestParts;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use bytes::Bytes;
 use http_body_util::{BodyExt, LengthLimitError, Limited};
-use serde::de::DeserializeOwned;
+use serde::{Serialize, de::DeserializeOwned};
 
 use super::Rejection;
 
@@ -44,13 +44,13 @@ pub async fn bytes(body: Body, limit: usize) -> Result<Bytes, Rejection> {
     }
 }
 
-pub async fn json<T: DeserializeOwned>(body: Body, limit: usize) -> Result<T, Rejection> {
+pub async fn json<T: DeserializeOwned + Serialize>(body: Body, limit: usize) -> Result<T, Rejection> {
     parse(&bytes(body, limit).await?)
 }
 
-pub fn parse<T: DeserializeOwned>(text: &[u8]) -> Result<T, Rejection> {
+pub fn parse<T: DeserializeOwned + Serialize>(text: &[u8]) -> Result<T, Rejection> {
     // Serde quotes what it could not read, which may be long.
     let explain =
         |error: serde_json::Error| format!("this is not the JSON expected: {:.300}", error.to_string());
-    serde_json::from_slice(text).map_err(|error| Rejection::Malformed(explain(error)))
+    tessel_protocol::json::read(text).map_err(|error| Rejection::Malformed(explain(error)))
 }

@@ -1,0 +1,108 @@
+//! Every node of every pinned vector, spelled in some other way, is refused. The SDK has the same test.
+
+use serde::{Serialize, de::DeserializeOwned};
+use serde_json::{Value, json};
+use tessel_protocol::{AccountProof, Evidence, FailureProof, FeedBlock, Genesis, Header, Receipt};
+use tessel_protocol::{SignedTransfer, Transfer, json};
+
+/// The members of an object or the items of an array. No string in the vectors holds a bracket or a comma.
+fn children(text: &str) -> Vec<&str> {
+    let mut depth = 0;
+    let ends_a_child = |c| {
+        depth += i32::from("{[".contains(c)) - i32::from("]}".contains(c));
+        c == ',' && depth == 0
+    };
+    text[1..text.len() - 1].split(ends_a_child).filter(|child| !child.is_empty()).collect()
+}
+
+/// Copies of compact JSON with one node misspelled. This works on text, which can repeat a field, and
+/// which keeps fields in the order in which serde would take them from an array.
+fn misspellings(text: &str) -> Vec<String> {
+    let mut others = match &text[..1] {
+        "{" => {
+            let (members, open) = (children(text), &text[..text.len() - 1]);
+            let values: Vec<_> = members.iter().map(|member| member.split_once(':').unwrap().1).collect();
+            let additions = members.iter().copied().chain([r#""extra":1"#, r#""extra":null"#]);
+            let mut others: Vec<_> = additions.map(|member| format!("{open},{member}}}")).collect();
+            others.push(format!("[{}]", values.join(",")));
+            others.extend(within(text, misspelled_member));
+            others
+        }
+        "[" => [within(text, misspellings), vec!["{}".into(), "null".into()]].concat(),
+        "\"" => vec![text.replace('"', ""), text.to_uppercase(), format!("\"0{}", &text[1..])],
+        "n" => ["[]", "{}", "0", "false", "\"\""].map(String::from).into(),
+        _ => vec![format!("\"{text}\""), format!("{text}.0"), format!("{text}e0"), format!("-{text}")],
+    };
+    others.extend((!text.starts_with('[')).then(|| format!("[{text}]")));
+    others.retain(|other| other != text);
+    others
+}
+
+fn misspelled_member(member: &str) -> Vec<String> {
+    let (name, value) = member.split_once(':').unwrap();
+    let others = match name {
+        r#""kind""# => {
+            [misspellings(value), vec!["0".into(), "1".into(), format!("{{{value}:null}}")]].concat()
+        }
+        // Any string is a name.
+        r#""name""# => vec!["0".into(), format!("[{value}]")],
+        _ => misspellings(value),
+    };
+    others.into_iter().map(|other| format!("{name}:{other}")).collect()
+}
+
+fn within(text: &str, misspell: fn(&str) -> Vec<String>) -> Vec<String> {
+    let (mut start, mut others) = (1, Vec::new());
+    for child in children(text) {
+        let (before, after) = (&text[..start], &text[start + child.len()..]);
+        others.extend(misspell(child).iter().map(|other| format!("{before}{other}{after}")));
+        start += child.len() + 1;
+    }
+    others
+}
+
+fn assert_one_spelling<T: DeserializeOwned + Serialize>(pinned: &Value) {
+    let text = serde_json::to_string(&json::read::<T>(pinned.to_string().as_bytes()).unwrap()).unwrap();
+    assert!(json::read::<T>(text.as_bytes()).is_ok());
+    for other in misspellings(&text) {
+        assert!(json::read::<T>(other.as_bytes()).is_err(), "read\n{other}\nin place of\n{text}");
+    }
+}
+
+fn vectors() -> Value {
+    serde_json::from_str(include_str!("../../../docs/vectors.json")).unwrap()
+}
+
+#[test]
+fn no_pinned_value_has_a_second_spelling() {
+    let vectors = vectors();
+    let each = |name| vectors[name].as_array().unwrap();
+    assert_one_spelling::<Genesis>(&vectors["genesis"]);
+    each("headers").iter().for_each(|vector| assert_one_spelling::<Header>(&vector["header"]));
+    for vector in each("transfers") {
+        let signed = json!({ "transfer": vector["transfer"], "signature": vector["signature"] });
+        assert_one_spelling::<SignedTransfer>(&signed);
+    }
+    for vector in each("proofs") {
+        let proof = &vector["proof"];
+        match vector["kind"].as_str().unwrap() {
+            "receipt" => assert_one_spelling::<Receipt>(proof),
+            "balance" => assert_one_spelling::<AccountProof>(proof),
+            "failure" => assert_one_spelling::<FailureProof>(proof),
+            "evidence" => assert_one_spelling::<Evidence>(proof),
+            "feed" => assert_one_spelling::<Vec<FeedBlock>>(&proof["blocks"]),
+            kind => panic!("no reader for a {kind}"),
+        }
+    }
+}
+
+#[test]
+fn what_is_absent_may_be_null_or_left_out() {
+    let vectors = vectors();
+    let (mut transfer, mut header) =
+        (vectors["transfers"][0]["transfer"].clone(), vectors["headers"][0]["header"].clone());
+    transfer["tag"] = Value::Null;
+    assert_eq!(header.as_object_mut().unwrap().remove("parent_certificate"), Some(Value::Null));
+    assert!(json::read::<Transfer>(transfer.to_string().as_bytes()).is_ok());
+    assert!(json::read::<Header>(header.to_string().as_bytes()).is_ok());
+}
