@@ -18,6 +18,8 @@ static RECORD: LazyLock<(MemoryMedium, Marks)> = LazyLock::new(|| {
     let medium = MemoryMedium::default();
     let mut signer = signer(&SAMPLE.chain, ME, medium.clone()).expect("an empty record opens");
     signer.raise(Marks::default()).expect("memory does not fail");
+    let certificate = fixture::quorum(&SAMPLE.chain, fixture::finalize(2, 0));
+    signer.see_certificate(&certificate.verify(&SAMPLE.chain).expect("a quorum signed it"));
     for vote in [fixture::justify(0, 1, 0), fixture::finalize(1, 0), fixture::justify(1, 2, 0)] {
         signer.sign_vote(vote).expect("the votes keep to S5");
     }
