@@ -35,6 +35,13 @@ the chain needs validators that were away all along. The simulator saves a snaps
 more round trips, so a run that is late passes if it does recover, and keeps every promise when run again with the real limits.
 `crates/replica/tests/sync` does the like for followers and archives, with lying and absent upstreams and power cuts between any two writes.
 
+| Run | Result |
+|---|---|
+| The 12 tests of `tests/sync`, and the scenarios `bare` and `no-snapshot`, before the changes | All fail |
+| `explore`, seeds 0 to 999, with shrunk limits but before the changes | 6 broke a promise, the first at seed 155. None does now |
+| `explore`, seeds 200,000 to 219,999 | None was stuck at its end. 207061 and 215655 break `inclusion`, with the real limits too, while three clocks of seven are off for minutes. Not mended |
+| The audits' `bare`, `bare-restart`, `bare-barrier` and `no-snapshot`, at full length with the real limits | Every promise held, and the slowest recovery took 13.5 s |
+
 ## Left as it is
 
 - While nothing is finalized, every justified block stays in memory with its state, and answering a poll reads all their headers.
