@@ -52,7 +52,7 @@ impl Replica {
     /// Takes in the certificates that a peer attached to a message.
     pub(crate) fn take_best(&mut self, from: ValidatorId, best: &Best) -> Step {
         for certificate in best.justified.iter().chain(&best.finalized) {
-            if self.is_news(certificate)? && !self.take_certificate(from, certificate)? {
+            if !self.witness.knows(&certificate.vote)? && !self.take_certificate(from, certificate)? {
                 return Ok(());
             }
         }
@@ -63,11 +63,6 @@ impl Replica {
             self.catch_up.ask_first(from, false);
         }
         Ok(())
-    }
-
-    /// Whether a peer's certificate is worth verifying.
-    pub(crate) fn is_news(&self, certificate: &Certificate) -> Result<bool, crate::Fault> {
-        Ok(!self.witness.knows(&certificate.vote)? || self.belies_record(certificate))
     }
 
     /// Verifies a peer's certificate and accepts it, or distrusts the peer. Says which.
@@ -84,7 +79,6 @@ impl Replica {
 
     /// The one way in for a certificate, wherever it came from.
     pub(crate) fn accept(&mut self, certificate: &Verified<Certificate>) -> Step {
-        self.compare_with_record(certificate)?;
         let observed = self.witness.observe(certificate)?;
         if !matches!(observed, Observed::Known) {
             self.emit(Event::Accepted { vote: certificate.vote, signers: certificate.signers.clone() });

@@ -7,22 +7,21 @@
 use tessel_protocol::{Certificate, ValidatorId};
 
 use crate::replica::Step;
-use crate::{Event, Replica};
+use crate::{Event, Message, Replica};
 
 /// How many stored certificates a start looks at, from the record's last vote on.
 const SEARCHED_CERTIFICATES: usize = 1_024;
 
 impl Replica {
-    /// Whether a certificate, if it verifies, proves the record to be behind. Another copy of it, with
-    /// other signers, may have proved nothing, so such a one is worth verifying even if its vote is known.
-    pub(crate) fn belies_record(&self, certificate: &Certificate) -> bool {
+    /// Whether a certificate, if it verifies, proves the record to be behind.
+    fn belies_record(&self, certificate: &Certificate) -> bool {
         self.validator.as_ref().is_some_and(|validator| {
             certificate.signers.contains(validator.signer.id()) && validator.signer.denies(&certificate.vote)
         })
     }
 
     /// Gives the record up if a certificate, whose signature has been checked, proves it to be behind.
-    pub(crate) fn compare_with_record(&mut self, certificate: &Certificate) -> Step {
+    fn compare_with_record(&mut self, certificate: &Certificate) -> Step {
         let is_behind = self.belies_record(certificate);
         let Some(validator) = self.validator.as_mut().filter(|_| is_behind) else { return Ok(()) };
         validator.signer.give_up_record()?;
@@ -31,11 +30,9 @@ impl Replica {
         Ok(())
     }
 
-    /// Takes a peer's copy of the last vote that this validator sent it.
-    pub(crate) fn on_own_vote(&mut self, from: ValidatorId, vote: &Certificate) -> Step {
-        if !self.belies_record(vote) {
-            return Ok(());
-        }
+    /// Looks at every certificate in a message, known votes too: this copy may have other signers.
+    pub(crate) fn compare_message_with_record(&mut self, from: ValidatorId, message: &Message) -> Step {
+        let Some(vote) = message.certificates().find(|it| self.belies_record(it)) else { return Ok(()) };
         match vote.check_signature(&self.chain) {
             Ok(()) => self.compare_with_record(vote),
             Err(_) => self.distrust(from),

@@ -147,9 +147,6 @@ impl Replica {
             self.catch_up.informant = Some(from);
         }
         self.compare_evidence(from, standing);
-        if let Some(vote) = &standing.askers_vote {
-            self.on_own_vote(from, vote)?;
-        }
         if self.validator.is_none() {
             (self.joining.gate, self.joining.clock, self.stale) = (Gate::Open, Clock::Agreed, true);
         } else if let Some(roll_call) = &mut self.joining.roll_call {

@@ -129,6 +129,26 @@ pub struct Segment {
 }
 
 impl Message {
+    /// Every certificate in it, and every vote that is spelled as one. None has been verified.
+    pub(crate) fn certificates(&self) -> impl Iterator<Item = &Certificate> {
+        let (best, lone, listed, headers): (_, _, &[_], Vec<&Header>) = match self {
+            Self::Signal { best, .. } => (best.as_deref(), [None; 2], &[], Vec::new()),
+            Self::Standing(it) => (Some(&*it.best), [it.askers_vote.as_deref(), None], &[], Vec::new()),
+            Self::Proposal { proposal, .. } => (None, [None; 2], &[], vec![&proposal.header]),
+            Self::Passed { certificate, blocks } => {
+                (None, [Some(&**certificate), None], &[], blocks.iter().map(|(header, _)| header).collect())
+            }
+            Self::Segment(it) => (None, [None; 2], &it.certificates, it.headers.iter().collect()),
+            Self::Offence(Offence::Votes { first, second }) => {
+                (None, [Some(&**first), Some(&**second)], &[], Vec::new())
+            }
+            _ => (None, [None; 2], &[], Vec::new()),
+        };
+        let best = best.into_iter().flat_map(|best| best.justified.iter().chain(&best.finalized));
+        let carried = headers.into_iter().filter_map(|header| header.parent_certificate.as_ref());
+        best.chain(lone.into_iter().flatten()).chain(listed).chain(carried)
+    }
+
     pub fn priority(&self) -> Priority {
         match self {
             Self::Ask(Request::Shards { .. }) => Priority::Block,

@@ -45,7 +45,7 @@ impl Replica {
         if certificate.vote.target().slot <= self.blocks.anchor.checkpoint.slot {
             return Ok(());
         }
-        if self.is_news(certificate)? && !self.take_certificate(from, certificate)? {
+        if !self.witness.knows(&certificate.vote)? && !self.take_certificate(from, certificate)? {
             return Ok(());
         }
         for (header, body) in blocks.iter().take(PASSED) {

@@ -186,6 +186,7 @@ impl Replica {
         if self.halted {
             self.warn(from, message);
         }
+        self.compare_message_with_record(from, message)?;
         match &**message {
             Message::Signal { signal, best } => {
                 if let Some(best) = best {

@@ -91,9 +91,7 @@ impl Replica {
     /// alike. Only what is new in one is worth checking.
     fn news_in(&self, segment: &Segment, after: Slot) -> Result<Segment, StoreError> {
         let after = after.max(self.shared_with(segment)?);
-        let is_known = |certificate: &Certificate| {
-            self.witness.get(&certificate.vote).is_some() && !self.belies_record(certificate)
-        };
+        let is_known = |certificate: &Certificate| self.witness.get(&certificate.vote).is_some();
         let headers = segment.headers.iter().filter(|header| header.slot > after).filter(|header| {
             !self.blocks.tree.contains_key(&header.checkpoint())
                 || !header.parent_certificate.iter().all(is_known)
