@@ -113,8 +113,8 @@ impl Consensus {
     }
 
     /// The witnesses of a strong slot are the stewards of the two slots after it. One may hold two seats.
-    fn seats(&mut self, slot: Slot, witness: ValidatorId) -> u32 {
-        let mut seat = |slot| self.roster.rank(slot, witness).map_or(0, |rank| 1u32 << rank);
+    fn seats(&self, slot: Slot, witness: ValidatorId) -> u32 {
+        let seat = |slot| self.roster.rank(slot, witness).map_or(0, |rank| 1u32 << rank);
         seat(slot + 1) | seat(slot + 2) << STEWARDS
     }
 

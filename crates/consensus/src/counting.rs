@@ -64,7 +64,7 @@ impl Consensus {
 
     /// Whether an honest voter could have sent this validator such a vote (see `collectors`). Whoever
     /// counts a vote tells everyone of its certificate, so the sender must not get to choose who does.
-    fn collects(&mut self, now: Time, slot: Slot, kind: Kind) -> bool {
+    fn collects(&self, now: Time, slot: Slot, kind: Kind) -> bool {
         let recent = self.is_recent(now, slot);
         match kind {
             Kind::Justify if slot == self.proposed => recent,
@@ -82,7 +82,7 @@ impl Consensus {
         if kind == Kind::Justify { self.justified } else { self.finalized }
     }
 
-    fn serves(&mut self, slot: Slot) -> bool {
+    fn serves(&self, slot: Slot) -> bool {
         self.roster.rank(slot, self.me).is_some()
     }
 }

@@ -1,6 +1,8 @@
 //! Who the stewards of each slot are.
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use tessel_protocol::{Chain, ChainId, Hash, Slot, ValidatorId};
 
@@ -14,26 +16,27 @@ const REMEMBERED_SLOTS: usize = 12;
 pub struct Roster {
     chain: ChainId,
     validators: usize,
-    drawn: VecDeque<(Slot, Vec<ValidatorId>)>,
+    drawn: RefCell<VecDeque<(Slot, Arc<[ValidatorId]>)>>,
 }
 
 impl Roster {
     pub fn new(chain: &Chain) -> Self {
-        Self { chain: chain.id(), validators: chain.size(), drawn: VecDeque::new() }
+        Self { chain: chain.id(), validators: chain.size(), drawn: RefCell::default() }
     }
 
     /// The slot's stewards, best-ranked first.
-    pub fn stewards(&mut self, slot: Slot) -> &[ValidatorId] {
-        let position = self.drawn.iter().position(|(drawn, _)| *drawn == slot).unwrap_or_else(|| {
-            self.drawn.truncate(REMEMBERED_SLOTS - 1);
-            self.drawn.push_front((slot, self.draw(slot)));
+    pub fn stewards(&self, slot: Slot) -> Arc<[ValidatorId]> {
+        let mut drawn = self.drawn.borrow_mut();
+        let position = drawn.iter().position(|(drawn, _)| *drawn == slot).unwrap_or_else(|| {
+            drawn.truncate(REMEMBERED_SLOTS - 1);
+            drawn.push_front((slot, self.draw(slot).into()));
             0
         });
-        &self.drawn[position].1
+        Arc::clone(&drawn[position].1)
     }
 
     /// A steward's rank, 0 being the best.
-    pub fn rank(&mut self, slot: Slot, validator: ValidatorId) -> Option<usize> {
+    pub fn rank(&self, slot: Slot, validator: ValidatorId) -> Option<usize> {
         self.stewards(slot).iter().position(|&steward| steward == validator)
     }
 

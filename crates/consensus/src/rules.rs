@@ -102,14 +102,19 @@ impl Consensus {
         }
     }
 
+    /// The slot's stewards, best-ranked first.
+    pub fn stewards(&self, slot: Slot) -> Arc<[ValidatorId]> {
+        self.roster.stewards(slot)
+    }
+
     /// The best-ranked steward that has said that it is present for `slot`.
-    pub fn expected_proposer(&mut self, slot: Slot) -> Option<ValidatorId> {
+    pub fn expected_proposer(&self, slot: Slot) -> Option<ValidatorId> {
         let rank = self.rolls.get(&slot)?.best(Call::First, self.floor)?;
         Some(self.roster.stewards(slot)[rank])
     }
 
     /// Whether a block by `proposer` for `slot` could still get this validator's vote.
-    pub fn welcomes(&mut self, now: Time, slot: Slot, proposer: ValidatorId) -> bool {
+    pub fn welcomes(&self, now: Time, slot: Slot, proposer: ValidatorId) -> bool {
         let current = self.chain.slot_at(now);
         if !(current - CURRENT_SLOTS..=current + 1).contains(&slot) {
             return false;

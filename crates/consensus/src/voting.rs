@@ -47,7 +47,7 @@ impl Consensus {
     }
 
     /// L3: the leader's block, on the slot just before or once that slot is closed.
-    fn supports(&mut self, now: Time, block: &Candidate) -> bool {
+    fn supports(&self, now: Time, block: &Candidate) -> bool {
         let (slot, parent) = (block.checkpoint.slot, block.parent.slot);
         let Some(rank) = self.leader(now, slot) else { return false };
         self.roster.rank(slot, block.proposer) == Some(rank)
@@ -92,7 +92,7 @@ impl Consensus {
     /// L4: the next slot's stewards. In a strong slot a slow justify vote goes to all the witnesses, and a
     /// prompt one also to a stand-in. A finalize vote that keeps being repeated goes to whoever is
     /// collecting by then.
-    fn collectors(&mut self, now: Time, Cast { vote, repeats }: Cast) -> Vec<ValidatorId> {
+    fn collectors(&self, now: Time, Cast { vote, repeats }: Cast) -> Vec<ValidatorId> {
         let slot = vote.target().slot;
         let collecting =
             if repeats > 1 && vote.is_finalize() { slot.max(self.chain.slot_at(now)) } else { slot };
@@ -100,7 +100,7 @@ impl Consensus {
         if repeats == 1 {
             collectors.truncate(FIRST_REPEAT);
         } else if !vote.is_finalize() && is_strong(slot) && now >= self.at(slot, timetable::WITNESSED) {
-            collectors.extend(self.roster.stewards(slot + 2));
+            collectors.extend(self.roster.stewards(slot + 2).iter());
         } else if !vote.is_finalize() && is_strong(slot) {
             let stand_in = self.leader(now, slot).filter(|&rank| rank > 0);
             collectors.extend(stand_in.map(|rank| self.roster.stewards(slot)[rank]));

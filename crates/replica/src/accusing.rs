@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use tessel_protocol::{Certificate, Checkpoint, Offence, Share, Slot, ValidatorId, Verified, Vote};
 
 use crate::disk::Synced;
-use crate::replica::Step;
+use crate::interface::Step;
 use crate::{Best, Event, Message, Observed, Recipients, Replica, Request, Standing};
 
 /// Each node tells so many others of an offence that is news to it, and polling reaches the rest.
@@ -71,7 +71,7 @@ impl Replica {
         from: ValidatorId,
         certificate: &Certificate,
     ) -> Result<bool, crate::Fault> {
-        match certificate.clone().verify(&self.chain) {
+        match certificate.clone().verify(&self.cx.chain) {
             Ok(certificate) => self.accept(&certificate).map(|()| true),
             Err(_) => self.distrust(from).map(|()| false),
         }
@@ -81,7 +81,7 @@ impl Replica {
     pub(crate) fn accept(&mut self, certificate: &Verified<Certificate>) -> Step {
         let observed = self.witness.observe(certificate)?;
         if !matches!(observed, Observed::Known) {
-            self.emit(Event::Accepted { vote: certificate.vote, signers: certificate.signers.clone() });
+            self.cx.emit(Event::Accepted { vote: certificate.vote, signers: certificate.signers.clone() });
         }
         match observed {
             Observed::Known => Ok(()),
@@ -111,8 +111,8 @@ impl Replica {
                 .map(|other| Certificate::clone(other))
                 .next(),
         };
-        self.watch.votes.resize_with(self.chain.size(), Default::default);
-        self.watch.last_used = self.slot();
+        self.watch.votes.resize_with(self.cx.chain.size(), Default::default);
+        self.watch.last_used = self.cx.slot();
         if let Some(last) = self.watch.votes.get_mut(from.index()) {
             last[usize::from(vote.is_finalize())] = Some(Box::new(Signed { vote, share: *share }));
         }
@@ -144,31 +144,31 @@ impl Replica {
     }
 
     fn lone(&self, voter: ValidatorId, vote: Vote, share: &Share) -> Option<Certificate> {
-        let signature = self.chain.scheme().aggregate(&[share])?;
-        Some(Certificate { vote, signers: self.chain.only(voter), signature })
+        let signature = self.cx.chain.scheme().aggregate(&[share])?;
+        Some(Certificate { vote, signers: self.cx.chain.only(voter), signature })
     }
 
     /// Records and spreads an offence, if it is news and its signatures are good. If they are not,
     /// `source` is to blame.
     pub(crate) fn accuse(&mut self, source: Option<ValidatorId>, offence: Offence) -> Step {
-        if !self.evidence.would_grow(&offence, &self.chain) {
+        if !self.evidence.would_grow(&offence, &self.cx.chain) {
             return Ok(());
         }
-        let Ok(verified) = offence.clone().verify(&self.chain) else {
+        let Ok(verified) = offence.clone().verify(&self.cx.chain) else {
             return source.map_or(Ok(()), |source| self.distrust(source));
         };
-        Arc::make_mut(&mut self.evidence).add(&verified, &self.chain);
+        Arc::make_mut(&mut self.evidence).add(&verified, &self.cx.chain);
         self.disk
             .batch_then(Synced::Evidence(Arc::clone(&self.evidence)))
             .evidence(Arc::clone(&self.evidence));
-        let (culprits, fork) = (offence.culprits(&self.chain), offence.is_fork(&self.chain));
+        let (culprits, fork) = (offence.culprits(&self.cx.chain), offence.is_fork(&self.cx.chain));
         let halts = fork && !self.halted;
         self.halted |= fork;
-        self.emit(Event::Accused { offence: offence.clone(), culprits, fork });
+        self.cx.emit(Event::Accused { offence: offence.clone(), culprits, fork });
         if self.validator.is_some() {
             let listeners =
-                if halts { Recipients::Everyone } else { Recipients::Some(self.some_peers(FANOUT)) };
-            self.send(listeners, Message::Offence(offence));
+                if halts { Recipients::Everyone } else { Recipients::Some(self.cx.some_peers(FANOUT)) };
+            self.cx.send(listeners, Message::Offence(offence));
         }
         Ok(())
     }
@@ -183,20 +183,20 @@ impl Replica {
         if unaware
             && self.validator.is_some()
             && self.watch.warned.insert(peer)
-            && let Some(fork) = self.evidence.fork(&self.chain).cloned()
+            && let Some(fork) = self.evidence.fork(&self.cx.chain).cloned()
         {
-            self.send(Recipients::One(peer), Message::Offence(fork));
+            self.cx.send(Recipients::One(peer), Message::Offence(fork));
         }
     }
 
     /// Asks a peer that has found more than this node for one of its offences.
     pub(crate) fn compare_evidence(&mut self, peer: ValidatorId, standing: &Standing) {
-        let knows_more = usize::from(standing.culprits) > self.evidence.culprits(&self.chain).count();
+        let knows_more = usize::from(standing.culprits) > self.evidence.culprits(&self.cx.chain).count();
         if standing.halted && !self.halted {
-            self.ask(peer, Request::Fork);
+            self.cx.ask(peer, Request::Fork);
         } else if standing.charges > 0 && knows_more {
-            let charge = self.random_below(standing.charges.into()) as u16;
-            self.ask(peer, Request::Offence { charge });
+            let charge = self.cx.random_below(standing.charges.into()) as u16;
+            self.cx.ask(peer, Request::Offence { charge });
         }
     }
 }

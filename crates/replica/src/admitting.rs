@@ -39,7 +39,7 @@ impl Replica {
         // These verdicts come from an old state, so nobody hears them.
         transfers.iter().for_each(|transfer| _ = self.admit(transfer.clone()));
         self.unanswered.transfers += transfers.len();
-        self.unanswered.submissions.push_back(Submission { ticket, transfers, came: self.now });
+        self.unanswered.submissions.push_back(Submission { ticket, transfers, came: self.cx.now });
     }
 
     /// Answers those who have waited for a slot, or everyone if this node is no longer behind.
@@ -47,7 +47,7 @@ impl Replica {
         // The pool must first have seen every block that was reported.
         while self.unsettled.is_empty()
             && let Some(oldest) = self.unanswered.submissions.front()
-            && (self.now.0.abs_diff(oldest.came.0) >= self.chain.slot_ms()
+            && (self.cx.now.0.abs_diff(oldest.came.0) >= self.cx.chain.slot_ms()
                 || self.phase().refusal() != Some(Refusal::CatchingUp))
             && let Some(Submission { ticket, transfers, .. }) = self.unanswered.submissions.pop_front()
         {
@@ -57,17 +57,17 @@ impl Replica {
     }
 
     pub(crate) fn answer_due(&self) -> Option<Time> {
-        self.unanswered.submissions.front().map(|oldest| oldest.came + self.chain.slot_ms())
+        self.unanswered.submissions.front().map(|oldest| oldest.came + self.cx.chain.slot_ms())
     }
 
     fn answer(&mut self, ticket: u64, transfers: Transfers) {
         let refusal = self.phase().refusal();
         let verdict = |transfer| refusal.map_or_else(|| self.admit(transfer), Err);
         let results = transfers.into_iter().map(verdict).collect();
-        self.out.push(Output::Admitted { ticket, results });
+        self.cx.output(Output::Admitted { ticket, results });
     }
 
     fn admit(&mut self, transfer: Verified<SignedTransfer>) -> Result<(), Refusal> {
-        self.pool.admit(transfer, Origin::Client, self.now)
+        self.pool.admit(transfer, Origin::Client, self.cx.now)
     }
 }

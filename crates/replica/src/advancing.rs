@@ -8,7 +8,7 @@ use tessel_protocol::{Checkpoint, Header, Vote};
 
 use crate::blocks::{Block, Place, Tip};
 use crate::disk::Synced;
-use crate::replica::Step;
+use crate::interface::Step;
 use crate::{Durable, Event, FinalBlock, Output, Replica};
 
 /// A block that has not been justified, or linked, within so many slots is dropped.
@@ -37,7 +37,7 @@ impl Replica {
                 block.place = if justified { Place::Justified } else { Place::Linked };
             }
             if justified {
-                self.emit(Event::Justified { checkpoint, parent });
+                self.cx.emit(Event::Justified { checkpoint, parent });
                 self.note_kept(checkpoint);
             }
         }
@@ -58,7 +58,7 @@ impl Replica {
             self.disk.batch_then(Synced::Anchored(checkpoint)).anchor(Arc::clone(&block.header));
             self.blocks.anchor = Tip { checkpoint, header: Some(Arc::clone(&block.header)) };
         }
-        self.emit(Event::Anchored { checkpoint: tip });
+        self.cx.emit(Event::Anchored { checkpoint: tip });
         self.drop_abandoned();
     }
 
@@ -66,7 +66,7 @@ impl Replica {
     /// the root and the anchor, it drops those that `recall` can bring back just as they are.
     fn drop_abandoned(&mut self) {
         let anchor = self.blocks.anchor.checkpoint;
-        let window = self.settings.limits.window_blocks;
+        let window = self.cx.limits.window_blocks;
         let between = self.blocks.root.height() + window + 1..self.blocks.anchor.height() - window;
         let mut alive = BTreeSet::from([anchor]);
         self.blocks.tree.retain(|&checkpoint, block| match block.place {
@@ -82,7 +82,7 @@ impl Replica {
 
     /// Drops proposals that came to nothing. One that turns out to matter can be fetched again.
     pub(crate) fn drop_stale_blocks(&mut self) {
-        let oldest = self.slot() - PATIENCE;
+        let oldest = self.cx.slot() - PATIENCE;
         self.blocks
             .tree
             .retain(|checkpoint, block| checkpoint.slot >= oldest || block.place >= Place::Justified);
@@ -106,7 +106,7 @@ impl Replica {
             let height = header.height;
             self.disk.batch_then(Synced::Applied(Arc::clone(&header), executed)).apply(header);
             // In the same batch, so that no crash leaves the block applied and its snapshot forgotten.
-            if self.settings.limits.snapshot_before(height) == height {
+            if self.cx.limits.snapshot_before(height) == height {
                 self.disk.batch().snapshot(height, self.blocks.state.clone());
             }
         }
@@ -114,9 +114,9 @@ impl Replica {
 
     pub(crate) fn on_written(&mut self) -> Step {
         let written = self.disk.written();
-        let durable = Durable::of(&written, &self.chain);
+        let durable = Durable::of(&written, &self.cx.chain);
         if durable != Durable::default() {
-            self.emit(Event::Synced(durable));
+            self.cx.emit(Event::Synced(durable));
         }
         for synced in written {
             match synced {
@@ -129,7 +129,7 @@ impl Replica {
                     self.note_kept(checkpoint);
                 }
                 Synced::Anchored(checkpoint) => self.witness.forget_before(checkpoint.slot),
-                Synced::Evidence(evidence) => self.out.push(Output::Evidence(evidence)),
+                Synced::Evidence(evidence) => self.cx.output(Output::Evidence(evidence)),
                 Synced::Applied(..) | Synced::Skipped(..) if self.halted => {}
                 Synced::Applied(header, executed) => self.report(header, executed)?,
                 Synced::Skipped(header, state) => self.report_skip(header, state),
@@ -150,7 +150,7 @@ impl Replica {
 
     fn keep(&mut self, checkpoint: Checkpoint) {
         if self.blocks.kept.insert(checkpoint) {
-            self.emit(Event::Kept { checkpoint });
+            self.cx.emit(Event::Kept { checkpoint });
         }
     }
 
@@ -160,9 +160,9 @@ impl Replica {
         self.keep(checkpoint);
         let proof = self.prover.prove(&self.store, &header)?;
         self.reported = Tip { checkpoint, header: Some(header) };
-        self.emit(Event::Finalized { checkpoint, height });
+        self.cx.emit(Event::Finalized { checkpoint, height });
         let Executed { state, transfers } = executed.clone();
-        self.out.push(Output::Finalized(Arc::new(FinalBlock { proof, transfers, state })));
+        self.cx.output(Output::Finalized(Arc::new(FinalBlock { proof, transfers, state })));
         self.unsettled.push_back((checkpoint.slot, executed));
         Ok(())
     }
@@ -173,7 +173,9 @@ impl Replica {
         while let Some((slot, executed)) = self.unsettled.pop_front() {
             height = height + 1;
             let failed = self.pool.settle(slot, &executed);
-            self.out.extend((!failed.is_empty()).then_some(Output::Failed(failed)));
+            if !failed.is_empty() {
+                self.cx.output(Output::Failed(failed));
+            }
             if let Some(keep) = self.settings.keep_bodies.filter(|&keep| keep < height.0) {
                 self.disk.batch().prune(height + 1 - keep);
             }
@@ -183,7 +185,7 @@ impl Replica {
     /// Makes a verified snapshot of a final block the root.
     pub(crate) fn skip_to(&mut self, header: Arc<Header>, state: State) {
         if header.height > self.blocks.root.height() && !self.halted {
-            self.blocks.move_root(Tip::new(&self.chain, Some(Arc::clone(&header))), state.clone());
+            self.blocks.move_root(Tip::new(&self.cx.chain, Some(Arc::clone(&header))), state.clone());
             self.disk.batch_then(Synced::Skipped(Arc::clone(&header), state.clone())).skip_to(header, state);
         }
     }
@@ -193,9 +195,11 @@ impl Replica {
         let (checkpoint, height) = (header.checkpoint(), header.height);
         self.keep(checkpoint);
         self.reported = Tip { checkpoint, header: Some(Arc::clone(&header)) };
-        self.emit(Event::Skipped { checkpoint, height });
-        self.out.push(Output::Skipped { header, state: state.clone() });
+        self.cx.emit(Event::Skipped { checkpoint, height });
+        self.cx.output(Output::Skipped { header, state: state.clone() });
         let failed = self.pool.skip_to(checkpoint.slot, state);
-        self.out.extend((!failed.is_empty()).then_some(Output::Failed(failed)));
+        if !failed.is_empty() {
+            self.cx.output(Output::Failed(failed));
+        }
     }
 }

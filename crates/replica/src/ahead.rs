@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use tessel_network::shards::Part;
 use tessel_protocol::{Checkpoint, Header, PartRef, Slot, ValidatorId};
 
-use crate::validity::{Execution, Inputs};
+use crate::work::{Execution, Inputs};
 
 #[derive(Default)]
 pub struct Ahead {

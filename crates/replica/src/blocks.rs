@@ -11,7 +11,7 @@ use tessel_ledger::{Executed, State};
 use tessel_network::shards::Part;
 use tessel_protocol::{Body, Chain, Checkpoint, Header, Height, PartRef, Slot, Vote};
 
-use crate::validity::{Execution, Valid};
+use crate::work::{Execution, Valid};
 
 /// A place on the final chain. The genesis has no header.
 #[derive(Clone)]

@@ -8,9 +8,9 @@ use tessel_protocol::{Checkpoint, Header};
 use crate::advancing::PATIENCE;
 use crate::blocks::{Block, Place, Stage};
 use crate::disk::Synced;
-use crate::job::Task;
-use crate::passing::size_of;
-use crate::validity::Valid;
+use crate::message::size_of;
+use crate::work::Task;
+use crate::work::Valid;
 use crate::{Event, Replica};
 
 impl Replica {
@@ -40,26 +40,26 @@ impl Replica {
             self.ahead.checking_block(checkpoint);
         }
         let head = self.blocks.head();
-        let start = |slot| self.blocks.start_child(&self.chain, head, slot);
+        let start = |slot| self.blocks.start_child(&self.cx.chain, head, slot);
         if let Some((execution, parts)) = self.ahead.next_parts(head, start) {
-            self.work(Task::Apply { execution, parts });
+            self.cx.work(Task::Apply { execution, parts });
         }
     }
 
     fn could_vote_for(&mut self, header: &Header) -> bool {
-        self.now >= timetable::at(&self.chain, header.slot, timetable::VOTE_FROM) && self.wants(header)
+        self.cx.now >= timetable::at(&self.cx.chain, header.slot, timetable::VOTE_FROM) && self.wants(header)
     }
 
     fn start_executing(&mut self, header: Arc<Header>) -> Option<Checkpoint> {
         if self.ahead.is_working_on(&header) {
             return None;
         }
-        let start = || self.blocks.start_child(&self.chain, header.parent, header.slot);
+        let start = || self.blocks.start_child(&self.cx.chain, header.parent, header.slot);
         let (execution, checkpoint) = (self.ahead.hand_over(&header).or_else(start)?, header.checkpoint());
         let block = self.blocks.tree.get_mut(&checkpoint)?;
         let parts = block.parts()?.split_off(execution.inputs().parts.len());
         block.stage = Stage::Executing;
-        self.work(Task::Execute { execution, parts, header });
+        self.cx.work(Task::Execute { execution, parts, header });
         Some(checkpoint)
     }
 
@@ -67,7 +67,7 @@ impl Replica {
         self.ahead.block_checked(checkpoint);
         if let Some(block) = self.blocks.tree.get_mut(&checkpoint) {
             block.stage = Stage::Invalid;
-            self.emit(Event::Invalid { checkpoint });
+            self.cx.emit(Event::Invalid { checkpoint });
         }
     }
 
@@ -80,6 +80,6 @@ impl Replica {
         self.disk.batch_then(Synced::Block(checkpoint)).block(Arc::clone(&header), valid.body(), transfers);
         valid.parts().iter().for_each(|part| block.fill(part));
         block.stage = Stage::Valid(valid);
-        self.emit(Event::Block { checkpoint, parent: header.parent });
+        self.cx.emit(Event::Block { checkpoint, parent: header.parent });
     }
 }

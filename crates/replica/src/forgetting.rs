@@ -6,7 +6,7 @@
 
 use tessel_protocol::{Certificate, ValidatorId};
 
-use crate::replica::Step;
+use crate::interface::Step;
 use crate::{Event, Message, Replica};
 
 /// How many stored certificates a start looks at, from the record's last vote on.
@@ -25,7 +25,7 @@ impl Replica {
         let is_behind = self.belies_record(certificate);
         let Some(validator) = self.validator.as_mut().filter(|_| is_behind) else { return Ok(()) };
         validator.signer.give_up_record()?;
-        self.emit(Event::RecordLost { vote: certificate.vote });
+        self.cx.emit(Event::RecordLost { vote: certificate.vote });
         self.start_over();
         Ok(())
     }
@@ -33,7 +33,7 @@ impl Replica {
     /// Looks at every certificate in a message, known votes too: this copy may have other signers.
     pub(crate) fn compare_message_with_record(&mut self, from: ValidatorId, message: &Message) -> Step {
         let Some(vote) = message.certificates().find(|it| self.belies_record(it)) else { return Ok(()) };
-        match vote.check_signature(&self.chain) {
+        match vote.check_signature(&self.cx.chain) {
             Ok(()) => self.compare_with_record(vote),
             Err(_) => self.distrust(from),
         }

@@ -10,9 +10,9 @@ use tessel_ledger::{Forward, Origin};
 use tessel_protocol::{SignedTransfer, Slot, Time, ValidatorId, Verified};
 
 use crate::blocks::{Block, Stage};
-use crate::job::Task;
-use crate::replica::Step;
+use crate::interface::Step;
 use crate::unchecked::Unchecked;
+use crate::work::Task;
 use crate::{Message, Phase, Recipients, Replica};
 
 /// How long into a slot to send again what its block left out, and then all that is not justified.
@@ -44,38 +44,38 @@ impl Replica {
     /// Points the pool at the next slot's proposer. Until one says that it is present, the
     /// best-ranked steward is the best guess.
     pub(crate) fn aim(&mut self) {
-        let (slot, me) = (self.slot(), self.me());
+        let (slot, me) = (self.cx.slot(), self.me());
         let target = match &mut self.validator {
             Some(validator) => {
                 validator.rules.expected_proposer(slot + 1).unwrap_or(self.roster.stewards(slot + 1)[0])
             }
-            None => ValidatorId((slot.0 as usize % self.peers.max(1)) as u16),
+            None => self.cx.peers.in_turn(slot),
         };
         self.pool.aim(slot + 1, Some(target).filter(|&target| Some(target) != me).as_slice());
-        if self.renewal_due().is_some_and(|due| due <= self.now) {
-            let last = self.now >= self.chain.start_of(slot) + self.chain.scaled(RENEW_MS[1]);
+        if self.renewal_due().is_some_and(|due| due <= self.cx.now) {
+            let last = self.cx.now >= self.cx.chain.start_of(slot) + self.cx.chain.scaled(RENEW_MS[1]);
             self.forwarding.renewed = (slot, 1 + usize::from(last));
             let justified = self.blocks.ancestry(self.blocks.head()).map(|(_, block)| block);
             let hopeful = self.blocks.tree.values().filter(|block| !last && block.header.slot == slot);
             let blocks = justified.chain(hopeful).filter_map(|block| block.executed());
             self.pool.renew(&blocks.map(|executed| Arc::clone(&executed.transfers)).collect::<Vec<_>>());
-            self.pool.forget_peers_before(self.now - FORWARDED_SLOTS * self.chain.slot_ms());
+            self.pool.forget_peers_before(self.cx.now - FORWARDED_SLOTS * self.cx.chain.slot_ms());
         }
     }
 
     fn renewals(&self) -> usize {
-        if self.forwarding.renewed.0 == self.slot() { self.forwarding.renewed.1 } else { 0 }
+        if self.forwarding.renewed.0 == self.cx.slot() { self.forwarding.renewed.1 } else { 0 }
     }
 
     /// Nothing is renewed while the slot's block is on its way: most of it would be in that block.
     pub(crate) fn renewal_due(&self) -> Option<Time> {
-        let slot = self.slot();
+        let slot = self.cx.slot();
         let coming = |block: &Block| {
             block.header.slot == slot && matches!(block.stage, Stage::Waiting | Stage::Executing)
         };
         let turn =
             if self.blocks.tree.values().any(coming) { self.renewals().max(1) } else { self.renewals() };
-        RENEW_MS.get(turn).map(|&ms| self.chain.start_of(slot) + self.chain.scaled(ms))
+        RENEW_MS.get(turn).map(|&ms| self.cx.chain.start_of(slot) + self.cx.chain.scaled(ms))
     }
 
     /// When there are next transfers to send or to check.
@@ -87,27 +87,27 @@ impl Replica {
 
     pub(crate) fn forward(&mut self) {
         // Neither lies more than a slot ahead, unless the clock has jumped back.
-        let rested = |until: Time| !(self.now + 1..self.now + self.chain.slot_ms()).contains(&until);
+        let rested = |until: Time| !(self.cx.now + 1..self.cx.now + self.cx.chain.slot_ms()).contains(&until);
         let (sends, checks) = (rested(self.forwarding.next_round), rested(self.forwarding.next_check));
         if checks || self.forwarding.unchecked.len() >= ENOUGH_TO_CHECK {
             self.check_transfers();
         }
-        let round = if sends { self.pool.forward(self.now) } else { Vec::new() };
+        let round = if sends { self.pool.forward(self.cx.now) } else { Vec::new() };
         if !round.is_empty() {
             self.forwarding.next_round =
-                if round.len() < ENOUGH_TO_SEND { self.rest(SENDING_REST) } else { self.now };
+                if round.len() < ENOUGH_TO_SEND { self.rest(SENDING_REST) } else { self.cx.now };
         }
         for Forward { to, batch, transfers } in round {
             if !self.halted {
-                self.send(Recipients::One(to), Message::Transfers { batch, transfers });
+                self.cx.send(Recipients::One(to), Message::Transfers { batch, transfers });
             }
         }
     }
 
     /// The time after a fraction of what is left until the next slot's hurry.
     fn rest(&self, fraction: u64) -> Time {
-        let hurry = self.chain.start_of(self.slot() + 1) - self.chain.scaled(HURRY_MS);
-        self.now + hurry.since(self.now) / fraction
+        let hurry = self.cx.chain.start_of(self.cx.slot() + 1) - self.cx.chain.scaled(HURRY_MS);
+        self.cx.now + hurry.since(self.cx.now) / fraction
     }
 
     /// Queues a peer's transfers. Without room it gives no acknowledgment, and the peer sends them again.
@@ -118,7 +118,7 @@ impl Replica {
         }
         for signed in transfers {
             let id = signed.transfer.id();
-            let held = self.pool.offer_again(&id, Origin::Peer(from), self.now).is_some();
+            let held = self.pool.offer_again(&id, Origin::Peer(from), self.cx.now).is_some();
             let justified =
                 self.blocks.ancestry(self.blocks.head()).filter_map(|(_, block)| block.executed());
             let included = justified.take(2).any(|block| block.transfers.position(&id).is_some());
@@ -129,7 +129,7 @@ impl Replica {
                 self.forwarding.unchecked.push(from, signed.transfer.nonce - sender.nonce, *signed);
             }
         }
-        self.send(Recipients::One(from), Message::Received { batch });
+        self.cx.send(Recipients::One(from), Message::Received { batch });
     }
 
     /// Checks one batch at a time. Batches grow by themselves under load.
@@ -139,7 +139,7 @@ impl Replica {
         }
         let (senders, transfers) = self.forwarding.unchecked.take(CHECKED_AT_ONCE);
         (self.forwarding.checking, self.forwarding.next_check) = (true, self.rest(CHECKING_REST));
-        self.work(Task::CheckTransfers { senders, transfers });
+        self.cx.work(Task::CheckTransfers { senders, transfers });
     }
 
     pub(crate) fn on_checked_transfers(
@@ -149,7 +149,7 @@ impl Replica {
         for (sender, transfer) in checked {
             match transfer {
                 // A refusal needs no answer: the origin reaches the same one from its own state.
-                Some(transfer) => _ = self.pool.admit(transfer, Origin::Peer(sender), self.now),
+                Some(transfer) => _ = self.pool.admit(transfer, Origin::Peer(sender), self.cx.now),
                 None => self.distrust(sender)?,
             }
         }

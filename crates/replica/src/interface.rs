@@ -9,7 +9,11 @@ use tessel_protocol::{SignedTransfer, Slot, Time, TransferId, ValidatorId, Verif
 use tessel_signer::{Signer, SignerError};
 use tessel_store::{Batch, Store, StoreError};
 
-use crate::{Best, Done, Event, Job, Limits, Message, SharedProof};
+use crate::event::Event;
+use crate::limits::Limits;
+use crate::message::{Best, Message};
+use crate::proof::SharedProof;
+use crate::work::{Done, Job};
 
 pub struct Setup {
     pub chain: Arc<Chain>,
@@ -114,6 +118,8 @@ pub enum Fault {
     #[error(transparent)]
     Signer(#[from] SignerError),
 }
+
+pub(crate) type Step = Result<(), Fault>;
 
 pub struct FinalBlock {
     pub proof: SharedProof,

@@ -19,7 +19,7 @@ use rand::RngExt;
 use tessel_protocol::{Marks, Slot, Time, ValidatorId};
 use tessel_signer::LEAD_SLOTS;
 
-use crate::replica::Step;
+use crate::interface::Step;
 use crate::roll_call::{RollCall, Tally, clock_tolerance, disagrees};
 use crate::{Event, Message, Phase, Recipients, Replica, Request, Standing, Wait};
 
@@ -95,8 +95,8 @@ impl Joining {
 impl Replica {
     /// Notices a jump of the clock. A long pause looks the same, and needs the same care.
     pub(crate) fn set_clock(&mut self, now: Time) {
-        let jumped = now.0.abs_diff(self.now.0) > clock_tolerance(&self.chain);
-        self.now = now;
+        let jumped = now.0.abs_diff(self.cx.now.0) > clock_tolerance(&self.cx.chain);
+        self.cx.now = now;
         if jumped {
             (self.joining.clock, self.joining.caught_up, self.stale) = (Clock::Unchecked, false, true);
             self.call_roll();
@@ -104,8 +104,8 @@ impl Replica {
     }
 
     pub(crate) fn call_roll(&mut self) {
-        let nonce = self.rng.random();
-        self.joining.roll_call = self.me().map(|me| RollCall::new(&self.chain, me, nonce, self.now));
+        let nonce = self.cx.rng.random();
+        self.joining.roll_call = self.me().map(|me| RollCall::new(&self.cx.chain, me, nonce, self.cx.now));
     }
 
     /// Goes back to step 1, if signing has resumed from a record that is now lost.
@@ -118,9 +118,9 @@ impl Replica {
 
     /// Once a slot: compares notes with one peer. This is also how forks and evidence are found.
     pub(crate) fn poll_a_peer(&mut self) {
-        self.joining.poll = self.rng.random();
-        for peer in self.some_peers(1) {
-            self.ask(peer, Request::Standing { nonce: self.joining.poll, asked: self.now });
+        self.joining.poll = self.cx.rng.random();
+        for peer in self.cx.some_peers(1) {
+            self.cx.ask(peer, Request::Standing { nonce: self.joining.poll, asked: self.cx.now });
         }
     }
 
@@ -129,14 +129,14 @@ impl Replica {
         let standing = Standing {
             nonce,
             asked,
-            clock: self.now,
+            clock: self.cx.now,
             best: Arc::clone(self.witness.best()),
             askers_vote: self.last_vote_of(to).map(Box::new),
             charges: self.evidence.charges.len() as u16,
             culprits: self.evidence.charges.iter().map(|charge| charge.culprits.len() as u16).sum(),
             halted: self.halted,
         };
-        self.send(Recipients::One(to), Message::Standing(standing));
+        self.cx.send(Recipients::One(to), Message::Standing(standing));
     }
 
     pub(crate) fn on_standing(&mut self, from: ValidatorId, standing: &Standing) -> Step {
@@ -150,13 +150,16 @@ impl Replica {
         if self.validator.is_none() {
             (self.joining.gate, self.joining.clock, self.stale) = (Gate::Open, Clock::Agreed, true);
         } else if let Some(roll_call) = &mut self.joining.roll_call {
-            roll_call.hear(&self.chain, self.now, from, standing);
-            self.stale |= roll_call.tally(&self.chain, self.now).is_some();
+            roll_call.hear(&self.cx.chain, self.cx.now, from, standing);
+            self.stale |= roll_call.tally(&self.cx.chain, self.cx.now).is_some();
         } else if standing.nonce == self.joining.poll {
-            self.joining.poll = self.rng.random();
+            self.joining.poll = self.cx.rng.random();
             let doubt = &mut self.joining.doubt;
-            *doubt =
-                if disagrees(&self.chain, self.now, standing) { *doubt + 1 } else { doubt.saturating_sub(1) };
+            *doubt = if disagrees(&self.cx.chain, self.cx.now, standing) {
+                *doubt + 1
+            } else {
+                doubt.saturating_sub(1)
+            };
             if *doubt >= DOUBT {
                 *doubt = 0;
                 self.call_roll();
@@ -167,13 +170,13 @@ impl Replica {
 
     pub(crate) fn join(&mut self) -> Step {
         if let Some(roll_call) = &mut self.joining.roll_call {
-            let (nonce, tally) = (roll_call.nonce, roll_call.tally(&self.chain, self.now));
+            let (nonce, tally) = (roll_call.nonce, roll_call.tally(&self.cx.chain, self.cx.now));
             if tally.as_ref().is_none_or(|tally| tally.clock_off)
-                && let Some(absent) = roll_call.due(&self.chain, self.now)
+                && let Some(absent) = roll_call.due(&self.cx.chain, self.cx.now)
             {
-                self.send(
+                self.cx.send(
                     Recipients::Some(absent),
-                    Message::Ask(Request::Standing { nonce, asked: self.now }),
+                    Message::Ask(Request::Standing { nonce, asked: self.cx.now }),
                 );
             }
             tally.into_iter().for_each(|tally| self.on_roll_called(tally));
@@ -198,10 +201,10 @@ impl Replica {
             // Step 2 counts on no certificate being later, even if the clocks have all been set back.
             let justified = self.best_slots().0;
             let start_slot = start_slot.max(justified - 1);
-            let ended = start_slot.max(self.slot());
+            let ended = start_slot.max(self.cx.slot());
             let chain_is_live = justified > Slot(0) && justified + 2 >= ended;
             self.joining.gate = Gate::Rejoining(Survey { start_slot, ended, chain_is_live });
-            self.emit(Event::Surveyed { start_slot });
+            self.cx.emit(Event::Surveyed { start_slot });
         }
     }
 
@@ -211,10 +214,10 @@ impl Replica {
         let last_signed = start_slot + 1 + LEAD_SLOTS;
         let from_record = head.slot < last_signed;
         if head.slot < finalized {
-            self.joining.lagged = self.slot();
+            self.joining.lagged = self.cx.slot();
         }
         // An old record may have lost a vote that binds it to the highest justified block.
-        let given_up = self.slot() > ended.max(justified).max(self.joining.lagged) + FETCH_SLOTS;
+        let given_up = self.cx.slot() > ended.max(justified).max(self.joining.lagged) + FETCH_SLOTS;
         let needed = self.is_needed(survey) && head.slot >= finalized && (head.slot >= justified || given_up);
         let Some(validator) = &mut self.validator else { return Ok(()) };
         let allowed = !from_record || (needed && validator.signer.marks().is_some());
@@ -228,14 +231,15 @@ impl Replica {
             }
             let marks = validator.signer.marks().unwrap_or_default();
             self.joining.gate = Gate::Open;
-            self.emit(Event::Resumed { marks, from_record, head });
+            self.cx.emit(Event::Resumed { marks, from_record, head });
         }
         Ok(())
     }
 
     fn is_needed(&self, Survey { ended, chain_is_live, .. }: Survey) -> bool {
         let second_miss = (self.best_slots().0 + 2).clamp(ended + 1, ended + 2 + LEAD_SLOTS);
-        !chain_is_live || self.now >= self.chain.start_of(second_miss) + self.chain.scaled(LAST_CHANCE_MS)
+        !chain_is_live
+            || self.cx.now >= self.cx.chain.start_of(second_miss) + self.cx.chain.scaled(LAST_CHANCE_MS)
     }
 
     fn lags(&self) -> bool {

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use tessel_protocol::{Proposal, Reached, ValidatorId, Verified};
 use tessel_signer::LEAD_SLOTS;
 
-use crate::replica::Step;
+use crate::interface::Step;
 use crate::{Event, Message, Replica};
 
 /// The latest sum of reports that this validator has made or been sent.
@@ -18,7 +18,7 @@ pub struct Pace(Option<Verified<Reached>>);
 impl Replica {
     pub(crate) fn on_reached(&mut self, from: ValidatorId, reached: &Reached) -> Step {
         if self.validator.as_ref().is_some_and(|validator| validator.signer.reached() < reached.slot) {
-            let Some(reached) = reached.clone().verify(&self.chain) else { return self.distrust(from) };
+            let Some(reached) = reached.clone().verify(&self.cx.chain) else { return self.distrust(from) };
             self.see_reached(reached);
         }
         Ok(())
@@ -31,7 +31,7 @@ impl Replica {
         if validator.pace.0.as_ref().is_none_or(|latest| latest.slot < reached.slot) {
             validator.pace = Pace(Some(reached));
         }
-        self.emit(event);
+        self.cx.emit(event);
         self.stale = true;
     }
 

@@ -14,6 +14,7 @@ use tessel_consensus::timetable::CURRENT_SLOTS;
 use tessel_network::shards::{self, Shard};
 use tessel_protocol::{Chain, PartRef, Slot, Time, ValidatorId};
 
+use crate::context::Context;
 use crate::{Message, Output, Recipients, Replica, Request};
 
 /// A part is mended when none of its shards has come for this long.
@@ -105,21 +106,14 @@ impl Mending {
     }
 
     /// Sends a peer those of the shards that were meant for it, within its allowance.
-    pub fn answer(
-        &mut self,
-        to: ValidatorId,
-        slot: Slot,
-        part: PartRef,
-        asked: &[u16],
-        out: &mut Vec<Output>,
-    ) {
+    pub fn answer(&mut self, cx: &mut Context, to: ValidatorId, slot: Slot, part: PartRef, asked: &[u16]) {
         let sent = asked.iter().take(MAX_ASKED).filter_map(|&index| self.sent.get(&(slot, part, index)));
         let allowance = SHARES_ANSWERED * shards::share_of_block(&self.chain);
         for Sent { message, .. } in sent.filter(|sent| sent.relay.is_none_or(|relay| relay == to)) {
             let answered = self.answered.entry((slot, to)).or_default();
             if *answered < allowance {
                 *answered += 1;
-                out.push(Output::Send { to: Recipients::One(to), message: Arc::clone(message) });
+                cx.send(Recipients::One(to), Arc::clone(message));
             }
         }
     }
@@ -129,19 +123,19 @@ impl Replica {
     /// Sends a shard to its relay, or else to everyone, and keeps it in case it is lost.
     pub(crate) fn send_shard(&mut self, relay: Option<ValidatorId>, message: Arc<Message>) {
         self.mending.keep(relay, &message);
-        self.out.push(Output::Send { to: relay.map_or(Recipients::Everyone, Recipients::One), message });
+        self.cx.output(Output::Send { to: relay.map_or(Recipients::Everyone, Recipients::One), message });
     }
 
     /// Asks for more shards of each part whose shards have stopped coming.
     pub(crate) fn mend(&mut self) {
-        let (now, anchored) = (self.now, self.blocks.anchor.checkpoint.slot);
+        let (now, anchored) = (self.cx.now, self.blocks.anchor.checkpoint.slot);
         let due: Vec<_> = self.mending.awaited.extract_if(.., |_, awaited| awaited.due <= now).collect();
         for ((slot, part), mut awaited) in due {
             // Otherwise each hostile steward could have everyone ask for a block that it never sent.
             if self.best_proposal(slot).is_none_or(|best| best.header.proposer == awaited.proposer) {
                 self.ask_for_shards(slot, awaited.proposer, part);
             }
-            (awaited.due, awaited.tries) = (now + self.chain.scaled(TRY_MS), awaited.tries + 1);
+            (awaited.due, awaited.tries) = (now + self.cx.chain.scaled(TRY_MS), awaited.tries + 1);
             if awaited.tries < TRIES && slot > anchored {
                 self.mending.awaited.insert((slot, part), awaited);
             }
@@ -157,7 +151,7 @@ impl Replica {
         let short = shards::needed(&part).saturating_sub(held);
         let count = if held == 0 { 0 } else { (short + short / 2 + 4).min(MAX_ASKED) };
         // Most of the missing shards may be those of relays that are down.
-        others.shuffle(&mut self.rng);
+        others.shuffle(&mut self.cx.rng);
         others.sort_by_key(|(relay, _)| Reverse(self.mending.heard[relay.index()]));
         let own = own.into_iter().take(MAX_ASKED).map(|(_, index)| (proposer, index));
         let mut requests = BTreeMap::<_, Vec<_>>::new();
@@ -166,7 +160,7 @@ impl Replica {
         }
         requests
             .into_iter()
-            .for_each(|(peer, indices)| self.ask(peer, Request::Shards { slot, part, indices }));
+            .for_each(|(peer, indices)| self.cx.ask(peer, Request::Shards { slot, part, indices }));
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tessel_consensus::Signal;
+use tessel_consensus::{Signal, Size};
 use tessel_ledger::Chunk;
 use tessel_network::Priority;
 use tessel_network::shards::Shard;
@@ -179,3 +179,8 @@ impl Message {
 
 /// A part up to this size travels with its header, which saves the hop through the relays.
 pub(crate) const INLINE_BYTES: usize = 512;
+
+/// Whether a block's body travels with its header.
+pub fn size_of(header: &Header) -> Size {
+    if header.body_bytes() <= INLINE_BYTES as u64 { Size::Small } else { Size::Full }
+}

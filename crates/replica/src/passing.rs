@@ -11,17 +11,12 @@ use tessel_network::shards::Part;
 use tessel_protocol::{Body, Certificate, Checkpoint, Header, ValidatorId};
 
 use crate::blocks::{Block, Place};
-use crate::message::INLINE_BYTES;
-use crate::replica::Step;
+use crate::interface::Step;
+use crate::message::{INLINE_BYTES, size_of};
 use crate::{Message, Recipients, Replica};
 
 /// Only the last pair of slots can be hidden for long, since nodes that are behind ask around.
 const PASSED: usize = 2;
-
-/// Whether a block's body travels with its header.
-pub fn size_of(header: &Header) -> Size {
-    if header.body_bytes() <= INLINE_BYTES as u64 { Size::Small } else { Size::Full }
-}
 
 impl Replica {
     /// Sends a justified block and its parent, unless they are final. A full block goes without its body.
@@ -31,7 +26,7 @@ impl Replica {
         let pack = |(_, block): (_, &Block)| (Header::clone(&block.header), small_body(block));
         let blocks: Vec<_> = unfinalized.take(PASSED).map(pack).collect();
         if let Some(certificate) = blocks.first().and_then(|(header, _)| self.witness.get(&header.link())) {
-            self.send(to, Message::Passed { certificate: Certificate::clone(certificate).into(), blocks });
+            self.cx.send(to, Message::Passed { certificate: Certificate::clone(certificate).into(), blocks });
         }
     }
 
@@ -56,7 +51,7 @@ impl Replica {
             }
             let is_news = !self.blocks.tree.contains_key(&checkpoint);
             if is_news {
-                if !header.is_well_formed(&self.chain) || !self.take_parent_certificate(from, header)? {
+                if !header.is_well_formed(&self.cx.chain) || !self.take_parent_certificate(from, header)? {
                     break;
                 }
                 self.blocks.insert(checkpoint, Arc::new(header.clone()));

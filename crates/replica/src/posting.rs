@@ -7,7 +7,8 @@ use tessel_network::shards;
 use tessel_network::transport::Purpose;
 use tessel_protocol::{Chain, ValidatorId};
 
-use crate::{Input, Message, Recipients, Request};
+use crate::interface::{Input, Recipients};
+use crate::message::{Message, Request};
 
 impl Input {
     /// The peer that this came from, if it is a message.

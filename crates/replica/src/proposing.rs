@@ -10,11 +10,11 @@ use tessel_network::shards::Shard;
 use tessel_protocol::{Certificate, Checkpoint, Header, MAX_BODY_BYTES, Proposal, Slot, Time, ValidatorId};
 
 use crate::blocks::Place;
-use crate::job::Task;
+use crate::interface::Step;
 use crate::message::INLINE_BYTES;
-use crate::replica::Step;
-use crate::validity::{Execution, Finished, Inputs};
 use crate::voting::unless_refused;
+use crate::work::Task;
+use crate::work::{Execution, Finished, Inputs};
 use crate::{Event, Message, Recipients, Replica};
 
 /// How long before its slot each early part is cut. Each is checked while the next is on its way.
@@ -52,7 +52,7 @@ impl Replica {
 
     fn begin(&mut self, slot: Slot, parent: Checkpoint, size: Size) {
         if !self.building.as_ref().is_some_and(|building| building.is(slot, parent, size)) {
-            self.building = self.blocks.start_child(&self.chain, parent, slot).map(|execution| Building {
+            self.building = self.blocks.start_child(&self.cx.chain, parent, slot).map(|execution| Building {
                 slot,
                 parent,
                 execution: Some(execution),
@@ -66,20 +66,20 @@ impl Replica {
 
     /// Cuts the next part, if it is time.
     pub(crate) fn build(&mut self) {
-        let (now, head, Some(proposer)) = (self.slot(), self.blocks.head(), self.me()) else { return };
+        let (now, head, Some(proposer)) = (self.cx.slot(), self.blocks.head(), self.me()) else { return };
         self.building.take_if(|building| building.slot < now && !building.due);
         let expected =
             self.validator.as_mut().and_then(|validator| validator.rules.expected_proposer(now + 1));
         if head.slot == now && expected == Some(proposer) && self.may_sign() {
             self.begin(now + 1, head, Size::Full);
         }
-        let early = self.next_cut().is_some_and(|cut| cut <= self.now);
+        let early = self.next_cut().is_some_and(|cut| cut <= self.cx.now);
         let Some(building) = self.building.as_mut().filter(|building| building.due || early) else { return };
         let Some(execution) = building.execution.take() else { return };
-        building.last_cut = self.now;
+        building.last_cut = self.cx.now;
         let worthwhile = expected == Some(proposer)
-            && self.pool.len() >= execution.transfers() + self.settings.limits.early_transfers;
-        let check_ms = self.chain.scaled(if building.due { LAST_CHECK_MS } else { EARLY_CHECK_MS });
+            && self.pool.len() >= execution.transfers() + self.cx.limits.early_transfers;
+        let check_ms = self.cx.chain.scaled(if building.due { LAST_CHECK_MS } else { EARLY_CHECK_MS });
         let most = match building.size {
             Size::Small => INLINE_BYTES,
             Size::Full => self.speed.bytes_in(check_ms).min(MAX_BODY_BYTES),
@@ -90,17 +90,17 @@ impl Replica {
         let (cut, last) = (execution.cut(&self.pool, most), building.due);
         building.complete = last;
         if last && cut.bytes() <= INLINE_BYTES {
-            self.work(Task::Build(cut));
+            self.cx.work(Task::Build(cut));
         } else if cut.bytes() == 0 {
             building.execution = Some(cut.keep());
         } else {
-            self.work(Task::Spread { cut, proposer, last });
+            self.cx.work(Task::Spread { cut, proposer, last });
         }
     }
 
     pub(crate) fn next_cut(&self) -> Option<Time> {
         let building = self.building.as_ref().filter(|building| building.execution.is_some())?;
-        let cuts = EARLY_CUTS_MS.map(|ms| self.chain.start_of(building.slot) - self.chain.scaled(ms));
+        let cuts = EARLY_CUTS_MS.map(|ms| self.cx.chain.start_of(building.slot) - self.cx.chain.scaled(ms));
         cuts.into_iter().find(|&cut| cut > building.last_cut)
     }
 
@@ -111,12 +111,12 @@ impl Replica {
         let Some(building) = self.building.as_mut().filter(lent) else { return };
         if building.complete {
             // Shards take two hops and the header one, so they do not wait for it to be made.
-            self.work(Task::Build(execution.into()));
+            self.cx.work(Task::Build(execution.into()));
             return self.hand_out(shards);
         }
         building.execution = Some(execution);
         self.hand_out(shards);
-        self.send(Recipients::Everyone, Message::Preview { slot, parent, parts });
+        self.cx.send(Recipients::Everyone, Message::Preview { slot, parent, parts });
     }
 
     fn hand_out(&mut self, shards: Vec<(ValidatorId, Shard)>) {
@@ -145,8 +145,8 @@ impl Replica {
             return Ok(());
         };
         let Header { proposer, parent, transfers, .. } = header;
-        self.emit(Event::Proposed { checkpoint, parent });
-        self.emit(Event::Seen { checkpoint, proposer, transfers });
+        self.cx.emit(Event::Proposed { checkpoint, parent });
+        self.cx.emit(Event::Seen { checkpoint, proposer, transfers });
 
         let block = self.blocks.insert(checkpoint, Arc::new(header.clone()));
         (block.proposed, block.place) = (true, Place::Linked);

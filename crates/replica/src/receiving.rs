@@ -11,10 +11,10 @@ use tessel_protocol::{Checkpoint, Header, MAX_BODY_BYTES, MAX_PARTS, Offence, Pa
 use tessel_protocol::{Slot, Time, ValidatorId};
 
 use crate::blocks::{Block, Place, Stage};
-use crate::job::Task;
+use crate::interface::Step;
 use crate::message::INLINE_BYTES;
-use crate::replica::Step;
-use crate::validity::Inputs;
+use crate::work::Inputs;
+use crate::work::Task;
 use crate::{Event, Fault, Message, Recipients, Replica, Request};
 
 /// A block is repaired when none of its shards has come for this long.
@@ -60,11 +60,11 @@ impl Arrivals {
 impl Replica {
     /// Whether to take in, or relay, anything of a steward's block.
     pub(crate) fn welcomes(&mut self, slot: Slot, proposer: ValidatorId) -> bool {
-        let now = self.now;
+        let now = self.cx.now;
         !self.halted
             && slot >= self.best_slots().0
             && self.validator.as_mut().is_some_and(|validator| validator.rules.welcomes(now, slot, proposer))
-            && (now >= timetable::at(&self.chain, slot, STAND_INS_FROM)
+            && (now >= timetable::at(&self.cx.chain, slot, STAND_INS_FROM)
                 || self.roster.stewards(slot)[0] == proposer)
     }
 
@@ -147,14 +147,14 @@ impl Replica {
         small.into_iter().for_each(|bytes| self.on_part(slot, &Part::new(bytes)));
         let large_bytes = large.iter().map(Bytes::len).sum();
         if (1..=MAX_BODY_BYTES).contains(&large_bytes) && self.arrivals.invited.remove(&(slot, from)) {
-            self.work(Task::Commit { slot, parts: large });
+            self.cx.work(Task::Commit { slot, parts: large });
         }
         Ok(())
     }
 
     /// Checks a steward's first proposal for a slot, and starts gathering its body.
     fn admit_proposal(&mut self, from: ValidatorId, proposal: &Proposal) -> Result<bool, Fault> {
-        if proposal.clone().verify(&self.chain).is_none() {
+        if proposal.clone().verify(&self.cx.chain).is_none() {
             return self.distrust(from).map(|()| false);
         }
         let header = &proposal.header;
@@ -166,7 +166,7 @@ impl Replica {
         if checkpoint.slot <= self.blocks.anchor.checkpoint.slot || !self.is_viable(header) {
             return Ok(false);
         }
-        self.emit(Event::Seen { checkpoint, proposer: header.proposer, transfers: header.transfers });
+        self.cx.emit(Event::Seen { checkpoint, proposer: header.proposer, transfers: header.transfers });
         self.blocks.insert(checkpoint, Arc::new(header.clone())).proposed = true;
         self.arrivals.invited.insert((header.slot, header.proposer));
         header.parts.iter().for_each(|name| _ = self.reuse(header.slot, name));
@@ -174,11 +174,11 @@ impl Replica {
         self.stale = true;
         if self.blocks.backlog_bytes() < BACKLOG_BYTES {
             // The header took one hop and the shards take two, so its delay says when they are due.
-            let hop = self.now.since(self.chain.start_of(header.slot)).min(self.chain.slot_ms() / 2);
+            let hop = self.cx.now.since(self.cx.chain.start_of(header.slot)).min(self.cx.chain.slot_ms() / 2);
             let due = if self.missed_the_start(checkpoint) {
-                self.now
+                self.cx.now
             } else {
-                self.now + hop + self.chain.scaled(SILENCE_MS)
+                self.cx.now + hop + self.cx.chain.scaled(SILENCE_MS)
             };
             self.arrivals.repairs.insert(header.slot, due);
             header.parts.iter().for_each(|&part| self.want(header.slot, header.proposer, part, hop));
@@ -215,7 +215,7 @@ impl Replica {
     pub(crate) fn remember(&mut self, proposal: Proposal) {
         let Header { slot, proposer, parent, .. } = proposal.header;
         if let Some(validator) = &mut self.validator {
-            validator.rules.proposed(self.now, proposer, slot, parent.slot);
+            validator.rules.proposed(self.cx.now, proposer, slot, parent.slot);
         }
         self.arrivals.proposals.insert((slot, proposer), proposal);
     }
@@ -233,9 +233,9 @@ impl Replica {
         let is_here = self.reuse(slot, &part);
         let Some(assembler) = self.arrivals.assembler.as_mut().filter(|_| !is_here) else { return };
         match assembler.want(slot, part) {
-            Some(gathered) => self.work(Task::Rebuild { slot, gathered }),
+            Some(gathered) => self.cx.work(Task::Rebuild { slot, gathered }),
             None if assembler.held(slot, &part) < shards::needed(&part) => {
-                self.mending.expect(slot, proposer, part, self.now + hop_ms);
+                self.mending.expect(slot, proposer, part, self.cx.now + hop_ms);
             }
             None => {}
         }
@@ -253,16 +253,16 @@ impl Replica {
         if received.relay {
             self.send_shard(None, Arc::clone(message));
         }
-        let last_due = self.mending.hear(from, shard, self.now);
+        let last_due = self.mending.hear(from, shard, self.cx.now);
         if let Some(gathered) = received.gathered {
             self.mending.forget(shard.slot, shard.part);
-            self.work(Task::Rebuild { slot: shard.slot, gathered });
+            self.cx.work(Task::Rebuild { slot: shard.slot, gathered });
         }
         // Shards that keep coming put the repair off, but a hostile relay's trickle only so far.
-        let start = self.chain.start_of(shard.slot);
-        let quiet = self.now.max(start) + self.chain.scaled(SILENCE_MS);
-        let mended = last_due.map_or(start, |due| due + self.chain.scaled(SILENCE_MS));
-        let latest = mended.max(start + self.chain.slot_ms() / 3);
+        let start = self.cx.chain.start_of(shard.slot);
+        let quiet = self.cx.now.max(start) + self.cx.chain.scaled(SILENCE_MS);
+        let mended = last_due.map_or(start, |due| due + self.cx.chain.scaled(SILENCE_MS));
+        let latest = mended.max(start + self.cx.chain.slot_ms() / 3);
         let repair = self.arrivals.repairs.entry(shard.slot).or_insert(quiet);
         *repair = quiet.min(latest).max(*repair);
         Ok(())
@@ -277,12 +277,12 @@ impl Replica {
 
     pub(crate) fn is_repairing(&self, block: &Block) -> bool {
         let slot = block.header.slot;
-        block.proposed && self.arrivals.repairs.contains_key(&slot) && self.slot() <= slot
+        block.proposed && self.arrivals.repairs.contains_key(&slot) && self.cx.slot() <= slot
     }
 
     /// Asks a peer for the header, or the parts, that should have come by now.
     pub(crate) fn repair(&mut self) {
-        let due = self.arrivals.repairs.extract_if(.., |_, due| *due <= self.now);
+        let due = self.arrivals.repairs.extract_if(.., |_, due| *due <= self.cx.now);
         for slot in due.map(|(slot, _)| slot).collect::<Vec<_>>() {
             let best = self.best_proposal(slot).map(|proposal| proposal.header.checkpoint());
             let missing = best.and_then(|best| self.blocks.tree.get(&best)).map(Block::missing_parts);
@@ -291,11 +291,11 @@ impl Replica {
             }
             let parts = missing.unwrap_or_default();
             let small = parts.iter().map(|part| part.bytes).sum::<u32>() < 100_000;
-            for peer in self.some_peers(if small { 3 } else { 1 }) {
+            for peer in self.cx.some_peers(if small { 3 } else { 1 }) {
                 self.arrivals.invited.insert((slot, peer));
-                self.ask(peer, Request::Proposal { slot, parts: parts.clone() });
+                self.cx.ask(peer, Request::Proposal { slot, parts: parts.clone() });
             }
-            self.arrivals.repairs.insert(slot, self.now + self.chain.scaled(SILENCE_MS));
+            self.arrivals.repairs.insert(slot, self.cx.now + self.cx.chain.scaled(SILENCE_MS));
         }
     }
 
@@ -308,7 +308,7 @@ impl Replica {
         let body = self.blocks.tree.get(&proposal.header.checkpoint()).and_then(Block::body);
         let parts = body.into_iter().flatten().filter(|part| part.len() <= INLINE_BYTES).collect();
         self.pass_on(proposal.header.parent, Recipients::Everyone);
-        self.send(Recipients::Everyone, self.proposal_message(proposal, parts));
+        self.cx.send(Recipients::Everyone, self.proposal_message(proposal, parts));
     }
 
     /// The slot's certified proposal, or else the best-ranked one that could still be certified.
@@ -333,7 +333,7 @@ impl Replica {
             .filter_map(|part| Some(block?.part(part)?.bytes().clone()))
             .collect();
         if parts.iter().all(|part| part.len() <= INLINE_BYTES) || self.arrivals.repaired.insert((slot, to)) {
-            self.send(Recipients::One(to), self.proposal_message(proposal, parts));
+            self.cx.send(Recipients::One(to), self.proposal_message(proposal, parts));
         }
     }
 }

@@ -14,37 +14,35 @@ use crate::accusing::Watch;
 use crate::admitting::Unanswered;
 use crate::advancing::PATIENCE;
 use crate::ahead::Ahead;
-use crate::allowance::{Allowance, Answer};
 use crate::blocks::{Blocks, Place, Tip};
 use crate::catching_up::CatchUp;
+use crate::context::{Context, Effect};
 use crate::disk::Disk;
 use crate::forwarding::Forwarding;
-use crate::job::{Outcome, Task};
+use crate::interface::Step;
 use crate::joining::Joining;
 use crate::keeping_pace::Pace;
 use crate::mending::Mending;
+use crate::notice::Notice;
+use crate::peers::{Answer, Peers};
+use crate::proof::Prover;
 use crate::proposing::Building;
-use crate::proving::Prover;
 use crate::receiving::Arrivals;
 use crate::serving::Serving;
 use crate::speed::Speed;
 use crate::voting::Validator;
+use crate::work::{Outcome, Task};
 use crate::{Done, Durable, Event, Fault, Input, Job, Machine, Message, Output, Recipients, Request, Role};
 use crate::{Settings, Setup, Status, Witness};
 
-/// A peer that is caught lying is ignored for so many slots, and not for ever: it may be mended.
-const DISTRUST_SLOTS: u32 = 256;
-
-pub(crate) type Step = Result<(), Fault>;
-
 pub struct Replica {
-    pub(crate) chain: Arc<Chain>,
+    pub(crate) cx: Context,
+    /// Effects that wait for those before them, the next one last.
+    pending: Vec<Effect>,
+    out: Vec<Output>,
     pub(crate) settings: Settings,
     pub(crate) validator: Option<Validator>,
     pub(crate) roster: Roster,
-    /// How many peers there are to choose from, counting this node if it validates.
-    pub(crate) peers: usize,
-    distrusted: BTreeMap<ValidatorId, Slot>,
 
     pub(crate) store: Store,
     pub(crate) disk: Disk,
@@ -67,19 +65,15 @@ pub struct Replica {
     pub(crate) arrivals: Arrivals,
     pub(crate) mending: Mending,
     pub(crate) ahead: Ahead,
-    pub(crate) allowance: Allowance,
     pub(crate) catch_up: CatchUp,
     pub(crate) serving: Serving,
     pub(crate) forwarding: Forwarding,
 
-    pub(crate) now: Time,
     /// The slot for which the once-a-slot chores were last done.
     entered: Option<Slot>,
     /// When the rules must be looked at again, and whether something has happened that calls for it sooner.
     review_at: Time,
     pub(crate) stale: bool,
-    pub(crate) rng: SmallRng,
-    pub(crate) out: Vec<Output>,
 }
 
 impl Replica {
@@ -95,11 +89,12 @@ impl Replica {
                 (Some(Validator { signer, rules, pace: Pace::default() }), Some(assembler), chain.size())
             }
         };
+        let me = validator.as_ref().map(|validator| validator.signer.id());
         let mut replica = Self {
+            cx: Context::new(Arc::clone(&chain), settings.limits, Peers::new(peers, me), seed, now),
+            pending: Vec::new(),
             validator,
             roster: Roster::new(&chain),
-            peers,
-            distrusted: BTreeMap::new(),
             disk: Disk::default(),
             pool: Pool::new(&chain, settings.pool, state.clone(), root.checkpoint.slot),
             unanswered: Unanswered::default(),
@@ -117,17 +112,13 @@ impl Replica {
             building: None,
             speed: Speed::default(),
             ahead: Ahead::default(),
-            allowance: Allowance::default(),
             catch_up: CatchUp::default(),
             serving: Serving::default(),
             forwarding: Forwarding::default(),
-            now,
             entered: None,
             review_at: now,
             stale: true,
-            rng: SmallRng::seed_from_u64(seed),
             out: Vec::new(),
-            chain,
             settings,
             store,
         };
@@ -139,25 +130,25 @@ impl Replica {
     fn resume(&mut self) -> Step {
         let marks = self.validator.as_ref().and_then(|validator| validator.signer.marks());
         let (finalized, anchored) = (self.reported.checkpoint, self.blocks.anchor.checkpoint);
-        self.emit(Event::Started { marks, finalized, anchored, halted: self.halted });
+        self.cx.emit(Event::Started { marks, finalized, anchored, halted: self.halted });
         if !self.evidence.charges.is_empty() {
-            self.out.push(Output::Evidence(Arc::clone(&self.evidence)));
+            self.cx.output(Output::Evidence(Arc::clone(&self.evidence)));
         }
         for certificate in self.witness.recent().cloned().collect::<Vec<_>>() {
-            self.emit(Event::Accepted { vote: certificate.vote, signers: certificate.signers.clone() });
+            self.cx.emit(Event::Accepted { vote: certificate.vote, signers: certificate.signers.clone() });
             if let Some(validator) = &mut self.validator {
                 validator.signer.see_certificate(&certificate);
-                validator.rules.certified(self.now, certificate.vote, &mut Vec::new());
+                validator.rules.certified(self.cx.now, certificate.vote, &mut Vec::new());
             }
         }
         let certificates = self.witness.recent().map(|certificate| certificate.vote).collect();
-        self.emit(Event::Synced(Durable { certificates, ..Durable::default() }));
+        self.cx.emit(Event::Synced(Durable { certificates, ..Durable::default() }));
         for header in self.store.stored_after(self.reported.checkpoint.slot)? {
             let (checkpoint, is_final) =
                 (header.checkpoint(), self.store.final_header(header.height)?.as_ref() == Some(&header));
             // A long stall leaves a failed proposal for every slot, and they would not all fit in memory.
             let matters =
-                is_final || self.witness.knows(&header.link())? || header.slot + PATIENCE >= self.slot();
+                is_final || self.witness.knows(&header.link())? || header.slot + PATIENCE >= self.cx.slot();
             let Some(body) = (if matters { self.store.body(&checkpoint)? } else { None }) else { continue };
             let block = self.blocks.insert(checkpoint, Arc::new(header));
             block.place = if is_final { Place::Final } else { Place::Loose };
@@ -170,7 +161,9 @@ impl Replica {
     fn take(&mut self, input: Input) -> Step {
         match input {
             Input::Tick => {}
-            Input::Message { from, message } if self.trusts(from) => self.on_message(from, &message)?,
+            Input::Message { from, message } if self.cx.peers.trusts(from) => {
+                self.on_message(from, &message)?
+            }
             Input::Message { .. } => {}
             Input::Submit { ticket, transfers } => self.on_submit(ticket, transfers),
             Input::Done(done) => self.on_done(done)?,
@@ -206,12 +199,12 @@ impl Replica {
             Message::Shard(shard) => self.on_shard(from, shard, message)?,
             Message::Transfers { batch, transfers } => self.on_transfers(from, *batch, transfers),
             Message::Received { batch } => self.pool.acknowledge(from, *batch),
-            Message::Ask(Request::Standing { .. }) if !self.allowance.spend(from, Answer::Standing) => {}
-            Message::Ask(Request::Proposal { .. }) if !self.allowance.spend(from, Answer::Proposal) => {}
+            Message::Ask(Request::Standing { .. }) if !self.cx.peers.may_answer(from, Answer::Standing) => {}
+            Message::Ask(Request::Proposal { .. }) if !self.cx.peers.may_answer(from, Answer::Proposal) => {}
             Message::Ask(Request::Standing { nonce, asked }) => self.tell_standing(from, *nonce, *asked),
             Message::Ask(Request::Proposal { slot, parts }) => self.tell_proposal(from, *slot, parts),
             Message::Ask(Request::Shards { slot, part, indices }) => {
-                self.mending.answer(from, *slot, *part, indices, &mut self.out)
+                self.mending.answer(&mut self.cx, from, *slot, *part, indices)
             }
             Message::Ask(request) => self.serve_later(from, request),
             Message::Standing(standing) => self.on_standing(from, standing)?,
@@ -223,7 +216,7 @@ impl Replica {
     }
 
     fn on_done(&mut self, Done { outcome, issued, checked_bytes }: Done) -> Step {
-        self.speed.observe(checked_bytes, self.now.since(issued));
+        self.speed.observe(checked_bytes, self.cx.now.since(issued));
         self.stale |= !matches!(*outcome, Outcome::Transfers(_) | Outcome::Served { .. });
         match *outcome {
             Outcome::Built(built) => self.on_built(built)?,
@@ -250,14 +243,13 @@ impl Replica {
             self.join()?;
             self.poll_rules()?;
         }
-        let slot = self.slot();
+        let slot = self.cx.slot();
         if self.entered.replace(slot) != Some(slot) {
-            self.distrusted.retain(|_, since| since.0.abs_diff(slot.0) < DISTRUST_SLOTS);
+            self.cx.peers.enter(slot);
             self.watch.forget_before(self.blocks.anchor.checkpoint.slot);
             self.arrivals.enter(slot);
             self.mending.enter(slot);
             self.ahead.forget_before(slot - 1);
-            self.allowance = Allowance::default();
             self.drop_stale_blocks();
             self.poll_a_peer();
         }
@@ -265,12 +257,12 @@ impl Replica {
         self.mend();
         self.repair();
         self.aim();
-        self.review_at = self.chain.start_of(slot + 1).min(self.now + self.chain.slot_ms() / 4);
+        self.review_at = self.cx.chain.start_of(slot + 1).min(self.cx.now + self.cx.chain.slot_ms() / 4);
         if !self.halted {
             self.catch_up()?;
             self.review_at = self.review_at.min(self.catch_up.next);
         }
-        let rules = self.validator.as_ref().map(|validator| validator.rules.deadline(self.now));
+        let rules = self.validator.as_ref().map(|validator| validator.rules.deadline(self.cx.now));
         self.review_at = rules
             .into_iter()
             .chain(self.renewal_due())
@@ -288,52 +280,42 @@ impl Replica {
         self.validator.as_ref().map(|validator| validator.signer.id())
     }
 
-    pub(crate) fn slot(&self) -> Slot {
-        self.chain.slot_at(self.now)
-    }
-
     /// The slots of the highest justify and finalize certificates.
     pub(crate) fn best_slots(&self) -> (Slot, Slot) {
         let slot = |best: &Option<Certificate>| best.as_ref().map_or(Slot(0), |best| best.vote.target().slot);
         (slot(&self.witness.best().justified), slot(&self.witness.best().finalized))
     }
 
-    pub(crate) fn trusts(&self, peer: ValidatorId) -> bool {
-        !self.distrusted.contains_key(&peer)
+    pub(crate) fn distrust(&mut self, validator: ValidatorId) -> Step {
+        self.cx.distrust(validator);
+        Ok(())
     }
 
-    pub(crate) fn distrust(&mut self, validator: ValidatorId) -> Step {
-        if self.distrusted.insert(validator, self.slot()).is_none() {
-            self.emit(Event::Distrusted { validator });
+    /// Carries out the parts' effects in order. Those that follow from a notice come before the next one.
+    pub(crate) fn route(&mut self) -> Step {
+        let floor = self.pending.len();
+        self.pending.extend(self.cx.effects().rev());
+        while self.pending.len() > floor
+            && let Some(effect) = self.pending.pop()
+        {
+            match effect {
+                Effect::Output(output) => self.out.push(output),
+                Effect::Notice(notice) => {
+                    let passed = self.pass_on_notice(notice);
+                    self.pending.extend(self.cx.effects().rev());
+                    passed?;
+                }
+            }
         }
         Ok(())
     }
 
-    /// Up to `count` trusted peers, drawn at random.
-    pub(crate) fn some_peers(&mut self, count: usize) -> Vec<ValidatorId> {
-        let drawn = rand::seq::index::sample(&mut self.rng, self.peers, self.peers.min(2 * count + 2));
-        let peers = drawn.into_iter().map(|peer| ValidatorId(peer as u16));
-        peers.filter(|&peer| Some(peer) != self.me() && self.trusts(peer)).take(count).collect()
-    }
-
-    pub(crate) fn random_below(&mut self, bound: usize) -> usize {
-        self.rng.random_range(0..bound)
-    }
-
-    pub(crate) fn send(&mut self, to: Recipients, message: Message) {
-        self.out.push(Output::Send { to, message: Arc::new(message) });
-    }
-
-    pub(crate) fn ask(&mut self, peer: ValidatorId, request: Request) {
-        self.send(Recipients::One(peer), Message::Ask(request));
-    }
-
-    pub(crate) fn work(&mut self, task: Task) {
-        self.out.push(Output::Work(Job { chain: Arc::clone(&self.chain), task, issued: self.now }));
-    }
-
-    pub(crate) fn emit(&mut self, event: Event) {
-        self.out.push(Output::Event(event));
+    fn pass_on_notice(&mut self, notice: Notice) -> Step {
+        match notice {
+            Notice::Changed => self.stale = true,
+            _ => {}
+        }
+        Ok(())
     }
 
     fn step(&mut self, now: Time, input: Input) -> Step {
@@ -346,7 +328,7 @@ impl Replica {
         }
         self.answer_held();
         self.forward();
-        self.out.extend(self.disk.flush().map(Output::Write));
+        self.disk.flush().into_iter().for_each(|batch| self.cx.output(Output::Write(batch)));
         Ok(())
     }
 }
@@ -354,12 +336,15 @@ impl Replica {
 impl Machine for Replica {
     fn handle(&mut self, now: Time, input: Input, out: &mut Vec<Output>) -> Step {
         let step = self.step(now, input);
+        let step = step.and_then(|()| self.route());
+        // A step that fails is traced as far as it got.
+        self.out.extend(self.cx.effects().filter_map(Effect::into_output));
         out.append(&mut self.out);
         step
     }
 
     fn deadline(&self) -> Time {
-        let settle = (!self.unsettled.is_empty()).then_some(self.now);
+        let settle = (!self.unsettled.is_empty()).then_some(self.cx.now);
         [settle, self.answer_due(), self.forwarding_due()]
             .into_iter()
             .flatten()
@@ -377,8 +362,8 @@ impl Machine for Replica {
         Status {
             phase: self.phase(),
             validator: self.me(),
-            slot: self.slot(),
-            justified: best.justified.as_ref().map_or(self.chain.origin(), |best| best.vote.target()),
+            slot: self.cx.slot(),
+            justified: best.justified.as_ref().map_or(self.cx.chain.origin(), |best| best.vote.target()),
             finalized: self.reported.checkpoint,
             height: self.reported.height(),
             anchored: self.blocks.anchor.height(),

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 use tessel_protocol::{Checkpoint, ValidatorId};
 
-use crate::job::Task;
-use crate::serve::is_in_bounds;
+use crate::work::Task;
+use crate::work::is_in_bounds;
 use crate::{ChainRequest, Message, Recipients, Replica, Request};
 
 const ANSWERS_AT_ONCE: usize = 4;
@@ -47,7 +47,7 @@ impl Serving {
 
 impl Replica {
     pub(crate) fn serve_later(&mut self, to: ValidatorId, request: &Request) {
-        if is_in_bounds(request, &self.settings.limits)
+        if is_in_bounds(request, &self.cx.limits)
             && !matches!(request, Request::Chain(request) if self.is_level_with(request))
         {
             self.serving.push(to, request.clone());
@@ -57,7 +57,7 @@ impl Replica {
 
     pub(crate) fn on_served(&mut self, to: ValidatorId, answer: Option<Message>) {
         if let Some(answer) = answer {
-            self.send(Recipients::One(to), answer);
+            self.cx.send(Recipients::One(to), answer);
         }
         self.serving.under_way -= 1;
         self.serve_next();
@@ -65,7 +65,7 @@ impl Replica {
 
     fn serve_next(&mut self) {
         if let Some((to, request)) = self.serving.begin_next() {
-            self.work(Task::Serve { to, store: self.store.clone(), limits: self.settings.limits, request });
+            self.cx.work(Task::Serve { to, store: self.store.clone(), limits: self.cx.limits, request });
         }
     }
 
@@ -74,7 +74,8 @@ impl Replica {
         let head = self.blocks.head();
         let holds_head = request.held.contains(&head);
         // A block that this node voted for and gave up on is gone from memory, but not from the store.
-        let may_have = |block: Checkpoint| self.blocks.kept.contains(&block) || block.slot + 2 < self.slot();
+        let may_have =
+            |block: Checkpoint| self.blocks.kept.contains(&block) || block.slot + 2 < self.cx.slot();
         request.anchored >= self.blocks.anchor.checkpoint.slot
             && request.bodies_after.is_none_or(|after| after >= self.reported.height() || holds_head)
             && (head.slot <= request.anchored || holds_head)

@@ -7,7 +7,7 @@ use tessel_network::shards::Part;
 use tessel_protocol::fixture::{self, Credulous};
 use tessel_protocol::{Account, Chain, Checkpoint, Genesis, Header, Slot, Wallet};
 
-use crate::validity::{Execution, Valid};
+use crate::work::{Execution, Valid};
 
 pub struct Ledger {
     pub chain: Arc<Chain>,

@@ -6,11 +6,11 @@ use tessel_consensus::{Action, Candidate, Consensus, Signal, Size, View};
 use tessel_protocol::{Certificate, Checkpoint, Marks, Slot, ValidatorId, Verified, Vote};
 use tessel_signer::{LEAD_SLOTS, Signer, SignerError};
 
-use crate::allowance::Answer;
 use crate::blocks::{Blocks, Place};
+use crate::interface::Step;
 use crate::keeping_pace::Pace;
-use crate::passing::size_of;
-use crate::replica::Step;
+use crate::message::size_of;
+use crate::peers::Answer;
 use crate::{Event, Fault, Message, Recipients, Replica};
 
 /// What a validator has and a follower lacks.
@@ -87,7 +87,7 @@ impl Replica {
         if let Some(Validator { signer, rules, .. }) = &mut self.validator {
             let (marks, horizon) = (signer.marks().filter(|_| may_sign), signer.reached() + LEAD_SLOTS);
             let view = Surroundings { blocks: &self.blocks, marks, horizon };
-            rules.poll(self.now, &view, &mut actions);
+            rules.poll(self.cx.now, &view, &mut actions);
         }
         self.act(actions)
     }
@@ -96,7 +96,7 @@ impl Replica {
         let mut actions = Vec::new();
         if let Some(validator) = &mut self.validator {
             validator.signer.see_certificate(certificate);
-            validator.rules.certified(self.now, certificate.vote, &mut actions);
+            validator.rules.certified(self.cx.now, certificate.vote, &mut actions);
         }
         self.act(actions)
     }
@@ -104,7 +104,7 @@ impl Replica {
     pub(crate) fn on_signal(&mut self, from: ValidatorId, signal: &Signal) -> Step {
         let mut actions = Vec::new();
         if let Some(validator) = self.validator.as_mut().filter(|_| !self.halted) {
-            self.stale |= validator.rules.receive(self.now, from, signal, &mut actions);
+            self.stale |= validator.rules.receive(self.cx.now, from, signal, &mut actions);
         }
         self.act(actions)
     }
@@ -118,12 +118,12 @@ impl Replica {
                 Action::Vote { vote, to, again } => self.vote(vote, &to, again)?,
                 Action::Report { slot, head, to } => self.report_closed(slot, head, &to)?,
                 Action::Reached(reached) => self.see_reached(reached),
-                Action::Announce(signal) => self.send(Recipients::Everyone, self.signal(signal, true)),
-                Action::Answer(to) if !self.allowance.spend(to, Answer::Certificates) => {}
-                Action::Answer(to) => self.send(Recipients::One(to), self.signal(Signal::Certified, true)),
+                Action::Announce(signal) => self.cx.send(Recipients::Everyone, self.signal(signal, true)),
+                Action::Answer(to) if !self.cx.peers.may_answer(to, Answer::Certificates) => {}
+                Action::Answer(to) => self.cx.send(Recipients::One(to), self.signal(Signal::Certified, true)),
                 Action::Certify(certificate) => self.accept(&certificate)?,
-                Action::Closed { slot, head } => self.emit(Event::Closed { slot, head }),
-                Action::Released { bound } => self.emit(Event::Released { bound }),
+                Action::Closed { slot, head } => self.cx.emit(Event::Closed { slot, head }),
+                Action::Released { bound } => self.cx.emit(Event::Released { bound }),
                 Action::Distrust(validator) => self.distrust(validator)?,
             }
         }
@@ -140,20 +140,20 @@ impl Replica {
     /// The signer records the vote, and syncs, before it gives out the signature.
     fn vote(&mut self, vote: Vote, to: &[ValidatorId], again: bool) -> Step {
         if !again {
-            self.emit(Event::Signed { vote });
+            self.cx.emit(Event::Signed { vote });
         }
         let Some(validator) = &mut self.validator else { return Ok(()) };
         let Some(share) = unless_refused(validator.signer.sign_vote(vote))? else { return Ok(()) };
         if !again {
-            self.emit(Event::Recorded { vote });
+            self.cx.emit(Event::Recorded { vote });
         }
-        self.emit(Event::Sent { vote });
+        self.cx.emit(Event::Sent { vote });
         // Later stewards may not know that the checkpoint of a repeated finalize vote is justified.
         self.tell_stewards(to, Signal::Vote { vote, share, again }, again && vote.is_finalize())
     }
 
     fn tell_stewards(&mut self, stewards: &[ValidatorId], signal: Signal, with_best: bool) -> Step {
-        self.send(self.others(stewards), self.signal(signal.clone(), with_best));
+        self.cx.send(self.others(stewards), self.signal(signal.clone(), with_best));
         self.me().filter(|me| stewards.contains(me)).map_or(Ok(()), |me| self.on_signal(me, &signal))
     }
 

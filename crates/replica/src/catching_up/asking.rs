@@ -145,33 +145,37 @@ fn is_recent(chain: &Chain, now: Time, at: Time) -> bool {
 
 impl Replica {
     pub(super) fn fetch(&mut self, peer: ValidatorId, request: Request) {
-        let (asked, now) = (&mut self.catch_up.asking.asked, self.now);
+        let (asked, now) = (&mut self.catch_up.asking.asked, self.cx.now);
         let mut places = 1..REMEMBERED;
         asked.retain(|it| {
-            it.answer == Answer::Checking || (is_recent(&self.chain, now, it.at) && places.next().is_some())
+            it.answer == Answer::Checking
+                || (is_recent(&self.cx.chain, now, it.at) && places.next().is_some())
         });
         asked.push_front(Asked { peer, request: request.clone(), at: now, answer: Answer::Awaited });
-        self.ask(peer, request);
+        self.cx.ask(peer, request);
     }
 
     /// Of two peers, one that signed the highest certificate, and so is likely to be up and ahead.
     pub(super) fn peer_to_poll(&mut self) -> Option<ValidatorId> {
         // Not always, since a block can outlive its signers' copies on a node that fetched it.
-        let (peers, any) = (self.some_peers(2), self.random_below(4) == 0);
+        let (peers, any) = (self.cx.some_peers(2), self.cx.random_below(4) == 0);
         peers.into_iter().min_by_key(|&peer| !any && !self.signed_best(peer))
     }
 
     /// The best peer to ask for a piece, since a wrong choice costs more than a round trip. Those who
     /// have helped come first, the quickest before the rest, and those who left one unanswered last.
     pub(super) fn supplier(&mut self, excluded: &BTreeSet<ValidatorId>) -> Option<ValidatorId> {
-        let mut strangers = self.some_peers(excluded.len() + STRANGERS);
+        let mut strangers = self.cx.some_peers(excluded.len() + STRANGERS);
         strangers.sort_by_key(|&peer| !self.signed_best(peer));
         let asking = &self.catch_up.asking;
-        let mut helpers: Vec<_> =
-            asking.helpers.iter().filter(|helper| is_recent(&self.chain, self.now, helper.at)).collect();
+        let mut helpers: Vec<_> = asking
+            .helpers
+            .iter()
+            .filter(|helper| is_recent(&self.cx.chain, self.cx.now, helper.at))
+            .collect();
         helpers.sort_by_key(|helper| helper.answer_ms);
         let peers = helpers.into_iter().map(|helper| helper.peer).chain(strangers);
-        let eligible = peers.filter(|peer| !excluded.contains(peer) && self.trusts(*peer));
+        let eligible = peers.filter(|peer| !excluded.contains(peer) && self.cx.peers.trusts(*peer));
         eligible.min_by_key(|&peer| asking.pieces_owed_by(peer))
     }
 

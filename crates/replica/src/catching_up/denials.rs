@@ -25,7 +25,8 @@ impl Replica {
     pub(super) fn on_denied(&mut self, peer: ValidatorId, height: Height) {
         if height == self.blocks.root.height() + 1 && height <= self.blocks.anchor.height() {
             let earlier = self.catch_up.denials.take().filter(|denials| denials.height == height);
-            let denials = earlier.unwrap_or(Denials { height, first_at: self.now, peers: BTreeSet::new() });
+            let denials =
+                earlier.unwrap_or(Denials { height, first_at: self.cx.now, peers: BTreeSet::new() });
             self.catch_up.denials.insert(denials).peers.insert(peer);
         }
     }
@@ -39,8 +40,8 @@ impl Replica {
     /// A follower gives up only on the word of all its upstreams.
     pub(super) fn gives_up_on_next_body(&self) -> bool {
         let Some(denials) = self.denials() else { return false };
-        let waited_slots = self.now.0.abs_diff(denials.first_at.0) / self.chain.slot_ms();
-        let one_is_honest = denials.peers.len() >= self.chain.overlap().max(2);
+        let waited_slots = self.cx.now.0.abs_diff(denials.first_at.0) / self.cx.chain.slot_ms();
+        let one_is_honest = denials.peers.len() >= self.cx.chain.overlap().max(2);
         self.is_unanimous(denials)
             || match (&self.validator, self.settings.keep_bodies) {
                 (None, _) => false,
@@ -57,6 +58,6 @@ impl Replica {
     }
 
     fn is_unanimous(&self, denials: &Denials) -> bool {
-        denials.peers.len() + usize::from(self.validator.is_some()) >= self.peers
+        denials.peers.len() >= self.cx.peers.others()
     }
 }

@@ -27,9 +27,8 @@ use self::asking::Asking;
 use self::denials::Denials;
 use self::pieces::Pieces;
 use self::segments::PollAnswer;
-pub(crate) use self::segments::{CheckedSegment, check};
 use crate::blocks::Place;
-use crate::replica::Step;
+use crate::interface::Step;
 use crate::{Replica, Request};
 
 const POLL_MS: u64 = 500;
@@ -67,7 +66,7 @@ impl Replica {
     pub(crate) fn catch_up(&mut self) -> Step {
         let (root, snapshot) = (self.blocks.root.height(), self.snapshot_wanted());
         snapshot.into_iter().chain([root + 1]).try_for_each(|first| self.recall(first))?;
-        let far = snapshot.is_some() || self.blocks.anchor.height() > root + self.settings.limits.near_blocks;
+        let far = snapshot.is_some() || self.blocks.anchor.height() > root + self.cx.limits.near_blocks;
         self.catch_up.next = self.poll(!far);
         self.aim_at_snapshot(snapshot);
         if far && let Some(due) = self.fetch_pieces(snapshot) {
@@ -80,7 +79,7 @@ impl Replica {
     fn recall(&mut self, first: Height) -> Step {
         let finals = self.blocks.tree.values().filter(|block| block.place == Place::Final);
         let held: Vec<_> = finals.map(|block| block.header.height).collect();
-        let last = self.blocks.anchor.height().min(first + self.settings.limits.window_blocks);
+        let last = self.blocks.anchor.height().min(first + self.cx.limits.window_blocks);
         for height in (first.0..=last.0).map(Height).filter(|height| held.binary_search(height).is_err()) {
             let Some(header) = self.store.final_header(height)? else { break };
             self.blocks.insert(header.checkpoint(), Arc::new(header)).place = Place::Final;
@@ -91,12 +90,12 @@ impl Replica {
     /// Asks for whatever is newer, if there may be any. Returns when to look again.
     fn poll(&mut self, near: bool) -> Time {
         let follower = self.validator.is_none();
-        let pause = self.chain.scaled(if follower { FOLLOW_MS } else { POLL_MS });
-        let rested = self.now.0.abs_diff(self.catch_up.polled.0) >= pause;
-        let next = if rested { self.now } else { self.catch_up.polled } + pause;
+        let pause = self.cx.chain.scaled(if follower { FOLLOW_MS } else { POLL_MS });
+        let rested = self.cx.now.0.abs_diff(self.catch_up.polled.0) >= pause;
+        let next = if rested { self.cx.now } else { self.catch_up.polled } + pause;
         if !(rested || self.catch_up.eager)
             || self.catch_up.asking.is_checking_a_poll()
-            || self.disk.queued() > self.settings.limits.queued_writes
+            || self.disk.queued() > self.cx.limits.queued_writes
         {
             return next;
         }
@@ -104,7 +103,7 @@ impl Replica {
         if request.toward.is_none() {
             self.catch_up.polls_in_want = 0;
         }
-        let overdue = self.chain.slot_at(self.now - self.chain.scaled(SUSPICION_MS));
+        let overdue = self.cx.chain.slot_at(self.cx.now - self.cx.chain.scaled(SUSPICION_MS));
         if request.toward.is_none() && !(rested && (follower || request.anchored < overdue)) {
             return next;
         }
@@ -113,7 +112,7 @@ impl Replica {
         peers.extend(self.catch_up.informant.take().filter(|informant| !peers.contains(informant)));
         peers.into_iter().for_each(|peer| self.fetch(peer, Request::Chain(request.clone())));
         self.catch_up.polls_in_want += usize::from(request.toward.is_some());
-        (self.catch_up.polled, self.catch_up.eager) = (self.now, false);
-        self.now + pause
+        (self.catch_up.polled, self.catch_up.eager) = (self.cx.now, false);
+        self.cx.now + pause
     }
 }

@@ -7,8 +7,8 @@ use tessel_ledger::{Chunk, State};
 use tessel_protocol::{Header, Height, Time, ValidatorId};
 
 use crate::blocks::Place;
-use crate::job::Task;
-use crate::replica::Step;
+use crate::interface::Step;
+use crate::work::Task;
 use crate::{Replica, Request};
 
 /// When no chunk has come for this long, bodies are fetched from the root as well. Nobody may have the snapshot.
@@ -45,13 +45,13 @@ impl Replica {
     /// Whether a chain of this height is too far to reach by blocks. For an archive none is.
     pub(super) fn would_skip_to(&self, height: Height) -> bool {
         self.settings.keep_bodies.is_some()
-            && height > self.blocks.root.height() + self.settings.limits.snapshot_gap_blocks
+            && height > self.blocks.root.height() + self.cx.limits.snapshot_gap_blocks
     }
 
     /// The height of the snapshot to go on from, if that is better than going on from the root.
     pub(super) fn snapshot_wanted(&self) -> Option<Height> {
         let (root, anchor) = (self.blocks.root.height(), self.blocks.anchor.height());
-        let (limits, download) = (&self.settings.limits, &self.catch_up.pieces.download);
+        let (limits, download) = (&self.cx.limits, &self.catch_up.pieces.download);
         let wanted = self.would_skip_to(anchor) || self.gives_up_on_next_body();
         // Peers keep two, so one that was begun can be finished after the next appears.
         let begun = download.as_ref().map(|download| download.header.height);
@@ -72,23 +72,23 @@ impl Replica {
     /// Asks for the next pieces. Returns when to go on, if that is soon.
     pub(super) fn fetch_pieces(&mut self, snapshot: Option<Height>) -> Option<Time> {
         // While many headers are still to come, peers have long replaced the snapshot.
-        let replaced = self.blocks.anchor.checkpoint.slot + self.settings.limits.snapshot_interval_blocks;
+        let replaced = self.blocks.anchor.checkpoint.slot + self.cx.limits.snapshot_interval_blocks;
         if snapshot.is_some() && self.best_slots().1 > replaced {
             return None;
         }
-        while !self.catch_up.pieces.pause.contains(&self.now) {
+        while !self.catch_up.pieces.pause.contains(&self.cx.now) {
             let (mut excluded, coming): (Peers, Vec<_>) =
-                self.catch_up.asking.under_way(&self.chain, self.now).into_iter().unzip();
+                self.catch_up.asking.under_way(&self.cx.chain, self.cx.now).into_iter().unzip();
             if coming.len() >= PIECES_AT_ONCE {
                 return None;
             }
-            excluded.extend(self.catch_up.asking.recent_deniers(&self.chain, self.now));
+            excluded.extend(self.catch_up.asking.recent_deniers(&self.cx.chain, self.cx.now));
             let (peer, Piece { request, bytes }) = match snapshot {
                 None => self.on_the_way_by_bodies(&coming, &excluded),
                 Some(height) => self.on_either_way(height, &coming, &excluded),
             }?;
             self.fetch(peer, request);
-            self.catch_up.pieces.pause = self.now..self.now + bytes / BYTES_PER_MS;
+            self.catch_up.pieces.pause = self.cx.now..self.cx.now + bytes / BYTES_PER_MS;
         }
         Some(self.catch_up.pieces.pause.end)
     }
@@ -106,10 +106,10 @@ impl Replica {
         coming: &[Request],
         excluded: &Peers,
     ) -> Option<(ValidatorId, Piece)> {
-        let since = *self.catch_up.pieces.awaiting_chunk.get_or_insert(self.now);
-        let stalled = self.now.0.abs_diff(since.0) > SNAPSHOT_PATIENCE_SLOTS * self.chain.slot_ms();
+        let since = *self.catch_up.pieces.awaiting_chunk.get_or_insert(self.cx.now);
+        let stalled = self.cx.now.0.abs_diff(since.0) > SNAPSHOT_PATIENCE_SLOTS * self.cx.chain.slot_ms();
         let piece = self.next_chunk(coming).or_else(|| self.next_bodies(snapshot, coming));
-        let by_bodies = stalled && (piece.is_none() || self.random_below(2) == 0);
+        let by_bodies = stalled && (piece.is_none() || self.cx.random_below(2) == 0);
         let bodies = if by_bodies { self.on_the_way_by_bodies(coming, excluded) } else { None };
         bodies.or_else(|| piece.and_then(|piece| Some((self.supplier(excluded)?, piece))))
     }
@@ -126,7 +126,7 @@ impl Replica {
 
     /// The first bodies after `base` that are neither here nor `coming`.
     fn next_bodies(&self, base: Height, coming: &[Request]) -> Option<Piece> {
-        let limits = &self.settings.limits;
+        let limits = &self.cx.limits;
         let is_coming = |checkpoint| {
             coming.iter().any(|it| matches!(it, Request::Bodies(asked) if asked.contains(checkpoint)))
         };
@@ -157,8 +157,8 @@ impl Replica {
             self.catch_up.pieces.download.as_ref().filter(|download| download.header.height == height);
         let Some(header) = download.map(|download| Arc::clone(&download.header)) else { return };
         let asked = Request::Chunk { height, index: chunk.index };
-        if self.catch_up.asking.answered(from, self.now, |request| *request == asked).is_some() {
-            self.work(Task::CheckChunk { from, header, chunk: chunk.clone() });
+        if self.catch_up.asking.answered(from, self.cx.now, |request| *request == asked).is_some() {
+            self.cx.work(Task::CheckChunk { from, header, chunk: chunk.clone() });
         }
     }
 
@@ -178,7 +178,7 @@ impl Replica {
         if download.chunks.len() == Chunk::count(&header.state) as usize {
             download.restoring = true;
             let chunks = std::mem::take(&mut download.chunks).into_values().collect();
-            self.work(Task::Restore { header, chunks });
+            self.cx.work(Task::Restore { header, chunks });
         }
         Ok(())
     }

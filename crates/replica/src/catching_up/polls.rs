@@ -10,7 +10,7 @@ use crate::{ChainRequest, Replica};
 
 impl Replica {
     pub(super) fn chain_request(&mut self, near: bool) -> ChainRequest {
-        let (whole, limits) = (self.blocks.whole(), self.settings.limits);
+        let (whole, limits) = (self.blocks.whole(), self.cx.limits);
         let wants_bodies = near && self.blocks.backlog_bytes() < limits.prefetch_bytes;
         let mut finals = whole.values().filter(|block| block.place == Place::Final);
         let bodies_after = finals.next_back().map_or(self.blocks.root.height(), |block| block.header.height);
@@ -21,8 +21,8 @@ impl Replica {
             anchored: self.blocks.anchor.checkpoint.slot,
             bodies_after: wants_bodies.then_some(bodies_after),
             toward: self.lacking(wants_bodies),
-            justified: shortlist(&justified, limits.listed_blocks, &mut self.rng),
-            held: shortlist(&held, limits.listed_blocks, &mut self.rng),
+            justified: shortlist(&justified, limits.listed_blocks, &mut self.cx.rng),
+            held: shortlist(&held, limits.listed_blocks, &mut self.cx.rng),
         }
     }
 

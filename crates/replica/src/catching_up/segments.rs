@@ -7,22 +7,13 @@ use tessel_protocol::{Body, Certificate, Chain, Checkpoint, Header, PartRef, Slo
 use tessel_store::StoreError;
 
 use crate::blocks::Place;
-use crate::job::Task;
-use crate::replica::Step;
+use crate::interface::Step;
+use crate::work::{CheckedSegment, Stretch, Task};
 use crate::{ChainRequest, Limits, Replica, Request, Segment};
 
 /// Of the blocks that a snapshot will cover, one in so many keeps its own finalize certificate. This
 /// node will give no receipts from them, and they are final through their descendants (S4).
 const THINNED: u32 = 16;
-/// Certificates verified together. More would gain little, and a forger could waste them all.
-const BATCH: usize = 32;
-
-/// A segment whose headers are well formed, and whose certificates are all verified.
-pub(crate) struct CheckedSegment {
-    headers: Vec<(Checkpoint, Arc<Header>)>,
-    certificates: Vec<Verified<Certificate>>,
-    bodies: Vec<(Checkpoint, Vec<Part>)>,
-}
 
 /// The answer to a poll, until it has been checked.
 pub(super) struct PollAnswer {
@@ -34,11 +25,11 @@ pub(super) struct PollAnswer {
 impl Replica {
     pub(crate) fn on_segment(&mut self, from: ValidatorId, segment: &Segment) -> Step {
         let Some(request) =
-            self.catch_up.asking.answered(from, self.now, |request| answers(segment, request))
+            self.catch_up.asking.answered(from, self.cx.now, |request| answers(segment, request))
         else {
             return Ok(());
         };
-        if !is_in_shape(segment, &self.settings.limits) {
+        if !is_in_shape(segment, &self.cx.limits) {
             self.catch_up.asking.finish(from);
             return self.distrust(from);
         }
@@ -65,7 +56,7 @@ impl Replica {
 
     fn check_next_poll_answer(&mut self) -> Step {
         if let Some(PollAnswer { from, anchored, segment }) = self.catch_up.poll_answers.front() {
-            self.work(Task::CheckSegment { from: *from, segment: self.news_in(segment, *anchored)? });
+            self.cx.work(Task::CheckSegment { from: *from, segment: self.news_in(segment, *anchored)? });
         }
         Ok(())
     }
@@ -76,13 +67,13 @@ impl Replica {
             self.catch_up.asking.forget_helper(from);
         }
         if segment.pruned {
-            self.catch_up.asking.deny(from, self.now);
+            self.catch_up.asking.deny(from, self.cx.now);
             if let Some(first) = asked.first().and_then(|first| self.blocks.tree.get(first)) {
                 self.on_denied(from, first.header.height);
             }
         } else {
             let segment = self.news_in(segment, self.blocks.anchor.checkpoint.slot)?;
-            self.work(Task::CheckSegment { from, segment });
+            self.cx.work(Task::CheckSegment { from, segment });
         }
         Ok(())
     }
@@ -122,7 +113,7 @@ impl Replica {
         let snapshot = last
             .map(|last| last.height)
             .filter(|&last| self.would_skip_to(last))
-            .map(|last| self.settings.limits.snapshot_before(last));
+            .map(|last| self.cx.limits.snapshot_before(last));
         headers.iter().find(|header| Some(header.height) == snapshot).map_or(Slot(0), |header| header.slot)
     }
 
@@ -152,9 +143,10 @@ impl Replica {
     }
 
     fn take_segment(&mut self, from: ValidatorId, segment: CheckedSegment) -> Step {
-        let CheckedSegment { headers, certificates, bodies } = segment;
+        let CheckedSegment { certificates, stretch: Stretch { headers, bodies } } = segment;
         certificates.iter().try_for_each(|certificate| self.accept(certificate))?;
-        for (checkpoint, header) in headers {
+        for header in headers {
+            let checkpoint = header.checkpoint();
             if checkpoint.slot > self.blocks.anchor.checkpoint.slot
                 && self.witness.get(&header.link()).is_some()
             {
@@ -200,26 +192,4 @@ fn answers(Segment { headers, bodies, pruned, .. }: &Segment, request: &Request)
         }
         _ => false,
     }
-}
-
-/// All that can be checked of a segment by itself.
-pub(crate) fn check(
-    chain: &Chain,
-    Segment { headers, certificates, bodies, .. }: Segment,
-) -> Option<CheckedSegment> {
-    let carried = headers.iter().filter_map(|header| header.parent_certificate.clone());
-    let certificates: Vec<_> = carried.chain(certificates).collect();
-    let batches = certificates.chunks(BATCH).map(|batch| Certificate::verify_all(batch.to_vec(), chain));
-    let certificates = batches.collect::<Option<Vec<_>>>()?.concat();
-    let header = |header: Header| header.is_well_formed(chain).then(|| (header.checkpoint(), header.into()));
-    let body = |(checkpoint, body): (Checkpoint, Body)| {
-        let sizes = body.iter().map(|part| PartRef { root: checkpoint.hash, bytes: part.len() as u32 });
-        PartRef::fit_a_block(&sizes.collect::<Vec<_>>())
-            .then(|| (checkpoint, body.into_iter().map(Part::new).collect()))
-    };
-    Some(CheckedSegment {
-        headers: headers.into_iter().map(header).collect::<Option<_>>()?,
-        certificates,
-        bodies: bodies.into_iter().map(body).collect::<Option<_>>()?,
-    })
 }

@@ -1,5 +1,10 @@
 //! Work too slow for the thread that handles votes. Each job is a function of what it holds.
 
+mod segment;
+mod serve;
+mod sharing;
+mod validity;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -9,14 +14,17 @@ use tessel_protocol::{Chain, Checkpoint, Header, SignedTransfer, Slot};
 use tessel_protocol::{Time, ValidatorId, Verified};
 use tessel_store::{Store, StoreError};
 
-use crate::catching_up::{self, CheckedSegment};
-use crate::validity::{Cut, Execution, Finished, Valid};
-use crate::{Limits, Message, Request, Segment};
+pub use self::segment::{CheckedSegment, Stretch};
+pub use self::serve::{is_in_bounds, serve};
+pub use self::sharing::SharedJobs;
+pub use self::validity::{Cut, Execution, Finished, Inputs, Valid};
+use crate::limits::Limits;
+use crate::message::{Message, Request, Segment};
 
 pub struct Job {
-    pub(crate) chain: Arc<Chain>,
+    chain: Arc<Chain>,
     pub(crate) task: Task,
-    pub(crate) issued: Time,
+    issued: Time,
 }
 
 /// A job's result, for [`Input::Done`](crate::Input::Done).
@@ -93,6 +101,10 @@ pub(crate) enum Outcome {
 }
 
 impl Job {
+    pub(crate) fn new(chain: &Arc<Chain>, task: Task, issued: Time) -> Self {
+        Self { chain: Arc::clone(chain), task, issued }
+    }
+
     /// Whether a slot is waiting for it.
     pub fn is_urgent(&self) -> bool {
         use Task::*;
@@ -159,7 +171,7 @@ impl Job {
                 Outcome::Transfers(senders.into_iter().zip(verified).collect())
             }
             Task::CheckSegment { from, segment } => {
-                Outcome::Segment { from, segment: catching_up::check(chain, segment) }
+                Outcome::Segment { from, segment: segment::check(chain, segment) }
             }
             Task::CheckChunk { from, header, chunk } => {
                 Outcome::Chunk { from, chunk: chunk.verify(&header.state).then_some(chunk), header }
@@ -168,7 +180,7 @@ impl Job {
                 Outcome::Restored { state: State::from_chunks(&header.state, chunks).ok(), header }
             }
             Task::Serve { to, store, limits, request } => {
-                Outcome::Served { to, answer: crate::serve(&store, chain, &limits, &request) }
+                Outcome::Served { to, answer: serve(&store, chain, &limits, &request) }
             }
         });
         Done { outcome, issued: self.issued, checked_bytes }

@@ -6,14 +6,15 @@ use std::sync::Arc;
 use tessel_protocol::{Body, Certificate, Chain, Checkpoint, Header, Height, Slot, Time, Vote};
 use tessel_store::{Store, StoreError};
 
-use crate::{Best, ChainRequest, Limits, Message, Request, Segment, Standing};
+use crate::limits::Limits;
+use crate::message::{Best, ChainRequest, Message, Request, Segment, Standing};
 
 const BODY_BYTES: u64 = 3_000_000;
 /// How far down from the highest certificate to look for a block that is held.
 const NEWEST: usize = 16;
 
 /// Whether a request's lists are as short as an honest node's.
-pub(crate) fn is_in_bounds(request: &Request, limits: &Limits) -> bool {
+pub fn is_in_bounds(request: &Request, limits: &Limits) -> bool {
     match request {
         Request::Chain(request) => request.held.len().max(request.justified.len()) <= limits.listed_blocks,
         Request::Bodies(blocks) => blocks.len() <= limits.segment_bodies,

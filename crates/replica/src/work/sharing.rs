@@ -5,9 +5,7 @@ use std::collections::VecDeque;
 use tessel_network::shards::Part;
 use tessel_protocol::{Checkpoint, PartRef, Slot};
 
-use crate::job::{Outcome, Task};
-use crate::validity::{Execution, Inputs};
-use crate::{Done, Job};
+use super::{Done, Execution, Inputs, Job, Outcome, Task};
 
 const REMEMBERED: usize = 32;
 

@@ -1,0 +1,95 @@
+//! What every part is handed with an input: the time, the peers, and a list for its effects.
+
+use std::sync::Arc;
+
+use rand::{RngExt, SeedableRng, rngs::SmallRng};
+use tessel_protocol::{Chain, Slot, Time, ValidatorId};
+
+use crate::event::Event;
+use crate::interface::{Output, Recipients};
+use crate::limits::Limits;
+use crate::message::{Message, Request};
+use crate::notice::Notice;
+use crate::peers::Peers;
+use crate::work::{Job, Task};
+
+pub enum Effect {
+    /// For the host.
+    Output(Output),
+    /// For the other parts.
+    Notice(Notice),
+}
+
+impl Effect {
+    pub fn into_output(self) -> Option<Output> {
+        match self {
+            Self::Output(output) => Some(output),
+            Self::Notice(_) => None,
+        }
+    }
+}
+
+pub struct Context {
+    pub chain: Arc<Chain>,
+    pub limits: Limits,
+    pub now: Time,
+    pub peers: Peers,
+    pub rng: SmallRng,
+    effects: Vec<Effect>,
+}
+
+impl Context {
+    pub fn new(chain: Arc<Chain>, limits: Limits, peers: Peers, seed: u64, now: Time) -> Self {
+        Self { chain, limits, now, peers, rng: SmallRng::seed_from_u64(seed), effects: Vec::new() }
+    }
+
+    /// The current slot, by this node's clock.
+    pub fn slot(&self) -> Slot {
+        self.chain.slot_at(self.now)
+    }
+
+    /// Takes out the effects so far, oldest first.
+    pub fn effects(&mut self) -> impl DoubleEndedIterator<Item = Effect> {
+        self.effects.drain(..)
+    }
+
+    pub fn notify(&mut self, notice: Notice) {
+        self.effects.push(Effect::Notice(notice));
+    }
+
+    pub fn output(&mut self, output: Output) {
+        self.effects.push(Effect::Output(output));
+    }
+
+    pub fn emit(&mut self, event: Event) {
+        self.output(Output::Event(event));
+    }
+
+    pub fn send(&mut self, to: Recipients, message: impl Into<Arc<Message>>) {
+        self.output(Output::Send { to, message: message.into() });
+    }
+
+    pub fn ask(&mut self, peer: ValidatorId, request: Request) {
+        self.send(Recipients::One(peer), Message::Ask(request));
+    }
+
+    pub fn work(&mut self, task: Task) {
+        self.output(Output::Work(Job::new(&self.chain, task, self.now)));
+    }
+
+    /// A peer has sent what no honest peer would.
+    pub fn distrust(&mut self, validator: ValidatorId) {
+        if self.peers.distrust(validator, self.slot()) {
+            self.emit(Event::Distrusted { validator });
+        }
+    }
+
+    /// Up to `count` trusted peers, drawn at random.
+    pub fn some_peers(&mut self, count: usize) -> Vec<ValidatorId> {
+        self.peers.draw(&mut self.rng, count)
+    }
+
+    pub fn random_below(&mut self, bound: usize) -> usize {
+        self.rng.random_range(0..bound)
+    }
+}

@@ -1,0 +1,60 @@
+//! What one part of a replica has to tell the others. It does not know who listens: `replica` does.
+
+use std::sync::Arc;
+
+use tessel_consensus::Action;
+use tessel_ledger::{Executed, State};
+use tessel_network::shards::{Part, Shard};
+use tessel_protocol::{Certificate, Checkpoint, Evidence, Header, Offence, Proposal, Slot};
+use tessel_protocol::{ValidatorId, Verified};
+
+use crate::work::{Stretch, Valid};
+
+pub enum Notice {
+    /// Something has happened that the rules, or the blocks' next steps, may depend on.
+    Changed,
+
+    /// A quorum's certificate has been verified, wherever it came from.
+    Verified(Verified<Certificate>),
+    /// It is new, and conflicts with no other.
+    Certified(Verified<Certificate>),
+    /// Two signed statements seem to conflict. If a signature is bad, `source` is to blame.
+    Conflict { source: Option<ValidatorId>, offence: Offence },
+    /// The evidence has grown.
+    Accused { evidence: Arc<Evidence>, is_fork: bool },
+
+    /// A steward's first proposal for a slot has been verified, and so has its parent's certificate.
+    Proposal(Box<Proposal>),
+    /// A proposed block may be voted for once its body is here and valid.
+    Candidate(Arc<Header>),
+    /// A part of some body of this slot has been put together.
+    Part { slot: Slot, part: Part },
+    /// A better steward's block has made this uncertified one not worth holding.
+    PassedOver(Checkpoint),
+    /// A block has gone to a worker.
+    Executing { checkpoint: Checkpoint, proposer: ValidatorId },
+    /// A block was reported final during the last input.
+    Final { slot: Slot, executed: Executed },
+    /// A snapshot has been reported as the final state.
+    Skipped { slot: Slot, state: State },
+
+    /// A peer has shown that it holds a justified block which this node lacks.
+    Holder { peer: ValidatorId, is_news: bool },
+    /// A peer's answer has been checked, and its certificates have been announced.
+    Fetched { from: ValidatorId, stretch: Stretch },
+    /// It held a header or a body that was missing.
+    Gained,
+    /// A final block's state has been put together from a snapshot.
+    Restored { header: Arc<Header>, state: State },
+    /// Enough peers have answered for this node to know how far the chain is.
+    Oriented,
+
+    /// The rules have decided on something. Each decision takes full effect before the next.
+    Decided(Action),
+    /// This validator has cut a part of its block into shards, each with its relay.
+    Cut(Vec<(ValidatorId, Shard)>),
+    /// This validator has signed its block.
+    Signed { proposal: Box<Proposal>, valid: Valid },
+    /// This validator's header for a slot should go to everyone again.
+    Remind(Slot),
+}

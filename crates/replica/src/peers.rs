@@ -1,0 +1,85 @@
+//! Whom this node listens to, and how often it answers each.
+//!
+//! Invariant: nothing that one peer does uses up another's trust or allowance.
+
+use std::collections::BTreeMap;
+
+use rand::Rng;
+use tessel_protocol::{Slot, ValidatorId};
+
+/// A peer that is caught lying is ignored for this long, and not for ever: it may be mended.
+const DISTRUST_SLOTS: u32 = 256;
+
+/// What a peer can have this node send from memory. A request is a few bytes, and its answer up to 5 kB.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Answer {
+    Standing,
+    /// The highest certificates, for a vote that is repeated.
+    Certificates,
+    /// A signed header with its small parts.
+    Proposal,
+}
+
+impl Answer {
+    /// What an honest peer could need. One that is refused asks again, and asks others as well.
+    fn most_per_slot(self) -> u8 {
+        match self {
+            Self::Standing | Self::Proposal => 8,
+            Self::Certificates => 16,
+        }
+    }
+}
+
+pub struct Peers {
+    /// Peers are numbered from 0. A validator has a number of its own among them.
+    count: usize,
+    me: Option<ValidatorId>,
+    distrusted_since: BTreeMap<ValidatorId, Slot>,
+    /// The answers given in this slot.
+    answered: BTreeMap<(ValidatorId, Answer), u8>,
+}
+
+impl Peers {
+    pub fn new(count: usize, me: Option<ValidatorId>) -> Self {
+        Self { count, me, distrusted_since: BTreeMap::new(), answered: BTreeMap::new() }
+    }
+
+    /// How many peers there are besides this node.
+    pub fn others(&self) -> usize {
+        self.count - usize::from(self.me.is_some())
+    }
+
+    pub fn enter(&mut self, slot: Slot) {
+        self.distrusted_since.retain(|_, since| since.0.abs_diff(slot.0) < DISTRUST_SLOTS);
+        self.answered.clear();
+    }
+
+    pub fn trusts(&self, peer: ValidatorId) -> bool {
+        !self.distrusted_since.contains_key(&peer)
+    }
+
+    /// Says whether the peer was trusted until now.
+    pub fn distrust(&mut self, peer: ValidatorId, slot: Slot) -> bool {
+        self.distrusted_since.insert(peer, slot).is_none()
+    }
+
+    /// Charges an answer to a peer, unless it has had its share.
+    pub fn may_answer(&mut self, peer: ValidatorId, answer: Answer) -> bool {
+        let given = self.answered.entry((peer, answer)).or_default();
+        let allowed = *given < answer.most_per_slot();
+        *given += u8::from(allowed);
+        allowed
+    }
+
+    /// Up to `count` trusted peers, drawn at random.
+    pub fn draw(&self, rng: &mut impl Rng, count: usize) -> Vec<ValidatorId> {
+        let drawn = rand::seq::index::sample(rng, self.count, self.count.min(2 * count + 2));
+        let peers = drawn.into_iter().map(|peer| ValidatorId(peer as u16));
+        peers.filter(|&peer| Some(peer) != self.me && self.trusts(peer)).take(count).collect()
+    }
+
+    /// Another peer for each slot.
+    pub fn in_turn(&self, slot: Slot) -> ValidatorId {
+        ValidatorId((slot.0 as usize % self.count.max(1)) as u16)
+    }
+}
