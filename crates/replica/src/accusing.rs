@@ -2,11 +2,10 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use tessel_protocol::{Certificate, Checkpoint, Offence, Share, Slot, ValidatorId, Verified, Vote};
+use tessel_protocol::{Certificate, Offence, Share, Slot, ValidatorId, Vote};
 
-use crate::disk::Synced;
 use crate::interface::Step;
-use crate::{Best, Event, Message, Observed, Recipients, Replica, Request, Standing};
+use crate::{Best, Event, Message, Recipients, Replica, Request, Standing};
 
 /// Each node tells so many others of an offence that is news to it, and polling reaches the rest.
 /// The one that halts it goes to everyone, since few may be left to pass it on.
@@ -51,50 +50,8 @@ impl Watch {
 impl Replica {
     /// Takes in the certificates that a peer attached to a message.
     pub(crate) fn take_best(&mut self, from: ValidatorId, best: &Best) -> Step {
-        for certificate in best.justified.iter().chain(&best.finalized) {
-            if !self.witness.knows(&certificate.vote)? && !self.take_certificate(from, certificate)? {
-                return Ok(());
-            }
-        }
-        let unknown = |tip: &Checkpoint| {
-            tip.slot > self.blocks.anchor.checkpoint.slot && !self.blocks.tree.contains_key(tip)
-        };
-        if best.justified.as_ref().map(|best| best.vote.target()).filter(unknown).is_some() {
-            self.catch_up.ask_first(from, false);
-        }
-        Ok(())
-    }
-
-    /// Verifies a peer's certificate and accepts it, or distrusts the peer. Says which.
-    pub(crate) fn take_certificate(
-        &mut self,
-        from: ValidatorId,
-        certificate: &Certificate,
-    ) -> Result<bool, crate::Fault> {
-        match certificate.clone().verify(&self.cx.chain) {
-            Ok(certificate) => self.accept(&certificate).map(|()| true),
-            Err(_) => self.distrust(from).map(|()| false),
-        }
-    }
-
-    /// The one way in for a certificate, wherever it came from.
-    pub(crate) fn accept(&mut self, certificate: &Verified<Certificate>) -> Step {
-        let observed = self.witness.observe(certificate)?;
-        if !matches!(observed, Observed::Known) {
-            self.cx.emit(Event::Accepted { vote: certificate.vote, signers: certificate.signers.clone() });
-        }
-        match observed {
-            Observed::Known => Ok(()),
-            Observed::New => {
-                self.disk.batch_then(Synced::Certificate(certificate.vote)).certificate(certificate.clone());
-                self.stale = true;
-                self.tell_rules(certificate)?;
-                self.compare_watched(certificate)
-            }
-            Observed::Conflicts(others) => others.iter().try_for_each(|other| {
-                self.accuse(None, Offence::votes(Certificate::clone(other), Certificate::clone(certificate)))
-            }),
-        }
+        self.blocks.check_best(&mut self.cx, from, best)?;
+        self.route()
     }
 
     /// Compares a lone vote with its sender's last votes, and with the newest certificates.
@@ -103,7 +60,8 @@ impl Replica {
         let rival = match self.watch.votes_of(from).find(|(other, _)| conflicts(other)) {
             Some((other, share)) => self.lone(from, other, share),
             None => self
-                .witness
+                .blocks
+                .certificates()
                 .recent()
                 .rev()
                 .take(2 * WATCHED_SLOTS as usize)
@@ -123,7 +81,7 @@ impl Replica {
     }
 
     /// Catches those who sent this steward one vote, and other stewards another.
-    fn compare_watched(&mut self, certificate: &Certificate) -> Step {
+    pub(crate) fn compare_watched(&mut self, certificate: &Certificate) -> Step {
         if self.watch.votes.is_empty() {
             return Ok(());
         }
@@ -158,12 +116,9 @@ impl Replica {
             return source.map_or(Ok(()), |source| self.distrust(source));
         };
         Arc::make_mut(&mut self.evidence).add(&verified, &self.cx.chain);
-        self.disk
-            .batch_then(Synced::Evidence(Arc::clone(&self.evidence)))
-            .evidence(Arc::clone(&self.evidence));
         let (culprits, fork) = (offence.culprits(&self.cx.chain), offence.is_fork(&self.cx.chain));
-        let halts = fork && !self.halted;
-        self.halted |= fork;
+        let halts = fork && !self.blocks.is_halted();
+        self.blocks.on_accused(Arc::clone(&self.evidence), fork);
         self.cx.emit(Event::Accused { offence: offence.clone(), culprits, fork });
         if self.validator.is_some() {
             let listeners =
@@ -192,7 +147,7 @@ impl Replica {
     /// Asks a peer that has found more than this node for one of its offences.
     pub(crate) fn compare_evidence(&mut self, peer: ValidatorId, standing: &Standing) {
         let knows_more = usize::from(standing.culprits) > self.evidence.culprits(&self.cx.chain).count();
-        if standing.halted && !self.halted {
+        if standing.halted && !self.blocks.is_halted() {
             self.cx.ask(peer, Request::Fork);
         } else if standing.charges > 0 && knows_more {
             let charge = self.cx.random_below(standing.charges.into()) as u16;

@@ -45,7 +45,7 @@ impl Replica {
     /// Answers those who have waited for a slot, or everyone if this node is no longer behind.
     pub(crate) fn answer_held(&mut self) {
         // The pool must first have seen every block that was reported.
-        while self.unsettled.is_empty()
+        while self.blocks.is_settled()
             && let Some(oldest) = self.unanswered.submissions.front()
             && (self.cx.now.0.abs_diff(oldest.came.0) >= self.cx.chain.slot_ms()
                 || self.phase().refusal() != Some(Refusal::CatchingUp))

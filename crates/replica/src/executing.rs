@@ -5,28 +5,19 @@ use std::sync::Arc;
 use tessel_consensus::{Size, timetable};
 use tessel_protocol::{Checkpoint, Header};
 
-use crate::advancing::PATIENCE;
-use crate::blocks::{Block, Place, Stage};
-use crate::disk::Synced;
+use crate::Replica;
+use crate::chain::Place;
 use crate::message::size_of;
 use crate::work::Task;
 use crate::work::Valid;
-use crate::{Event, Replica};
 
 impl Replica {
     /// Starts on each whole block whose parent's state is at hand, and then on the next preview.
     pub(crate) fn execute(&mut self) {
-        // Each executed block holds its state until it is reported, so a slow disk must slow this too.
-        if self.blocks.root.height() > self.reported.height() + PATIENCE {
+        if !self.blocks.may_execute() {
             return;
         }
-        let is_ready = |block: &Block| {
-            block.place > Place::Loose
-                && matches!(block.stage, Stage::Waiting)
-                && block.is_whole()
-                && self.blocks.state_at(block.header.parent).is_some()
-        };
-        let ready = self.blocks.tree.values().filter(|block| is_ready(block));
+        let ready = self.blocks.ready();
         let (sure, doubtful): (Vec<_>, Vec<_>) = ready
             .map(|block| (block.place, Arc::clone(&block.header)))
             .partition(|(place, header)| *place >= Place::Justified || size_of(header) == Size::Small);
@@ -56,30 +47,20 @@ impl Replica {
         }
         let start = || self.blocks.start_child(&self.cx.chain, header.parent, header.slot);
         let (execution, checkpoint) = (self.ahead.hand_over(&header).or_else(start)?, header.checkpoint());
-        let block = self.blocks.tree.get_mut(&checkpoint)?;
+        let block = self.blocks.get(&checkpoint)?;
         let parts = block.parts()?.split_off(execution.inputs().parts.len());
-        block.stage = Stage::Executing;
+        self.blocks.on_executing(checkpoint);
         self.cx.work(Task::Execute { execution, parts, header });
         Some(checkpoint)
     }
 
     pub(crate) fn on_invalid(&mut self, checkpoint: Checkpoint) {
         self.ahead.block_checked(checkpoint);
-        if let Some(block) = self.blocks.tree.get_mut(&checkpoint) {
-            block.stage = Stage::Invalid;
-            self.cx.emit(Event::Invalid { checkpoint });
-        }
+        self.blocks.on_invalid(&mut self.cx, checkpoint);
     }
 
-    /// S7: a valid block goes to the disk at once, so that the sync overlaps the justify round.
     pub(crate) fn on_valid(&mut self, valid: Valid) {
-        let checkpoint = valid.checkpoint();
-        self.ahead.block_checked(checkpoint);
-        let Some(block) = self.blocks.tree.get_mut(&checkpoint) else { return };
-        let (header, transfers) = (Arc::clone(&block.header), Arc::clone(&valid.executed().transfers));
-        self.disk.batch_then(Synced::Block(checkpoint)).block(Arc::clone(&header), valid.body(), transfers);
-        valid.parts().iter().for_each(|part| block.fill(part));
-        block.stage = Stage::Valid(valid);
-        self.cx.emit(Event::Block { checkpoint, parent: header.parent });
+        self.ahead.block_checked(valid.checkpoint());
+        self.blocks.on_valid(&mut self.cx, valid);
     }
 }

@@ -44,8 +44,8 @@ impl Replica {
         let Some(marks) = self.validator.as_ref().and_then(|validator| validator.signer.marks()) else {
             return Ok(());
         };
-        let mut later = self.store.certificates_from(marks.target + 1, SEARCHED_CERTIFICATES)?;
-        later.extend(self.witness.recent().cloned());
+        let mut later = self.blocks.store().certificates_from(marks.target + 1, SEARCHED_CERTIFICATES)?;
+        later.extend(self.blocks.certificates().recent().cloned());
         later.iter().try_for_each(|certificate| self.compare_with_record(certificate))
     }
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use tessel_ledger::{Forward, Origin};
 use tessel_protocol::{SignedTransfer, Slot, Time, ValidatorId, Verified};
 
-use crate::blocks::{Block, Stage};
+use crate::chain::{Block, Stage};
 use crate::interface::Step;
 use crate::unchecked::Unchecked;
 use crate::work::Task;
@@ -55,7 +55,7 @@ impl Replica {
         if self.renewal_due().is_some_and(|due| due <= self.cx.now) {
             let last = self.cx.now >= self.cx.chain.start_of(slot) + self.cx.chain.scaled(RENEW_MS[1]);
             self.forwarding.renewed = (slot, 1 + usize::from(last));
-            let justified = self.blocks.ancestry(self.blocks.head()).map(|(_, block)| block);
+            let justified = self.blocks.ancestry(self.blocks.head());
             let hopeful = self.blocks.tree.values().filter(|block| !last && block.header.slot == slot);
             let blocks = justified.chain(hopeful).filter_map(|block| block.executed());
             self.pool.renew(&blocks.map(|executed| Arc::clone(&executed.transfers)).collect::<Vec<_>>());
@@ -98,7 +98,7 @@ impl Replica {
                 if round.len() < ENOUGH_TO_SEND { self.rest(SENDING_REST) } else { self.cx.now };
         }
         for Forward { to, batch, transfers } in round {
-            if !self.halted {
+            if !self.blocks.is_halted() {
                 self.cx.send(Recipients::One(to), Message::Transfers { batch, transfers });
             }
         }
@@ -119,8 +119,7 @@ impl Replica {
         for signed in transfers {
             let id = signed.transfer.id();
             let held = self.pool.offer_again(&id, Origin::Peer(from), self.cx.now).is_some();
-            let justified =
-                self.blocks.ancestry(self.blocks.head()).filter_map(|(_, block)| block.executed());
+            let justified = self.blocks.ancestry(self.blocks.head()).filter_map(|block| block.executed());
             let included = justified.take(2).any(|block| block.transfers.position(&id).is_some());
             if !held
                 && !included

@@ -130,11 +130,11 @@ impl Replica {
             nonce,
             asked,
             clock: self.cx.now,
-            best: Arc::clone(self.witness.best()),
+            best: Arc::clone(self.blocks.certificates().best()),
             askers_vote: self.last_vote_of(to).map(Box::new),
             charges: self.evidence.charges.len() as u16,
             culprits: self.evidence.charges.iter().map(|charge| charge.culprits.len() as u16).sum(),
-            halted: self.halted,
+            halted: self.blocks.is_halted(),
         };
         self.cx.send(Recipients::One(to), Message::Standing(standing));
     }
@@ -181,7 +181,7 @@ impl Replica {
             }
             tally.into_iter().for_each(|tally| self.on_roll_called(tally));
         }
-        let level = self.reported.checkpoint.slot >= self.best_slots().1;
+        let level = self.blocks.reported().checkpoint.slot >= self.best_slots().1;
         self.joining.caught_up &= !self.lags();
         self.joining.caught_up |= level && self.joining.clock != Clock::Unchecked;
         match self.joining.gate {
@@ -221,7 +221,7 @@ impl Replica {
         let needed = self.is_needed(survey) && head.slot >= finalized && (head.slot >= justified || given_up);
         let Some(validator) = &mut self.validator else { return Ok(()) };
         let allowed = !from_record || (needed && validator.signer.marks().is_some());
-        if allowed && self.blocks.kept.contains(&head) {
+        if allowed && self.blocks.is_kept(head) {
             if from_record {
                 validator.signer.skip_to(Marks::floor(head.slot, start_slot + 1))?;
             } else {
@@ -243,8 +243,8 @@ impl Replica {
     }
 
     fn lags(&self) -> bool {
-        let (anchor, finalized) = (&self.blocks.anchor, self.best_slots().1);
-        finalized > anchor.checkpoint.slot + LAG || anchor.height() > self.reported.height() + LAG
+        let (anchor, finalized) = (self.blocks.anchor(), self.best_slots().1);
+        finalized > anchor.checkpoint.slot + LAG || anchor.height() > self.blocks.reported().height() + LAG
     }
 
     pub(crate) fn phase(&self) -> Phase {
@@ -253,7 +253,7 @@ impl Replica {
             .filter(|signer| signer.marks().is_none())
             .map(|signer| if signer.record_is_behind() { Wait::RecordBehind } else { Wait::NoRecord });
         match (self.joining.clock, self.joining.gate) {
-            _ if self.halted => Phase::Halted,
+            _ if self.blocks.is_halted() => Phase::Halted,
             (Clock::Unchecked, _) => Phase::Starting,
             _ if self.lags() || !self.joining.caught_up => Phase::CatchingUp,
             (Clock::Off, _) => Phase::Waiting(Wait::ClockOff),

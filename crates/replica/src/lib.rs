@@ -18,12 +18,10 @@
 
 mod accusing;
 mod admitting;
-mod advancing;
 mod ahead;
-mod blocks;
 mod catching_up;
+mod chain;
 mod context;
-mod disk;
 mod event;
 mod executing;
 mod forgetting;
@@ -35,7 +33,6 @@ mod limits;
 mod mending;
 mod message;
 mod notice;
-mod passing;
 mod peers;
 mod posting;
 mod proof;
@@ -49,9 +46,9 @@ mod speed;
 mod testing;
 mod unchecked;
 mod voting;
-mod witness;
 mod work;
 
+pub use chain::{Certificates, Observed};
 pub use event::{Durable, Event, TraceLine};
 pub use interface::{Fault, FinalBlock, Input, Machine, Output, Phase, Recipients, Role};
 pub use interface::{Settings, Setup, Status, Wait};
@@ -59,5 +56,4 @@ pub use limits::Limits;
 pub use message::{Best, ChainRequest, Message, Request, Segment, Standing, size_of};
 pub use proof::SharedProof;
 pub use replica::Replica;
-pub use witness::{Observed, Witness};
 pub use work::{Done, Job, SharedJobs, serve};

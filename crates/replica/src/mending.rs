@@ -128,7 +128,7 @@ impl Replica {
 
     /// Asks for more shards of each part whose shards have stopped coming.
     pub(crate) fn mend(&mut self) {
-        let (now, anchored) = (self.cx.now, self.blocks.anchor.checkpoint.slot);
+        let (now, anchored) = (self.cx.now, self.blocks.anchor().checkpoint.slot);
         let due: Vec<_> = self.mending.awaited.extract_if(.., |_, awaited| awaited.due <= now).collect();
         for ((slot, part), mut awaited) in due {
             // Otherwise each hostile steward could have everyone ask for a block that it never sent.

@@ -9,7 +9,6 @@ use tessel_consensus::Size;
 use tessel_network::shards::Shard;
 use tessel_protocol::{Certificate, Checkpoint, Header, MAX_BODY_BYTES, Proposal, Slot, Time, ValidatorId};
 
-use crate::blocks::Place;
 use crate::interface::Step;
 use crate::message::INLINE_BYTES;
 use crate::voting::unless_refused;
@@ -148,8 +147,7 @@ impl Replica {
         self.cx.emit(Event::Proposed { checkpoint, parent });
         self.cx.emit(Event::Seen { checkpoint, proposer, transfers });
 
-        let block = self.blocks.insert(checkpoint, Arc::new(header.clone()));
-        (block.proposed, block.place) = (true, Place::Linked);
+        self.blocks.add_candidate(Arc::new(header.clone()));
         self.on_valid(valid);
         self.remember(Proposal { header, signature });
         self.announce_proposal(checkpoint.slot);
@@ -159,13 +157,13 @@ impl Replica {
     /// S2: the header, with its parent's certificate. `None` if the parent was abandoned meanwhile.
     fn header_for(&self, built: &Finished) -> Option<Header> {
         let (Inputs { slot, parent, parts }, executed) = (built.inputs(), built.executed());
-        let parent_header = if *parent == self.blocks.root.checkpoint {
-            self.blocks.root.header.as_ref()
+        let parent_header = if *parent == self.blocks.root().checkpoint {
+            self.blocks.root().header.as_ref()
         } else {
             Some(&self.blocks.tree.get(parent)?.header)
         };
         let parent_certificate = match parent_header {
-            Some(header) => Some(Certificate::clone(self.witness.get(&header.link())?)),
+            Some(header) => Some(Certificate::clone(self.blocks.certificates().get(&header.link())?)),
             None => None,
         };
         Some(Header {

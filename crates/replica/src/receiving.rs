@@ -10,7 +10,7 @@ use tessel_network::shards::{self, Assembler, Part, Shard};
 use tessel_protocol::{Checkpoint, Header, MAX_BODY_BYTES, MAX_PARTS, Offence, PartRef, Proposal};
 use tessel_protocol::{Slot, Time, ValidatorId};
 
-use crate::blocks::{Block, Place, Stage};
+use crate::chain::{Block, Place, Stage};
 use crate::interface::Step;
 use crate::message::INLINE_BYTES;
 use crate::work::Inputs;
@@ -61,7 +61,7 @@ impl Replica {
     /// Whether to take in, or relay, anything of a steward's block.
     pub(crate) fn welcomes(&mut self, slot: Slot, proposer: ValidatorId) -> bool {
         let now = self.cx.now;
-        !self.halted
+        !self.blocks.is_halted()
             && slot >= self.best_slots().0
             && self.validator.as_mut().is_some_and(|validator| validator.rules.welcomes(now, slot, proposer))
             && (now >= timetable::at(&self.cx.chain, slot, STAND_INS_FROM)
@@ -74,7 +74,7 @@ impl Replica {
     }
 
     fn is_certified(&self, header: &Header) -> bool {
-        self.witness.get(&header.link()).is_some()
+        self.blocks.certificates().get(&header.link()).is_some()
     }
 
     /// Whether a block's body is worth holding and checking.
@@ -105,13 +105,13 @@ impl Replica {
     /// Lets go of what a slot's worse stewards have named, so that they cannot add up. A block that
     /// has been found valid stays, since this validator may have voted for it.
     fn drop_passed_over(&mut self, slot: Slot) {
-        let is_unproved = |block: &&mut Block| {
+        let is_unproved = |block: &&Block| {
             block.place < Place::Justified && matches!(block.stage, Stage::Waiting | Stage::Invalid)
         };
         let unproved = self.blocks.of_slot(slot).filter(is_unproved);
         for header in unproved.map(|block| Arc::clone(&block.header)).collect::<Vec<_>>() {
             if !self.wants(&header) {
-                self.blocks.tree.remove(&header.checkpoint());
+                self.blocks.pass_over(header.checkpoint());
             }
         }
         if self.ahead.proposer(slot).is_some_and(|proposer| !self.welcomes(slot, proposer)) {
@@ -158,16 +158,17 @@ impl Replica {
             return self.distrust(from).map(|()| false);
         }
         let header = &proposal.header;
-        if !self.take_parent_certificate(from, header)? {
+        if !self.blocks.check_parent_certificate(&mut self.cx, from, header) {
             return Ok(false);
         }
+        self.route()?;
         self.remember(proposal.clone());
         let checkpoint = header.checkpoint();
-        if checkpoint.slot <= self.blocks.anchor.checkpoint.slot || !self.is_viable(header) {
+        if checkpoint.slot <= self.blocks.anchor().checkpoint.slot || !self.is_viable(header) {
             return Ok(false);
         }
         self.cx.emit(Event::Seen { checkpoint, proposer: header.proposer, transfers: header.transfers });
-        self.blocks.insert(checkpoint, Arc::new(header.clone())).proposed = true;
+        self.blocks.add_candidate(Arc::new(header.clone()));
         self.arrivals.invited.insert((header.slot, header.proposer));
         header.parts.iter().for_each(|name| _ = self.reuse(header.slot, name));
         self.drop_passed_over(header.slot);
@@ -196,20 +197,6 @@ impl Replica {
         let is_coming = held > 0 && self.mending.awaits(checkpoint.slot, first);
         let is_short = held < shards::needed(first) && block.part(first).is_none();
         (was_away || !rest.is_empty()) && is_short && !is_coming
-    }
-
-    /// Even a certificate for a known vote is checked, since this very copy is stored and served.
-    pub(crate) fn take_parent_certificate(
-        &mut self,
-        from: ValidatorId,
-        header: &Header,
-    ) -> Result<bool, Fault> {
-        match &header.parent_certificate {
-            Some(copy) if self.witness.get(&copy.vote).is_none_or(|known| **known != *copy) => {
-                self.take_certificate(from, copy)
-            }
-            _ => Ok(true),
-        }
     }
 
     pub(crate) fn remember(&mut self, proposal: Proposal) {
@@ -270,7 +257,7 @@ impl Replica {
 
     pub(crate) fn on_part(&mut self, slot: Slot, part: &Part) {
         self.mending.forget(slot, part.name());
-        self.blocks.of_slot(slot).for_each(|block| block.fill(part));
+        self.blocks.add_part(slot, part);
         self.ahead.fill(slot, part);
         self.stale = true;
     }
@@ -286,7 +273,7 @@ impl Replica {
         for slot in due.map(|(slot, _)| slot).collect::<Vec<_>>() {
             let best = self.best_proposal(slot).map(|proposal| proposal.header.checkpoint());
             let missing = best.and_then(|best| self.blocks.tree.get(&best)).map(Block::missing_parts);
-            if slot <= self.blocks.anchor.checkpoint.slot || missing.as_ref().is_some_and(Vec::is_empty) {
+            if slot <= self.blocks.anchor().checkpoint.slot || missing.as_ref().is_some_and(Vec::is_empty) {
                 continue;
             }
             let parts = missing.unwrap_or_default();
@@ -305,9 +292,17 @@ impl Replica {
         else {
             return;
         };
-        let body = self.blocks.tree.get(&proposal.header.checkpoint()).and_then(Block::body);
-        let parts = body.into_iter().flatten().filter(|part| part.len() <= INLINE_BYTES).collect();
-        self.pass_on(proposal.header.parent, Recipients::Everyone);
+        let body = self.blocks.tree.get(&proposal.header.checkpoint()).and_then(Block::parts);
+        let parts = body
+            .into_iter()
+            .flatten()
+            .map(|part| part.bytes().clone())
+            .filter(|part| part.len() <= INLINE_BYTES)
+            .collect();
+        self.blocks
+            .passed(proposal.header.parent)
+            .into_iter()
+            .for_each(|passed| self.cx.send(Recipients::Everyone, passed));
         self.cx.send(Recipients::Everyone, self.proposal_message(proposal, parts));
     }
 

@@ -1,23 +1,18 @@
 //! The replica's state, and the loop that takes an input through it.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tessel_consensus::{Consensus, Roster, Signal};
-use tessel_ledger::{Executed, Pool};
-use tessel_network::shards::{Assembler, Part};
-use tessel_protocol::{Certificate, Chain, Evidence, Slot, Time, ValidatorId};
-use tessel_store::Store;
+use tessel_ledger::Pool;
+use tessel_network::shards::Assembler;
+use tessel_protocol::{Certificate, Evidence, Slot, Time, ValidatorId};
 
 use crate::accusing::Watch;
 use crate::admitting::Unanswered;
-use crate::advancing::PATIENCE;
 use crate::ahead::Ahead;
-use crate::blocks::{Blocks, Place, Tip};
 use crate::catching_up::CatchUp;
+use crate::chain::Blocks;
 use crate::context::{Context, Effect};
-use crate::disk::Disk;
 use crate::forwarding::Forwarding;
 use crate::interface::Step;
 use crate::joining::Joining;
@@ -25,15 +20,14 @@ use crate::keeping_pace::Pace;
 use crate::mending::Mending;
 use crate::notice::Notice;
 use crate::peers::{Answer, Peers};
-use crate::proof::Prover;
 use crate::proposing::Building;
 use crate::receiving::Arrivals;
 use crate::serving::Serving;
 use crate::speed::Speed;
 use crate::voting::Validator;
-use crate::work::{Outcome, Task};
-use crate::{Done, Durable, Event, Fault, Input, Job, Machine, Message, Output, Recipients, Request, Role};
-use crate::{Settings, Setup, Status, Witness};
+use crate::work::Outcome;
+use crate::{Done, Event, Fault, Input, Machine, Message, Output, Request, Role};
+use crate::{Settings, Setup, Status};
 
 pub struct Replica {
     pub(crate) cx: Context,
@@ -44,20 +38,12 @@ pub struct Replica {
     pub(crate) validator: Option<Validator>,
     pub(crate) roster: Roster,
 
-    pub(crate) store: Store,
-    pub(crate) disk: Disk,
     pub(crate) blocks: Blocks,
-    /// The last block reported final, and those that the pool has yet to hear of.
-    pub(crate) reported: Tip,
-    pub(crate) unsettled: VecDeque<(Slot, Executed)>,
-    pub(crate) prover: Prover,
     pub(crate) pool: Pool,
     pub(crate) unanswered: Unanswered,
 
-    pub(crate) witness: Witness,
     pub(crate) watch: Watch,
     pub(crate) evidence: Arc<Evidence>,
-    pub(crate) halted: bool,
 
     pub(crate) joining: Joining,
     pub(crate) building: Option<Building>,
@@ -78,8 +64,6 @@ pub struct Replica {
 
 impl Replica {
     pub fn new(Setup { chain, role, store, state, seed, settings }: Setup, now: Time) -> Result<Self, Fault> {
-        let anchor = Tip::new(&chain, store.anchored()?.map(Arc::new));
-        let root = Tip::new(&chain, store.applied()?.map(Arc::new));
         let evidence = Arc::new(store.evidence()?.unwrap_or_else(|| Evidence::new(&chain)));
         let (validator, assembler, peers) = match role {
             Role::Follower { upstreams } => (None, None, upstreams.into()),
@@ -90,21 +74,18 @@ impl Replica {
             }
         };
         let me = validator.as_ref().map(|validator| validator.signer.id());
+        let cx = Context::new(Arc::clone(&chain), settings.limits, Peers::new(peers, me), seed, now);
+        let blocks =
+            Blocks::open(&cx, store, state.clone(), settings.keep_bodies, evidence.proves_fork(&chain))?;
         let mut replica = Self {
-            cx: Context::new(Arc::clone(&chain), settings.limits, Peers::new(peers, me), seed, now),
+            cx,
             pending: Vec::new(),
             validator,
             roster: Roster::new(&chain),
-            disk: Disk::default(),
-            pool: Pool::new(&chain, settings.pool, state.clone(), root.checkpoint.slot),
+            pool: Pool::new(&chain, settings.pool, state, blocks.root().checkpoint.slot),
             unanswered: Unanswered::default(),
-            witness: Witness::load(store.clone(), anchor.checkpoint.slot)?,
-            reported: root.clone(),
-            unsettled: VecDeque::new(),
-            prover: Prover::default(),
-            blocks: Blocks::new(anchor, root, state),
+            blocks,
             watch: Watch::default(),
-            halted: evidence.proves_fork(&chain),
             evidence,
             joining: Joining::new(),
             arrivals: Arrivals::new(assembler),
@@ -120,7 +101,6 @@ impl Replica {
             stale: true,
             out: Vec::new(),
             settings,
-            store,
         };
         replica.resume()?;
         Ok(replica)
@@ -129,30 +109,17 @@ impl Replica {
     /// Picks up the certificates and unfinalized blocks on the disk, and calls the roll.
     fn resume(&mut self) -> Step {
         let marks = self.validator.as_ref().and_then(|validator| validator.signer.marks());
-        let (finalized, anchored) = (self.reported.checkpoint, self.blocks.anchor.checkpoint);
-        self.cx.emit(Event::Started { marks, finalized, anchored, halted: self.halted });
+        let (finalized, anchored) = (self.blocks.reported().checkpoint, self.blocks.anchor().checkpoint);
+        self.cx.emit(Event::Started { marks, finalized, anchored, halted: self.blocks.is_halted() });
         if !self.evidence.charges.is_empty() {
             self.cx.output(Output::Evidence(Arc::clone(&self.evidence)));
         }
-        for certificate in self.witness.recent().cloned().collect::<Vec<_>>() {
-            self.cx.emit(Event::Accepted { vote: certificate.vote, signers: certificate.signers.clone() });
+        self.blocks.resume(&mut self.cx)?;
+        for certificate in self.blocks.certificates().recent() {
             if let Some(validator) = &mut self.validator {
-                validator.signer.see_certificate(&certificate);
+                validator.signer.see_certificate(certificate);
                 validator.rules.certified(self.cx.now, certificate.vote, &mut Vec::new());
             }
-        }
-        let certificates = self.witness.recent().map(|certificate| certificate.vote).collect();
-        self.cx.emit(Event::Synced(Durable { certificates, ..Durable::default() }));
-        for header in self.store.stored_after(self.reported.checkpoint.slot)? {
-            let (checkpoint, is_final) =
-                (header.checkpoint(), self.store.final_header(header.height)?.as_ref() == Some(&header));
-            // A long stall leaves a failed proposal for every slot, and they would not all fit in memory.
-            let matters =
-                is_final || self.witness.knows(&header.link())? || header.slot + PATIENCE >= self.cx.slot();
-            let Some(body) = (if matters { self.store.body(&checkpoint)? } else { None }) else { continue };
-            let block = self.blocks.insert(checkpoint, Arc::new(header));
-            block.place = if is_final { Place::Final } else { Place::Loose };
-            body.into_iter().for_each(|bytes| block.fill(&Part::new(bytes)));
         }
         self.call_roll();
         self.compare_store_with_record()
@@ -169,14 +136,14 @@ impl Replica {
             Input::Done(done) => self.on_done(done)?,
             Input::Written => {
                 self.stale = true;
-                self.on_written()?;
+                self.blocks.on_written(&mut self.cx)?;
             }
         }
         Ok(())
     }
 
     fn on_message(&mut self, from: ValidatorId, message: &Arc<Message>) -> Step {
-        if self.halted {
+        if self.blocks.is_halted() {
             self.warn(from, message);
         }
         self.compare_message_with_record(from, message)?;
@@ -195,7 +162,9 @@ impl Replica {
                 self.on_proposal(from, proposal, parts)?;
             }
             Message::Preview { slot, parent, parts } => self.on_preview(from, *slot, *parent, parts),
-            Message::Passed { certificate, blocks } => self.on_passed(from, certificate, blocks)?,
+            Message::Passed { certificate, blocks } => {
+                self.blocks.on_passed(&mut self.cx, from, certificate, blocks)?
+            }
             Message::Shard(shard) => self.on_shard(from, shard, message)?,
             Message::Transfers { batch, transfers } => self.on_transfers(from, *batch, transfers),
             Message::Received { batch } => self.pool.acknowledge(from, *batch),
@@ -237,20 +206,20 @@ impl Replica {
     /// Looks at everything that depends on the time or on the blocks. Most inputs need none of it.
     fn review(&mut self) -> Step {
         while std::mem::take(&mut self.stale) {
-            if !self.halted {
-                self.advance();
-            }
+            self.blocks.advance(&mut self.cx);
+            self.execute();
             self.join()?;
             self.poll_rules()?;
+            self.route()?;
         }
         let slot = self.cx.slot();
         if self.entered.replace(slot) != Some(slot) {
             self.cx.peers.enter(slot);
-            self.watch.forget_before(self.blocks.anchor.checkpoint.slot);
+            self.watch.forget_before(self.blocks.anchor().checkpoint.slot);
             self.arrivals.enter(slot);
             self.mending.enter(slot);
             self.ahead.forget_before(slot - 1);
-            self.drop_stale_blocks();
+            self.blocks.enter(slot);
             self.poll_a_peer();
         }
         self.build();
@@ -258,7 +227,7 @@ impl Replica {
         self.repair();
         self.aim();
         self.review_at = self.cx.chain.start_of(slot + 1).min(self.cx.now + self.cx.chain.slot_ms() / 4);
-        if !self.halted {
+        if !self.blocks.is_halted() {
             self.catch_up()?;
             self.review_at = self.review_at.min(self.catch_up.next);
         }
@@ -283,7 +252,10 @@ impl Replica {
     /// The slots of the highest justify and finalize certificates.
     pub(crate) fn best_slots(&self) -> (Slot, Slot) {
         let slot = |best: &Option<Certificate>| best.as_ref().map_or(Slot(0), |best| best.vote.target().slot);
-        (slot(&self.witness.best().justified), slot(&self.witness.best().finalized))
+        (
+            slot(&self.blocks.certificates().best().justified),
+            slot(&self.blocks.certificates().best().finalized),
+        )
     }
 
     pub(crate) fn distrust(&mut self, validator: ValidatorId) -> Step {
@@ -313,6 +285,27 @@ impl Replica {
     fn pass_on_notice(&mut self, notice: Notice) -> Step {
         match notice {
             Notice::Changed => self.stale = true,
+            Notice::Verified(certificate) => self.blocks.accept(&mut self.cx, certificate)?,
+            Notice::Certified(certificate) => {
+                self.stale = true;
+                self.tell_rules(&certificate)?;
+                self.compare_watched(&certificate)?;
+            }
+            Notice::Conflict { source, offence } => self.accuse(source, offence)?,
+            Notice::Holder { peer, is_news } => self.catch_up.ask_first(peer, is_news),
+            Notice::Gained => self.catch_up.eager = true,
+            Notice::Final { slot, executed } => {
+                let failed = self.pool.settle(slot, &executed);
+                if !failed.is_empty() {
+                    self.cx.output(Output::Failed(failed));
+                }
+            }
+            Notice::Skipped { slot, state } => {
+                let failed = self.pool.skip_to(slot, state);
+                if !failed.is_empty() {
+                    self.cx.output(Output::Failed(failed));
+                }
+            }
             _ => {}
         }
         Ok(())
@@ -320,15 +313,17 @@ impl Replica {
 
     fn step(&mut self, now: Time, input: Input) -> Step {
         self.set_clock(now);
-        self.settle();
+        self.blocks.settle(&mut self.cx);
+        self.route()?;
         self.take(input)?;
+        self.route()?;
         self.stale |= now >= self.next_review();
         if self.stale {
             self.review()?;
         }
         self.answer_held();
         self.forward();
-        self.disk.flush().into_iter().for_each(|batch| self.cx.output(Output::Write(batch)));
+        self.blocks.flush(&mut self.cx);
         Ok(())
     }
 }
@@ -344,7 +339,7 @@ impl Machine for Replica {
     }
 
     fn deadline(&self) -> Time {
-        let settle = (!self.unsettled.is_empty()).then_some(self.cx.now);
+        let settle = (!self.blocks.is_settled()).then_some(self.cx.now);
         [settle, self.answer_due(), self.forwarding_due()]
             .into_iter()
             .flatten()
@@ -358,15 +353,15 @@ impl Machine for Replica {
     }
 
     fn status(&self) -> Status {
-        let best = Arc::clone(self.witness.best());
+        let best = Arc::clone(self.blocks.certificates().best());
         Status {
             phase: self.phase(),
             validator: self.me(),
             slot: self.cx.slot(),
             justified: best.justified.as_ref().map_or(self.cx.chain.origin(), |best| best.vote.target()),
-            finalized: self.reported.checkpoint,
-            height: self.reported.height(),
-            anchored: self.blocks.anchor.height(),
+            finalized: self.blocks.reported().checkpoint,
+            height: self.blocks.reported().height(),
+            anchored: self.blocks.anchor().height(),
             best,
             pool: self.pool.len(),
             pending: self.pool.client_len(),

@@ -65,7 +65,12 @@ impl Replica {
 
     fn serve_next(&mut self) {
         if let Some((to, request)) = self.serving.begin_next() {
-            self.cx.work(Task::Serve { to, store: self.store.clone(), limits: self.cx.limits, request });
+            self.cx.work(Task::Serve {
+                to,
+                store: self.blocks.store().clone(),
+                limits: self.cx.limits,
+                request,
+            });
         }
     }
 
@@ -74,10 +79,9 @@ impl Replica {
         let head = self.blocks.head();
         let holds_head = request.held.contains(&head);
         // A block that this node voted for and gave up on is gone from memory, but not from the store.
-        let may_have =
-            |block: Checkpoint| self.blocks.kept.contains(&block) || block.slot + 2 < self.cx.slot();
-        request.anchored >= self.blocks.anchor.checkpoint.slot
-            && request.bodies_after.is_none_or(|after| after >= self.reported.height() || holds_head)
+        let may_have = |block: Checkpoint| self.blocks.is_kept(block) || block.slot + 2 < self.cx.slot();
+        request.anchored >= self.blocks.anchor().checkpoint.slot
+            && request.bodies_after.is_none_or(|after| after >= self.blocks.reported().height() || holds_head)
             && (head.slot <= request.anchored || holds_head)
             && !request.toward.is_some_and(may_have)
     }

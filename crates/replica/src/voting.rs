@@ -6,7 +6,7 @@ use tessel_consensus::{Action, Candidate, Consensus, Signal, Size, View};
 use tessel_protocol::{Certificate, Checkpoint, Marks, Slot, ValidatorId, Verified, Vote};
 use tessel_signer::{LEAD_SLOTS, Signer, SignerError};
 
-use crate::blocks::{Blocks, Place};
+use crate::chain::{Blocks, Place};
 use crate::interface::Step;
 use crate::keeping_pace::Pace;
 use crate::message::size_of;
@@ -37,7 +37,12 @@ impl View for Surroundings<'_> {
     }
 
     fn last_final_link(&self) -> (Slot, Slot) {
-        self.blocks.anchor.header.as_ref().map(|header| (header.parent.slot, header.slot)).unwrap_or_default()
+        self.blocks
+            .anchor()
+            .header
+            .as_ref()
+            .map(|header| (header.parent.slot, header.slot))
+            .unwrap_or_default()
     }
 
     fn is_fetching(&self) -> bool {
@@ -48,12 +53,11 @@ impl View for Surroundings<'_> {
 
     fn justified(&self) -> impl Iterator<Item = Vote> {
         let held = self.blocks.tree.iter().filter(|(_, block)| block.executed().is_some());
-        held.filter(|(_, block)| block.place == Place::Justified)
-            .map(|(&checkpoint, block)| block.link(checkpoint))
+        held.filter(|(_, block)| block.place == Place::Justified).map(|(_, block)| block.link())
     }
 
     fn is_kept(&self, checkpoint: Checkpoint) -> bool {
-        self.blocks.kept.contains(&checkpoint)
+        self.blocks.is_kept(checkpoint)
     }
 
     fn candidates(&self) -> impl Iterator<Item = Candidate> {
@@ -79,7 +83,7 @@ pub fn unless_refused<T>(signed: Result<T, SignerError>) -> Result<Option<T>, Fa
 
 impl Replica {
     pub(crate) fn may_sign(&self) -> bool {
-        self.joining.may_sign() && !self.halted
+        self.joining.may_sign() && !self.blocks.is_halted()
     }
 
     pub(crate) fn poll_rules(&mut self) -> Step {
@@ -103,7 +107,7 @@ impl Replica {
 
     pub(crate) fn on_signal(&mut self, from: ValidatorId, signal: &Signal) -> Step {
         let mut actions = Vec::new();
-        if let Some(validator) = self.validator.as_mut().filter(|_| !self.halted) {
+        if let Some(validator) = self.validator.as_mut().filter(|_| !self.blocks.is_halted()) {
             self.stale |= validator.rules.receive(self.cx.now, from, signal, &mut actions);
         }
         self.act(actions)
@@ -112,7 +116,7 @@ impl Replica {
     fn act(&mut self, actions: Vec<Action>) -> Step {
         for action in actions {
             match action {
-                _ if self.halted => {}
+                _ if self.blocks.is_halted() => {}
                 Action::Propose { slot, parent, size } => self.propose(slot, parent, size),
                 Action::Remind(slot) => self.announce_proposal(slot),
                 Action::Vote { vote, to, again } => self.vote(vote, &to, again)?,
@@ -121,7 +125,10 @@ impl Replica {
                 Action::Announce(signal) => self.cx.send(Recipients::Everyone, self.signal(signal, true)),
                 Action::Answer(to) if !self.cx.peers.may_answer(to, Answer::Certificates) => {}
                 Action::Answer(to) => self.cx.send(Recipients::One(to), self.signal(Signal::Certified, true)),
-                Action::Certify(certificate) => self.accept(&certificate)?,
+                Action::Certify(certificate) => {
+                    self.blocks.accept(&mut self.cx, certificate)?;
+                    self.route()?;
+                }
                 Action::Closed { slot, head } => self.cx.emit(Event::Closed { slot, head }),
                 Action::Released { bound } => self.cx.emit(Event::Released { bound }),
                 Action::Distrust(validator) => self.distrust(validator)?,
@@ -133,7 +140,7 @@ impl Replica {
     fn report_closed(&mut self, slot: Slot, head: Checkpoint, to: &[ValidatorId]) -> Step {
         let Some(validator) = &self.validator else { return Ok(()) };
         let share = validator.signer.sign_reached(slot);
-        self.pass_on(head, self.others(to));
+        self.blocks.passed(head).into_iter().for_each(|passed| self.cx.send(self.others(to), passed));
         self.tell_stewards(to, Signal::Report { slot, share }, true)
     }
 
@@ -162,6 +169,6 @@ impl Replica {
     }
 
     fn signal(&self, signal: Signal, with_best: bool) -> Message {
-        Message::Signal { signal, best: with_best.then(|| Arc::clone(self.witness.best())) }
+        Message::Signal { signal, best: with_best.then(|| Arc::clone(self.blocks.certificates().best())) }
     }
 }

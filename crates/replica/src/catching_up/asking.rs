@@ -180,6 +180,6 @@ impl Replica {
     }
 
     fn signed_best(&self, peer: ValidatorId) -> bool {
-        self.witness.best().justified.as_ref().is_some_and(|best| best.signers.contains(peer))
+        self.blocks.certificates().best().justified.as_ref().is_some_and(|best| best.signers.contains(peer))
     }
 }

@@ -23,7 +23,7 @@ pub(super) struct Denials {
 impl Replica {
     /// Only the next body counts, and only once it is final, so that no denial can be lodged in advance.
     pub(super) fn on_denied(&mut self, peer: ValidatorId, height: Height) {
-        if height == self.blocks.root.height() + 1 && height <= self.blocks.anchor.height() {
+        if height == self.blocks.root().height() + 1 && height <= self.blocks.anchor().height() {
             let earlier = self.catch_up.denials.take().filter(|denials| denials.height == height);
             let denials =
                 earlier.unwrap_or(Denials { height, first_at: self.cx.now, peers: BTreeSet::new() });
@@ -52,7 +52,7 @@ impl Replica {
 
     /// The denials of the next body, while it is missing.
     fn denials(&self) -> Option<&Denials> {
-        let next = self.blocks.root.height() + 1;
+        let next = self.blocks.root().height() + 1;
         let denials = self.catch_up.denials.as_ref().filter(|denials| denials.height == next)?;
         self.blocks.final_at(next).is_none_or(|block| !block.is_whole()).then_some(denials)
     }

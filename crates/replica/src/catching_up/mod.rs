@@ -19,15 +19,13 @@ mod polls;
 mod segments;
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 
-use tessel_protocol::{Height, Time, ValidatorId};
+use tessel_protocol::{Time, ValidatorId};
 
 use self::asking::Asking;
 use self::denials::Denials;
 use self::pieces::Pieces;
 use self::segments::PollAnswer;
-use crate::blocks::Place;
 use crate::interface::Step;
 use crate::{Replica, Request};
 
@@ -48,7 +46,7 @@ pub struct CatchUp {
     /// How many polls have been sent since nothing was lacking.
     polls_in_want: usize,
     /// There is news, so the next poll need not wait.
-    eager: bool,
+    pub eager: bool,
     pub next: Time,
     /// A peer that has just told of a block that this node lacks. It is polled next, once.
     pub informant: Option<ValidatorId>,
@@ -64,25 +62,13 @@ impl CatchUp {
 
 impl Replica {
     pub(crate) fn catch_up(&mut self) -> Step {
-        let (root, snapshot) = (self.blocks.root.height(), self.snapshot_wanted());
-        snapshot.into_iter().chain([root + 1]).try_for_each(|first| self.recall(first))?;
-        let far = snapshot.is_some() || self.blocks.anchor.height() > root + self.cx.limits.near_blocks;
+        let (root, snapshot) = (self.blocks.root().height(), self.snapshot_wanted());
+        snapshot.into_iter().chain([root + 1]).try_for_each(|first| self.blocks.recall(&self.cx, first))?;
+        let far = snapshot.is_some() || self.blocks.anchor().height() > root + self.cx.limits.near_blocks;
         self.catch_up.next = self.poll(!far);
         self.aim_at_snapshot(snapshot);
         if far && let Some(due) = self.fetch_pieces(snapshot) {
             self.catch_up.next = self.catch_up.next.min(due);
-        }
-        Ok(())
-    }
-
-    /// Reads back the final headers from `first` on that were left to the store.
-    fn recall(&mut self, first: Height) -> Step {
-        let finals = self.blocks.tree.values().filter(|block| block.place == Place::Final);
-        let held: Vec<_> = finals.map(|block| block.header.height).collect();
-        let last = self.blocks.anchor.height().min(first + self.cx.limits.window_blocks);
-        for height in (first.0..=last.0).map(Height).filter(|height| held.binary_search(height).is_err()) {
-            let Some(header) = self.store.final_header(height)? else { break };
-            self.blocks.insert(header.checkpoint(), Arc::new(header)).place = Place::Final;
         }
         Ok(())
     }
@@ -95,7 +81,7 @@ impl Replica {
         let next = if rested { self.cx.now } else { self.catch_up.polled } + pause;
         if !(rested || self.catch_up.eager)
             || self.catch_up.asking.is_checking_a_poll()
-            || self.disk.queued() > self.cx.limits.queued_writes
+            || self.blocks.queued_writes() > self.cx.limits.queued_writes
         {
             return next;
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tessel_ledger::{Chunk, State};
 use tessel_protocol::{Header, Height, Time, ValidatorId};
 
-use crate::blocks::Place;
+use crate::chain::Place;
 use crate::interface::Step;
 use crate::work::Task;
 use crate::{Replica, Request};
@@ -45,12 +45,12 @@ impl Replica {
     /// Whether a chain of this height is too far to reach by blocks. For an archive none is.
     pub(super) fn would_skip_to(&self, height: Height) -> bool {
         self.settings.keep_bodies.is_some()
-            && height > self.blocks.root.height() + self.cx.limits.snapshot_gap_blocks
+            && height > self.blocks.root().height() + self.cx.limits.snapshot_gap_blocks
     }
 
     /// The height of the snapshot to go on from, if that is better than going on from the root.
     pub(super) fn snapshot_wanted(&self) -> Option<Height> {
-        let (root, anchor) = (self.blocks.root.height(), self.blocks.anchor.height());
+        let (root, anchor) = (self.blocks.root().height(), self.blocks.anchor().height());
         let (limits, download) = (&self.cx.limits, &self.catch_up.pieces.download);
         let wanted = self.would_skip_to(anchor) || self.gives_up_on_next_body();
         // Peers keep two, so one that was begun can be finished after the next appears.
@@ -72,7 +72,7 @@ impl Replica {
     /// Asks for the next pieces. Returns when to go on, if that is soon.
     pub(super) fn fetch_pieces(&mut self, snapshot: Option<Height>) -> Option<Time> {
         // While many headers are still to come, peers have long replaced the snapshot.
-        let replaced = self.blocks.anchor.checkpoint.slot + self.cx.limits.snapshot_interval_blocks;
+        let replaced = self.blocks.anchor().checkpoint.slot + self.cx.limits.snapshot_interval_blocks;
         if snapshot.is_some() && self.best_slots().1 > replaced {
             return None;
         }
@@ -95,7 +95,7 @@ impl Replica {
 
     /// The next bodies after the root, and whom to ask for them.
     fn on_the_way_by_bodies(&mut self, coming: &[Request], excluded: &Peers) -> Option<(ValidatorId, Piece)> {
-        let piece = self.next_bodies(self.blocks.root.height(), coming)?;
+        let piece = self.next_bodies(self.blocks.root().height(), coming)?;
         Some((self.supplier(&(excluded | &self.deniers()))?, piece))
     }
 
@@ -188,7 +188,7 @@ impl Replica {
         // The download is abandoned if the bodies turn up meanwhile.
         let wanted = self.catch_up.pieces.download.take_if(|download| download.header == header).is_some();
         if let Some(state) = state.filter(|_| wanted) {
-            self.skip_to(header, state);
+            self.blocks.skip_to(&self.cx, header, state);
         }
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use rand::{rngs::SmallRng, seq::IndexedRandom};
 use tessel_protocol::Checkpoint;
 
-use crate::blocks::{Block, Place};
+use crate::chain::{Block, Place};
 use crate::{ChainRequest, Replica};
 
 impl Replica {
@@ -13,12 +13,13 @@ impl Replica {
         let (whole, limits) = (self.blocks.whole(), self.cx.limits);
         let wants_bodies = near && self.blocks.backlog_bytes() < limits.prefetch_bytes;
         let mut finals = whole.values().filter(|block| block.place == Place::Final);
-        let bodies_after = finals.next_back().map_or(self.blocks.root.height(), |block| block.header.height);
+        let bodies_after =
+            finals.next_back().map_or(self.blocks.root().height(), |block| block.header.height);
         let justified = self.blocks.tree.iter().filter(|(_, block)| block.place == Place::Justified);
         let justified: Vec<_> = justified.map(|(checkpoint, _)| *checkpoint).collect();
         let held: Vec<_> = justified.iter().copied().filter(|block| whole.contains_key(block)).collect();
         ChainRequest {
-            anchored: self.blocks.anchor.checkpoint.slot,
+            anchored: self.blocks.anchor().checkpoint.slot,
             bodies_after: wants_bodies.then_some(bodies_after),
             toward: self.lacking(wants_bodies),
             justified: shortlist(&justified, limits.listed_blocks, &mut self.cx.rng),
@@ -31,18 +32,18 @@ impl Replica {
     /// Nobody may have it, and a hostile steward chooses its proposal's parent. So the parents of
     /// proposals take turns with each other, and get only every other poll from the highest certificates.
     fn lacking(&self, with_bodies: bool) -> Option<Checkpoint> {
-        let base = if with_bodies { self.blocks.root.checkpoint } else { self.blocks.anchor.checkpoint };
+        let base = if with_bodies { self.blocks.root().checkpoint } else { self.blocks.anchor().checkpoint };
         let coming = |block: &Block| !with_bodies || block.is_whole() || self.is_arriving(block);
         let is_lacking = |tip: &Checkpoint| {
-            let ancestry = self.blocks.ancestry(*tip).take_while(|(_, block)| coming(block));
-            let mut parents = ancestry.map(|(_, block)| block.header.parent);
+            let ancestry = self.blocks.ancestry(*tip).take_while(|block| coming(block));
+            let mut parents = ancestry.map(|block| block.header.parent);
             tip.slot > base.slot && !parents.any(|parent| parent.slot <= base.slot)
         };
         let proposals = self.blocks.tree.values().filter(|block| block.proposed);
         let undecided = proposals.filter(|block| block.place < Place::Justified);
         let parents: BTreeSet<_> = undecided.map(|block| block.header.parent).collect();
         let parents: Vec<_> = parents.into_iter().rev().filter(is_lacking).collect();
-        let best = self.witness.best();
+        let best = self.blocks.certificates().best();
         let highest = best.finalized.iter().chain(&best.justified).map(|best| best.vote.target());
         let highest: Vec<_> = highest.filter(is_lacking).collect();
 

@@ -1,14 +1,11 @@
 //! Taking in a stretch of the chain: what is new in it is checked by a worker, and then kept.
 
-use std::sync::Arc;
-
-use tessel_network::shards::Part;
-use tessel_protocol::{Body, Certificate, Chain, Checkpoint, Header, PartRef, Slot, ValidatorId, Verified};
+use tessel_protocol::{Certificate, Checkpoint, Slot, ValidatorId};
 use tessel_store::StoreError;
 
-use crate::blocks::Place;
+use crate::chain::Place;
 use crate::interface::Step;
-use crate::work::{CheckedSegment, Stretch, Task};
+use crate::work::{CheckedSegment, Task};
 use crate::{ChainRequest, Limits, Replica, Request, Segment};
 
 /// Of the blocks that a snapshot will cover, one in so many keeps its own finalize certificate. This
@@ -72,7 +69,7 @@ impl Replica {
                 self.on_denied(from, first.header.height);
             }
         } else {
-            let segment = self.news_in(segment, self.blocks.anchor.checkpoint.slot)?;
+            let segment = self.news_in(segment, self.blocks.anchor().checkpoint.slot)?;
             self.cx.work(Task::CheckSegment { from, segment });
         }
         Ok(())
@@ -82,7 +79,8 @@ impl Replica {
     /// alike. Only what is new in one is worth checking.
     fn news_in(&self, segment: &Segment, after: Slot) -> Result<Segment, StoreError> {
         let after = after.max(self.shared_with(segment)?);
-        let is_known = |certificate: &Certificate| self.witness.get(&certificate.vote).is_some();
+        let is_known =
+            |certificate: &Certificate| self.blocks.certificates().get(&certificate.vote).is_some();
         let headers = segment.headers.iter().filter(|header| header.slot > after).filter(|header| {
             !self.blocks.tree.contains_key(&header.checkpoint())
                 || !header.parent_certificate.iter().all(is_known)
@@ -95,7 +93,7 @@ impl Replica {
         });
         let bodies = segment.bodies.iter().filter(|(checkpoint, _)| match self.blocks.tree.get(checkpoint) {
             Some(block) => !block.is_whole(),
-            None => checkpoint.slot > self.blocks.anchor.checkpoint.slot,
+            None => checkpoint.slot > self.blocks.anchor().checkpoint.slot,
         });
         Ok(Segment {
             headers: headers.cloned().collect(),
@@ -120,13 +118,13 @@ impl Replica {
     /// The slot up to which a segment repeats this node's final headers. One that is the same has the
     /// same ancestors. If it differs, all of them are looked at, since they may prove a fork.
     fn shared_with(&self, segment: &Segment) -> Result<Slot, StoreError> {
-        let anchor = self.blocks.anchor.checkpoint;
+        let anchor = self.blocks.anchor().checkpoint;
         let Some(header) = segment.headers.iter().rfind(|header| header.slot <= anchor.slot) else {
             return Ok(Slot(0));
         };
         let in_memory =
             self.blocks.tree.get(&header.checkpoint()).is_some_and(|block| block.place == Place::Final);
-        let shared = in_memory || self.store.final_header(header.height)?.as_ref() == Some(header);
+        let shared = in_memory || self.blocks.store().final_header(header.height)?.as_ref() == Some(header);
         Ok(if shared { header.slot } else { Slot(0) })
     }
 
@@ -143,28 +141,13 @@ impl Replica {
     }
 
     fn take_segment(&mut self, from: ValidatorId, segment: CheckedSegment) -> Step {
-        let CheckedSegment { certificates, stretch: Stretch { headers, bodies } } = segment;
-        certificates.iter().try_for_each(|certificate| self.accept(certificate))?;
-        for header in headers {
-            let checkpoint = header.checkpoint();
-            if checkpoint.slot > self.blocks.anchor.checkpoint.slot
-                && self.witness.get(&header.link()).is_some()
-            {
-                self.catch_up.eager |= !self.blocks.tree.contains_key(&checkpoint);
-                self.blocks.insert(checkpoint, header);
-            }
-        }
-        for (checkpoint, parts) in bodies {
-            let Some(block) = self.blocks.tree.get_mut(&checkpoint).filter(|block| !block.is_whole()) else {
-                continue;
-            };
-            if !parts.iter().map(Part::name).eq(block.header.parts.iter().copied()) {
-                return self.distrust(from);
-            }
-            parts.iter().for_each(|part| block.fill(part));
-            self.catch_up.eager = true;
-        }
-        Ok(())
+        let CheckedSegment { certificates, stretch } = segment;
+        certificates
+            .into_iter()
+            .for_each(|certificate| self.cx.notify(crate::notice::Notice::Verified(certificate)));
+        self.route()?;
+        self.blocks.add_fetched(&mut self.cx, from, stretch);
+        self.route()
     }
 }
 

@@ -15,8 +15,8 @@ use tessel_protocol::{
     Account, Address, Certificate, Chain, Fees, Genesis, Marks, Signers, Time, ValidatorId,
 };
 use tessel_replica::{
-    Event, Input, Machine, Message, Observed, Output, Phase, Recipients, Replica, Role, Segment, Setup, Wait,
-    Witness,
+    Certificates, Event, Input, Machine, Message, Observed, Output, Phase, Recipients, Replica, Role,
+    Segment, Setup, Wait,
 };
 use tessel_signer::{MemoryMedium, Signer};
 use tessel_store::{Batch, MemoryEngine, Store};
@@ -270,12 +270,12 @@ proptest! {
     ) {
         let mut author = author(1, 0);
         let store = Store::new(Arc::new(MemoryEngine::default()), author.chain.id()).unwrap();
-        let mut witness = Witness::load(store.clone(), Default::default()).unwrap();
+        let mut witness = Certificates::load(store.clone(), Default::default()).unwrap();
         let (mut kept, mut unsynced) = (Vec::new(), Batch::default());
         for (slot, jump, branch, restart_at) in votes {
             if let Some(anchored) = restart_at {
                 store.write(std::mem::take(&mut unsynced)).unwrap();
-                witness = Witness::load(store.clone(), tessel_protocol::Slot(anchored)).unwrap();
+                witness = Certificates::load(store.clone(), tessel_protocol::Slot(anchored)).unwrap();
             }
             let vote = if jump == 0 { fixture::finalize(slot, branch) } else { fixture::justify(slot, slot + jump * jump, branch) };
             let certificate = author.certify(vote).verify(&author.chain).unwrap();

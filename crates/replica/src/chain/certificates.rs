@@ -10,13 +10,13 @@ use std::sync::Arc;
 use tessel_protocol::{Certificate, Slot, Verified, Vote};
 use tessel_store::{Store, StoreError};
 
-use crate::Best;
+use crate::message::Best;
 
-/// Certificates of so many slots before the last final one stay in memory.
+/// Certificates stay in memory until a block this many slots later is final.
 const RECENT_SLOTS: u32 = 4;
 /// How many certificates on each side of a conflict are searched for more culprits: those of 512
 /// slots, since one long link surrounds all the votes of a partition.
-const REACH: usize = 1_024;
+const REACH_CERTIFICATES: usize = 1_024;
 
 pub enum Observed {
     Known,
@@ -31,7 +31,7 @@ struct Held {
     synced: bool,
 }
 
-pub struct Witness {
+pub struct Certificates {
     store: Store,
     /// All from target number `floor` up, and older ones until they are synced.
     recent: BTreeMap<u64, Held>,
@@ -39,16 +39,16 @@ pub struct Witness {
     best: Arc<Best>,
 }
 
-impl Witness {
+impl Certificates {
     /// Reads back the certificates from around `anchored`, the slot of the last final header, onward.
     pub fn load(store: Store, anchored: Slot) -> Result<Self, StoreError> {
         let floor = floor_for(anchored);
         let stored = store.certificates_from(floor, usize::MAX)?;
-        let mut witness = Self { store, recent: BTreeMap::new(), floor, best: Arc::default() };
+        let mut certificates = Self { store, recent: BTreeMap::new(), floor, best: Arc::default() };
         for certificate in stored {
-            witness.keep(certificate, true);
+            certificates.keep(certificate, true);
         }
-        Ok(witness)
+        Ok(certificates)
     }
 
     pub fn observe(&mut self, certificate: &Verified<Certificate>) -> Result<Observed, StoreError> {
@@ -58,7 +58,7 @@ impl Witness {
         }
         let conflicts = |other: &Verified<Certificate>| other.vote.conflict(&vote).is_some();
         if self.around(vote.span().target, 1)?.iter().any(conflicts) {
-            let nearby = self.around(vote.span().target, REACH)?;
+            let nearby = self.around(vote.span().target, REACH_CERTIFICATES)?;
             return Ok(Observed::Conflicts(nearby.into_iter().filter(conflicts).collect()));
         }
         self.keep(certificate.clone(), false);
@@ -91,14 +91,24 @@ impl Witness {
         &self.best
     }
 
-    pub(crate) fn mark_synced(&mut self, vote: &Vote) {
+    /// The slot of the highest justify certificate.
+    pub(crate) fn justified_slot(&self) -> Slot {
+        slot_of(self.best.justified.as_ref())
+    }
+
+    /// The slot of the highest finalize certificate.
+    pub(crate) fn finalized_slot(&self) -> Slot {
+        slot_of(self.best.finalized.as_ref())
+    }
+
+    pub(super) fn mark_synced(&mut self, vote: &Vote) {
         if let Some(held) = self.recent.get_mut(&vote.span().target) {
             held.synced = true;
         }
     }
 
     /// Leaves the certificates well before a synced final header to the store.
-    pub(crate) fn forget_before(&mut self, anchored: Slot) {
+    pub(super) fn forget_before(&mut self, anchored: Slot) {
         self.floor = self.floor.max(floor_for(anchored));
         self.recent.retain(|&number, held| number >= self.floor || !held.synced);
     }
@@ -134,4 +144,8 @@ impl Witness {
 
 fn floor_for(anchored: Slot) -> u64 {
     2 * u64::from((anchored - RECENT_SLOTS).0)
+}
+
+fn slot_of(certificate: Option<&Certificate>) -> Slot {
+    certificate.map_or(Slot(0), |certificate| certificate.vote.target().slot)
 }

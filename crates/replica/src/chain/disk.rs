@@ -6,7 +6,7 @@ use tessel_ledger::{Executed, State};
 use tessel_protocol::{Chain, Checkpoint, Evidence, Header, Vote};
 use tessel_store::Batch;
 
-use crate::Durable;
+use crate::event::Durable;
 
 /// Something that may be acted on only once it is synced.
 pub enum Synced {
@@ -18,21 +18,20 @@ pub enum Synced {
     Evidence(Arc<Evidence>),
 }
 
-impl Durable {
-    pub(crate) fn of(written: &[Synced], chain: &Chain) -> Self {
-        let mut durable = Self::default();
-        for synced in written {
-            match synced {
-                Synced::Certificate(vote) => durable.certificates.push(*vote),
-                Synced::Block(checkpoint) => durable.blocks.push(*checkpoint),
-                Synced::Skipped(header, _) => durable.blocks.push(header.checkpoint()),
-                Synced::Anchored(checkpoint) => durable.anchored = Some(*checkpoint),
-                Synced::Evidence(evidence) => durable.fork |= evidence.proves_fork(chain),
-                Synced::Applied(..) => {}
-            }
+/// The same, as a trace has it.
+pub fn durable(written: &[Synced], chain: &Chain) -> Durable {
+    let mut durable = Durable::default();
+    for synced in written {
+        match synced {
+            Synced::Certificate(vote) => durable.certificates.push(*vote),
+            Synced::Block(checkpoint) => durable.blocks.push(*checkpoint),
+            Synced::Skipped(header, _) => durable.blocks.push(header.checkpoint()),
+            Synced::Anchored(checkpoint) => durable.anchored = Some(*checkpoint),
+            Synced::Evidence(evidence) => durable.fork |= evidence.proves_fork(chain),
+            Synced::Applied(..) => {}
         }
-        durable
     }
+    durable
 }
 
 /// One batch is written while the next fills, so a slow disk syncs less often instead of falling behind.

@@ -1,0 +1,124 @@
+//! Moving blocks on: linked, justified, final, applied. Nothing else raises a block's place.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tessel_ledger::State;
+use tessel_protocol::{Evidence, Header, Slot, Vote};
+
+use super::disk::Synced;
+use super::{Block, Blocks, Place, Tip};
+use crate::context::Context;
+use crate::event::Event;
+
+/// A block that has not been justified, or linked, within this time is dropped.
+pub(super) const PATIENCE_SLOTS: u32 = 8;
+
+impl Blocks {
+    /// Does all that the certificates and valid blocks at hand allow.
+    pub fn advance(&mut self, cx: &mut Context) {
+        if !self.is_halted {
+            self.justify(cx);
+            self.finalize(cx);
+            self.apply(cx);
+        }
+    }
+
+    /// S3: a quorum on a link from a justified source justifies its target.
+    fn justify(&mut self, cx: &mut Context) {
+        let open = self.iter().filter(|block| block.place < Place::Justified);
+        for checkpoint in open.map(|block| block.checkpoint).collect::<Vec<_>>() {
+            let block = &self.tree[&checkpoint];
+            if block.place == Place::Loose && !self.links(&block.header) {
+                continue;
+            }
+            let (parent, is_certified) =
+                (block.header.parent, self.certificates.get(&block.link()).is_some());
+            let place = if is_certified { Place::Justified } else { Place::Linked };
+            self.tree.entry(checkpoint).and_modify(|block| block.place = place);
+            if is_certified {
+                cx.emit(Event::Justified { checkpoint, parent });
+                self.note_kept(cx, checkpoint);
+            }
+        }
+    }
+
+    /// S4: a justified checkpoint with a finalize certificate is final, and so are its ancestors.
+    fn finalize(&mut self, cx: &mut Context) {
+        let is_final = |block: &&Block| {
+            let finalize = self.certificates.get(&Vote::Finalize { target: block.checkpoint });
+            block.place == Place::Justified && finalize.is_some()
+        };
+        let Some(tip) = self.iter().rfind(is_final).map(|block| block.checkpoint) else { return };
+        let newly_final = self.ancestry(tip).take_while(|block| block.place < Place::Final);
+        for checkpoint in newly_final.map(|block| block.checkpoint).collect::<Vec<_>>().into_iter().rev() {
+            let Some(block) = self.tree.get_mut(&checkpoint) else { continue };
+            block.place = Place::Final;
+            self.disk.batch_then(Synced::Anchored(checkpoint)).anchor(Arc::clone(&block.header));
+            self.anchor = block.tip();
+        }
+        cx.emit(Event::Anchored { checkpoint: tip });
+        self.drop_abandoned(cx.limits.window_blocks);
+    }
+
+    /// Drops the branches that the anchor has left behind. Of the final blocks that are far from both
+    /// the root and the anchor, it drops those that `recall` can bring back just as they are.
+    fn drop_abandoned(&mut self, window_blocks: u32) {
+        let anchor = self.anchor.checkpoint;
+        let between = self.root.height() + window_blocks + 1..self.anchor.height() - window_blocks;
+        let mut alive = BTreeSet::from([anchor]);
+        self.tree.retain(|&checkpoint, block| match block.place {
+            Place::Final => !(between.contains(&block.header.height) && block.is_only_a_header()),
+            Place::Loose => checkpoint.slot > anchor.slot,
+            Place::Linked | Place::Justified => {
+                alive.contains(&block.header.parent) && alive.insert(checkpoint)
+            }
+        });
+    }
+
+    /// A slot has begun. Drops proposals that came to nothing: one that turns out to matter can be fetched again.
+    pub fn enter(&mut self, slot: Slot) {
+        let oldest = slot - PATIENCE_SLOTS;
+        self.tree.retain(|checkpoint, block| checkpoint.slot >= oldest || block.place >= Place::Justified);
+        let (tree, root) = (&self.tree, self.root.checkpoint);
+        self.stored.retain(|checkpoint| *checkpoint == root || tree.contains_key(checkpoint));
+    }
+
+    /// Moves the root up through final blocks that have been executed.
+    fn apply(&mut self, cx: &Context) {
+        while let Some(block) = self.tree.values().find(|block| block.place == Place::Final)
+            && block.header.parent == self.root.checkpoint
+            && let Some(executed) = block.executed().cloned()
+        {
+            let (header, height) = (Arc::clone(&block.header), block.header.height);
+            self.move_root(block.tip(), executed.state.clone());
+            self.disk.batch_then(Synced::Applied(Arc::clone(&header), executed)).apply(header);
+            // In the same batch, so that no crash leaves the block applied and its snapshot forgotten.
+            if cx.limits.snapshot_before(height) == height {
+                self.disk.batch().snapshot(height, self.state.clone());
+            }
+        }
+    }
+
+    /// Makes a verified snapshot of a final block the root.
+    pub fn skip_to(&mut self, cx: &Context, header: Arc<Header>, state: State) {
+        if header.height > self.root.height() && !self.is_halted {
+            self.move_root(Tip::new(&cx.chain, Some(Arc::clone(&header))), state.clone());
+            self.disk.batch_then(Synced::Skipped(Arc::clone(&header), state.clone())).skip_to(header, state);
+        }
+    }
+
+    fn move_root(&mut self, root: Tip, state: State) {
+        let slot = root.checkpoint.slot;
+        self.tree.retain(|checkpoint, _| checkpoint.slot > slot);
+        self.stored.retain(|checkpoint| checkpoint.slot >= slot);
+        self.kept.retain(|checkpoint| checkpoint.slot >= slot);
+        (self.root, self.state) = (root, state);
+    }
+
+    /// Saves the evidence, which the host gets once it is synced. Proof of a fork stops the chain for good.
+    pub fn on_accused(&mut self, evidence: Arc<Evidence>, is_fork: bool) {
+        self.disk.batch_then(Synced::Evidence(Arc::clone(&evidence))).evidence(evidence);
+        self.is_halted |= is_fork;
+    }
+}

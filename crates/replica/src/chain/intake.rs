@@ -1,0 +1,209 @@
+//! The ways in: for what the disk held at the start, and for certificates, headers and bodies since.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use tessel_ledger::State;
+use tessel_network::shards::Part;
+use tessel_protocol::{Certificate, Checkpoint, Header, Height, Offence, Slot, ValidatorId, Verified};
+use tessel_store::Store;
+
+use super::advancing::PATIENCE_SLOTS;
+use super::disk::{Disk, Synced};
+use super::{Block, Blocks, Certificates, Observed, Place, Stage, Tip};
+use crate::context::Context;
+use crate::event::{Durable, Event};
+use crate::interface::{Fault, Step};
+use crate::message::Best;
+use crate::notice::Notice;
+use crate::proof::Prover;
+use crate::work::{Stretch, Valid};
+
+impl Blocks {
+    /// `state` is that at the store's applied tip. [`Self::resume`] must follow.
+    pub fn open(
+        cx: &Context,
+        store: Store,
+        state: State,
+        keep_bodies: Option<u32>,
+        is_halted: bool,
+    ) -> Result<Self, Fault> {
+        let anchor = Tip::new(&cx.chain, store.anchored()?.map(Arc::new));
+        let root = Tip::new(&cx.chain, store.applied()?.map(Arc::new));
+        Ok(Self {
+            certificates: Certificates::load(store.clone(), anchor.checkpoint.slot)?,
+            stored: BTreeSet::from([root.checkpoint]),
+            kept: BTreeSet::from([root.checkpoint]),
+            reported: root.clone(),
+            tree: BTreeMap::new(),
+            disk: Disk::default(),
+            prover: Prover::default(),
+            unsettled: VecDeque::new(),
+            anchor,
+            root,
+            state,
+            is_halted,
+            store,
+            keep_bodies,
+        })
+    }
+
+    /// Picks up the certificates and the unfinalized blocks on the disk.
+    pub fn resume(&mut self, cx: &mut Context) -> Step {
+        for certificate in self.certificates.recent() {
+            cx.emit(Event::Accepted { vote: certificate.vote, signers: certificate.signers.clone() });
+        }
+        let certificates = self.certificates.recent().map(|certificate| certificate.vote).collect();
+        cx.emit(Event::Synced(Durable { certificates, ..Durable::default() }));
+        for header in self.store.stored_after(self.root.checkpoint.slot)? {
+            let is_final = self.store.final_header(header.height)?.as_ref() == Some(&header);
+            // A long stall leaves a failed proposal for every slot, and they would not all fit in memory.
+            let matters = is_final
+                || self.certificates.knows(&header.link())?
+                || header.slot + PATIENCE_SLOTS >= cx.slot();
+            if matters && let Some(body) = self.store.body(&header.checkpoint())? {
+                let block = self.insert(Arc::new(header));
+                block.place = if is_final { Place::Final } else { Place::Loose };
+                body.into_iter().for_each(|bytes| block.fill(&Part::new(bytes)));
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads back a window of the final headers that were left to the store, from `first` on.
+    pub fn recall(&mut self, cx: &Context, first: Height) -> Step {
+        let finals = self.iter().filter(|block| block.place == Place::Final);
+        let held: Vec<_> = finals.map(|block| block.header.height).collect();
+        let last = self.anchor.height().min(first + cx.limits.window_blocks);
+        for height in (first.0..=last.0).map(Height).filter(|height| held.binary_search(height).is_err()) {
+            let Some(header) = self.store.final_header(height)? else { break };
+            self.insert(Arc::new(header)).place = Place::Final;
+        }
+        Ok(())
+    }
+
+    /// Verifies those of the certificates that came with a message that are news.
+    pub fn check_best(&self, cx: &mut Context, from: ValidatorId, best: &Best) -> Step {
+        for certificate in best.justified.iter().chain(&best.finalized) {
+            if !self.certificates.knows(&certificate.vote)? && !announce(cx, from, certificate) {
+                return Ok(());
+            }
+        }
+        let is_lacking = |tip: Checkpoint| tip.slot > self.anchor.checkpoint.slot && self.get(&tip).is_none();
+        if best.justified.as_ref().is_some_and(|best| is_lacking(best.vote.target())) {
+            cx.notify(Notice::Holder { peer: from, is_news: false });
+        }
+        Ok(())
+    }
+
+    /// Says whether a header's copy of its parent's certificate is good. Even one for a known vote is
+    /// verified, since this very copy is stored and served.
+    pub fn check_parent_certificate(&self, cx: &mut Context, from: ValidatorId, header: &Header) -> bool {
+        self.unverified_copy(header).is_none_or(|copy| announce(cx, from, copy))
+    }
+
+    pub(super) fn unverified_copy<'a>(&self, header: &'a Header) -> Option<&'a Certificate> {
+        let is_known =
+            |copy: &Certificate| self.certificates.get(&copy.vote).is_some_and(|known| **known == *copy);
+        header.parent_certificate.as_ref().filter(|copy| !is_known(copy))
+    }
+
+    /// The one way in for a certificate, wherever it came from.
+    pub fn accept(&mut self, cx: &mut Context, certificate: Verified<Certificate>) -> Step {
+        let observed = self.certificates.observe(&certificate)?;
+        if !matches!(observed, Observed::Known) {
+            cx.emit(Event::Accepted { vote: certificate.vote, signers: certificate.signers.clone() });
+        }
+        match observed {
+            Observed::Known => {}
+            Observed::New => {
+                self.disk.batch_then(Synced::Certificate(certificate.vote)).certificate(certificate.clone());
+                cx.notify(Notice::Certified(certificate));
+            }
+            Observed::Conflicts(others) => others.iter().for_each(|other| {
+                let offence = Offence::votes(Certificate::clone(other), Certificate::clone(&certificate));
+                cx.notify(Notice::Conflict { source: None, offence });
+            }),
+        }
+        Ok(())
+    }
+
+    /// Adds a well-formed header whose parent's certificate has been verified.
+    pub(super) fn insert(&mut self, header: Arc<Header>) -> &mut Block {
+        let checkpoint = header.checkpoint();
+        self.tree.entry(checkpoint).or_insert_with(|| Block::new(checkpoint, header))
+    }
+
+    pub fn add_candidate(&mut self, header: Arc<Header>) {
+        self.insert(header).proposed = true;
+    }
+
+    /// Drops a block that a better steward's has displaced, unless it is justified.
+    pub fn pass_over(&mut self, checkpoint: Checkpoint) {
+        if self.get(&checkpoint).is_some_and(|block| block.place < Place::Justified) {
+            self.tree.remove(&checkpoint);
+        }
+    }
+
+    pub fn add_part(&mut self, slot: Slot, part: &Part) {
+        self.tree.values_mut().filter(|block| block.header.slot == slot).for_each(|block| block.fill(part));
+    }
+
+    /// Takes the certified headers of a peer's answer, and its bodies.
+    pub fn add_fetched(&mut self, cx: &mut Context, from: ValidatorId, Stretch { headers, bodies }: Stretch) {
+        for header in headers {
+            let link = header.link();
+            let is_new = header.slot > self.anchor.checkpoint.slot && self.get(&link.target()).is_none();
+            if is_new && self.certificates.get(&link).is_some() {
+                self.insert(header);
+                cx.notify(Notice::Gained);
+            }
+        }
+        for (checkpoint, parts) in bodies {
+            let Some(block) = self.tree.get_mut(&checkpoint).filter(|block| !block.is_whole()) else {
+                continue;
+            };
+            if !parts.iter().map(Part::name).eq(block.header.parts.iter().copied()) {
+                return cx.distrust(from);
+            }
+            parts.iter().for_each(|part| block.fill(part));
+            cx.notify(Notice::Gained);
+        }
+    }
+
+    pub fn on_executing(&mut self, checkpoint: Checkpoint) {
+        self.tree.entry(checkpoint).and_modify(|block| block.stage = Stage::Executing);
+    }
+
+    pub fn on_invalid(&mut self, cx: &mut Context, checkpoint: Checkpoint) {
+        if let Some(block) = self.tree.get_mut(&checkpoint) {
+            block.stage = Stage::Invalid;
+            cx.emit(Event::Invalid { checkpoint });
+        }
+    }
+
+    /// S7: a valid block goes to the disk at once, so that the sync overlaps the justify round.
+    pub fn on_valid(&mut self, cx: &mut Context, valid: Valid) {
+        let checkpoint = valid.checkpoint();
+        let Some(block) = self.tree.get_mut(&checkpoint) else { return };
+        let (header, transfers) = (Arc::clone(&block.header), Arc::clone(&valid.executed().transfers));
+        cx.emit(Event::Block { checkpoint, parent: header.parent });
+        self.disk.batch_then(Synced::Block(checkpoint)).block(header, valid.body(), transfers);
+        valid.parts().iter().for_each(|part| block.fill(part));
+        block.stage = Stage::Valid(valid);
+    }
+}
+
+/// Verifies a peer's certificate, or else distrusts the peer.
+pub(super) fn verify(
+    cx: &mut Context,
+    from: ValidatorId,
+    certificate: &Certificate,
+) -> Option<Verified<Certificate>> {
+    certificate.clone().verify(&cx.chain).inspect_err(|_| cx.distrust(from)).ok()
+}
+
+/// The same, for a caller that cannot change the chain. Says whether the certificate was good.
+fn announce(cx: &mut Context, from: ValidatorId, certificate: &Certificate) -> bool {
+    verify(cx, from, certificate).map(|verified| cx.notify(Notice::Verified(verified))).is_some()
+}

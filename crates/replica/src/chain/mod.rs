@@ -1,0 +1,220 @@
+//! The blocks and certificates that this node holds, each block's place in the chain, and what must be
+//! on disk first (S3, S4, S6, S7). Every other part reads this one, and none can change it.
+//!
+//! Invariant: a block moves up a [`Place`] only on verified certificates, and is reported or kept only
+//! once it and they are synced. [`Blocks::check`] has the rest.
+//!
+//! Three frontiers move through the tree. The *anchor* is the last header known to be final, which takes
+//! only certificates. The *root* is the last final block that has been executed, which takes bodies
+//! too. The last *reported* block follows the root as soon as the disk has it.
+//!
+//! This file is for reading. `intake` adds to the tree, `advancing` moves blocks on, and `reporting` acts
+//! on what the `disk` has synced. `certificates` compares each new certificate with all before it.
+
+mod advancing;
+mod block;
+mod certificates;
+mod disk;
+mod intake;
+mod passing;
+mod reporting;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use tessel_ledger::{Executed, State};
+use tessel_protocol::{Chain, Checkpoint, Header, Height, Slot};
+use tessel_store::Store;
+
+pub use self::block::{Block, Place, Stage, Tip};
+pub use self::certificates::{Certificates, Observed};
+use self::disk::Disk;
+use crate::proof::Prover;
+use crate::work::Execution;
+
+/// Each executed block holds its state until it is reported, so a slow disk stops execution this far ahead.
+const MOST_UNREPORTED_BLOCKS: u32 = 8;
+
+pub struct Blocks {
+    anchor: Tip,
+    root: Tip,
+    reported: Tip,
+    /// The state at the root.
+    state: State,
+    /// Blocks of slots after the root's. A parent always sorts before its children.
+    pub(crate) tree: BTreeMap<Checkpoint, Block>,
+    certificates: Certificates,
+    /// There is proof of a fork, so nothing moves on any more.
+    is_halted: bool,
+
+    store: Store,
+    disk: Disk,
+    /// Blocks from the root on that are synced.
+    stored: BTreeSet<Checkpoint>,
+    /// S7: those of them whose certificate is synced too.
+    kept: BTreeSet<Checkpoint>,
+    prover: Prover,
+    /// Reported blocks that the other parts have yet to hear of.
+    unsettled: VecDeque<(Slot, Executed)>,
+    /// How many final blocks keep their bodies. `None` keeps all.
+    keep_bodies: Option<u32>,
+}
+
+impl Blocks {
+    pub fn anchor(&self) -> &Tip {
+        &self.anchor
+    }
+
+    pub fn root(&self) -> &Tip {
+        &self.root
+    }
+
+    pub fn reported(&self) -> &Tip {
+        &self.reported
+    }
+
+    pub fn certificates(&self) -> &Certificates {
+        &self.certificates
+    }
+
+    pub fn store(&self) -> &Store {
+        &self.store
+    }
+
+    pub fn is_halted(&self) -> bool {
+        self.is_halted
+    }
+
+    /// S7: whether a checkpoint's certificate, block and unfinalized ancestors are synced.
+    pub fn is_kept(&self, checkpoint: Checkpoint) -> bool {
+        self.kept.contains(&checkpoint)
+    }
+
+    /// Whether the other parts have heard of every block that was reported.
+    pub fn is_settled(&self) -> bool {
+        self.unsettled.is_empty()
+    }
+
+    pub fn queued_writes(&self) -> usize {
+        self.disk.queued()
+    }
+
+    pub fn get(&self, checkpoint: &Checkpoint) -> Option<&Block> {
+        self.tree.get(checkpoint)
+    }
+
+    /// In order of slot.
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Block> {
+        self.tree.values()
+    }
+
+    pub fn of_slot(&self, slot: Slot) -> impl Iterator<Item = &Block> {
+        self.iter().filter(move |block| block.header.slot == slot)
+    }
+
+    pub fn final_at(&self, height: Height) -> Option<&Block> {
+        self.iter().find(|block| block.place == Place::Final && block.header.height == height)
+    }
+
+    /// A block and its ancestors, newest first, as far as the tree has them.
+    pub fn ancestry(&self, tip: Checkpoint) -> impl Iterator<Item = &Block> {
+        std::iter::successors(self.get(&tip), |block| self.get(&block.header.parent))
+    }
+
+    /// The highest justified checkpoint whose block is held and valid.
+    pub fn head(&self) -> Checkpoint {
+        let is_held = |block: &&Block| block.place >= Place::Justified && block.executed().is_some();
+        self.iter().rfind(is_held).map_or(self.root.checkpoint, |head| head.checkpoint)
+    }
+
+    /// S2: whether a header continues the anchor, or a linked header after it.
+    pub fn links(&self, header: &Header) -> bool {
+        if header.parent == self.anchor.checkpoint {
+            return header.extends(self.anchor.header.as_deref());
+        }
+        self.get(&header.parent).is_some_and(|parent| {
+            matches!(parent.place, Place::Linked | Place::Justified) && header.extends(Some(&parent.header))
+        })
+    }
+
+    /// The state after a block, if it has been executed.
+    pub fn state_at(&self, checkpoint: Checkpoint) -> Option<&State> {
+        if checkpoint == self.root.checkpoint {
+            return Some(&self.state);
+        }
+        self.get(&checkpoint)?.executed().map(|executed| &executed.state)
+    }
+
+    /// Starts executing a child of a block that has been executed.
+    pub fn start_child(&self, chain: &Chain, parent: Checkpoint, slot: Slot) -> Option<Execution> {
+        let header = self.get(&parent).map(|block| &*block.header).or(self.root.header.as_deref());
+        Execution::start(chain, header, self.state_at(parent)?, slot)
+    }
+
+    pub fn may_execute(&self) -> bool {
+        !self.is_halted && self.root.height() <= self.reported.height() + MOST_UNREPORTED_BLOCKS
+    }
+
+    /// The blocks that could be executed now: they are whole, and their parent's state is at hand.
+    pub fn ready(&self) -> impl Iterator<Item = &Block> {
+        self.iter().filter(|block| {
+            self.may_execute()
+                && block.place > Place::Loose
+                && matches!(block.stage, Stage::Waiting)
+                && block.is_whole()
+                && self.state_at(block.header.parent).is_some()
+        })
+    }
+
+    /// The blocks that are whole, with all their ancestors back to the root, oldest first.
+    pub fn whole(&self) -> BTreeMap<Checkpoint, &Block> {
+        let mut whole = BTreeMap::new();
+        for block in self.iter() {
+            let parent = block.header.parent;
+            if block.is_whole() && (parent == self.root.checkpoint || whole.contains_key(&parent)) {
+                whole.insert(block.checkpoint, block);
+            }
+        }
+        whole
+    }
+
+    /// The size of the justified blocks that wait only for a worker. It shrinks whatever peers do,
+    /// so it is safe to stop fetching while it is large. Anything else may wait for ever.
+    pub fn backlog_bytes(&self) -> u64 {
+        let justified = self.whole().into_values().filter(|block| block.place >= Place::Justified);
+        justified.filter(|block| block.executed().is_none()).map(|block| block.header.body_bytes()).sum()
+    }
+
+    /// The tree's invariants.
+    pub fn check(&self) -> Result<(), String> {
+        require(self.reported.height() <= self.root.height(), "a block past the root is reported")?;
+        require(self.root.height() <= self.anchor.height(), "the root is past the anchor")?;
+        let committed = self.root.header.as_ref().map(|header| header.state);
+        require(committed.is_none_or(|state| state == self.state.summary()), "the root has another state")?;
+        let (mut proposed, mut seats) = (self.iter().filter(|block| block.proposed), BTreeSet::new());
+        let is_one_each = proposed.all(|block| seats.insert((block.header.slot, block.header.proposer)));
+        require(is_one_each, "a steward has two proposals held for one slot")?;
+        self.iter().try_for_each(|block| {
+            let (slot, place) = (block.header.slot, block.place);
+            self.check_block(block)
+                .map_err(|what| format!("the block of slot {slot}, which is {place:?}: {what}"))
+        })
+    }
+
+    fn check_block(&self, block: &Block) -> Result<(), String> {
+        let (Header { slot, parent, .. }, anchor) = (&*block.header, self.anchor.checkpoint);
+        let is_rooted = *parent == anchor || self.get(parent).is_some_and(|it| it.place == Place::Justified);
+        let is_in_place = match block.place {
+            Place::Loose => true,
+            Place::Linked | Place::Justified => *slot > anchor.slot && is_rooted,
+            Place::Final => *slot <= anchor.slot,
+        };
+        require(*slot > self.root.checkpoint.slot, "it is not after the root")?;
+        require(is_in_place, "it has no way to the anchor")?;
+        require(block.executed().is_none() || block.is_whole(), "it is valid without a body")?;
+        require(!self.is_kept(block.checkpoint) || block.place >= Place::Justified, "it is kept")
+    }
+}
+
+fn require(holds: bool, otherwise: &str) -> Result<(), String> {
+    if holds { Ok(()) } else { Err(otherwise.to_owned()) }
+}

@@ -1,0 +1,96 @@
+//! S6 and S7: what may be done only once the disk has synced.
+
+use std::sync::Arc;
+
+use tessel_ledger::{Executed, State};
+use tessel_protocol::{Checkpoint, Header};
+
+use super::disk::{Synced, durable};
+use super::{Blocks, Place, Tip};
+use crate::context::Context;
+use crate::event::{Durable, Event};
+use crate::interface::{FinalBlock, Output, Step};
+use crate::notice::Notice;
+
+impl Blocks {
+    /// Hands the host the next batch to write, if there is one and the disk is free.
+    pub fn flush(&mut self, cx: &mut Context) {
+        self.disk.flush().into_iter().for_each(|batch| cx.output(Output::Write(batch)));
+    }
+
+    pub fn on_written(&mut self, cx: &mut Context) -> Step {
+        let written = self.disk.written();
+        let durable = durable(&written, &cx.chain);
+        if durable != Durable::default() {
+            cx.emit(Event::Synced(durable));
+        }
+        for synced in written {
+            match synced {
+                Synced::Certificate(vote) => {
+                    self.certificates.mark_synced(&vote);
+                    self.note_kept(cx, vote.target());
+                }
+                Synced::Block(checkpoint) => {
+                    self.stored.insert(checkpoint);
+                    self.note_kept(cx, checkpoint);
+                }
+                Synced::Anchored(checkpoint) => self.certificates.forget_before(checkpoint.slot),
+                Synced::Evidence(evidence) => cx.output(Output::Evidence(evidence)),
+                Synced::Applied(..) | Synced::Skipped(..) if self.is_halted => {}
+                Synced::Applied(header, executed) => self.report(cx, header, executed)?,
+                Synced::Skipped(header, state) => self.report_skip(cx, header, state),
+            }
+        }
+        Ok(())
+    }
+
+    /// S7. A block's ancestors and their certificates went to the disk before it did.
+    pub(super) fn note_kept(&mut self, cx: &mut Context, checkpoint: Checkpoint) {
+        let is_certified = self.get(&checkpoint).is_some_and(|block| {
+            block.place >= Place::Justified && self.certificates.is_synced(&block.link())
+        });
+        if is_certified && self.stored.contains(&checkpoint) {
+            self.keep(cx, checkpoint);
+        }
+    }
+
+    fn keep(&mut self, cx: &mut Context, checkpoint: Checkpoint) {
+        if self.kept.insert(checkpoint) {
+            cx.emit(Event::Kept { checkpoint });
+        }
+    }
+
+    /// S6: the block, its certificates and every header before it are synced.
+    fn report(&mut self, cx: &mut Context, header: Arc<Header>, executed: Executed) -> Step {
+        let (checkpoint, height) = (header.checkpoint(), header.height);
+        self.keep(cx, checkpoint);
+        let proof = self.prover.prove(&self.store, &header)?;
+        self.reported = Tip { checkpoint, header: Some(header) };
+        cx.emit(Event::Finalized { checkpoint, height });
+        let Executed { state, transfers } = executed.clone();
+        cx.output(Output::Finalized(Arc::new(FinalBlock { proof, transfers, state })));
+        self.unsettled.push_back((checkpoint.slot, executed));
+        Ok(())
+    }
+
+    fn report_skip(&mut self, cx: &mut Context, header: Arc<Header>, state: State) {
+        self.settle(cx);
+        let (checkpoint, height) = (header.checkpoint(), header.height);
+        self.keep(cx, checkpoint);
+        self.reported = Tip { checkpoint, header: Some(Arc::clone(&header)) };
+        cx.emit(Event::Skipped { checkpoint, height });
+        cx.output(Output::Skipped { header, state: state.clone() });
+        cx.notify(Notice::Skipped { slot: checkpoint.slot, state });
+    }
+
+    /// The rest of the work for reported blocks. It waits for the next input, so that receipts leave first.
+    pub fn settle(&mut self, cx: &mut Context) {
+        while let Some((slot, executed)) = self.unsettled.pop_front() {
+            let height = self.reported.height() - self.unsettled.len() as u32;
+            cx.notify(Notice::Final { slot, executed });
+            if let Some(keep) = self.keep_bodies.filter(|&keep| keep < height.0) {
+                self.disk.batch().prune(height + 1 - keep);
+            }
+        }
+    }
+}
