@@ -17,7 +17,6 @@
 //! may sign, and `catching_up` fetches what it missed.
 
 mod accusing;
-mod admitting;
 mod ahead;
 mod catching_up;
 mod chain;
@@ -25,11 +24,11 @@ mod context;
 mod event;
 mod executing;
 mod forgetting;
-mod forwarding;
 mod interface;
 mod joining;
 mod keeping_pace;
 mod limits;
+mod mempool;
 mod mending;
 mod message;
 mod notice;
@@ -44,7 +43,6 @@ mod serving;
 mod speed;
 #[cfg(test)]
 mod testing;
-mod unchecked;
 mod voting;
 mod work;
 

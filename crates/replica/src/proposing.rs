@@ -77,7 +77,7 @@ impl Replica {
         let Some(execution) = building.execution.take() else { return };
         building.last_cut = self.cx.now;
         let worthwhile = expected == Some(proposer)
-            && self.pool.len() >= execution.transfers() + self.cx.limits.early_transfers;
+            && self.mempool.pool().len() >= execution.transfers() + self.cx.limits.early_transfers;
         let check_ms = self.cx.chain.scaled(if building.due { LAST_CHECK_MS } else { EARLY_CHECK_MS });
         let most = match building.size {
             Size::Small => INLINE_BYTES,
@@ -86,7 +86,7 @@ impl Replica {
         if !building.due && !worthwhile {
             return building.execution = Some(execution);
         }
-        let (cut, last) = (execution.cut(&self.pool, most), building.due);
+        let (cut, last) = (execution.cut(self.mempool.pool(), most), building.due);
         building.complete = last;
         if last && cut.bytes() <= INLINE_BYTES {
             self.cx.work(Task::Build(cut));

@@ -8,15 +8,14 @@ use tessel_network::shards::Assembler;
 use tessel_protocol::{Certificate, Evidence, Slot, Time, ValidatorId};
 
 use crate::accusing::Watch;
-use crate::admitting::Unanswered;
 use crate::ahead::Ahead;
 use crate::catching_up::CatchUp;
 use crate::chain::Blocks;
 use crate::context::{Context, Effect};
-use crate::forwarding::Forwarding;
 use crate::interface::Step;
 use crate::joining::Joining;
 use crate::keeping_pace::Pace;
+use crate::mempool::Mempool;
 use crate::mending::Mending;
 use crate::notice::Notice;
 use crate::peers::{Answer, Peers};
@@ -39,8 +38,7 @@ pub struct Replica {
     pub(crate) roster: Roster,
 
     pub(crate) blocks: Blocks,
-    pub(crate) pool: Pool,
-    pub(crate) unanswered: Unanswered,
+    pub(crate) mempool: Mempool,
 
     pub(crate) watch: Watch,
     pub(crate) evidence: Arc<Evidence>,
@@ -53,7 +51,6 @@ pub struct Replica {
     pub(crate) ahead: Ahead,
     pub(crate) catch_up: CatchUp,
     pub(crate) serving: Serving,
-    pub(crate) forwarding: Forwarding,
 
     /// The slot for which the once-a-slot chores were last done.
     entered: Option<Slot>,
@@ -82,8 +79,7 @@ impl Replica {
             pending: Vec::new(),
             validator,
             roster: Roster::new(&chain),
-            pool: Pool::new(&chain, settings.pool, state, blocks.root().checkpoint.slot),
-            unanswered: Unanswered::default(),
+            mempool: Mempool::new(Pool::new(&chain, settings.pool, state, blocks.root().checkpoint.slot)),
             blocks,
             watch: Watch::default(),
             evidence,
@@ -95,7 +91,6 @@ impl Replica {
             ahead: Ahead::default(),
             catch_up: CatchUp::default(),
             serving: Serving::default(),
-            forwarding: Forwarding::default(),
             entered: None,
             review_at: now,
             stale: true,
@@ -132,7 +127,10 @@ impl Replica {
                 self.on_message(from, &message)?
             }
             Input::Message { .. } => {}
-            Input::Submit { ticket, transfers } => self.on_submit(ticket, transfers),
+            Input::Submit { ticket, transfers } => {
+                let phase = self.phase();
+                self.mempool.submit(&mut self.cx, phase, ticket, transfers)
+            }
             Input::Done(done) => self.on_done(done)?,
             Input::Written => {
                 self.stale = true;
@@ -166,8 +164,11 @@ impl Replica {
                 self.blocks.on_passed(&mut self.cx, from, certificate, blocks)?
             }
             Message::Shard(shard) => self.on_shard(from, shard, message)?,
-            Message::Transfers { batch, transfers } => self.on_transfers(from, *batch, transfers),
-            Message::Received { batch } => self.pool.acknowledge(from, *batch),
+            Message::Transfers { batch, transfers } => {
+                let view = (&self.blocks, self.phase());
+                self.mempool.on_transfers(&mut self.cx, view, from, *batch, transfers)
+            }
+            Message::Received { batch } => self.mempool.acknowledged(from, *batch),
             Message::Ask(Request::Standing { .. }) if !self.cx.peers.may_answer(from, Answer::Standing) => {}
             Message::Ask(Request::Proposal { .. }) if !self.cx.peers.may_answer(from, Answer::Proposal) => {}
             Message::Ask(Request::Standing { nonce, asked }) => self.tell_standing(from, *nonce, *asked),
@@ -194,7 +195,7 @@ impl Replica {
             Outcome::Parts { slot, parts } => parts.iter().for_each(|part| self.on_part(slot, part)),
             Outcome::Valid(valid) => self.on_valid(valid),
             Outcome::Invalid(checkpoint) => self.on_invalid(checkpoint),
-            Outcome::Transfers(checked) => self.on_checked_transfers(checked)?,
+            Outcome::Transfers(checked) => self.mempool.on_checked(&mut self.cx, checked),
             Outcome::Segment { from, segment } => self.on_checked_segment(from, segment)?,
             Outcome::Chunk { from, header, chunk } => self.on_checked_chunk(from, header, chunk)?,
             Outcome::Restored { header, state } => self.on_restored(header, state),
@@ -225,7 +226,14 @@ impl Replica {
         self.build();
         self.mend();
         self.repair();
-        self.aim();
+        let proposer = match &self.validator {
+            Some(validator) => {
+                validator.rules.expected_proposer(slot + 1).unwrap_or(self.roster.stewards(slot + 1)[0])
+            }
+            None => self.cx.peers.in_turn(slot),
+        };
+        let proposer = Some(proposer).filter(|&proposer| Some(proposer) != self.me());
+        self.mempool.aim(&self.cx, &self.blocks, proposer);
         self.review_at = self.cx.chain.start_of(slot + 1).min(self.cx.now + self.cx.chain.slot_ms() / 4);
         if !self.blocks.is_halted() {
             self.catch_up()?;
@@ -234,7 +242,7 @@ impl Replica {
         let rules = self.validator.as_ref().map(|validator| validator.rules.deadline(self.cx.now));
         self.review_at = rules
             .into_iter()
-            .chain(self.renewal_due())
+            .chain(self.mempool.renewal_due(&self.cx, &self.blocks))
             .chain(self.next_cut())
             .fold(self.review_at, Time::min);
         Ok(())
@@ -294,18 +302,8 @@ impl Replica {
             Notice::Conflict { source, offence } => self.accuse(source, offence)?,
             Notice::Holder { peer, is_news } => self.catch_up.ask_first(peer, is_news),
             Notice::Gained => self.catch_up.eager = true,
-            Notice::Final { slot, executed } => {
-                let failed = self.pool.settle(slot, &executed);
-                if !failed.is_empty() {
-                    self.cx.output(Output::Failed(failed));
-                }
-            }
-            Notice::Skipped { slot, state } => {
-                let failed = self.pool.skip_to(slot, state);
-                if !failed.is_empty() {
-                    self.cx.output(Output::Failed(failed));
-                }
-            }
+            Notice::Final { slot, executed } => self.mempool.settle(&mut self.cx, slot, &executed),
+            Notice::Skipped { slot, state } => self.mempool.skip_to(&mut self.cx, slot, state),
             _ => {}
         }
         Ok(())
@@ -321,8 +319,12 @@ impl Replica {
         if self.stale {
             self.review()?;
         }
-        self.answer_held();
-        self.forward();
+        if self.blocks.is_settled() {
+            let phase = self.phase();
+            self.mempool.answer_held(&mut self.cx, phase);
+        }
+        self.mempool.check_next(&mut self.cx);
+        self.mempool.forward(&mut self.cx, &self.blocks);
         self.blocks.flush(&mut self.cx);
         Ok(())
     }
@@ -340,16 +342,13 @@ impl Machine for Replica {
 
     fn deadline(&self) -> Time {
         let settle = (!self.blocks.is_settled()).then_some(self.cx.now);
-        [settle, self.answer_due(), self.forwarding_due()]
-            .into_iter()
-            .flatten()
-            .fold(self.next_review(), Time::min)
+        [settle, self.mempool.deadline(&self.cx)].into_iter().flatten().fold(self.next_review(), Time::min)
     }
 
     fn check(&self) -> Result<(), String> {
         self.validator.iter().try_for_each(|validator| validator.signer.check())?;
         self.blocks.check()?;
-        self.pool.check()
+        self.mempool.pool().check()
     }
 
     fn status(&self) -> Status {
@@ -363,8 +362,8 @@ impl Machine for Replica {
             height: self.blocks.reported().height(),
             anchored: self.blocks.anchor().height(),
             best,
-            pool: self.pool.len(),
-            pending: self.pool.client_len(),
+            pool: self.mempool.pool().len(),
+            pending: self.mempool.pool().client_len(),
         }
     }
 }

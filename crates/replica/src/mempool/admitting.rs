@@ -1,0 +1,78 @@
+//! Taking clients' transfers in, also while this node is behind.
+//!
+//! A node that is behind cannot tell a client anything: the transfer may be final already, or its
+//! sender may have been paid since. But a refusal sends the client away for a while, and every
+//! later nonce of its wallet waits too. So the node forwards what it can at once, and holds back
+//! only its answer, until it has caught up or a slot has passed.
+
+use std::collections::VecDeque;
+
+use tessel_ledger::{Origin, Refusal};
+use tessel_protocol::{SignedTransfer, Time, Verified};
+
+use super::Mempool;
+use crate::context::Context;
+use crate::interface::{Output, Phase};
+
+/// The most transfers whose answers are held back: a slot's worth at twice the peak.
+const MOST_HELD_TRANSFERS: usize = 24_000;
+
+type Transfers = Vec<Verified<SignedTransfer>>;
+
+/// Submissions that have had no answer yet, oldest first.
+#[derive(Default)]
+pub(super) struct Unanswered {
+    submissions: VecDeque<Submission>,
+    transfers: usize,
+}
+
+struct Submission {
+    ticket: u64,
+    transfers: Transfers,
+    came: Time,
+}
+
+impl Unanswered {
+    pub fn deadline(&self, cx: &Context) -> Option<Time> {
+        self.submissions.front().map(|oldest| oldest.came + cx.chain.slot_ms())
+    }
+}
+
+impl Mempool {
+    pub fn submit(&mut self, cx: &mut Context, phase: Phase, ticket: u64, transfers: Transfers) {
+        let has_room = self.unanswered.transfers + transfers.len() <= MOST_HELD_TRANSFERS;
+        if !is_behind(phase) || transfers.is_empty() || !has_room {
+            return self.answer(cx, phase, ticket, transfers);
+        }
+        // These verdicts come from an old state, so nobody hears them.
+        transfers.iter().for_each(|transfer| _ = self.admit(cx, transfer.clone()));
+        self.unanswered.transfers += transfers.len();
+        self.unanswered.submissions.push_back(Submission { ticket, transfers, came: cx.now });
+    }
+
+    /// Answers those who have waited for a slot, or everyone if this node is no longer behind.
+    /// The pool must have settled every block that was reported.
+    pub fn answer_held(&mut self, cx: &mut Context, phase: Phase) {
+        while let Some(oldest) = self.unanswered.submissions.front()
+            && (cx.now.0.abs_diff(oldest.came.0) >= cx.chain.slot_ms() || !is_behind(phase))
+            && let Some(Submission { ticket, transfers, .. }) = self.unanswered.submissions.pop_front()
+        {
+            self.unanswered.transfers -= transfers.len();
+            self.answer(cx, phase, ticket, transfers);
+        }
+    }
+
+    fn answer(&mut self, cx: &mut Context, phase: Phase, ticket: u64, transfers: Transfers) {
+        let verdict = |transfer| phase.refusal().map_or_else(|| self.admit(cx, transfer), Err);
+        let results = transfers.into_iter().map(verdict).collect();
+        cx.output(Output::Admitted { ticket, results });
+    }
+
+    fn admit(&mut self, cx: &Context, transfer: Verified<SignedTransfer>) -> Result<(), Refusal> {
+        self.pool.admit(transfer, Origin::Client, cx.now)
+    }
+}
+
+fn is_behind(phase: Phase) -> bool {
+    phase.refusal() == Some(Refusal::CatchingUp)
+}

@@ -1,0 +1,87 @@
+//! A coming proposer takes in forwarded transfers, and checks their signatures in batches.
+
+use tessel_ledger::Origin;
+use tessel_protocol::{SignedTransfer, Time, ValidatorId, Verified};
+
+use super::unchecked::Unchecked;
+use super::{Mempool, is_rested, rest};
+use crate::chain::{Block, Blocks};
+use crate::context::Context;
+use crate::interface::{Phase, Recipients};
+use crate::message::Message;
+use crate::work::Task;
+
+const MOST_BATCH_TRANSFERS: usize = 1_024;
+/// With a batch of this size waiting, resting would gain little.
+const ENOUGH_BATCH_TRANSFERS: usize = 256;
+/// After a smaller one, a proposer rests for the time left in the slot over this.
+const REST_DIVISOR: u64 = 25;
+
+#[derive(Default)]
+pub(super) struct Receiving {
+    unchecked: Unchecked,
+    is_checking: bool,
+    next_check: Time,
+}
+
+impl Receiving {
+    pub fn deadline(&self) -> Option<Time> {
+        (!self.is_checking && !self.unchecked.is_empty()).then_some(self.next_check)
+    }
+}
+
+impl Mempool {
+    /// Queues a peer's transfers. Without room it gives no acknowledgment, and the peer sends them again.
+    pub fn on_transfers(
+        &mut self,
+        cx: &mut Context,
+        (blocks, phase): (&Blocks, Phase),
+        from: ValidatorId,
+        batch: u32,
+        transfers: &[SignedTransfer],
+    ) {
+        // A node that is behind will not propose, and cannot even tell which of them are final already.
+        if phase == Phase::CatchingUp || !self.receiving.unchecked.has_room(from, transfers.len()) {
+            return;
+        }
+        let justified: Vec<_> = blocks.ancestry(blocks.head()).filter_map(Block::executed).take(2).collect();
+        for signed in transfers {
+            let id = signed.transfer.id();
+            let held = self.pool.offer_again(&id, Origin::Peer(from), cx.now).is_some();
+            let included = justified.iter().any(|block| block.transfers.position(&id).is_some());
+            if !held
+                && !included
+                && let Ok((_, sender)) = self.pool.screen(&signed.transfer)
+            {
+                self.receiving.unchecked.push(from, signed.transfer.nonce - sender.nonce, *signed);
+            }
+        }
+        cx.send(Recipients::One(from), Message::Received { batch });
+    }
+
+    /// Has one batch checked at a time. Batches grow by themselves under load.
+    pub fn check_next(&mut self, cx: &mut Context) {
+        let Receiving { unchecked, is_checking, next_check } = &mut self.receiving;
+        let is_due = is_rested(cx, *next_check) || unchecked.len() >= ENOUGH_BATCH_TRANSFERS;
+        if is_due && !*is_checking && !unchecked.is_empty() {
+            let (senders, transfers) = unchecked.take(MOST_BATCH_TRANSFERS);
+            (*is_checking, *next_check) = (true, rest(cx, REST_DIVISOR));
+            cx.work(Task::CheckTransfers { senders, transfers });
+        }
+    }
+
+    pub fn on_checked(
+        &mut self,
+        cx: &mut Context,
+        checked: Vec<(ValidatorId, Option<Verified<SignedTransfer>>)>,
+    ) {
+        for (sender, transfer) in checked {
+            match transfer {
+                // A refusal needs no answer: the origin reaches the same one from its own state.
+                Some(transfer) => _ = self.pool.admit(transfer, Origin::Peer(sender), cx.now),
+                None => cx.distrust(sender),
+            }
+        }
+        self.receiving.is_checking = false;
+    }
+}
