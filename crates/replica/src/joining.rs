@@ -13,8 +13,6 @@
 //!
 //! A clock that jumps calls for a new roll call, and so does one that seems to have drifted.
 
-use std::sync::Arc;
-
 use rand::RngExt;
 use tessel_protocol::{Marks, Slot, Time, ValidatorId};
 use tessel_signer::LEAD_SLOTS;
@@ -124,21 +122,6 @@ impl Replica {
         }
     }
 
-    /// Every node answers, even one that is starting or halted.
-    pub(crate) fn tell_standing(&mut self, to: ValidatorId, nonce: u64, asked: Time) {
-        let standing = Standing {
-            nonce,
-            asked,
-            clock: self.cx.now,
-            best: Arc::clone(self.blocks.certificates().best()),
-            askers_vote: self.last_vote_of(to).map(Box::new),
-            charges: self.evidence.charges.len() as u16,
-            culprits: self.evidence.charges.iter().map(|charge| charge.culprits.len() as u16).sum(),
-            halted: self.blocks.is_halted(),
-        };
-        self.cx.send(Recipients::One(to), Message::Standing(standing));
-    }
-
     pub(crate) fn on_standing(&mut self, from: ValidatorId, standing: &Standing) -> Step {
         let finalized = self.best_slots().1;
         self.take_best(from, &standing.best)?;
@@ -146,7 +129,7 @@ impl Replica {
             // It is up and ahead. After a fork, it may be the only holder of its branch within reach.
             self.catch_up.informant = Some(from);
         }
-        self.compare_evidence(from, standing);
+        self.accuser.on_standing(&mut self.cx, from, standing);
         if self.validator.is_none() {
             (self.joining.gate, self.joining.clock, self.stale) = (Gate::Open, Clock::Agreed, true);
         } else if let Some(roll_call) = &mut self.joining.roll_call {

@@ -16,12 +16,12 @@
 //! `witness` compares every certificate with those before it. `joining` decides when a started node
 //! may sign, and `catching_up` fetches what it missed.
 
-mod accusing;
 mod ahead;
 mod catching_up;
 mod chain;
 mod context;
 mod event;
+mod evidence;
 mod executing;
 mod forgetting;
 mod interface;

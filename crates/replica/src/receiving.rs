@@ -130,7 +130,8 @@ impl Replica {
             Some(first) => {
                 let offence =
                     Offence::Proposals { first: first.clone().into(), second: proposal.clone().into() };
-                return self.accuse(Some(from), offence);
+                self.cx.notify(crate::notice::Notice::Conflict { source: Some(from), offence });
+                return Ok(());
             }
             None => {
                 if !self.welcomes(slot, proposer) || !self.admit_proposal(from, proposal)? {

@@ -7,11 +7,11 @@ use tessel_ledger::Pool;
 use tessel_network::shards::Assembler;
 use tessel_protocol::{Certificate, Evidence, Slot, Time, ValidatorId};
 
-use crate::accusing::Watch;
 use crate::ahead::Ahead;
 use crate::catching_up::CatchUp;
 use crate::chain::Blocks;
 use crate::context::{Context, Effect};
+use crate::evidence::Accuser;
 use crate::interface::Step;
 use crate::joining::Joining;
 use crate::keeping_pace::Pace;
@@ -40,8 +40,7 @@ pub struct Replica {
     pub(crate) blocks: Blocks,
     pub(crate) mempool: Mempool,
 
-    pub(crate) watch: Watch,
-    pub(crate) evidence: Arc<Evidence>,
+    pub(crate) accuser: Accuser,
 
     pub(crate) joining: Joining,
     pub(crate) building: Option<Building>,
@@ -75,14 +74,13 @@ impl Replica {
         let blocks =
             Blocks::open(&cx, store, state.clone(), settings.keep_bodies, evidence.proves_fork(&chain))?;
         let mut replica = Self {
+            accuser: Accuser::new(&cx, Arc::clone(&evidence)),
             cx,
             pending: Vec::new(),
             validator,
             roster: Roster::new(&chain),
             mempool: Mempool::new(Pool::new(&chain, settings.pool, state, blocks.root().checkpoint.slot)),
             blocks,
-            watch: Watch::default(),
-            evidence,
             joining: Joining::new(),
             arrivals: Arrivals::new(assembler),
             mending: Mending::new(&chain),
@@ -97,17 +95,17 @@ impl Replica {
             out: Vec::new(),
             settings,
         };
-        replica.resume()?;
+        replica.resume(evidence)?;
         Ok(replica)
     }
 
     /// Picks up the certificates and unfinalized blocks on the disk, and calls the roll.
-    fn resume(&mut self) -> Step {
+    fn resume(&mut self, evidence: Arc<Evidence>) -> Step {
         let marks = self.validator.as_ref().and_then(|validator| validator.signer.marks());
         let (finalized, anchored) = (self.blocks.reported().checkpoint, self.blocks.anchor().checkpoint);
         self.cx.emit(Event::Started { marks, finalized, anchored, halted: self.blocks.is_halted() });
-        if !self.evidence.charges.is_empty() {
-            self.cx.output(Output::Evidence(Arc::clone(&self.evidence)));
+        if !evidence.charges.is_empty() {
+            self.cx.output(Output::Evidence(evidence));
         }
         self.blocks.resume(&mut self.cx)?;
         for certificate in self.blocks.certificates().recent() {
@@ -141,9 +139,7 @@ impl Replica {
     }
 
     fn on_message(&mut self, from: ValidatorId, message: &Arc<Message>) -> Step {
-        if self.blocks.is_halted() {
-            self.warn(from, message);
-        }
+        self.accuser.warn(&mut self.cx, from, message);
         self.compare_message_with_record(from, message)?;
         match &**message {
             Message::Signal { signal, best } => {
@@ -151,7 +147,8 @@ impl Replica {
                     self.take_best(from, best)?;
                 }
                 if let Signal::Vote { vote, share, .. } = signal {
-                    self.watch_vote(from, *vote, share)?;
+                    self.accuser.on_vote(&mut self.cx, &self.blocks, from, *vote, *share);
+                    self.route()?;
                 }
                 self.on_signal(from, signal)?;
             }
@@ -171,7 +168,9 @@ impl Replica {
             Message::Received { batch } => self.mempool.acknowledged(from, *batch),
             Message::Ask(Request::Standing { .. }) if !self.cx.peers.may_answer(from, Answer::Standing) => {}
             Message::Ask(Request::Proposal { .. }) if !self.cx.peers.may_answer(from, Answer::Proposal) => {}
-            Message::Ask(Request::Standing { nonce, asked }) => self.tell_standing(from, *nonce, *asked),
+            Message::Ask(Request::Standing { nonce, asked }) => {
+                self.accuser.tell_standing(&mut self.cx, &self.blocks, from, *nonce, *asked)
+            }
             Message::Ask(Request::Proposal { slot, parts }) => self.tell_proposal(from, *slot, parts),
             Message::Ask(Request::Shards { slot, part, indices }) => {
                 self.mending.answer(&mut self.cx, from, *slot, *part, indices)
@@ -180,7 +179,7 @@ impl Replica {
             Message::Standing(standing) => self.on_standing(from, standing)?,
             Message::Segment(segment) => self.on_segment(from, segment)?,
             Message::Chunk { height, chunk } => self.on_chunk(from, *height, chunk),
-            Message::Offence(offence) => self.accuse(Some(from), offence.clone())?,
+            Message::Offence(offence) => self.accuser.accuse(&mut self.cx, Some(from), offence.clone()),
         }
         Ok(())
     }
@@ -216,7 +215,7 @@ impl Replica {
         let slot = self.cx.slot();
         if self.entered.replace(slot) != Some(slot) {
             self.cx.peers.enter(slot);
-            self.watch.forget_before(self.blocks.anchor().checkpoint.slot);
+            self.accuser.enter(&self.blocks);
             self.arrivals.enter(slot);
             self.mending.enter(slot);
             self.ahead.forget_before(slot - 1);
@@ -266,6 +265,11 @@ impl Replica {
         )
     }
 
+    pub(crate) fn take_best(&mut self, from: ValidatorId, best: &crate::Best) -> Step {
+        self.blocks.check_best(&mut self.cx, from, best)?;
+        self.route()
+    }
+
     pub(crate) fn distrust(&mut self, validator: ValidatorId) -> Step {
         self.cx.distrust(validator);
         Ok(())
@@ -297,9 +301,10 @@ impl Replica {
             Notice::Certified(certificate) => {
                 self.stale = true;
                 self.tell_rules(&certificate)?;
-                self.compare_watched(&certificate)?;
+                self.accuser.on_certified(&mut self.cx, &certificate);
             }
-            Notice::Conflict { source, offence } => self.accuse(source, offence)?,
+            Notice::Conflict { source, offence } => self.accuser.accuse(&mut self.cx, source, offence),
+            Notice::Accused { evidence, is_fork } => self.blocks.on_accused(evidence, is_fork),
             Notice::Holder { peer, is_news } => self.catch_up.ask_first(peer, is_news),
             Notice::Gained => self.catch_up.eager = true,
             Notice::Final { slot, executed } => self.mempool.settle(&mut self.cx, slot, &executed),

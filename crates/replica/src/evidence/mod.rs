@@ -1,0 +1,146 @@
+//! Turning conflicts into evidence, and seeing to it that every honest node gets it (promise 2).
+//!
+//! Invariant: the evidence holds only offences whose signatures have been verified, and never shrinks.
+//!
+//! Conflicts between certificates are found by `chain`, and two proposals by `dissemination`. Lone
+//! votes are compared here.
+
+mod watch;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tessel_protocol::{Certificate, Evidence, Offence, Share, Time, ValidatorId, Vote};
+
+use self::watch::{Signed, WATCHED_SLOTS, Watch};
+use crate::chain::Blocks;
+use crate::context::Context;
+use crate::event::Event;
+use crate::interface::Recipients;
+use crate::message::{Message, Request, Standing};
+use crate::notice::Notice;
+
+/// An offence that is news is passed to this many peers, and polling reaches the rest. The one that
+/// halts a node goes to everyone, since few may be left to pass it on.
+const FANOUT_PEERS: usize = 4;
+
+pub struct Accuser {
+    evidence: Arc<Evidence>,
+    proves_fork: bool,
+    watch: Watch,
+    /// The peers that were shown the fork in this slot.
+    warned: BTreeSet<ValidatorId>,
+}
+
+impl Accuser {
+    pub fn new(cx: &Context, evidence: Arc<Evidence>) -> Self {
+        let proves_fork = evidence.proves_fork(&cx.chain);
+        Self { evidence, proves_fork, watch: Watch::default(), warned: BTreeSet::new() }
+    }
+
+    /// A slot has begun.
+    pub fn enter(&mut self, blocks: &Blocks) {
+        self.warned.clear();
+        self.watch.forget_before(blocks.anchor().checkpoint.slot);
+    }
+
+    /// Compares a lone vote with its sender's last votes, and with the newest certificates.
+    pub fn on_vote(
+        &mut self,
+        cx: &mut Context,
+        blocks: &Blocks,
+        voter: ValidatorId,
+        vote: Vote,
+        share: Share,
+    ) {
+        let rival = match self.watch.rival(voter, &vote) {
+            Some(rival) => rival.to_certificate(&cx.chain),
+            None => (blocks.certificates().recent().rev().take(2 * WATCHED_SLOTS as usize))
+                .find(|other| other.vote.conflict(&vote).is_some() && other.signers.contains(voter))
+                .map(|other| Certificate::clone(other)),
+        };
+        let signed = Signed { voter, vote, share };
+        self.watch.note(&cx.chain, cx.slot(), signed);
+        if let Some(first) = rival
+            && let Some(second) = signed.to_certificate(&cx.chain)
+        {
+            self.accuse(cx, Some(voter), Offence::votes(first, second));
+        }
+    }
+
+    /// Catches those who sent this steward one vote, and other stewards another.
+    pub fn on_certified(&mut self, cx: &mut Context, certificate: &Certificate) {
+        if self.watch.is_empty() {
+            return;
+        }
+        for signer in certificate.signers.iter() {
+            let rival = self.watch.rival(signer, &certificate.vote);
+            if let Some(rival) = rival.and_then(|rival| rival.to_certificate(&cx.chain)) {
+                self.accuse(cx, Some(signer), Offence::votes(rival, certificate.clone()));
+            }
+        }
+    }
+
+    /// Records and spreads an offence, if it is news and its signatures are good. If they are not,
+    /// `source` is to blame.
+    pub fn accuse(&mut self, cx: &mut Context, source: Option<ValidatorId>, offence: Offence) {
+        if !self.evidence.would_grow(&offence, &cx.chain) {
+            return;
+        }
+        let Ok(verified) = offence.clone().verify(&cx.chain) else {
+            return source.into_iter().for_each(|source| cx.distrust(source));
+        };
+        Arc::make_mut(&mut self.evidence).add(&verified, &cx.chain);
+        let (culprits, is_fork) = (offence.culprits(&cx.chain), offence.is_fork(&cx.chain));
+        let halts = is_fork && !self.proves_fork;
+        self.proves_fork |= is_fork;
+        cx.notify(Notice::Accused { evidence: Arc::clone(&self.evidence), is_fork });
+        cx.emit(Event::Accused { offence: offence.clone(), culprits, fork: is_fork });
+        let listeners =
+            if halts { Recipients::Everyone } else { Recipients::Some(cx.some_peers(FANOUT_PEERS)) };
+        cx.send(listeners, Message::Offence(offence));
+    }
+
+    /// Shows the fork to a peer whose message shows that it has not halted, at most once a slot.
+    pub fn warn(&mut self, cx: &mut Context, peer: ValidatorId, message: &Message) {
+        let is_unaware = match message {
+            Message::Signal { .. } | Message::Ask(Request::Chain(_)) => true,
+            Message::Standing(standing) => !standing.halted,
+            _ => false,
+        };
+        if self.proves_fork
+            && is_unaware
+            && self.warned.insert(peer)
+            && let Some(fork) = self.evidence.fork(&cx.chain).cloned()
+        {
+            cx.send(Recipients::One(peer), Message::Offence(fork));
+        }
+    }
+
+    /// Tells a peer how far this node is and what it has found, even while it is starting or halted.
+    pub fn tell_standing(&self, cx: &mut Context, blocks: &Blocks, to: ValidatorId, nonce: u64, asked: Time) {
+        let askers_vote = self.watch.last_of(to).and_then(|last| last.to_certificate(&cx.chain));
+        let standing = Standing {
+            nonce,
+            asked,
+            clock: cx.now,
+            best: Arc::clone(blocks.certificates().best()),
+            askers_vote: askers_vote.map(Box::new),
+            charges: self.evidence.charges.len() as u16,
+            culprits: self.evidence.charges.iter().map(|charge| charge.culprits.len() as u16).sum(),
+            halted: self.proves_fork,
+        };
+        cx.send(Recipients::One(to), Message::Standing(standing));
+    }
+
+    /// Asks a peer that has found more than this node for one of its offences.
+    pub fn on_standing(&self, cx: &mut Context, peer: ValidatorId, standing: &Standing) {
+        let knows_more = usize::from(standing.culprits) > self.evidence.culprits(&cx.chain).count();
+        if standing.halted && !self.proves_fork {
+            cx.ask(peer, Request::Fork);
+        } else if standing.charges > 0 && knows_more {
+            let charge = cx.random_below(standing.charges.into()) as u16;
+            cx.ask(peer, Request::Offence { charge });
+        }
+    }
+}
