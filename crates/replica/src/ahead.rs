@@ -22,6 +22,8 @@ pub struct Ahead {
     /// Some preview's first parts, executed.
     resting: Option<Execution>,
     running: Option<Running>,
+    /// The last preview that had an invalid part.
+    spoiled: Option<Inputs>,
 }
 
 struct Preview {
@@ -29,8 +31,6 @@ struct Preview {
     /// Its list of parts only grows.
     named: Inputs,
     held: BTreeMap<PartRef, Part>,
-    /// One of its parts is invalid.
-    spoiled: bool,
 }
 
 #[derive(PartialEq)]
@@ -46,8 +46,10 @@ impl Ahead {
             Some(preview) if preview.named.lead_to(&named) => preview.named = named,
             Some(_) => return false,
             None => {
-                let (slot, held) = (named.slot, BTreeMap::new());
-                self.previews.insert(slot, Preview { proposer, named, held, spoiled: false });
+                let slot = named.slot;
+                let mut held = self.previews.remove(&slot).map(|earlier| earlier.held).unwrap_or_default();
+                held.retain(|name, _| named.parts.contains(name));
+                self.previews.insert(slot, Preview { proposer, named, held });
             }
         }
         true
@@ -115,8 +117,11 @@ impl Ahead {
         head: Checkpoint,
         start: impl FnOnce(Slot) -> Option<Execution>,
     ) -> Option<(Execution, Vec<Part>)> {
-        let Preview { named, held, spoiled, .. } = self.previews.get(&(head.slot + 1))?;
-        if self.running.is_some() || *spoiled || named.parent != head {
+        let Preview { named, held, .. } = self.previews.get(&(head.slot + 1))?;
+        let here = named.parts.iter().copied().take_while(|name| held.contains_key(name)).collect();
+        let named = &Inputs { parts: here, ..*named };
+        let is_spoiled = self.spoiled.as_ref().is_some_and(|it| it.lead_to(named));
+        if self.running.is_some() || is_spoiled || named.parent != head || named.parts.is_empty() {
             return None;
         }
         self.resting.take_if(|execution| !execution.inputs().lead_to(named));
@@ -133,10 +138,8 @@ impl Ahead {
 
     /// Takes back an execution, or `None` if one of its new parts was invalid.
     pub fn applied(&mut self, execution: Option<Execution>) {
-        if let (Some(Running::Preview(inputs)), None) = (self.running.take(), &execution)
-            && let Some(preview) = self.previews.get_mut(&inputs.slot)
-        {
-            preview.spoiled |= inputs.lead_to(&preview.named);
+        if let (Some(Running::Preview(inputs)), None) = (self.running.take(), &execution) {
+            self.spoiled = Some(inputs);
         }
         self.resting = execution;
     }

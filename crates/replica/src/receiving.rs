@@ -97,6 +97,7 @@ impl Replica {
             && !self.arrivals.proposals.contains_key(&(slot, from))
             && self.ahead.follow(from, Inputs { parent, slot, parts: parts.to_vec() })
         {
+            parts.iter().for_each(|name| _ = self.reuse(slot, name));
             self.drop_passed_over(slot);
             parts.iter().for_each(|&part| self.want(slot, from, part, 0));
         }
