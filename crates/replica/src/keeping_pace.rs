@@ -4,12 +4,10 @@
 //! show that it is not. Otherwise its proposer has waited for a quorum of reports, and their sum goes
 //! out with the header. That takes no further message.
 
-use bytes::Bytes;
-use tessel_protocol::{Proposal, Reached, ValidatorId, Verified};
-use tessel_signer::LEAD_SLOTS;
+use tessel_protocol::{Reached, ValidatorId, Verified};
 
 use crate::interface::Step;
-use crate::{Event, Message, Replica};
+use crate::{Event, Replica};
 
 /// The latest sum of reports that this validator has made or been sent.
 #[derive(Default)]
@@ -34,12 +32,10 @@ impl Replica {
         self.cx.emit(event);
         self.stale = true;
     }
+}
 
-    /// A proposal as it is sent, with all that a voter's signer needs.
-    pub(crate) fn proposal_message(&self, proposal: Proposal, parts: Vec<Bytes>) -> Message {
-        let is_needed = proposal.header.parent.slot + LEAD_SLOTS < proposal.header.slot;
-        let latest = self.validator.as_ref().and_then(|validator| validator.pace.0.as_deref());
-        let reached = latest.filter(|_| is_needed).cloned().map(Box::new);
-        Message::Proposal { proposal: proposal.into(), parts, reached }
+impl crate::voting::Validator {
+    pub fn outlook<'a>(&'a self, blocks: &'a crate::chain::Blocks) -> crate::dissemination::Outlook<'a> {
+        crate::dissemination::Outlook { blocks, rules: &self.rules, reached: self.pace.0.as_deref() }
     }
 }

@@ -16,27 +16,25 @@
 //! `witness` compares every certificate with those before it. `joining` decides when a started node
 //! may sign, and `catching_up` fetches what it missed.
 
-mod ahead;
 mod catching_up;
 mod chain;
 mod context;
+mod dissemination;
 mod event;
 mod evidence;
-mod executing;
+mod execution;
 mod forgetting;
 mod interface;
 mod joining;
 mod keeping_pace;
 mod limits;
 mod mempool;
-mod mending;
 mod message;
 mod notice;
 mod peers;
 mod posting;
 mod proof;
 mod proposing;
-mod receiving;
 mod replica;
 mod roll_call;
 mod serving;

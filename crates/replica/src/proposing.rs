@@ -119,12 +119,7 @@ impl Replica {
     }
 
     fn hand_out(&mut self, shards: Vec<(ValidatorId, Shard)>) {
-        let (mine, others): (Vec<_>, Vec<_>) =
-            shards.into_iter().partition(|(relay, _)| Some(*relay) == self.me());
-        for (relay, shard) in others {
-            self.send_shard(Some(relay), Arc::new(Message::Shard(shard)));
-        }
-        mine.into_iter().for_each(|(_, shard)| self.send_shard(None, Arc::new(Message::Shard(shard))));
+        self.disseminate(|part, cx, _| part.hand_out(cx, shards));
     }
 
     pub(crate) fn on_built(&mut self, built: Finished) -> Step {
@@ -148,9 +143,9 @@ impl Replica {
         self.cx.emit(Event::Seen { checkpoint, proposer, transfers });
 
         self.blocks.add_candidate(Arc::new(header.clone()));
-        self.on_valid(valid);
-        self.remember(Proposal { header, signature });
-        self.announce_proposal(checkpoint.slot);
+        self.blocks.on_valid(&mut self.cx, valid);
+        self.validator.iter_mut().for_each(|it| it.rules.proposed(self.cx.now, proposer, slot, parent.slot));
+        self.disseminate(|part, cx, outlook| part.on_signed(cx, outlook, Proposal { header, signature }));
         Ok(())
     }
 

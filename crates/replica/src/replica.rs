@@ -4,26 +4,25 @@ use std::sync::Arc;
 
 use tessel_consensus::{Consensus, Roster, Signal};
 use tessel_ledger::Pool;
-use tessel_network::shards::Assembler;
 use tessel_protocol::{Certificate, Evidence, Slot, Time, ValidatorId};
 
-use crate::ahead::Ahead;
 use crate::catching_up::CatchUp;
 use crate::chain::Blocks;
 use crate::context::{Context, Effect};
+use crate::dissemination::{Dissemination, Outlook};
 use crate::evidence::Accuser;
+use crate::execution::Executor;
 use crate::interface::Step;
 use crate::joining::Joining;
 use crate::keeping_pace::Pace;
 use crate::mempool::Mempool;
-use crate::mending::Mending;
 use crate::notice::Notice;
 use crate::peers::{Answer, Peers};
 use crate::proposing::Building;
-use crate::receiving::Arrivals;
 use crate::serving::Serving;
 use crate::speed::Speed;
 use crate::voting::Validator;
+use crate::work::Inputs;
 use crate::work::Outcome;
 use crate::{Done, Event, Fault, Input, Machine, Message, Output, Request, Role};
 use crate::{Settings, Setup, Status};
@@ -45,9 +44,8 @@ pub struct Replica {
     pub(crate) joining: Joining,
     pub(crate) building: Option<Building>,
     pub(crate) speed: Speed,
-    pub(crate) arrivals: Arrivals,
-    pub(crate) mending: Mending,
-    pub(crate) ahead: Ahead,
+    pub(crate) dissemination: Option<Dissemination>,
+    pub(crate) executor: Executor,
     pub(crate) catch_up: CatchUp,
     pub(crate) serving: Serving,
 
@@ -61,12 +59,12 @@ pub struct Replica {
 impl Replica {
     pub fn new(Setup { chain, role, store, state, seed, settings }: Setup, now: Time) -> Result<Self, Fault> {
         let evidence = Arc::new(store.evidence()?.unwrap_or_else(|| Evidence::new(&chain)));
-        let (validator, assembler, peers) = match role {
+        let (validator, dissemination, peers) = match role {
             Role::Follower { upstreams } => (None, None, upstreams.into()),
             Role::Validator(signer) => {
                 let rules = Consensus::new(Arc::clone(&chain), signer.id());
-                let assembler = Assembler::new(Arc::clone(&chain), signer.id());
-                (Some(Validator { signer, rules, pace: Pace::default() }), Some(assembler), chain.size())
+                let dissemination = Dissemination::new(&chain, signer.id());
+                (Some(Validator { signer, rules, pace: Pace::default() }), Some(dissemination), chain.size())
             }
         };
         let me = validator.as_ref().map(|validator| validator.signer.id());
@@ -82,11 +80,10 @@ impl Replica {
             mempool: Mempool::new(Pool::new(&chain, settings.pool, state, blocks.root().checkpoint.slot)),
             blocks,
             joining: Joining::new(),
-            arrivals: Arrivals::new(assembler),
-            mending: Mending::new(&chain),
+            dissemination,
             building: None,
             speed: Speed::default(),
-            ahead: Ahead::default(),
+            executor: Executor::default(),
             catch_up: CatchUp::default(),
             serving: Serving::default(),
             entered: None,
@@ -154,26 +151,40 @@ impl Replica {
             }
             Message::Proposal { proposal, parts, reached } => {
                 reached.iter().try_for_each(|reached| self.on_reached(from, reached))?;
-                self.on_proposal(from, proposal, parts)?;
+                self.disseminate(|part, cx, outlook| part.on_proposal(cx, outlook, from, proposal));
+                self.route()?;
+                self.disseminate(|part, cx, outlook| {
+                    part.on_parts(cx, outlook, from, &proposal.header, parts)
+                });
             }
-            Message::Preview { slot, parent, parts } => self.on_preview(from, *slot, *parent, parts),
+            Message::Preview { slot, parent, parts } => self.disseminate(|part, cx, outlook| {
+                part.on_preview(
+                    cx,
+                    outlook,
+                    from,
+                    Inputs { parent: *parent, slot: *slot, parts: parts.clone() },
+                )
+            }),
             Message::Passed { certificate, blocks } => {
                 self.blocks.on_passed(&mut self.cx, from, certificate, blocks)?
             }
-            Message::Shard(shard) => self.on_shard(from, shard, message)?,
+            Message::Shard(_) => {
+                self.disseminate(|part, cx, outlook| part.on_shard(cx, outlook, from, message))
+            }
             Message::Transfers { batch, transfers } => {
                 let view = (&self.blocks, self.phase());
                 self.mempool.on_transfers(&mut self.cx, view, from, *batch, transfers)
             }
             Message::Received { batch } => self.mempool.acknowledged(from, *batch),
             Message::Ask(Request::Standing { .. }) if !self.cx.peers.may_answer(from, Answer::Standing) => {}
-            Message::Ask(Request::Proposal { .. }) if !self.cx.peers.may_answer(from, Answer::Proposal) => {}
             Message::Ask(Request::Standing { nonce, asked }) => {
                 self.accuser.tell_standing(&mut self.cx, &self.blocks, from, *nonce, *asked)
             }
-            Message::Ask(Request::Proposal { slot, parts }) => self.tell_proposal(from, *slot, parts),
+            Message::Ask(Request::Proposal { slot, parts }) => {
+                self.disseminate(|part, cx, outlook| part.tell_proposal(cx, outlook, from, *slot, parts))
+            }
             Message::Ask(Request::Shards { slot, part, indices }) => {
-                self.mending.answer(&mut self.cx, from, *slot, *part, indices)
+                self.disseminate(|it, cx, _| it.tell_shards(cx, from, *slot, *part, indices))
             }
             Message::Ask(request) => self.serve_later(from, request),
             Message::Standing(standing) => self.on_standing(from, standing)?,
@@ -190,10 +201,18 @@ impl Replica {
         match *outcome {
             Outcome::Built(built) => self.on_built(built)?,
             Outcome::Spread { execution, shards } => self.on_spread(execution, shards),
-            Outcome::Applied(execution) => self.ahead.applied(execution),
-            Outcome::Parts { slot, parts } => parts.iter().for_each(|part| self.on_part(slot, part)),
-            Outcome::Valid(valid) => self.on_valid(valid),
-            Outcome::Invalid(checkpoint) => self.on_invalid(checkpoint),
+            Outcome::Applied(execution) => self.executor.previewed(execution),
+            Outcome::Parts { slot, parts } => {
+                self.disseminate(|it, cx, _| parts.into_iter().for_each(|part| it.on_part(cx, slot, part)));
+            }
+            Outcome::Valid(valid) => {
+                self.executor.executed(valid.checkpoint());
+                self.blocks.on_valid(&mut self.cx, valid);
+            }
+            Outcome::Invalid(checkpoint) => {
+                self.executor.executed(checkpoint);
+                self.blocks.on_invalid(&mut self.cx, checkpoint);
+            }
             Outcome::Transfers(checked) => self.mempool.on_checked(&mut self.cx, checked),
             Outcome::Segment { from, segment } => self.on_checked_segment(from, segment)?,
             Outcome::Chunk { from, header, chunk } => self.on_checked_chunk(from, header, chunk)?,
@@ -207,7 +226,7 @@ impl Replica {
     fn review(&mut self) -> Step {
         while std::mem::take(&mut self.stale) {
             self.blocks.advance(&mut self.cx);
-            self.execute();
+            self.execute()?;
             self.join()?;
             self.poll_rules()?;
             self.route()?;
@@ -216,15 +235,16 @@ impl Replica {
         if self.entered.replace(slot) != Some(slot) {
             self.cx.peers.enter(slot);
             self.accuser.enter(&self.blocks);
-            self.arrivals.enter(slot);
-            self.mending.enter(slot);
-            self.ahead.forget_before(slot - 1);
+            self.disseminate(|part, _, _| part.enter(slot));
+            self.executor.enter(&self.cx);
             self.blocks.enter(slot);
             self.poll_a_peer();
         }
         self.build();
-        self.mend();
-        self.repair();
+        self.disseminate(|part, cx, outlook| {
+            part.mend(cx, outlook);
+            part.repair(cx, outlook);
+        });
         let proposer = match &self.validator {
             Some(validator) => {
                 validator.rules.expected_proposer(slot + 1).unwrap_or(self.roster.stewards(slot + 1)[0])
@@ -248,7 +268,8 @@ impl Replica {
     }
 
     fn next_review(&self) -> Time {
-        let deadlines = [self.joining.deadline(), self.arrivals.deadline(), self.mending.deadline()];
+        let deadlines =
+            [self.joining.deadline(), self.dissemination.as_ref().and_then(Dissemination::deadline)];
         deadlines.into_iter().flatten().fold(self.review_at, Time::min)
     }
 
@@ -263,6 +284,28 @@ impl Replica {
             slot(&self.blocks.certificates().best().justified),
             slot(&self.blocks.certificates().best().finalized),
         )
+    }
+
+    fn execute(&mut self) -> Step {
+        let outlook = self.validator.as_ref().map(|validator| validator.outlook(&self.blocks));
+        self.executor.execute_blocks(&mut self.cx, &self.blocks, |cx, header| {
+            outlook.is_some_and(|outlook| outlook.could_vote_for(cx, header))
+        });
+        self.route()?;
+        if let Some(dissemination) = &self.dissemination {
+            self.executor.execute_preview(
+                &mut self.cx,
+                &self.blocks,
+                dissemination.previewed_parts(self.blocks.head()),
+            );
+        }
+        Ok(())
+    }
+
+    pub(crate) fn disseminate(&mut self, call: impl FnOnce(&mut Dissemination, &mut Context, Outlook)) {
+        if let (Some(dissemination), Some(validator)) = (&mut self.dissemination, &self.validator) {
+            call(dissemination, &mut self.cx, validator.outlook(&self.blocks));
+        }
     }
 
     pub(crate) fn take_best(&mut self, from: ValidatorId, best: &crate::Best) -> Step {
@@ -306,6 +349,26 @@ impl Replica {
             Notice::Conflict { source, offence } => self.accuser.accuse(&mut self.cx, source, offence),
             Notice::Accused { evidence, is_fork } => self.blocks.on_accused(evidence, is_fork),
             Notice::Holder { peer, is_news } => self.catch_up.ask_first(peer, is_news),
+            Notice::Proposal(proposal) => {
+                let header = &proposal.header;
+                self.validator.iter_mut().for_each(|it| {
+                    it.rules.proposed(self.cx.now, header.proposer, header.slot, header.parent.slot)
+                });
+                self.disseminate(|part, cx, outlook| part.admit(cx, outlook, *proposal));
+            }
+            Notice::Candidate(header) => {
+                self.blocks.add_candidate(header);
+                self.stale = true;
+            }
+            Notice::Part { slot, part } => {
+                self.blocks.add_part(slot, &part);
+                self.stale = true;
+            }
+            Notice::PassedOver(checkpoint) => self.blocks.pass_over(checkpoint),
+            Notice::Executing { checkpoint, proposer } => {
+                self.blocks.on_executing(checkpoint);
+                self.disseminate(|part, _, _| part.on_executing(checkpoint.slot, proposer));
+            }
             Notice::Gained => self.catch_up.eager = true,
             Notice::Final { slot, executed } => self.mempool.settle(&mut self.cx, slot, &executed),
             Notice::Skipped { slot, state } => self.mempool.skip_to(&mut self.cx, slot, state),

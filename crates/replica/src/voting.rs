@@ -118,7 +118,9 @@ impl Replica {
             match action {
                 _ if self.blocks.is_halted() => {}
                 Action::Propose { slot, parent, size } => self.propose(slot, parent, size),
-                Action::Remind(slot) => self.announce_proposal(slot),
+                Action::Remind(slot) => {
+                    self.disseminate(|part, cx, outlook| part.announce(cx, outlook, slot))
+                }
                 Action::Vote { vote, to, again } => self.vote(vote, &to, again)?,
                 Action::Report { slot, head, to } => self.report_closed(slot, head, &to)?,
                 Action::Reached(reached) => self.see_reached(reached),

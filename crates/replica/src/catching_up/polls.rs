@@ -59,7 +59,12 @@ impl Replica {
         let is_rival = |other: &Block| {
             other.header.slot == block.header.slot && other.header != block.header && !other.is_whole()
         };
-        self.is_repairing(block) && !self.blocks.tree.values().any(is_rival)
+        block.proposed
+            && self
+                .dissemination
+                .as_ref()
+                .is_some_and(|it| it.arriving_slots(&self.cx).contains(&block.header.slot))
+            && !self.blocks.tree.values().any(is_rival)
     }
 }
 

@@ -14,8 +14,10 @@ use tessel_consensus::timetable::CURRENT_SLOTS;
 use tessel_network::shards::{self, Shard};
 use tessel_protocol::{Chain, PartRef, Slot, Time, ValidatorId};
 
+use super::{Dissemination, Outlook};
 use crate::context::Context;
-use crate::{Message, Output, Recipients, Replica, Request};
+use crate::interface::Recipients;
+use crate::message::{Message, Request};
 
 /// A part is mended when none of its shards has come for this long.
 const QUIET_MS: u64 = 250;
@@ -23,8 +25,8 @@ const QUIET_MS: u64 = 250;
 const TRIES: u8 = 5;
 const TRY_MS: u64 = 400;
 /// The most shards that one try asks for, or that one request is heeded for.
-const MAX_ASKED: usize = 256;
-/// In a slot, a peer is answered with so many times a relay's share of a full block.
+const MOST_ASKED_SHARDS: usize = 256;
+/// What a peer is answered with in a slot, as a multiple of one relay's share of a full block.
 const SHARES_ANSWERED: usize = 2;
 
 /// A part that has been named, and is not yet here.
@@ -43,7 +45,7 @@ struct Sent {
 }
 
 /// All of this is for the current slots, and for at most one block of each of their stewards.
-pub struct Mending {
+pub(super) struct Mending {
     chain: Arc<Chain>,
     awaited: BTreeMap<(Slot, PartRef), Awaited>,
     /// For each validator, the last slot in which it was heard relaying.
@@ -99,6 +101,12 @@ impl Mending {
         Some(awaited.last_due)
     }
 
+    /// Sends a shard to its relay, or else to everyone, and keeps it in case it is lost.
+    pub fn send(&mut self, cx: &mut Context, relay: Option<ValidatorId>, message: Arc<Message>) {
+        self.keep(relay, &message);
+        cx.send(relay.map_or(Recipients::Everyone, Recipients::One), message);
+    }
+
     fn keep(&mut self, relay: Option<ValidatorId>, message: &Arc<Message>) {
         if let Message::Shard(Shard { slot, part, index, .. }) = **message {
             self.sent.insert((slot, part, index), Sent { relay, message: Arc::clone(message) });
@@ -107,7 +115,8 @@ impl Mending {
 
     /// Sends a peer those of the shards that were meant for it, within its allowance.
     pub fn answer(&mut self, cx: &mut Context, to: ValidatorId, slot: Slot, part: PartRef, asked: &[u16]) {
-        let sent = asked.iter().take(MAX_ASKED).filter_map(|&index| self.sent.get(&(slot, part, index)));
+        let sent =
+            asked.iter().take(MOST_ASKED_SHARDS).filter_map(|&index| self.sent.get(&(slot, part, index)));
         let allowance = SHARES_ANSWERED * shards::share_of_block(&self.chain);
         for Sent { message, .. } in sent.filter(|sent| sent.relay.is_none_or(|relay| relay == to)) {
             let answered = self.answered.entry((slot, to)).or_default();
@@ -119,48 +128,53 @@ impl Mending {
     }
 }
 
-impl Replica {
-    /// Sends a shard to its relay, or else to everyone, and keeps it in case it is lost.
-    pub(crate) fn send_shard(&mut self, relay: Option<ValidatorId>, message: Arc<Message>) {
-        self.mending.keep(relay, &message);
-        self.cx.output(Output::Send { to: relay.map_or(Recipients::Everyone, Recipients::One), message });
+impl Dissemination {
+    pub fn tell_shards(
+        &mut self,
+        cx: &mut Context,
+        to: ValidatorId,
+        slot: Slot,
+        part: PartRef,
+        asked: &[u16],
+    ) {
+        self.mending.answer(cx, to, slot, part, asked);
     }
 
     /// Asks for more shards of each part whose shards have stopped coming.
-    pub(crate) fn mend(&mut self) {
-        let (now, anchored) = (self.cx.now, self.blocks.anchor().checkpoint.slot);
+    pub fn mend(&mut self, cx: &mut Context, outlook: Outlook) {
+        let (now, anchored) = (cx.now, outlook.blocks.anchor().checkpoint.slot);
         let due: Vec<_> = self.mending.awaited.extract_if(.., |_, awaited| awaited.due <= now).collect();
         for ((slot, part), mut awaited) in due {
             // Otherwise each hostile steward could have everyone ask for a block that it never sent.
-            if self.best_proposal(slot).is_none_or(|best| best.header.proposer == awaited.proposer) {
-                self.ask_for_shards(slot, awaited.proposer, part);
+            if self.best_proposal(outlook, slot).is_none_or(|best| best.header.proposer == awaited.proposer) {
+                self.ask_for_shards(cx, slot, awaited.proposer, part);
             }
-            (awaited.due, awaited.tries) = (now + self.cx.chain.scaled(TRY_MS), awaited.tries + 1);
+            (awaited.due, awaited.tries) = (now + cx.chain.scaled(TRY_MS), awaited.tries + 1);
             if awaited.tries < TRIES && slot > anchored {
                 self.mending.awaited.insert((slot, part), awaited);
             }
         }
     }
 
-    fn ask_for_shards(&mut self, slot: Slot, proposer: ValidatorId, part: PartRef) {
-        let (me, Some(assembler)) = (self.me(), &self.arrivals.assembler) else { return };
+    fn ask_for_shards(&self, cx: &mut Context, slot: Slot, proposer: ValidatorId, part: PartRef) {
+        let assembler = &self.assembler;
         let (own, mut others): (Vec<_>, Vec<_>) =
-            assembler.lacking(slot, proposer, &part).into_iter().partition(|(relay, _)| Some(*relay) == me);
+            assembler.lacking(slot, proposer, &part).into_iter().partition(|(relay, _)| *relay == self.me);
         // With no shard at all, either this node was away or the links are slow. Whole parts suit both.
         let held = assembler.held(slot, &part);
         let short = shards::needed(&part).saturating_sub(held);
-        let count = if held == 0 { 0 } else { (short + short / 2 + 4).min(MAX_ASKED) };
+        let count = if held == 0 { 0 } else { (short + short / 2 + 4).min(MOST_ASKED_SHARDS) };
         // Most of the missing shards may be those of relays that are down.
-        others.shuffle(&mut self.cx.rng);
+        others.shuffle(&mut cx.rng);
         others.sort_by_key(|(relay, _)| Reverse(self.mending.heard[relay.index()]));
-        let own = own.into_iter().take(MAX_ASKED).map(|(_, index)| (proposer, index));
+        let own = own.into_iter().take(MOST_ASKED_SHARDS).map(|(_, index)| (proposer, index));
         let mut requests = BTreeMap::<_, Vec<_>>::new();
         for (peer, index) in own.chain(others.into_iter().take(count)) {
             requests.entry(peer).or_default().push(index);
         }
         requests
             .into_iter()
-            .for_each(|(peer, indices)| self.cx.ask(peer, Request::Shards { slot, part, indices }));
+            .for_each(|(peer, indices)| cx.ask(peer, Request::Shards { slot, part, indices }));
     }
 }
 
