@@ -29,8 +29,6 @@ const LAST_CHANCE_MS: u64 = 1_200;
 const FETCH_SLOTS: u32 = 2;
 /// When so many more polled peers have disagreed with the clock than agreed, all are asked.
 const DOUBT: u8 = 8;
-/// A node further behind than this is catching up.
-const LAG: u32 = 2;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Gate {
@@ -62,8 +60,6 @@ pub struct Joining {
     /// The nonce of this slot's poll of one peer, and how many more have disagreed than agreed.
     poll: u64,
     doubt: u8,
-    /// It has reached the highest final block that it knew of, since it last lagged or its clock was checked.
-    caught_up: bool,
     /// The last slot in which it was rejoining and lacked a final block.
     lagged: Slot,
 }
@@ -76,7 +72,6 @@ impl Joining {
             roll_call: None,
             poll: 0,
             doubt: 0,
-            caught_up: false,
             lagged: Slot(0),
         }
     }
@@ -96,7 +91,8 @@ impl Replica {
         let jumped = now.0.abs_diff(self.cx.now.0) > clock_tolerance(&self.cx.chain);
         self.cx.now = now;
         if jumped {
-            (self.joining.clock, self.joining.caught_up, self.stale) = (Clock::Unchecked, false, true);
+            (self.joining.clock, self.stale) = (Clock::Unchecked, true);
+            self.freshness.on_clock_jump();
             self.call_roll();
         }
     }
@@ -127,11 +123,12 @@ impl Replica {
         self.take_best(from, &standing.best)?;
         if self.best_slots().1 > finalized {
             // It is up and ahead. After a fork, it may be the only holder of its branch within reach.
-            self.catch_up.informant = Some(from);
+            self.catch_up.on_holder(from, false);
         }
         self.accuser.on_standing(&mut self.cx, from, standing);
         if self.validator.is_none() {
             (self.joining.gate, self.joining.clock, self.stale) = (Gate::Open, Clock::Agreed, true);
+            self.freshness.on_oriented();
         } else if let Some(roll_call) = &mut self.joining.roll_call {
             roll_call.hear(&self.cx.chain, self.cx.now, from, standing);
             self.stale |= roll_call.tally(&self.cx.chain, self.cx.now).is_some();
@@ -164,9 +161,7 @@ impl Replica {
             }
             tally.into_iter().for_each(|tally| self.on_roll_called(tally));
         }
-        let level = self.blocks.reported().checkpoint.slot >= self.best_slots().1;
-        self.joining.caught_up &= !self.lags();
-        self.joining.caught_up |= level && self.joining.clock != Clock::Unchecked;
+        self.freshness.review(&self.blocks);
         match self.joining.gate {
             Gate::Rejoining(survey) if self.joining.clock == Clock::Agreed => self.rejoin(survey),
             _ => Ok(()),
@@ -175,6 +170,7 @@ impl Replica {
 
     /// Step 1.
     fn on_roll_called(&mut self, Tally { start_slot, clock_off }: Tally) {
+        self.freshness.on_oriented();
         if clock_off {
             self.joining.clock = Clock::Off;
             return;
@@ -225,11 +221,6 @@ impl Replica {
             || self.cx.now >= self.cx.chain.start_of(second_miss) + self.cx.chain.scaled(LAST_CHANCE_MS)
     }
 
-    fn lags(&self) -> bool {
-        let (anchor, finalized) = (self.blocks.anchor(), self.best_slots().1);
-        finalized > anchor.checkpoint.slot + LAG || anchor.height() > self.blocks.reported().height() + LAG
-    }
-
     pub(crate) fn phase(&self) -> Phase {
         let signer = self.validator.as_ref().map(|validator| &validator.signer);
         let lack = signer
@@ -237,8 +228,7 @@ impl Replica {
             .map(|signer| if signer.record_is_behind() { Wait::RecordBehind } else { Wait::NoRecord });
         match (self.joining.clock, self.joining.gate) {
             _ if self.blocks.is_halted() => Phase::Halted,
-            (Clock::Unchecked, _) => Phase::Starting,
-            _ if self.lags() || !self.joining.caught_up => Phase::CatchingUp,
+            _ if let Some(phase) = self.freshness.shortfall(&self.blocks) => phase,
             (Clock::Off, _) => Phase::Waiting(Wait::ClockOff),
             (_, Gate::Open) => Phase::Running,
             (_, Gate::Rejoining(survey)) if self.is_needed(survey) => {

@@ -16,7 +16,6 @@
 //! `witness` compares every certificate with those before it. `joining` decides when a started node
 //! may sign, and `catching_up` fetches what it missed.
 
-mod catching_up;
 mod chain;
 mod context;
 mod dissemination;
@@ -37,8 +36,8 @@ mod proof;
 mod proposing;
 mod replica;
 mod roll_call;
-mod serving;
 mod speed;
+mod sync;
 #[cfg(test)]
 mod testing;
 mod voting;

@@ -6,7 +6,6 @@ use tessel_consensus::{Consensus, Roster, Signal};
 use tessel_ledger::Pool;
 use tessel_protocol::{Certificate, Evidence, Slot, Time, ValidatorId};
 
-use crate::catching_up::CatchUp;
 use crate::chain::Blocks;
 use crate::context::{Context, Effect};
 use crate::dissemination::{Dissemination, Outlook};
@@ -19,20 +18,19 @@ use crate::mempool::Mempool;
 use crate::notice::Notice;
 use crate::peers::{Answer, Peers};
 use crate::proposing::Building;
-use crate::serving::Serving;
 use crate::speed::Speed;
+use crate::sync::{CatchUp, Freshness, Holdings, Policy, Serving};
 use crate::voting::Validator;
 use crate::work::Inputs;
 use crate::work::Outcome;
 use crate::{Done, Event, Fault, Input, Machine, Message, Output, Request, Role};
-use crate::{Settings, Setup, Status};
+use crate::{Setup, Status};
 
 pub struct Replica {
     pub(crate) cx: Context,
     /// Effects that wait for those before them, the next one last.
     pending: Vec<Effect>,
     out: Vec<Output>,
-    pub(crate) settings: Settings,
     pub(crate) validator: Option<Validator>,
     pub(crate) roster: Roster,
 
@@ -47,6 +45,7 @@ pub struct Replica {
     pub(crate) dissemination: Option<Dissemination>,
     pub(crate) executor: Executor,
     pub(crate) catch_up: CatchUp,
+    pub(crate) freshness: Freshness,
     pub(crate) serving: Serving,
 
     /// The slot for which the once-a-slot chores were last done.
@@ -84,13 +83,15 @@ impl Replica {
             building: None,
             speed: Speed::default(),
             executor: Executor::default(),
-            catch_up: CatchUp::default(),
+            catch_up: CatchUp::new(if me.is_some() { Policy::validator } else { Policy::follower }(
+                settings.keep_bodies.is_none(),
+            )),
+            freshness: Freshness::default(),
             serving: Serving::default(),
             entered: None,
             review_at: now,
             stale: true,
             out: Vec::new(),
-            settings,
         };
         replica.resume(evidence)?;
         Ok(replica)
@@ -186,10 +187,12 @@ impl Replica {
             Message::Ask(Request::Shards { slot, part, indices }) => {
                 self.disseminate(|it, cx, _| it.tell_shards(cx, from, *slot, *part, indices))
             }
-            Message::Ask(request) => self.serve_later(from, request),
+            Message::Ask(request) => self.serving.on_request(&mut self.cx, &self.blocks, from, request),
             Message::Standing(standing) => self.on_standing(from, standing)?,
-            Message::Segment(segment) => self.on_segment(from, segment)?,
-            Message::Chunk { height, chunk } => self.on_chunk(from, *height, chunk),
+            Message::Segment(segment) => {
+                self.catch_up.on_segment(&mut self.cx, &self.blocks, from, segment)?
+            }
+            Message::Chunk { height, chunk } => self.catch_up.on_chunk(&mut self.cx, from, *height, chunk),
             Message::Offence(offence) => self.accuser.accuse(&mut self.cx, Some(from), offence.clone()),
         }
         Ok(())
@@ -214,10 +217,16 @@ impl Replica {
                 self.blocks.on_invalid(&mut self.cx, checkpoint);
             }
             Outcome::Transfers(checked) => self.mempool.on_checked(&mut self.cx, checked),
-            Outcome::Segment { from, segment } => self.on_checked_segment(from, segment)?,
-            Outcome::Chunk { from, header, chunk } => self.on_checked_chunk(from, header, chunk)?,
-            Outcome::Restored { header, state } => self.on_restored(header, state),
-            Outcome::Served { to, answer } => self.on_served(to, answer?),
+            Outcome::Segment { from, segment } => {
+                self.catch_up.on_checked_segment(&mut self.cx, from, segment);
+                self.route()?;
+                self.catch_up.check_next(&mut self.cx, &self.blocks, from)?;
+            }
+            Outcome::Chunk { from, header, chunk } => {
+                self.catch_up.on_checked_chunk(&mut self.cx, from, header, chunk)
+            }
+            Outcome::Restored { header, state } => self.catch_up.on_restored(&mut self.cx, header, state),
+            Outcome::Served { to, answer } => self.serving.on_served(&mut self.cx, &self.blocks, to, answer?),
         }
         Ok(())
     }
@@ -255,8 +264,14 @@ impl Replica {
         self.mempool.aim(&self.cx, &self.blocks, proposer);
         self.review_at = self.cx.chain.start_of(slot + 1).min(self.cx.now + self.cx.chain.slot_ms() / 4);
         if !self.blocks.is_halted() {
-            self.catch_up()?;
-            self.review_at = self.review_at.min(self.catch_up.next);
+            let snapshot = self.catch_up.snapshot_wanted(&self.cx, &self.blocks);
+            for first in snapshot.into_iter().chain([self.blocks.root().height() + 1]) {
+                self.blocks.recall(&self.cx, first)?;
+            }
+            let arriving =
+                self.dissemination.as_ref().map(|it| it.arriving_slots(&self.cx)).unwrap_or_default();
+            let holdings = Holdings { blocks: &self.blocks, arriving_slots: &arriving };
+            self.review_at = self.review_at.min(self.catch_up.fetch(&mut self.cx, holdings, snapshot));
         }
         let rules = self.validator.as_ref().map(|validator| validator.rules.deadline(self.cx.now));
         self.review_at = rules
@@ -348,7 +363,7 @@ impl Replica {
             }
             Notice::Conflict { source, offence } => self.accuser.accuse(&mut self.cx, source, offence),
             Notice::Accused { evidence, is_fork } => self.blocks.on_accused(evidence, is_fork),
-            Notice::Holder { peer, is_news } => self.catch_up.ask_first(peer, is_news),
+            Notice::Holder { peer, is_news } => self.catch_up.on_holder(peer, is_news),
             Notice::Proposal(proposal) => {
                 let header = &proposal.header;
                 self.validator.iter_mut().for_each(|it| {
@@ -369,7 +384,9 @@ impl Replica {
                 self.blocks.on_executing(checkpoint);
                 self.disseminate(|part, _, _| part.on_executing(checkpoint.slot, proposer));
             }
-            Notice::Gained => self.catch_up.eager = true,
+            Notice::Gained => self.catch_up.on_gained(),
+            Notice::Fetched { from, stretch } => self.blocks.add_fetched(&mut self.cx, from, stretch),
+            Notice::Restored { header, state } => self.blocks.skip_to(&self.cx, header, state),
             Notice::Final { slot, executed } => self.mempool.settle(&mut self.cx, slot, &executed),
             Notice::Skipped { slot, state } => self.mempool.skip_to(&mut self.cx, slot, state),
             _ => {}

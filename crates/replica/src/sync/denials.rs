@@ -1,0 +1,56 @@
+//! When to give up on a body that peers say they have pruned, and pass over it by a snapshot.
+//!
+//! That leaves a hole in this node's history for good, and a denial cannot be checked.
+
+use std::collections::BTreeSet;
+
+use tessel_protocol::{Height, Time, ValidatorId};
+
+use super::CatchUp;
+use crate::chain::Blocks;
+use crate::context::Context;
+
+/// The peers that have denied the final body at one height.
+pub(super) struct Denials {
+    height: Height,
+    first_at: Time,
+    peers: BTreeSet<ValidatorId>,
+}
+
+impl Denials {
+    fn is_unanimous(&self, cx: &Context) -> bool {
+        self.peers.len() >= cx.peers.others()
+    }
+}
+
+impl CatchUp {
+    /// Only the next body counts, and only once it is final, so that no denial can be lodged in advance.
+    pub(super) fn on_denied(&mut self, cx: &Context, blocks: &Blocks, peer: ValidatorId, height: Height) {
+        if height == blocks.root().height() + 1 && height <= blocks.anchor().height() {
+            let earlier = self.denials.take().filter(|denials| denials.height == height);
+            let denials = earlier.unwrap_or(Denials { height, first_at: cx.now, peers: BTreeSet::new() });
+            self.denials.insert(denials).peers.insert(peer);
+        }
+    }
+
+    /// Those not worth asking for the next body. Once all have denied it, any may be asked again.
+    pub(super) fn deniers(&self, cx: &Context, blocks: &Blocks) -> BTreeSet<ValidatorId> {
+        let denials = self.denials(blocks).filter(|denials| !denials.is_unanimous(cx));
+        denials.map(|denials| denials.peers.clone()).unwrap_or_default()
+    }
+
+    pub(super) fn gives_up_on_next_body(&self, cx: &Context, blocks: &Blocks) -> bool {
+        let Some(denials) = self.denials(blocks) else { return false };
+        let waited_slots = cx.now.0.abs_diff(denials.first_at.0) / cx.chain.slot_ms();
+        denials.is_unanimous(cx)
+            || self.policy.patience_slots.is_some_and(|patience| waited_slots >= patience)
+            || (self.policy.heeds_a_third && denials.peers.len() >= cx.chain.overlap().max(2))
+    }
+
+    /// The denials of the next body, while it is missing.
+    fn denials(&self, blocks: &Blocks) -> Option<&Denials> {
+        let next = blocks.root().height() + 1;
+        let denials = self.denials.as_ref().filter(|denials| denials.height == next)?;
+        blocks.final_at(next).is_none_or(|block| !block.is_whole()).then_some(denials)
+    }
+}
