@@ -11,10 +11,23 @@
 //! Whatever depends on a write (a report of finality under S6, a vote under S7) is held back until
 //! then. The signer alone syncs in line, so that no signature can leave before its record.
 //!
-//! A block's life, and where to read about it: `proposing` cuts it, `receiving` and `mending` put it
-//! together, `executing` and `validity` judge it, `advancing` keeps and finalizes it, and `voting` signs for it.
-//! `witness` compares every certificate with those before it. `joining` decides when a started node
-//! may sign, and `catching_up` fetches what it missed.
+//! Inside, it is made of parts. Each has private state and an invariant, stated at its top. A part is handed
+//! a `context` and a read-only view of the `chain`, and leaves outputs and `notice`s behind. It never calls
+//! another: `replica` routes. Imports run only upward in this list:
+//!
+//! | Module | Holds |
+//! |---|---|
+//! | `message`, `event`, `limits`, `proof`, `peers` | What nodes say to each other and of themselves, and whom they trust |
+//! | `work` | The jobs, each a function of what it holds. Among them is the only test of a block's validity |
+//! | `interface`, `posting`, `notice`, `context` | What passes between the replica and its host, and between its parts |
+//! | `chain` | The blocks, the certificates, and what must be on disk first (S3, S4, S6, S7) |
+//! | `validator` | The rules, the signer, when a started node may sign, and making blocks. A follower has none |
+//! | `dissemination` | Proposals, shards and their repair. A follower has none |
+//! | `execution` | Which body to check next |
+//! | `evidence` | Watching votes, accusing, and spreading proof of a fork |
+//! | `sync` | Catching up, and serving those who are |
+//! | `mempool` | Admitting and forwarding transfers |
+//! | `replica` | The router |
 
 mod chain;
 mod context;
@@ -22,10 +35,7 @@ mod dissemination;
 mod event;
 mod evidence;
 mod execution;
-mod forgetting;
 mod interface;
-mod joining;
-mod keeping_pace;
 mod limits;
 mod mempool;
 mod message;
@@ -33,14 +43,11 @@ mod notice;
 mod peers;
 mod posting;
 mod proof;
-mod proposing;
 mod replica;
-mod roll_call;
-mod speed;
 mod sync;
 #[cfg(test)]
 mod testing;
-mod voting;
+mod validator;
 mod work;
 
 pub use chain::{Certificates, Observed};

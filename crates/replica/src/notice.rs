@@ -11,8 +11,10 @@ use tessel_protocol::{ValidatorId, Verified};
 use crate::work::{Stretch, Valid};
 
 pub enum Notice {
-    /// Something has happened that the rules, or the blocks' next steps, may depend on.
+    /// Something else has happened that [calls for a review](Self::calls_for_review).
     Changed,
+    /// The clock has jumped, or the process was paused.
+    ClockJumped,
 
     /// A quorum's certificate has been verified, wherever it came from.
     Verified(Verified<Certificate>),
@@ -57,4 +59,14 @@ pub enum Notice {
     Signed { proposal: Box<Proposal>, valid: Valid },
     /// This validator's header for a slot should go to everyone again.
     Remind(Slot),
+}
+
+impl Notice {
+    /// Whether the rules, or the blocks' next steps, may depend on it.
+    pub fn calls_for_review(&self) -> bool {
+        matches!(
+            self,
+            Self::Changed | Self::ClockJumped | Self::Certified(_) | Self::Candidate(_) | Self::Part { .. }
+        )
+    }
 }

@@ -1,193 +1,179 @@
-//! The replica's state, and the loop that takes an input through it.
+//! The router: it hands each input to the parts that it concerns, and passes their notices on.
+//!
+//! It is the only code that knows all the parts. It decides nothing but the order in which they act.
 
 use std::sync::Arc;
 
-use tessel_consensus::{Consensus, Roster, Signal};
+use tessel_consensus::Signal;
 use tessel_ledger::Pool;
-use tessel_protocol::{Certificate, Evidence, Slot, Time, ValidatorId};
+use tessel_protocol::{Evidence, Slot, Time, ValidatorId};
 
 use crate::chain::Blocks;
 use crate::context::{Context, Effect};
 use crate::dissemination::{Dissemination, Outlook};
+use crate::event::Event;
 use crate::evidence::Accuser;
 use crate::execution::Executor;
-use crate::interface::Step;
-use crate::joining::Joining;
-use crate::keeping_pace::Pace;
+use crate::interface::{Fault, Input, Machine, Output, Phase, Role, Setup, Status, Step};
 use crate::mempool::Mempool;
+use crate::message::{Message, Request, Standing};
 use crate::notice::Notice;
 use crate::peers::{Answer, Peers};
-use crate::proposing::Building;
-use crate::speed::Speed;
 use crate::sync::{CatchUp, Freshness, Holdings, Policy, Serving};
-use crate::voting::Validator;
-use crate::work::Inputs;
-use crate::work::Outcome;
-use crate::{Done, Event, Fault, Input, Machine, Message, Output, Request, Role};
-use crate::{Setup, Status};
+use crate::validator::{Validator, clock_tolerance_ms};
+use crate::work::{Done, Inputs, Outcome};
 
 pub struct Replica {
-    pub(crate) cx: Context,
-    /// Effects that wait for those before them, the next one last.
+    cx: Context,
+    blocks: Blocks,
+    executor: Executor,
+    accuser: Accuser,
+    mempool: Mempool,
+    catch_up: CatchUp,
+    freshness: Freshness,
+    serving: Serving,
+    /// A follower has none.
+    seat: Option<Seat>,
+
+    /// Effects that wait for those before them, the next one last, and outputs that wait for the host.
     pending: Vec<Effect>,
-    out: Vec<Output>,
-    pub(crate) validator: Option<Validator>,
-    pub(crate) roster: Roster,
-
-    pub(crate) blocks: Blocks,
-    pub(crate) mempool: Mempool,
-
-    pub(crate) accuser: Accuser,
-
-    pub(crate) joining: Joining,
-    pub(crate) building: Option<Building>,
-    pub(crate) speed: Speed,
-    pub(crate) dissemination: Option<Dissemination>,
-    pub(crate) executor: Executor,
-    pub(crate) catch_up: CatchUp,
-    pub(crate) freshness: Freshness,
-    pub(crate) serving: Serving,
-
+    outputs: Vec<Output>,
     /// The slot for which the once-a-slot chores were last done.
     entered: Option<Slot>,
-    /// When the rules must be looked at again, and whether something has happened that calls for it sooner.
+    /// When the next review is due, and whether something has happened that calls for it sooner.
     review_at: Time,
-    pub(crate) stale: bool,
+    has_changed: bool,
+}
+
+/// The parts that only a validator has.
+struct Seat {
+    validator: Validator,
+    dissemination: Dissemination,
+}
+
+fn outlook<'a>(blocks: &'a Blocks, validator: &'a Validator) -> Outlook<'a> {
+    Outlook { blocks, rules: validator.rules(), reached: validator.reached() }
 }
 
 impl Replica {
     pub fn new(Setup { chain, role, store, state, seed, settings }: Setup, now: Time) -> Result<Self, Fault> {
-        let evidence = Arc::new(store.evidence()?.unwrap_or_else(|| Evidence::new(&chain)));
-        let (validator, dissemination, peers) = match role {
-            Role::Follower { upstreams } => (None, None, upstreams.into()),
+        let is_archive = settings.keep_bodies.is_none();
+        let (peers, policy, signer) = match role {
+            Role::Follower { upstreams } => {
+                (Peers::new(upstreams.into(), None), Policy::follower(is_archive), None)
+            }
             Role::Validator(signer) => {
-                let rules = Consensus::new(Arc::clone(&chain), signer.id());
-                let dissemination = Dissemination::new(&chain, signer.id());
-                (Some(Validator { signer, rules, pace: Pace::default() }), Some(dissemination), chain.size())
+                (Peers::new(chain.size(), Some(signer.id())), Policy::validator(is_archive), Some(signer))
             }
         };
-        let me = validator.as_ref().map(|validator| validator.signer.id());
-        let cx = Context::new(Arc::clone(&chain), settings.limits, Peers::new(peers, me), seed, now);
-        let blocks =
-            Blocks::open(&cx, store, state.clone(), settings.keep_bodies, evidence.proves_fork(&chain))?;
-        let mut replica = Self {
-            accuser: Accuser::new(&cx, Arc::clone(&evidence)),
-            cx,
-            pending: Vec::new(),
-            validator,
-            roster: Roster::new(&chain),
-            mempool: Mempool::new(Pool::new(&chain, settings.pool, state, blocks.root().checkpoint.slot)),
-            blocks,
-            joining: Joining::new(),
-            dissemination,
-            building: None,
-            speed: Speed::default(),
+        let mut cx = Context::new(Arc::clone(&chain), settings.limits, peers, seed, now);
+        let evidence = Arc::new(store.evidence()?.unwrap_or_else(|| Evidence::new(&chain)));
+        let halted = evidence.proves_fork(&chain);
+        let mut blocks = Blocks::open(&cx, store, state.clone(), settings.keep_bodies, halted)?;
+        let (finalized, anchored) = (blocks.root().checkpoint, blocks.anchor().checkpoint);
+        cx.emit(Event::Started {
+            marks: signer.as_ref().and_then(|signer| signer.marks()),
+            finalized,
+            anchored,
+            halted,
+        });
+        let accuser = Accuser::start(&mut cx, evidence);
+        blocks.resume(&mut cx)?;
+        let validator = signer.map(|signer| Validator::start(&mut cx, &blocks, signer)).transpose()?;
+        Ok(Self {
+            seat: validator.map(|validator| Seat {
+                dissemination: Dissemination::new(&chain, validator.id()),
+                validator,
+            }),
             executor: Executor::default(),
-            catch_up: CatchUp::new(if me.is_some() { Policy::validator } else { Policy::follower }(
-                settings.keep_bodies.is_none(),
-            )),
+            mempool: Mempool::new(Pool::new(&chain, settings.pool, state, finalized.slot)),
+            catch_up: CatchUp::new(policy),
             freshness: Freshness::default(),
             serving: Serving::default(),
+            pending: Vec::new(),
+            outputs: Vec::new(),
             entered: None,
             review_at: now,
-            stale: true,
-            out: Vec::new(),
-        };
-        replica.resume(evidence)?;
-        Ok(replica)
+            has_changed: true,
+            cx,
+            blocks,
+            accuser,
+        })
     }
 
-    /// Picks up the certificates and unfinalized blocks on the disk, and calls the roll.
-    fn resume(&mut self, evidence: Arc<Evidence>) -> Step {
-        let marks = self.validator.as_ref().and_then(|validator| validator.signer.marks());
-        let (finalized, anchored) = (self.blocks.reported().checkpoint, self.blocks.anchor().checkpoint);
-        self.cx.emit(Event::Started { marks, finalized, anchored, halted: self.blocks.is_halted() });
-        if !evidence.charges.is_empty() {
-            self.cx.output(Output::Evidence(evidence));
+    fn step(&mut self, now: Time, input: Input) -> Step {
+        let has_jumped = now.0.abs_diff(self.cx.now.0) > clock_tolerance_ms(&self.cx.chain);
+        self.cx.now = now;
+        self.blocks.settle(&mut self.cx);
+        if has_jumped {
+            self.cx.notify(Notice::ClockJumped);
         }
-        self.blocks.resume(&mut self.cx)?;
-        for certificate in self.blocks.certificates().recent() {
-            if let Some(validator) = &mut self.validator {
-                validator.signer.see_certificate(certificate);
-                validator.rules.certified(self.cx.now, certificate.vote, &mut Vec::new());
-            }
-        }
-        self.call_roll();
-        self.compare_store_with_record()
-    }
-
-    fn take(&mut self, input: Input) -> Step {
+        self.route()?;
         match input {
-            Input::Tick => {}
             Input::Message { from, message } if self.cx.peers.trusts(from) => {
                 self.on_message(from, &message)?
             }
-            Input::Message { .. } => {}
+            Input::Message { .. } | Input::Tick => {}
             Input::Submit { ticket, transfers } => {
                 let phase = self.phase();
-                self.mempool.submit(&mut self.cx, phase, ticket, transfers)
+                self.mempool.submit(&mut self.cx, phase, ticket, transfers);
             }
             Input::Done(done) => self.on_done(done)?,
             Input::Written => {
-                self.stale = true;
+                self.has_changed = true;
                 self.blocks.on_written(&mut self.cx)?;
             }
         }
-        Ok(())
+        self.route()?;
+        if self.has_changed || now >= self.next_review() {
+            self.review()?;
+        }
+        if self.blocks.is_settled() {
+            let phase = self.phase();
+            self.mempool.answer_held(&mut self.cx, phase);
+        }
+        self.mempool.check_next(&mut self.cx);
+        self.mempool.forward(&mut self.cx, &self.blocks);
+        self.blocks.flush(&mut self.cx);
+        self.route()
     }
 
     fn on_message(&mut self, from: ValidatorId, message: &Arc<Message>) -> Step {
         self.accuser.warn(&mut self.cx, from, message);
-        self.compare_message_with_record(from, message)?;
+        self.with_validator(|validator, cx, _| validator.compare_with_record(cx, from, message))
+            .transpose()?;
         match &**message {
             Message::Signal { signal, best } => {
-                if let Some(best) = best {
-                    self.take_best(from, best)?;
-                }
-                if let Signal::Vote { vote, share, .. } = signal {
-                    self.accuser.on_vote(&mut self.cx, &self.blocks, from, *vote, *share);
+                best.iter().try_for_each(|best| self.blocks.check_best(&mut self.cx, from, best))?;
+                self.route()?;
+                if let Signal::Vote { vote, share, .. } = *signal {
+                    self.accuser.on_vote(&mut self.cx, &self.blocks, from, vote, share);
                     self.route()?;
                 }
-                self.on_signal(from, signal)?;
+                self.with_validator(|validator, cx, blocks| validator.on_signal(cx, blocks, from, signal));
             }
             Message::Proposal { proposal, parts, reached } => {
-                reached.iter().try_for_each(|reached| self.on_reached(from, reached))?;
-                self.disseminate(|part, cx, outlook| part.on_proposal(cx, outlook, from, proposal));
-                self.route()?;
-                self.disseminate(|part, cx, outlook| {
-                    part.on_parts(cx, outlook, from, &proposal.header, parts)
+                self.with_validator(|validator, cx, _| {
+                    reached.iter().for_each(|it| validator.on_reached(cx, from, it))
                 });
+                self.disseminate(|it, cx, outlook| it.on_proposal(cx, outlook, from, proposal));
+                self.route()?;
+                self.disseminate(|it, cx, outlook| it.on_parts(cx, outlook, from, &proposal.header, parts));
             }
-            Message::Preview { slot, parent, parts } => self.disseminate(|part, cx, outlook| {
-                part.on_preview(
-                    cx,
-                    outlook,
-                    from,
-                    Inputs { parent: *parent, slot: *slot, parts: parts.clone() },
-                )
-            }),
+            Message::Preview { slot, parent, parts } => {
+                let named = Inputs { parent: *parent, slot: *slot, parts: parts.clone() };
+                self.disseminate(|it, cx, outlook| it.on_preview(cx, outlook, from, named));
+            }
+            Message::Shard(_) => self.disseminate(|it, cx, outlook| it.on_shard(cx, outlook, from, message)),
             Message::Passed { certificate, blocks } => {
                 self.blocks.on_passed(&mut self.cx, from, certificate, blocks)?
             }
-            Message::Shard(_) => {
-                self.disseminate(|part, cx, outlook| part.on_shard(cx, outlook, from, message))
-            }
             Message::Transfers { batch, transfers } => {
                 let view = (&self.blocks, self.phase());
-                self.mempool.on_transfers(&mut self.cx, view, from, *batch, transfers)
+                self.mempool.on_transfers(&mut self.cx, view, from, *batch, transfers);
             }
             Message::Received { batch } => self.mempool.acknowledged(from, *batch),
-            Message::Ask(Request::Standing { .. }) if !self.cx.peers.may_answer(from, Answer::Standing) => {}
-            Message::Ask(Request::Standing { nonce, asked }) => {
-                self.accuser.tell_standing(&mut self.cx, &self.blocks, from, *nonce, *asked)
-            }
-            Message::Ask(Request::Proposal { slot, parts }) => {
-                self.disseminate(|part, cx, outlook| part.tell_proposal(cx, outlook, from, *slot, parts))
-            }
-            Message::Ask(Request::Shards { slot, part, indices }) => {
-                self.disseminate(|it, cx, _| it.tell_shards(cx, from, *slot, *part, indices))
-            }
-            Message::Ask(request) => self.serving.on_request(&mut self.cx, &self.blocks, from, request),
+            Message::Ask(request) => self.on_request(from, request),
             Message::Standing(standing) => self.on_standing(from, standing)?,
             Message::Segment(segment) => {
                 self.catch_up.on_segment(&mut self.cx, &self.blocks, from, segment)?
@@ -198,12 +184,49 @@ impl Replica {
         Ok(())
     }
 
+    fn on_request(&mut self, from: ValidatorId, request: &Request) {
+        match *request {
+            Request::Standing { nonce, asked } if self.cx.peers.may_answer(from, Answer::Standing) => {
+                self.accuser.tell_standing(&mut self.cx, &self.blocks, from, nonce, asked);
+            }
+            Request::Standing { .. } => {}
+            Request::Proposal { slot, ref parts } => {
+                self.disseminate(|it, cx, outlook| it.tell_proposal(cx, outlook, from, slot, parts));
+            }
+            Request::Shards { slot, part, ref indices } => {
+                self.disseminate(|it, cx, _| it.tell_shards(cx, from, slot, part, indices));
+            }
+            _ => self.serving.on_request(&mut self.cx, &self.blocks, from, request),
+        }
+    }
+
+    fn on_standing(&mut self, from: ValidatorId, standing: &Standing) -> Step {
+        let finalized = self.blocks.certificates().finalized_slot();
+        self.blocks.check_best(&mut self.cx, from, &standing.best)?;
+        self.route()?;
+        if self.blocks.certificates().finalized_slot() > finalized {
+            // It is up and ahead. After a fork, it may be the only holder of its branch within reach.
+            self.catch_up.on_holder(from, false);
+        }
+        self.accuser.on_standing(&mut self.cx, from, standing);
+        match &mut self.seat {
+            Some(seat) => seat.validator.on_standing(&mut self.cx, from, standing),
+            // An upstream answers only while it is current itself, so one answer is enough.
+            None => [Notice::Oriented, Notice::Changed].into_iter().for_each(|notice| self.cx.notify(notice)),
+        }
+        Ok(())
+    }
+
     fn on_done(&mut self, Done { outcome, issued, checked_bytes }: Done) -> Step {
-        self.speed.observe(checked_bytes, self.cx.now.since(issued));
-        self.stale |= !matches!(*outcome, Outcome::Transfers(_) | Outcome::Served { .. });
+        self.with_validator(|validator, cx, _| validator.observe_speed(checked_bytes, cx.now.since(issued)));
+        self.has_changed |= !matches!(*outcome, Outcome::Transfers(_) | Outcome::Served { .. });
         match *outcome {
-            Outcome::Built(built) => self.on_built(built)?,
-            Outcome::Spread { execution, shards } => self.on_spread(execution, shards),
+            Outcome::Built(built) => {
+                _ = self.with_validator(|it, cx, blocks| it.on_built(cx, blocks, built)).transpose()?
+            }
+            Outcome::Spread { execution, shards } => {
+                _ = self.with_validator(|it, cx, _| it.on_spread(cx, execution, shards))
+            }
             Outcome::Applied(execution) => self.executor.previewed(execution),
             Outcome::Parts { slot, parts } => {
                 self.disseminate(|it, cx, _| parts.into_iter().for_each(|part| it.on_part(cx, slot, part)));
@@ -231,224 +254,200 @@ impl Replica {
         Ok(())
     }
 
+    /// Carries out the parts' effects in order. Those that follow from a notice come before the next one,
+    /// so a part never runs while another is half-way through a call.
+    fn route(&mut self) -> Step {
+        loop {
+            self.pending.extend(self.cx.effects().rev());
+            match self.pending.pop() {
+                Some(Effect::Output(output)) => self.outputs.push(output),
+                Some(Effect::Notice(notice)) => self.pass_on(notice)?,
+                None => return Ok(()),
+            }
+        }
+    }
+
+    fn pass_on(&mut self, notice: Notice) -> Step {
+        let cx = &mut self.cx;
+        self.has_changed |= notice.calls_for_review();
+        match notice {
+            Notice::Changed => {}
+            Notice::ClockJumped => {
+                self.freshness.on_clock_jump();
+                self.with_validator(|validator, cx, _| validator.on_clock_jump(cx));
+            }
+            Notice::Verified(certificate) => self.blocks.accept(cx, certificate)?,
+            Notice::Certified(certificate) => {
+                self.with_validator(|validator, cx, _| validator.on_certified(cx, &certificate));
+                self.accuser.on_certified(&mut self.cx, &certificate);
+            }
+            Notice::Conflict { source, offence } => self.accuser.accuse(cx, source, offence),
+            Notice::Accused { evidence, is_fork } => self.blocks.on_accused(evidence, is_fork),
+            Notice::Proposal(proposal) => {
+                self.with_validator(|validator, cx, _| validator.on_proposal(cx, &proposal.header));
+                self.disseminate(|it, cx, outlook| it.admit(cx, outlook, *proposal));
+            }
+            Notice::Candidate(header) => self.blocks.add_candidate(header),
+            Notice::Part { slot, part } => self.blocks.add_part(slot, &part),
+            Notice::PassedOver(checkpoint) => self.blocks.pass_over(checkpoint),
+            Notice::Executing { checkpoint, proposer } => {
+                self.blocks.on_executing(checkpoint);
+                self.disseminate(|it, _, _| it.on_executing(checkpoint.slot, proposer));
+            }
+            Notice::Final { slot, executed } => self.mempool.settle(cx, slot, &executed),
+            Notice::Skipped { slot, state } => self.mempool.skip_to(cx, slot, state),
+            Notice::Holder { peer, is_news } => self.catch_up.on_holder(peer, is_news),
+            Notice::Fetched { from, stretch } => self.blocks.add_fetched(cx, from, stretch),
+            Notice::Gained => self.catch_up.on_gained(),
+            Notice::Restored { header, state } => self.blocks.skip_to(cx, header, state),
+            Notice::Oriented => self.freshness.on_oriented(),
+            Notice::Decided(action) => {
+                if let Some(seat) = &mut self.seat {
+                    seat.validator.act(cx, &self.blocks, self.mempool.pool(), action)?;
+                }
+            }
+            Notice::Cut(shards) => self.disseminate(|it, cx, _| it.hand_out(cx, shards)),
+            Notice::Signed { proposal, valid } => {
+                self.blocks.add_candidate(Arc::new(proposal.header.clone()));
+                self.blocks.on_valid(cx, valid);
+                self.disseminate(|it, cx, outlook| it.on_signed(cx, outlook, *proposal));
+            }
+            Notice::Remind(slot) => self.disseminate(|it, cx, outlook| it.announce(cx, outlook, slot)),
+        }
+        Ok(())
+    }
+
     /// Looks at everything that depends on the time or on the blocks. Most inputs need none of it.
     fn review(&mut self) -> Step {
-        while std::mem::take(&mut self.stale) {
+        self.has_changed = true;
+        while std::mem::take(&mut self.has_changed) {
             self.blocks.advance(&mut self.cx);
             self.execute()?;
-            self.join()?;
-            self.poll_rules()?;
+            self.with_validator(|validator, cx, blocks| validator.join(cx, blocks)).transpose()?;
+            self.route()?;
+            self.freshness.review(&self.blocks);
+            self.with_validator(|validator, cx, blocks| validator.poll_rules(cx, blocks));
             self.route()?;
         }
         let slot = self.cx.slot();
         if self.entered.replace(slot) != Some(slot) {
-            self.cx.peers.enter(slot);
-            self.accuser.enter(&self.blocks);
-            self.disseminate(|part, _, _| part.enter(slot));
-            self.executor.enter(&self.cx);
-            self.blocks.enter(slot);
-            self.poll_a_peer();
+            self.enter(slot);
         }
-        self.build();
-        self.disseminate(|part, cx, outlook| {
-            part.mend(cx, outlook);
-            part.repair(cx, outlook);
-        });
-        let proposer = match &self.validator {
-            Some(validator) => {
-                validator.rules.expected_proposer(slot + 1).unwrap_or(self.roster.stewards(slot + 1)[0])
-            }
-            None => self.cx.peers.in_turn(slot),
-        };
-        let proposer = Some(proposer).filter(|&proposer| Some(proposer) != self.me());
-        self.mempool.aim(&self.cx, &self.blocks, proposer);
         self.review_at = self.cx.chain.start_of(slot + 1).min(self.cx.now + self.cx.chain.slot_ms() / 4);
-        if !self.blocks.is_halted() {
-            let snapshot = self.catch_up.snapshot_wanted(&self.cx, &self.blocks);
-            for first in snapshot.into_iter().chain([self.blocks.root().height() + 1]) {
-                self.blocks.recall(&self.cx, first)?;
-            }
-            let arriving =
-                self.dissemination.as_ref().map(|it| it.arriving_slots(&self.cx)).unwrap_or_default();
-            let holdings = Holdings { blocks: &self.blocks, arriving_slots: &arriving };
-            self.review_at = self.review_at.min(self.catch_up.fetch(&mut self.cx, holdings, snapshot));
+        let mut proposer = Some(self.cx.peers.in_turn(slot));
+        if let Some(Seat { validator, dissemination }) = &mut self.seat {
+            validator.build(&mut self.cx, &self.blocks, self.mempool.pool());
+            dissemination.mend(&mut self.cx, outlook(&self.blocks, validator));
+            dissemination.repair(&mut self.cx, outlook(&self.blocks, validator));
+            proposer = Some(validator.next_proposer(&self.cx)).filter(|&next| next != validator.id());
+            self.review_at = self.review_at.min(validator.next_review(&self.cx));
         }
-        let rules = self.validator.as_ref().map(|validator| validator.rules.deadline(self.cx.now));
-        self.review_at = rules
-            .into_iter()
-            .chain(self.mempool.renewal_due(&self.cx, &self.blocks))
-            .chain(self.next_cut())
-            .fold(self.review_at, Time::min);
+        self.mempool.aim(&self.cx, &self.blocks, proposer);
+        let next_fetch = if self.blocks.is_halted() { None } else { Some(self.fetch()?) };
+        let next_renewal = self.mempool.renewal_due(&self.cx, &self.blocks);
+        self.review_at = next_fetch.into_iter().chain(next_renewal).fold(self.review_at, Time::min);
         Ok(())
-    }
-
-    fn next_review(&self) -> Time {
-        let deadlines =
-            [self.joining.deadline(), self.dissemination.as_ref().and_then(Dissemination::deadline)];
-        deadlines.into_iter().flatten().fold(self.review_at, Time::min)
-    }
-
-    pub(crate) fn me(&self) -> Option<ValidatorId> {
-        self.validator.as_ref().map(|validator| validator.signer.id())
-    }
-
-    /// The slots of the highest justify and finalize certificates.
-    pub(crate) fn best_slots(&self) -> (Slot, Slot) {
-        let slot = |best: &Option<Certificate>| best.as_ref().map_or(Slot(0), |best| best.vote.target().slot);
-        (
-            slot(&self.blocks.certificates().best().justified),
-            slot(&self.blocks.certificates().best().finalized),
-        )
     }
 
     fn execute(&mut self) -> Step {
-        let outlook = self.validator.as_ref().map(|validator| validator.outlook(&self.blocks));
-        self.executor.execute_blocks(&mut self.cx, &self.blocks, |cx, header| {
-            outlook.is_some_and(|outlook| outlook.could_vote_for(cx, header))
-        });
+        let outlook = self.seat.as_ref().map(|seat| outlook(&self.blocks, &seat.validator));
+        let could_vote_for = |cx: &_, header: &_| outlook.is_some_and(|it| it.could_vote_for(cx, header));
+        self.executor.execute_blocks(&mut self.cx, &self.blocks, could_vote_for);
         self.route()?;
-        if let Some(dissemination) = &self.dissemination {
-            self.executor.execute_preview(
-                &mut self.cx,
-                &self.blocks,
-                dissemination.previewed_parts(self.blocks.head()),
-            );
+        if let Some(seat) = &self.seat {
+            let parts = seat.dissemination.previewed_parts(self.blocks.head());
+            self.executor.execute_preview(&mut self.cx, &self.blocks, parts);
         }
         Ok(())
     }
 
-    pub(crate) fn disseminate(&mut self, call: impl FnOnce(&mut Dissemination, &mut Context, Outlook)) {
-        if let (Some(dissemination), Some(validator)) = (&mut self.dissemination, &self.validator) {
-            call(dissemination, &mut self.cx, validator.outlook(&self.blocks));
+    /// Asks for whatever is missing, and returns when to look again.
+    fn fetch(&mut self) -> Result<Time, Fault> {
+        let snapshot = self.catch_up.snapshot_wanted(&self.cx, &self.blocks);
+        for first in snapshot.into_iter().chain([self.blocks.root().height() + 1]) {
+            self.blocks.recall(&self.cx, first)?;
+        }
+        let arriving = self.seat.as_ref().map(|seat| seat.dissemination.arriving_slots(&self.cx));
+        let holdings = Holdings { blocks: &self.blocks, arriving_slots: &arriving.unwrap_or_default() };
+        Ok(self.catch_up.fetch(&mut self.cx, holdings, snapshot))
+    }
+
+    /// Once a slot: forgets what is old, and compares notes with one peer, which is how forks come to light.
+    fn enter(&mut self, slot: Slot) {
+        self.cx.peers.enter(slot);
+        self.accuser.enter(&self.blocks);
+        self.disseminate(|it, _, _| it.enter(slot));
+        self.executor.enter(&self.cx);
+        self.blocks.enter(slot);
+        let nonce = self.with_validator(|validator, cx, _| validator.next_poll_nonce(cx)).unwrap_or_default();
+        for peer in self.cx.some_peers(1) {
+            self.cx.ask(peer, Request::Standing { nonce, asked: self.cx.now });
         }
     }
 
-    pub(crate) fn take_best(&mut self, from: ValidatorId, best: &crate::Best) -> Step {
-        self.blocks.check_best(&mut self.cx, from, best)?;
-        self.route()
+    /// Calls the validator, if there is one.
+    fn with_validator<T>(
+        &mut self,
+        call: impl FnOnce(&mut Validator, &mut Context, &Blocks) -> T,
+    ) -> Option<T> {
+        self.seat.as_mut().map(|seat| call(&mut seat.validator, &mut self.cx, &self.blocks))
     }
 
-    pub(crate) fn distrust(&mut self, validator: ValidatorId) -> Step {
-        self.cx.distrust(validator);
-        Ok(())
+    fn disseminate(&mut self, call: impl FnOnce(&mut Dissemination, &mut Context, Outlook)) {
+        if let Some(Seat { validator, dissemination }) = &mut self.seat {
+            call(dissemination, &mut self.cx, outlook(&self.blocks, validator));
+        }
     }
 
-    /// Carries out the parts' effects in order. Those that follow from a notice come before the next one.
-    pub(crate) fn route(&mut self) -> Step {
-        let floor = self.pending.len();
-        self.pending.extend(self.cx.effects().rev());
-        while self.pending.len() > floor
-            && let Some(effect) = self.pending.pop()
-        {
-            match effect {
-                Effect::Output(output) => self.out.push(output),
-                Effect::Notice(notice) => {
-                    let passed = self.pass_on_notice(notice);
-                    self.pending.extend(self.cx.effects().rev());
-                    passed?;
-                }
-            }
-        }
-        Ok(())
+    fn next_review(&self) -> Time {
+        let seats = self
+            .seat
+            .iter()
+            .flat_map(|seat| [seat.validator.survey_deadline(), seat.dissemination.deadline()]);
+        seats.flatten().fold(self.review_at, Time::min)
     }
 
-    fn pass_on_notice(&mut self, notice: Notice) -> Step {
-        match notice {
-            Notice::Changed => self.stale = true,
-            Notice::Verified(certificate) => self.blocks.accept(&mut self.cx, certificate)?,
-            Notice::Certified(certificate) => {
-                self.stale = true;
-                self.tell_rules(&certificate)?;
-                self.accuser.on_certified(&mut self.cx, &certificate);
-            }
-            Notice::Conflict { source, offence } => self.accuser.accuse(&mut self.cx, source, offence),
-            Notice::Accused { evidence, is_fork } => self.blocks.on_accused(evidence, is_fork),
-            Notice::Holder { peer, is_news } => self.catch_up.on_holder(peer, is_news),
-            Notice::Proposal(proposal) => {
-                let header = &proposal.header;
-                self.validator.iter_mut().for_each(|it| {
-                    it.rules.proposed(self.cx.now, header.proposer, header.slot, header.parent.slot)
-                });
-                self.disseminate(|part, cx, outlook| part.admit(cx, outlook, *proposal));
-            }
-            Notice::Candidate(header) => {
-                self.blocks.add_candidate(header);
-                self.stale = true;
-            }
-            Notice::Part { slot, part } => {
-                self.blocks.add_part(slot, &part);
-                self.stale = true;
-            }
-            Notice::PassedOver(checkpoint) => self.blocks.pass_over(checkpoint),
-            Notice::Executing { checkpoint, proposer } => {
-                self.blocks.on_executing(checkpoint);
-                self.disseminate(|part, _, _| part.on_executing(checkpoint.slot, proposer));
-            }
-            Notice::Gained => self.catch_up.on_gained(),
-            Notice::Fetched { from, stretch } => self.blocks.add_fetched(&mut self.cx, from, stretch),
-            Notice::Restored { header, state } => self.blocks.skip_to(&self.cx, header, state),
-            Notice::Final { slot, executed } => self.mempool.settle(&mut self.cx, slot, &executed),
-            Notice::Skipped { slot, state } => self.mempool.skip_to(&mut self.cx, slot, state),
-            _ => {}
-        }
-        Ok(())
-    }
-
-    fn step(&mut self, now: Time, input: Input) -> Step {
-        self.set_clock(now);
-        self.blocks.settle(&mut self.cx);
-        self.route()?;
-        self.take(input)?;
-        self.route()?;
-        self.stale |= now >= self.next_review();
-        if self.stale {
-            self.review()?;
-        }
-        if self.blocks.is_settled() {
-            let phase = self.phase();
-            self.mempool.answer_held(&mut self.cx, phase);
-        }
-        self.mempool.check_next(&mut self.cx);
-        self.mempool.forward(&mut self.cx, &self.blocks);
-        self.blocks.flush(&mut self.cx);
-        Ok(())
+    fn phase(&self) -> Phase {
+        let waiting = || self.seat.as_ref()?.validator.wait(&self.cx, &self.blocks).map(Phase::Waiting);
+        let halted = self.blocks.is_halted().then_some(Phase::Halted);
+        halted.or_else(|| self.freshness.shortfall(&self.blocks)).or_else(waiting).unwrap_or(Phase::Running)
     }
 }
 
 impl Machine for Replica {
     fn handle(&mut self, now: Time, input: Input, out: &mut Vec<Output>) -> Step {
         let step = self.step(now, input);
-        let step = step.and_then(|()| self.route());
+        out.append(&mut self.outputs);
         // A step that fails is traced as far as it got.
-        self.out.extend(self.cx.effects().filter_map(Effect::into_output));
-        out.append(&mut self.out);
+        out.extend(self.cx.effects().filter_map(Effect::into_output));
         step
     }
 
     fn deadline(&self) -> Time {
         let settle = (!self.blocks.is_settled()).then_some(self.cx.now);
-        [settle, self.mempool.deadline(&self.cx)].into_iter().flatten().fold(self.next_review(), Time::min)
+        settle.into_iter().chain(self.mempool.deadline(&self.cx)).fold(self.next_review(), Time::min)
     }
 
     fn check(&self) -> Result<(), String> {
-        self.validator.iter().try_for_each(|validator| validator.signer.check())?;
+        self.seat.iter().try_for_each(|seat| seat.validator.check())?;
         self.blocks.check()?;
         self.mempool.pool().check()
     }
 
     fn status(&self) -> Status {
-        let best = Arc::clone(self.blocks.certificates().best());
+        let (best, reported, pool) =
+            (self.blocks.certificates().best(), self.blocks.reported(), self.mempool.pool());
         Status {
             phase: self.phase(),
-            validator: self.me(),
+            validator: self.seat.as_ref().map(|seat| seat.validator.id()),
             slot: self.cx.slot(),
             justified: best.justified.as_ref().map_or(self.cx.chain.origin(), |best| best.vote.target()),
-            finalized: self.blocks.reported().checkpoint,
-            height: self.blocks.reported().height(),
+            finalized: reported.checkpoint,
+            height: reported.height(),
             anchored: self.blocks.anchor().height(),
-            best,
-            pool: self.mempool.pool().len(),
-            pending: self.mempool.pool().client_len(),
+            best: Arc::clone(best),
+            pool: pool.len(),
+            pending: pool.client_len(),
         }
     }
 }

@@ -41,7 +41,7 @@ pub struct Blocks {
     /// The state at the root.
     state: State,
     /// Blocks of slots after the root's. A parent always sorts before its children.
-    pub(crate) tree: BTreeMap<Checkpoint, Block>,
+    tree: BTreeMap<Checkpoint, Block>,
     certificates: Certificates,
     /// There is proof of a fork, so nothing moves on any more.
     is_halted: bool,

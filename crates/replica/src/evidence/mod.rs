@@ -16,7 +16,7 @@ use self::watch::{Signed, WATCHED_SLOTS, Watch};
 use crate::chain::Blocks;
 use crate::context::Context;
 use crate::event::Event;
-use crate::interface::Recipients;
+use crate::interface::{Output, Recipients};
 use crate::message::{Message, Request, Standing};
 use crate::notice::Notice;
 
@@ -33,7 +33,11 @@ pub struct Accuser {
 }
 
 impl Accuser {
-    pub fn new(cx: &Context, evidence: Arc<Evidence>) -> Self {
+    /// Takes up the evidence on the disk, and hands it to the host.
+    pub fn start(cx: &mut Context, evidence: Arc<Evidence>) -> Self {
+        if !evidence.charges.is_empty() {
+            cx.output(Output::Evidence(Arc::clone(&evidence)));
+        }
         let proves_fork = evidence.proves_fork(&cx.chain);
         Self { evidence, proves_fork, watch: Watch::default(), warned: BTreeSet::new() }
     }

@@ -1,0 +1,48 @@
+//! Finding out that the signing record is an old copy.
+//!
+//! Nothing on the disk need show it. But each vote that the record lacks went to sixteen stewards, and
+//! most are in a certificate. One such signature is proof, and the record then counts as lost, since
+//! there may be more that nobody shows. Only this validator's key can make one, so no liar can.
+
+use tessel_protocol::{Certificate, ValidatorId};
+
+use super::Validator;
+use crate::chain::Blocks;
+use crate::context::Context;
+use crate::event::Event;
+use crate::interface::Step;
+use crate::message::Message;
+
+/// How many stored certificates a start looks at, from the record's last vote on.
+const SEARCHED_CERTIFICATES: usize = 1_024;
+
+impl Validator {
+    /// Looks at every certificate in a message, known votes too: this copy may have other signers.
+    pub fn compare_with_record(&mut self, cx: &mut Context, from: ValidatorId, message: &Message) -> Step {
+        match message.certificates().find(|certificate| self.belies_record(certificate)) {
+            Some(proof) if proof.check_signature(&cx.chain).is_ok() => self.give_up_record(cx, proof)?,
+            Some(_) => cx.distrust(from),
+            None => {}
+        }
+        Ok(())
+    }
+
+    /// The record may have been put back without the store. Peers will not send what the store has.
+    pub(super) fn compare_store_with_record(&mut self, cx: &mut Context, blocks: &Blocks) -> Step {
+        let Some(marks) = self.signer.marks() else { return Ok(()) };
+        let later = blocks.store().certificates_from(marks.target + 1, SEARCHED_CERTIFICATES)?;
+        let proof = later.iter().chain(blocks.certificates().recent()).find(|it| self.belies_record(it));
+        proof.map_or(Ok(()), |proof| self.give_up_record(cx, proof))
+    }
+
+    fn belies_record(&self, certificate: &Certificate) -> bool {
+        certificate.signers.contains(self.id()) && self.signer.denies(&certificate.vote)
+    }
+
+    fn give_up_record(&mut self, cx: &mut Context, proof: &Certificate) -> Step {
+        self.signer.give_up_record()?;
+        cx.emit(Event::RecordLost { vote: proof.vote });
+        self.joining.start_over(cx);
+        Ok(())
+    }
+}
