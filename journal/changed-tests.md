@@ -149,3 +149,12 @@ Not yet read by anyone but its author.
 | In `an_old_disk_that_is_slow_to_catch_up...` no certificate names the validator | Certificates did name it, and the test required it to resume: that was finding 5. The assertion is the same, and the other case has its own test |
 | The signer's tests first show it a certificate | It signs nothing far ahead of a quorum. What they assert is the same |
 | `Restarts` lets the signer be asked for any slot, and no longer assumes a sane clock | Stricter |
+
+## When the outbox became generic
+
+Not yet read by anyone but its author.
+
+| Change | Why |
+|---|---|
+| The outbox's tests queue lengths in place of bytes, and name each message's purpose | The interface changed. Their limits did not. A new test holds those lengths to the real frames' |
+| That a message which is too long is refused is now asserted in `sending.rs` | That is where it is refused |

@@ -68,6 +68,8 @@ pub enum Fact {
     Unreadable(String),
     /// It gave up its signing record as an old copy.
     LostRecord,
+    /// It went beyond a bound on what peers may cost it, as these words say. Only a simulation can tell.
+    Overspent(String),
 }
 
 /// The steps of a block toward finality.

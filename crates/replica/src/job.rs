@@ -99,6 +99,14 @@ impl Job {
         !matches!(self.task, CheckSegment { .. } | CheckChunk { .. } | Restore { .. } | Serve { .. })
     }
 
+    /// The peer whose request it answers from the store, if that is what it does.
+    pub fn asker(&self) -> Option<ValidatorId> {
+        match self.task {
+            Task::Serve { to, .. } => Some(to),
+            _ => None,
+        }
+    }
+
     /// Roughly how long it takes on one core, for simulations.
     pub fn cost_us(&self) -> u64 {
         let bytes = |parts: &[Bytes]| parts.iter().map(|part| part.len() as u64).sum::<u64>();

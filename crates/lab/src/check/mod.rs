@@ -14,6 +14,7 @@ mod liveness;
 mod money;
 mod old_records;
 mod quorums;
+mod resources;
 mod signatures;
 mod unpaid;
 mod validity;
@@ -65,6 +66,8 @@ pub enum Promise {
     NoFalseAccusation,
     /// An honest node ends only when a fault ends it.
     NoCrash,
+    /// What a peer makes an honest node do and send stays within the bounds of `docs/peer-protocol.md`.
+    Resources,
     /// The run brought about what its scenario expects.
     Expectation,
 }
@@ -117,6 +120,7 @@ pub fn check<'a>(scenario: &Scenario, chain: &Chain, wallets: &Wallets, record: 
         findings.violate(promise, || format!("validator {who} {what} at {when}: {words}"));
     }
     old_records::check(&run, &mut findings);
+    resources::check(&run, &mut findings);
     expectations::check(&run, chain, &mut findings);
     let (violations, notes) = findings.finish();
     Verdict { violations, notes, history, fates: fates.list, recoveries_ms, culprits }

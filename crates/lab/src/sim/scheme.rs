@@ -4,6 +4,8 @@
 //! BLS, shares add up, and a sum verifies only for its exact signers and message. Unlike BLS, it is
 //! easy to forge, so the simulated adversaries are trusted to sign only with the keys they are given.
 
+use std::cell::Cell;
+
 use anyhow::Result;
 use tessel_protocol::{
     Address, Chain, Fees, Genesis, NetworkKey, Scheme, Share, Signature, Signers, SigningKey,
@@ -11,6 +13,15 @@ use tessel_protocol::{
 use tessel_protocol::{SignedTransfer, StateSummary, Time, Transfer, TransferId, ValidatorEntry};
 use tessel_protocol::{ValidatorId, WalletSignature, bls};
 use xxhash_rust::xxh3::xxh3_64;
+
+thread_local! {
+    static CHECKS: Cell<u64> = const { Cell::new(0) };
+}
+
+/// How many of validators' signatures this thread has checked. A run stays on one thread.
+pub fn checks() -> u64 {
+    CHECKS.get()
+}
 
 /// One validator's key.
 #[derive(Clone, Copy)]
@@ -37,6 +48,7 @@ impl Scheme for Keys {
     }
 
     fn verify(&self, signers: &Signers, message: &[u8], signature: &Signature) -> bool {
+        CHECKS.set(checks() + 1);
         let add = |sum: u64, signer: ValidatorId| Some(sum.wrapping_add(self.0.get(signer.index())?.0));
         let key = signers.iter().try_fold(0, add);
         key.is_some_and(|key| signature.0 == padded(key.wrapping_mul(xxh3_64(message) | 1)))

@@ -345,3 +345,10 @@ fn only_a_late_small_block_that_is_full_has_no_room() {
         with_blocks(body_bytes, late_ms).breaks(Promise::NotLost, "lost row 4");
     }
 }
+
+#[test]
+fn a_peer_that_costs_too_much() {
+    let mut case = Case::good();
+    case.add(0, Fact::Overspent("peer 1 cost it over 9 bytes of replies".into()));
+    case.breaks(Promise::Resources, "peer 1 cost it");
+}

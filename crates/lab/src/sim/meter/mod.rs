@@ -1,0 +1,185 @@
+//! Holds honest nodes to the bounds of `docs/peer-protocol.md`.
+//!
+//! A peer is charged for all that a replica does on its message, and then on the results of the jobs
+//! that this started. Sends count as they leave the replica: that the outbox would drop some is a
+//! second defence, and must not hide the lack of the first.
+
+mod bounds;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tessel_consensus::STEWARDS;
+use tessel_protocol::{Chain, ValidatorId};
+use tessel_replica::{Input, Message, Output, Recipients, Request};
+
+use self::bounds::{Account, Bound};
+use super::{Place, Simulation};
+use crate::record::Fact;
+
+/// A last shard leads to a rebuilding, and that to an execution. Any later job is the next in a
+/// queue of the node's own, which one message may have set going but did not fill.
+const GENERATIONS: u8 = 2;
+/// A vote goes to the stewards of a slot or two. A signal for more peers than this is a broadcast.
+const MOST_COLLECTORS: usize = 3 * STEWARDS;
+/// A longer part is sent only to a peer that asks for it whole.
+const INLINE_PART_BYTES: usize = 512;
+
+/// The peer that is charged for a step, and how many jobs lie between its message and the step.
+#[derive(Debug, Clone, Copy)]
+pub struct Payer {
+    peer: ValidatorId,
+    jobs_between: u8,
+}
+
+impl Payer {
+    /// Who is charged for the result of a job that this step starts.
+    pub fn of_result(self) -> Option<Self> {
+        (self.jobs_between < GENERATIONS).then_some(Self { jobs_between: self.jobs_between + 1, ..self })
+    }
+}
+
+/// What each peer has cost one process.
+#[derive(Default)]
+pub struct Meter {
+    /// By account and then by peer. An account that nobody has drawn on takes no memory.
+    buckets: [Vec<u64>; Account::COUNT],
+    /// How many requests for history each peer has yet to answer.
+    asked: BTreeMap<ValidatorId, u32>,
+    /// Each excess is reported once.
+    reported: BTreeSet<(ValidatorId, usize)>,
+}
+
+impl Meter {
+    /// Who pays for a message. Nobody does for history that the node asked for.
+    pub fn payer_of(&mut self, input: &Input) -> Option<Payer> {
+        let Input::Message { from, message } = input else { return None };
+        if matches!(**message, Message::Segment(_) | Message::Chunk { .. })
+            && let Some(asked @ 1..) = self.asked.get_mut(from)
+        {
+            *asked -= 1;
+            return None;
+        }
+        Some(Payer { peer: *from, jobs_between: 0 })
+    }
+
+    fn note_request(&mut self, output: &Output) {
+        if let Output::Send { to: Recipients::One(peer), message } = output
+            && let Message::Ask(Request::Chain(_) | Request::Bodies(_) | Request::Chunk { .. }) = **message
+        {
+            *self.asked.entry(*peer).or_default() += 1;
+        }
+    }
+
+    /// Describes the excess, if this is the first on the account.
+    fn charge(&mut self, chain: &Chain, cost: Cost, now_ms: u64) -> Option<String> {
+        let (Cost { peer, account, amount }, buckets) = (cost, &mut self.buckets[cost.account as usize]);
+        buckets.resize(chain.size(), 0);
+        let bound = account.bound(chain);
+        let level = bound.pour(buckets.get_mut(peer.index())?, amount, now_ms, chain.slot_ms());
+        (level > bound.at_once && self.reported.insert((peer, account as usize))).then(|| {
+            let Bound { per_slot, at_once } = bound;
+            format!("peer {peer} cost it over {at_once} {}, beyond {per_slot} a slot", account.unit())
+        })
+    }
+}
+
+/// The deliveries of all honest validators' broadcast signals. No one peer can be charged for a
+/// return of all-to-all, since each validator sends only one message more.
+#[derive(Default)]
+pub struct Deliveries {
+    bucket: u64,
+    reported: bool,
+}
+
+impl Deliveries {
+    fn count(&mut self, chain: &Chain, output: &Output, now_ms: u64) -> Option<String> {
+        let Output::Send { to, message } = output else { return None };
+        let recipients = recipients(chain, to);
+        if recipients <= MOST_COLLECTORS || !matches!(**message, Message::Signal { .. }) {
+            return None;
+        }
+        let bound @ Bound { per_slot, at_once } = Bound::of_deliveries(chain);
+        let level = bound.pour(&mut self.bucket, recipients as u64, now_ms, chain.slot_ms());
+        (level > at_once && !std::mem::replace(&mut self.reported, true)).then(|| {
+            format!("its broadcast took all signals over {at_once} deliveries, beyond {per_slot} a slot")
+        })
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Cost {
+    peer: ValidatorId,
+    account: Account,
+    amount: u64,
+}
+
+impl Cost {
+    /// Requests for history wait in one queue, so each is charged to its asker, in whichever step it is served.
+    fn of(chain: &Chain, payer: Option<Payer>, output: &Output) -> Option<Self> {
+        match output {
+            Output::Work(job) => {
+                let peer = job.asker().or(payer.and_then(Payer::of_result).map(|payer| payer.peer))?;
+                let account = if job.is_urgent() { Account::UrgentWork } else { Account::OtherWork };
+                Some(Self { peer, account, amount: job.cost_us() })
+            }
+            Output::Send { to, message } => {
+                let (peer, account) = match to {
+                    Recipients::One(asker) if is_history(message) => (*asker, Account::History),
+                    _ => (payer?.peer, account_of(payer?, to, message)?),
+                };
+                let bytes = borsh::object_length(&**message).ok()? * recipients(chain, to);
+                Some(Self { peer, account, amount: bytes as u64 })
+            }
+            _ => None,
+        }
+    }
+}
+
+fn account_of(payer: Payer, to: &Recipients, message: &Message) -> Option<Account> {
+    match (message, *to == Recipients::One(payer.peer)) {
+        // These are its own clients', and leave in whichever step finds them due.
+        (Message::Transfers { .. }, _) => None,
+        (Message::Shard(_), true) if payer.jobs_between == 0 => Some(Account::LostShards),
+        (Message::Shard(_), _) => Some(Account::Shards),
+        (_, true) => Some(Account::Replies),
+        (_, false) => Some(Account::Announcements),
+    }
+}
+
+fn is_history(message: &Message) -> bool {
+    match message {
+        Message::Proposal { parts, .. } => parts.iter().any(|part| part.len() > INLINE_PART_BYTES),
+        other => matches!(other, Message::Segment(_) | Message::Chunk { .. } | Message::Offence(_)),
+    }
+}
+
+fn recipients(chain: &Chain, to: &Recipients) -> usize {
+    match to {
+        Recipients::Everyone => chain.size() - 1,
+        Recipients::One(_) => 1,
+        Recipients::Some(peers) => peers.len(),
+    }
+}
+
+impl Simulation<'_> {
+    /// Charges a step that made `checks` signature checks, if its node is honest.
+    pub(super) fn meter(&mut self, at: Place, payer: Option<Payer>, checks: u64, outputs: &[Output]) {
+        let (chain, now_ms) = (&*self.chain, self.agenda.now());
+        let Some(node) = self.nodes[at as usize].as_deref_mut() else { return };
+        let Some(meter) = node.process.as_mut().and_then(|process| process.meter.as_mut()) else { return };
+        let (me, mut excesses) = (node.instance.validator, Vec::new());
+        for output in outputs {
+            meter.note_request(output);
+            excesses.extend(self.deliveries.count(chain, output, now_ms));
+        }
+        let checker = payer.filter(|_| checks > 0);
+        let checks =
+            checker.map(|Payer { peer, .. }| Cost { peer, account: Account::Checks, amount: checks });
+        let costs = outputs.iter().filter_map(|output| Cost::of(chain, payer, output)).chain(checks);
+        excesses.extend(costs.filter_map(|cost| meter.charge(chain, cost, now_ms)));
+        excesses.into_iter().for_each(|words| self.note(me, Fact::Overspent(words)));
+    }
+}
+
+#[cfg(test)]
+mod tests;
