@@ -3,6 +3,7 @@
 mod checker;
 mod fuzz;
 mod proof;
+mod refind;
 mod replay;
 mod sdk;
 mod shell;
@@ -58,6 +59,8 @@ enum Task {
         /// Plant only the bugs whose name contains this.
         filter: Option<String>,
     },
+    /// Take the audits' fixes out one at a time, and see how soon `explore` finds each bug unscripted.
+    Refind(refind::Options),
     /// Check the proof of accountable safety. Needs Coq.
     Proof,
     /// Test the TypeScript SDK, against a running chain too. Needs Node.js.
@@ -95,6 +98,7 @@ fn main() -> Result<()> {
         }
         Task::Traces => replay::fresh::check(&checker()?),
         Task::Planted { filter } => replay::planted::check(&checker()?, filter.as_deref()),
+        Task::Refind(options) => refind::run(&options),
         Task::Sdk => sdk::test(),
         Task::Proof => proof::check(),
     }

@@ -57,9 +57,7 @@ impl Bug {
 
     fn is_caught(&self, checker: &Checker, scratch: &Path) -> Result<bool> {
         let copy = scratch.join("source");
-        for part in SOURCE {
-            mirror(&shell::root().join(part), &copy.join(part))?;
-        }
+        copy_source(&copy)?;
         fs::write(copy.join(&self.file), self.plant()?)?;
         let lab = Lab::build(&copy, scratch.join("target"))?;
         let scenario = shell::root().join("spec/replay").join(&self.scenario);
@@ -98,6 +96,10 @@ pub fn check(checker: &Checker, filter: Option<&str>) -> Result<()> {
     let scratch = shell::target().join("planted");
     let bugs = Bug::all()?.into_iter().filter(|bug| bug.name.contains(filter.unwrap_or("")));
     shell::conclude("planted", bugs.map(|bug| bug.is_caught(checker, &scratch)).collect::<Result<Vec<_>>>()?)
+}
+
+pub fn copy_source(copy: &Path) -> Result<()> {
+    SOURCE.iter().try_for_each(|part| mirror(&shell::root().join(part), &copy.join(part)))
 }
 
 /// Makes `to` a copy of `from`. Files that are equal already are left alone, so Cargo rebuilds no more

@@ -39,7 +39,7 @@ fn draw_with(seed: u64, unscripted: bool) -> Scenario {
     let sizes = if unscripted { &UNSCRIPTED_SIZES[..] } else { &SIZES };
     let validators = sizes[rng.random_range(0..sizes.len())];
     // A few runs are long enough for snapshots and pruning.
-    let long = validators <= 7 && rng.random_ratio(1, 12);
+    let long = validators <= 7 && rng.random_ratio(1, if unscripted { 48 } else { 12 });
     let scenario = Scenario {
         name: format!("random {seed}"),
         validators,
@@ -131,7 +131,7 @@ impl Draft {
         if self.rng.random_ratio(2, 3) {
             let validators =
                 if self.rng.random_ratio(1, 4) { self.some() } else { self.scenario.ids().collect() };
-            let ms = self.pick(&[20, 400, 4_000, 4_000]);
+            let ms = self.pick(&[20, 400, 2_000, 4_000, 4_000, 4_000]);
             self.add(0.0, Action::SlowJobs { validators: validators.clone(), ms });
             self.add(self.scenario.duration_s, Action::SlowJobs { validators, ms: 0 });
         }

@@ -153,14 +153,13 @@ impl Inventor<'_> {
 
     /// The body that it last made for this slot, as it was or carried on, or else a new one.
     fn body(&mut self, parent: Checkpoint, quirks: &[Quirk]) -> Vec<Part> {
-        if quirks.contains(&NoBody) {
-            return Vec::new();
-        }
-        let last = self.memory.bodies.front().filter(|made| made.slot == self.slot && !self.dice.one_in(4));
+        let is_kept = !self.dice.one_in(3) && !quirks.contains(&NoBody);
+        let last = self.memory.bodies.front().filter(|made| made.slot == self.slot && is_kept);
+        let grows = self.dice.one_in(3) || last.is_none();
         let mut parts = last.map(|made| made.parts.clone()).unwrap_or_default();
         if quirks.contains(&Junk) {
             parts.extend(vec![self.junk(); self.dice.pick(&[1, MAX_PARTS])]);
-        } else if parts.is_empty() || self.dice.one_in(2) {
+        } else if grows && !quirks.contains(&NoBody) {
             parts.extend(self.valid_part(parent, &parts));
         }
         let mut bytes = 0;

@@ -126,7 +126,7 @@ impl Plan {
         let largest_part_bytes = match dice.below(64) {
             0 => MAX_BODY_BYTES,
             1..8 => MAX_BODY_BYTES / 8,
-            _ => dice.pick(&[400, 2_000, 8_000]),
+            _ => dice.pick(&[400, 2_000, 8_000, 8_000]),
         };
         Self { habits, victims: honest, largest_part_bytes, forges: dice.one_in(8) }
     }
