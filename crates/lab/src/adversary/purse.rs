@@ -56,6 +56,12 @@ impl Purse {
         let nonces = (sender.nonce..sender.nonce + affordable).take(order.count);
         nonces.map(|nonce| (self.sign)(&wallet, transfer(nonce))).collect()
     }
+
+    /// Signs any transfer, if its sender is one of these wallets.
+    pub fn sign_own(&self, state: &State, transfer: Transfer) -> Option<SignedTransfer> {
+        let (number, _) = state.find(&transfer.from).filter(|(number, _)| self.wallets.contains(number))?;
+        Some((self.sign)(&Wallet::dev(number), transfer))
+    }
 }
 
 /// Transfers as one part of a body of `slot`. Nothing is checked, so the part need not be valid.

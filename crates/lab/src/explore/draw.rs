@@ -128,6 +128,9 @@ impl Draft {
             self.scenario.byzantine.push(Byzantine { validators, behaviour: Behaviour::Mutate, from_s });
         }
         (0..self.pick(&[0, 0, 0, 1, 1, 2, 4, 8])).for_each(|_| self.episode());
+        if count > 0 && self.rng.random_ratio(1, 4) {
+            self.lean_on_liars(count);
+        }
         if self.rng.random_ratio(2, 3) {
             let validators =
                 if self.rng.random_ratio(1, 4) { self.some() } else { self.scenario.ids().collect() };
@@ -135,6 +138,15 @@ impl Draft {
             self.add(0.0, Action::SlowJobs { validators: validators.clone(), ms });
             self.add(self.scenario.duration_s, Action::SlowJobs { validators, ms: 0 });
         }
+    }
+
+    /// For most of the run, the honest validators that are up fall one short of a quorum.
+    fn lean_on_liars(&mut self, liars: usize) {
+        let absent = self.scenario.validators - liars - (self.scenario.quorum() - 1);
+        let validators: Group = self.untouched.iter().rev().take(absent).copied().collect();
+        let from = self.span().0 / 4.0;
+        self.add(from.floor(), Action::Kill { validators: validators.clone() });
+        self.add(self.scenario.duration_s, Action::Restart { validators });
     }
 
     /// One fault, and later its undoing.

@@ -5,13 +5,14 @@ use tessel_consensus::{Call, Signal};
 use tessel_ledger::State;
 use tessel_network::shards::{self, Shard};
 use tessel_protocol::{Body, Certificate, Checkpoint, Header, MAX_BODY_BYTES, MAX_PARTS, SignedTransfer};
-use tessel_protocol::{Slot, Vote, merkle};
+use tessel_protocol::{Slot, Transfer, Vote, merkle};
 use tessel_replica::Message;
 
 use self::Quirk::*;
 use super::invent::Inventor;
 use super::memory::{Made, Outcome, Part, note};
 use crate::adversary::purse::{self, Order};
+use crate::wallets::FIRST_BALANCE;
 
 /// About what one transfer takes in a body.
 const TRANSFER_BYTES: usize = 70;
@@ -189,7 +190,25 @@ impl Inventor<'_> {
             // Each costs far more to simulate than its bytes of junk would.
             count: (self.part_bytes() / TRANSFER_BYTES).min(500),
         };
-        self.hand.pay(state, self.slot, order)
+        let mut transfers = self.hand.pay(state, self.slot, order);
+        if self.dice.one_in(8) {
+            let last = transfers.pop().map(|signed| self.spoil(signed.transfer));
+            transfers.extend(last.and_then(|transfer| self.hand.purse.sign_own(state, transfer)));
+        }
+        transfers
+    }
+
+    /// Puts one of a transfer's numbers at or past a limit.
+    fn spoil(&mut self, mut transfer: Transfer) -> Transfer {
+        let Transfer { amount, fee, nonce, last_valid_slot, tag, .. } = &mut transfer;
+        match self.dice.below(5) {
+            0 => *amount = self.dice.pick(&[FIRST_BALANCE - *fee, FIRST_BALANCE, u64::MAX]),
+            1 => *fee = self.dice.pick(&[0, FIRST_BALANCE, u64::MAX]),
+            2 => *nonce ^= 1,
+            3 => *last_valid_slot = Slot(self.dice.near(self.slot.0)),
+            _ => *tag = Some(self.dice.pick(&[0, u64::MAX])),
+        }
+        transfer
     }
 
     pub fn junk(&mut self) -> Part {

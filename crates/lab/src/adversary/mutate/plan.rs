@@ -180,7 +180,7 @@ impl Habit {
             rarity: dice.pick(&[1, 1, 2, 4]),
             audience: Audience::draw(dice),
             delay_ms: dice.below(longest_delay_ms) as u64,
-            copies: dice.pick(&[1, 1, 1, 1, 1, 2, 4, 32]),
+            copies: if dice.one_in(32) { 500 } else { dice.pick(&[1, 1, 1, 1, 1, 2, 4, 32]) },
             whim: dice.pick(&[Whim::Never, Whim::EachFinalBlock, Whim::EachSlot, Whim::EachTime]),
             ..Self::plain(dice, cue, deed)
         }
