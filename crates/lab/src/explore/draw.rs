@@ -40,10 +40,11 @@ fn draw_with(seed: u64, unscripted: bool) -> Scenario {
     let validators = sizes[rng.random_range(0..sizes.len())];
     // A few runs are long enough for snapshots and pruning.
     let long = validators <= 7 && rng.random_ratio(1, if unscripted { 48 } else { 12 });
+    let short_s = if unscripted { 40..120 } else { 16..80 };
     let scenario = Scenario {
         name: format!("random {seed}"),
         validators,
-        duration_s: if long { rng.random_range(300..700) } else { rng.random_range(16..80) }.into(),
+        duration_s: if long { rng.random_range(300..700) } else { rng.random_range(short_s) }.into(),
         drain_s: Some(CALM_S),
         network: if rng.random_ratio(1, 4) { Network::Lan } else { Network::World },
         wallets: Some(WALLETS),

@@ -107,6 +107,8 @@ impl Plan {
             habits.push(Habit::silence(dice));
         }
         let faces = match dice.below(8) {
+            // There are races to be won, and nothing else starts as many jobs.
+            1.. if hand.jobs_are_slow() => vec![Audience::Everyone],
             0 | 1 => vec![],
             2..5 => vec![Audience::Everyone],
             5 => vec![Audience::draw(dice)],
@@ -144,9 +146,12 @@ fn candidacy(dice: &mut Dice, audience: Audience) -> Vec<Habit> {
         steps.push((Cue::between(dice, -SLOT_MS, STRONG_LATE), Kind::Proposal));
     } else {
         steps.push((Cue::between(dice, -SLOT_MS, 0), Kind::Preview));
-        for _ in 0..dice.pick(&[0, 1, 1, 2]) {
+        for _ in 0..dice.pick(&[0, 1, 1, 1, 2, 2]) {
             let rival = Cue::Hears(vec![dice.pick(&[Kind::Present, Kind::Preview, Kind::Preview])]);
-            steps.push((if dice.one_in(2) { rival } else { Cue::between(dice, PRESENT, 0) }, Kind::Preview));
+            steps.push((
+                if dice.one_in(2) { rival } else { Cue::Clock { from_ms: PRESENT, to_ms: 0 } },
+                Kind::Preview,
+            ));
         }
         steps.push((Cue::between(dice, 0, STRONG_LATE), Kind::Proposal));
     }
