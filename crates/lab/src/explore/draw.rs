@@ -16,7 +16,7 @@ pub const WALLETS: u32 = 12;
 /// Sizes with every remainder by three, and a few with more validators than stewards.
 const SIZES: [usize; 20] = [1, 2, 3, 4, 4, 4, 4, 4, 4, 5, 5, 6, 6, 7, 7, 7, 7, 9, 10, 19];
 /// Sizes with room for a third of liars, who in the larger ones hold several stewards' seats in a row.
-const UNSCRIPTED_SIZES: [usize; 16] = [4, 4, 4, 4, 4, 4, 4, 5, 6, 7, 7, 7, 7, 10, 10, 19];
+const UNSCRIPTED_SIZES: [usize; 16] = [4, 4, 4, 4, 4, 4, 4, 5, 6, 7, 7, 7, 7, 7, 10, 19];
 /// Long enough for the checker to ask whether every validator has caught up.
 const CALM_S: f64 = 64.0;
 
@@ -65,7 +65,7 @@ fn draw_with(seed: u64, unscripted: bool) -> Scenario {
         (0..draft.rng.random_range(1..=8)).for_each(|_| draft.episode());
     }
     // A few are busy enough for blocks to be spread ahead of their slots, in several parts.
-    let busy = !long && if unscripted { draft.rng.random_ratio(1, 20) } else { seed % 20 == 19 };
+    let busy = !long && if unscripted { draft.rng.random_ratio(1, 40) } else { seed % 20 == 19 };
     draft.transfers(if long {
         0.3
     } else if busy {

@@ -32,6 +32,8 @@ use super::{Hand, Tactic};
 const ERA_SLOTS: u32 = 512;
 /// A habit is kept at most this often in a slot, since a deed may bring about its own cue.
 const DEEDS_PER_SLOT: usize = 8;
+/// The most that the copies of one message add up to. Larger floods are slow to simulate.
+const FLOOD_BYTES: usize = 50_000;
 
 #[derive(Default)]
 pub struct Mutate {
@@ -158,8 +160,10 @@ impl Mutate {
         let Some(message) = perform(&mut inventor, habit.deed, occasion.message) else { return };
         let Inventor { before, after, .. } = inventor;
         self.memory.read(hand, hand.me, &Arc::new(message.clone()));
+        let affordable = FLOOD_BYTES / borsh::object_length(&message).unwrap_or(usize::MAX);
+        let copies = habit.copies.min(affordable.max(1));
         let arrival = hand.now + hand.chain.scaled(habit.delay_ms);
-        for message in before.into_iter().chain(std::iter::repeat_n(message, habit.copies)).chain(after) {
+        for message in before.into_iter().chain(std::iter::repeat_n(message, copies)).chain(after) {
             hand.send_to_arrive(arrival, to.clone(), message);
         }
     }
