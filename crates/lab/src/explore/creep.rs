@@ -1,7 +1,7 @@
 //! Adds a clock that creeps, in steps too small to count as jumps, to a drawn scenario.
 //!
 //! If the scenario can spare them, the clock's owner then loses its disk, and another validator
-//! offers it blocks for the slots that its clock shows.
+//! lies: as `lure`, it offers blocks for the slots that the clock shows.
 
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use tessel_protocol::ValidatorId;
@@ -12,7 +12,7 @@ const MOST_STEP_MS: i64 = 1_900;
 const MOST_STEPS: u64 = 16;
 
 /// `spare` may yet lie or lose a disk. If it is empty, the clock is `drifter`'s.
-pub fn add(scenario: &mut Scenario, seed: u64, spare: &[ValidatorId], drifter: ValidatorId) {
+pub fn add(scenario: &mut Scenario, seed: u64, spare: &[ValidatorId], drifter: ValidatorId, lie: Behaviour) {
     // A stream of its own leaves the rest of the seed's scenario as it was.
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed.rotate_left(32) ^ 0xc10c);
     let only = |validator: ValidatorId| Group::from_iter([validator]);
@@ -42,10 +42,6 @@ pub fn add(scenario: &mut Scenario, seed: u64, spare: &[ValidatorId], drifter: V
         }
     }
     if let Some(&liar) = spare.get(1) {
-        scenario.byzantine.push(Byzantine {
-            validators: only(liar),
-            behaviour: Behaviour::Lure,
-            from_s: None,
-        });
+        scenario.byzantine.push(Byzantine { validators: only(liar), behaviour: lie, from_s: None });
     }
 }

@@ -84,7 +84,9 @@ fn draw_with(seed: u64, unscripted: bool) -> Scenario {
         && matches!(seed % 16, 8 | 15)
         && let Some(&drifter) = draft.drifters.first()
     {
-        super::creep::add(&mut draft.scenario, seed, &draft.untouched[..draft.spare], drifter);
+        // A `mutate` that comes only now may have no money, since the clients' wallets are chosen.
+        let lie = if unscripted { Behaviour::Mutate } else { Behaviour::Lure };
+        super::creep::add(&mut draft.scenario, seed, &draft.untouched[..draft.spare], drifter, lie);
     }
     draft.scenario.faults.sort_by_key(Fault::at_ms);
     draft.scenario

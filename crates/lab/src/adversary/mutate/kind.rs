@@ -95,6 +95,7 @@ pub fn slot_of(message: &Message) -> Option<Slot> {
     match message {
         Message::Signal { signal: Signal::Vote { vote, .. }, .. } => Some(vote.target().slot),
         Message::Signal { signal: Signal::Present { slot, .. } | Signal::Miss(slot), .. }
+        | Message::Signal { signal: Signal::Report { slot, .. }, .. }
         | Message::Preview { slot, .. }
         | Message::Ask(Request::Proposal { slot, .. } | Request::Shards { slot, .. }) => Some(*slot),
         Message::Proposal { proposal, .. } => Some(proposal.header.slot),

@@ -148,7 +148,8 @@ impl Mutate {
         occasion: &Occasion,
         to: Vec<ValidatorId>,
     ) {
-        let (habit, slot) = (&plan.habits[number], occasion.slot);
+        let habit = &plan.habits[number];
+        let slot = Slot(occasion.slot.0.saturating_add_signed(habit.shift_slots));
         let deeds = self.deeds.entry(number).or_default();
         if to.is_empty() || matches!(habit.deed, Deed::Nothing) || *deeds >= DEEDS_PER_SLOT {
             return;

@@ -32,6 +32,8 @@ pub struct Habit {
     /// Of the slots left, it is kept in one in this many.
     pub rarity: usize,
     pub deed: Deed,
+    /// The deed is about a slot this much later than its cue's.
+    pub shift_slots: i32,
     pub audience: Audience,
     pub delay_ms: u64,
     pub copies: usize,
@@ -163,7 +165,19 @@ impl Habit {
     fn plain(dice: &mut Dice, cue: Cue, deed: Deed) -> Self {
         let (slots, audience, whim) = (Slots::All, Audience::Everyone, Whim::Never);
         let seed = dice.number();
-        Self { cue, slots, asleep_slots: 0, rarity: 1, deed, audience, delay_ms: 0, copies: 1, whim, seed }
+        Self {
+            cue,
+            slots,
+            asleep_slots: 0,
+            rarity: 1,
+            deed,
+            shift_slots: 0,
+            audience,
+            delay_ms: 0,
+            copies: 1,
+            whim,
+            seed,
+        }
     }
 
     /// Any deed on any cue, about the plan's topics.
@@ -183,6 +197,7 @@ impl Habit {
         Self {
             slots: dice.pick(&[Slots::All, Slots::All, Slots::Ours, Slots::Theirs]),
             rarity: dice.pick(&[1, 1, 2, 4]),
+            shift_slots: dice.pick(&[0, 0, 0, 0, 0, 0, 1, 1, 2, 5, -1, -2]),
             audience: Audience::draw(dice),
             delay_ms: dice.below(longest_delay_ms) as u64,
             copies: if dice.one_in(32) { 500 } else { dice.pick(&[1, 1, 1, 1, 1, 2, 4, 32]) },
