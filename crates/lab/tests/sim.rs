@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use rayon::prelude::*;
+use serde_json::json;
 use tessel_lab::check::Promise;
 use tessel_lab::explore::{self, Findings, draw, draw_scripted, draw_unscripted, examine};
 use tessel_lab::record::{Answer, Fact, Reason, Reply};
@@ -86,6 +87,21 @@ fn the_unscripted_adversary_breaks_no_promise_and_is_felt() {
     for branch in ["rejects an invalid block", "records a double proposal", "distrusts a peer"] {
         assert!(findings.tally.branches.contains_key(branch), "never reached: {branch}\n{findings}");
     }
+}
+
+/// A node once forgot a steward's first proposal when its clock jumped, and then held a second.
+#[test]
+fn a_clock_that_jumps_back_lets_in_no_second_proposal() {
+    let skew = |at_s: u32, ms| json!({"at_s": at_s, "do": "clock_skew", "validators": [3], "ms": ms});
+    let jumps = (1..16).flat_map(|slot| [skew(5 * slot, -12_000), skew(5 * slot + 1, 0)]);
+    let scenario = json!({"validators": 4, "duration_s": 80, "wallets": explore::WALLETS,
+        "byzantine": [{"validators": [0], "behaviour": "mutate"}], "faults": jumps.collect::<Vec<_>>()});
+    let (scenario, funds) =
+        (serde_json::from_value(scenario).unwrap(), Funds::new(explore::WALLETS).unwrap());
+    (0..100).into_par_iter().for_each(|seed| {
+        let findings = examine(&scenario, seed, &funds).unwrap();
+        assert!(findings.failures.is_empty(), "{findings}");
+    });
 }
 
 /// `explore` leaves most clocks right, since recovery needs that. Safety does not.

@@ -163,7 +163,12 @@ impl Replica {
         }
         self.remember(proposal.clone());
         let checkpoint = header.checkpoint();
-        if checkpoint.slot <= self.blocks.anchor.checkpoint.slot || !self.is_viable(header) {
+        // A clock that jumps away and back makes `arrivals` forget a proposal that the tree still holds.
+        let is_rival = |block: &mut Block| {
+            block.proposed && block.header.proposer == header.proposer && *block.header != *header
+        };
+        let is_second = self.blocks.of_slot(header.slot).any(is_rival);
+        if is_second || checkpoint.slot <= self.blocks.anchor.checkpoint.slot || !self.is_viable(header) {
             return Ok(false);
         }
         self.emit(Event::Seen { checkpoint, proposer: header.proposer, transfers: header.transfers });
