@@ -24,10 +24,11 @@ fn withstand(scenario: &Scenario, seeds: std::ops::Range<u64>) -> Vec<Vec<Entry>
     seeds.into_par_iter().map(entries).collect()
 }
 
-/// Seeds 2, 8, 9 and 12 are those of finding 4 of the first audits.
+/// Seeds 2, 8, 9 and 12 are those of finding 4 of the first audits. The second scenario needs S8.
 #[test]
 fn a_creeping_clock_and_a_lost_disk_lead_to_no_conflicting_vote() {
     withstand(&scenario("clock-creep"), 0..16);
+    withstand(&scenario("clock-creep-far"), 0..16);
 }
 
 /// Seeds 20, 22 and 30 are those of finding 5.
