@@ -158,3 +158,5 @@ Not yet read by anyone but its author.
 |---|---|
 | The outbox's tests queue lengths in place of bytes, and name each message's purpose | The interface changed. Their limits did not. A new test holds those lengths to the real frames' |
 | That a message which is too long is refused is now asserted in `sending.rs` | That is where it is refused |
+
+The test of `capture` required the checker to report `inclusion`, while finding 3 was open. It now requires that no promise is broken.

@@ -26,7 +26,8 @@ impl Consensus {
     /// by showing it a hidden certificate. Not even that, if it has the block of two slots ago: the last
     /// leader can keep its own from it until now, and there is still time to fetch it.
     fn is_ready(&self, slot: Slot, view: &impl View) -> bool {
-        view.head().slot >= self.finalized.min(slot - 2) && view.marks().is_some_and(|marks| marks.proposal < slot)
+        view.head().slot >= self.finalized.min(slot - 2)
+            && view.marks().is_some_and(|marks| marks.proposal < slot)
     }
 
     /// L1: the roll of a strong slot is called again, unless all is going well. The first steward may

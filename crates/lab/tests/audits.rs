@@ -113,13 +113,11 @@ fn validators_that_hold_junk_still_fetch_a_justified_block() {
     });
 }
 
-/// Finding 3 is not mended: the rules still let the colluders keep the lead. The checker must say so.
 #[test]
-fn colluders_that_keep_the_lead_are_reported_for_leaving_transfers_out() {
+fn colluders_cannot_keep_the_lead_by_denying_the_next_stewards_a_block() {
     [1, 2].into_par_iter().for_each(|seed| {
         let report = run(&scenario("capture"), seed, |_| {});
-        let broken: BTreeSet<_> = report.violations.iter().map(|violation| violation.promise).collect();
-        assert_eq!(broken, [Promise::Inclusion].into(), "seed {seed}");
+        assert!(report.violations.is_empty(), "seed {seed}: {:?}", report.violations);
         assert_eq!(report.whole.missed_slots, 0, "seed {seed}");
     });
 }
