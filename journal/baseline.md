@@ -1,6 +1,6 @@
 # The baseline
 
-**v0.1.0 (d44d2b1)** is the first commit that has both the whole path, from a client's request to its verified receipt, and the
+**d44d2b1** is the first commit that has both the whole path, from a client's request to its verified receipt, and the
 benchmark. Speed is compared with it.
 
 ```sh

@@ -11,7 +11,7 @@ left. A preview promises nothing: if the header differs, the block is executed f
 **Measured** with 64 validators on 32 cores, `world`, 3,000 transfers a second, for 40 s. The commits took turns, three times.
 [one-machine.md](../docs/results/one-machine.md) has the commands and the other columns. Times are in ms.
 
-| | v0.1.0 | 48f43b5, the parent | **64d2919** |
+| | d44d2b1 | 48f43b5, the parent | **64d2919** |
 |---|---|---|---|
 | Valid, p50 | 985, 996, 1,012 | 968, 987, 997 | 182, 204, 184 |
 | Final, p50 | 1,219, 1,232, 1,240 | 1,200, 1,224, 1,232 | 373, 385, 370 |
@@ -25,7 +25,7 @@ comparison is not of the one change.
 
 | | Valid | Justified | Final | Wait, p99 |
 |---|---|---|---|---|
-| v0.1.0 | 1,200 / 2,082 | 1,386 / 1,864 | 1,540 / 2,133 | 8,134 |
+| d44d2b1 | 1,200 / 2,082 | 1,386 / 1,864 | 1,540 / 2,133 | 8,134 |
 | 64d2919 | 311 / 523 | 421 / 593 | 536 / 720 | 5,113 |
 
 **What it costs.** About 12% more processor time. Smaller batches of signatures cost more for each, and the state is hashed
