@@ -1,6 +1,6 @@
 # The independent check
 
-The lab's checker was written beside the system, and shares its types and its authors' assumptions. [audit/](../audit) was
+The lab's checker was written beside the system, and shares its types and its authors' assumptions. [blackbox/](../blackbox) was
 written by someone who read only the requirements, the documents, `/openapi.json` and `--help`. It shares no code with Tessel.
 
 ## What is promised, and what checks it

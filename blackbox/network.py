@@ -39,7 +39,9 @@ class Network:
     def __init__(self, tessel, folder, note):
         self.program, self.folder, self.note = tessel, folder, note
         # A loopback address for each node, so that no other program takes the port of one that is down.
-        self.subnet = f"127.{random.randrange(1, 255)}.{random.randrange(255)}"
+        # It is drawn apart from the seed, so that two runs with one seed do not collide.
+        unseeded = random.SystemRandom()
+        self.subnet = f"127.{unseeded.randrange(1, 255)}.{unseeded.randrange(255)}"
         self.nodes = {}
         self.relay = Relay(self.nodes)
 
@@ -57,7 +59,7 @@ class Network:
         self.wallets = [Wallet(number) for number in range(WALLETS)]
         balances, shared = self.folder / "balances.csv", self.folder / "network"
         balances.write_text("".join(f"{wallet.address},{BALANCE}\n" for wallet in self.wallets))
-        options = ["--name", "audit", "--balances", balances, "--start", int(time.time()) + 10, "--slot-ms", slot_ms]
+        options = ["--name", "check", "--balances", balances, "--start", int(time.time()) + 10, "--slot-ms", slot_ms]
         self.tessel("genesis", *options, "--out", shared, *(node.home / "entry.json" for node in validators))
         self.genesis = json.loads((shared / "genesis.json").read_text())
         self.note("founded", genesis=self.genesis, accounts=[[w.address, BALANCE] for w in self.wallets])

@@ -136,6 +136,7 @@ FORGERIES = {
         (safety.halted_stays_halted, edit(has("phase", "halted"), put("answer", "phase", value="running"))),
     ],
 }
+FORGERIES["short"] = [pair for pair in FORGERIES["crashes"] if pair[0] in safety.CHECKS + progress.UNTIMED_CHECKS]
 
 
 def unnoticed(story, record, found):

@@ -3,6 +3,7 @@
 import argparse
 import asyncio
 import json
+import random
 import resource
 import subprocess
 import sys
@@ -17,7 +18,7 @@ import record as records
 import returning
 import safety
 from proofs import Invalid, Verifier
-from stories import STORIES, play
+from stories import STORIES, TIMED, play
 
 ROOT = Path(__file__).resolve().parent.parent
 
@@ -56,13 +57,20 @@ def make_record(story, tessel, folder):
         asyncio.run(play(story, tessel, folder, note))
 
 
-def audit(story, options):
+def checks_of(story):
+    if story == "short":
+        return safety.CHECKS + progress.UNTIMED_CHECKS
+    return safety.CHECKS + progress.CHECKS + returning.CHECKS
+
+
+def check_story(story, options):
     """Returns what to print, and what each check found."""
     folder = options.out / story
     if not options.recheck:
+        random.seed(options.seed)
         make_record(story, options.tessel, folder)
     record = records.load(folder / "record.jsonl")
-    found = {check.__name__: list(check(record)) for check in safety.CHECKS + progress.CHECKS + returning.CHECKS}
+    found = {check.__name__: list(check(record)) for check in checks_of(story)}
     found["tessel_verify_agrees"] = list(offline_refusals(options.tessel, folder, record))
     found["forgeries_are_noticed"] = list(doctor.unnoticed(story, record, found))
     (folder / "breaches.json").write_text(json.dumps(found, indent=1))
@@ -77,9 +85,11 @@ def audit(story, options):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("stories", nargs="*", default=list(STORIES), help=f"any of {', '.join(STORIES)}; default all")
+    timed, names = [story.__name__ for story in TIMED], ", ".join(STORIES)
+    parser.add_argument("stories", nargs="*", default=timed, help=f"any of {names}; default all but short")
+    parser.add_argument("--seed", type=int, help="fixes the draws of loads and faults; default fresh ones")
     parser.add_argument("--tessel", type=Path, default=ROOT / "target/release/tessel")
-    parser.add_argument("--out", type=Path, default=ROOT / "out" / time.strftime("audit-%Y%m%d-%H%M%S"))
+    parser.add_argument("--out", type=Path, default=ROOT / time.strftime("out/blackbox-%Y%m%d-%H%M%S"))
     parser.add_argument("--recheck", action="store_true", help="check the records that are in --out, and run nothing")
     options = parser.parse_args()
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -89,7 +99,7 @@ def main():
     print(f"Records go to {options.out}. Vectors that docs/formats.md judges otherwise: {wrong or 'none'}", flush=True)
     results = [wrong]
     with ProcessPoolExecutor(len(options.stories)) as pool:
-        for text, found in pool.map(audit, options.stories, [options] * len(options.stories)):
+        for text, found in pool.map(check_story, options.stories, [options] * len(options.stories)):
             print(text, flush=True)
             results += found.values()
     failed = sum(map(bool, results))

@@ -72,11 +72,5 @@ def no_node_ends_by_itself(record):
     yield from (f"{event['node']} ended with code {event['code']}" for event in record["exited"])
 
 
-CHECKS = [
-    finality_resumes,
-    final_within_three_slots,
-    nothing_final_without_a_quorum,
-    every_order_is_settled,
-    pending_is_held,
-    no_node_ends_by_itself,
-]
+UNTIMED_CHECKS = [every_order_is_settled, pending_is_held, no_node_ends_by_itself]
+CHECKS = [finality_resumes, final_within_three_slots, nothing_final_without_a_quorum, *UNTIMED_CHECKS]

@@ -11,6 +11,8 @@ from network import VALIDATORS as ALL
 from network import Network
 
 RECOVERY_S, DRAIN_S, EVIDENCE_S = 20, 45, 40
+# Ends `short` if it hangs. It is no promise: the story takes about a minute.
+HANG_S = 600
 
 
 class Stage:
@@ -42,6 +44,16 @@ class Stage:
     async def recover(self, after, nodes=ALL):
         self.note("recover", after=after, nodes=nodes, within=RECOVERY_S)
         await sleep(RECOVERY_S)
+
+    async def grow(self, blocks, nodes):
+        """Waits, however long it takes, until each of these nodes is `blocks` above the highest of them now."""
+
+        async def heights():
+            return [(await self.clients.call(node, "/v1/status")).get("height", 0) for node in nodes]
+
+        goal = max(await heights()) + blocks
+        while min(await heights()) < goal:
+            await sleep(0.5)
 
     async def away(self, names, seconds):
         """Kills these nodes, and changes the fate of some transfers meanwhile."""
@@ -306,7 +318,29 @@ async def fork(s):
     s.note("convicted", after="restarts and an empty disk", nodes=honest)
 
 
-STORIES = {story.__name__: story for story in (crashes, disks, backups, partitions, pruned, returns, snapshots, fork)}
+async def short(s):
+    """For CI. Each step waits for the chain and not for the clock, so a slow machine only takes longer."""
+    everyone = [*ALL, "follower"]
+    async with asyncio.timeout(HANG_S):
+        await s.open(slot_ms=2000)
+        await s.grow(4, everyone)
+        s.net.kill("v0", "v1")
+        await s.grow(2, ALL[2:])
+        s.net.wipe("v0")
+        s.net.start("v0", "v1")
+        await s.grow(3, everyone)
+        s.net.kill_all()
+        s.net.start(*everyone)
+        await s.grow(2, everyone)
+        s.load.cancel()
+        await asyncio.wait(s.clients.orders)
+        s.note("drained")
+        # Lets the feeds pass the last receipt, so that it can be checked against them.
+        await s.grow(2, everyone)
+
+
+TIMED = (crashes, disks, backups, partitions, pruned, returns, snapshots, fork)
+STORIES = {story.__name__: story for story in (*TIMED, short)}
 
 
 async def play(story, tessel, folder, note):
