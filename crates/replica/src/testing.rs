@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tessel_ledger::State;
 use tessel_network::shards::Part;
 use tessel_protocol::fixture::{self, Credulous};
-use tessel_protocol::{Account, Chain, Checkpoint, Genesis, Header, Slot, Wallet};
+use tessel_protocol::{Account, Chain, Genesis, Header, Slot, Wallet};
 
 use crate::work::{Execution, Valid};
 
@@ -35,10 +35,6 @@ impl Ledger {
 
     pub fn state(&self, height: usize) -> &State {
         &self.blocks[height].1
-    }
-
-    pub fn checkpoint(&self, height: usize) -> Checkpoint {
-        self.header(height).map_or(self.chain.origin(), Header::checkpoint)
     }
 
     pub fn start(&self, parent: usize, slot: u32) -> Execution {

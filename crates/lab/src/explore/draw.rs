@@ -16,7 +16,7 @@ pub const WALLETS: u32 = 12;
 /// Sizes with every remainder by three, and a few with more validators than stewards.
 const SIZES: [usize; 20] = [1, 2, 3, 4, 4, 4, 4, 4, 4, 5, 5, 6, 6, 7, 7, 7, 7, 9, 10, 19];
 /// Sizes with room for a third of liars, who in the larger ones hold several stewards' seats in a row.
-const UNSCRIPTED_SIZES: [usize; 16] = [4, 4, 4, 4, 4, 4, 4, 5, 6, 7, 7, 7, 7, 10, 10, 19];
+const UNSCRIPTED_SIZES: [usize; 16] = [4, 4, 4, 4, 4, 4, 4, 5, 6, 7, 7, 7, 7, 7, 10, 19];
 /// Long enough for the checker to ask whether every validator has caught up.
 const CALM_S: f64 = 64.0;
 
@@ -39,11 +39,12 @@ fn draw_with(seed: u64, unscripted: bool) -> Scenario {
     let sizes = if unscripted { &UNSCRIPTED_SIZES[..] } else { &SIZES };
     let validators = sizes[rng.random_range(0..sizes.len())];
     // A few runs are long enough for snapshots and pruning.
-    let long = validators <= 7 && rng.random_ratio(1, 12);
+    let long = validators <= 7 && rng.random_ratio(1, if unscripted { 48 } else { 12 });
+    let short_s = if unscripted { 40..120 } else { 16..80 };
     let scenario = Scenario {
         name: format!("random {seed}"),
         validators,
-        duration_s: if long { rng.random_range(300..700) } else { rng.random_range(16..80) }.into(),
+        duration_s: if long { rng.random_range(300..700) } else { rng.random_range(short_s) }.into(),
         drain_s: Some(CALM_S),
         network: if rng.random_ratio(1, 4) { Network::Lan } else { Network::World },
         wallets: Some(WALLETS),
@@ -64,7 +65,7 @@ fn draw_with(seed: u64, unscripted: bool) -> Scenario {
         (0..draft.rng.random_range(1..=8)).for_each(|_| draft.episode());
     }
     // A few are busy enough for blocks to be spread ahead of their slots, in several parts.
-    let busy = !long && if unscripted { draft.rng.random_ratio(1, 20) } else { seed % 20 == 19 };
+    let busy = !long && if unscripted { draft.rng.random_ratio(1, 40) } else { seed % 20 == 19 };
     draft.transfers(if long {
         0.3
     } else if busy {
@@ -83,7 +84,9 @@ fn draw_with(seed: u64, unscripted: bool) -> Scenario {
         && matches!(seed % 16, 8 | 15)
         && let Some(&drifter) = draft.drifters.first()
     {
-        super::creep::add(&mut draft.scenario, seed, &draft.untouched[..draft.spare], drifter);
+        // A `mutate` that comes only now may have no money, since the clients' wallets are chosen.
+        let lie = if unscripted { Behaviour::Mutate } else { Behaviour::Lure };
+        super::creep::add(&mut draft.scenario, seed, &draft.untouched[..draft.spare], drifter, lie);
     }
     draft.scenario.faults.sort_by_key(Fault::at_ms);
     draft.scenario
@@ -128,13 +131,25 @@ impl Draft {
             self.scenario.byzantine.push(Byzantine { validators, behaviour: Behaviour::Mutate, from_s });
         }
         (0..self.pick(&[0, 0, 0, 1, 1, 2, 4, 8])).for_each(|_| self.episode());
+        if count > 0 && self.rng.random_ratio(1, 4) {
+            self.lean_on_liars(count);
+        }
         if self.rng.random_ratio(2, 3) {
             let validators =
                 if self.rng.random_ratio(1, 4) { self.some() } else { self.scenario.ids().collect() };
-            let ms = self.pick(&[20, 400, 4_000, 4_000]);
+            let ms = self.pick(&[20, 400, 2_000, 4_000, 4_000, 4_000]);
             self.add(0.0, Action::SlowJobs { validators: validators.clone(), ms });
             self.add(self.scenario.duration_s, Action::SlowJobs { validators, ms: 0 });
         }
+    }
+
+    /// For most of the run, the honest validators that are up fall one short of a quorum.
+    fn lean_on_liars(&mut self, liars: usize) {
+        let absent = self.scenario.validators - liars - (self.scenario.quorum() - 1);
+        let validators: Group = self.untouched.iter().rev().take(absent).copied().collect();
+        let from = self.span().0 / 4.0;
+        self.add(from.floor(), Action::Kill { validators: validators.clone() });
+        self.add(self.scenario.duration_s, Action::Restart { validators });
     }
 
     /// One fault, and later its undoing.

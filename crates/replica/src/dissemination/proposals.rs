@@ -45,7 +45,11 @@ impl Dissemination {
         let header = Arc::new(proposal.header.clone());
         let Header { slot, proposer, transfers, .. } = *header;
         self.proposals.insert((slot, proposer), proposal);
-        if slot <= outlook.blocks.anchor().checkpoint.slot || !outlook.is_viable(&header) {
+        // A clock that jumps away and back makes this part forget a proposal that the tree still holds.
+        let is_rival =
+            |block: &Block| block.proposed && block.header.proposer == proposer && block.header != header;
+        let is_second = outlook.blocks.of_slot(slot).any(is_rival);
+        if is_second || slot <= outlook.blocks.anchor().checkpoint.slot || !outlook.is_viable(&header) {
             return;
         }
         cx.emit(Event::Seen { checkpoint: header.checkpoint(), proposer, transfers });

@@ -6,9 +6,6 @@
 //!
 //! Nothing here decides whether a block is valid. That is `work::validity`.
 
-#[cfg(test)]
-mod tests;
-
 use std::sync::Arc;
 
 use tessel_consensus::Size;

@@ -5,13 +5,14 @@ use tessel_consensus::{Call, Signal};
 use tessel_ledger::State;
 use tessel_network::shards::{self, Shard};
 use tessel_protocol::{Body, Certificate, Checkpoint, Header, MAX_BODY_BYTES, MAX_PARTS, SignedTransfer};
-use tessel_protocol::{Slot, Vote, merkle};
+use tessel_protocol::{Slot, Transfer, Vote, merkle};
 use tessel_replica::Message;
 
 use self::Quirk::*;
 use super::invent::Inventor;
 use super::memory::{Made, Outcome, Part, note};
 use crate::adversary::purse::{self, Order};
+use crate::wallets::FIRST_BALANCE;
 
 /// About what one transfer takes in a body.
 const TRANSFER_BYTES: usize = 70;
@@ -153,14 +154,13 @@ impl Inventor<'_> {
 
     /// The body that it last made for this slot, as it was or carried on, or else a new one.
     fn body(&mut self, parent: Checkpoint, quirks: &[Quirk]) -> Vec<Part> {
-        if quirks.contains(&NoBody) {
-            return Vec::new();
-        }
-        let last = self.memory.bodies.front().filter(|made| made.slot == self.slot && !self.dice.one_in(4));
+        let is_kept = !self.dice.one_in(3) && !quirks.contains(&NoBody);
+        let last = self.memory.bodies.front().filter(|made| made.slot == self.slot && is_kept);
+        let grows = self.dice.one_in(3) || last.is_none();
         let mut parts = last.map(|made| made.parts.clone()).unwrap_or_default();
         if quirks.contains(&Junk) {
             parts.extend(vec![self.junk(); self.dice.pick(&[1, MAX_PARTS])]);
-        } else if parts.is_empty() || self.dice.one_in(2) {
+        } else if grows && !quirks.contains(&NoBody) {
             parts.extend(self.valid_part(parent, &parts));
         }
         let mut bytes = 0;
@@ -190,7 +190,25 @@ impl Inventor<'_> {
             // Each costs far more to simulate than its bytes of junk would.
             count: (self.part_bytes() / TRANSFER_BYTES).min(500),
         };
-        self.hand.pay(state, self.slot, order)
+        let mut transfers = self.hand.pay(state, self.slot, order);
+        if self.dice.one_in(8) {
+            let last = transfers.pop().map(|signed| self.spoil(signed.transfer));
+            transfers.extend(last.and_then(|transfer| self.hand.purse.sign_own(state, transfer)));
+        }
+        transfers
+    }
+
+    /// Puts one of a transfer's numbers at or past a limit.
+    fn spoil(&mut self, mut transfer: Transfer) -> Transfer {
+        let Transfer { amount, fee, nonce, last_valid_slot, tag, .. } = &mut transfer;
+        match self.dice.below(5) {
+            0 => *amount = self.dice.pick(&[FIRST_BALANCE - *fee, FIRST_BALANCE, u64::MAX]),
+            1 => *fee = self.dice.pick(&[0, FIRST_BALANCE, u64::MAX]),
+            2 => *nonce ^= 1,
+            3 => *last_valid_slot = Slot(self.dice.near(self.slot.0)),
+            _ => *tag = Some(self.dice.pick(&[0, u64::MAX])),
+        }
+        transfer
     }
 
     pub fn junk(&mut self) -> Part {

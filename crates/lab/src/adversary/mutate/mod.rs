@@ -32,6 +32,8 @@ use super::{Hand, Tactic};
 const ERA_SLOTS: u32 = 512;
 /// A habit is kept at most this often in a slot, since a deed may bring about its own cue.
 const DEEDS_PER_SLOT: usize = 8;
+/// The most that the copies of one message add up to. Larger floods are slow to simulate.
+const FLOOD_BYTES: usize = 50_000;
 
 #[derive(Default)]
 pub struct Mutate {
@@ -146,7 +148,8 @@ impl Mutate {
         occasion: &Occasion,
         to: Vec<ValidatorId>,
     ) {
-        let (habit, slot) = (&plan.habits[number], occasion.slot);
+        let habit = &plan.habits[number];
+        let slot = Slot(occasion.slot.0.saturating_add_signed(habit.shift_slots));
         let deeds = self.deeds.entry(number).or_default();
         if to.is_empty() || matches!(habit.deed, Deed::Nothing) || *deeds >= DEEDS_PER_SLOT {
             return;
@@ -158,8 +161,10 @@ impl Mutate {
         let Some(message) = perform(&mut inventor, habit.deed, occasion.message) else { return };
         let Inventor { before, after, .. } = inventor;
         self.memory.read(hand, hand.me, &Arc::new(message.clone()));
+        let affordable = FLOOD_BYTES / borsh::object_length(&message).unwrap_or(usize::MAX);
+        let copies = habit.copies.min(affordable.max(1));
         let arrival = hand.now + hand.chain.scaled(habit.delay_ms);
-        for message in before.into_iter().chain(std::iter::repeat_n(message, habit.copies)).chain(after) {
+        for message in before.into_iter().chain(std::iter::repeat_n(message, copies)).chain(after) {
             hand.send_to_arrive(arrival, to.clone(), message);
         }
     }

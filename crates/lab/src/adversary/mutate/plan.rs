@@ -32,6 +32,8 @@ pub struct Habit {
     /// Of the slots left, it is kept in one in this many.
     pub rarity: usize,
     pub deed: Deed,
+    /// The deed is about a slot this much later than its cue's.
+    pub shift_slots: i32,
     pub audience: Audience,
     pub delay_ms: u64,
     pub copies: usize,
@@ -107,6 +109,8 @@ impl Plan {
             habits.push(Habit::silence(dice));
         }
         let faces = match dice.below(8) {
+            // There are races to be won, and nothing else starts as many jobs.
+            1.. if hand.jobs_are_slow() => vec![Audience::Everyone],
             0 | 1 => vec![],
             2..5 => vec![Audience::Everyone],
             5 => vec![Audience::draw(dice)],
@@ -126,7 +130,7 @@ impl Plan {
         let largest_part_bytes = match dice.below(64) {
             0 => MAX_BODY_BYTES,
             1..8 => MAX_BODY_BYTES / 8,
-            _ => dice.pick(&[400, 2_000, 8_000]),
+            _ => dice.pick(&[400, 2_000, 8_000, 8_000]),
         };
         Self { habits, victims: honest, largest_part_bytes, forges: dice.one_in(8) }
     }
@@ -144,9 +148,12 @@ fn candidacy(dice: &mut Dice, audience: Audience) -> Vec<Habit> {
         steps.push((Cue::between(dice, -SLOT_MS, STRONG_LATE), Kind::Proposal));
     } else {
         steps.push((Cue::between(dice, -SLOT_MS, 0), Kind::Preview));
-        for _ in 0..dice.pick(&[0, 1, 1, 2]) {
+        for _ in 0..dice.pick(&[0, 1, 1, 1, 2, 2]) {
             let rival = Cue::Hears(vec![dice.pick(&[Kind::Present, Kind::Preview, Kind::Preview])]);
-            steps.push((if dice.one_in(2) { rival } else { Cue::between(dice, PRESENT, 0) }, Kind::Preview));
+            steps.push((
+                if dice.one_in(2) { rival } else { Cue::Clock { from_ms: PRESENT, to_ms: 0 } },
+                Kind::Preview,
+            ));
         }
         steps.push((Cue::between(dice, 0, STRONG_LATE), Kind::Proposal));
     }
@@ -158,7 +165,19 @@ impl Habit {
     fn plain(dice: &mut Dice, cue: Cue, deed: Deed) -> Self {
         let (slots, audience, whim) = (Slots::All, Audience::Everyone, Whim::Never);
         let seed = dice.number();
-        Self { cue, slots, asleep_slots: 0, rarity: 1, deed, audience, delay_ms: 0, copies: 1, whim, seed }
+        Self {
+            cue,
+            slots,
+            asleep_slots: 0,
+            rarity: 1,
+            deed,
+            shift_slots: 0,
+            audience,
+            delay_ms: 0,
+            copies: 1,
+            whim,
+            seed,
+        }
     }
 
     /// Any deed on any cue, about the plan's topics.
@@ -178,9 +197,10 @@ impl Habit {
         Self {
             slots: dice.pick(&[Slots::All, Slots::All, Slots::Ours, Slots::Theirs]),
             rarity: dice.pick(&[1, 1, 2, 4]),
+            shift_slots: dice.pick(&[0, 0, 0, 0, 0, 0, 1, 1, 2, 5, -1, -2]),
             audience: Audience::draw(dice),
             delay_ms: dice.below(longest_delay_ms) as u64,
-            copies: dice.pick(&[1, 1, 1, 1, 1, 2, 4, 32]),
+            copies: if dice.one_in(32) { 500 } else { dice.pick(&[1, 1, 1, 1, 1, 2, 4, 32]) },
             whim: dice.pick(&[Whim::Never, Whim::EachFinalBlock, Whim::EachSlot, Whim::EachTime]),
             ..Self::plain(dice, cue, deed)
         }

@@ -1,6 +1,8 @@
 use tessel_protocol::fixture;
 
 use super::*;
+use crate::limits::Limits;
+use crate::peers::Peers;
 
 const SLOT: Slot = Slot(9);
 const PROPOSER: ValidatorId = ValidatorId(0);
@@ -16,9 +18,10 @@ fn proposer(bytes: usize) -> (Mending, PartRef, Vec<(ValidatorId, Shard)>) {
 }
 
 fn answers(mending: &mut Mending, to: ValidatorId, part: PartRef, asked: &[u16]) -> usize {
-    let mut out = Vec::new();
-    mending.answer(to, SLOT, part, asked, &mut out);
-    out.len()
+    let mut cx =
+        Context::new(Arc::clone(&mending.chain), Limits::default(), Peers::new(16, None), 0, Time(0));
+    mending.answer(&mut cx, to, SLOT, part, asked);
+    cx.effects().count()
 }
 
 #[test]
