@@ -3,6 +3,7 @@
 mod checker;
 mod fuzz;
 mod proof;
+mod quick;
 mod refind;
 mod replay;
 mod sdk;
@@ -33,6 +34,8 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Task {
+    /// Run the Rust tests but for the slowest, in about two minutes.
+    Quick,
     /// Run the Rust and TypeScript tests, the model checks and the trace replay.
     Test {
         /// Model-check the larger scopes too.
@@ -82,6 +85,7 @@ fn main() -> Result<()> {
     let Arguments { task, jar, threads } = Arguments::parse();
     let checker = || Checker::fetch(jar, threads);
     match task {
+        Task::Quick => quick::test(),
         Task::Test { large } => {
             let checker = checker()?;
             shell::run(shell::cargo().args(["test", "--workspace"]))?;
