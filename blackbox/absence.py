@@ -35,13 +35,13 @@ class Absence:
         self.clients.orders.add(asyncio.create_task(self.clients.settle(signed, rival=rival, first=self.node)))
 
 
-async def entrust(clients, node, witness):
-    """Sends a good transfer to `node` alone, once, and looks for its receipt at `witness`."""
+async def entrust(clients, node, observer):
+    """Sends a good transfer to `node` alone, once, and looks for its receipt at `observer`."""
     signed = clients.sign(clients.spare.pop())
     id = transfer_id(signed["transfer"])
     clients.note("order", id=id)
     await clients.knock(node, signed)
-    while "receipt" not in await clients.call(witness, f"/v1/transfers/{id}?wait_ms=8000"):
+    while "receipt" not in await clients.call(observer, f"/v1/transfers/{id}?wait_ms=8000"):
         await asyncio.sleep(0.5)
 
 

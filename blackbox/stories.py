@@ -242,7 +242,7 @@ async def returns(s):
     s.relay.mute(ALL, ["v1"])
     start = time.time()
     s.bring_back(absences)
-    s.clients.orders.add(asyncio.create_task(entrust(s.clients, "v1", witness="v2")))
+    s.clients.orders.add(asyncio.create_task(entrust(s.clients, "v1", observer="v2")))
     await sleep(6)
     s.relay.heal()
     await s.recover("one that heard nothing at first", [*ALL, "follower"])

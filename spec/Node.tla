@@ -59,7 +59,7 @@ Accept(certificate) ==
                                     !.reached = Max(@, certificate.vote.target.slot),
                                     !.timing = AfterCertificate(@, certificate.vote)])
 
-(* S8. Validators sign, with their reports, that their clocks have reached  *)
+(* S8. Validators sign, with their timeouts, that their clocks have reached *)
 (* a slot. That stands in for a certificate while the chain is stalled.     *)
 Reach(slot, signers) ==
     /\ Running
@@ -147,7 +147,7 @@ GoOn(checkpoint, fromRecord) ==
 
 Close(now, slot, head) ==
     /\ Running /\ MayClose(now, slot)
-    /\ Rule("L7 a reported head is justified", IsJustified(head))
+    /\ Rule("L7 the head of a timeout is justified", IsJustified(head))
     /\ Remember([memory EXCEPT !.timing = AfterClose(@, slot, head.slot)])
 
 Release(bound) == Running /\ Remember([memory EXCEPT !.timing = AfterRelease(@, bound)])

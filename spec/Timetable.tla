@@ -13,7 +13,7 @@ Pair(slot)     == slot - (slot % 2)
 Hop        == 2000                       \* The longest delay for which recovery is promised.
 VoteFrom   == -500
 CloseAt    == 250                        \* In a strong slot: the last pair closes.
-StrongLate == CloseAt + Hop              \* In a strong slot: every report is in.
+StrongLate == CloseAt + Hop              \* In a strong slot: every timeout is in.
 Overdue    == StrongLate + Hop           \* In a strong slot: a leader with no block yet is passed over.
 Verdict    == StrongLate + 2 * Hop + 150 \* In a strong slot: witnesses without a certificate say so.
 QuickLate  == 3000
@@ -32,9 +32,9 @@ StallsAfter(parent, final) == final + Max(4, 2 * Least({final - parent, 8}))
 NoTiming ==
     [finalized |-> 0,  \* Of the highest finalize certificate.
      closed    |-> 0,  \* The last that is closed.
-     bound     |-> 0]  \* The head that it reported then, or a higher one that the next leader has shown.
+     bound     |-> 0]  \* The head in its timeout, or a higher one that the next leader has shown.
 
-(* L7. Having reported, a validator binds itself to nothing that the next   *)
+(* L7. Having timed out, a validator binds itself to nothing that the next  *)
 (* leader has not heard of. A hidden certificate is then of no use.         *)
 KeepsPromise(timing, vote) == vote.target.slot > timing.closed \/ vote.source.slot <= timing.bound
 
@@ -43,7 +43,7 @@ MayJustify(timing, stallsAfter, now, vote) ==
     LET source == vote.source.slot
         slot   == vote.target.slot
     IN  /\ Rule("L3 no vote before the slot is near", now >= At(slot, VoteFrom))
-        /\ Rule("L3 in a stall, no vote before the reports are in", slot > stallsAfter => now >= Late(slot))
+        /\ Rule("L3 in a stall, no vote before the timeouts are in", slot > stallsAfter => now >= Late(slot))
         /\ Rule("L3 no vote for a block that skips a final one", source >= timing.finalized)
         /\ Rule("L3 a block skips only closed slots", source + 1 = slot \/ timing.closed + 1 >= slot)
 

@@ -8,12 +8,12 @@ CONSTANT Slots  \* The last slot.
 
 VARIABLES certificates,  \* All that were made.
           tips,          \* The last checkpoint of each branch.
-          turn,          \* The branch that is growing: 1, 2, and 3 when both are final.
+          growing,       \* The branch that is growing: 1, 2, and 3 when both are final.
           evidence       \* The first pairs of certificates that the node found.
 
 Quorums == {signers \in SUBSET Validators : Cardinality(signers) = Quorum}
 
-Init == certificates = {} /\ tips = <<Genesis, Genesis>> /\ turn = 1 /\ evidence = {}
+Init == certificates = {} /\ tips = <<Genesis, Genesis>> /\ growing = 1 /\ evidence = {}
 
 Certify(vote) ==
     \E contradicted \in {Contradicted(VotesOf(certificates), vote)}, new \in [vote : {vote}, signers : Quorums] :
@@ -21,20 +21,20 @@ Certify(vote) ==
         /\ evidence' = IF evidence # {} THEN evidence
                        ELSE {<<old, new>> : old \in {old \in certificates : old.vote \in contradicted}}
 
-Grow == \E slot \in tips[turn].slot + 1 .. Slots :
-    /\ tips' = [tips EXCEPT ![turn] = Checkpoint(slot, turn)]
-    /\ Certify(JustifyVote(tips[turn], tips'[turn]))
-    /\ UNCHANGED turn
+Grow == \E slot \in tips[growing].slot + 1 .. Slots :
+    /\ tips' = [tips EXCEPT ![growing] = Checkpoint(slot, growing)]
+    /\ Certify(JustifyVote(tips[growing], tips'[growing]))
+    /\ UNCHANGED growing
 
 (* The second branch leaves the first at any of its checkpoints.            *)
 Finish ==
-    /\ tips[turn].hash = turn
-    /\ Certify(FinalizeVote(tips[turn]))
-    /\ turn' = turn + 1
-    /\ IF turn = 2 THEN UNCHANGED tips
+    /\ tips[growing].hash = growing
+    /\ Certify(FinalizeVote(tips[growing]))
+    /\ growing' = growing + 1
+    /\ IF growing = 2 THEN UNCHANGED tips
        ELSE \E root \in Justified(VotesOf(certificates)) : tips' = [tips EXCEPT ![2] = root]
 
-Next == turn < 3 /\ (Grow \/ Finish)
+Next == growing < 3 /\ (Grow \/ Finish)
 
 Signed(validator) == VotesOf({certificate \in certificates : validator \in certificate.signers})
 
@@ -46,8 +46,8 @@ View ==
     LET histories == [validator \in Validators |-> Signed(validator)]
         count(history) == Cardinality({validator \in Validators : histories[validator] = history})
     IN  IF evidence = {}
-        THEN <<tips, turn, {<<histories[validator], count(histories[validator])>> : validator \in Validators}>>
-        ELSE <<tips, turn, VotesOf(certificates), Cardinality(Accused)>>
+        THEN <<tips, growing, {<<histories[validator], count(histories[validator])>> : validator \in Validators}>>
+        ELSE <<tips, growing, VotesOf(certificates), Cardinality(Accused)>>
 
 AccountableSafety == Fork(VotesOf(certificates)) => Cardinality(Accused) >= Third
 

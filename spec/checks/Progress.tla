@@ -14,9 +14,9 @@ EXTENDS Timetable, TLC
 
 CONSTANTS Honest,  \* The honest validators.
           Delay,   \* Every message between them takes less than this.
-          First,   \* The first strong slot whose reports travel on the settled network.
+          First,   \* The first strong slot whose timeouts travel on the settled network.
           Led,     \* The strong slots whose leader is honest.
-          Large,   \* Old slots whose blocks are too large to come with a report or a proposal.
+          Large,   \* Old slots whose blocks are too large to come with a timeout or a proposal.
           Limit    \* How many slots finality may take.
 
 VARIABLES now,     \* The last moment that has passed. Steps happen between it and the next.
@@ -45,7 +45,7 @@ Deadlines(validators, what, slot, time) == [to : validators, what : {what}, slot
 IsMet(deadline) ==
     IF deadline.what = "proposal" THEN node[deadline.to].hasProposal ELSE node[deadline.to].head >= deadline.slot
 
-(* L7. A pair closes, and each validator reports its head to the next       *)
+(* L7. A pair closes, and each validator sends a timeout to the next        *)
 (* leader. No vote that counts is for a slot before the pair, so a target   *)
 (* mark there could only hinder the adversary, and is forgotten.            *)
 Closed(head, source, slot) ==
@@ -53,11 +53,11 @@ Closed(head, source, slot) ==
 
 Openings(slot) == [leader : IF slot \in Led THEN {{v} : v \in Honest} ELSE {{}}, proposal : {{}}, witnessed : {Never}]
 
-(* A large block does not come with a report or a proposal. By L8 everyone  *)
+(* A large block does not come with a timeout or a proposal. By L8 everyone *)
 (* has then fetched it when the pair ends.                                  *)
 Fetching(head, slot) == Deadlines(Honest, "fetched", head, At(slot + 2, CloseAt))
 
-Reports(heads, slot, leader, lacked) ==
+Timeouts(heads, slot, leader, lacked) ==
     UNION {IF head \in lacked THEN Fetching(head, slot)
                               ELSE Deadlines(leader, "head", head, At(slot, CloseAt) + Delay) : head \in heads}
 
@@ -70,7 +70,7 @@ Init ==
     /\ now = At(First, CloseAt) /\ votes = {} /\ large = Large /\ final = Never
     /\ \E left \in [Honest -> Leftovers] : node = [v \in Honest |-> Closed(left[v].head, 2 * left[v].source, First)]
     /\ strong \in Openings(First)
-    /\ due = Reports({node[v].head : v \in Honest}, First, strong.leader, large)
+    /\ due = Timeouts({node[v].head : v \in Honest}, First, strong.leader, large)
 
 -----------------------------------------------------------------------------
 MayVote(v, vote) ==
@@ -131,7 +131,7 @@ Miss(v) ==
     /\ now >= At(Slot, Verdict) /\ strong.witnessed > At(Slot, Verdict) /\ node[v].timing.closed < Slot
     /\ Change(v, [node[v] EXCEPT !.timing = AfterClose(@, Slot, node[v].head)])
 
-(* L2. With the reports in, an honest leader proposes on its head.          *)
+(* L2. With the timeouts in, an honest leader proposes on its head.         *)
 Propose ==
     LET spread(parent) == IF parent \in large THEN Fetching(parent, Slot)
                                               ELSE Deadlines(Honest, "proposal", Slot, Soon + Delay) IN
@@ -145,7 +145,7 @@ Pass ==
        THEN /\ node' = [v \in Honest |-> Closed(node[v].head, node[v].marks.source, Slot + 2)]
             /\ votes' = {} /\ strong' \in Openings(Slot + 2)
             /\ large' = large \ {deadline.slot : deadline \in {d \in due : d.what = "fetched"}}
-            /\ due' = Reports({node[v].head : v \in Honest}, Slot + 2, strong'.leader, large')
+            /\ due' = Timeouts({node[v].head : v \in Honest}, Slot + 2, strong'.leader, large')
        ELSE UNCHANGED <<node, votes, large>> /\ IF Soon = Late(Slot) THEN Propose ELSE UNCHANGED <<strong, due>>
 
 Next ==

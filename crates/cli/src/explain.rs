@@ -7,7 +7,7 @@ use tessel_protocol::{
     FailureProof, FailureReason, FinalityProof, Offence, Receipt, Transfer, ValidatorId, Vote,
 };
 
-use crate::report::Report;
+use crate::printout::Printout;
 
 fn block(finality: &FinalityProof, chain: &Chain) -> String {
     let (header, signers) = (&finality.header, finality.certificate.signers.count());
@@ -44,12 +44,12 @@ pub fn undecided(transfer: &Transfer) -> String {
     )
 }
 
-/// A report that adds a transfer's outcome to `json`, and is a success only if it was paid.
-pub fn outcome(text: String, mut json: Value, outcome: &Outcome) -> Report {
+/// A printout that adds a transfer's outcome to `json`, and is a success only if it was paid.
+pub fn outcome(text: String, mut json: Value, outcome: &Outcome) -> Printout {
     if let (Some(fields), Value::Object(more)) = (json.as_object_mut(), json!(outcome)) {
         fields.extend(more);
     }
-    Report::new(text, json).exit_with(u8::from(!matches!(outcome, Outcome::Finalized { .. })))
+    Printout::new(text, json).exit_with(u8::from(!matches!(outcome, Outcome::Finalized { .. })))
 }
 
 pub fn account(proof: &AccountProof, chain: &Chain) -> String {

@@ -9,7 +9,7 @@ use tessel_node::now;
 use tessel_protocol::{Account, Fees, Time};
 
 use crate::keys::Entry;
-use crate::report::{Report, read};
+use crate::printout::{Printout, read};
 use crate::wallet;
 
 /// Found a chain from its validators' public entries.
@@ -45,7 +45,7 @@ pub struct Arguments {
 }
 
 impl Arguments {
-    pub fn run(self) -> Result<Report> {
+    pub fn run(self) -> Result<Printout> {
         let entries = self.entries.iter().map(|path| read_entry(path)).collect::<Result<Vec<_>>>()?;
         let (validators, peers): (_, Vec<_>) =
             entries.into_iter().map(|entry| (entry.validator, entry.address)).unzip();
@@ -64,7 +64,7 @@ impl Arguments {
             start.since(now()) / 1_000,
             self.out.display()
         );
-        Ok(Report::new(text, json!({ "chain": id, "validators": size, "start": start })))
+        Ok(Printout::new(text, json!({ "chain": id, "validators": size, "start": start })))
     }
 }
 

@@ -9,7 +9,7 @@ use serde_json::json;
 use tessel_node::{Keys, config::KEY_FILE, founding::parse_peers};
 use tessel_protocol::ValidatorEntry;
 
-use crate::report::{Report, save};
+use crate::printout::{Printout, save};
 
 const ENTRY_FILE: &str = "entry.json";
 
@@ -45,7 +45,7 @@ pub struct Identity {
 }
 
 impl Command {
-    pub fn run(self) -> Result<Report> {
+    pub fn run(self) -> Result<Printout> {
         let (Self::New(identity) | Self::Entry(identity)) = &self;
         parse_peers(&identity.address, 1)?;
         let (key_file, entry_file) = (identity.home.join(KEY_FILE), identity.home.join(ENTRY_FILE));
@@ -58,6 +58,6 @@ impl Command {
         let (secret, public) = (key_file.display(), entry_file.display());
         let text =
             format!("Keep {secret} secret, and back it up.\nSend {public} to whoever assembles the genesis.");
-        Ok(Report::new(text, json!(entry)))
+        Ok(Printout::new(text, json!(entry)))
     }
 }

@@ -1,25 +1,25 @@
-//! The `tessel` program. Each command has a module, and ends in a [`Report`].
+//! The `tessel` program. Each command has a module, and ends in a [`Printout`].
 
 mod devnet;
 mod explain;
 mod genesis;
 mod keys;
 mod node;
+mod printout;
 mod query;
 mod remote;
-mod report;
 mod send;
 mod signer;
-mod turn;
 mod verify;
 mod wallet;
+mod wallet_lock;
 
 use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
 
-use crate::report::{Format, Report};
+use crate::printout::{Format, Printout};
 
 const FIRST_STEPS: &str = "\
 First steps:
@@ -63,7 +63,7 @@ enum Command {
 }
 
 impl Command {
-    fn run(self, format: Format) -> Result<Report> {
+    fn run(self, format: Format) -> Result<Printout> {
         match self {
             Self::Devnet(arguments) => block_on(arguments.run(format)),
             Self::Send(arguments) => block_on(arguments.run(format)),
@@ -82,12 +82,12 @@ impl Command {
     }
 }
 
-fn block_on(command: impl Future<Output = Result<Report>>) -> Result<Report> {
+fn block_on(command: impl Future<Output = Result<Printout>>) -> Result<Printout> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
 }
 
 fn main() -> ExitCode {
     let Arguments { command, json } = Arguments::parse();
     let format = if json { Format::Json } else { Format::Text };
-    command.run(format).unwrap_or_else(|error| Report::error(&error)).print(format)
+    command.run(format).unwrap_or_else(|error| Printout::error(&error)).print(format)
 }

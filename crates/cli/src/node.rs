@@ -12,7 +12,7 @@ use tessel_node::now;
 use tessel_node::{Config, Hooks, Keys};
 use tessel_protocol::Marks;
 
-use crate::report::{Format, Report};
+use crate::printout::{Format, Printout};
 
 /// Write the config.toml of a validator, or of a follower, which verifies and serves but does not vote.
 #[derive(clap::Args)]
@@ -35,7 +35,7 @@ pub struct Init {
 }
 
 impl Init {
-    pub fn run(self) -> Result<Report> {
+    pub fn run(self) -> Result<Printout> {
         let network = fs::canonicalize(&self.network)
             .with_context(|| format!("cannot open {}", self.network.display()))?;
         let chain = Arc::new(founding::read_chain(&network.join(GENESIS_FILE))?);
@@ -44,7 +44,7 @@ impl Init {
         if !self.follow.is_empty() {
             self.follow.iter().try_for_each(|url| Endpoint::new(url).map(drop))?;
             Config::follower(&network, self.follow, self.http).write(&self.home)?;
-            return Ok(Report::new(text, json!({ "config": file, "validator": null })));
+            return Ok(Printout::new(text, json!({ "config": file, "validator": null })));
         }
         let keys =
             Keys::read(&self.home.join(KEY_FILE)).context("a validator needs `tessel keys new` first")?;
@@ -62,7 +62,7 @@ impl Init {
                      itself.\nIf you are moving it, run `tessel signer import` first. If the chain is waiting for it, \
                      see `tessel signer init --help`.";
         }
-        Ok(Report::new(text, json!({ "config": file, "validator": me, "marks": signer.marks() })))
+        Ok(Printout::new(text, json!({ "config": file, "validator": me, "marks": signer.marks() })))
     }
 }
 
@@ -78,7 +78,7 @@ pub struct Run {
 }
 
 impl Run {
-    pub fn run(self, format: Format) -> Result<Report> {
+    pub fn run(self, format: Format) -> Result<Printout> {
         let mut config = Config::read(&self.home)?;
         if format == Format::Json {
             config.log = LogFormat::Json;
@@ -90,6 +90,6 @@ impl Run {
             })?;
         }
         tessel_node::run(config, Hooks::default())?;
-        Ok(Report::new("Stopped.", json!({ "event": "stopped" })))
+        Ok(Printout::new("Stopped.", json!({ "event": "stopped" })))
     }
 }

@@ -7,8 +7,8 @@ use serde_json::json;
 use tessel_client::{NodeStatus, Outcome};
 use tessel_protocol::TransferId;
 
+use crate::printout::{Printout, save};
 use crate::remote::Remote;
-use crate::report::{Report, save};
 use crate::{explain, wallet};
 
 /// Show a wallet's final balance, with its proof checked.
@@ -24,7 +24,7 @@ pub struct Balance {
 }
 
 impl Balance {
-    pub async fn run(self) -> Result<Report> {
+    pub async fn run(self) -> Result<Printout> {
         let address = wallet::address(&self.wallet)?;
         let client = self.remote.connect().await?;
         let Some(proof) = client.account_proof(address).await? else {
@@ -33,7 +33,7 @@ impl Balance {
                 "the node says that {address} was never paid, and that has no proof"
             );
             let text = format!("{address} holds 0 units: the node says that it was never paid.");
-            return Ok(Report::new(
+            return Ok(Printout::new(
                 text,
                 json!({ "address": address, "balance": "0", "nonce": "0", "proved": false }),
             ));
@@ -42,7 +42,7 @@ impl Balance {
         let mut json = json!(proof.account);
         json["proved"] = true.into();
         json["slot"] = json!(proof.finality.header.slot);
-        Ok(Report::new(explain::account(&proof, client.chain()), json))
+        Ok(Printout::new(explain::account(&proof, client.chain()), json))
     }
 }
 
@@ -59,7 +59,7 @@ pub struct Receipt {
 }
 
 impl Receipt {
-    pub async fn run(self) -> Result<Report> {
+    pub async fn run(self) -> Result<Printout> {
         let client = self.remote.connect().await?;
         let outcome = client.transfer(self.id, Duration::ZERO).await?;
         let outcome = outcome
@@ -85,7 +85,7 @@ pub struct Status {
 }
 
 impl Status {
-    pub async fn run(self) -> Result<Report> {
+    pub async fn run(self) -> Result<Printout> {
         let client = self.remote.connect().await?;
         let status = client.endpoint().status().await?;
         ensure!(status.chain == client.chain().id(), "the node is on another chain, {}", status.chain);
@@ -102,7 +102,7 @@ impl Status {
             format!("pending    {} transfers", status.pending),
             format!("culprits   {}", status.culprits),
         ];
-        Ok(Report::new(lines.join("\n"), json!(status)))
+        Ok(Printout::new(lines.join("\n"), json!(status)))
     }
 }
 
@@ -117,16 +117,16 @@ pub struct Evidence {
 }
 
 impl Evidence {
-    pub async fn run(self) -> Result<Report> {
+    pub async fn run(self) -> Result<Printout> {
         let client = self.remote.connect().await?;
         let Some(evidence) = client.evidence().await? else {
-            return Ok(Report::new("The node holds no evidence against anyone.", json!(null)));
+            return Ok(Printout::new("The node holds no evidence against anyone.", json!(null)));
         };
         if let Some(path) = &self.out {
             // Without indentation, which would more than double the size of a long list of culprits.
             let json = serde_json::to_vec(&evidence)?;
             std::fs::write(path, json).with_context(|| format!("cannot write {}", path.display()))?;
         }
-        Ok(Report::new(explain::evidence(&evidence, client.chain()), json!(evidence)))
+        Ok(Printout::new(explain::evidence(&evidence, client.chain()), json!(evidence)))
     }
 }

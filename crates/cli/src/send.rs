@@ -9,9 +9,9 @@ use tessel_client::{Client, Error, Outcome};
 use tessel_node::now;
 use tessel_protocol::{Address, FailureProof, SignedTransfer, Transfer};
 
+use crate::printout::{Format, Printout, save};
 use crate::remote::Remote;
-use crate::report::{Format, Report, save};
-use crate::turn::Turn;
+use crate::wallet_lock::WalletLock;
 use crate::{explain, wallet};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
@@ -62,7 +62,7 @@ pub struct Arguments {
 }
 
 impl Arguments {
-    pub async fn run(self, format: Format) -> Result<Report> {
+    pub async fn run(self, format: Format) -> Result<Printout> {
         let (payer, to) =
             (wallet::open(&self.from).context("--from")?, wallet::address(&self.to).context("--to")?);
         ensure!(
@@ -78,9 +78,9 @@ impl Arguments {
         }
         let client = self.remote.connect().await?;
         let deadline = Instant::now() + Duration::from_secs(self.timeout.into());
-        let turn = match self.nonce {
+        let lock = match self.nonce {
             Some(_) => None,
-            None => Some(Turn::take(&self.from, client.chain(), deadline).await?),
+            None => Some(WalletLock::take(&self.from, client.chain(), deadline).await?),
         };
         let transfer = self.transfer(&client, payer.address(), to, deadline).await?;
         let id = transfer.id();
@@ -92,8 +92,8 @@ impl Arguments {
         let outcome = deliver(&client, &payer.sign(transfer), deadline).await;
         let waited = sent.elapsed();
         let mut json = json!({ "id": id, "transfer": transfer, "wait_ms": waited.as_millis() as u64 });
-        if let Some(turn) = turn {
-            turn.end(client.chain(), transfer.last_valid_slot - self.valid_for).await;
+        if let Some(lock) = lock {
+            lock.end(client.chain(), transfer.last_valid_slot - self.valid_for).await;
         }
         let outcome = outcome.with_context(|| explain::undecided(&transfer))?;
         if let Some(proof) = failure(&client, transfer, &outcome).await {

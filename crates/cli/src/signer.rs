@@ -10,7 +10,7 @@ use tessel_node::{Config, founding::read_chain};
 use tessel_protocol::{Marks, Slot};
 use tessel_signer::{Interchange, Signer};
 
-use crate::report::{Report, read, save};
+use crate::printout::{Printout, read, save};
 
 /// Inspect, move or create a validator's signing record. Stop the node first.
 #[derive(Subcommand)]
@@ -51,7 +51,7 @@ pub struct Home {
 }
 
 impl Command {
-    pub fn run(self) -> Result<Report> {
+    pub fn run(self) -> Result<Printout> {
         let (Self::Show(home)
         | Self::Export { home, .. }
         | Self::Import { home, .. }
@@ -80,7 +80,7 @@ impl Command {
             }
             None => format!("Validator {} has no signing record.", signer.id()),
         };
-        Ok(Report::new(text, json!({ "validator": signer.id(), "marks": signer.marks() })))
+        Ok(Printout::new(text, json!({ "validator": signer.id(), "marks": signer.marks() })))
     }
 }
 

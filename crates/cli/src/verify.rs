@@ -10,7 +10,7 @@ use tessel_protocol::{
 };
 
 use crate::explain;
-use crate::report::{Report, read};
+use crate::printout::{Printout, read};
 
 /// Check a receipt, evidence, a balance proof, a failure proof or feed blocks, with no network.
 ///
@@ -44,12 +44,12 @@ struct Page {
 }
 
 impl Arguments {
-    pub fn run(self) -> Report {
-        self.judge().unwrap_or_else(|error| Report::error(&error).exit_with(2))
+    pub fn run(self) -> Printout {
+        self.judge().unwrap_or_else(|error| Printout::error(&error).exit_with(2))
     }
 
     /// An error means that there was nothing to judge.
-    fn judge(&self) -> Result<Report> {
+    fn judge(&self) -> Result<Printout> {
         let (file, name) = (read(&self.file)?, self.file.display());
         let fields: Value = serde_json::from_slice(&file).with_context(|| format!("{name} is not JSON"))?;
         let Some(&(_, kind, check)) = KINDS.iter().find(|(field, ..)| fields.get(field).is_some()) else {
@@ -61,11 +61,11 @@ impl Arguments {
         Ok(match chain.and_then(|chain| check(&file, &chain)) {
             Ok((text, mut json)) => {
                 (json["valid"], json["kind"]) = (true.into(), kind.into());
-                Report::new(format!("Valid. {text}"), json)
+                Printout::new(format!("Valid. {text}"), json)
             }
             Err(error) => {
                 let json = json!({ "valid": false, "kind": kind, "reason": format!("{error:#}") });
-                Report::new(format!("NOT valid: {error:#}."), json).exit_with(1)
+                Printout::new(format!("NOT valid: {error:#}."), json).exit_with(1)
             }
         })
     }

@@ -8,7 +8,7 @@ use serde_json::json;
 use tessel_node::seed;
 use tessel_protocol::{Address, Wallet};
 
-use crate::report::Report;
+use crate::printout::Printout;
 
 /// Make a wallet, or show its address.
 #[derive(Subcommand)]
@@ -20,7 +20,7 @@ pub enum Command {
 }
 
 impl Command {
-    pub fn run(self) -> Result<Report> {
+    pub fn run(self) -> Result<Printout> {
         let address = match self {
             Self::New { file } => {
                 let secret = rand::random();
@@ -29,7 +29,7 @@ impl Command {
             }
             Self::Address { wallet } => address(&wallet)?,
         };
-        Ok(Report::new(address.to_string(), json!({ "address": address })))
+        Ok(Printout::new(address.to_string(), json!({ "address": address })))
     }
 }
 

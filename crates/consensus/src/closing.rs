@@ -3,14 +3,14 @@
 //! A vote binds its signer to a source, and S5 then forbids it to vote for a block that skips that
 //! source. An adversary who completes a certificate in secret can show it to a few validators just
 //! after the next block was cut, and so take their votes away, slot after slot. Closing ends that:
-//! after its report a validator binds itself to nothing that the next proposer has not heard of.
+//! after its timeout a validator binds itself to nothing that the next proposer has not heard of.
 
 use tessel_protocol::{Share, Slot, Time, ValidatorId, Vote};
 
 use crate::rules::Refrain;
-use crate::tally::Reports;
+use crate::tally::Timeouts;
 use crate::timetable::{self, is_strong, pair};
-use crate::{Action, Consensus, STEWARDS, Signal, View};
+use crate::{Action, Consensus, NodeState, STEWARDS, Signal};
 
 impl Consensus {
     /// L6: each witness of a strong slot that is not final shows its certificate, or says that it has none.
@@ -38,42 +38,42 @@ impl Consensus {
     }
 
     /// L7: a pair closes when the next begins, and its strong slot as soon as it has been missed.
-    pub(crate) fn close(&mut self, now: Time, view: &impl View, out: &mut Vec<Action>) {
+    pub(crate) fn close(&mut self, now: Time, node: &impl NodeState, out: &mut Vec<Action>) {
         let strong = pair(self.chain.slot_at(now - self.chain.scaled(timetable::CLOSE.unsigned_abs())));
         let slot = if self.is_missed(strong) { strong } else { strong - 1 };
         if slot <= self.closed {
             return;
         }
-        let head = view.head();
-        (self.closed, self.reported, self.bound) = (slot, head, head.slot);
+        let head = node.head();
+        (self.closed, self.closing_head, self.bound) = (slot, head, head.slot);
         out.push(Action::Closed { slot, head });
-        self.reporting = Some(Refrain { what: slot, next: now });
+        self.timing_out = Some(Refrain { what: slot, next: now });
         if is_strong(slot + 1) {
-            self.call_again(now, slot + 1, view);
+            self.call_again(now, slot + 1, node);
         }
     }
 
-    /// L7, L8: report to the next slot's stewards until they are due to propose. There is no need if
+    /// L7, L8: send a timeout to the next slot's stewards until they are due to propose. There is no need if
     /// the closed slot is final, or this validator has already voted in the next.
-    pub(crate) fn report(&mut self, now: Time, out: &mut Vec<Action>) {
+    pub(crate) fn send_timeout(&mut self, now: Time, out: &mut Vec<Action>) {
         if let Some(Refrain { what: slot, .. }) =
-            self.reporting.take_if(|refrain| refrain.is_due(&self.chain, now))
+            self.timing_out.take_if(|refrain| refrain.is_due(&self.chain, now))
             && self.finalized < slot
             && self.justified <= slot
             && self.justifying.is_none_or(|cast| cast.what.vote.target().slot <= slot)
             && !self.is_late(now, slot + 1)
         {
-            self.reporting = self.said(now, slot);
-            out.push(Action::Report {
+            self.timing_out = self.said(now, slot);
+            out.push(Action::Timeout {
                 slot,
-                head: self.reported,
+                head: self.closing_head,
                 to: self.roster.stewards(slot + 1).to_vec(),
             });
         }
     }
 
-    /// L7: counts a report. Says whether it completes the quorum.
-    pub(crate) fn count_report(
+    /// L7: counts a timeout. Says whether it completes the quorum.
+    pub(crate) fn count_timeout(
         &mut self,
         now: Time,
         from: ValidatorId,
@@ -84,14 +84,14 @@ impl Consensus {
         if self.steward_of(now, slot + 1, self.me).is_none() {
             return false;
         }
-        let reports = self
+        let timeouts = self
             .rolls
             .entry(slot + 1)
             .or_default()
-            .reports
-            .get_or_insert_with(|| Reports::new(&self.chain, slot));
+            .timeouts
+            .get_or_insert_with(|| Timeouts::new(&self.chain, slot));
         let mut liars = Vec::new();
-        let reached = reports.add(&self.chain, now, from, share, &mut liars);
+        let reached = timeouts.add(&self.chain, now, from, share, &mut liars);
         let completes = reached.is_some();
         out.extend(liars.into_iter().map(Action::Distrust).chain(reached.map(Action::Reached)));
         completes

@@ -3,7 +3,7 @@
 use tessel_protocol::{Share, Slot, Time, ValidatorId, Vote};
 
 use crate::rules::MEMORY;
-use crate::tally::{Kind, Round};
+use crate::tally::{Kind, Tally};
 use crate::timetable::{CURRENT_SLOTS, is_strong};
 use crate::{Action, Consensus, Signal};
 
@@ -24,7 +24,7 @@ impl Consensus {
             Kind::Finalize => self.finalized = slot,
         }
         // A steward passes on what it learns from others too: they may have told nobody else.
-        let counted = self.rounds.remove(&(slot, kind)).is_some();
+        let counted = self.tallies.remove(&(slot, kind)).is_some();
         if counted || (self.is_recent(now, slot) && self.serves(slot + 1)) {
             out.push(Action::Announce(Signal::Certified));
         }
@@ -49,17 +49,17 @@ impl Consensus {
             return false;
         }
         let (chain, mut liars) = (&*self.chain, Vec::new());
-        let round = self.rounds.entry((slot, kind)).or_insert_with(|| Round::new(chain));
-        let before = round.count(&vote);
-        let certificate = round.add(chain, from, vote, share, &mut liars);
+        let tally = self.tallies.entry((slot, kind)).or_insert_with(|| Tally::new(chain));
+        let before = tally.count(&vote);
+        let certificate = tally.add(chain, from, vote, share, &mut liars);
         out.extend(liars.into_iter().map(Action::Distrust).chain(certificate.map(Action::Certify)));
         before <= chain.size() - chain.quorum() && self.is_unrivalled(&vote)
     }
 
     /// L3: those who have not cast this justify vote are too few to make a quorum for another block.
     pub(crate) fn is_unrivalled(&self, vote: &Vote) -> bool {
-        let round = self.rounds.get(&(vote.target().slot, Kind::Justify));
-        round.is_some_and(|round| round.count(vote) > self.chain.size() - self.chain.quorum())
+        let tally = self.tallies.get(&(vote.target().slot, Kind::Justify));
+        tally.is_some_and(|tally| tally.count(vote) > self.chain.size() - self.chain.quorum())
     }
 
     /// Whether an honest voter could have sent this validator such a vote (see `collectors`). Whoever

@@ -15,7 +15,7 @@ pub enum Signal {
     /// L6: the sender is a witness of this strong slot, and has not seen it justified.
     Miss(Slot),
     /// L7: the sender has closed this slot. Its head comes along, and its share of a [`Reached`].
-    Report { slot: Slot, share: Share },
+    Timeout { slot: Slot, share: Share },
 }
 
 /// L1: the roll is called before every slot, and again in a strong slot that is not under way.
@@ -50,7 +50,7 @@ impl Candidate {
 }
 
 /// What the rules need to know of the node around them.
-pub trait View {
+pub trait NodeState {
     /// The signer's marks, or `None` while this node must not sign.
     fn marks(&self) -> Option<Marks>;
     /// The slots of the last final header's parent, and of that header.
@@ -79,15 +79,15 @@ pub enum Action {
     Closed { slot: Slot, head: Checkpoint },
     /// L7: the next proposer has shown a head in this slot, which is higher.
     Released { bound: Slot },
-    /// L7: send a [`Signal::Report`] to these stewards, with what they need to build on `head`.
-    Report { slot: Slot, head: Checkpoint, to: Vec<ValidatorId> },
+    /// L7: send a [`Signal::Timeout`] to these stewards, with what they need to build on `head`.
+    Timeout { slot: Slot, head: Checkpoint, to: Vec<ValidatorId> },
     /// Send a signal to everyone, with this node's best certificates.
     Announce(Signal),
     /// L8: send this node's best certificates to one validator.
     Answer(ValidatorId),
     /// L4: a quorum has voted. Take the certificate in like any other.
     Certify(Verified<Certificate>),
-    /// S8: a quorum has reported. With that the next slot's block can be signed, and it goes out with the block.
+    /// S8: a quorum has timed out. With that the next slot's block can be signed, and it goes out with the block.
     Reached(Verified<Reached>),
     /// This validator sent a signature that no honest one would.
     Distrust(ValidatorId),

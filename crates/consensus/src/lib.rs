@@ -8,7 +8,7 @@
 //! and a pair lasts four hops of the slowest network that is promised for:
 //!
 //! ```text
-//! T + 0.25 s  everyone closes the last pair, reports its head, and promises to bind itself no higher
+//! T + 0.25 s  everyone closes the last pair, sends a timeout with its head, and promises to bind itself no higher
 //! T + 2.25 s  the strong slot's proposer has heard them all, and proposes a block that takes one hop
 //! T + 4.25 s  everyone has voted to justify it
 //! T + 6.25 s  the witnesses have the certificate; at T + 6.4 s those that have none say so
@@ -21,9 +21,9 @@
 //! The rules are in `proposing` (L1, L2, L9), `voting` (L3, L5, L8), `counting` (L4) and `closing`
 //! (L6, L7). Safety does not rest on them: the signer enforces S5 whatever it is asked to sign.
 //!
-//! There is no IO, clock or randomness here. The caller reports what it has verified
+//! There is no IO, clock or randomness here. The caller passes in what it has verified
 //! ([`Consensus::certified`], [`Consensus::proposed`], [`Consensus::receive`]), then calls
-//! [`Consensus::poll`] with the time and a [`View`] of its blocks, and carries out the [`Action`]s in order.
+//! [`Consensus::poll`] with the time and a [`NodeState`] of its blocks, and carries out the [`Action`]s in order.
 
 mod closing;
 mod counting;
@@ -36,6 +36,6 @@ mod tally;
 pub mod timetable;
 mod voting;
 
-pub use interface::{Action, Call, Candidate, Signal, Size, View};
+pub use interface::{Action, Call, Candidate, NodeState, Signal, Size};
 pub use roster::{Roster, STEWARDS};
 pub use rules::Consensus;

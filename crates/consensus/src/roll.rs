@@ -2,7 +2,7 @@
 
 use tessel_protocol::{Slot, Time};
 
-use crate::tally::Reports;
+use crate::tally::Timeouts;
 use crate::{Call, STEWARDS};
 
 #[derive(Default)]
@@ -17,8 +17,8 @@ pub struct Roll {
     pub shown: [Slot; STEWARDS],
     /// L6: the witness seats that have not seen the slot justified, a bit each.
     pub misses: u32,
-    /// L7: the reports of the slot before, if this validator is a steward.
-    pub reports: Option<Reports>,
+    /// L7: the timeouts of the slot before, if this validator is a steward.
+    pub timeouts: Option<Timeouts>,
 }
 
 impl Roll {
@@ -68,8 +68,8 @@ impl Roll {
         self.shown[rank] = self.shown[rank].max(parent);
     }
 
-    /// When most of the reports were in, once a quorum is.
-    pub fn reported_at(&self) -> Option<Time> {
-        self.reports.as_ref()?.complete_at()
+    /// When most of the timeouts were in, once a quorum is.
+    pub fn timed_out_at(&self) -> Option<Time> {
+        self.timeouts.as_ref()?.complete_at()
     }
 }

@@ -44,8 +44,8 @@ impl Roster {
     fn draw(&self, slot: Slot) -> Vec<ValidatorId> {
         let wanted = STEWARDS.min(self.validators);
         let mut stewards = Vec::with_capacity(wanted);
-        for round in 0u32.. {
-            for word in Hash::of("tessel/stewards", &(self.chain, slot, round)).0.as_chunks::<4>().0 {
+        for draw in 0u32.. {
+            for word in Hash::of("tessel/stewards", &(self.chain, slot, draw)).0.as_chunks::<4>().0 {
                 let drawn = ValidatorId((u32::from_le_bytes(*word) as usize % self.validators) as u16);
                 if stewards.len() < wanted && !stewards.contains(&drawn) {
                     stewards.push(drawn);

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use tessel_protocol::{Chain, Checkpoint, Slot, Time, ValidatorId};
 
 use crate::roll::Roll;
-use crate::tally::Rounds;
+use crate::tally::Tallies;
 use crate::timetable::{self, CURRENT_SLOTS, at, is_strong};
 use crate::voting::Cast;
-use crate::{Action, Call, Roster, Signal, View};
+use crate::{Action, Call, NodeState, Roster, Signal};
 
 /// Signals about slots further back than this are of no use.
 pub(crate) const MEMORY: u32 = timetable::LONGEST_STRIDE;
@@ -42,7 +42,7 @@ pub struct Consensus {
     pub(crate) me: ValidatorId,
     pub(crate) roster: Roster,
     pub(crate) rolls: BTreeMap<Slot, Roll>,
-    pub(crate) rounds: Rounds,
+    pub(crate) tallies: Tallies,
 
     /// The highest slots with a justify and with a finalize certificate, and when the former came.
     pub(crate) justified: Slot,
@@ -56,19 +56,19 @@ pub struct Consensus {
 
     /// L1: the last slot for which this node decided whether to stand, and the last time that it did stand.
     pub(crate) considered: Slot,
-    pub(crate) standing: Candidacy,
+    pub(crate) candidacy: Candidacy,
     /// L2, L6: the last slots that it proposed in, and gave its verdict on.
     pub(crate) proposed: Slot,
     pub(crate) judged: Slot,
     /// L7: the last closed slot, and this node's head when it closed.
     pub(crate) closed: Slot,
-    pub(crate) reported: Checkpoint,
+    pub(crate) closing_head: Checkpoint,
     /// L7: how high a vote in a closed slot may bind it.
     pub(crate) bound: Slot,
 
     pub(crate) calling: Option<Refrain<(Slot, Call)>>,
     pub(crate) reminding: Option<Refrain<Slot>>,
-    pub(crate) reporting: Option<Refrain<Slot>>,
+    pub(crate) timing_out: Option<Refrain<Slot>>,
     pub(crate) justifying: Option<Refrain<Cast>>,
     pub(crate) finalizing: Option<Refrain<Cast>>,
 }
@@ -79,7 +79,7 @@ impl Consensus {
             me,
             roster: Roster::new(&chain),
             rolls: BTreeMap::new(),
-            rounds: Rounds::new(),
+            tallies: Tallies::new(),
             justified: Slot(0),
             finalized: Slot(0),
             justified_at: Time(0),
@@ -87,15 +87,15 @@ impl Consensus {
             floor: Slot(0),
             stalls_after: Slot(0),
             considered: Slot(0),
-            standing: Candidacy::default(),
+            candidacy: Candidacy::default(),
             proposed: Slot(0),
             judged: Slot(0),
             closed: Slot(0),
-            reported: chain.origin(),
+            closing_head: chain.origin(),
             bound: Slot(0),
             calling: None,
             reminding: None,
-            reporting: None,
+            timing_out: None,
             justifying: None,
             finalizing: None,
             chain,
@@ -150,34 +150,34 @@ impl Consensus {
             Signal::Vote { vote, share, again } => self.count_vote(now, from, (vote, share), again, out),
             Signal::Certified => false,
             Signal::Miss(slot) => self.count_miss(now, from, slot),
-            Signal::Report { slot, share } => self.count_report(now, from, slot, share, out),
+            Signal::Timeout { slot, share } => self.count_timeout(now, from, slot, share, out),
         }
     }
 
     /// Applies every rule whose time has come.
-    pub fn poll(&mut self, now: Time, view: &impl View, out: &mut Vec<Action>) {
+    pub fn poll(&mut self, now: Time, node: &impl NodeState, out: &mut Vec<Action>) {
         self.forget(now);
-        let (parent, last_final) = view.last_final_link();
+        let (parent, last_final) = node.last_final_link();
         (self.floor, self.stalls_after) =
             (self.floor.max(parent), timetable::stalls_after(parent, last_final));
         // A node that must not sign may have a wrong clock, and closing a slot cannot be undone.
-        if let Some(marks) = view.marks() {
+        if let Some(marks) = node.marks() {
             self.give_verdict(now, out);
-            self.close(now, view, out);
+            self.close(now, node, out);
             self.release(now, out);
-            self.stand(now, view);
-            self.propose(now, marks, view, out);
-            self.vote(now, marks, view, out);
+            self.stand(now, node);
+            self.propose(now, marks, node, out);
+            self.vote(now, marks, node, out);
         }
-        self.call(now, view, out);
-        self.report(now, out);
+        self.call(now, node, out);
+        self.send_timeout(now, out);
         self.remind(now, out);
         self.repeat_votes(now, out);
     }
 
     /// When to poll next, if nothing arrives before.
     pub fn deadline(&self, now: Time) -> Time {
-        let slots = [self.reminding, self.reporting].into_iter().flatten().map(|refrain| refrain.next);
+        let slots = [self.reminding, self.timing_out].into_iter().flatten().map(|refrain| refrain.next);
         let votes = [self.justifying, self.finalizing].into_iter().flatten().map(|refrain| refrain.next);
         let refrains = slots.chain(votes).chain(self.calling.map(|refrain| refrain.next));
         let fetched =
@@ -200,7 +200,7 @@ impl Consensus {
     }
 
     /// L1: whether a strong slot's leader should have proposed by now, and has not. It may be heard by
-    /// few and have no quorum of reports, while the rest follow another. So until the verdict, the best
+    /// few and have no quorum of timeouts, while the rest follow another. So until the verdict, the best
     /// steward whose block skips nothing takes its place. A distant leader is waited for: on links at
     /// the limit several stewards may propose, and whose block comes first is chance.
     fn is_overdue(&self, now: Time, slot: Slot) -> bool {
@@ -245,7 +245,7 @@ impl Consensus {
     fn forget(&mut self, now: Time) {
         let (oldest, justified) = (self.chain.slot_at(now) - MEMORY, self.justified);
         self.rolls.retain(|slot, _| (oldest..=oldest + MEMORY + 1).contains(slot));
-        self.rounds
+        self.tallies
             .retain(|&(slot, _), _| slot >= oldest || (justified - MEMORY..=justified).contains(&slot));
     }
 }

@@ -19,13 +19,13 @@ impl Kind {
 }
 
 /// The signatures of one kind for one slot. Each sender counts once, which bounds the whole.
-pub struct Round {
+pub struct Tally {
     heard: Signers,
     piles: BTreeMap<Vote, Pile>,
     done: bool,
 }
 
-pub type Rounds = BTreeMap<(Slot, Kind), Round>;
+pub type Tallies = BTreeMap<(Slot, Kind), Tally>;
 
 #[derive(Default)]
 struct Pile {
@@ -34,7 +34,7 @@ struct Pile {
     checked: usize,
 }
 
-impl Round {
+impl Tally {
     pub fn new(chain: &Chain) -> Self {
         Self { heard: Signers::none(chain.size()), piles: BTreeMap::new(), done: false }
     }
@@ -66,8 +66,8 @@ impl Round {
     }
 }
 
-/// L7: the reports that one slot is closed.
-pub struct Reports {
+/// L7: the timeouts that one slot is closed.
+pub struct Timeouts {
     slot: Slot,
     heard: Signers,
     pile: Pile,
@@ -76,13 +76,13 @@ pub struct Reports {
     mostly_in_at: Time,
 }
 
-impl Reports {
+impl Timeouts {
     pub fn new(chain: &Chain, slot: Slot) -> Self {
         let heard = Signers::none(chain.size());
         Self { slot, heard, pile: Pile::default(), done: false, mostly_in_at: Time(0) }
     }
 
-    /// Counts a report, as [`Round::add`] does a vote.
+    /// Counts a timeout, as [`Tally::add`] does a vote.
     pub fn add(
         &mut self,
         chain: &Chain,
@@ -105,7 +105,7 @@ impl Reports {
         reached
     }
 
-    /// When most of the reports were in, once a quorum is.
+    /// When most of the timeouts were in, once a quorum is.
     pub fn complete_at(&self) -> Option<Time> {
         self.done.then_some(self.mostly_in_at)
     }

@@ -13,9 +13,9 @@ pub const PRESENT: i64 = -HOP;
 pub const VOTE_FROM: i64 = -500;
 /// L7, in a strong slot: the last pair closes. The quarter second is for executing a full block.
 pub const CLOSE: i64 = 250;
-/// L1, L2, in a strong slot: on a fast network, the second calls and every honest report are in.
+/// L1, L2, in a strong slot: on a fast network, the second calls and every honest timeout are in.
 pub const STRONG_SOON: i64 = CLOSE + FAST_MS as i64;
-/// L2, in a strong slot: every honest report is in.
+/// L2, in a strong slot: every honest timeout is in.
 pub const STRONG_LATE: i64 = CLOSE + HOP;
 /// L1, in a strong slot: a sound leader's block has come.
 pub const OVERDUE: i64 = STRONG_LATE + HOP;
@@ -27,7 +27,7 @@ pub const WITNESSED: i64 = 2000;
 pub const VERDICT: i64 = STRONG_LATE + 2 * HOP + 150;
 /// L2, L3: on a fast network, a block has been cut and has arrived by now.
 pub const PROMPT: i64 = 1000;
-/// L2, in a quick slot: on a fast network, the misses and then the reports have arrived.
+/// L2, in a quick slot: on a fast network, the misses and then the timeouts have arrived.
 pub const QUICK_LATE: i64 = 3000;
 /// L2, in a quick slot: a block cut after this would not be justified before the pair closes.
 const QUICK_WAIT: i64 = 3500;
@@ -36,7 +36,7 @@ const QUICK_WAIT: i64 = 3500;
 pub const REPEAT_MS: u64 = 500;
 /// L2: a block that has not come so long after its certificate may be one that nobody has.
 pub const FETCH_MS: u64 = 2 * HOP as u64 + 250;
-/// L2: reports within so long show that a full block has time.
+/// L2: timeouts within so long show that a full block has time.
 pub const FAST_MS: u64 = 500;
 /// L2, L3: with nothing final for more slots than this, the chain is stalled.
 const STALL_SLOTS: u32 = 4;

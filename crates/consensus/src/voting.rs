@@ -3,7 +3,7 @@
 use tessel_protocol::{Marks, Slot, Time, ValidatorId, Vote};
 
 use crate::timetable::{self, CURRENT_SLOTS, is_strong};
-use crate::{Action, Candidate, Consensus, Size, View};
+use crate::{Action, Candidate, Consensus, NodeState, Size};
 
 /// L8: the first repeat goes to only so many stewards, since a busy round is likelier than a loss.
 const FIRST_REPEAT: usize = 4;
@@ -17,12 +17,12 @@ pub(crate) struct Cast {
 
 impl Consensus {
     /// Signs every vote that is due, lowest first, since under S5 a vote forfeits all that are lower.
-    pub(crate) fn vote(&mut self, now: Time, mut marks: Marks, view: &impl View, out: &mut Vec<Action>) {
+    pub(crate) fn vote(&mut self, now: Time, mut marks: Marks, node: &impl NodeState, out: &mut Vec<Action>) {
         // L5: finalize whatever is justified. Its justify vote is cast too, even now: the certificate
         // may be one that the stewards have not seen, and they need every honest vote for theirs.
-        let both = view.justified().flat_map(|link| [link, Vote::Finalize { target: link.target() }]);
+        let both = node.justified().flat_map(|link| [link, Vote::Finalize { target: link.target() }]);
         let mut due: Vec<_> = both.filter(|vote| self.keeps_promise(vote)).collect();
-        for candidate in view.candidates() {
+        for candidate in node.candidates() {
             let justify = candidate.link();
             if marks.permit(&justify) && self.supports(now, &candidate) && self.keeps_promise(&justify) {
                 // L5: this vote binds to the parent anyway, so finalizing the parent costs nothing.
@@ -34,13 +34,13 @@ impl Consensus {
             if vote.target().slot <= self.finalized || !marks.permit(&vote) {
                 continue;
             }
-            if !view.is_kept(vote.source()) {
+            if !node.is_kept(vote.source()) {
                 return; // S7. The disk is at work, and a later vote must not overtake this one.
             }
             marks = marks.after(&vote);
-            if vote.target().slot < self.standing.slot {
+            if vote.target().slot < self.candidacy.slot {
                 // L1: a steward that votes while it stands has not been left behind.
-                self.standing.head = self.standing.head.max(vote.source().slot);
+                self.candidacy.head = self.candidacy.head.max(vote.source().slot);
             }
             self.cast(now, Cast { vote, repeats: 0 }, out);
         }

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::{env, fs, path::Path};
 
-use tessel_consensus::{Action, Call, Candidate, Consensus, Roster, Signal, Size, View};
+use tessel_consensus::{Action, Call, Candidate, Consensus, NodeState, Roster, Signal, Size};
 use tessel_protocol::fixture::{checkpoint, credulous_chain, finalize, justify};
 use tessel_protocol::{Chain, Checkpoint, Marks, Share, Slot, Time, ValidatorId, Vote};
 
@@ -23,7 +23,7 @@ struct Node {
     unsynced: BTreeSet<Checkpoint>,
 }
 
-impl View for Node {
+impl NodeState for Node {
     fn marks(&self) -> Option<Marks> {
         Some(self.marks)
     }
@@ -130,9 +130,9 @@ impl Stage {
                     self.rules.receive(self.now, from, &Signal::Miss(slot), &mut out);
                 }
             }
-            [count, "report", "closing", slot] => self.hear(
+            [count, "time", "out", slot] => self.hear(
                 count,
-                Signal::Report { slot: Slot(number(slot)), share: Share([0; 192]) },
+                Signal::Timeout { slot: Slot(number(slot)), share: Share([0; 192]) },
                 &mut out,
             ),
             [count, how @ ("vote" | "repeat"), "justify", source, "->", target] => {
@@ -213,7 +213,7 @@ fn describe(action: &Action) -> String {
         Action::Vote { vote, to, again: true } => format!("repeat {}, to {}", name(vote), to.len()),
         Action::Closed { slot, head } => format!("close {slot} with head {}", head.slot),
         Action::Released { bound } => format!("released as far as {bound}"),
-        Action::Report { slot, head, .. } => format!("report closing {slot} with head {}", head.slot),
+        Action::Timeout { slot, head, .. } => format!("timeout {slot} with head {}", head.slot),
         Action::Announce(Signal::Present { slot, call, .. }) => format!("present for {slot}, {call:?} call"),
         Action::Announce(Signal::Miss(slot)) => format!("tell everyone: missed {slot}"),
         Action::Announce(_) => "tell everyone: certificates".into(),

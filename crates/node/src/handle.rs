@@ -70,7 +70,7 @@ impl Tip {
 }
 
 /// The core after one of its steps. Apart, a status could be older than a balance already given.
-struct View {
+struct Published {
     tip: Arc<Tip>,
     status: Arc<Status>,
 }
@@ -91,7 +91,7 @@ struct Shared {
     submit: Box<dyn Fn(Input) -> bool + Send + Sync>,
     clock: Box<dyn Fn() -> Time + Send + Sync>,
     counters: Box<dyn Fn() -> Vec<Counter> + Send + Sync>,
-    view: ArcSwap<View>,
+    published: ArcSwap<Published>,
     evidence: ArcSwapOption<Evidence>,
     halted: AtomicBool,
     notices: broadcast::Sender<Notice>,
@@ -108,7 +108,7 @@ pub fn connect(wiring: Wiring) -> (Publisher, Handle) {
         clock,
         counters,
         halted: AtomicBool::new(matches!(status.phase, Phase::Halted)),
-        view: ArcSwap::from_pointee(View { tip: tip.into(), status: status.into() }),
+        published: ArcSwap::from_pointee(Published { tip: tip.into(), status: status.into() }),
         evidence: ArcSwapOption::empty(),
         notices: broadcast::Sender::new(NOTICES),
         events: broadcast::Sender::new(EVENTS),
@@ -132,8 +132,8 @@ impl Publisher {
             self.halt();
         }
         let moved = outputs.iter().rev().find_map(Tip::after);
-        let tip = moved.map_or_else(|| Arc::clone(&self.0.view.load().tip), Arc::new);
-        self.0.view.store(Arc::new(View { tip, status: status.into() }));
+        let tip = moved.map_or_else(|| Arc::clone(&self.0.published.load().tip), Arc::new);
+        self.0.published.store(Arc::new(Published { tip, status: status.into() }));
         for output in outputs {
             match output {
                 Output::Admitted { ticket, results } => self.notify(Notice::Admitted { ticket, results }),
@@ -176,12 +176,12 @@ impl Handle {
     }
 
     pub fn status(&self) -> Arc<Status> {
-        Arc::clone(&self.0.view.load().status)
+        Arc::clone(&self.0.published.load().status)
     }
 
     /// Every block up to this tip is already in the store, unless it was pruned or skipped.
     pub fn tip(&self) -> Arc<Tip> {
-        Arc::clone(&self.0.view.load().tip)
+        Arc::clone(&self.0.published.load().tip)
     }
 
     pub fn evidence(&self) -> Option<Arc<Evidence>> {

@@ -26,7 +26,7 @@ pub enum Event {
     },
     /// The disk was wiped, or put back to an old copy. Only the lab can know, and write, this.
     DiskReplaced,
-    /// A quorum answered the roll call. Nothing new is signed up to the slot after `start_slot`.
+    /// A quorum answered the survey. Nothing new is signed up to the slot after `start_slot`.
     Surveyed {
         start_slot: Slot,
     },

@@ -21,7 +21,7 @@ pub struct Setup {
     pub store: Store,
     /// The state at the store's applied tip.
     pub state: State,
-    /// Fresh for each start, since the roll call's nonce comes from it.
+    /// Fresh for each start, since the survey's nonce comes from it.
     pub seed: u64,
     pub settings: Settings,
 }

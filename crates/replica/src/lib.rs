@@ -12,7 +12,7 @@
 //! then. The signer alone syncs in line, so that no signature can leave before its record.
 //!
 //! Inside, it is made of parts. Each has private state and an invariant, stated at its top. A part is handed
-//! a `context` and a read-only view of the `chain`, and leaves outputs and `notice`s behind. It never calls
+//! a `context` and the `chain` to read, and leaves outputs and `notice`s behind. It never calls
 //! another: `replica` routes. Imports run only upward in this list:
 //!
 //! | Module | Holds |
@@ -55,7 +55,7 @@ pub use event::{Durable, Event, TraceLine};
 pub use interface::{Fault, FinalBlock, Input, Machine, Output, Phase, Recipients, Role};
 pub use interface::{Settings, Setup, Status, Wait};
 pub use limits::Limits;
-pub use message::{Best, ChainRequest, Message, Request, Segment, Standing, size_of};
+pub use message::{Best, ChainRequest, Message, PeerStatus, Request, Segment, size_of};
 pub use proof::SharedProof;
 pub use replica::Replica;
 pub use work::{Done, Job, SharedJobs, serve};

@@ -40,7 +40,7 @@ pub enum Message {
         batch: u32,
     },
     Ask(Request),
-    Standing(Standing),
+    Status(PeerStatus),
     Segment(Segment),
     Chunk {
         height: Height,
@@ -64,8 +64,8 @@ pub struct Best {
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Request {
-    /// Answered by [`Message::Standing`].
-    Standing { nonce: u64, asked: Time },
+    /// Answered by [`Message::Status`].
+    Status { nonce: u64, asked: Time },
     /// Answered by [`Message::Segment`], if the peer has anything newer.
     Chain(ChainRequest),
     /// Answered by [`Message::Proposal`], with these parts of its body.
@@ -84,7 +84,7 @@ pub enum Request {
 
 /// How far a node is, and what it has found.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
-pub struct Standing {
+pub struct PeerStatus {
     /// Both as in the request.
     pub nonce: u64,
     pub asked: Time,
@@ -114,7 +114,7 @@ pub struct ChainRequest {
     pub toward: Option<Checkpoint>,
 }
 
-/// A stretch of the chain. The receiver trusts none of it.
+/// Consecutive blocks. The receiver trusts none of it.
 #[derive(Debug, Default, Clone, BorshSerialize, BorshDeserialize)]
 pub struct Segment {
     /// Oldest first. Each carries the certificate that justifies the one before.
@@ -133,7 +133,7 @@ impl Message {
     pub(crate) fn certificates(&self) -> impl Iterator<Item = &Certificate> {
         let (best, lone, listed, headers): (_, _, &[_], Vec<&Header>) = match self {
             Self::Signal { best, .. } => (best.as_deref(), [None; 2], &[], Vec::new()),
-            Self::Standing(it) => (Some(&*it.best), [it.askers_vote.as_deref(), None], &[], Vec::new()),
+            Self::Status(it) => (Some(&*it.best), [it.askers_vote.as_deref(), None], &[], Vec::new()),
             Self::Proposal { proposal, .. } => (None, [None; 2], &[], vec![&proposal.header]),
             Self::Passed { certificate, blocks } => {
                 (None, [Some(&**certificate), None], &[], blocks.iter().map(|(header, _)| header).collect())
@@ -158,7 +158,7 @@ impl Message {
                 Priority::Urgent
             }
             Self::Shard(_) | Self::Transfers { .. } => Priority::Block,
-            Self::Standing(_) | Self::Offence(_) | Self::Preview { .. } => Priority::Block,
+            Self::Status(_) | Self::Offence(_) | Self::Preview { .. } => Priority::Block,
             Self::Proposal { .. } | Self::Segment(_) | Self::Chunk { .. } => Priority::Bulk,
         }
     }
@@ -168,10 +168,10 @@ impl Message {
         matches!(
             self,
             Self::Signal { .. }
-                | Self::Standing(_)
+                | Self::Status(_)
                 | Self::Offence(_)
                 | Self::Ask(
-                    Request::Standing { .. } | Request::Chain(_) | Request::Offence { .. } | Request::Fork
+                    Request::Status { .. } | Request::Chain(_) | Request::Offence { .. } | Request::Fork
                 )
         )
     }

@@ -8,7 +8,7 @@ use tessel_network::shards::{Part, Shard};
 use tessel_protocol::{Certificate, Checkpoint, Evidence, Header, Offence, Proposal, Slot};
 use tessel_protocol::{ValidatorId, Verified};
 
-use crate::work::{Stretch, Valid};
+use crate::work::{FetchedBlocks, Valid};
 
 pub enum Notice {
     /// Something else has happened that [calls for a review](Self::calls_for_review).
@@ -43,7 +43,7 @@ pub enum Notice {
     /// A peer has shown that it holds a justified block which this node lacks.
     Holder { peer: ValidatorId, is_news: bool },
     /// A peer's answer has been checked, and its certificates have been announced.
-    Fetched { from: ValidatorId, stretch: Stretch },
+    Fetched { from: ValidatorId, fetched: FetchedBlocks },
     /// It held a header or a body that was missing.
     Gained,
     /// A final block's state has been put together from a snapshot.

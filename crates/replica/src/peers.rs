@@ -13,7 +13,7 @@ const DISTRUST_SLOTS: u32 = 256;
 /// What a peer can have this node send from memory. A request is a few bytes, and its answer up to 5 kB.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Answer {
-    Standing,
+    Status,
     /// The highest certificates, for a vote that is repeated.
     Certificates,
     /// A signed header with its small parts.
@@ -24,7 +24,7 @@ impl Answer {
     /// What an honest peer could need. One that is refused asks again, and asks others as well.
     fn most_per_slot(self) -> u8 {
         match self {
-            Self::Standing | Self::Proposal => 8,
+            Self::Status | Self::Proposal => 8,
             Self::Certificates => 16,
         }
     }

@@ -40,7 +40,7 @@ impl Message {
     /// disk, so one that is not answered from memory is dropped unless the outbox `may_answer` its sender.
     pub fn is_heeded(&self, may_answer: impl FnOnce() -> bool) -> bool {
         match self {
-            Self::Ask(Request::Standing { .. } | Request::Proposal { .. } | Request::Shards { .. }) => true,
+            Self::Ask(Request::Status { .. } | Request::Proposal { .. } | Request::Shards { .. }) => true,
             Self::Ask(_) => may_answer(),
             _ => true,
         }

@@ -16,7 +16,7 @@ use crate::evidence::Accuser;
 use crate::execution::Executor;
 use crate::interface::{Fault, Input, Machine, Output, Phase, Role, Setup, Status, Step};
 use crate::mempool::Mempool;
-use crate::message::{Message, Request, Standing};
+use crate::message::{Message, PeerStatus, Request};
 use crate::notice::Notice;
 use crate::peers::{Answer, Peers};
 use crate::sync::{CatchUp, Freshness, Holdings, Policy, Serving};
@@ -33,7 +33,7 @@ pub struct Replica {
     freshness: Freshness,
     serving: Serving,
     /// A follower has none.
-    seat: Option<Seat>,
+    validating: Option<Validating>,
 
     /// Effects that wait for those before them, the next one last, and outputs that wait for the host.
     pending: Vec<Effect>,
@@ -46,7 +46,7 @@ pub struct Replica {
 }
 
 /// The parts that only a validator has.
-struct Seat {
+struct Validating {
     validator: Validator,
     dissemination: Dissemination,
 }
@@ -81,7 +81,7 @@ impl Replica {
         blocks.resume(&mut cx)?;
         let validator = signer.map(|signer| Validator::start(&mut cx, &blocks, signer)).transpose()?;
         Ok(Self {
-            seat: validator.map(|validator| Seat {
+            validating: validator.map(|validator| Validating {
                 dissemination: Dissemination::new(&chain, validator.id()),
                 validator,
             }),
@@ -169,12 +169,12 @@ impl Replica {
                 self.blocks.on_passed(&mut self.cx, from, certificate, blocks)?
             }
             Message::Transfers { batch, transfers } => {
-                let view = (&self.blocks, self.phase());
-                self.mempool.on_transfers(&mut self.cx, view, from, *batch, transfers);
+                let state = (&self.blocks, self.phase());
+                self.mempool.on_transfers(&mut self.cx, state, from, *batch, transfers);
             }
             Message::Received { batch } => self.mempool.acknowledged(from, *batch),
             Message::Ask(request) => self.on_request(from, request),
-            Message::Standing(standing) => self.on_standing(from, standing)?,
+            Message::Status(status) => self.on_status(from, status)?,
             Message::Segment(segment) => {
                 self.catch_up.on_segment(&mut self.cx, &self.blocks, from, segment)?
             }
@@ -186,10 +186,10 @@ impl Replica {
 
     fn on_request(&mut self, from: ValidatorId, request: &Request) {
         match *request {
-            Request::Standing { nonce, asked } if self.cx.peers.may_answer(from, Answer::Standing) => {
-                self.accuser.tell_standing(&mut self.cx, &self.blocks, from, nonce, asked);
+            Request::Status { nonce, asked } if self.cx.peers.may_answer(from, Answer::Status) => {
+                self.accuser.tell_status(&mut self.cx, &self.blocks, from, nonce, asked);
             }
-            Request::Standing { .. } => {}
+            Request::Status { .. } => {}
             Request::Proposal { slot, ref parts } => {
                 self.disseminate(|it, cx, outlook| it.tell_proposal(cx, outlook, from, slot, parts));
             }
@@ -200,17 +200,17 @@ impl Replica {
         }
     }
 
-    fn on_standing(&mut self, from: ValidatorId, standing: &Standing) -> Step {
+    fn on_status(&mut self, from: ValidatorId, status: &PeerStatus) -> Step {
         let finalized = self.blocks.certificates().finalized_slot();
-        self.blocks.check_best(&mut self.cx, from, &standing.best)?;
+        self.blocks.check_best(&mut self.cx, from, &status.best)?;
         self.route()?;
         if self.blocks.certificates().finalized_slot() > finalized {
             // It is up and ahead. After a fork, it may be the only holder of its branch within reach.
             self.catch_up.on_holder(from, false);
         }
-        self.accuser.on_standing(&mut self.cx, from, standing);
-        match &mut self.seat {
-            Some(seat) => seat.validator.on_standing(&mut self.cx, from, standing),
+        self.accuser.on_status(&mut self.cx, from, status);
+        match &mut self.validating {
+            Some(it) => it.validator.on_status(&mut self.cx, from, status),
             // An upstream answers only while it is current itself, so one answer is enough.
             None => [Notice::Oriented, Notice::Changed].into_iter().for_each(|notice| self.cx.notify(notice)),
         }
@@ -297,13 +297,13 @@ impl Replica {
             Notice::Final { slot, executed } => self.mempool.settle(cx, slot, &executed),
             Notice::Skipped { slot, state } => self.mempool.skip_to(cx, slot, state),
             Notice::Holder { peer, is_news } => self.catch_up.on_holder(peer, is_news),
-            Notice::Fetched { from, stretch } => self.blocks.add_fetched(cx, from, stretch),
+            Notice::Fetched { from, fetched } => self.blocks.add_fetched(cx, from, fetched),
             Notice::Gained => self.catch_up.on_gained(),
             Notice::Restored { header, state } => self.blocks.skip_to(cx, header, state),
             Notice::Oriented => self.freshness.on_oriented(),
             Notice::Decided(action) => {
-                if let Some(seat) = &mut self.seat {
-                    seat.validator.act(cx, &self.blocks, self.mempool.pool(), action)?;
+                if let Some(Validating { validator, .. }) = &mut self.validating {
+                    validator.act(cx, &self.blocks, self.mempool.pool(), action)?;
                 }
             }
             Notice::Cut(shards) => self.disseminate(|it, cx, _| it.hand_out(cx, shards)),
@@ -335,7 +335,7 @@ impl Replica {
         }
         self.review_at = self.cx.chain.start_of(slot + 1).min(self.cx.now + self.cx.chain.slot_ms() / 4);
         let mut proposer = Some(self.cx.peers.in_turn(slot));
-        if let Some(Seat { validator, dissemination }) = &mut self.seat {
+        if let Some(Validating { validator, dissemination }) = &mut self.validating {
             validator.build(&mut self.cx, &self.blocks, self.mempool.pool());
             dissemination.mend(&mut self.cx, outlook(&self.blocks, validator));
             dissemination.repair(&mut self.cx, outlook(&self.blocks, validator));
@@ -350,12 +350,12 @@ impl Replica {
     }
 
     fn execute(&mut self) -> Step {
-        let outlook = self.seat.as_ref().map(|seat| outlook(&self.blocks, &seat.validator));
+        let outlook = self.validating.as_ref().map(|it| outlook(&self.blocks, &it.validator));
         let could_vote_for = |cx: &_, header: &_| outlook.is_some_and(|it| it.could_vote_for(cx, header));
         self.executor.execute_blocks(&mut self.cx, &self.blocks, could_vote_for);
         self.route()?;
-        if let Some(seat) = &self.seat {
-            let parts = seat.dissemination.previewed_parts(self.blocks.head());
+        if let Some(Validating { dissemination, .. }) = &self.validating {
+            let parts = dissemination.previewed_parts(self.blocks.head());
             self.executor.execute_preview(&mut self.cx, &self.blocks, parts);
         }
         Ok(())
@@ -367,7 +367,7 @@ impl Replica {
         for first in snapshot.into_iter().chain([self.blocks.root().height() + 1]) {
             self.blocks.recall(&self.cx, first)?;
         }
-        let arriving = self.seat.as_ref().map(|seat| seat.dissemination.arriving_slots(&self.cx));
+        let arriving = self.validating.as_ref().map(|it| it.dissemination.arriving_slots(&self.cx));
         let holdings = Holdings { blocks: &self.blocks, arriving_slots: &arriving.unwrap_or_default() };
         Ok(self.catch_up.fetch(&mut self.cx, holdings, snapshot))
     }
@@ -381,7 +381,7 @@ impl Replica {
         self.blocks.enter(slot);
         let nonce = self.with_validator(|validator, cx, _| validator.next_poll_nonce(cx)).unwrap_or_default();
         for peer in self.cx.some_peers(1) {
-            self.cx.ask(peer, Request::Standing { nonce, asked: self.cx.now });
+            self.cx.ask(peer, Request::Status { nonce, asked: self.cx.now });
         }
     }
 
@@ -390,25 +390,25 @@ impl Replica {
         &mut self,
         call: impl FnOnce(&mut Validator, &mut Context, &Blocks) -> T,
     ) -> Option<T> {
-        self.seat.as_mut().map(|seat| call(&mut seat.validator, &mut self.cx, &self.blocks))
+        self.validating.as_mut().map(|it| call(&mut it.validator, &mut self.cx, &self.blocks))
     }
 
     fn disseminate(&mut self, call: impl FnOnce(&mut Dissemination, &mut Context, Outlook)) {
-        if let Some(Seat { validator, dissemination }) = &mut self.seat {
+        if let Some(Validating { validator, dissemination }) = &mut self.validating {
             call(dissemination, &mut self.cx, outlook(&self.blocks, validator));
         }
     }
 
     fn next_review(&self) -> Time {
-        let seats = self
-            .seat
+        let deadlines = self
+            .validating
             .iter()
-            .flat_map(|seat| [seat.validator.survey_deadline(), seat.dissemination.deadline()]);
-        seats.flatten().fold(self.review_at, Time::min)
+            .flat_map(|it| [it.validator.survey_deadline(), it.dissemination.deadline()]);
+        deadlines.flatten().fold(self.review_at, Time::min)
     }
 
     fn phase(&self) -> Phase {
-        let waiting = || self.seat.as_ref()?.validator.wait(&self.cx, &self.blocks).map(Phase::Waiting);
+        let waiting = || self.validating.as_ref()?.validator.wait(&self.cx, &self.blocks).map(Phase::Waiting);
         let halted = self.blocks.is_halted().then_some(Phase::Halted);
         halted.or_else(|| self.freshness.shortfall(&self.blocks)).or_else(waiting).unwrap_or(Phase::Running)
     }
@@ -429,7 +429,7 @@ impl Machine for Replica {
     }
 
     fn check(&self) -> Result<(), String> {
-        self.seat.iter().try_for_each(|seat| seat.validator.check())?;
+        self.validating.iter().try_for_each(|it| it.validator.check())?;
         self.blocks.check()?;
         self.mempool.pool().check()
     }
@@ -439,7 +439,7 @@ impl Machine for Replica {
             (self.blocks.certificates().best(), self.blocks.reported(), self.mempool.pool());
         Status {
             phase: self.phase(),
-            validator: self.seat.as_ref().map(|seat| seat.validator.id()),
+            validator: self.validating.as_ref().map(|it| it.validator.id()),
             slot: self.cx.slot(),
             justified: best.justified.as_ref().map_or(self.cx.chain.origin(), |best| best.vote.target()),
             finalized: reported.checkpoint,

@@ -60,7 +60,7 @@ pub(crate) struct Stored {
     pub parts: u8,
 }
 
-/// Changes not yet written, and a view of the engine as if they were.
+/// Changes not yet written, through which the engine reads as if they were.
 pub(crate) struct Transaction<'a> {
     engine: &'a (dyn Engine + 'static),
     tips: Tips,

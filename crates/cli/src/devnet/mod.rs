@@ -17,7 +17,7 @@ use tessel_protocol::{Chain, Fees, Height, MAX_VALIDATORS};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
 
-use crate::report::{Format, Report, save};
+use crate::printout::{Format, Printout, save};
 use processes::Processes;
 
 const NODES_FILE: &str = "nodes.json";
@@ -52,7 +52,7 @@ pub struct Arguments {
 }
 
 impl Arguments {
-    pub async fn run(self, format: Format) -> Result<Report> {
+    pub async fn run(self, format: Format) -> Result<Printout> {
         let (mut interrupt, mut terminate) =
             (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
         let _lock = self.lock()?;
@@ -72,7 +72,7 @@ impl Arguments {
         processes.stop().await;
         outcome?;
         let text = format!("Stopped. `tessel devnet --dir {}` resumes this chain.", self.dir.display());
-        Ok(Report::new(text, json!({ "event": "stopped" })))
+        Ok(Printout::new(text, json!({ "event": "stopped" })))
     }
 
     fn lock(&self) -> Result<File> {
@@ -155,7 +155,7 @@ impl Arguments {
             loop {
                 sleep(POLL).await;
                 for death in processes.deaths() {
-                    Report::new(&death, json!({ "event": "exited", "detail": death })).print(format);
+                    Printout::new(&death, json!({ "event": "exited", "detail": death })).print(format);
                 }
                 ensure!(!processes.is_empty(), "every validator has stopped");
                 let Some(status) = status(&node).await.filter(|status| status.phase.is_serving()) else {
@@ -170,7 +170,7 @@ impl Arguments {
         Ok(())
     }
 
-    fn announce(&self, urls: &[String]) -> Result<Report> {
+    fn announce(&self, urls: &[String]) -> Result<Printout> {
         // Whoever waits for the file must never find half of it.
         let draft = self.dir.join("nodes.json.new");
         save(Some(&draft), &urls)?;
@@ -183,7 +183,7 @@ impl Arguments {
              {tessel} verify receipt.json --genesis {}\n",
             genesis.display()
         );
-        Ok(Report::new(text, json!({ "event": "live", "nodes": urls, "genesis": genesis })))
+        Ok(Printout::new(text, json!({ "event": "live", "nodes": urls, "genesis": genesis })))
     }
 }
 
@@ -191,7 +191,7 @@ async fn status(node: &Endpoint) -> Option<NodeStatus> {
     timeout(STATUS_TIMEOUT, node.status()).await.ok()?.ok()
 }
 
-fn finalized(NodeStatus { finalized, height, .. }: &NodeStatus) -> Report {
+fn finalized(NodeStatus { finalized, height, .. }: &NodeStatus) -> Printout {
     let text = format!("slot {:>6}  final  height {height:>6}  block {:.16}", finalized.slot, finalized.hash);
-    Report::new(text, json!({ "event": "finalized", "checkpoint": finalized, "height": height }))
+    Printout::new(text, json!({ "event": "finalized", "checkpoint": finalized, "height": height }))
 }

@@ -80,7 +80,7 @@ pub struct NodeStatus {
 
 /// What a node saw of one recent slot. Times are milliseconds from the slot's start, by its clock.
 #[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct SlotReport {
+pub struct SlotSummary {
     pub slot: Slot,
     pub proposer: Option<ValidatorId>,
     pub transfers: Option<u32>,

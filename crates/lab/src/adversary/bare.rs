@@ -4,7 +4,7 @@
 //! finalize certificate, all of which become final at once.
 
 use tessel_consensus::Signal;
-use tessel_replica::{Best, Message, Output, Standing};
+use tessel_replica::{Best, Message, Output, PeerStatus};
 
 use super::{Hand, Tactic, instead, sent};
 use crate::scenario::ms;
@@ -18,7 +18,7 @@ impl Tactic for Bare {
         // As a steward it counts its own vote, so it may hold a certificate that nobody else can make.
         match &mut message {
             Message::Signal { signal: Signal::Vote { vote, .. }, .. } if vote.is_finalize() => return None,
-            Message::Signal { best: Some(best), .. } | Message::Standing(Standing { best, .. }) => {
+            Message::Signal { best: Some(best), .. } | Message::Status(PeerStatus { best, .. }) => {
                 *best = Best { justified: best.justified.clone(), finalized: None }.into();
             }
             Message::Segment(segment) => segment.certificates.retain(|it| !it.vote.is_finalize()),

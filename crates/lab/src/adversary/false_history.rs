@@ -1,7 +1,7 @@
-//! Misleads those who are catching up: false snapshots, bodies and headers, and false answers to the roll call.
+//! Misleads those who are catching up: false snapshots, bodies and headers, and false answers to the survey.
 
 use rand::RngExt;
-use tessel_replica::{Message, Output, Segment, Standing};
+use tessel_replica::{Message, Output, PeerStatus, Segment};
 
 use super::{Hand, Tactic, instead, sent};
 
@@ -10,12 +10,12 @@ pub struct FalseHistory;
 impl Tactic for FalseHistory {
     fn alter(&mut self, hand: &mut Hand, output: Output) -> Option<Output> {
         let is_answer = |message: &&Message| {
-            matches!(message, Message::Segment(_) | Message::Chunk { .. } | Message::Standing(_))
+            matches!(message, Message::Segment(_) | Message::Chunk { .. } | Message::Status(_))
         };
         let Some(mut answer) = sent(&output).filter(is_answer).cloned() else { return Some(output) };
         match &mut answer {
             Message::Segment(segment) => falsify_segment(hand, segment),
-            Message::Standing(standing) => falsify_standing(hand, standing),
+            Message::Status(status) => falsify_status(hand, status),
             Message::Chunk { chunk, .. } => {
                 chunk.accounts.iter_mut().take(1).for_each(|account| account.balance += 1)
             }
@@ -40,14 +40,14 @@ fn falsify_segment(hand: &mut Hand, segment: &mut Segment) {
     }
 }
 
-fn falsify_standing(hand: &mut Hand, standing: &mut Standing) {
+fn falsify_status(hand: &mut Hand, status: &mut PeerStatus) {
     let far = 1_000 * hand.chain.slot_ms();
     match hand.agree("standing", hand.slot(), 5) {
-        0 => standing.clock = standing.clock + far,
-        1 => standing.clock = standing.clock - far,
+        0 => status.clock = status.clock + far,
+        1 => status.clock = status.clock - far,
         // Whatever the asker's clock says, it is told that it is right.
-        2 => standing.clock = standing.asked,
-        3 => standing.best = Default::default(),
-        _ => (standing.charges, standing.culprits, standing.halted) = (u16::MAX, u16::MAX, true),
+        2 => status.clock = status.asked,
+        3 => status.best = Default::default(),
+        _ => (status.charges, status.culprits, status.halted) = (u16::MAX, u16::MAX, true),
     }
 }

@@ -39,7 +39,7 @@ impl Tactic for FarFuture {
             }),
             Request::Chunk { height: Height(u32::MAX), index: u32::MAX },
             Request::Proposal { slot, parts: Vec::new() },
-            Request::Standing { nonce: 0, asked: Time(u64::MAX) },
+            Request::Status { nonce: 0, asked: Time(u64::MAX) },
             Request::Offence { charge: u16::MAX },
         ];
         let say = |signal| Message::Signal { signal, best: None };
@@ -48,7 +48,7 @@ impl Tactic for FarFuture {
             hand.vote(Vote::Finalize { target }, true),
             say(Signal::Present { slot, call: Call::First, head: slot }),
             say(Signal::Miss(slot)),
-            hand.report(slot),
+            hand.timeout(slot),
         ];
         let shard = shards.into_iter().map(|(_, shard)| Message::Shard(shard)).take(1);
         for message in signals.into_iter().chain(requests.map(Message::Ask)).chain(shard) {

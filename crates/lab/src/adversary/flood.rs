@@ -31,7 +31,7 @@ impl Tactic for Flood {
             Request::Bodies(vec![status.finalized; 32]),
             Request::Chunk { height: hand.scenario.limits.snapshot_before(status.height), index: 0 },
             Request::Proposal { slot, parts: vec![part] },
-            Request::Standing { nonce: hand.rng.random(), asked: hand.now },
+            Request::Status { nonce: hand.rng.random(), asked: hand.now },
             Request::Offence { charge: 0 },
         ];
         let repeat = hand.vote(Vote::Finalize { target: status.finalized }, true);

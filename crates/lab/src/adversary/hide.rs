@@ -21,7 +21,7 @@ const VICTIMS: usize = 8;
 
 #[derive(Default)]
 pub struct Hide {
-    /// It shows only a full block's certificate. A small block travels with its victims' reports, so
+    /// It shows only a full block's certificate. A small block travels with its victims' timeouts, so
     /// showing that would only get something finalized sooner.
     choosy: bool,
     votes: BTreeMap<Vote, BTreeMap<ValidatorId, Share>>,

@@ -1,6 +1,6 @@
 //! Makes a slow network look fast, and a sound slot look failed.
 //!
-//! It reports every slot closed at once, so that a leader has its quorum early and dares a full block.
+//! It times out every slot at once, so that a leader has its quorum early and dares a full block.
 //! And when the colluders hold enough witness seats to close a strong slot by themselves, they do.
 
 use tessel_consensus::Signal;
@@ -17,7 +17,7 @@ impl Tactic for Hurry {
         let (slot, say) = (hand.slot(), |signal| Message::Signal { signal, best: None });
         if is_strong(slot) {
             let stewards = hand.stewards(slot);
-            hand.send(stewards, hand.report(slot - 1));
+            hand.send(stewards, hand.timeout(slot - 1));
             let seats = [hand.stewards(slot + 1), hand.stewards(slot + 2)].concat();
             let held = seats.iter().filter(|&&seat| hand.colludes(seat)).count();
             // Only a few are told, or the quick slot would take over.

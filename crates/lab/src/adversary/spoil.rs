@@ -26,7 +26,7 @@ impl Tactic for Spoil {
         let Some(Message::Signal { signal, .. }) = sent(&output) else { return Some(output) };
         let signal = match *signal {
             Signal::Vote { vote, again, .. } => Signal::Vote { vote, share: bad_share(hand), again },
-            Signal::Report { slot, .. } => Signal::Report { slot, share: bad_share(hand) },
+            Signal::Timeout { slot, .. } => Signal::Timeout { slot, share: bad_share(hand) },
             _ => return Some(output),
         };
         let mut stewards = hand.recipients(&output);

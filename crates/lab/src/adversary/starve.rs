@@ -19,7 +19,7 @@ use super::junk::{FEED_MOMENT, Junk};
 use super::purse::Order;
 use super::{Hand, Tactic, cue::Cue};
 
-/// Too many to travel with a header, as they would with the holders' reports.
+/// Too many to travel with a header, as they would with the holders' timeouts.
 const BODY: Order = Order { from: 0, to: 0, amount: 0, count: 10 };
 /// When the valid block arrives, which is after the next slot's junk.
 const BLOCK_MOMENT: i64 = 1_500;

@@ -11,7 +11,7 @@ use crate::workload::Row;
 
 /// An account after the block of a slot.
 #[derive(Clone, Copy)]
-struct Standing {
+struct PastAccount {
     slot: Slot,
     balance: u64,
     nonce: u64,
@@ -24,7 +24,7 @@ pub struct Books<'a> {
     ledger: Ledger,
     funded: usize,
     /// By account number, for each block that changed the account.
-    pasts: HashMap<usize, Vec<Standing>>,
+    pasts: HashMap<usize, Vec<PastAccount>>,
     /// What the chain holds that no client has a receipt for, and in which slot.
     pub unreceipted: HashMap<TransferId, Slot>,
     /// The slot of the first final block whose contents are not all known. From there on, the books
@@ -56,7 +56,7 @@ impl<'a> Books<'a> {
             let Account { balance, nonce, .. } = self.ledger.accounts()[number];
             let past = self.pasts.entry(number).or_default();
             past.pop_if(|last| last.slot == slot);
-            past.push(Standing { slot, balance, nonce });
+            past.push(PastAccount { slot, balance, nonce });
         }
         Ok(())
     }
@@ -72,10 +72,10 @@ impl<'a> Books<'a> {
         let number = self.ledger.number(&transfer.from)?;
         let past = self.pasts.get(&number).map_or(&[][..], Vec::as_slice);
         let first =
-            (number < self.funded).then_some(Standing { slot: Slot(0), balance: FIRST_BALANCE, nonce: 0 });
+            (number < self.funded).then_some(PastAccount { slot: Slot(0), balance: FIRST_BALANCE, nonce: 0 });
         let (before, after) = past.split_at(past.partition_point(|then| then.nonce <= transfer.nonce));
         let in_turn = &before[before.partition_point(|then| then.nonce < transfer.nonce)..];
-        let can_pay = |then: &&Standing| then.nonce == transfer.nonce && covers(then.balance, transfer);
+        let can_pay = |then: &&PastAccount| then.nonce == transfer.nonce && covers(then.balance, transfer);
         let from = first.iter().chain(in_turn).find(can_pay)?.slot;
         Some(from..after.first().map_or(Slot(u32::MAX), |then| then.slot))
     }

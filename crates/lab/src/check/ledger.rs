@@ -19,7 +19,7 @@ pub struct Ledger {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Unpayable {
     NonceUsed,
-    OutOfTurn,
+    WrongNonce,
     Overdraft,
     FeeTooLow,
     WeakRecipient,
@@ -51,7 +51,7 @@ impl Ledger {
         if transfer.nonce < nonce {
             Err(Unpayable::NonceUsed)
         } else if transfer.nonce > nonce {
-            Err(Unpayable::OutOfTurn)
+            Err(Unpayable::WrongNonce)
         } else if !covers(balance, transfer) {
             Err(Unpayable::Overdraft)
         } else if transfer.to.is_weak() {

@@ -55,8 +55,8 @@ fn frames(chain: &Chain, me: ValidatorId) -> Vec<bytes::Bytes> {
     };
     // Only one who is nearly level is sent full bodies with the headers, so it also guesses the height.
     let recent = Height(chain.slot_at(clock::now()).0) - rand::random_range(3..8);
-    let standing = Request::Standing { nonce: rand::random(), asked: Time(0) };
-    let requests = [history(recent), history(Height(0)), standing];
+    let status = Request::Status { nonce: rand::random(), asked: Time(0) };
+    let requests = [history(recent), history(Height(0)), status];
     let (_, invented) = shards::encode(chain, chain.slot_at(clock::now()), me, &noise(10_000));
     let shards = invented.into_iter().take(16).map(|(_, shard)| Message::Shard(shard));
     let messages = requests.into_iter().map(Message::Ask).chain(shards);

@@ -1,4 +1,4 @@
-//! A validator's own view of the scenario's faults. It applies those of links and clocks itself, so
+//! A validator's own copy of the scenario's faults. It applies those of links and clocks itself, so
 //! a drill needs no root and no word from a controller.
 
 use std::path::PathBuf;

@@ -9,10 +9,10 @@ use super::Pool;
 
 /// Transfers take up to 197 bytes each, so these fit one datagram.
 const PER_BATCH: usize = 7;
-/// Sending pauses this long after each round, which paces bursts and lets batches fill.
-const ROUND_MS: u64 = 10;
+/// Sending pauses this long after each burst, which limits the rate and lets batches fill.
+const BURST_MS: u64 = 10;
 /// For each proposer: 22,000 transfers a second, or three times what blocks can take.
-const BATCHES_PER_ROUND: usize = 32;
+const BATCHES_PER_BURST: usize = 32;
 /// The wait for a first acknowledgment is longer than a round trip around the world. It then doubles.
 const FIRST_WAIT_MS: u64 = 500;
 /// By then the slot is over, and the transfers are renewed for another.
@@ -70,7 +70,7 @@ pub(super) struct Outbox {
     next_place: u64,
     lanes: BTreeMap<ValidatorId, Lane>,
     next_batch: u32,
-    last_round: Time,
+    last_burst: Time,
     first_wait_ms: u64,
 }
 
@@ -117,7 +117,7 @@ impl Outbox {
             self.places.retain(|_, place| *place >= unsent);
             self.lanes.clear();
             // Starting afresh also forgets a time read from a clock that has since jumped back.
-            (self.slot, self.last_round) = (slot, Time(0));
+            (self.slot, self.last_burst) = (slot, Time(0));
         }
         self.lanes.retain(|proposer, _| proposers.contains(proposer));
         for &proposer in proposers {
@@ -125,12 +125,12 @@ impl Outbox {
         }
     }
 
-    fn next_round(&self) -> Option<Time> {
+    fn next_burst(&self) -> Option<Time> {
         let due = |lane: &Lane| match self.queue.range(lane.cursor..).next() {
             Some(_) => Some(Time(0)),
             None => lane.by_due.first().map(|&(due, _)| due),
         };
-        Some(self.lanes.values().filter_map(due).min()?.max(self.last_round + ROUND_MS))
+        Some(self.lanes.values().filter_map(due).min()?.max(self.last_burst + BURST_MS))
     }
 
     /// A proposer's next datagram. Repeats come first, since later nonces depend on them.
@@ -163,19 +163,19 @@ impl Outbox {
 impl Pool {
     /// The datagrams to send now.
     pub fn forward(&mut self, now: Time) -> Vec<Forward> {
-        let (outbox, mut round) = (&mut self.outbox, Vec::new());
-        if outbox.next_round().is_some_and(|due| due <= now) {
-            outbox.last_round = now;
+        let (outbox, mut burst) = (&mut self.outbox, Vec::new());
+        if outbox.next_burst().is_some_and(|due| due <= now) {
+            outbox.last_burst = now;
             for to in outbox.lanes.keys().copied().collect::<Vec<_>>() {
-                round.extend(std::iter::from_fn(|| outbox.next_for(to, now)).take(BATCHES_PER_ROUND));
+                burst.extend(std::iter::from_fn(|| outbox.next_for(to, now)).take(BATCHES_PER_BURST));
             }
         }
-        round
+        burst
     }
 
     /// When [`Self::forward`] next has something to do. It may be in the past.
     pub fn next_forward(&self) -> Option<Time> {
-        self.outbox.next_round()
+        self.outbox.next_burst()
     }
 
     pub fn acknowledge(&mut self, from: ValidatorId, batch: u32) {

@@ -59,7 +59,7 @@ impl Pool {
     }
 
     /// Queues again what was last sent for an earlier slot, unless it is in one of these blocks, which
-    /// are not final yet. Senders take turns, as they do in a block. A turn is counted from the account's
+    /// are not final yet. Senders take turns, as they do in a block. The nonce gap is counted from the account's
     /// nonce, not from what this node holds, so all nodes first send what the proposer can use first.
     pub fn renew(&mut self, in_blocks: &[Arc<Transfers>]) {
         if self.client_len() == 0 {
@@ -72,10 +72,10 @@ impl Pool {
                     && !self.outbox.contains(key.arrival)
                     && in_blocks.iter().all(|block| block.position(&entry.id).is_none())
             });
-            let turn = |key: &Key| key.nonce.saturating_sub(sender.account.nonce);
-            due.extend(unsent.map(|(key, entry)| (turn(key), key.arrival, &entry.signed)));
+            let gap = |key: &Key| key.nonce.saturating_sub(sender.account.nonce);
+            due.extend(unsent.map(|(key, entry)| (gap(key), key.arrival, &entry.signed)));
         }
-        due.sort_unstable_by_key(|&(turn, arrival, _)| (turn, arrival));
+        due.sort_unstable_by_key(|&(gap, arrival, _)| (gap, arrival));
         for (_, arrival, signed) in due.into_iter().take(self.allowance.left()) {
             self.outbox.push(arrival, signed);
             self.allowance.spent += 1;

@@ -49,11 +49,11 @@ fn a_burst_is_paced_and_repeated_with_back_off_until_its_proposer_answers() {
     (0..1_000).for_each(|nonce| node.submit(1, nonce).unwrap());
     node.pool.aim(Slot(1), &[FIRST]);
     let start = node.now;
-    let round = node.pool.forward(start);
-    assert_eq!((round.len(), node.pool.forward(start).len()), (32, 0));
-    let lost = &round[0];
+    let burst = node.pool.forward(start);
+    assert_eq!((burst.len(), node.pool.forward(start).len()), (32, 0));
+    let lost = &burst[0];
     node.pool.acknowledge(SECOND, lost.batch);
-    round[1..].iter().for_each(|forward| node.pool.acknowledge(FIRST, forward.batch));
+    burst[1..].iter().for_each(|forward| node.pool.acknowledge(FIRST, forward.batch));
     let mut repeats = Vec::new();
     while let Some(now) = node.pool.next_forward() {
         for forward in node.pool.forward(now) {

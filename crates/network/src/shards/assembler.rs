@@ -18,7 +18,7 @@ const EARLY_BLOCKS: usize = 3;
 /// What came of one shard.
 #[derive(Debug, Default)]
 pub struct Received {
-    /// It is this validator's turn to send the shard to everyone.
+    /// This validator is the shard's relay, and must send it to everyone.
     pub relay: bool,
     /// The shard completed a wanted part.
     pub gathered: Option<Gathered>,
@@ -70,7 +70,7 @@ impl Assembler {
             Some(Wanted::Gathered) => {}
             None => self.hold_early(from, Early { key, index: shard.index, data: shard.data.clone() }),
         }
-        Received { relay: mine && self.take_turn(shard), gathered: self.gather(key), invalid: false }
+        Received { relay: mine && self.claim_relay(shard), gathered: self.gather(key), invalid: false }
     }
 
     /// Says that the part's proposer has named it. A part is gathered once, here or in [`Self::receive`].
@@ -124,7 +124,7 @@ impl Assembler {
 
     /// Relaying multiplies a shard by the number of validators, so each proposer gets one block's
     /// worth of it in a slot.
-    fn take_turn(&mut self, shard: &Shard) -> bool {
+    fn claim_relay(&mut self, shard: &Shard) -> bool {
         let parts = self.relayed.entry((shard.slot, shard.proposer)).or_default();
         let with_this: Vec<_> = parts.keys().copied().chain([shard.part]).collect();
         (parts.contains_key(&shard.part) || PartRef::fit_a_block(&with_this))

@@ -1,7 +1,7 @@
 //! Spreading a block so that no link carries it more than about twice. Nothing here does IO.
 //!
 //! The proposer erasure-codes each part of a body, and sends each shard to one relay, which sends
-//! it to everyone. The proposer takes its turn as a relay like anyone else. Any half of a part's
+//! it to everyone. The proposer serves as a relay like anyone else. Any half of a part's
 //! shards rebuilds it, and fewer will do for a small part.
 //!
 //! A part is named by the root of a Merkle tree over its shards, and each shard carries its path,

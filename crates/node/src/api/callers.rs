@@ -79,7 +79,7 @@ pub struct Caller {
 pub struct Connection(Arc<Caller>);
 
 /// Room for one transfer, from its arrival until its answer has gone to the socket.
-pub struct Seat(Arc<Caller>);
+pub struct Permit(Arc<Caller>);
 
 impl Callers {
     pub fn new(limits: &Limits) -> Self {
@@ -169,9 +169,9 @@ impl Caller {
         lock(&self.solvent_at).saturating_duration_since(Instant::now() + BURST)
     }
 
-    pub fn seat(self: &Arc<Self>) -> Result<Seat, Rejection> {
-        let seat = self.waiting.take().then(|| Seat(Arc::clone(self)));
-        seat.ok_or(Rejection::Busy("too many transfers are being waited on"))
+    pub fn permit(self: &Arc<Self>) -> Result<Permit, Rejection> {
+        let permit = self.waiting.take().then(|| Permit(Arc::clone(self)));
+        permit.ok_or(Rejection::Busy("too many transfers are being waited on"))
     }
 }
 
@@ -187,13 +187,13 @@ impl Drop for Connection {
     }
 }
 
-impl Seat {
+impl Permit {
     pub fn caller(&self) -> &Arc<Caller> {
         &self.0
     }
 }
 
-impl Drop for Seat {
+impl Drop for Permit {
     fn drop(&mut self) {
         self.0.waiting.give_back();
     }

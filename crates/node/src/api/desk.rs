@@ -21,7 +21,7 @@ use crate::handle::{Handle, Notice};
 
 /// How many failures are kept for clients that poll instead of waiting.
 const FAILURES: usize = 16_384;
-/// How often the seats of clients that have left are freed.
+/// How often the permits of clients that have left are freed.
 const SWEEP: Duration = Duration::from_secs(1);
 /// For waiters who may have missed their news. Sending the transfer again gets them the truth.
 const LOST_TRACK: Rejection = Rejection::Busy("it lost track of who was waiting");
@@ -38,7 +38,7 @@ pub struct Desk {
 struct Files {
     next_ticket: u64,
     submitted: HashMap<u64, Vec<Submission>>,
-    /// Bounded by the pool, for those that it holds, and by the seats for the rest.
+    /// Bounded by the pool, for those that it holds, and by the permits for the rest.
     watched: HashMap<TransferId, Watch>,
     failures: VecDeque<(TransferId, Refusal)>,
 }

@@ -1,7 +1,7 @@
 //! How answers get back to the request that waits for them.
 //!
 //! A mailbox has no bound of its own. Each transfer puts at most two letters in it, and keeps its
-//! [`Seat`] until the last has gone to the socket, so a client that does not read soon cannot submit.
+//! [`Permit`] until the last has gone to the socket, so a client that does not read soon cannot submit.
 
 use std::sync::Arc;
 
@@ -11,7 +11,7 @@ use tessel_protocol::{FinalityProof, Hash, Receipt, Transfer};
 use tokio::sync::mpsc;
 
 use super::Rejection;
-use super::callers::{Caller, Seat};
+use super::callers::{Caller, Permit};
 
 pub type Mailbox = mpsc::UnboundedReceiver<Letter>;
 
@@ -35,7 +35,7 @@ pub struct Letter {
     /// The transfer's position in its request.
     pub line: u64,
     pub answer: Answer,
-    pub seat: Option<Seat>,
+    pub permit: Option<Permit>,
 }
 
 /// A request's address, from which its waiters are made. The mailbox closes when it and they are gone.
@@ -47,7 +47,7 @@ pub struct Sender {
 /// One request's interest in one transfer. Settling consumes it, so nothing is settled twice.
 pub struct Waiter {
     line: u64,
-    seat: Seat,
+    permit: Permit,
     letters: mpsc::UnboundedSender<Letter>,
 }
 
@@ -57,21 +57,21 @@ pub fn open(caller: Arc<Caller>) -> (Sender, Mailbox) {
 }
 
 impl Letter {
-    /// For a transfer that was turned down before it had a seat.
+    /// For a transfer that was turned down before it had a permit.
     pub fn turned_down(line: u64, rejection: Rejection) -> Self {
-        Self { line, answer: Answer::Rejected(rejection), seat: None }
+        Self { line, answer: Answer::Rejected(rejection), permit: None }
     }
 }
 
 impl Sender {
     pub fn waiter(&self, line: u64) -> Result<Waiter, Rejection> {
-        Ok(Waiter { line, seat: self.caller.seat()?, letters: self.letters.clone() })
+        Ok(Waiter { line, permit: self.caller.permit()?, letters: self.letters.clone() })
     }
 }
 
 impl Waiter {
     pub fn caller(&self) -> &Arc<Caller> {
-        self.seat.caller()
+        self.permit.caller()
     }
 
     pub fn is_gone(&self) -> bool {
@@ -79,12 +79,12 @@ impl Waiter {
     }
 
     pub fn accept(&self) {
-        let _ = self.letters.send(Letter { line: self.line, answer: Answer::Pending, seat: None });
+        let _ = self.letters.send(Letter { line: self.line, answer: Answer::Pending, permit: None });
     }
 
     pub fn settle(self, answer: Answer) {
         // Sending fails only if the client has left.
-        let _ = self.letters.send(Letter { line: self.line, answer, seat: Some(self.seat) });
+        let _ = self.letters.send(Letter { line: self.line, answer, permit: Some(self.permit) });
     }
 
     pub fn reject(self, rejection: impl Into<Rejection>) {

@@ -7,7 +7,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::{Metric, Registry};
-use tessel_client::{Phase, SlotReport};
+use tessel_client::{Phase, SlotSummary};
 use tessel_replica::Event;
 
 use super::mailbox::Answer;
@@ -73,9 +73,9 @@ impl Metrics {
         self.turned_away.inc();
     }
 
-    pub fn count_block(&self, report: &SlotReport) {
-        self.transfers.inc_by(report.transfers.unwrap_or(0).into());
-        if let Some(ms) = report.finalized_ms {
+    pub fn count_block(&self, summary: &SlotSummary) {
+        self.transfers.inc_by(summary.transfers.unwrap_or(0).into());
+        if let Some(ms) = summary.finalized_ms {
             self.finality.observe(ms as f64 / 1e3);
         }
     }

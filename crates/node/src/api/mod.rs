@@ -2,7 +2,7 @@
 //!
 //! A submitted transfer goes through these stages, and leaves at the first that can answer for it:
 //!
-//! 1. A route takes a [`callers::Seat`] for it, or says "busy". Seats bound every later queue.
+//! 1. A route takes a [`callers::Permit`] for it, or says "busy". Permits bound every later queue.
 //! 2. The [`intake`] checks its signature, in a batch with those of other requests.
 //! 3. The [`desk`] hands it to the core, and holds its waiter until a final block settles it.
 //! 4. If the core says that its time or its nonce has passed, it may be final already, and the

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
-use tessel_client::SlotReport;
+use tessel_client::SlotSummary;
 use tessel_protocol::{Slot, Time};
 use tessel_replica::Event;
 use tokio::sync::broadcast::{Receiver, error::RecvError};
@@ -13,10 +13,10 @@ use super::{Api, lock};
 const SLOTS: usize = 48;
 
 #[derive(Default)]
-pub struct Timeline(Mutex<BTreeMap<Slot, SlotReport>>);
+pub struct Timeline(Mutex<BTreeMap<Slot, SlotSummary>>);
 
 impl Timeline {
-    pub fn slots(&self) -> Vec<SlotReport> {
+    pub fn slots(&self) -> Vec<SlotSummary> {
         lock(&self.0).values().cloned().collect()
     }
 
@@ -30,23 +30,23 @@ impl Timeline {
         let live = api.check_serving().is_ok();
         let ms = time.0.checked_signed_diff(api.node.chain().start_of(slot).0).filter(|_| live);
         let mut slots = lock(&self.0);
-        let report = slots.entry(slot).or_insert_with(|| SlotReport { slot, ..SlotReport::default() });
+        let summary = slots.entry(slot).or_insert_with(|| SlotSummary { slot, ..SlotSummary::default() });
         match event {
-            Event::Seen { proposer, transfers, .. } if report.proposer.is_none() => {
-                (report.proposer, report.transfers, report.proposed_ms) =
+            Event::Seen { proposer, transfers, .. } if summary.proposer.is_none() => {
+                (summary.proposer, summary.transfers, summary.proposed_ms) =
                     (Some(proposer), Some(transfers), ms);
             }
-            Event::Accepted { vote, signers } if vote.is_finalize() => report.finalized_by = Some(signers),
+            Event::Accepted { vote, signers } if vote.is_finalize() => summary.finalized_by = Some(signers),
             Event::Accepted { signers, .. } => {
-                (report.justified_by, report.justified_ms) = (Some(signers), ms)
+                (summary.justified_by, summary.justified_ms) = (Some(signers), ms)
             }
             Event::Finalized { height, .. } => {
-                (report.height, report.finalized_ms) = (Some(height), ms);
+                (summary.height, summary.finalized_ms) = (Some(height), ms);
                 // Several stewards may have proposed, and the one seen first need not have won.
                 if let Ok(Some(header)) = api.node.store().final_header(height) {
-                    (report.proposer, report.transfers) = (Some(header.proposer), Some(header.transfers));
+                    (summary.proposer, summary.transfers) = (Some(header.proposer), Some(header.transfers));
                 }
-                api.metrics.count_block(report);
+                api.metrics.count_block(summary);
             }
             _ => {}
         }

@@ -79,7 +79,7 @@ impl Peers {
             Recipients::Some(peers) => peers,
         };
         if let (Message::Ask(request), [peer]) = (message, &to[..])
-            && !matches!(request, Request::Standing { .. } | Request::Shards { .. })
+            && !matches!(request, Request::Status { .. } | Request::Shards { .. })
         {
             self.transport.invite(*peer);
         }

@@ -60,8 +60,8 @@ async fn until(mut condition: impl AsyncFnMut() -> bool) {
     }
 }
 
-/// Waits until the API holds so many seats.
-async fn until_waiting(stage: &Stage, seats: usize) {
-    let line = format!("\ntessel_api_waiting {seats}\n");
+/// Waits until the API holds so many permits.
+async fn until_waiting(stage: &Stage, permits: usize) {
+    let line = format!("\ntessel_api_waiting {permits}\n");
     until(async || raw(stage, "/metrics", None).await.1.contains(&line)).await;
 }

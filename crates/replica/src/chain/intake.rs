@@ -17,7 +17,7 @@ use crate::interface::{Fault, Step};
 use crate::message::Best;
 use crate::notice::Notice;
 use crate::proof::Prover;
-use crate::work::{Stretch, Valid};
+use crate::work::{FetchedBlocks, Valid};
 
 impl Blocks {
     /// `state` is that at the store's applied tip. [`Self::resume`] must follow.
@@ -150,7 +150,12 @@ impl Blocks {
     }
 
     /// Takes the certified headers of a peer's answer, and its bodies.
-    pub fn add_fetched(&mut self, cx: &mut Context, from: ValidatorId, Stretch { headers, bodies }: Stretch) {
+    pub fn add_fetched(
+        &mut self,
+        cx: &mut Context,
+        from: ValidatorId,
+        FetchedBlocks { headers, bodies }: FetchedBlocks,
+    ) {
         for header in headers {
             let link = header.link();
             let is_new = header.slot > self.anchor.checkpoint.slot && self.get(&link.target()).is_none();

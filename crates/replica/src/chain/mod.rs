@@ -190,8 +190,8 @@ impl Blocks {
         require(self.root.height() <= self.anchor.height(), "the root is past the anchor")?;
         let committed = self.root.header.as_ref().map(|header| header.state);
         require(committed.is_none_or(|state| state == self.state.summary()), "the root has another state")?;
-        let (mut proposed, mut seats) = (self.iter().filter(|block| block.proposed), BTreeSet::new());
-        let is_one_each = proposed.all(|block| seats.insert((block.header.slot, block.header.proposer)));
+        let (mut proposed, mut seen) = (self.iter().filter(|block| block.proposed), BTreeSet::new());
+        let is_one_each = proposed.all(|block| seen.insert((block.header.slot, block.header.proposer)));
         require(is_one_each, "a steward has two proposals held for one slot")?;
         self.iter().try_for_each(|block| {
             let (slot, place) = (block.header.slot, block.place);

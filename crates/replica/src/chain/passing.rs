@@ -1,7 +1,7 @@
 //! L7: small blocks travel with whatever builds on them.
 //!
 //! A hostile proposer can keep a justified block from a third of the validators. Fetching it would
-//! take them a round trip that a strong slot does not have, so a report and a proposal are each
+//! take them a round trip that a strong slot does not have, so a timeout and a proposal are each
 //! preceded by the unfinalized blocks that they rest on, as far as those fit a datagram each.
 
 use std::sync::Arc;

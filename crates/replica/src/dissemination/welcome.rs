@@ -17,7 +17,7 @@ const STAND_INS_FROM_MS: i64 = timetable::PRESENT - 250;
 pub struct Outlook<'a> {
     pub blocks: &'a Blocks,
     pub rules: &'a Consensus,
-    /// S8: the latest sum of reports that this validator has made or been sent.
+    /// S8: the latest sum of timeouts that this validator has made or been sent.
     pub reached: Option<&'a Reached>,
 }
 

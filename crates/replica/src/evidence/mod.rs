@@ -17,7 +17,7 @@ use crate::chain::Blocks;
 use crate::context::Context;
 use crate::event::Event;
 use crate::interface::{Output, Recipients};
-use crate::message::{Message, Request, Standing};
+use crate::message::{Message, PeerStatus, Request};
 use crate::notice::Notice;
 
 /// An offence that is news is passed to this many peers, and polling reaches the rest. The one that
@@ -109,7 +109,7 @@ impl Accuser {
     pub fn warn(&mut self, cx: &mut Context, peer: ValidatorId, message: &Message) {
         let is_unaware = match message {
             Message::Signal { .. } | Message::Ask(Request::Chain(_)) => true,
-            Message::Standing(standing) => !standing.halted,
+            Message::Status(status) => !status.halted,
             _ => false,
         };
         if self.proves_fork
@@ -122,9 +122,9 @@ impl Accuser {
     }
 
     /// Tells a peer how far this node is and what it has found, even while it is starting or halted.
-    pub fn tell_standing(&self, cx: &mut Context, blocks: &Blocks, to: ValidatorId, nonce: u64, asked: Time) {
+    pub fn tell_status(&self, cx: &mut Context, blocks: &Blocks, to: ValidatorId, nonce: u64, asked: Time) {
         let askers_vote = self.watch.last_of(to).and_then(|last| last.to_certificate(&cx.chain));
-        let standing = Standing {
+        let status = PeerStatus {
             nonce,
             asked,
             clock: cx.now,
@@ -134,16 +134,16 @@ impl Accuser {
             culprits: self.evidence.charges.iter().map(|charge| charge.culprits.len() as u16).sum(),
             halted: self.proves_fork,
         };
-        cx.send(Recipients::One(to), Message::Standing(standing));
+        cx.send(Recipients::One(to), Message::Status(status));
     }
 
     /// Asks a peer that has found more than this node for one of its offences.
-    pub fn on_standing(&self, cx: &mut Context, peer: ValidatorId, standing: &Standing) {
-        let knows_more = usize::from(standing.culprits) > self.evidence.culprits(&cx.chain).count();
-        if standing.halted && !self.proves_fork {
+    pub fn on_status(&self, cx: &mut Context, peer: ValidatorId, status: &PeerStatus) {
+        let knows_more = usize::from(status.culprits) > self.evidence.culprits(&cx.chain).count();
+        if status.halted && !self.proves_fork {
             cx.ask(peer, Request::Fork);
-        } else if standing.charges > 0 && knows_more {
-            let charge = cx.random_below(standing.charges.into()) as u16;
+        } else if status.charges > 0 && knows_more {
+            let charge = cx.random_below(status.charges.into()) as u16;
             cx.ask(peer, Request::Offence { charge });
         }
     }

@@ -17,17 +17,17 @@ use crate::message::Message;
 
 /// How long into a slot to send again what its block left out, and then all that is not justified.
 const RENEW_MS: [u64; 2] = [1_000, 2_600];
-/// After a round of sending, a node rests for the time left in the slot over this.
+/// After a burst of sending, a node rests for the time left in the slot over this.
 const REST_DIVISOR: u64 = 3;
-/// After a round of this size, resting would gain little.
-const FULL_ROUND_DATAGRAMS: usize = 4;
+/// After a burst of this size, resting would gain little.
+const FULL_BURST_DATAGRAMS: usize = 4;
 /// A proposer forgets a forwarded transfer after this long. Its origin will not have.
 const FORWARDED_SLOTS: u64 = 3;
 
 #[derive(Default)]
 pub(super) struct Forwarding {
     /// No transfers are sent before this time.
-    next_round: Time,
+    next_burst: Time,
     /// The slot of the last renewal, and how many it has had.
     renewed_in: Slot,
     renewals: usize,
@@ -58,18 +58,18 @@ impl Mempool {
     }
 
     pub(super) fn forwarding_due(&self) -> Option<Time> {
-        self.pool.next_forward().map(|due| due.max(self.forwarding.next_round))
+        self.pool.next_forward().map(|due| due.max(self.forwarding.next_burst))
     }
 
     /// Sends the transfers that are due.
     pub fn forward(&mut self, cx: &mut Context, blocks: &Blocks) {
-        let round =
-            if is_rested(cx, self.forwarding.next_round) { self.pool.forward(cx.now) } else { Vec::new() };
-        if !round.is_empty() {
-            self.forwarding.next_round =
-                if round.len() < FULL_ROUND_DATAGRAMS { rest(cx, REST_DIVISOR) } else { cx.now };
+        let burst =
+            if is_rested(cx, self.forwarding.next_burst) { self.pool.forward(cx.now) } else { Vec::new() };
+        if !burst.is_empty() {
+            self.forwarding.next_burst =
+                if burst.len() < FULL_BURST_DATAGRAMS { rest(cx, REST_DIVISOR) } else { cx.now };
         }
-        for Forward { to, batch, transfers } in round.into_iter().filter(|_| !blocks.is_halted()) {
+        for Forward { to, batch, transfers } in burst.into_iter().filter(|_| !blocks.is_halted()) {
             cx.send(Recipients::One(to), Message::Transfers { batch, transfers });
         }
     }

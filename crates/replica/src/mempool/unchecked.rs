@@ -2,8 +2,8 @@
 //!
 //! After a lost slot there are more than it can check in time. A busy wallet's nonces come through
 //! every node, and each is of use only if all before it are checked too. So each peer's transfers wait
-//! in the order of their *turns*, a turn being how many of the sender's nonces must be paid first,
-//! and when room is short the furthest turns go. Nothing here is known to be genuine, so what one
+//! in the order of their *nonce gaps*, a gap being how many of the sender's nonces must be paid first,
+//! and when room is short the widest gaps go. Nothing here is known to be genuine, so what one
 //! peer sends never displaces what a peer with less has sent.
 
 use std::collections::BTreeMap;
@@ -14,7 +14,7 @@ use tessel_protocol::{SignedTransfer, ValidatorId};
 const PER_PEER: usize = 8_192;
 const IN_ALL: usize = 65_536;
 
-/// By turn, and then by arrival.
+/// By nonce gap, and then by arrival.
 type Line = BTreeMap<(u64, u64), SignedTransfer>;
 
 #[derive(Default)]
@@ -37,8 +37,8 @@ impl Unchecked {
         self.lines.get(&peer).map_or(0, Line::len) + count <= PER_PEER
     }
 
-    pub fn push(&mut self, peer: ValidatorId, turn: u64, transfer: SignedTransfer) {
-        self.lines.entry(peer).or_default().insert((turn, self.arrivals), transfer);
+    pub fn push(&mut self, peer: ValidatorId, gap: u64, transfer: SignedTransfer) {
+        self.lines.entry(peer).or_default().insert((gap, self.arrivals), transfer);
         (self.len, self.arrivals) = (self.len + 1, self.arrivals + 1);
         if self.len > IN_ALL {
             self.shorten(IN_ALL - IN_ALL / 8);
@@ -76,13 +76,13 @@ impl Unchecked {
 mod tests {
     use super::*;
 
-    /// Has a peer send transfers with these turns, which are also their nonces.
-    fn offer(unchecked: &mut Unchecked, peer: u16, turns: impl Iterator<Item = u64>) {
+    /// Has a peer send transfers with these gaps, which are also their nonces.
+    fn offer(unchecked: &mut Unchecked, peer: u16, gaps: impl Iterator<Item = u64>) {
         let mut signed =
             <SignedTransfer as borsh::BorshDeserialize>::deserialize(&mut &[0; 256][..]).unwrap();
-        for turn in turns {
-            signed.transfer.nonce = turn;
-            unchecked.push(ValidatorId(peer), turn, signed);
+        for gap in gaps {
+            signed.transfer.nonce = gap;
+            unchecked.push(ValidatorId(peer), gap, signed);
         }
     }
 
@@ -92,7 +92,7 @@ mod tests {
     }
 
     #[test]
-    fn each_peers_nearest_turns_are_checked_first() {
+    fn each_peers_narrowest_gaps_are_checked_first() {
         let mut unchecked = Unchecked::default();
         offer(&mut unchecked, 1, [900, 901, 2, 0].into_iter());
         offer(&mut unchecked, 2, [902, 3, 1].into_iter());

@@ -1,4 +1,4 @@
-//! Taking in a stretch of the chain: what is new in it goes to a worker to be checked.
+//! Taking in a segment of the chain: what is new in it goes to a worker to be checked.
 
 use tessel_protocol::{Certificate, Checkpoint, Slot, ValidatorId};
 use tessel_store::StoreError;
@@ -77,9 +77,9 @@ impl CatchUp {
         segment: Option<CheckedSegment>,
     ) {
         self.asking.finish(from);
-        let Some(CheckedSegment { certificates, stretch }) = segment else { return cx.distrust(from) };
+        let Some(CheckedSegment { certificates, fetched }) = segment else { return cx.distrust(from) };
         certificates.into_iter().for_each(|certificate| cx.notify(Notice::Verified(certificate)));
-        cx.notify(Notice::Fetched { from, stretch });
+        cx.notify(Notice::Fetched { from, fetched });
     }
 
     /// Goes on to the next answer to a poll, once the chain has taken in that of the peer `after`.

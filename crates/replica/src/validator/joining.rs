@@ -21,7 +21,7 @@ use super::survey::{Findings, Survey, disagrees};
 use crate::context::Context;
 use crate::event::Event;
 use crate::interface::{Recipients, Step, Wait};
-use crate::message::{Message, Request, Standing};
+use crate::message::{Message, PeerStatus, Request};
 use crate::notice::Notice;
 
 /// Step 2 is given up this far into the second slot in a row with nothing justified. That is in time
@@ -113,16 +113,16 @@ impl Joining {
         self.poll_nonce
     }
 
-    pub fn on_standing(&mut self, cx: &mut Context, from: ValidatorId, standing: &Standing) {
+    pub fn on_status(&mut self, cx: &mut Context, from: ValidatorId, status: &PeerStatus) {
         if let Some(survey) = &mut self.survey {
-            survey.hear(cx, from, standing);
+            survey.hear(cx, from, status);
             if survey.findings(cx).is_some() {
                 cx.notify(Notice::Changed);
             }
-        } else if standing.nonce == self.poll_nonce {
+        } else if status.nonce == self.poll_nonce {
             self.next_poll_nonce(cx);
             self.doubting =
-                if disagrees(cx, standing) { self.doubting + 1 } else { self.doubting.saturating_sub(1) };
+                if disagrees(cx, status) { self.doubting + 1 } else { self.doubting.saturating_sub(1) };
             if self.doubting >= DOUBTING_PEERS {
                 (self.doubting, self.survey) = (0, Some(Survey::new(cx, self.me)));
             }
@@ -136,7 +136,7 @@ impl Joining {
             if findings.as_ref().is_none_or(|findings| findings.clock_is_off)
                 && let Some(absent) = survey.due(cx)
             {
-                let question = Request::Standing { nonce: survey.nonce(), asked: cx.now };
+                let question = Request::Status { nonce: survey.nonce(), asked: cx.now };
                 cx.send(Recipients::Some(absent), Message::Ask(question));
             }
             findings.into_iter().for_each(|findings| self.on_surveyed(cx, findings, progress));

@@ -27,7 +27,7 @@ pub use self::survey::clock_tolerance_ms;
 use crate::chain::Blocks;
 use crate::context::Context;
 use crate::interface::{Fault, Step, Wait};
-use crate::message::Standing;
+use crate::message::PeerStatus;
 
 pub struct Validator {
     signer: Signer,
@@ -35,7 +35,7 @@ pub struct Validator {
     joining: Joining,
     building: Option<Building>,
     speed: Speed,
-    /// S8: the latest sum of reports that this validator has made or been sent.
+    /// S8: the latest sum of timeouts that this validator has made or been sent.
     reached: Option<Verified<Reached>>,
 }
 
@@ -91,8 +91,8 @@ impl Validator {
         self.joining.next_poll_nonce(cx)
     }
 
-    pub fn on_standing(&mut self, cx: &mut Context, from: ValidatorId, standing: &Standing) {
-        self.joining.on_standing(cx, from, standing);
+    pub fn on_status(&mut self, cx: &mut Context, from: ValidatorId, status: &PeerStatus) {
+        self.joining.on_status(cx, from, status);
     }
 
     /// Goes on with whatever must come before this validator may sign.

@@ -4,7 +4,7 @@ use rand::RngExt;
 use tessel_protocol::{Chain, Signers, Slot, Time, ValidatorId};
 
 use crate::context::Context;
-use crate::message::Standing;
+use crate::message::PeerStatus;
 
 /// Those who have not answered are asked again after this long, and then less often.
 const REPEAT_MS: u64 = 500;
@@ -18,9 +18,9 @@ pub fn clock_tolerance_ms(chain: &Chain) -> u64 {
 }
 
 /// Whether a peer's clock, read between the question and now, is far from this node's.
-pub fn disagrees(cx: &Context, standing: &Standing) -> bool {
+pub fn disagrees(cx: &Context, status: &PeerStatus) -> bool {
     let tolerance_ms = clock_tolerance_ms(&cx.chain);
-    !(standing.asked - tolerance_ms..=cx.now + tolerance_ms).contains(&standing.clock)
+    !(status.asked - tolerance_ms..=cx.now + tolerance_ms).contains(&status.clock)
 }
 
 pub struct Survey {
@@ -78,17 +78,17 @@ impl Survey {
         })
     }
 
-    pub fn hear(&mut self, cx: &Context, from: ValidatorId, standing: &Standing) {
-        if standing.nonce != self.nonce {
+    pub fn hear(&mut self, cx: &Context, from: ValidatorId, status: &PeerStatus) {
+        if status.nonce != self.nonce {
             return;
         }
         if self.answered.insert(from) {
             // Clocks far ahead must not set the start slot, which would silence this node until then.
             let latest = cx.now + clock_tolerance_ms(&cx.chain);
-            self.slots.push(cx.chain.slot_at(standing.clock.min(latest)));
-            self.cut_down |= standing.clock > latest;
+            self.slots.push(cx.chain.slot_at(status.clock.min(latest)));
+            self.cut_down |= status.clock > latest;
         }
-        if !disagrees(cx, standing) {
+        if !disagrees(cx, status) {
             self.agreeing.insert(from);
         }
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tessel_consensus::{Action, Candidate, Signal, Size, View};
+use tessel_consensus::{Action, Candidate, NodeState, Signal, Size};
 use tessel_ledger::Pool;
 use tessel_protocol::{Certificate, Checkpoint, Header, Marks, Reached, Slot, ValidatorId, Verified, Vote};
 use tessel_signer::LEAD_SLOTS;
@@ -29,7 +29,7 @@ impl Surroundings<'_> {
     }
 }
 
-impl View for Surroundings<'_> {
+impl NodeState for Surroundings<'_> {
     fn marks(&self) -> Option<Marks> {
         self.marks
     }
@@ -104,7 +104,7 @@ impl Validator {
     }
 
     /// S8 in a stall. As a rule a block's parent is recent enough to show the signer that the block is not
-    /// far ahead. Otherwise its proposer has waited for a quorum of reports, and sends their sum with the header.
+    /// far ahead. Otherwise its proposer has waited for a quorum of timeouts, and sends their sum with the header.
     pub fn on_reached(&mut self, cx: &mut Context, from: ValidatorId, reached: &Reached) {
         if self.signer.reached() < reached.slot {
             match reached.clone().verify(&cx.chain) {
@@ -133,10 +133,10 @@ impl Validator {
             }
             Action::Remind(slot) => cx.notify(Notice::Remind(slot)),
             Action::Vote { vote, to, again } => self.vote(cx, blocks, vote, &to, again)?,
-            Action::Report { slot, head, to } => {
+            Action::Timeout { slot, head, to } => {
                 blocks.passed(head).into_iter().for_each(|passed| cx.send(self.others(&to), passed));
                 let share = self.signer.sign_reached(slot);
-                self.tell_stewards(cx, blocks, &to, Signal::Report { slot, share }, true);
+                self.tell_stewards(cx, blocks, &to, Signal::Timeout { slot, share }, true);
             }
             Action::Reached(reached) => self.see_reached(cx, reached),
             Action::Announce(signal) => cx.send(Recipients::Everyone, message(blocks, signal, true)),

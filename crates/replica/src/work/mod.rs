@@ -14,7 +14,7 @@ use tessel_protocol::{Chain, Checkpoint, Header, SignedTransfer, Slot};
 use tessel_protocol::{Time, ValidatorId, Verified};
 use tessel_store::{Store, StoreError};
 
-pub use self::segment::{CheckedSegment, Stretch};
+pub use self::segment::{CheckedSegment, FetchedBlocks};
 pub use self::serve::{is_in_bounds, serve};
 pub use self::sharing::SharedJobs;
 pub use self::validity::{Cut, Execution, Finished, Inputs, Valid};

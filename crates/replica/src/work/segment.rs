@@ -1,4 +1,4 @@
-//! All that can be checked of a peer's stretch of the chain by itself.
+//! All that can be checked of a peer's segment of the chain by itself.
 
 use std::sync::Arc;
 
@@ -13,11 +13,11 @@ const BATCH_CERTIFICATES: usize = 32;
 pub struct CheckedSegment {
     /// Those that the headers carry, too.
     pub certificates: Vec<Verified<Certificate>>,
-    pub stretch: Stretch,
+    pub fetched: FetchedBlocks,
 }
 
 /// Well-formed headers, oldest first, and bodies that have yet to be compared with theirs.
-pub struct Stretch {
+pub struct FetchedBlocks {
     pub headers: Vec<Arc<Header>>,
     pub bodies: Vec<(Checkpoint, Vec<Part>)>,
 }
@@ -39,5 +39,5 @@ pub fn check(
     };
     let headers = headers.into_iter().map(header).collect::<Option<_>>()?;
     let bodies = bodies.into_iter().map(body).collect::<Option<_>>()?;
-    Some(CheckedSegment { certificates, stretch: Stretch { headers, bodies } })
+    Some(CheckedSegment { certificates, fetched: FetchedBlocks { headers, bodies } })
 }

@@ -7,7 +7,7 @@ use tessel_protocol::{Body, Certificate, Chain, Checkpoint, Header, Height, Slot
 use tessel_store::{Store, StoreError};
 
 use crate::limits::Limits;
-use crate::message::{Best, ChainRequest, Message, Request, Segment, Standing};
+use crate::message::{Best, ChainRequest, Message, PeerStatus, Request, Segment};
 
 const BODY_BYTES: u64 = 3_000_000;
 /// How far down from the highest certificate to look for a block that is held.
@@ -42,7 +42,7 @@ pub fn serve(
         }
         Request::Fork => store.evidence()?.and_then(|found| found.fork(chain).cloned()).map(Message::Offence),
         // A validator is answered from memory. This is for followers, which need no clock from it.
-        Request::Standing { nonce, asked } => {
+        Request::Status { nonce, asked } => {
             // Between them, the tip's two certificates conflict with any other branch that passes its slot.
             let tip = store.anchored()?;
             let finalized = tip.as_ref().map_or(Ok(None), |tip| store.certificate_for(finalize(tip)))?;
@@ -52,9 +52,17 @@ pub fn serve(
             let found = evidence.map(|evidence| evidence.charges).unwrap_or_default();
             let (charges, culprits) =
                 (found.len() as u16, found.iter().map(|c| c.culprits.len() as u16).sum());
-            let standing =
-                Standing { nonce, asked, clock: Time(0), best, askers_vote: None, charges, culprits, halted };
-            Some(Message::Standing(standing))
+            let status = PeerStatus {
+                nonce,
+                asked,
+                clock: Time(0),
+                best,
+                askers_vote: None,
+                charges,
+                culprits,
+                halted,
+            };
+            Some(Message::Status(status))
         }
         Request::Proposal { .. } | Request::Shards { .. } => None,
     })
@@ -78,7 +86,7 @@ fn segment(store: &Store, limits: &Limits, request: &ChainRequest) -> Result<Opt
     segment.certificates.extend(justification(store, segment.headers.last())?);
 
     let branch = if reached_tip { unfinalized(store, request, tip_slot)? } else { Vec::new() };
-    let sent = stretch_to_send(&branch, limits, request);
+    let sent = range_to_send(&branch, limits, request);
     segment.certificates.extend(justification(store, branch[sent.clone()].last())?);
     if let Some(after) = request.bodies_after {
         add_bodies(store, limits, request, after + 1..=last_height, &branch[..sent.end], &mut segment)?;
@@ -103,7 +111,7 @@ fn first_final_to_send(
 }
 
 /// The same for a branch that is not final.
-fn stretch_to_send(branch: &[Header], limits: &Limits, request: &ChainRequest) -> Range<usize> {
+fn range_to_send(branch: &[Header], limits: &Limits, request: &ChainRequest) -> Range<usize> {
     let known = branch.iter().rposition(|header| request.justified.contains(&header.checkpoint()));
     let end = branch.len().min(known.unwrap_or(0) + limits.segment_headers);
     end.saturating_sub(limits.segment_headers)..end

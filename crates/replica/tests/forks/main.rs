@@ -263,24 +263,24 @@ proptest! {
         prop_assert!(stores.iter().all(|store| store.evidence().unwrap().is_none()));
     }
 
-    /// The witness looks only at a newcomer's neighbours. That must find all that a full search does.
+    /// The index looks only at a newcomer's neighbours. That must find all that a full search does.
     #[test]
-    fn the_witness_finds_every_conflict_in_any_order_and_across_restarts(
+    fn the_index_finds_every_conflict_in_any_order_and_across_restarts(
         votes in prop::collection::vec((0..40u32, 0..5u32, 0..2u8, prop::option::weighted(0.2, 0..50u32)), 1..60),
     ) {
         let mut author = author(1, 0);
         let store = Store::new(Arc::new(MemoryEngine::default()), author.chain.id()).unwrap();
-        let mut witness = Certificates::load(store.clone(), Default::default()).unwrap();
+        let mut index = Certificates::load(store.clone(), Default::default()).unwrap();
         let (mut kept, mut unsynced) = (Vec::new(), Batch::default());
         for (slot, jump, branch, restart_at) in votes {
             if let Some(anchored) = restart_at {
                 store.write(std::mem::take(&mut unsynced)).unwrap();
-                witness = Certificates::load(store.clone(), tessel_protocol::Slot(anchored)).unwrap();
+                index = Certificates::load(store.clone(), tessel_protocol::Slot(anchored)).unwrap();
             }
             let vote = if jump == 0 { fixture::finalize(slot, branch) } else { fixture::justify(slot, slot + jump * jump, branch) };
             let certificate = author.certify(vote).verify(&author.chain).unwrap();
             let expected: std::collections::BTreeSet<_> = kept.iter().copied().filter(|other| conflict(other, &vote)).collect();
-            match witness.observe(&certificate).unwrap() {
+            match index.observe(&certificate).unwrap() {
                 Observed::Known => prop_assert!(kept.contains(&vote)),
                 Observed::Conflicts(found) => prop_assert_eq!(expected, found.iter().map(|it| it.vote).collect()),
                 Observed::New => {

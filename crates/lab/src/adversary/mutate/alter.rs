@@ -50,10 +50,10 @@ impl Inventor<'_> {
             ) => {
                 cross!(certificate => other, blocks => more)
             }
-            (Message::Standing(standing), Message::Standing(other)) => cross!(
-                &mut standing.clock => &mut other.clock,
-                &mut standing.best => &mut other.best,
-                &mut standing.halted => &mut other.halted
+            (Message::Status(status), Message::Status(other)) => cross!(
+                &mut status.clock => &mut other.clock,
+                &mut status.best => &mut other.best,
+                &mut status.halted => &mut other.halted
             ),
             (Message::Segment(segment), Message::Segment(other)) => {
                 cross!(&mut segment.certificates => &mut other.certificates, &mut segment.pruned => &mut other.pruned);
@@ -74,7 +74,7 @@ impl Inventor<'_> {
                 let own = self.hand.replica.status().best;
                 self.pad_best(best.get_or_insert(own))
             }
-            Message::Standing(standing) => self.pad_best(&mut standing.best),
+            Message::Status(status) => self.pad_best(&mut status.best),
             Message::Proposal { parts, .. } => {
                 parts.push(self.junk().bytes);
                 self.repeat(parts)
@@ -102,7 +102,7 @@ impl Inventor<'_> {
             | Message::Received { .. }
             | Message::Offence(Offence::Proposals { .. })
             | Message::Ask(
-                Request::Standing { .. } | Request::Chunk { .. } | Request::Offence { .. } | Request::Fork,
+                Request::Status { .. } | Request::Chunk { .. } | Request::Offence { .. } | Request::Fork,
             ) => {}
         }
         message

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tessel_consensus::{Call, Signal};
 use tessel_protocol::Statement;
 use tessel_protocol::{Certificate, Checkpoint, Header, Height, Offence, PartRef, Slot, Time, Vote};
-use tessel_replica::{Best, ChainRequest, Message, Request, Segment, Standing};
+use tessel_replica::{Best, ChainRequest, Message, PeerStatus, Request, Segment};
 
 use super::dice::Dice;
 use super::kind::Kind;
@@ -40,8 +40,8 @@ impl Inventor<'_> {
             }
             Kind::Certified => Message::Signal { signal: Signal::Certified, best: Some(self.best()) },
             Kind::Miss => self.signal(Signal::Miss(slot)),
-            Kind::Report => {
-                self.signal(Signal::Report { slot, share: self.hand.sign(Statement::Reached(slot)) })
+            Kind::Timeout => {
+                self.signal(Signal::Timeout { slot, share: self.hand.sign(Statement::Reached(slot)) })
             }
             Kind::Proposal => self.proposal()?,
             Kind::Preview => self.preview()?,
@@ -55,15 +55,15 @@ impl Inventor<'_> {
             }
             Kind::Transfers => Message::Transfers { batch: self.small_number(), transfers: self.transfers() },
             Kind::Received => Message::Received { batch: self.small_number() },
-            Kind::Standing => Message::Standing(self.standing()),
+            Kind::Status => Message::Status(self.status()),
             Kind::Segment => Message::Segment(self.segment()?),
             Kind::Chunk => {
                 let chunk = self.dice.recent(&self.memory.states)?.1.chunk(0)?;
                 Message::Chunk { height: self.height(), chunk }
             }
             Kind::Offence => Message::Offence(self.offence()?),
-            Kind::AskStanding => {
-                Message::Ask(Request::Standing { nonce: self.dice.number(), asked: self.time() })
+            Kind::AskStatus => {
+                Message::Ask(Request::Status { nonce: self.dice.number(), asked: self.time() })
             }
             Kind::AskChain => Message::Ask(Request::Chain(ChainRequest {
                 anchored: Slot(self.dice.near(slot.0.saturating_sub(2))),
@@ -146,13 +146,13 @@ impl Inventor<'_> {
     }
 
     /// An answer to a request that it has heard, if there was one.
-    fn standing(&mut self) -> Standing {
-        let requests = self.memory.messages.get(&Kind::AskStanding);
+    fn status(&mut self) -> PeerStatus {
+        let requests = self.memory.messages.get(&Kind::AskStatus);
         let (nonce, asked) = match requests.and_then(|requests| self.dice.recent(requests)).map(|it| &**it) {
-            Some(&Message::Ask(Request::Standing { nonce, asked })) => (nonce, asked),
+            Some(&Message::Ask(Request::Status { nonce, asked })) => (nonce, asked),
             _ => (0, self.hand.now),
         };
-        Standing {
+        PeerStatus {
             nonce,
             asked,
             clock: self.time(),

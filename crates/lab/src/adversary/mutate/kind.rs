@@ -11,18 +11,18 @@ pub enum Kind {
     FinalizeVote,
     Certified,
     Miss,
-    Report,
+    Timeout,
     Proposal,
     Preview,
     Shard,
     Passed,
     Transfers,
     Received,
-    Standing,
+    Status,
     Segment,
     Chunk,
     Offence,
-    AskStanding,
+    AskStatus,
     AskChain,
     AskProposal,
     AskChunk,
@@ -45,7 +45,7 @@ impl Kind {
                 Signal::Vote { .. } => Self::JustifyVote,
                 Signal::Certified => Self::Certified,
                 Signal::Miss(_) => Self::Miss,
-                Signal::Report { .. } => Self::Report,
+                Signal::Timeout { .. } => Self::Timeout,
             },
             Message::Proposal { .. } => Self::Proposal,
             Message::Preview { .. } => Self::Preview,
@@ -53,12 +53,12 @@ impl Kind {
             Message::Passed { .. } => Self::Passed,
             Message::Transfers { .. } => Self::Transfers,
             Message::Received { .. } => Self::Received,
-            Message::Standing(_) => Self::Standing,
+            Message::Status(_) => Self::Status,
             Message::Segment(_) => Self::Segment,
             Message::Chunk { .. } => Self::Chunk,
             Message::Offence(_) => Self::Offence,
             Message::Ask(request) => match request {
-                Request::Standing { .. } => Self::AskStanding,
+                Request::Status { .. } => Self::AskStatus,
                 Request::Chain(_) => Self::AskChain,
                 Request::Proposal { .. } => Self::AskProposal,
                 Request::Chunk { .. } => Self::AskChunk,
@@ -74,14 +74,14 @@ impl Kind {
     pub fn family(self) -> &'static [Self] {
         use Kind::*;
         match self {
-            Present | Miss | Report => &[Present, Miss, Report],
+            Present | Miss | Timeout => &[Present, Miss, Timeout],
             JustifyVote | FinalizeVote | Certified => &[JustifyVote, FinalizeVote, Certified],
             Proposal | Preview | Shard | Passed | Segment | Chunk => {
                 &[Proposal, Preview, Shard, Passed, Segment, Chunk]
             }
             Transfers | Received => &[Transfers, Received],
-            Standing | Offence | AskStanding | AskOffence | AskFork => {
-                &[Standing, Offence, AskStanding, AskOffence, AskFork]
+            Status | Offence | AskStatus | AskOffence | AskFork => {
+                &[Status, Offence, AskStatus, AskOffence, AskFork]
             }
             AskChain | AskProposal | AskChunk | AskShards | AskBodies => {
                 &[AskChain, AskProposal, AskChunk, AskShards, AskBodies]
@@ -95,7 +95,7 @@ pub fn slot_of(message: &Message) -> Option<Slot> {
     match message {
         Message::Signal { signal: Signal::Vote { vote, .. }, .. } => Some(vote.target().slot),
         Message::Signal { signal: Signal::Present { slot, .. } | Signal::Miss(slot), .. }
-        | Message::Signal { signal: Signal::Report { slot, .. }, .. }
+        | Message::Signal { signal: Signal::Timeout { slot, .. }, .. }
         | Message::Preview { slot, .. }
         | Message::Ask(Request::Proposal { slot, .. } | Request::Shards { slot, .. }) => Some(*slot),
         Message::Proposal { proposal, .. } => Some(proposal.header.slot),

@@ -4,11 +4,11 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use tessel_client::{NodeStatus, SlotReport};
+use tessel_client::{NodeStatus, SlotSummary};
 use tessel_protocol::{Evidence, Genesis};
 
 use super::{Called, JSON, Shared, to_json};
-use crate::api::{Api, Rejection, status as report};
+use crate::api::{Api, Rejection, status as node_status};
 
 /// A node whose last final block is older than this is cut off, or the chain has stalled.
 const READY_WITHIN_SLOTS: u32 = 5;
@@ -17,12 +17,12 @@ const READY_WITHIN_SLOTS: u32 = 5;
 #[utoipa::path(get, path = "/v1/status", tag = "node",
     responses((status = OK, body = NodeStatus, description = "Given in every phase.")))]
 pub async fn status(State(api): Shared) -> Result<Json<NodeStatus>, Rejection> {
-    report::of(&api.node).map(Json)
+    node_status::of(&api.node).map(Json)
 }
 
 /// The latest slots as this node saw them, oldest first.
 #[utoipa::path(get, path = "/v1/slots", tag = "node",
-    responses((status = OK, body = Vec<SlotReport>, description = "Slots in which nothing was seen are left out.")))]
+    responses((status = OK, body = Vec<SlotSummary>, description = "Slots in which nothing was seen are left out.")))]
 pub async fn slots(State(api): Shared, caller: Called) -> Result<Response, Rejection> {
     large(&api, &caller, &api.timeline.slots())
 }
@@ -51,7 +51,7 @@ pub async fn evidence(State(api): Shared, caller: Called) -> Result<Response, Re
     responses((status = OK, body = NodeStatus, description = "It is up, though perhaps catching up.")))]
 pub async fn health(State(api): Shared) -> Result<Json<NodeStatus>, Rejection> {
     api.check_not_halted()?;
-    report::of(&api.node).map(Json)
+    node_status::of(&api.node).map(Json)
 }
 
 /// Whether to send clients here: the node is caught up, and has finalized a block in the last five slots.
@@ -59,7 +59,7 @@ pub async fn health(State(api): Shared) -> Result<Json<NodeStatus>, Rejection> {
     responses((status = OK, body = NodeStatus, description = "It is ready.")))]
 pub async fn ready(State(api): Shared) -> Result<Json<NodeStatus>, Rejection> {
     api.check_serving()?;
-    let status = report::of(&api.node)?;
+    let status = node_status::of(&api.node)?;
     let fresh = status.finalized.slot + READY_WITHIN_SLOTS >= status.slot;
     if fresh { Ok(Json(status)) } else { Err(Rejection::NotFinalizing) }
 }

@@ -82,7 +82,7 @@ impl Pipeline {
                     if count == 0 {
                         return Ok(None);
                     }
-                    self.unsettled -= letters.iter().filter(|letter| letter.seat.is_some()).count();
+                    self.unsettled -= letters.iter().filter(|letter| letter.permit.is_some()).count();
                 }
                 () = tokio::time::sleep_until(heartbeat) => return self.heartbeat().map(Some),
                 Some(chunk) = chunk => letters = self.take(chunk?)?,
@@ -90,8 +90,8 @@ impl Pipeline {
         }
         self.last_busy = Instant::now();
         letters.iter().for_each(|letter| self.api.metrics.count_answer(&letter.answer));
-        let seats: Vec<_> = letters.iter_mut().filter_map(|letter| letter.seat.take()).collect();
-        Ok(Some(with_claim(group(letters).iter().map(to_line).collect::<Vec<_>>().concat(), seats)))
+        let permits: Vec<_> = letters.iter_mut().filter_map(|letter| letter.permit.take()).collect();
+        Ok(Some(with_claim(group(letters).iter().map(to_line).collect::<Vec<_>>().concat(), permits)))
     }
 
     fn heartbeat(&self) -> Result<Bytes, Rejection> {

@@ -27,7 +27,7 @@ pub async fn sync(State(api): Shared, Extension(caller): Called, body: Body) -> 
         .map_err(|error| Rejection::Malformed(format!("this is not a follower's request: {error}")))?;
     // A follower takes this answer to mean that the chain is no further, which only a current node knows.
     let behind = matches!(api.node.status().phase, Phase::Starting | Phase::CatchingUp);
-    if behind && matches!(request, Request::Standing { .. }) {
+    if behind && matches!(request, Request::Status { .. }) {
         return Ok(StatusCode::NO_CONTENT.into_response());
     }
     let answer = api.read(&caller, move |api, _| {

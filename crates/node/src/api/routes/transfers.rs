@@ -74,9 +74,9 @@ pub async fn submit_batch(
     let all_final = letters.iter().all(|letter| matches!(letter.answer, Answer::Final(_)));
     let status = if all_final { StatusCode::OK } else { StatusCode::MULTI_STATUS };
     // A thousand receipts are 3 MB, so each is written out only when the client is ready for it.
-    let items = ids.into_iter().zip(letters).map(|(id, Letter { line, answer, seat })| {
+    let items = ids.into_iter().zip(letters).map(|(id, Letter { line, answer, permit })| {
         let comma: &[u8] = if line > 0 { b"," } else { b"" };
-        with_claim([comma, &to_json(&TransferStatus { id, outcome: answer.into() })].concat(), seat)
+        with_claim([comma, &to_json(&TransferStatus { id, outcome: answer.into() })].concat(), permit)
     });
     let pieces =
         once(Bytes::from_static(br#"{"transfers":["#)).chain(items).chain([with_claim(b"]}".into(), room)]);

@@ -1,7 +1,7 @@
 //! Lets one `tessel send` at a time choose a wallet's next nonce.
 //!
 //! Two equal commands that read the same nonce in the same slot would sign the very same transfer. It
-//! would be paid once, and both would report its receipt.
+//! would be paid once, and both would print its receipt.
 
 use std::fs::{File, OpenOptions, TryLockError};
 use std::time::{Duration, Instant};
@@ -13,11 +13,11 @@ use tessel_protocol::{Chain, Slot};
 const POLL: Duration = Duration::from_millis(50);
 
 /// A lock on a wallet, among the processes of this machine.
-pub struct Turn {
+pub struct WalletLock {
     _lock: File,
 }
 
-impl Turn {
+impl WalletLock {
     /// Waits for the wallet named by `dev:K` or by a key file.
     pub async fn take(wallet: &str, chain: &Chain, deadline: Instant) -> Result<Self> {
         let lock = open_lock(wallet, chain).with_context(|| format!("cannot lock the wallet {wallet}"))?;
@@ -37,7 +37,7 @@ impl Turn {
         }
     }
 
-    /// Ends the turn once `signed_in` is over. The next command's transfer then has a later last valid
+    /// Frees the wallet once `signed_in` is over. The next command's transfer then has a later last valid
     /// slot, so it differs from this one even if a node that lags or lies gives it the same nonce.
     pub async fn end(self, chain: &Chain, signed_in: Slot) {
         tokio::time::sleep(Duration::from_millis(chain.start_of(signed_in + 1).since(now()))).await;

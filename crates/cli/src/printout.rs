@@ -22,13 +22,13 @@ impl Format {
     }
 }
 
-pub struct Report {
+pub struct Printout {
     text: String,
     json: Value,
     status: u8,
 }
 
-impl Report {
+impl Printout {
     pub fn new(text: impl Into<String>, json: Value) -> Self {
         Self { text: text.into(), json, status: 0 }
     }
