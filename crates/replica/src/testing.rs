@@ -1,14 +1,205 @@
-//! A small chain for the tests of single parts. Every signature on it passes.
+//! For testing one part alone: a [`Bench`] has the context and the chain that a part is handed, and
+//! [`Effects`] reads what the part left behind. Every signature passes here.
 
 use std::sync::Arc;
 
 use tessel_ledger::State;
 use tessel_network::shards::Part;
 use tessel_protocol::fixture::{self, Credulous};
-use tessel_protocol::{Account, Chain, Genesis, Header, Slot, Wallet};
+use tessel_protocol::{Account, Chain, Genesis, Header, Slot, Time, ValidatorId, Vote, Wallet};
+use tessel_store::{Batch, MemoryEngine, Store};
 
-use crate::work::{Execution, Valid};
+use crate::chain::Blocks;
+use crate::context::{Context, Effect};
+use crate::event::Event;
+use crate::interface::{Output, Recipients};
+use crate::limits::Limits;
+use crate::message::{Message, Request};
+use crate::notice::Notice;
+use crate::peers::Peers;
+use crate::work::{Execution, Finished, Outcome, Valid};
 
+/// The context of validator 0, at the chain's start.
+pub fn context(chain: &Arc<Chain>) -> Context {
+    let peers = Peers::new(chain.size(), Some(ValidatorId(0)));
+    Context::new(Arc::clone(chain), Limits::default(), peers, 0, Time(0))
+}
+
+/// What a part has left in its context, oldest first.
+#[derive(Default)]
+pub struct Effects {
+    pub notices: Vec<Notice>,
+    pub outputs: Vec<Output>,
+}
+
+impl Effects {
+    pub fn take(cx: &mut Context) -> Self {
+        let mut effects = Self::default();
+        cx.effects().for_each(|effect| match effect {
+            Effect::Notice(notice) => effects.notices.push(notice),
+            Effect::Output(output) => effects.outputs.push(output),
+        });
+        effects
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.notices.is_empty() && self.outputs.is_empty()
+    }
+
+    pub fn events(&self) -> Vec<Event> {
+        let event = |output: &Output| if let Output::Event(it) = output { Some(it.clone()) } else { None };
+        self.outputs.iter().filter_map(event).collect()
+    }
+
+    pub fn sent(&self) -> Vec<(&Recipients, &Message)> {
+        let sent = self.outputs.iter().filter_map(|output| match output {
+            Output::Send { to, message } => Some((to, &**message)),
+            _ => None,
+        });
+        sent.collect()
+    }
+
+    pub fn asked(&self) -> Vec<(ValidatorId, Request)> {
+        let asked = self.sent().into_iter().filter_map(|sent| match sent {
+            (Recipients::One(peer), Message::Ask(request)) => Some((*peer, request.clone())),
+            _ => None,
+        });
+        asked.collect()
+    }
+
+    pub fn run_jobs(self) -> Vec<Outcome> {
+        let run = |output| if let Output::Work(job) = output { Some(*job.run().outcome) } else { None };
+        self.outputs.into_iter().filter_map(run).collect()
+    }
+}
+
+/// Validator 0's context and chain, on a store in memory. Nothing reaches the store until [`Self::sync`].
+pub struct Bench {
+    pub cx: Context,
+    pub blocks: Blocks,
+    genesis_state: State,
+}
+
+impl Bench {
+    /// At the genesis of a [`Ledger`].
+    pub fn new() -> Self {
+        Self::on(&Ledger::new())
+    }
+
+    pub fn on(ledger: &Ledger) -> Self {
+        let store = Store::new(Arc::new(MemoryEngine::default()), ledger.chain.id()).unwrap();
+        let mut bench = Self::open(context(&ledger.chain), store, ledger.state(0).clone());
+        bench.effects();
+        bench
+    }
+
+    fn open(mut cx: Context, store: Store, genesis_state: State) -> Self {
+        let state = store.load_state(&cx.chain, || Ok(genesis_state.clone())).unwrap();
+        let mut blocks = Blocks::open(&cx, store, state, None, false).unwrap();
+        blocks.resume(&mut cx).unwrap();
+        Self { cx, blocks, genesis_state }
+    }
+
+    /// The same node after a power cut, with only what was synced.
+    pub fn restart(mut self) -> Self {
+        self.effects();
+        Self::open(self.cx, self.blocks.store().clone(), self.genesis_state)
+    }
+
+    /// Sets the clock to `ms` into a slot.
+    pub fn at(&mut self, slot: u32, ms: u64) {
+        self.cx.now = self.cx.chain.start_of(Slot(slot)) + ms;
+    }
+
+    /// Takes out the effects so far.
+    pub fn effects(&mut self) -> Effects {
+        Effects::take(&mut self.cx)
+    }
+
+    /// The header of a valid child of an executed block, or of the genesis. The chain is not told of it.
+    pub fn child(&self, parent: Option<&Header>, slot: u32, parts: &[Part]) -> Header {
+        let header = fixture::header(&self.cx.chain, parent, slot);
+        commit_to(&self.finish(&header, parts), header)
+    }
+
+    fn finish(&self, header: &Header, parts: &[Part]) -> Finished {
+        let execution = self.blocks.start_child(&self.cx.chain, header.parent, header.slot).unwrap();
+        execution.apply(&self.cx.chain, parts.to_vec()).unwrap().finish()
+    }
+
+    /// A proposal and these of its parts have arrived.
+    pub fn offer(&mut self, header: &Header, parts: &[Part]) {
+        self.blocks.add_candidate(Arc::new(header.clone()));
+        parts.iter().for_each(|part| self.blocks.add_part(header.slot, part));
+        self.advance();
+    }
+
+    /// A whole block has been found valid.
+    pub fn execute(&mut self, header: &Header) {
+        let parts = self.blocks.get(&header.checkpoint()).unwrap().parts().unwrap();
+        let valid = self.finish(header, &parts).validate(header).unwrap();
+        self.blocks.on_valid(&mut self.cx, valid);
+        self.advance();
+    }
+
+    /// A quorum's certificate has arrived.
+    pub fn certify(&mut self, vote: Vote) {
+        let certificate = fixture::quorum(&self.cx.chain, vote).verify(&self.cx.chain).unwrap();
+        self.blocks.accept(&mut self.cx, certificate).unwrap();
+        self.advance();
+    }
+
+    /// Adds a valid, justified child of an executed block, or of the genesis.
+    pub fn grow(&mut self, parent: Option<&Header>, slot: u32, parts: &[Part]) -> Header {
+        let header = self.child(parent, slot, parts);
+        self.offer(&header, parts);
+        self.execute(&header);
+        self.certify(header.link());
+        header
+    }
+
+    pub fn finalize(&mut self, header: &Header) {
+        self.certify(Vote::Finalize { target: header.checkpoint() });
+    }
+
+    pub fn advance(&mut self) {
+        self.blocks.advance(&mut self.cx);
+    }
+
+    /// Takes the next batch, if the disk is free and there is one. The other effects stay.
+    pub fn start_write(&mut self) -> Option<Batch> {
+        let mut cx = context(&self.cx.chain);
+        self.blocks.flush(&mut cx);
+        let batch = |output| if let Output::Write(batch) = output { Some(batch) } else { None };
+        Effects::take(&mut cx).outputs.into_iter().find_map(batch)
+    }
+
+    pub fn finish_write(&mut self, batch: Batch) {
+        self.blocks.store().write(batch).unwrap();
+        self.blocks.on_written(&mut self.cx).unwrap();
+        self.advance();
+    }
+
+    /// Writes until the disk has everything.
+    pub fn sync(&mut self) {
+        while let Some(batch) = self.start_write() {
+            self.finish_write(batch);
+        }
+        self.blocks.check().unwrap();
+    }
+}
+
+fn commit_to(finished: &Finished, header: Header) -> Header {
+    Header {
+        parts: finished.inputs().parts.clone(),
+        transfers: finished.executed().transfers.len() as u32,
+        transfers_root: finished.executed().transfers.root(),
+        state: finished.executed().state.summary(),
+        ..header
+    }
+}
+
+/// One line of valid blocks, as a peer might hold them. It has four validators and one account.
 pub struct Ledger {
     pub chain: Arc<Chain>,
     /// By height. The genesis has no header.
@@ -44,13 +235,7 @@ impl Ledger {
     /// The header of a valid child of the block at height `parent`.
     pub fn child(&self, parent: usize, slot: u32, parts: &[Part]) -> Header {
         let finished = self.start(parent, slot).apply(&self.chain, parts.to_vec()).unwrap().finish();
-        Header {
-            parts: parts.iter().map(Part::name).collect(),
-            transfers: finished.executed().transfers.len() as u32,
-            transfers_root: finished.executed().transfers.root(),
-            state: finished.executed().state.summary(),
-            ..fixture::header(&self.chain, self.header(parent), slot)
-        }
+        commit_to(&finished, fixture::header(&self.chain, self.header(parent), slot))
     }
 
     /// Adds a block.

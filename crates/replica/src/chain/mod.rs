@@ -126,14 +126,13 @@ impl Blocks {
         self.iter().rfind(is_held).map_or(self.root.checkpoint, |head| head.checkpoint)
     }
 
-    /// S2: whether a header continues the anchor, or a linked header after it.
+    /// S2: whether a header continues the anchor, or a justified header after it.
     pub fn links(&self, header: &Header) -> bool {
         if header.parent == self.anchor.checkpoint {
             return header.extends(self.anchor.header.as_deref());
         }
-        self.get(&header.parent).is_some_and(|parent| {
-            matches!(parent.place, Place::Linked | Place::Justified) && header.extends(Some(&parent.header))
-        })
+        self.get(&header.parent)
+            .is_some_and(|parent| parent.place == Place::Justified && header.extends(Some(&parent.header)))
     }
 
     /// The state after a block, if it has been executed.
@@ -218,3 +217,6 @@ impl Blocks {
 fn require(holds: bool, otherwise: &str) -> Result<(), String> {
     if holds { Ok(()) } else { Err(otherwise.to_owned()) }
 }
+
+#[cfg(test)]
+mod tests;

@@ -148,3 +148,6 @@ impl Accuser {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -102,3 +102,6 @@ impl Executor {
         self.resting.take_if(|execution| execution.inputs().slot + 1 < cx.slot());
     }
 }
+
+#[cfg(test)]
+mod tests;

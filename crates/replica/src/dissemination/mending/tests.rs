@@ -1,8 +1,7 @@
 use tessel_protocol::fixture;
 
 use super::*;
-use crate::limits::Limits;
-use crate::peers::Peers;
+use crate::testing::context;
 
 const SLOT: Slot = Slot(9);
 const PROPOSER: ValidatorId = ValidatorId(0);
@@ -18,8 +17,7 @@ fn proposer(bytes: usize) -> (Mending, PartRef, Vec<(ValidatorId, Shard)>) {
 }
 
 fn answers(mending: &mut Mending, to: ValidatorId, part: PartRef, asked: &[u16]) -> usize {
-    let mut cx =
-        Context::new(Arc::clone(&mending.chain), Limits::default(), Peers::new(16, None), 0, Time(0));
+    let mut cx = context(&mending.chain);
     mending.answer(&mut cx, to, SLOT, part, asked);
     cx.effects().count()
 }

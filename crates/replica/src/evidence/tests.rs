@@ -1,0 +1,103 @@
+use tessel_consensus::Signal;
+use tessel_protocol::{SigningKey, Statement, fixture};
+
+use super::*;
+use crate::testing::{Bench, Effects, context};
+
+const PEER: ValidatorId = ValidatorId(1);
+
+/// Signatures are real here, since the invariant is about them.
+fn accuser() -> (Accuser, Context) {
+    let mut cx = context(&fixture::chain(4));
+    let evidence = Arc::new(Evidence::new(&cx.chain));
+    (Accuser::start(&mut cx, evidence), cx)
+}
+
+/// A vote of `PEER` arrives.
+fn vote(accuser: &mut Accuser, cx: &mut Context, blocks: &Blocks, vote: Vote) {
+    let share = fixture::key(PEER.0).sign(&cx.chain.message(&Statement::Vote(vote)));
+    accuser.on_vote(cx, blocks, PEER, vote, share);
+}
+
+fn fork(cx: &Context) -> Offence {
+    let [first, second] = [0, 1].map(|branch| fixture::quorum(&cx.chain, fixture::justify(1, 2, branch)));
+    Offence::votes(first, second)
+}
+
+fn culprits(accuser: &Accuser, cx: &Context) -> Vec<ValidatorId> {
+    accuser.evidence.culprits(&cx.chain).iter().collect()
+}
+
+#[test]
+fn two_conflicting_votes_are_an_offence_once_and_no_fork() {
+    let ((mut accuser, mut cx), blocks) = (accuser(), Bench::new().blocks);
+    for honest in [fixture::justify(0, 1, 0), fixture::justify(1, 2, 0), fixture::justify(1, 2, 0)] {
+        vote(&mut accuser, &mut cx, &blocks, honest);
+    }
+    assert!(Effects::take(&mut cx).is_empty());
+    vote(&mut accuser, &mut cx, &blocks, fixture::justify(1, 2, 1));
+    let effects = Effects::take(&mut cx);
+    assert!(matches!(effects.notices[..], [Notice::Accused { is_fork: false, .. }]));
+    assert!(matches!(effects.sent()[..], [(Recipients::Some(_), Message::Offence(_))]));
+    vote(&mut accuser, &mut cx, &blocks, fixture::justify(1, 2, 2));
+    assert!(Effects::take(&mut cx).is_empty(), "it names nobody new");
+    assert_eq!(culprits(&accuser, &cx), [PEER]);
+}
+
+#[test]
+fn a_lone_vote_is_compared_with_certificates_that_come_before_or_after_it() {
+    let ((mut early, mut cx), mut bench) = (accuser(), Bench::new());
+    vote(&mut early, &mut cx, &bench.blocks, fixture::justify(1, 2, 1));
+    let certificate = fixture::quorum(&cx.chain, fixture::justify(1, 2, 0));
+    early.on_certified(&mut cx, &certificate);
+    assert_eq!(culprits(&early, &cx), [PEER]);
+
+    let (mut late, mut cx) = accuser();
+    bench.blocks.accept(&mut bench.cx, certificate.verify(&cx.chain).unwrap()).unwrap();
+    vote(&mut late, &mut cx, &bench.blocks, fixture::justify(1, 2, 1));
+    assert_eq!(culprits(&late, &cx), [PEER]);
+}
+
+#[test]
+fn a_forged_offence_names_nobody_and_costs_its_sender_its_trust() {
+    let (mut accuser, mut cx) = accuser();
+    let first = fixture::quorum(&cx.chain, fixture::justify(1, 2, 0));
+    let forged = Certificate { vote: fixture::justify(1, 2, 1), ..first.clone() };
+    accuser.accuse(&mut cx, Some(PEER), Offence::votes(first, forged));
+    let effects = Effects::take(&mut cx);
+    assert!(effects.notices.is_empty() && effects.sent().is_empty() && culprits(&accuser, &cx).is_empty());
+    assert!(!cx.peers.trusts(PEER));
+}
+
+#[test]
+fn a_fork_goes_to_everyone_and_then_once_a_slot_to_each_peer_that_has_not_halted() {
+    let ((mut accuser, mut cx), blocks) = (accuser(), Bench::new().blocks);
+    let (signal, fork) = (Message::Signal { signal: Signal::Certified, best: None }, fork(&cx));
+    accuser.warn(&mut cx, PEER, &signal);
+    accuser.accuse(&mut cx, None, fork);
+    let effects = Effects::take(&mut cx);
+    assert!(matches!(effects.notices[..], [Notice::Accused { is_fork: true, .. }]));
+    assert!(matches!(effects.sent()[..], [(Recipients::Everyone, Message::Offence(_))]));
+
+    let mut restarted = Accuser::start(&mut cx, Arc::clone(&accuser.evidence));
+    assert!(matches!(Effects::take(&mut cx).outputs[..], [Output::Evidence(_)]));
+    for _slot in 0..2 {
+        (0..3).for_each(|_| restarted.warn(&mut cx, PEER, &signal));
+        let effects = Effects::take(&mut cx);
+        assert!(matches!(effects.sent()[..], [(Recipients::One(PEER), Message::Offence(_))]));
+        restarted.enter(&blocks);
+    }
+}
+
+#[test]
+fn a_node_asks_for_the_fork_that_halted_a_peer_unless_it_has_one() {
+    let ((mut halted, mut cx), blocks) = (accuser(), Bench::new().blocks);
+    let fork = fork(&cx);
+    halted.accuse(&mut cx, None, fork);
+    halted.tell_status(&mut cx, &blocks, PEER, 0, Time(0));
+    let effects = Effects::take(&mut cx);
+    let [.., (_, Message::Status(status))] = effects.sent()[..] else { panic!("it did not answer") };
+    halted.on_status(&mut cx, PEER, status);
+    accuser().0.on_status(&mut cx, PEER, status);
+    assert_eq!(Effects::take(&mut cx).asked(), [(PEER, Request::Fork)]);
+}
