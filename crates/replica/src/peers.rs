@@ -83,3 +83,39 @@ impl Peers {
         ValidatorId((slot.0 as usize % self.count.max(1)) as u16)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::{SeedableRng, rngs::SmallRng};
+
+    use super::*;
+
+    const ME: ValidatorId = ValidatorId(0);
+    const HOSTILE: ValidatorId = ValidatorId(1);
+    const HONEST: ValidatorId = ValidatorId(2);
+
+    #[test]
+    fn a_peer_uses_up_only_its_own_allowance_of_one_answer_for_one_slot() {
+        let mut peers = Peers::new(3, Some(ME));
+        let answered = (0..1_000).filter(|_| peers.may_answer(HOSTILE, Answer::Proposal)).count();
+        assert_eq!(answered, usize::from(Answer::Proposal.most_per_slot()));
+        assert!(
+            peers.may_answer(HONEST, Answer::Proposal) && peers.may_answer(HOSTILE, Answer::Certificates)
+        );
+        peers.enter(Slot(1));
+        assert!(peers.may_answer(HOSTILE, Answer::Proposal));
+    }
+
+    #[test]
+    fn a_liar_is_not_drawn_until_its_distrust_runs_out_whichever_way_the_clock_goes() {
+        let (mut rng, caught) = (SmallRng::seed_from_u64(0), Slot(1_000));
+        for forgiven in [caught + DISTRUST_SLOTS, caught - DISTRUST_SLOTS] {
+            let mut peers = Peers::new(3, Some(ME));
+            assert!(peers.distrust(HOSTILE, caught) && !peers.distrust(HOSTILE, caught));
+            peers.enter(caught + (DISTRUST_SLOTS - 1));
+            assert_eq!(peers.draw(&mut rng, 3), [HONEST]);
+            peers.enter(forgiven);
+            assert!(peers.trusts(HOSTILE));
+        }
+    }
+}

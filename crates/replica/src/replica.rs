@@ -169,8 +169,8 @@ impl Replica {
                 self.blocks.on_passed(&mut self.cx, from, certificate, blocks)?
             }
             Message::Transfers { batch, transfers } => {
-                let state = (&self.blocks, self.phase());
-                self.mempool.on_transfers(&mut self.cx, state, from, *batch, transfers);
+                let phase = self.phase();
+                self.mempool.on_transfers(&mut self.cx, &self.blocks, phase, from, *batch, transfers);
             }
             Message::Received { batch } => self.mempool.acknowledged(from, *batch),
             Message::Ask(request) => self.on_request(from, request),

@@ -220,6 +220,11 @@ impl Ledger {
         Part::new([&[0, 1, 0, fee, 0][..], &[0; 64]].concat().into())
     }
 
+    /// Eight payments, which are too long to travel with a header.
+    pub fn large_part(fee: u8) -> Part {
+        Part::new(Self::payment(fee).bytes().repeat(8).into())
+    }
+
     pub fn header(&self, height: usize) -> Option<&Header> {
         self.blocks[height].0.as_ref()
     }

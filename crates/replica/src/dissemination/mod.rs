@@ -75,3 +75,6 @@ impl Dissemination {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

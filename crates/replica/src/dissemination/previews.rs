@@ -75,3 +75,40 @@ impl Previews {
         self.0.retain(|previewed, _| *previewed >= slot);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tessel_protocol::fixture::checkpoint;
+
+    use super::*;
+    use crate::testing::Ledger;
+
+    fn preview(previews: &mut Previews, proposer: u16, parent: Checkpoint, parts: &[Part]) {
+        let (slot, names) = (parent.slot + 1, parts.iter().map(Part::name).collect());
+        assert!(previews.follow(ValidatorId(proposer), Inputs { parent, slot, parts: names }));
+        parts.iter().for_each(|part| previews.fill(slot, part));
+    }
+
+    /// Finding 12 of the first audits.
+    #[test]
+    fn a_preview_for_the_next_slot_displaces_nothing() {
+        let (mut previews, parts) = (Previews::default(), [1, 2].map(Ledger::payment));
+        preview(&mut previews, 0, checkpoint(1, 0), &parts[..1]);
+        preview(&mut previews, 1, checkpoint(2, 0), &parts[1..]);
+        assert_eq!(previews.parts_on(checkpoint(1, 0)), parts[..1]);
+        assert_eq!(previews.parts_on(checkpoint(1, 9)), [], "it was for another parent");
+    }
+
+    #[test]
+    fn another_stewards_preview_keeps_only_the_parts_that_it_names_too() {
+        let (mut previews, parts) = (Previews::default(), [1, 2, 3].map(Ledger::payment));
+        let (parent, slot) = (checkpoint(1, 0), Slot(2));
+        preview(&mut previews, 0, parent, &parts[..2]);
+        previews
+            .follow(ValidatorId(1), Inputs { parent, slot, parts: vec![parts[2].name(), parts[1].name()] });
+        assert_eq!(previews.part(slot, &parts[0].name()), None);
+        assert_eq!(previews.parts_on(parent), [], "its first part has not come");
+        previews.fill(slot, &parts[2]);
+        assert_eq!(previews.parts_on(parent), [parts[2].clone(), parts[1].clone()]);
+    }
+}

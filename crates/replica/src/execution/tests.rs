@@ -3,11 +3,6 @@ use crate::interface::Output;
 use crate::testing::{Bench, Ledger};
 use crate::work::Outcome;
 
-/// Too long to travel with its header. Each fee makes another one.
-fn full_body(fee: u8) -> Vec<Part> {
-    vec![Part::new(Ledger::payment(fee).bytes().repeat(8).into())]
-}
-
 fn run_blocks(executor: &mut Executor, bench: &mut Bench) -> Vec<Outcome> {
     executor.execute_blocks(&mut bench.cx, &bench.blocks, |_, _| true);
     let effects = bench.effects();
@@ -37,12 +32,12 @@ fn run_preview(executor: &mut Executor, bench: &mut Bench, parts: &[Part]) -> Op
 #[test]
 fn full_blocks_that_nothing_vouches_for_are_executed_one_at_a_time_and_the_newest_first() {
     let (mut executor, mut bench) = (Executor::default(), Bench::new());
-    let headers = [1, 2, 3].map(|slot| bench.child(None, slot, &full_body(1)));
-    headers.iter().for_each(|header| bench.offer(header, &full_body(1)));
+    let headers = [1, 2, 3].map(|slot| bench.child(None, slot, &[Ledger::large_part(1)]));
+    headers.iter().for_each(|header| bench.offer(header, &[Ledger::large_part(1)]));
     executor.execute_blocks(&mut bench.cx, &bench.blocks, |_, _| false);
     assert!(bench.effects().is_empty(), "none could be voted for");
     assert_eq!(valid_slots(run_blocks(&mut executor, &mut bench)), [3]);
-    assert!(run_preview(&mut executor, &mut bench, &full_body(2)).is_none());
+    assert!(run_preview(&mut executor, &mut bench, &[Ledger::large_part(2)]).is_none());
 
     // Neither a certified block nor a small one waits, and neither frees the worker when it is back.
     bench.certify(headers[0].link());

@@ -74,3 +74,6 @@ fn rest(cx: &Context, divisor: u64) -> Time {
 fn is_rested(cx: &Context, until: Time) -> bool {
     !(cx.now + 1..cx.now + cx.chain.slot_ms()).contains(&until)
 }
+
+#[cfg(test)]
+mod tests;

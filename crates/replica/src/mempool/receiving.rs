@@ -35,7 +35,8 @@ impl Mempool {
     pub fn on_transfers(
         &mut self,
         cx: &mut Context,
-        (blocks, phase): (&Blocks, Phase),
+        blocks: &Blocks,
+        phase: Phase,
         from: ValidatorId,
         batch: u32,
         transfers: &[SignedTransfer],

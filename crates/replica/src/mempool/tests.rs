@@ -1,0 +1,135 @@
+use tessel_ledger::PoolLimits;
+use tessel_protocol::{SignedTransfer, Transfer, ValidatorId, Wallet};
+
+use super::*;
+use crate::interface::{Phase, Recipients};
+use crate::message::Message;
+use crate::testing::{Bench, Effects, Ledger};
+use crate::work::Outcome;
+
+const PEER: ValidatorId = ValidatorId(1);
+
+fn mempool() -> (Mempool, Bench) {
+    let bench = Bench::new();
+    let state = bench.blocks.state_at(bench.blocks.head()).unwrap().clone();
+    (Mempool::new(Pool::new(&bench.cx.chain, PoolLimits::default(), state, Slot(0))), bench)
+}
+
+/// The only account's first transfer, with a `tip` above the least fee.
+fn transfer(bench: &Bench, tip: u64) -> SignedTransfer {
+    let (wallet, chain) = (Wallet::dev(0), &bench.cx.chain);
+    let (from, to, last_valid_slot) = (wallet.address(), wallet.address(), Slot(100));
+    let fee = chain.genesis().fees.least + tip;
+    wallet.sign(Transfer {
+        chain: chain.id(),
+        from,
+        to,
+        amount: 5,
+        fee,
+        nonce: 0,
+        last_valid_slot,
+        tag: None,
+    })
+}
+
+fn submit(mempool: &mut Mempool, bench: &mut Bench, phase: Phase, ticket: u64) {
+    let verified = transfer(bench, 0).verify(&bench.cx.chain).unwrap();
+    mempool.submit(&mut bench.cx, phase, ticket, vec![verified]);
+}
+
+fn answers(bench: &mut Bench) -> Vec<(u64, Result<(), Refusal>)> {
+    let answers = bench.effects().outputs.into_iter().filter_map(|output| match output {
+        Output::Admitted { ticket, results } => Some((ticket, results[0])),
+        _ => None,
+    });
+    answers.collect()
+}
+
+/// Runs through a slot, in which each batch is acknowledged. Returns who was sent transfers.
+fn forward_in(mempool: &mut Mempool, bench: &mut Bench, slot: u32, next: ValidatorId) -> Vec<ValidatorId> {
+    let mut recipients = Vec::new();
+    for ms in (0..bench.cx.chain.slot_ms()).step_by(100) {
+        bench.at(slot, ms);
+        mempool.aim(&bench.cx, &bench.blocks, Some(next));
+        mempool.forward(&mut bench.cx, &bench.blocks);
+        for sent in bench.effects().sent() {
+            let (&Recipients::One(to), &Message::Transfers { batch, .. }) = sent else { panic!("{sent:?}") };
+            mempool.acknowledged(to, batch);
+            recipients.push(to);
+        }
+    }
+    recipients
+}
+
+fn receive(mempool: &mut Mempool, bench: &mut Bench, phase: Phase, signed: SignedTransfer) -> Effects {
+    mempool.on_transfers(&mut bench.cx, &bench.blocks, phase, PEER, 7, &[signed]);
+    mempool.check_next(&mut bench.cx);
+    bench.effects()
+}
+
+#[test]
+fn a_node_that_is_not_behind_answers_at_once() {
+    let (mut mempool, mut bench) = mempool();
+    submit(&mut mempool, &mut bench, Phase::Halted, 1);
+    assert!(mempool.pool().is_empty());
+    submit(&mut mempool, &mut bench, Phase::Running, 2);
+    assert_eq!(answers(&mut bench), [(1, Err(Refusal::Halted)), (2, Ok(()))]);
+}
+
+#[test]
+fn a_node_that_is_behind_forwards_at_once_and_answers_once_when_it_has_caught_up_or_a_slot_has_passed() {
+    let (mut mempool, mut bench) = mempool();
+    submit(&mut mempool, &mut bench, Phase::CatchingUp, 1);
+    assert_eq!(forward_in(&mut mempool, &mut bench, 0, PEER), [PEER]);
+    submit(&mut mempool, &mut bench, Phase::CatchingUp, 2);
+    mempool.answer_held(&mut bench.cx, Phase::CatchingUp);
+    assert_eq!(answers(&mut bench), []);
+    bench.at(1, 0);
+    assert!(mempool.deadline(&bench.cx).is_some_and(|deadline| deadline <= bench.cx.now));
+    mempool.answer_held(&mut bench.cx, Phase::CatchingUp);
+    assert_eq!(answers(&mut bench), [(1, Err(Refusal::CatchingUp))]);
+    (0..2).for_each(|_| mempool.answer_held(&mut bench.cx, Phase::Running));
+    assert_eq!(answers(&mut bench), [(2, Ok(()))]);
+}
+
+#[test]
+fn an_accepted_transfer_goes_to_each_coming_proposer_until_its_client_is_told_that_it_failed() {
+    let (mut mempool, mut bench) = mempool();
+    submit(&mut mempool, &mut bench, Phase::Running, 1);
+    bench.effects();
+    for slot in 0..6 {
+        let next = ValidatorId(1 + slot as u16 % 3);
+        assert_eq!(forward_in(&mut mempool, &mut bench, slot, next), [next], "in slot {slot}");
+    }
+    let (_, rival) = Ledger::new().grow(6, &[Ledger::payment(1)]);
+    mempool.settle(&mut bench.cx, Slot(6), rival.executed());
+    let failure = (transfer(&bench, 0).transfer.id(), Refusal::NonceUsed);
+    assert!(matches!(&bench.effects().outputs[..], [Output::Failed(failed)] if *failed == [failure]));
+    assert_eq!(forward_in(&mut mempool, &mut bench, 6, PEER), []);
+}
+
+#[test]
+fn a_peers_transfer_is_acknowledged_and_checked_once_unless_this_node_is_behind() {
+    let (mut mempool, mut bench) = mempool();
+    let signed = transfer(&bench, 0);
+    assert!(receive(&mut mempool, &mut bench, Phase::CatchingUp, signed).is_empty());
+    let effects = receive(&mut mempool, &mut bench, Phase::Running, signed);
+    assert!(matches!(effects.sent()[..], [(Recipients::One(PEER), Message::Received { batch: 7 })]));
+    assert!(mempool.pool().is_empty());
+    let Some(Outcome::Transfers(checked)) = effects.run_jobs().pop() else { panic!("it was not checked") };
+    mempool.on_checked(&mut bench.cx, checked);
+    assert!(mempool.pool().contains(&signed.transfer.id()));
+    bench.at(1, 0);
+    assert!(receive(&mut mempool, &mut bench, Phase::Running, signed).run_jobs().is_empty());
+}
+
+#[test]
+fn one_batch_is_checked_at_a_time_and_a_bad_signature_costs_its_peer_its_trust() {
+    let (mut mempool, mut bench) = mempool();
+    let [first, second] = [0, 1].map(|tip| transfer(&bench, tip));
+    assert_eq!(receive(&mut mempool, &mut bench, Phase::Running, first).run_jobs().len(), 1);
+    bench.at(1, 0);
+    assert!(receive(&mut mempool, &mut bench, Phase::Running, second).run_jobs().is_empty());
+    mempool.on_checked(&mut bench.cx, vec![(PEER, None)]);
+    assert!(mempool.pool().is_empty() && !bench.cx.peers.trusts(PEER));
+}
