@@ -157,11 +157,11 @@ Release(bound) == Running /\ Remember([memory EXCEPT !.timing = AfterRelease(@, 
 Stop == Crash /\ memory' = MemoryFrom(disk) /\ UNCHANGED <<parent, disk>>
 
 (* An old disk is an empty one on which a start finds more than it expects. *)
-LoseDisk == ReplaceDisk(NoRecord) /\ disk' = EmptyDisk /\ UNCHANGED <<parent, memory>>
+ReplaceDisk == ReplaceRecord(NoRecord) /\ disk' = EmptyDisk /\ UNCHANGED <<parent, memory>>
 
 (* A write may have ended just before the crash, unnoticed.                 *)
-Restart(found) ==
-    /\ Start(found.hasRecord, found.marks)
+Start(found) ==
+    /\ OpenRecord(found.hasRecord, found.marks)
     /\ Rule("S6 a start finds only what it verified", IsJustified(found.anchor) /\ Extends(found.anchor, found.reported))
     /\ Rule("S6 a start finds what was synced", Extends(found.anchor, disk.anchor) /\ Extends(found.reported, disk.reported))
     /\ Rule("a halted node stays halted", disk.halted => found.halted)

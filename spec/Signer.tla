@@ -52,14 +52,14 @@ Crash ==
     /\ phase' = "down" /\ marks' = NoMarks /\ quietUntil' = 0 /\ unrecorded' = {}
     /\ UNCHANGED <<record, sent>>
 
-ReplaceDisk(other) ==
+ReplaceRecord(other) ==
     /\ phase = "down"
     /\ record' = other
     /\ UNCHANGED <<phase, marks, quietUntil, unrecorded, sent>>
 
 (* Marks may be found higher than they were left, as after an import. A     *)
 (* damaged record counts as none.                                           *)
-Start(exists, found) ==
+OpenRecord(exists, found) ==
     /\ phase = "down"
     /\ Rule("a start finds the marks that were recorded", exists => Higher(found, record.marks) = found)
     /\ phase' = "starting" /\ marks' = found

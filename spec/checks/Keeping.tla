@@ -30,8 +30,8 @@ Signing ==
 
 PowerCut ==
     \/ Stop
-    \/ Restart([hasRecord |-> TRUE, marks |-> record.marks, anchor |-> disk.anchor, reported |-> disk.reported,
-                halted |-> disk.halted])
+    \/ Start([hasRecord |-> TRUE, marks |-> record.marks, anchor |-> disk.anchor, reported |-> disk.reported,
+              halted |-> disk.halted])
 
 Next == Learning \/ Writing \/ Signing \/ PowerCut
 

@@ -48,7 +48,7 @@ Show ==
 SignerStep ==
     \/ \E message \in Messages : unrecorded = {} /\ Sign(message, MostReached)
     \/ \E message \in unrecorded \cup record.signed : Send(message)
-    \/ Crash \/ Start(record.exists, record.marks)
+    \/ Crash \/ OpenRecord(record.exists, record.marks)
     \/ \E slot \in 0 .. Slots : PeersTellTheTime(slot) /\ Survey(slot)
     \/ \E slot \in 0 .. Slots : LET checkpoint == Checkpoint(slot, 0) IN
           Rejoin(checkpoint) \/ (PeersShowWhatWasLost(checkpoint) /\ Resume(checkpoint))
@@ -59,8 +59,8 @@ Next ==
     \/ phase = "signing" /\ Record /\ stale' = FALSE /\ shown' = FALSE /\ UNCHANGED <<now, copy>>
     \/ MostReached < Slots /\ now' = now + 1 /\ UNCHANGED <<signer, copy, stale, shown>>
     \/ "old" \in Disks /\ ~stale /\ copy' = record /\ UNCHANGED <<signer, now, stale, shown>>
-    \/ "old" \in Disks /\ ReplaceDisk(copy) /\ stale' = TRUE /\ shown' = FALSE /\ UNCHANGED <<now, copy>>
-    \/ "empty" \in Disks /\ ReplaceDisk(NoRecord) /\ stale' = TRUE /\ shown' = FALSE /\ UNCHANGED <<now, copy>>
+    \/ "old" \in Disks /\ ReplaceRecord(copy) /\ stale' = TRUE /\ shown' = FALSE /\ UNCHANGED <<now, copy>>
+    \/ "empty" \in Disks /\ ReplaceRecord(NoRecord) /\ stale' = TRUE /\ shown' = FALSE /\ UNCHANGED <<now, copy>>
 
 (* An offence takes two messages. Leaving out the others only lowers the    *)
 (* marks, which permits more, so runs that sign two messages find any.      *)

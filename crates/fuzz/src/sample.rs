@@ -85,7 +85,7 @@ impl Sample {
                         let input = |peer| (peer, Input::Message { from, message: Arc::clone(&message) });
                         inputs.extend(self.chain.validators().filter(addressed).map(input));
                     }
-                    Output::Finalized(block) if from == ME => self.blocks.push(block),
+                    Output::Reported(block) if from == ME => self.blocks.push(block),
                     _ => {}
                 }
             }

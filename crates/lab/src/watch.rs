@@ -31,7 +31,7 @@ impl Watch {
                 }
                 _ => None,
             },
-            Output::Finalized(block) => Some(Fact::Finalized((&block.proof.header).into())),
+            Output::Reported(block) => Some(Fact::Finalized((&block.proof.header).into())),
             Output::Skipped { header, .. } => Some(Fact::Finalized((&**header).into())),
             Output::Evidence(evidence) => {
                 self.evidence = Some(Arc::clone(evidence));
@@ -42,7 +42,7 @@ impl Watch {
             Output::Event(Event::Seen { checkpoint, .. }) => {
                 Some(Fact::Reached(checkpoint.slot, Stage::ProposalSeen))
             }
-            Output::Event(Event::Block { checkpoint, .. }) => {
+            Output::Event(Event::Executed { checkpoint, .. }) => {
                 Some(Fact::Reached(checkpoint.slot, Stage::BlockValid))
             }
             Output::Event(Event::Justified { checkpoint, .. }) => {

@@ -75,7 +75,9 @@ fn a_header_with_no_body_and_an_old_draft_is_valid_nowhere() {
             let is_ghost = |header: &&Header| header.transfers > 0 && returns.contains(&header.slot);
             ghosts.extend(deed.attacking_header().filter(is_ghost).map(Header::checkpoint));
             match deed.honest_event() {
-                Some(Event::Block { checkpoint, .. }) => verdicts.entry(*checkpoint).or_default().push(true),
+                Some(Event::Executed { checkpoint, .. }) => {
+                    verdicts.entry(*checkpoint).or_default().push(true)
+                }
                 Some(Event::Invalid { checkpoint }) => verdicts.entry(*checkpoint).or_default().push(false),
                 _ => {}
             }
@@ -99,7 +101,9 @@ fn validators_that_hold_junk_still_fetch_a_justified_block() {
                 Some(header) => drop(junk_bytes.insert(header.checkpoint(), header.body_bytes())),
                 None => {}
             }
-            if let Some(Event::Block { checkpoint, .. }) = deed.honest_event().filter(|_| deed.by == victim) {
+            if let Some(Event::Executed { checkpoint, .. }) =
+                deed.honest_event().filter(|_| deed.by == victim)
+            {
                 fetched += usize::from(withheld.contains(checkpoint));
             }
         });
@@ -208,12 +212,12 @@ fn junk_that_waits_does_not_delay_an_honest_leaders_block() {
         let report = run(&scenario("backlog"), seed, |deed| {
             junk.extend(deed.attacking_header().map(Header::checkpoint));
             match deed.honest_event() {
-                Some(Event::Finalized { checkpoint, .. }) => junk.retain(|junk| junk.slot > checkpoint.slot),
+                Some(Event::Reported { checkpoint, .. }) => junk.retain(|junk| junk.slot > checkpoint.slot),
                 Some(Event::Proposed { checkpoint, .. }) => {
                     proposed.insert(*checkpoint, deed.at);
                     most_junk = most_junk.max(junk.len());
                 }
-                Some(Event::Block { checkpoint, .. }) => {
+                Some(Event::Executed { checkpoint, .. }) => {
                     slowest_ms = proposed.get(checkpoint).map_or(0, |&at| deed.at.since(at)).max(slowest_ms);
                 }
                 _ => {}

@@ -59,7 +59,7 @@ impl Tip {
     /// The tip that an output moves to, if it moves it.
     pub fn after(output: &Output) -> Option<Self> {
         match output {
-            Output::Finalized(block) => {
+            Output::Reported(block) => {
                 let tip = Self::at(Some(&block.proof.header), block.state.clone());
                 Some(Self { block: Some(Arc::clone(block)), ..tip })
             }
@@ -137,7 +137,7 @@ impl Publisher {
         for output in outputs {
             match output {
                 Output::Admitted { ticket, results } => self.notify(Notice::Admitted { ticket, results }),
-                Output::Finalized(block) => self.notify(Notice::Finalized(block)),
+                Output::Reported(block) => self.notify(Notice::Finalized(block)),
                 Output::Skipped { header, .. } => self.notify(Notice::Skipped(header.height)),
                 Output::Failed(failures) => self.notify(Notice::Failed(failures)),
                 Output::Event(event) => drop(self.0.events.send((now, event))),

@@ -12,14 +12,15 @@ pub struct TraceLine {
     pub event: Event,
 }
 
-/// Each comes before the messages and reports that follow from it.
+/// Each comes before the messages and reports that follow from it. One that stands for an action of the
+/// spec bears its name, in the past tense.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum Event {
     /// The process started, with these marks and this final block on its disk.
     Started {
         marks: Option<Marks>,
-        finalized: Checkpoint,
+        reported: Checkpoint,
         /// The last header on the disk that is known to be final.
         anchored: Checkpoint,
         halted: bool,
@@ -58,7 +59,7 @@ pub enum Event {
         transfers: u32,
     },
     /// A block was executed and is valid.
-    Block {
+    Executed {
         checkpoint: Checkpoint,
         parent: Checkpoint,
     },
@@ -72,7 +73,7 @@ pub enum Event {
         parent: Checkpoint,
     },
     /// S4: a justified checkpoint has a finalize certificate. Reports follow once all is synced.
-    Anchored {
+    Finalized {
         checkpoint: Checkpoint,
     },
     Synced(Durable),
@@ -81,7 +82,7 @@ pub enum Event {
         checkpoint: Checkpoint,
     },
     /// The signer is asked for a vote.
-    Signed {
+    Voted {
         vote: Vote,
     },
     /// The signer has synced its record, and released the signature.
@@ -106,7 +107,7 @@ pub enum Event {
         bound: Slot,
     },
     /// S6: a block is reported final.
-    Finalized {
+    Reported {
         checkpoint: Checkpoint,
         height: Height,
     },

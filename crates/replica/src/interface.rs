@@ -89,7 +89,7 @@ pub enum Output {
         results: Vec<Result<(), Refusal>>,
     },
     /// S6: the next block is final, and synced.
-    Finalized(Arc<FinalBlock>),
+    Reported(Arc<FinalBlock>),
     /// A snapshot is now the final state. The blocks that it covers are never reported.
     Skipped {
         header: Arc<Header>,

@@ -70,10 +70,10 @@ impl Replica {
         let evidence = Arc::new(store.evidence()?.unwrap_or_else(|| Evidence::new(&chain)));
         let halted = evidence.proves_fork(&chain);
         let mut blocks = Blocks::open(&cx, store, state.clone(), settings.keep_bodies, halted)?;
-        let (finalized, anchored) = (blocks.root().checkpoint, blocks.anchor().checkpoint);
+        let (reported, anchored) = (blocks.root().checkpoint, blocks.anchor().checkpoint);
         cx.emit(Event::Started {
             marks: signer.as_ref().and_then(|signer| signer.marks()),
-            finalized,
+            reported,
             anchored,
             halted,
         });
@@ -86,7 +86,7 @@ impl Replica {
                 validator,
             }),
             executor: Executor::default(),
-            mempool: Mempool::new(Pool::new(&chain, settings.pool, state, finalized.slot)),
+            mempool: Mempool::new(Pool::new(&chain, settings.pool, state, reported.slot)),
             catch_up: CatchUp::new(policy),
             freshness: Freshness::default(),
             serving: Serving::default(),

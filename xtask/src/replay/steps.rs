@@ -58,16 +58,16 @@ impl Speller {
     fn steps(&mut self, TraceLine { at, event }: &TraceLine) -> Vec<Step> {
         let now = i128::from(at.0) - i128::from(self.start);
         let step = match event {
-            Event::Started { marks, finalized, anchored, halted } => {
-                let restart = Step::new("Restart")
+            Event::Started { marks, reported, anchored, halted } => {
+                let start = Step::new("Start")
                     .with("hasRecord", boolean(marks.is_some()))
                     .with("marks", spell_marks(marks.unwrap_or_default()))
                     .with("anchor", self.checkpoint(anchored))
-                    .with("reported", self.checkpoint(finalized))
+                    .with("reported", self.checkpoint(reported))
                     .with("halted", boolean(*halted));
-                return vec![Step::new("Stop"), restart];
+                return vec![Step::new("Stop"), start];
             }
-            Event::DiskReplaced => return vec![Step::new("Stop"), Step::new("LoseDisk")],
+            Event::DiskReplaced => return vec![Step::new("Stop"), Step::new("ReplaceDisk")],
             Event::Resumed { marks, from_record, head } => {
                 let go_on = self.about(if *from_record { "Resume" } else { "Rejoin" }, head);
                 return vec![go_on.with("marks", spell_marks(*marks)), Step::new("Record")];
@@ -79,24 +79,24 @@ impl Speller {
                 return vec![propose, Step::new("Record"), send];
             }
             Event::Surveyed { start_slot } => Step::new("Survey").with("slot", start_slot),
-            Event::RecordLost { .. } => Step::new("GiveUp"),
+            Event::RecordLost { .. } => Step::new("LoseRecord"),
             Event::Reached { slot, signers } => {
                 Step::new("Reach").with("slot", slot).with("signers", spell_signers(signers))
             }
             Event::Accepted { vote, signers } => {
                 Step::new("Accept").with("certificate", signed(self.vote(vote), spell_signers(signers)))
             }
-            Event::Block { checkpoint, parent } => {
+            Event::Executed { checkpoint, parent } => {
                 Step::new("Execute").with("link", self.pair("JustifyVote", parent, checkpoint))
             }
             Event::Justified { checkpoint, parent } => {
                 Step::new("Justify").with("link", self.pair("JustifyVote", parent, checkpoint))
             }
-            Event::Anchored { checkpoint } => self.about("Finalize", checkpoint),
+            Event::Finalized { checkpoint } => self.about("Finalize", checkpoint),
             Event::Synced(durable) => self.sync(durable),
-            Event::Finalized { checkpoint, .. } => self.about("Report", checkpoint),
+            Event::Reported { checkpoint, .. } => self.about("Report", checkpoint),
             Event::Skipped { checkpoint, .. } => self.about("Skip", checkpoint),
-            Event::Signed { vote } => Step::new("Vote").with("now", now).with("vote", self.vote(vote)),
+            Event::Voted { vote } => Step::new("Vote").with("now", now).with("vote", self.vote(vote)),
             Event::Recorded { .. } => Step::new("Record"),
             Event::Sent { vote } => Step::new("Send").with("vote", self.vote(vote)),
             Event::Closed { slot, head } => self.about("Close", head).with("now", now).with("slot", slot),

@@ -27,7 +27,7 @@ impl Tactic for FalseReceipts {
 
     fn alter(&mut self, hand: &mut Hand, mut output: Output) -> Option<Output> {
         match &mut output {
-            Output::Finalized(block) => self.tip = Some(Arc::clone(block)),
+            Output::Reported(block) => self.tip = Some(Arc::clone(block)),
             Output::Admitted { results, .. } if hand.rng.random_ratio(1, 4) => {
                 let lies = [Refusal::InsufficientFunds, Refusal::BadSignature, Refusal::NonceUsed];
                 results.fill(Err(lies[hand.rng.random_range(0..lies.len())]));
@@ -40,7 +40,7 @@ impl Tactic for FalseReceipts {
     fn tick(&mut self, hand: &mut Hand) -> Time {
         if let Some(tip) = self.tip.as_ref().filter(|_| !self.submitted.is_empty()) {
             let block = make_up(hand, tip, std::mem::take(&mut self.submitted));
-            hand.emit(Output::Finalized(Arc::new(block)));
+            hand.emit(Output::Reported(Arc::new(block)));
         }
         hand.now + hand.chain.slot_ms() / 4
     }

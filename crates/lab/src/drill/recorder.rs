@@ -80,7 +80,7 @@ impl Recorder {
     fn record(&mut self, chain: &Chain, outputs: &[Output]) -> Result<()> {
         let at = clock::now();
         for output in outputs {
-            if let Output::Finalized(block) = output {
+            if let Output::Reported(block) = output {
                 self.uncopied.push(block.proof.header.clone());
             }
         }

@@ -152,7 +152,7 @@ impl Simulation<'_> {
         }
         match news {
             Output::Admitted { ticket, results } => self.admitted(at, me, ticket as u32, &results),
-            Output::Finalized(block) => {
+            Output::Reported(block) => {
                 let paid = desk.waiting.extract_if(.., |id, _| block.transfers.position(id).is_some());
                 for (id, rows) in paid.collect::<Vec<_>>() {
                     let receipt = block.transfers.position(&id).and_then(|index| block.receipt(index));

@@ -54,7 +54,7 @@ impl Transcript {
             Output::Work(job) => format!("work {} {}", job.is_urgent(), job.cost_us()),
             Output::Write(batch) => format!("{batch:?}"),
             Output::Admitted { ticket, results } => format!("admitted {ticket} {results:?}"),
-            Output::Finalized(block) => format!("finalized {:?}", block.proof.header.checkpoint()),
+            Output::Reported(block) => format!("reported {:?}", block.proof.header.checkpoint()),
             Output::Skipped { header, .. } => format!("skipped {:?}", header.checkpoint()),
             Output::Failed(failed) => format!("failed {failed:?}"),
             Output::Evidence(evidence) => format!("evidence {}", evidence.charges.len()),

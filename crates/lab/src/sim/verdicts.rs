@@ -19,7 +19,7 @@ impl Verdicts {
     /// Takes an honest node's output, and says if it contradicts an earlier one.
     pub fn see(&mut self, judge: ValidatorId, output: &Output) -> Result<(), String> {
         let (block, valid) = match *output {
-            Output::Event(Event::Block { checkpoint, .. }) => (checkpoint, true),
+            Output::Event(Event::Executed { checkpoint, .. }) => (checkpoint, true),
             Output::Event(Event::Invalid { checkpoint }) => (checkpoint, false),
             _ => return Ok(()),
         };

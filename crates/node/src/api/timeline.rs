@@ -23,7 +23,7 @@ impl Timeline {
     fn note(&self, api: &Api, time: Time, event: Event) {
         let slot = match &event {
             Event::Accepted { vote, .. } => vote.target().slot,
-            Event::Seen { checkpoint, .. } | Event::Finalized { checkpoint, .. } => checkpoint.slot,
+            Event::Seen { checkpoint, .. } | Event::Reported { checkpoint, .. } => checkpoint.slot,
             _ => return,
         };
         // What is learnt while catching up says nothing about how fast the chain was.
@@ -40,7 +40,7 @@ impl Timeline {
             Event::Accepted { signers, .. } => {
                 (summary.justified_by, summary.justified_ms) = (Some(signers), ms)
             }
-            Event::Finalized { height, .. } => {
+            Event::Reported { height, .. } => {
                 (summary.height, summary.finalized_ms) = (Some(height), ms);
                 // Several stewards may have proposed, and the one seen first need not have won.
                 if let Ok(Some(header)) = api.node.store().final_header(height) {

@@ -50,7 +50,7 @@ impl Log {
     pub fn output(&self, now: Time, output: &Output) {
         let catching_up = self.last.is_some_and(|(condition, ..)| condition.phase == Phase::CatchingUp);
         match output {
-            Output::Finalized(block) if !catching_up => {
+            Output::Reported(block) if !catching_up => {
                 let header = &block.proof.header;
                 let after_ms = now.since(self.chain.start_of(header.slot));
                 info!(

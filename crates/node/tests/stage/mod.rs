@@ -226,7 +226,7 @@ impl Core {
         {
             self.event(start + ms, Event::Accepted { vote, signers });
         }
-        self.event(start + finalized, Event::Finalized { checkpoint, height });
+        self.event(start + finalized, Event::Reported { checkpoint, height });
         let proof = self.store.finality_proof(height).unwrap().unwrap();
         let block = FinalBlock {
             proof: proof.into(),
@@ -241,7 +241,7 @@ impl Core {
         }
         self.output(match skip {
             true => Output::Skipped { header: stored, state: executed.state.clone() },
-            false => Output::Finalized(block.into()),
+            false => Output::Reported(block.into()),
         });
         let failed = match skip {
             true => self.pool.skip_to(slot, executed.state.clone()),

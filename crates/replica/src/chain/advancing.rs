@@ -57,7 +57,7 @@ impl Blocks {
             self.disk.batch_then(Synced::Anchored(checkpoint)).anchor(Arc::clone(&block.header));
             self.anchor = block.tip();
         }
-        cx.emit(Event::Anchored { checkpoint: tip });
+        cx.emit(Event::Finalized { checkpoint: tip });
         self.drop_abandoned(cx.limits.window_blocks);
     }
 

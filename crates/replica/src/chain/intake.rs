@@ -192,7 +192,7 @@ impl Blocks {
         let checkpoint = valid.checkpoint();
         let Some(block) = self.tree.get_mut(&checkpoint) else { return };
         let (header, transfers) = (Arc::clone(&block.header), Arc::clone(&valid.executed().transfers));
-        cx.emit(Event::Block { checkpoint, parent: header.parent });
+        cx.emit(Event::Executed { checkpoint, parent: header.parent });
         self.disk.batch_then(Synced::Block(checkpoint)).block(header, valid.body(), transfers);
         valid.parts().iter().for_each(|part| block.fill(part));
         block.stage = Stage::Valid(valid);

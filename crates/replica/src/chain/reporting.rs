@@ -66,9 +66,9 @@ impl Blocks {
         self.keep(cx, checkpoint);
         let proof = self.prover.prove(&self.store, &header)?;
         self.reported = Tip { checkpoint, header: Some(header) };
-        cx.emit(Event::Finalized { checkpoint, height });
+        cx.emit(Event::Reported { checkpoint, height });
         let Executed { state, transfers } = executed.clone();
-        cx.output(Output::Finalized(Arc::new(FinalBlock { proof, transfers, state })));
+        cx.output(Output::Reported(Arc::new(FinalBlock { proof, transfers, state })));
         self.unsettled.push_back((checkpoint.slot, executed));
         Ok(())
     }

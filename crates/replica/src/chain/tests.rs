@@ -15,7 +15,7 @@ fn place(bench: &Bench, header: &Header) -> Option<Place> {
 
 /// The slots of the blocks that the host has been told are final since the last look.
 fn reported(bench: &mut Bench) -> Vec<u32> {
-    let slot = |output| if let Output::Finalized(it) = output { Some(it.proof.header.slot.0) } else { None };
+    let slot = |output| if let Output::Reported(it) = output { Some(it.proof.header.slot.0) } else { None };
     bench.effects().outputs.into_iter().filter_map(slot).collect()
 }
 
@@ -177,7 +177,7 @@ fn a_halted_chain_reports_nothing_more_even_what_was_being_written() {
     bench.finish_write(batch);
     bench.certify(second.link());
     let outputs = bench.effects().outputs;
-    assert!(!outputs.iter().any(|output| matches!(output, Output::Finalized(_) | Output::Evidence(_))));
+    assert!(!outputs.iter().any(|output| matches!(output, Output::Reported(_) | Output::Evidence(_))));
     assert_eq!((place(&bench, &second), bench.blocks.ready().count()), (Some(Place::Linked), 0));
     bench.sync();
     assert!(bench.effects().outputs.iter().any(|output| matches!(output, Output::Evidence(_))));

@@ -162,7 +162,7 @@ impl Validator {
         again: bool,
     ) -> Step {
         if !again {
-            cx.emit(Event::Signed { vote });
+            cx.emit(Event::Voted { vote });
         }
         let Some(share) = unless_refused(self.signer.sign_vote(vote))? else { return Ok(()) };
         if !again {

@@ -39,7 +39,7 @@ fn catch_up(shown_during_write: usize) -> (Height, bool) {
                     Output::Send { to, message } if reaches(&to, ValidatorId(1 - me as u16)) => {
                         inputs.push_back((1 - me, Input::Message { from: ValidatorId(me as u16), message }));
                     }
-                    Output::Finalized(_) | Output::Skipped { .. } if me == 0 => {
+                    Output::Reported(_) | Output::Skipped { .. } if me == 0 => {
                         assert_eq!(halted_at, None, "it reported a block after it had halted");
                     }
                     _ => {}

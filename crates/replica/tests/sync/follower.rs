@@ -146,7 +146,7 @@ impl<'a> Follower<'a> {
                         .inspect_err(|error| assert!(matches!(error, StoreError::Io(_)), "{error}"))?;
                     self.schedule(self.now + SYNC_MS, Input::Written);
                 }
-                Output::Finalized(block) => self.reported.push(block),
+                Output::Reported(block) => self.reported.push(block),
                 Output::Send { to: Recipients::One(peer), message } => match &*message {
                     Message::Ask(request) => {
                         if let Some(answer) = upstream(peer.0, request) {

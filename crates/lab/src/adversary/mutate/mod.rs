@@ -75,7 +75,7 @@ impl Tactic for Mutate {
     }
 
     fn alter(&mut self, hand: &mut Hand, output: Output) -> Option<Output> {
-        if let Output::Finalized(block) = &output {
+        if let Output::Reported(block) = &output {
             note(&mut self.memory.states, (block.proof.header.checkpoint(), block.state.clone()));
             self.memory.keep_best(&hand.replica.status().best);
         }
