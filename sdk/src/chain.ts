@@ -13,7 +13,7 @@ type Key = ReturnType<typeof bls.getPublicKey>;
 const SIGNATURE_TAG = "BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION_TAG = "BLS_POP_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
 /** A block's receipts share a certificate, and a pairing is slow here, so the latest are remembered. */
-const REMEMBERED = 256;
+const REMEMBERED_CERTIFICATES = 256;
 
 function isSigned(key: Key, tag: string, message: Uint8Array, signature: string): boolean {
   try {
@@ -130,7 +130,7 @@ export class Chain {
     if (!this.#signed.has(digest)) {
       ensure(vote.kind === "finalize" || vote.source.slot < vote.target.slot, "a vote goes back in time");
       this.checkSignature(members, { kind: "vote", vote }, signature);
-      if (this.#signed.size >= REMEMBERED) this.#signed.clear();
+      if (this.#signed.size >= REMEMBERED_CERTIFICATES) this.#signed.clear();
       this.#signed.add(digest);
     }
     return members;

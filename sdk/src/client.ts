@@ -8,7 +8,7 @@ import { type Ask, Nodes, Problem } from "./nodes.js";
 import { verifyAccount, verifyFailure, verifyFeedBlock, verifyReceipt } from "./proofs.js";
 import type { Wallet } from "./wallet.js";
 
-/** A node gets so many slots to come up with something, before the next is asked. */
+/** How long a node has to come up with something, before the next is asked. */
 const PATIENCE_SLOTS = 3;
 /** Checking a block takes a while here, and nothing else runs meanwhile, so pages are kept short. */
 const PAGE_BLOCKS = 20;

@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 
 use crate::shell;
 
-/// Runs the `chosen` targets, or all, each until it has had so many inputs or seconds.
+/// Runs the `chosen` targets, or all, each until it has had `inputs` inputs or `seconds` seconds.
 pub fn run(chosen: &[String], inputs: u64, seconds: u64, threads: Option<NonZeroUsize>) -> Result<()> {
     let folder = shell::target().join("fuzz");
     let mut build = shell::cargo();

@@ -75,7 +75,7 @@ enum Task {
         /// How many inputs each target gets.
         #[arg(long, default_value_t = 10_000_000)]
         inputs: u64,
-        /// End a target after so long, however few inputs it has had. 0 sets no limit.
+        /// The time limit of each target, however few inputs it has had. 0 sets no limit.
         #[arg(long, default_value_t = 0)]
         seconds: u64,
     },

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail};
 use tessel_node::now;
 use tessel_protocol::{Chain, Slot};
 
-const POLL: Duration = Duration::from_millis(50);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A lock on a wallet, among the processes of this machine.
 pub struct WalletLock {
@@ -24,7 +24,9 @@ impl WalletLock {
         loop {
             match lock.try_lock() {
                 Ok(()) => return Ok(Self { _lock: lock }),
-                Err(TryLockError::WouldBlock) if Instant::now() < deadline => tokio::time::sleep(POLL).await,
+                Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
+                    tokio::time::sleep(POLL_INTERVAL).await
+                }
                 Err(TryLockError::WouldBlock) => {
                     bail!(
                         "nothing was sent: another `tessel send` is still paying from {wallet}; try again after it"

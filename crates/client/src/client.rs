@@ -67,7 +67,7 @@ impl Client {
         }
     }
 
-    /// The same for up to [`MAX_BATCH`](crate::MAX_BATCH) transfers, with an outcome for each, in order.
+    /// The same for up to [`crate::MAX_BATCH_TRANSFERS`], with an outcome for each, in order.
     pub async fn submit_batch(
         &self,
         batch: &[SignedTransfer],

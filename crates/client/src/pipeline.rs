@@ -16,10 +16,10 @@ use tokio::sync::{mpsc, oneshot};
 use crate::endpoint::{Lines, success};
 use crate::{Client, Error, Inclusion, Outcome, Problem, Update};
 
-const MAX_UNSETTLED: usize = 200_000;
+const MAX_UNSETTLED_TRANSFERS: usize = 200_000;
 const LINES_PER_WRITE: usize = 256;
 /// The client hangs up on an idle connection well before the node would, so no transfer meets a closing one.
-const IDLE: Duration = Duration::from_secs(20);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Submits transfers to one node, and connects again by itself when it is next used after an error.
 /// It must be used inside a Tokio runtime. Clones share the connection.
@@ -35,7 +35,7 @@ pub struct Ticket {
     settled: oneshot::Receiver<Result<Outcome, Error>>,
 }
 
-/// One connection. Its queue of lines is bounded by [`MAX_UNSETTLED`].
+/// One connection. Its queue of lines is bounded by [`MAX_UNSETTLED_TRANSFERS`].
 struct Link {
     lines: mpsc::UnboundedSender<SignedTransfer>,
     unsettled: Arc<Mutex<Unsettled>>,
@@ -105,7 +105,7 @@ impl Link {
         if unsettled.closed {
             return Some(waiter);
         }
-        if unsettled.by_line.len() >= MAX_UNSETTLED {
+        if unsettled.by_line.len() >= MAX_UNSETTLED_TRANSFERS {
             let problem = Problem::new("busy", "too many transfers await this node; try again later", true);
             waiter.settle(Ok(Outcome::Refused(problem)));
             return None;
@@ -191,7 +191,7 @@ impl Reader {
 
     fn close_if_idle(&self) -> bool {
         let mut unsettled = lock(&self.unsettled);
-        unsettled.closed = unsettled.by_line.is_empty() && unsettled.last_used.elapsed() > IDLE;
+        unsettled.closed = unsettled.by_line.is_empty() && unsettled.last_used.elapsed() > IDLE_TIMEOUT;
         unsettled.closed
     }
 }

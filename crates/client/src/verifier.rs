@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use tessel_protocol::{Chain, FinalityProof, ProofError, Receipt, Verified};
 
 /// Each of a slot's 16 stewards makes a certificate of its own, so this covers a few slots.
-const REMEMBERED: usize = 64;
+const REMEMBERED_CERTIFICATES: usize = 64;
 
 /// A chain, and the latest proofs of finality checked against it. Clones share their memory, so one
 /// verifier should serve all of a program's clients.
@@ -33,7 +33,7 @@ impl Verifier {
         }
         let verified = proof.clone().verify(&self.chain)?;
         checked.push_front(verified.clone());
-        checked.truncate(REMEMBERED);
+        checked.truncate(REMEMBERED_CERTIFICATES);
         Ok(verified)
     }
 

@@ -2,7 +2,7 @@
 
 use tessel_protocol::{Share, Slot, Time, ValidatorId, Vote};
 
-use crate::rules::MEMORY;
+use crate::rules::REMEMBERED_SLOTS;
 use crate::tally::{Kind, Tally};
 use crate::timetable::{CURRENT_SLOTS, is_strong};
 use crate::{Action, Consensus, Signal};
@@ -72,7 +72,7 @@ impl Consensus {
             Kind::Finalize => {
                 let current = self.chain.slot_at(now);
                 let repeated_in = slot.max(current - CURRENT_SLOTS).0..=current.0;
-                (recent || (self.justified - MEMORY..=self.justified).contains(&slot))
+                (recent || (self.justified - REMEMBERED_SLOTS..=self.justified).contains(&slot))
                     && repeated_in.map(Slot).chain([slot]).any(|sent_in| self.serves(sent_in + 1))
             }
         }

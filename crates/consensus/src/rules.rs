@@ -12,7 +12,7 @@ use crate::voting::Cast;
 use crate::{Action, Call, NodeState, Roster, Signal};
 
 /// Signals about slots further back than this are of no use.
-pub(crate) const MEMORY: u32 = timetable::LONGEST_STRIDE;
+pub(crate) const REMEMBERED_SLOTS: u32 = timetable::LONGEST_STRIDE_SLOTS;
 
 /// L8: something that is said every half second for as long as it matters.
 #[derive(Clone, Copy)]
@@ -219,7 +219,7 @@ impl Consensus {
 
     pub(crate) fn is_recent(&self, now: Time, slot: Slot) -> bool {
         let current = self.chain.slot_at(now);
-        (current - MEMORY..=current + 1).contains(&slot)
+        (current - REMEMBERED_SLOTS..=current + 1).contains(&slot)
     }
 
     pub(crate) fn at(&self, slot: Slot, moment: i64) -> Time {
@@ -243,9 +243,10 @@ impl Consensus {
     }
 
     fn forget(&mut self, now: Time) {
-        let (oldest, justified) = (self.chain.slot_at(now) - MEMORY, self.justified);
-        self.rolls.retain(|slot, _| (oldest..=oldest + MEMORY + 1).contains(slot));
-        self.tallies
-            .retain(|&(slot, _), _| slot >= oldest || (justified - MEMORY..=justified).contains(&slot));
+        let (oldest, justified) = (self.chain.slot_at(now) - REMEMBERED_SLOTS, self.justified);
+        self.rolls.retain(|slot, _| (oldest..=oldest + REMEMBERED_SLOTS + 1).contains(slot));
+        self.tallies.retain(|&(slot, _), _| {
+            slot >= oldest || (justified - REMEMBERED_SLOTS..=justified).contains(&slot)
+        });
     }
 }

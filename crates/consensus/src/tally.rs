@@ -66,7 +66,7 @@ impl Tally {
     }
 }
 
-/// L7: the timeouts that one slot is closed.
+/// L7: the timeouts of one slot.
 pub struct Timeouts {
     slot: Slot,
     heard: Signers,

@@ -41,7 +41,7 @@ pub const FAST_MS: u64 = 500;
 /// L2, L3: with nothing final for more slots than this, the chain is stalled.
 const STALL_SLOTS: u32 = 4;
 /// L9: the most slots from one proposal to the next, which allows for hops of 8 s.
-pub const LONGEST_STRIDE: u32 = 8;
+pub const LONGEST_STRIDE_SLOTS: u32 = 8;
 /// A block is still put together, and voted for, so many slots after its own.
 pub const CURRENT_SLOTS: u32 = 5;
 
@@ -73,12 +73,12 @@ pub(crate) fn last_wait(chain: &Chain, slot: Slot) -> Time {
 /// The last slot that is not stalled, if the last final block is in `slot` and its parent in `parent`.
 /// On a network so slow that final blocks are far apart (L9), two such gaps are normal.
 pub fn stalls_after(parent: Slot, slot: Slot) -> Slot {
-    slot + STALL_SLOTS.max(2 * (slot - parent.0).0.min(LONGEST_STRIDE))
+    slot + STALL_SLOTS.max(2 * (slot - parent.0).0.min(LONGEST_STRIDE_SLOTS))
 }
 
 /// L9: the shortest stride, in slots, that leaves four hops of `hop_ms` between proposals.
 pub(crate) fn stride(chain: &Chain, hop_ms: u64) -> u32 {
-    (4 * hop_ms).div_ceil(chain.slot_ms()).clamp(2, LONGEST_STRIDE.into()).next_power_of_two() as u32
+    (4 * hop_ms).div_ceil(chain.slot_ms()).clamp(2, LONGEST_STRIDE_SLOTS.into()).next_power_of_two() as u32
 }
 
 /// The first time after `now` at which a rule can start to apply with no message arriving.

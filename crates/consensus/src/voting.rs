@@ -5,8 +5,8 @@ use tessel_protocol::{Marks, Slot, Time, ValidatorId, Vote};
 use crate::timetable::{self, CURRENT_SLOTS, is_strong};
 use crate::{Action, Candidate, Consensus, NodeState, Size};
 
-/// L8: the first repeat goes to only so many stewards, since a busy round is likelier than a loss.
-const FIRST_REPEAT: usize = 4;
+/// L8: the first repeat goes to only a few stewards, since a busy round is likelier than a loss.
+const FIRST_REPEAT_STEWARDS: usize = 4;
 
 /// A vote of this validator's, and how often it has been sent again.
 #[derive(Clone, Copy)]
@@ -98,7 +98,7 @@ impl Consensus {
             if repeats > 1 && vote.is_finalize() { slot.max(self.chain.slot_at(now)) } else { slot };
         let mut collectors = self.roster.stewards(collecting + 1).to_vec();
         if repeats == 1 {
-            collectors.truncate(FIRST_REPEAT);
+            collectors.truncate(FIRST_REPEAT_STEWARDS);
         } else if !vote.is_finalize() && is_strong(slot) && now >= self.at(slot, timetable::WITNESSED) {
             collectors.extend(self.roster.stewards(slot + 2).iter());
         } else if !vote.is_finalize() && is_strong(slot) {

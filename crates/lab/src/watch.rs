@@ -9,8 +9,8 @@ use tessel_replica::{Event, Message, Output};
 
 use crate::record::{Fact, Stage};
 
-/// So many signatures are remembered, which keeps their repeats out of the record.
-const REMEMBERED: usize = 4;
+/// The latest signatures are remembered, which keeps their repeats out of the record.
+const REMEMBERED_SIGNATURES: usize = 4;
 
 /// Watches one process.
 #[derive(Default)]
@@ -54,7 +54,7 @@ impl Watch {
 
     fn once(&mut self, signed: Fact) -> Option<Fact> {
         (!self.signed.contains(&signed)).then(|| {
-            self.signed.truncate(REMEMBERED - 1);
+            self.signed.truncate(REMEMBERED_SIGNATURES - 1);
             self.signed.push_front(signed.clone());
             signed
         })

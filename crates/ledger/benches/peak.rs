@@ -7,7 +7,7 @@ mod fixture;
 
 use std::time::Instant;
 
-use fixture::{Node, RICH};
+use fixture::{Node, RICH_BALANCE};
 use tessel_ledger::{Origin, PoolLimits};
 use tessel_protocol::{Hash, MAX_BODY_BYTES, Slot, Transfer, ValidatorId};
 
@@ -55,7 +55,7 @@ fn main() {
     let mut times: [Vec<f64>; 6] = Default::default();
     let [load, admit, fill, execute, hash, settle] = &mut times;
     let before = resident_mb();
-    let mut node = timed(load, || Node::new(WALLETS, RICH));
+    let mut node = timed(load, || Node::new(WALLETS, RICH_BALANCE));
     println!("state: {:.1} MB", resident_mb() - before);
     let (mut nonces, mut kept, mut warm) = (vec![0; WALLETS as usize], Vec::new(), 0.0);
     for block in 0..BLOCKS {

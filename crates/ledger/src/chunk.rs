@@ -7,10 +7,10 @@ use crate::tree::tree_over;
 use crate::{State, StateError};
 
 /// A chunk is a whole subtree of this level, so one path proves all of it.
-const LEVEL: u32 = 14;
-const ACCOUNTS: u32 = 1 << LEVEL;
+const SUBTREE_LEVEL: u32 = 14;
+const ACCOUNTS: u32 = 1 << SUBTREE_LEVEL;
 /// There are fewer than 2^32 accounts.
-const MAX_PATH_HASHES: usize = (u32::BITS - LEVEL) as usize;
+const MAX_PATH_HASHES: usize = (u32::BITS - SUBTREE_LEVEL) as usize;
 
 /// 16,384 consecutive accounts (the last chunk may have fewer), and the path from their subtree to the root.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -45,7 +45,7 @@ impl State {
     pub fn chunk(&self, index: u32) -> Option<Chunk> {
         let first = index.checked_mul(ACCOUNTS).filter(|&first| first < self.tree.len())?;
         let accounts = (first..=first + (ACCOUNTS - 1)).map_while(|number| self.get(number)).collect();
-        Some(Chunk { index, accounts, path: self.tree.path(first, LEVEL) })
+        Some(Chunk { index, accounts, path: self.tree.path(first, SUBTREE_LEVEL) })
     }
 
     /// The state that `summary` commits to, from all its chunks in order. They need not have been verified.

@@ -10,7 +10,7 @@ use crate::transfers::cover;
 use crate::{InvalidBlock, State, Transfers};
 
 /// Signatures checked in one go. Larger batches gain little, and the arithmetic needs kilobytes for each.
-const BATCH: usize = 2_048;
+const BATCH_SIGNATURES: usize = 2_048;
 
 /// What has changed since the state tree was last hashed.
 #[derive(Clone, Default)]
@@ -124,7 +124,7 @@ impl Draft {
         };
         let claims: Result<Vec<_>, _> = Compact::read_all(slot, part).map(execute).collect();
         let outcome = claims.and_then(|claims| {
-            claims.chunks(BATCH).all(signed).then_some(()).ok_or(InvalidBlock::BadSignature)
+            claims.chunks(BATCH_SIGNATURES).all(signed).then_some(()).ok_or(InvalidBlock::BadSignature)
         });
         if outcome.is_ok() {
             self.bytes += part.len();

@@ -7,8 +7,8 @@ use tessel_protocol::{Account, AccountNumber, Address, Hash, StateSummary};
 use crate::directory::Directory;
 use crate::tree::{Change, Tree};
 
-/// Accounts are taken in so many at a time, so that no second copy of them all is ever needed.
-const LOADED_AT_ONCE: usize = 1 << 14;
+/// Accounts are loaded in batches, so that no second copy of them all is ever needed.
+const LOAD_BATCH_ACCOUNTS: usize = 1 << 14;
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum StateError {
@@ -43,7 +43,7 @@ impl State {
         let mut supply = burned;
         loop {
             let mut changes = Vec::new();
-            for account in accounts.by_ref().take(LOADED_AT_ONCE) {
+            for account in accounts.by_ref().take(LOAD_BATCH_ACCOUNTS) {
                 if account.address.is_weak() {
                     return Err(StateError::WeakAddress(account.address));
                 }

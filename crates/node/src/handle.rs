@@ -15,8 +15,8 @@ use tessel_store::Store;
 use tokio::sync::broadcast;
 
 /// Small, since a notice can hold a whole block.
-const NOTICES: usize = 64;
-const EVENTS: usize = 256;
+const QUEUED_NOTICES: usize = 64;
+const QUEUED_EVENTS: usize = 256;
 
 /// What the API needs from the running node.
 pub struct Wiring {
@@ -110,8 +110,8 @@ pub fn connect(wiring: Wiring) -> (Publisher, Handle) {
         halted: AtomicBool::new(matches!(status.phase, Phase::Halted)),
         published: ArcSwap::from_pointee(Published { tip: tip.into(), status: status.into() }),
         evidence: ArcSwapOption::empty(),
-        notices: broadcast::Sender::new(NOTICES),
-        events: broadcast::Sender::new(EVENTS),
+        notices: broadcast::Sender::new(QUEUED_NOTICES),
+        events: broadcast::Sender::new(QUEUED_EVENTS),
     });
     (Publisher(Arc::clone(&shared)), Handle(shared))
 }

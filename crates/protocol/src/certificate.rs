@@ -17,7 +17,7 @@ const MAX_BITMAP_BYTES: usize = MAX_VALIDATORS / 8;
 pub struct Signers(#[borsh(deserialize_with = "bounded_list::<MAX_BITMAP_BYTES, _>")] Vec<u8>);
 
 impl Signers {
-    /// Nobody, out of so many validators.
+    /// The empty set, in a chain of `validators`.
     pub fn none(validators: usize) -> Self {
         Self(vec![0; validators.div_ceil(8)])
     }
@@ -54,7 +54,7 @@ impl Signers {
         Self(self.0.iter().zip(&other.0).map(|(a, b)| a & b).collect())
     }
 
-    /// Whether this is the one bitmap that spells its set among so many validators.
+    /// Whether this is the one bitmap that spells its set in a chain of `validators`.
     pub fn fits(&self, validators: usize) -> bool {
         let spare_bits_clear = |last: &u8| validators.is_multiple_of(8) || last >> (validators % 8) == 0;
         self.0.len() == validators.div_ceil(8) && self.0.last().is_some_and(spare_bits_clear)

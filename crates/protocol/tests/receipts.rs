@@ -13,7 +13,7 @@ fn transfer(chain: &Chain, nonce: u64) -> Transfer {
     Transfer { chain: chain.id(), from, to, amount: 5, fee: 1, nonce, last_valid_slot: Slot(9), tag: Some(7) }
 }
 
-/// Proofs from a block that is final through so many descendants.
+/// Proofs from a block that is final through `descendants` later blocks.
 fn proofs(chain: &Chain, descendants: u32) -> (Receipt, AccountProof) {
     let account = |number| Account { address: Wallet::dev(number).address(), balance: 90, nonce: 5 };
     let accounts = merkle::Tree::new((0..6).map(|number| account(number).leaf()).collect());

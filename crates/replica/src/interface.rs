@@ -128,7 +128,7 @@ pub struct FinalBlock {
 }
 
 impl FinalBlock {
-    /// The receipt for the transfer at `index`, if the block has so many.
+    /// The receipt for the transfer at `index`, if the block has one there.
     pub fn receipt(&self, index: u32) -> Option<Receipt> {
         let transfer = *self.transfers.list().get(index as usize)?;
         let (path, finality) = (self.transfers.path(index), self.proof.to_proof());

@@ -15,7 +15,7 @@ use tessel_store::Store;
 /// As often as a node saves its state.
 const SNAPSHOT_INTERVAL: u32 = 64;
 
-const REPORT_EVERY: u32 = 256;
+const BLOCKS_PER_LINE: u32 = 256;
 
 /// A number from a file of /proc, after its label.
 fn counter(file: &str, label: &str) -> f64 {
@@ -83,9 +83,9 @@ fn main() {
         timed(&mut applies, || store.write(batch).unwrap());
         timed(&mut misses, || drop(store.locate(&TransferId(Hash::of("absent", &height).0))));
         own_cpu += cpu_ms().0 - cpu_before;
-        if height.0.is_multiple_of(REPORT_EVERY) {
+        if height.0.is_multiple_of(BLOCKS_PER_LINE) {
             let now = (own_cpu + cpu_ms().1 - cpu_ms().0, counter("/proc/self/io", "write_bytes:") / 1e6);
-            let [cpu, written] = [now.0 - last.0, now.1 - last.1].map(|sum| sum / f64::from(REPORT_EVERY));
+            let [cpu, written] = [now.0 - last.0, now.1 - last.1].map(|sum| sum / f64::from(BLOCKS_PER_LINE));
             let [stores, applies, misses] = [&mut stores, &mut applies, &mut misses].map(spread);
             let (memory, disk) = (resident_mb(), disk_mb(folder.path()));
             println!(

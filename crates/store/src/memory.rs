@@ -14,7 +14,7 @@ use bytes::Bytes;
 use crate::{Change, Engine, Key, Order, StoreError, key};
 
 /// Fewer index entries than this go in the map, so that a search has few runs to look through.
-const SHORTEST_RUN: usize = 256;
+const SHORTEST_RUN_ENTRIES: usize = 256;
 const REMEMBERED_RUNS: usize = 8;
 
 /// Keys of the index, in order. Their values are empty.
@@ -98,7 +98,7 @@ impl Engine for MemoryEngine {
     fn write(&self, mut changes: Vec<Change>) -> Result<(), StoreError> {
         let is_indexed = |(key, value): &Change| key.first() == Some(&key::INDEX) && value.is_some();
         let mut contents = self.contents();
-        if changes.iter().filter(|change| is_indexed(change)).count() >= SHORTEST_RUN {
+        if changes.iter().filter(|change| is_indexed(change)).count() >= SHORTEST_RUN_ENTRIES {
             let keys = changes.extract_if(.., |change| is_indexed(change)).map(|(key, _)| key);
             contents.runs.push(share(keys.collect()));
         }

@@ -11,7 +11,7 @@ use tessel_protocol::{Chain, Header, Height, encode};
 use crate::{Change, Engine, Store, StoreError, key};
 
 /// Two, so that a peer can finish fetching one while the next appears.
-const KEPT: usize = 2;
+const KEPT_SNAPSHOTS: usize = 2;
 
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct Snapshot {
@@ -65,7 +65,7 @@ pub(crate) fn stage(
         engine.write(vec![(key::chunk(height, chunk.index), Some(encode(&chunk).into()))])?;
     }
     shelf.whole.extend(shelf.partial.take());
-    let retired: Vec<_> = shelf.whole.drain(..shelf.whole.len().saturating_sub(KEPT)).collect();
+    let retired: Vec<_> = shelf.whole.drain(..shelf.whole.len().saturating_sub(KEPT_SNAPSHOTS)).collect();
     Ok(retired.into_iter().flat_map(Snapshot::removal).chain([shelf.change()]).collect())
 }
 

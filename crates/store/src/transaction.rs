@@ -13,7 +13,7 @@ use crate::snapshot::Shelf;
 use crate::{Change, Engine, Key, Order, StoreError, key};
 
 /// The most bodies that one step prunes, so that it stays short.
-const PRUNE_AT_ONCE: u32 = 256;
+const PRUNED_BODIES_PER_STEP: u32 = 256;
 
 /// How far each stage has come.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -183,7 +183,7 @@ impl<'a> Transaction<'a> {
 
     fn prune(&mut self, below: Height) -> Result<(), StoreError> {
         let oldest_snapshot = Shelf::read(self.engine)?.heights().first().copied().unwrap_or_default();
-        let last = (below - 1).min(oldest_snapshot).min(self.tips.pruned + PRUNE_AT_ONCE);
+        let last = (below - 1).min(oldest_snapshot).min(self.tips.pruned + PRUNED_BODIES_PER_STEP);
         if last <= self.tips.pruned {
             return Ok(());
         }

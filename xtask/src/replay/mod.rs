@@ -14,7 +14,7 @@ use tessel_protocol::Genesis;
 use self::steps::Step;
 use crate::checker::{self, Checker, Model};
 
-/// Traces are checked together, to share the start of Java, up to about so many steps.
+/// Traces are checked together, to share the start of Java. This bounds a batch.
 const BATCH_STEPS: usize = 20_000;
 
 struct Trace {

@@ -21,7 +21,7 @@ use crate::printout::{Format, Printout, save};
 use processes::Processes;
 
 const NODES_FILE: &str = "nodes.json";
-const POLL: Duration = Duration::from_millis(100);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A node that is slower than this to say how it is may be paused, so another is asked.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -145,7 +145,7 @@ impl Arguments {
                 if let Some(death) = processes.deaths().first() {
                     bail!("{death}");
                 }
-                sleep(POLL).await;
+                sleep(POLL_INTERVAL).await;
             }
         }
         self.announce(urls)?.print(format);
@@ -153,7 +153,7 @@ impl Arguments {
         for url in urls.iter().cycle() {
             let node = Endpoint::new(url)?;
             loop {
-                sleep(POLL).await;
+                sleep(POLL_INTERVAL).await;
                 for death in processes.deaths() {
                     Printout::new(&death, json!({ "event": "exited", "detail": death })).print(format);
                 }

@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 
 const LOG_FILE: &str = "node.log";
 /// After this, a node that has not stopped is killed. That costs it nothing but time.
-const GRACE: Duration = Duration::from_secs(5);
+const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Processes {
     running: Vec<(PathBuf, Child)>,
@@ -57,7 +57,7 @@ impl Processes {
 
     pub async fn stop(self) {
         drop(self.lifeline);
-        let deadline = Instant::now() + GRACE;
+        let deadline = Instant::now() + STOP_TIMEOUT;
         for (_, mut child) in self.running {
             while Instant::now() < deadline && matches!(child.try_wait(), Ok(None)) {
                 tokio::time::sleep(Duration::from_millis(20)).await;

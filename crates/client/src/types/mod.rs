@@ -9,5 +9,5 @@ pub use feed::{BlockPage, FeedUpdate};
 pub use problem::Problem;
 pub use status::{AccountStatus, NodeStatus, Phase, SlotSummary};
 pub use transfer::{
-    Batch, BatchStatus, FailureRequest, Inclusion, MAX_BATCH, Outcome, TransferStatus, Update,
+    Batch, BatchStatus, FailureRequest, Inclusion, MAX_BATCH_TRANSFERS, Outcome, TransferStatus, Update,
 };

@@ -7,7 +7,7 @@ use utoipa::ToSchema;
 use crate::Problem;
 
 /// The most transfers in a [`Batch`], and the most inclusions in an [`Update`].
-pub const MAX_BATCH: usize = 1_000;
+pub const MAX_BATCH_TRANSFERS: usize = 1_000;
 
 /// Where a transfer stands. Only `finalized` means that it was paid.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -9,8 +9,8 @@ use tessel_replica::{FinalBlock, Input, Output};
 
 use super::{Hand, Tactic};
 
-/// So many transfers wait for the next false block.
-const MOST_WAITING: usize = 1_024;
+/// The most transfers that wait for the next false block.
+const MOST_WAITING_TRANSFERS: usize = 1_024;
 
 #[derive(Default)]
 pub struct FalseReceipts {
@@ -21,7 +21,8 @@ pub struct FalseReceipts {
 impl Tactic for FalseReceipts {
     fn notice(&mut self, input: &Input) {
         if let Input::Submit { transfers, .. } = input {
-            self.submitted.extend(transfers.iter().take(MOST_WAITING - self.submitted.len()).cloned());
+            self.submitted
+                .extend(transfers.iter().take(MOST_WAITING_TRANSFERS - self.submitted.len()).cloned());
         }
     }
 

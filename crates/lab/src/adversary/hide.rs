@@ -16,8 +16,8 @@ use super::{Hand, Tactic};
 
 /// How long before it is too late the certificate arrives, which leaves time to sync it (S7).
 const MARGIN_MS: u64 = 30;
-/// One voter in so many is shown it.
-const VICTIMS: usize = 8;
+/// One voter in eight is shown it.
+const VOTERS_PER_VICTIM: usize = 8;
 
 #[derive(Default)]
 pub struct Hide {
@@ -61,7 +61,7 @@ impl Hide {
             let stewards = [hand.stewards(slot + 1), hand.stewards(slot + 2)].concat();
             let voters =
                 honest.keys().copied().filter(|voter| hand.chain.size() < 64 || !stewards.contains(voter));
-            (closes, voters.step_by(VICTIMS).collect())
+            (closes, voters.step_by(VOTERS_PER_VICTIM).collect())
         };
         let best = Best { justified: Some(hand.certify(vote, &honest)), ..Best::default() };
         let message = Message::Signal { signal: Signal::Certified, best: Some(best.into()) };

@@ -9,7 +9,7 @@ use super::{Findings, Promise, Run};
 use crate::record::{Block, Fact};
 use crate::scenario::{Action, Fault};
 
-/// A validator has rejoined if it voted within so many slots of the end.
+/// The end of a run, in which a validator must have voted to count as rejoined.
 const LAST_SLOTS: u64 = 5;
 
 pub(super) fn check(run: &Run, chain: &Chain, findings: &mut Findings) {

@@ -32,8 +32,8 @@ use self::{books::Books, fates::Fates, signatures::Signatures};
 use crate::record::{Answer, Entry, Execution, Fact, Record};
 use crate::{scenario::Scenario, wallets::Wallets};
 
-/// One broken promise can break a million times. The report gives so many examples and a count.
-const EXAMPLES: usize = 10;
+/// One broken promise can break a million times. The report gives a few examples and a count.
+const EXAMPLES_PER_PROMISE: usize = 10;
 /// How long after a fault is due the process that it ends may still be heard from.
 const FAULT_SLACK_MS: u64 = 1_000;
 
@@ -203,14 +203,15 @@ impl Findings {
     fn violate(&mut self, promise: Promise, detail: impl FnOnce() -> String) {
         let count = self.counts.entry(promise).or_default();
         *count += 1;
-        if *count <= EXAMPLES {
+        if *count <= EXAMPLES_PER_PROMISE {
             self.violations.push(Violation { promise, detail: detail() });
         }
     }
 
     fn finish(mut self) -> (Vec<Violation>, Vec<String>) {
-        for (promise, count) in self.counts.into_iter().filter(|&(_, count)| count > EXAMPLES) {
-            self.violations.push(Violation { promise, detail: format!("and {} more", count - EXAMPLES) });
+        for (promise, count) in self.counts.into_iter().filter(|&(_, count)| count > EXAMPLES_PER_PROMISE) {
+            self.violations
+                .push(Violation { promise, detail: format!("and {} more", count - EXAMPLES_PER_PROMISE) });
         }
         self.violations.sort_by_key(|violation| violation.promise);
         (self.violations, self.notes)

@@ -11,9 +11,9 @@ use crate::scenario::{Action, Fault};
 use crate::wallets::FIRST_BALANCE;
 use crate::workload::Kind;
 
-/// A transfer is lost once so many blocks by honest proposers had room for it, and left it out.
+/// The blocks by honest proposers that must have had room for a transfer, and left it out, for it to be lost.
 /// One that no node ever accepts gets twice as many, since its client may first try several that are faulty.
-const CHANCES: usize = 5;
+const CHANCE_BLOCKS: usize = 5;
 /// A body smaller than this had room.
 pub(super) const ROOMY_BYTES: u32 = 1_500_000;
 /// Unless it is one of L2's small blocks, of at most 512 bytes, and one more of a workload's transfers would not fit.
@@ -70,7 +70,8 @@ pub(super) fn check(
                 let seen = heights[accepted.node.index()];
                 let calm = calm_since(run, accepted);
                 (
-                    calm.filter(|&calm| chances(calm, run.record.end, seen) >= CHANCES).map(|_| accepted),
+                    calm.filter(|&calm| chances(calm, run.record.end, seen) >= CHANCE_BLOCKS)
+                        .map(|_| accepted),
                     "lost",
                 )
             }
@@ -78,7 +79,10 @@ pub(super) fn check(
                 let last_fault = run.scenario.faults.last().map_or(0, Fault::at_ms);
                 let calm = run.record.start + last_fault.max(fate.row.at_ms.into());
                 let seen = heights[refusal.node.index()];
-                (Some(refusal).filter(|_| chances(calm, refusal.at, seen) >= 2 * CHANCES), "still refused")
+                (
+                    Some(refusal).filter(|_| chances(calm, refusal.at, seen) >= 2 * CHANCE_BLOCKS),
+                    "still refused",
+                )
             }
             _ => continue,
         };

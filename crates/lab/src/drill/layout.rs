@@ -14,7 +14,7 @@ use crate::conditions::Instance;
 use crate::scenario::{Action, Group, Scenario};
 
 /// How many nodes of other hosts a host's clients turn to when their own let them down.
-const SECOND_CHOICES: usize = 32;
+const FALLBACK_NODES: usize = 32;
 
 /// What all the hosts of one drill agree on.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
@@ -107,6 +107,6 @@ impl Layout {
 
     /// The nodes to which a host's clients turn.
     pub fn second_choices(&self, scenario: &Scenario, host: usize) -> Vec<ValidatorId> {
-        scenario.ids().sample(&mut Xoshiro256PlusPlus::seed_from_u64(self.seed ^ host as u64), SECOND_CHOICES)
+        scenario.ids().sample(&mut Xoshiro256PlusPlus::seed_from_u64(self.seed ^ host as u64), FALLBACK_NODES)
     }
 }

@@ -15,7 +15,7 @@ use crate::conditions::{Conditions, Instance};
 /// What IPv4 and UDP add to each datagram.
 const HEADER_BYTES: u64 = 28;
 /// Like a router's, the queue of delayed datagrams drops what it has no room for.
-const MAX_DELAYED: usize = 200_000;
+const MAX_DELAYED_DATAGRAMS: usize = 200_000;
 /// Delays are rounded to this, so that the datagrams of one broadcast leave in a few batches.
 const GRAIN_US: u64 = 500;
 
@@ -102,7 +102,7 @@ fn hold_back(arrivals: &mpsc::Receiver<Vec<Delayed>>, socket: &Socket, epoch: In
         let patience = held.keys().next().map_or(Duration::MAX, |&grain| wait(grain));
         match arrivals.recv_timeout(patience) {
             Ok(batch) => {
-                for (grain, datagram) in batch.into_iter().take(MAX_DELAYED - count) {
+                for (grain, datagram) in batch.into_iter().take(MAX_DELAYED_DATAGRAMS - count) {
                     held.entry(grain).or_default().push(datagram);
                     count += 1;
                 }

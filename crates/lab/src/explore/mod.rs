@@ -21,8 +21,8 @@ use crate::sim::{Funds, Simulation, Tally};
 
 /// How much longer a chain with Byzantine validators gets to show that it has not stopped for good.
 const OVERTIME_MS: u64 = 120_000;
-/// So many failures are printed and saved.
-const SHOWN: usize = 50;
+/// The most failures that are printed and saved.
+const SHOWN_FAILURES: usize = 50;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -74,8 +74,8 @@ pub fn run(&Options { seeds, first_seed, unscripted, ref out }: &Options) -> Res
         .inspect(|_| progress.inc(1))
         .try_reduce(Findings::default, |a, b| Ok(a.and(b)))?;
     progress.finish_and_clear();
-    let failed = findings.failures.iter().map(|failure| &failure.seed).take(SHOWN);
-    for seed in failed.chain(findings.held_up.iter().take(SHOWN)) {
+    let failed = findings.failures.iter().map(|failure| &failure.seed).take(SHOWN_FAILURES);
+    for seed in failed.chain(findings.held_up.iter().take(SHOWN_FAILURES)) {
         draw(*seed).write(&out.join(format!("seed-{seed}")))?;
     }
     fs::write(out.join("explore.json"), serde_json::to_vec_pretty(&findings)?)?;
@@ -144,7 +144,7 @@ impl std::fmt::Display for Findings {
         tally.faults.iter().try_for_each(|(name, count)| writeln!(f, "{count:12}  {name}"))?;
         writeln!(f, "Rare branches reached")?;
         tally.branches.iter().try_for_each(|(name, count)| writeln!(f, "{count:12}  {name}"))?;
-        for Failure { seed, violations } in failures.iter().take(SHOWN) {
+        for Failure { seed, violations } in failures.iter().take(SHOWN_FAILURES) {
             violations.iter().take(2).try_for_each(|found| {
                 writeln!(f, "seed {seed} broke {:?}: {}", found.promise, found.detail)
             })?;

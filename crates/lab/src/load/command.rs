@@ -13,7 +13,7 @@ use super::{Clients, Progress};
 use crate::caller::Directory;
 use crate::check::Outcome;
 use crate::record::{Reason, Reply};
-use crate::report::{Counts, NEVER, Spread};
+use crate::report::{Counts, NEVER_MS, Spread};
 use crate::scenario::{Load, Scenario};
 use crate::{clock, wallets::Wallets};
 
@@ -99,9 +99,9 @@ pub fn run(options: Options) -> Result<bool> {
         false_receipts += call.answers().filter(|answer| answer.reply == Reply::FalseReceipt).count();
         let (outcome, wait) = match call.answers().last().map(|answer| (answer.reply, answer.at)) {
             Some((Reply::Receipt { .. }, at)) => (Outcome::Finalized, at.since(start + row.at_ms.into())),
-            Some((Reply::Refused(Reason::Expired), _)) => (Outcome::Expired, NEVER),
-            Some((Reply::Refused(_), _)) => (Outcome::Refused, NEVER),
-            _ => (Outcome::Unanswered, NEVER),
+            Some((Reply::Refused(Reason::Expired), _)) => (Outcome::Expired, NEVER_MS),
+            Some((Reply::Refused(_), _)) => (Outcome::Refused, NEVER_MS),
+            _ => (Outcome::Unanswered, NEVER_MS),
         };
         transfers.add(outcome);
         waits.push(wait);

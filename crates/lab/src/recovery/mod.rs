@@ -20,8 +20,8 @@ use crate::sim::{Funds, Simulation};
 const FIVE_SLOTS_MS: u64 = 20_000;
 /// How often a run looks whether it is over.
 const GLANCE_MS: u64 = 1_000;
-/// So many of a row's slowest seeds are listed.
-const LISTED: usize = 8;
+/// How many of a row's slowest seeds are listed.
+const LISTED_SEEDS: usize = 8;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -147,7 +147,7 @@ impl Line {
             p99_ms: spread.p99,
             max_ms: spread.max,
             unrecovered: over().filter(|trial| trial.recovery_ms >= GIVE_UP_MS).count(),
-            slowest_seeds: over().map(|trial| trial.seed).take(LISTED).collect(),
+            slowest_seeds: over().map(|trial| trial.seed).take(LISTED_SEEDS).collect(),
         }
     }
 }

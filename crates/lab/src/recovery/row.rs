@@ -7,7 +7,7 @@ use tessel_protocol::ValidatorId;
 
 use crate::scenario::{Action, Behaviour, Byzantine, Fault, Group, Impairment, Load, Network, Scenario};
 
-/// A run that has not recovered so long after the network settled counts as this long.
+/// How long a run goes on after the network has settled. One that never recovers counts as taking all of it.
 pub const GIVE_UP_MS: u64 = 120_000;
 pub const WALLETS: u32 = 64;
 /// The trouble lasts for this long, give or take a pair of slots.

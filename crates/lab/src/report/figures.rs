@@ -11,7 +11,7 @@ use crate::check::{Fate, Outcome};
 use crate::record::{Fact, Sample, Stage};
 
 /// The time of something that never happened. JSON has no infinity.
-pub const NEVER: u64 = u32::MAX as u64;
+pub const NEVER_MS: u64 = u32::MAX as u64;
 /// Into how many parts a stretch is cut, to show whether memory grows.
 const MEMORY_PARTS: usize = 10;
 
@@ -94,7 +94,7 @@ impl Counts {
 /// A transfer that could not have been paid has no wait.
 pub(super) fn wait_ms(fate: &Fate, start: Time) -> Option<u64> {
     let waited = fate.receipt.map(|receipt| receipt.at.since(start + fate.row.at_ms.into()));
-    waited.or(fate.owed.then_some(NEVER))
+    waited.or(fate.owed.then_some(NEVER_MS))
 }
 
 impl Figures {
@@ -211,7 +211,7 @@ fn usage(subject: &Subject, span: &Range<Time>) -> (Usage, f64) {
 impl fmt::Display for Spread {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let [p50, p99, max] = [self.p50, self.p99, self.max]
-            .map(|ms| if ms == NEVER { "never".into() } else { format!("{ms} ms") });
+            .map(|ms| if ms == NEVER_MS { "never".into() } else { format!("{ms} ms") });
         write!(f, "p50 {p50}, p99 {p99}, max {max}")
     }
 }

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 use tessel_protocol::{Chain, Slot, Time, ValidatorId};
 
-pub use self::figures::{Counts, Figures, NEVER, Spread};
+pub use self::figures::{Counts, Figures, NEVER_MS, Spread};
 use crate::check::{Outcome, Verdict, Violation, check};
 use crate::record::{Fact, Record};
 use crate::scenario::{Scenario, ms};
@@ -117,7 +117,7 @@ impl Subject<'_> {
                 _ => {}
             }
         }
-        Spread::of(times.into_iter().chain(starts.iter().flatten().map(|_| NEVER)))
+        Spread::of(times.into_iter().chain(starts.iter().flatten().map(|_| NEVER_MS)))
     }
 
     fn write_files(&self, out: &Path, report: &Report) -> Result<()> {

@@ -3,17 +3,17 @@
 use std::collections::BTreeMap;
 
 use super::figures::wait_ms;
-use super::{NEVER, Spread, Subject};
+use super::{NEVER_MS, Spread, Subject};
 use crate::record::Fact;
 use crate::scenario::Group;
 
-const WIDTH: f64 = 960.0;
-const LEFT: f64 = 56.0;
-const RIGHT: f64 = WIDTH - 24.0;
+const WIDTH_PX: f64 = 960.0;
+const LEFT_PX: f64 = 56.0;
+const RIGHT_PX: f64 = WIDTH_PX - 24.0;
 /// Room above the panels for the title and the faults' names.
-const TOP: f64 = 96.0;
-const PANEL: f64 = 150.0;
-const GAP: f64 = 44.0;
+const TOP_PX: f64 = 96.0;
+const PANEL_PX: f64 = 150.0;
+const GAP_PX: f64 = 44.0;
 const COLUMNS: u64 = 400;
 const BLUE: &str = "#2166ac";
 const ORANGE: &str = "#e08214";
@@ -61,21 +61,27 @@ pub(super) fn timeline(subject: &Subject) -> String {
     ];
     panels.retain(|panel| !panel.columns.is_empty());
 
-    let x = |ms: u64| LEFT + (RIGHT - LEFT) * (ms as f64 / length_ms as f64).min(1.0);
-    let bottom = TOP + panels.len() as f64 * (PANEL + GAP) - GAP;
+    let x = |ms: u64| LEFT_PX + (RIGHT_PX - LEFT_PX) * (ms as f64 / length_ms as f64).min(1.0);
+    let bottom = TOP_PX + panels.len() as f64 * (PANEL_PX + GAP_PX) - GAP_PX;
     let mut svg = vec![
         format!(
-            r#"<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {WIDTH} {}" font-family="sans-serif" font-size="12">"#,
-            bottom + GAP
+            r#"<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {WIDTH_PX} {}" font-family="sans-serif" font-size="12">"#,
+            bottom + GAP_PX
         ),
         r#"<rect width="100%" height="100%" fill="white"/>"#.into(),
-        text(LEFT, 20.0, "start", "black", &format!("{}: {} validators", scenario.name, scenario.validators)),
-        text(RIGHT - 150.0, 20.0, "end", BLUE, "● median"),
-        text(RIGHT - 100.0, 20.0, "end", ORANGE, "● p99"),
-        text(RIGHT, 20.0, "end", RED, "● never paid"),
+        text(
+            LEFT_PX,
+            20.0,
+            "start",
+            "black",
+            &format!("{}: {} validators", scenario.name, scenario.validators),
+        ),
+        text(RIGHT_PX - 150.0, 20.0, "end", BLUE, "● median"),
+        text(RIGHT_PX - 100.0, 20.0, "end", ORANGE, "● p99"),
+        text(RIGHT_PX, 20.0, "end", RED, "● never paid"),
     ];
     for (place, panel) in panels.iter().enumerate() {
-        panel.draw(TOP + place as f64 * (PANEL + GAP), |at| x(at + step / 2), &mut svg);
+        panel.draw(TOP_PX + place as f64 * (PANEL_PX + GAP_PX), |at| x(at + step / 2), &mut svg);
     }
     for seconds in ticks(length_ms as f64 / 1000.0, 10.0) {
         svg.push(text(
@@ -109,17 +115,17 @@ impl Panel {
     fn draw(&self, top: f64, x: impl Fn(u64) -> f64, svg: &mut Vec<String>) {
         let values = self.columns.iter().flat_map(|(_, spread)| [spread.p50, spread.p99]);
         let highest =
-            values.filter(|&value| value != NEVER).max().unwrap_or(0).max(1) as f64 * 1.1 / self.unit;
-        let y = |value: f64| top + PANEL * (1.0 - (value / highest).min(1.0));
-        svg.push(text(LEFT, top - 8.0, "start", "black", self.title));
+            values.filter(|&value| value != NEVER_MS).max().unwrap_or(0).max(1) as f64 * 1.1 / self.unit;
+        let y = |value: f64| top + PANEL_PX * (1.0 - (value / highest).min(1.0));
+        svg.push(text(LEFT_PX, top - 8.0, "start", "black", self.title));
         for value in ticks(highest, 5.0) {
-            svg.push(format!(r##"<path d="M{LEFT} {:.1}H{RIGHT}" stroke="#ddd"/>"##, y(value)));
-            svg.push(text(LEFT - 6.0, y(value) + 4.0, "end", "black", &value.to_string()));
+            svg.push(format!(r##"<path d="M{LEFT_PX} {:.1}H{RIGHT_PX}" stroke="#ddd"/>"##, y(value)));
+            svg.push(text(LEFT_PX - 6.0, y(value) + 4.0, "end", "black", &value.to_string()));
         }
         for &(at, spread) in &self.columns {
             for (value, colour) in [(spread.p99, ORANGE), (spread.p50, BLUE)] {
                 let (x, y) = (x(at), y(value as f64 / self.unit));
-                let colour = if value == NEVER { RED } else { colour };
+                let colour = if value == NEVER_MS { RED } else { colour };
                 svg.push(format!(r#"<circle cx="{x:.1}" cy="{y:.1}" r="2.2" fill="{colour}"/>"#));
             }
         }

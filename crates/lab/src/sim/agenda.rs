@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 /// How many milliseconds the wheel covers. The slowest links of the recovery table fit within it.
-const WHEEL: u64 = 2_048;
+const WHEEL_MS: u64 = 2_048;
 
 pub struct Agenda<T> {
     now: u64,
@@ -21,7 +21,7 @@ pub struct Agenda<T> {
 
 impl<T> Agenda<T> {
     pub fn new() -> Self {
-        let wheel = (0..WHEEL).map(|_| VecDeque::new()).collect();
+        let wheel = (0..WHEEL_MS).map(|_| VecDeque::new()).collect();
         Self { now: 0, wheel, later: BTreeMap::new(), first_later: u64::MAX, spare: Vec::new() }
     }
 
@@ -32,8 +32,8 @@ impl<T> Agenda<T> {
     /// Schedules `item`. A time in the past means now.
     pub fn add(&mut self, at: u64, item: T) {
         let at = at.max(self.now);
-        if at - self.now < WHEEL {
-            let bucket = &mut self.wheel[(at % WHEEL) as usize];
+        if at - self.now < WHEEL_MS {
+            let bucket = &mut self.wheel[(at % WHEEL_MS) as usize];
             if bucket.capacity() == 0 {
                 *bucket = self.spare.pop().unwrap_or_default();
             }
@@ -47,14 +47,14 @@ impl<T> Agenda<T> {
     /// Takes the next item due before `end`. If there is none, time moves on to `end`.
     pub fn next_before(&mut self, end: u64) -> Option<T> {
         while self.now < end {
-            let bucket = &mut self.wheel[(self.now % WHEEL) as usize];
+            let bucket = &mut self.wheel[(self.now % WHEEL_MS) as usize];
             if let Some(item) = bucket.pop_front() {
                 return Some(item);
             }
             if bucket.capacity() > 0 {
                 self.spare.push(std::mem::take(bucket));
             }
-            if self.first_later == self.now + WHEEL {
+            if self.first_later == self.now + WHEEL_MS {
                 *bucket = self.later.remove(&self.first_later).unwrap_or_default();
                 self.first_later = self.later.keys().next().copied().unwrap_or(u64::MAX);
             }
@@ -70,12 +70,13 @@ mod tests {
 
     #[test]
     fn items_come_out_by_time_and_then_in_the_order_added() {
-        let times = [3 * WHEEL, 5, WHEEL, WHEEL - 1, 5, 0, WHEEL, 3 * WHEEL + 1];
+        let times = [3 * WHEEL_MS, 5, WHEEL_MS, WHEEL_MS - 1, 5, 0, WHEEL_MS, 3 * WHEEL_MS + 1];
         let mut agenda = Agenda::new();
         let mut expected: Vec<_> = times.into_iter().zip(0..).collect();
         expected.iter().for_each(|&(at, number)| agenda.add(at, number));
         expected.sort_unstable();
-        let taken = std::iter::from_fn(|| agenda.next_before(4 * WHEEL).map(|number| (agenda.now(), number)));
+        let taken =
+            std::iter::from_fn(|| agenda.next_before(4 * WHEEL_MS).map(|number| (agenda.now(), number)));
         assert_eq!(taken.collect::<Vec<_>>(), expected);
     }
 }

@@ -31,7 +31,7 @@ impl FrailMedium {
         Self(Arc::new(Mutex::new(File { durable: self.file().content(), ..File::default() })))
     }
 
-    /// Has the process die once so many more steps are done. Each write and each sync is a step.
+    /// Has the process die once `steps` more steps are done. Each write and each sync is a step.
     pub fn light_fuse(&self, steps: u32) {
         self.file().fuse = Some(steps);
     }

@@ -9,7 +9,7 @@ use std::sync::{Arc, LazyLock};
 use serde_json::{Value, json};
 use tessel_lab::check::{Promise, check};
 use tessel_lab::record::{Answer, Block, Entry, Fact, Reason, Record, Reply};
-use tessel_lab::report::{NEVER, Report};
+use tessel_lab::report::{NEVER_MS, Report};
 use tessel_lab::scenario::Scenario;
 use tessel_lab::sim::{self, Funds};
 use tessel_lab::workload::{Kind, Row};
@@ -266,7 +266,7 @@ fn a_transfer_that_is_dropped_or_wrongly_refused() {
     case.breaks(Promise::NotLost, "lost row 4");
     let verdict = check(&case.scenario, &case.chain, &FUNDS.wallets, &case.record);
     let wait = Report::new(&case.scenario, &case.chain, &case.record, &verdict).whole.wait_ms;
-    assert_eq!((wait.count, wait.p99), (3, NEVER));
+    assert_eq!((wait.count, wait.p99), (3, NEVER_MS));
     case.say(4, 22, Reply::Refused(Reason::Invalid));
     case.breaks(Promise::Acknowledgment, "as invalid");
     case.say(4, 22, Reply::Refused(Reason::NonceUsed));

@@ -8,9 +8,9 @@ use tessel_protocol::{Chain, SignedTransfer, Slot, Time, ValidatorId, Verified};
 use super::Pool;
 
 /// Transfers take up to 197 bytes each, so these fit one datagram.
-const PER_BATCH: usize = 7;
-/// Sending pauses this long after each burst, which limits the rate and lets batches fill.
-const BURST_MS: u64 = 10;
+const TRANSFERS_PER_BATCH: usize = 7;
+/// The pause after each burst, which limits the rate and lets batches fill.
+const BURST_PAUSE_MS: u64 = 10;
 /// For each proposer: 22,000 transfers a second, or three times what blocks can take.
 const BATCHES_PER_BURST: usize = 32;
 /// The wait for a first acknowledgment is longer than a round trip around the world. It then doubles.
@@ -130,7 +130,7 @@ impl Outbox {
             Some(_) => Some(Time(0)),
             None => lane.by_due.first().map(|&(due, _)| due),
         };
-        Some(self.lanes.values().filter_map(due).min()?.max(self.last_burst + BURST_MS))
+        Some(self.lanes.values().filter_map(due).min()?.max(self.last_burst + BURST_PAUSE_MS))
     }
 
     /// A proposer's next datagram. Repeats come first, since later nonces depend on them.
@@ -140,7 +140,7 @@ impl Outbox {
             let (batch, places, repeats) = match lane.take_overdue(now) {
                 Some((batch, sent)) => (batch, sent.places, sent.repeats + 1),
                 None => {
-                    let (&last, _) = self.queue.range(lane.cursor..).take(PER_BATCH).last()?;
+                    let (&last, _) = self.queue.range(lane.cursor..).take(TRANSFERS_PER_BATCH).last()?;
                     self.next_batch = self.next_batch.wrapping_add(1);
                     (self.next_batch, std::mem::replace(&mut lane.cursor, last + 1)..last + 1, 0)
                 }

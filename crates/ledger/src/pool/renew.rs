@@ -11,10 +11,10 @@ use tessel_protocol::{Chain, MAX_BODY_BYTES, Slot, ValidatorId};
 use super::{Entry, Key, Origin, Pool, Sender};
 use crate::{Transfers, compact};
 
-/// After so many final blocks with no change to its account, only a sender's transfers that can be paid are sent.
+/// The final blocks with no change to its account that make a sender idle. Then only what it can pay is sent.
 const IDLE_BLOCKS: u32 = 4;
 /// The smallest allowance, however many validators there are.
-const LEAST: usize = 64;
+const LEAST_ALLOWED_TRANSFERS: usize = 64;
 
 /// How many transfers may be forwarded again in one slot: an equal share of two full blocks, or twice
 /// what this node's clients lately got into one.
@@ -26,11 +26,11 @@ pub(super) struct Allowance {
 
 impl Allowance {
     pub fn new(chain: &Chain) -> Self {
-        let share = (2 * MAX_BODY_BYTES / compact::MIN_BYTES / chain.size()).max(LEAST);
+        let share = (2 * MAX_BODY_BYTES / compact::MIN_BYTES / chain.size()).max(LEAST_ALLOWED_TRANSFERS);
         Self { share, earned: 0, spent: 0 }
     }
 
-    /// A final block paid so many of this node's transfers. A few empty blocks do not undo a good record.
+    /// A final block paid `transfers` of this node's own. A few empty blocks do not undo a good record.
     pub fn paid(&mut self, transfers: usize) {
         self.earned = (2 * transfers).max(self.earned * 3 / 4);
     }

@@ -2,7 +2,7 @@ use proptest::prelude::*;
 use tessel_ledger::{Draft, InvalidBlock, Origin, State, Transfers};
 use tessel_protocol::{Account, MAX_BODY_BYTES, Slot, Transfer, merkle};
 
-use crate::fixture::{Node, RICH, accounts, address, spell};
+use crate::fixture::{Node, RICH_BALANCE, accounts, address, spell};
 
 /// The rules of payment, as plainly as they can be written.
 fn pay(accounts: &mut Vec<Account>, transfer: &Transfer) {
@@ -60,7 +60,7 @@ proptest! {
 
     #[test]
     fn an_altered_part_is_refused_and_changes_nothing(place: prop::sample::Index, flip in 1..=255u8) {
-        let mut node = Node::new(4, RICH);
+        let mut node = Node::new(4, RICH_BALANCE);
         for wallet in 0..4 {
             let transfer = Transfer { tag: Some(7), ..node.transfer(wallet, wallet + 2, 300, 0) };
             node.admit(transfer, Origin::Client).unwrap();
@@ -76,7 +76,7 @@ proptest! {
 
     #[test]
     fn garbage_crashes_nothing(part in prop::collection::vec(prop_oneof![0..4u8, any::<u8>()], 0..400)) {
-        let node = Node::new(4, RICH);
+        let node = Node::new(4, RICH_BALANCE);
         _ = node.draft().replay(&part);
         _ = Transfers::expand(&vec![part.clone().into()], &part, Slot(1), node.chain.id(), &node.state);
     }
@@ -128,7 +128,7 @@ fn a_wallet_opened_in_a_block_can_spend_in_it() {
 
 #[test]
 fn a_full_block_holds_over_twice_the_peak() {
-    let mut node = Node::new(400_000, RICH);
+    let mut node = Node::new(400_000, RICH_BALANCE);
     for i in 0..30_000 {
         let transfer = node.transfer(399_999 - i, 20_000 + 7 * i, 200 + u64::from(i), 0);
         node.admit(Transfer { last_valid_slot: Slot(900), ..transfer }, Origin::Client).unwrap();

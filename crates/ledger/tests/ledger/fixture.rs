@@ -7,7 +7,7 @@ use tessel_protocol::{
 use tessel_protocol::{Signature, SignedTransfer, Signers, Slot, Time, Transfer, TransferId};
 use tessel_protocol::{ValidatorEntry, Verified, WalletSignature, bls};
 
-pub const RICH: u64 = 1_000_000_000;
+pub const RICH_BALANCE: u64 = 1_000_000_000;
 
 /// A transfer's signature is its id, twice. It still binds every field.
 struct Echo;

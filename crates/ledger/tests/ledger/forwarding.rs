@@ -1,7 +1,7 @@
 use tessel_ledger::{Forward, Origin};
 use tessel_protocol::{MAX_BODY_BYTES, Slot, ValidatorId};
 
-use crate::fixture::{Node, RICH};
+use crate::fixture::{Node, RICH_BALANCE};
 
 const FIRST: ValidatorId = ValidatorId(1);
 const SECOND: ValidatorId = ValidatorId(2);
@@ -19,7 +19,7 @@ fn next_slot(node: &mut Node) -> Vec<Forward> {
 
 #[test]
 fn a_proposer_added_for_a_slot_gets_all_that_was_sent_for_it() {
-    let mut node = Node::new(3, RICH);
+    let mut node = Node::new(3, RICH_BALANCE);
     (0..20).for_each(|nonce| node.submit(1, nonce).unwrap());
     node.admit(node.transfer(2, 0, 1, 0), Origin::Peer(SECOND)).unwrap();
     assert_eq!(node.pool.next_forward(), None);
@@ -32,7 +32,7 @@ fn a_proposer_added_for_a_slot_gets_all_that_was_sent_for_it() {
 
 #[test]
 fn renewing_skips_what_an_unfinalized_block_holds() {
-    let mut node = Node::new(2, RICH);
+    let mut node = Node::new(2, RICH_BALANCE);
     (0..10).for_each(|nonce| node.submit(1, nonce).unwrap());
     next_slot(&mut node);
     node.pool.aim(Slot(2), &[SECOND]);
@@ -45,7 +45,7 @@ fn renewing_skips_what_an_unfinalized_block_holds() {
 
 #[test]
 fn a_burst_is_paced_and_repeated_with_back_off_until_its_proposer_answers() {
-    let mut node = Node::new(2, RICH);
+    let mut node = Node::new(2, RICH_BALANCE);
     (0..1_000).for_each(|nonce| node.submit(1, nonce).unwrap());
     node.pool.aim(Slot(1), &[FIRST]);
     let start = node.now;
@@ -69,7 +69,7 @@ fn a_burst_is_paced_and_repeated_with_back_off_until_its_proposer_answers() {
 
 #[test]
 fn a_transfer_behind_a_gap_rests_until_its_account_changes() {
-    let (mut node, mut elsewhere) = (Node::new(3, RICH), Node::new(3, RICH));
+    let (mut node, mut elsewhere) = (Node::new(3, RICH_BALANCE), Node::new(3, RICH_BALANCE));
     node.submit(1, 1).unwrap();
     node.submit(2, 0).unwrap();
     let mut sent = Vec::new();
@@ -87,7 +87,7 @@ fn a_transfer_behind_a_gap_rests_until_its_account_changes() {
 #[test]
 fn a_backlog_drains_in_nearly_full_blocks_without_swamping_a_proposer() {
     const WALLETS: u32 = 20_000;
-    let mut nodes: Vec<_> = (0..16).map(|_| Node::new(WALLETS, RICH)).collect();
+    let mut nodes: Vec<_> = (0..16).map(|_| Node::new(WALLETS, RICH_BALANCE)).collect();
     let mut nonces = vec![0; WALLETS as usize];
     let mut seed = 1u64;
     let mut draw = |below: u32| {
@@ -103,7 +103,7 @@ fn a_backlog_drains_in_nearly_full_blocks_without_swamping_a_proposer() {
         node.pool.aim(Slot(0), &[SECOND]);
         node.drain();
     }
-    let mut proposer = Node::new(WALLETS, RICH);
+    let mut proposer = Node::new(WALLETS, RICH_BALANCE);
     let (mut blocks, mut most_offered) = (Vec::new(), 0);
     while nodes.iter().any(|node| !node.pool.is_empty()) && blocks.len() < 40 {
         let mut offered = 0;
@@ -128,7 +128,7 @@ fn a_backlog_drains_in_nearly_full_blocks_without_swamping_a_proposer() {
 /// The peer need not forward its rival to anyone.
 #[test]
 fn a_transfer_that_can_be_paid_is_renewed_though_a_peers_rival_came_first() {
-    let mut node = Node::new(2, RICH);
+    let mut node = Node::new(2, RICH_BALANCE);
     node.admit(node.transfer(1, 0, 7, 0), Origin::Peer(SECOND)).unwrap();
     node.submit(1, 0).unwrap();
     for _ in 0..10 {

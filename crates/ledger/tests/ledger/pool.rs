@@ -1,7 +1,7 @@
 use tessel_ledger::{Draft, Origin, PoolLimits, Refusal};
 use tessel_protocol::{MAX_BODY_BYTES, Slot, Time, Transfer, ValidatorId};
 
-use crate::fixture::{Node, RICH, address};
+use crate::fixture::{Node, RICH_BALANCE, address};
 
 const SMALL: PoolLimits = PoolLimits { clients: 100, peers: 2_000, patience: 5 };
 
@@ -31,7 +31,7 @@ fn what_the_final_state_rules_out_is_refused() {
 
 #[test]
 fn a_hot_wallets_nonces_may_come_in_any_order_and_starve_nobody() {
-    let mut node = Node::new(101, RICH);
+    let mut node = Node::new(101, RICH_BALANCE);
     for i in 0..50_000 {
         let origin = if i % 3 == 0 { Origin::Client } else { peer(i as u16 % 16) };
         node.admit(node.transfer(0, 1, 1, i * 7_919 % 50_000), origin).unwrap();
@@ -78,7 +78,7 @@ fn money_received_in_a_block_is_spent_in_it() {
 
 #[test]
 fn a_block_on_an_unfinalized_parent_repeats_nothing() {
-    let mut node = Node::new(2, RICH);
+    let mut node = Node::new(2, RICH_BALANCE);
     (0..10).for_each(|nonce| node.submit(1, nonce).unwrap());
     let parent = node.build(300);
     let mut draft = Draft::new(&parent.state, &node.chain, Slot(2));
@@ -89,7 +89,7 @@ fn a_block_on_an_unfinalized_parent_repeats_nothing() {
 
 #[test]
 fn a_later_part_takes_what_an_earlier_one_could_not() {
-    let mut node = Node::new(3, RICH);
+    let mut node = Node::new(3, RICH_BALANCE);
     let mut draft = node.draft();
     let mut fill = |node: &Node, max_bytes| {
         node.pool.fill(&mut draft, max_bytes);
@@ -102,15 +102,15 @@ fn a_later_part_takes_what_an_earlier_one_could_not() {
     node.submit(1, 1).unwrap();
     assert_eq!(fill(&node, MAX_BODY_BYTES), 3);
     // This one waits for money, which another sender brings two parts later.
-    node.admit(node.transfer(1, 0, RICH - 1, 3), Origin::Client).unwrap();
+    node.admit(node.transfer(1, 0, RICH_BALANCE - 1, 3), Origin::Client).unwrap();
     assert_eq!([fill(&node, MAX_BODY_BYTES), fill(&node, MAX_BODY_BYTES)], [3, 3]);
-    node.admit(node.transfer(2, 1, RICH / 2, 0), Origin::Client).unwrap();
+    node.admit(node.transfer(2, 1, RICH_BALANCE / 2, 0), Origin::Client).unwrap();
     assert_eq!(fill(&node, MAX_BODY_BYTES), 5);
 }
 
 #[test]
 fn a_transfer_expires_when_its_last_slot_is_final_without_it() {
-    let mut node = Node::new(2, RICH);
+    let mut node = Node::new(2, RICH_BALANCE);
     let transfer = Transfer { last_valid_slot: Slot(2), ..node.transfer(0, 1, 1, 0) };
     node.admit(transfer, Origin::Client).unwrap();
     assert_eq!(node.settle(&node.build(0)), []);
@@ -121,7 +121,7 @@ fn a_transfer_expires_when_its_last_slot_is_final_without_it() {
 
 #[test]
 fn a_snapshot_does_not_say_that_a_used_nonce_failed() {
-    let mut node = Node::new(2, RICH);
+    let mut node = Node::new(2, RICH_BALANCE);
     let transfer = Transfer { last_valid_slot: Slot(2), ..node.transfer(0, 1, 1, 0) };
     node.admit(transfer, Origin::Client).unwrap();
     let later = node.build(100).state;
@@ -130,7 +130,7 @@ fn a_snapshot_does_not_say_that_a_used_nonce_failed() {
 
 #[test]
 fn hostile_peers_displace_only_each_other() {
-    let mut node = Node::with_limits(1_000, RICH, SMALL);
+    let mut node = Node::with_limits(1_000, RICH_BALANCE, SMALL);
     let flood = |node: &mut Node, nonces: std::ops::Range<u64>| {
         for (nonce, hostile) in nonces.flat_map(|nonce| (1..400).map(move |hostile| (nonce, hostile))) {
             _ = node.admit(node.transfer(hostile.into(), 0, 1, nonce), peer(hostile));
@@ -152,7 +152,7 @@ fn hostile_peers_displace_only_each_other() {
 
 #[test]
 fn stuck_transfers_leave_room_and_go_when_it_is_needed() {
-    let mut node = Node::with_limits(4, RICH, SMALL);
+    let mut node = Node::with_limits(4, RICH_BALANCE, SMALL);
     node.submit(1, 1).unwrap();
     assert!((0..10).all(|_| node.step().1.is_empty()), "nothing goes while there is room");
     assert_eq!((1..200).filter(|&nonce| node.submit(2, nonce).is_ok()).count(), 74);
@@ -168,7 +168,7 @@ fn stuck_transfers_leave_room_and_go_when_it_is_needed() {
 
 #[test]
 fn runnable_transfers_of_clients_are_never_dropped() {
-    let mut node = Node::with_limits(2, RICH, SMALL);
+    let mut node = Node::with_limits(2, RICH_BALANCE, SMALL);
     assert_eq!((0..200).filter(|&nonce| node.submit(1, nonce).is_ok()).count(), SMALL.clients);
     assert!((0..20).all(|_| node.settle(&node.build(0)).is_empty()));
     node.pool.forget_peers_before(Time(u64::MAX));
@@ -177,7 +177,7 @@ fn runnable_transfers_of_clients_are_never_dropped() {
 
 #[test]
 fn peers_transfers_are_forgotten_unless_offered_again() {
-    let mut node = Node::new(3, RICH);
+    let mut node = Node::new(3, RICH_BALANCE);
     let [old, offered, adopted] = [0, 1, 2].map(|wallet| node.transfer(wallet, 0, 1, 0));
     [old, offered, adopted].into_iter().for_each(|transfer| node.admit(transfer, peer(1)).unwrap());
     node.admit(adopted, Origin::Client).unwrap();

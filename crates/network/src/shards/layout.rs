@@ -5,7 +5,7 @@ use crate::{MAX_SHORT_MESSAGE_BYTES, erasure::Code};
 /// What a shard takes besides its path and data, with the byte that marks a message as a shard.
 const FRAMING_BYTES: usize = 53;
 /// Enough for any part that a peer can name, valid or not.
-const MAX_DEPTH: usize = 24;
+const MAX_TREE_DEPTH: usize = 24;
 
 /// The fewest shards that each fit a datagram. More shards mean longer paths and less room for data.
 pub(super) fn code(bytes: usize) -> Code {
@@ -14,7 +14,7 @@ pub(super) fn code(bytes: usize) -> Code {
         Code { bytes, needed, total: total(needed) }
     };
     let fits = |depth| Some(at_depth(depth)).filter(|code| code.total <= 1 << depth);
-    (4..MAX_DEPTH).find_map(fits).unwrap_or_else(|| at_depth(MAX_DEPTH))
+    (4..MAX_TREE_DEPTH).find_map(fits).unwrap_or_else(|| at_depth(MAX_TREE_DEPTH))
 }
 
 /// With a third of the relays down and 5% lost on each of two hops, a shard arrives three times in

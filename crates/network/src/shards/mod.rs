@@ -28,7 +28,7 @@ use relays::Relays;
 /// The rate at which a large part reaches each validator.
 const PART_MBIT_S: u64 = 25;
 const PACKET_KBITS: u64 = 12;
-/// A part of up to so many shards, or about 55 kB, is not held back. The vote usually waits for it.
+/// The largest part that is not held back: about 55 kB. The vote usually waits for it.
 const PROMPT_SHARDS: u64 = 128;
 /// Parts of over 1 MB go faster. They are mostly whole blocks, cut late and with little time left.
 const LONGEST_SPREAD_MS: u64 = 1_000;

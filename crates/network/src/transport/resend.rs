@@ -14,9 +14,9 @@ use super::MAX_DATAGRAM_BYTES;
 use super::frame::{Frame, Holding, Label};
 
 const MAX_FRAMES: usize = (16 << 20) / MAX_DATAGRAM_BYTES;
-const MAX_ROUNDS: u8 = 32;
+const MAX_RESENDS: u8 = 32;
 /// From when the message was last sent. It covers a round trip on the slowest links.
-const KEEP: Duration = Duration::from_secs(8);
+const KEEP_TIME: Duration = Duration::from_secs(8);
 
 struct Answer {
     label: Label,
@@ -58,7 +58,7 @@ impl Answers {
 
     /// The frames that `peer` lacks of a message that it was sent.
     pub fn missing(&mut self, peer: ValidatorId, holding: &Holding, now: Instant) -> Vec<Bytes> {
-        let asked = |answer: &&mut Answer| answer.label == holding.label && answer.rounds < MAX_ROUNDS;
+        let asked = |answer: &&mut Answer| answer.label == holding.label && answer.rounds < MAX_RESENDS;
         let answer = self.0.get_mut(&peer).and_then(|kept| kept.answers.iter_mut().find(asked));
         let Some(answer) = answer else { return Vec::new() };
         (answer.sent, answer.rounds) = (now, answer.rounds + 1);
@@ -71,7 +71,7 @@ impl Answers {
 
     pub fn expire(&mut self, now: Instant) {
         self.0.retain(|_, kept| {
-            kept.answers.retain(|answer| now.saturating_duration_since(answer.sent) < KEEP);
+            kept.answers.retain(|answer| now.saturating_duration_since(answer.sent) < KEEP_TIME);
             kept.frames = kept.answers.iter().map(|answer| answer.frames.len()).sum();
             kept.frames > 0
         });

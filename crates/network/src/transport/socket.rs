@@ -6,7 +6,7 @@ use nix::sys::socket::{getsockopt, setsockopt, sockopt};
 
 use super::{Datagram, MAX_DATAGRAM_BYTES, Wire};
 
-pub(super) const BATCH: usize = 64;
+pub(super) const BATCH_DATAGRAMS: usize = 64;
 /// A full block's shards, should the receiving thread not be run while they come.
 const BUFFER_BYTES: usize = 8 << 20;
 
@@ -36,10 +36,11 @@ impl Wire for UdpWire {
         let mut rest = &batch[..];
         while !rest.is_empty() {
             // An error belongs to the first datagram, which is lost as it might be further on.
-            let sent = system::send(&self.0, &rest[..rest.len().min(BATCH)]).unwrap_or_else(|error| {
-                tracing::debug!(%error, address = %rest[0].address, "a datagram could not be sent");
-                1
-            });
+            let sent =
+                system::send(&self.0, &rest[..rest.len().min(BATCH_DATAGRAMS)]).unwrap_or_else(|error| {
+                    tracing::debug!(%error, address = %rest[0].address, "a datagram could not be sent");
+                    1
+                });
             rest = &rest[sent.max(1)..];
         }
     }

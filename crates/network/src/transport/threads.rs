@@ -17,7 +17,7 @@ use super::{Wire, socket};
 use crate::NetworkSecret;
 
 /// How soon an idle thread notices that it should stop.
-const IDLE: Duration = Duration::from_millis(500);
+const IDLE_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub struct Setup<'a> {
     pub chain: &'a Chain,
@@ -54,7 +54,7 @@ impl Transport {
     pub fn start(setup: Setup) -> std::io::Result<Self> {
         let Setup { chain, me, secret, socket, wire, mbit_s, counters, deliver } = setup;
         socket::enlarge_buffers(&socket);
-        socket.set_read_timeout(Some(IDLE))?;
+        socket.set_read_timeout(Some(IDLE_TIMEOUT))?;
         let clock_us = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_micros() as u64);
         let seals = Arc::new(Seals::new(chain, me, secret, clock_us));
         let shared = Arc::new(Shared {
@@ -139,16 +139,16 @@ impl Shared {
     /// A batch of frames, or none after waiting for some.
     fn due_frames(&self) -> Vec<(ValidatorId, Bytes)> {
         let (mut outbox, now) = (self.outbox.lock(), Instant::now());
-        let frames: Vec<_> = std::iter::from_fn(|| outbox.pop(now)).take(socket::BATCH).collect();
+        let frames: Vec<_> = std::iter::from_fn(|| outbox.pop(now)).take(socket::BATCH_DATAGRAMS).collect();
         if frames.is_empty() {
-            let pause = outbox.pause(now).unwrap_or(IDLE);
+            let pause = outbox.pause(now).unwrap_or(IDLE_TIMEOUT);
             self.queued.wait_for(&mut outbox, pause);
         }
         frames
     }
 
     fn receive_all(&self, socket: &UdpSocket, mut deliver: Box<dyn FnMut(Vec<Delivery>) + Send>) {
-        let mut buffers = vec![[0; MAX_DATAGRAM_BYTES + 1]; socket::BATCH];
+        let mut buffers = vec![[0; MAX_DATAGRAM_BYTES + 1]; socket::BATCH_DATAGRAMS];
         while !self.stopping.load(Relaxed) {
             // On a socket that is not connected, an error is a time-out or a signal.
             let lengths = socket::receive(socket, &mut buffers).unwrap_or_default();

@@ -10,11 +10,11 @@ use super::{Limits, Rejection, lock};
 use crate::cpu::cpu_time;
 
 /// How far a client may run ahead of its rate.
-const BURST: Duration = Duration::from_secs(4);
+const BURST_TIME: Duration = Duration::from_secs(4);
 const BYTES_PER_POINT: usize = 4_000;
 const WORK_PER_POINT: Duration = Duration::from_micros(50);
-/// Beyond this many, clients without a connection are forgotten, debts and all.
-const REMEMBERED: usize = 16_384;
+/// Beyond this limit, clients without a connection are forgotten, debts and all.
+const REMEMBERED_CLIENTS: usize = 16_384;
 
 /// A count with a ceiling.
 struct Quota {
@@ -94,7 +94,7 @@ impl Callers {
     /// `None` if there is no room for another connection from this address.
     pub fn connect(&self, address: IpAddr) -> Option<Connection> {
         let mut known = lock(&self.known);
-        if known.len() >= REMEMBERED + self.limits.connections {
+        if known.len() >= REMEMBERED_CLIENTS + self.limits.connections {
             known.retain(|_, caller| caller.connections.own.used.load(Relaxed) > 0);
         }
         let caller = known.entry(client_of(address)).or_insert_with(|| Arc::new(self.newcomer()));
@@ -166,7 +166,7 @@ impl Caller {
 
     /// How long until the client is within its rate again.
     fn overdraft(&self) -> Duration {
-        lock(&self.solvent_at).saturating_duration_since(Instant::now() + BURST)
+        lock(&self.solvent_at).saturating_duration_since(Instant::now() + BURST_TIME)
     }
 
     pub fn permit(self: &Arc<Self>) -> Result<Permit, Rejection> {

@@ -20,9 +20,9 @@ use super::{Api, History, Rejection, lock};
 use crate::handle::{Handle, Notice};
 
 /// How many failures are kept for clients that poll instead of waiting.
-const FAILURES: usize = 16_384;
+const REMEMBERED_FAILURES: usize = 16_384;
 /// How often the permits of clients that have left are freed.
-const SWEEP: Duration = Duration::from_secs(1);
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// For waiters who may have missed their news. Sending the transfer again gets them the truth.
 const LOST_TRACK: Rejection = Rejection::Busy("it lost track of who was waiting");
 
@@ -133,7 +133,7 @@ impl Desk {
             for waiter in files.watched.remove(&id).unwrap_or_default().waiters {
                 waiter.reject(refusal);
             }
-            if files.failures.len() == FAILURES {
+            if files.failures.len() == REMEMBERED_FAILURES {
                 files.failures.pop_front();
             }
             files.failures.push_back((id, refusal));
@@ -159,7 +159,7 @@ impl Desk {
 
 pub async fn run(api: Arc<Api>, mut notices: Receiver<Notice>) {
     let desk = &api.desk;
-    let mut sweep = tokio::time::interval(SWEEP);
+    let mut sweep = tokio::time::interval(SWEEP_INTERVAL);
     sweep.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     loop {
         let notice = tokio::select! {

@@ -15,7 +15,7 @@ use super::{Rejection, lock};
 use crate::handle::Tip;
 
 /// Few, since a full block takes 6 MB here, and 8 MB more as JSON.
-const CACHED: usize = 2;
+const CACHED_BLOCKS: usize = 2;
 const UNCERTIFIED: Rejection = Rejection::Undecided("this node holds no certificate to prove that with");
 
 pub struct History {
@@ -73,7 +73,7 @@ impl History {
         let mut recent = lock(&self.recent);
         recent.retain(|block| !is_wanted(block));
         recent.push_front(Arc::clone(&block));
-        recent.truncate(CACHED);
+        recent.truncate(CACHED_BLOCKS);
         Ok(block)
     }
 

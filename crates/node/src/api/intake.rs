@@ -10,11 +10,11 @@ use super::mailbox::Waiter;
 use super::{Api, Rejection};
 
 /// About a second of work. More would only make "busy" come late.
-const QUEUE: usize = 32_768;
+const QUEUED_TRANSFERS: usize = 32_768;
 /// Larger batches are hardly cheaper for each signature, and hold the core longer.
-const BATCH: usize = 256;
+const BATCH_TRANSFERS: usize = 256;
 /// The pause after a batch that was not full, so that a steady trickle is batched too.
-const GATHER: Duration = Duration::from_millis(2);
+const GATHER_PAUSE: Duration = Duration::from_millis(2);
 /// One bad signature sends its whole batch to be checked singly, so its sender pays for more than one.
 const BAD_SIGNATURE_POINTS: u32 = 20;
 
@@ -24,7 +24,7 @@ pub struct Intake(mpsc::Sender<Unchecked>);
 
 impl Intake {
     pub fn new() -> (Self, mpsc::Receiver<Unchecked>) {
-        let (sender, queue) = mpsc::channel(QUEUE);
+        let (sender, queue) = mpsc::channel(QUEUED_TRANSFERS);
         (Self(sender), queue)
     }
 
@@ -37,11 +37,11 @@ impl Intake {
 
 pub async fn run(api: Arc<Api>, mut queue: mpsc::Receiver<Unchecked>) {
     let mut batch = Vec::new();
-    while queue.recv_many(&mut batch, BATCH).await > 0 {
-        let full = batch.len() == BATCH;
+    while queue.recv_many(&mut batch, BATCH_TRANSFERS).await > 0 {
+        let full = batch.len() == BATCH_TRANSFERS;
         let (api, batch) = (Arc::clone(&api), std::mem::take(&mut batch));
         if tokio::task::spawn_blocking(move || check(&api, batch)).await.is_ok() && !full {
-            tokio::time::sleep(GATHER).await;
+            tokio::time::sleep(GATHER_PAUSE).await;
         }
     }
 }

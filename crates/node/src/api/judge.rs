@@ -14,10 +14,10 @@ use super::mailbox::{Proof, Waiter};
 use super::{Api, Rejection};
 
 /// Room for a client that lost its connection at twice the peak load, and sends everything again.
-const QUEUE: usize = 50_000;
-const BATCH: usize = 4_096;
+const QUEUED_TRANSFERS: usize = 50_000;
+const BATCH_TRANSFERS: usize = 4_096;
 /// After this long on one batch the rest is told "busy", since each old block takes a while to read.
-const SITTING: Duration = Duration::from_secs(2);
+const BATCH_TIMEOUT: Duration = Duration::from_secs(2);
 const BUSY: Rejection = Rejection::Busy("it has too many old transfers to look up");
 
 type Case = (Transfer, Waiter);
@@ -26,7 +26,7 @@ pub struct Judge(mpsc::Sender<Case>);
 
 impl Judge {
     pub fn new() -> (Self, mpsc::Receiver<Case>) {
-        let (sender, queue) = mpsc::channel(QUEUE);
+        let (sender, queue) = mpsc::channel(QUEUED_TRANSFERS);
         (Self(sender), queue)
     }
 
@@ -39,7 +39,7 @@ impl Judge {
 
 pub async fn run(api: Arc<Api>, mut queue: mpsc::Receiver<Case>) {
     let mut cases = Vec::new();
-    while queue.recv_many(&mut cases, BATCH).await > 0 {
+    while queue.recv_many(&mut cases, BATCH_TRANSFERS).await > 0 {
         let claim = |(transfer, waiter): Case| ((transfer, Arc::clone(waiter.caller())), waiter);
         let (claims, waiters): (Vec<_>, Vec<_>) = cases.drain(..).map(claim).unzip();
         let court = Arc::clone(&api);
@@ -60,7 +60,7 @@ fn sit(api: &Api, claims: &[(Transfer, Arc<Caller>)]) -> Vec<Result<Proof, Rejec
     let mut order: Vec<_> = claims.iter().enumerate().collect();
     order.sort_by_cached_key(|(_, (transfer, _))| std::cmp::Reverse(place(transfer)));
     let mut verdicts = vec![Err(BUSY); claims.len()];
-    for (case, (transfer, caller)) in order.into_iter().take_while(|_| start.elapsed() < SITTING) {
+    for (case, (transfer, caller)) in order.into_iter().take_while(|_| start.elapsed() < BATCH_TIMEOUT) {
         verdicts[case] = caller.pay_for(|| api.history.fate(&tip, transfer));
     }
     verdicts

@@ -26,7 +26,7 @@ const HEAD_TIMEOUT: Duration = Duration::from_secs(15);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(15);
 const BUFFER_BYTES: usize = 32 * 1024;
 /// Connections beyond the limit that are told "busy" at any one time. Further ones are just closed.
-const TURNED_AWAY: usize = 64;
+const MOST_REFUSED_CONNECTIONS: usize = 64;
 /// Files that the API leaves for the store and the rest of the node.
 const SPARE_FILES: usize = 512;
 
@@ -82,7 +82,7 @@ fn give_way(by: u8) -> impl Fn() {
 /// How many connections fit the process's limit on open files, once that is raised as far as needed.
 /// Otherwise a flood of them could keep the store from opening a file, and so stop the node.
 fn affordable(wanted: usize) -> io::Result<usize> {
-    let others = SPARE_FILES + TURNED_AWAY;
+    let others = SPARE_FILES + MOST_REFUSED_CONNECTIONS;
     let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
     let needed = wanted.saturating_add(others) as u64;
     let files = current.unwrap_or(u64::MAX).max(needed.min(maximum.unwrap_or(u64::MAX)));
@@ -102,7 +102,7 @@ fn affordable(wanted: usize) -> io::Result<usize> {
 
 async fn accept(listener: TcpListener, api: Arc<Api>) {
     let router = routes::router(Arc::clone(&api));
-    let turned_away = Arc::new(Semaphore::new(TURNED_AWAY));
+    let turned_away = Arc::new(Semaphore::new(MOST_REFUSED_CONNECTIONS));
     loop {
         let (socket, peer) = match listener.accept().await {
             Ok(accepted) => accepted,

@@ -10,7 +10,7 @@ use tokio::sync::broadcast::{Receiver, error::RecvError};
 
 use super::{Api, lock};
 
-const SLOTS: usize = 48;
+const SHOWN_SLOTS: usize = 48;
 
 #[derive(Default)]
 pub struct Timeline(Mutex<BTreeMap<Slot, SlotSummary>>);
@@ -50,7 +50,7 @@ impl Timeline {
             }
             _ => {}
         }
-        if slots.len() > SLOTS {
+        if slots.len() > SHOWN_SLOTS {
             slots.pop_first();
         }
     }

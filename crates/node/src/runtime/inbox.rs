@@ -20,7 +20,7 @@ const OVERSHOOT_BYTES: usize = 32 << 20;
 const ENTRY_BYTES: usize = 128;
 const MAX_CLIENT_ENTRIES: usize = 1_024;
 /// How much of the core's time a peer may take at once without losing its place.
-const CREDIT: Duration = Duration::from_millis(30);
+const CREDIT_TIME: Duration = Duration::from_millis(30);
 
 /// A peer's message, still encoded.
 pub(super) struct Mail<M> {
@@ -65,13 +65,13 @@ struct Queues<I, M> {
 }
 
 impl<I, M> Queues<I, M> {
-    /// Time is charged so many times over that all the peers in credit cannot keep the core busy.
+    /// The factor by which time is charged: enough that all the peers in credit cannot keep the core busy.
     fn rate(&self) -> u32 {
         (3 * self.peers.len() as u32).div_ceil(2)
     }
 
     fn line_up(&mut self, id: ValidatorId, now: Instant) {
-        let limit = now + CREDIT * self.rate();
+        let limit = now + CREDIT_TIME * self.rate();
         let peer = &mut self.peers[id.index()];
         if let Some(place) = peer.place.take() {
             self.line.remove(&place);

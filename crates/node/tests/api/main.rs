@@ -60,7 +60,7 @@ async fn until(mut condition: impl AsyncFnMut() -> bool) {
     }
 }
 
-/// Waits until the API holds so many permits.
+/// Waits until the API has given out this number of `permits`.
 async fn until_waiting(stage: &Stage, permits: usize) {
     let line = format!("\ntessel_api_waiting {permits}\n");
     until(async || raw(stage, "/metrics", None).await.1.contains(&line)).await;

@@ -160,7 +160,7 @@ impl Core {
         self.finalize_in(self.status.finalized.slot + 1, [20, 150, 280])
     }
 
-    /// The same in a given slot, proposed, justified and final so many milliseconds into it.
+    /// The same in a given slot, proposed, justified and final at `times`, in milliseconds from its start.
     pub fn finalize_in(&mut self, slot: Slot, times: [u64; 3]) -> Instant {
         self.advance(slot, times, false)
     }

@@ -22,7 +22,7 @@ use crate::message::{Message, Request};
 /// A part is mended when none of its shards has come for this long.
 const QUIET_MS: u64 = 250;
 /// How often it is tried, and how long each try has: the longest round trip on Earth.
-const TRIES: u8 = 5;
+const MOST_TRIES: u8 = 5;
 const TRY_MS: u64 = 400;
 /// The most shards that one try asks for, or that one request is heeded for.
 const MOST_ASKED_SHARDS: usize = 256;
@@ -150,7 +150,7 @@ impl Dissemination {
                 self.ask_for_shards(cx, slot, awaited.proposer, part);
             }
             (awaited.due, awaited.tries) = (now + cx.chain.scaled(TRY_MS), awaited.tries + 1);
-            if awaited.tries < TRIES && slot > anchored {
+            if awaited.tries < MOST_TRIES && slot > anchored {
                 self.mending.awaited.insert((slot, part), awaited);
             }
         }

@@ -11,8 +11,8 @@ use std::collections::BTreeMap;
 use tessel_protocol::{SignedTransfer, ValidatorId};
 
 /// The most that wait, from one peer and in all.
-const PER_PEER: usize = 8_192;
-const IN_ALL: usize = 65_536;
+const MOST_TRANSFERS_PER_PEER: usize = 8_192;
+const MOST_TRANSFERS: usize = 65_536;
 
 /// By nonce gap, and then by arrival.
 type Line = BTreeMap<(u64, u64), SignedTransfer>;
@@ -34,14 +34,14 @@ impl Unchecked {
     }
 
     pub fn has_room(&self, peer: ValidatorId, count: usize) -> bool {
-        self.lines.get(&peer).map_or(0, Line::len) + count <= PER_PEER
+        self.lines.get(&peer).map_or(0, Line::len) + count <= MOST_TRANSFERS_PER_PEER
     }
 
     pub fn push(&mut self, peer: ValidatorId, gap: u64, transfer: SignedTransfer) {
         self.lines.entry(peer).or_default().insert((gap, self.arrivals), transfer);
         (self.len, self.arrivals) = (self.len + 1, self.arrivals + 1);
-        if self.len > IN_ALL {
-            self.shorten(IN_ALL - IN_ALL / 8);
+        if self.len > MOST_TRANSFERS {
+            self.shorten(MOST_TRANSFERS - MOST_TRANSFERS / 8);
         }
     }
 
@@ -104,7 +104,7 @@ mod tests {
     fn a_backlog_loses_only_its_far_end_however_late_a_peer_comes() {
         let mut unchecked = Unchecked::default();
         (0..100).for_each(|peer| offer(&mut unchecked, peer, (u64::from(peer)..100_000).step_by(100)));
-        assert!(unchecked.len() <= IN_ALL);
+        assert!(unchecked.len() <= MOST_TRANSFERS);
         let mut nonces: Vec<_> = take(&mut unchecked, 50_000).into_iter().map(|(_, nonce)| nonce).collect();
         nonces.sort_unstable();
         assert!(nonces.into_iter().eq(0..50_000), "a gap makes all that follows it useless");
@@ -115,7 +115,7 @@ mod tests {
         let mut unchecked = Unchecked::default();
         offer(&mut unchecked, 0, 5_000..5_100);
         (1..400).for_each(|peer| offer(&mut unchecked, peer, std::iter::repeat_n(0, 1_000)));
-        assert!(unchecked.len() <= IN_ALL);
+        assert!(unchecked.len() <= MOST_TRANSFERS);
         assert_eq!(take(&mut unchecked, usize::MAX).iter().filter(|(peer, _)| *peer == 0).count(), 100);
         assert!(unchecked.is_empty());
     }

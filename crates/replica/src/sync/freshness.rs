@@ -4,7 +4,7 @@ use crate::chain::Blocks;
 use crate::interface::Phase;
 
 /// A node that lacks final headers for more slots than this, or as many final bodies, is catching up.
-const MOST_LAG: u32 = 2;
+const MOST_LAG_SLOTS: u32 = 2;
 
 #[derive(Default)]
 pub struct Freshness {
@@ -39,6 +39,6 @@ impl Freshness {
 }
 
 fn lags(blocks: &Blocks) -> bool {
-    blocks.certificates().finalized_slot() > blocks.anchor().checkpoint.slot + MOST_LAG
-        || blocks.anchor().height() > blocks.reported().height() + MOST_LAG
+    blocks.certificates().finalized_slot() > blocks.anchor().checkpoint.slot + MOST_LAG_SLOTS
+        || blocks.anchor().height() > blocks.reported().height() + MOST_LAG_SLOTS
 }

@@ -19,7 +19,7 @@ pub struct Speed {
 }
 
 impl Speed {
-    /// So many bytes of a body were checked, `ms` after they were handed to a worker.
+    /// `bytes` bytes of a body were checked, `ms` after they were handed to a worker.
     pub fn observe(&mut self, bytes: usize, ms: u64) {
         if bytes >= TELLING_BYTES {
             self.bytes = self.bytes * 3 / 4 + bytes as u64;

@@ -11,7 +11,7 @@ use crate::message::{Best, ChainRequest, Message, PeerStatus, Request, Segment};
 
 const BODY_BYTES: u64 = 3_000_000;
 /// How far down from the highest certificate to look for a block that is held.
-const NEWEST: usize = 16;
+const SEARCHED_CERTIFICATES: usize = 16;
 
 /// Whether a request's lists are as short as an honest node's.
 pub fn is_in_bounds(request: &Request, limits: &Limits) -> bool {
@@ -132,7 +132,7 @@ fn last_final_of(store: &Store, blocks: &[Checkpoint]) -> Result<Height, StoreEr
 
 /// The justified headers after the final tip that the asker lacks, oldest first.
 fn unfinalized(store: &Store, request: &ChainRequest, tip: Slot) -> Result<Vec<Header>, StoreError> {
-    let newest = store.certificates_before(u64::MAX, NEWEST)?;
+    let newest = store.certificates_before(u64::MAX, SEARCHED_CERTIFICATES)?;
     let lacked = |checkpoint: &Checkpoint| checkpoint.slot > tip.max(request.anchored);
     let mut next = None;
     for target in request.toward.into_iter().chain(newest.iter().map(|newest| newest.vote.target())) {

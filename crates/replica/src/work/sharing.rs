@@ -7,7 +7,7 @@ use tessel_protocol::{Checkpoint, PartRef, Slot};
 
 use super::{Done, Execution, Inputs, Job, Outcome, Task};
 
-const REMEMBERED: usize = 32;
+const REMEMBERED_RESULTS: usize = 32;
 
 /// All that a job's result depends on, read from what the job really holds.
 #[derive(PartialEq)]
@@ -47,7 +47,7 @@ impl SharedJobs {
         }
         let done = job.run();
         if let Some(outcome) = copy(&done.outcome) {
-            self.0.truncate(REMEMBERED - 1);
+            self.0.truncate(REMEMBERED_RESULTS - 1);
             self.0.push_front((subject, outcome));
         }
         done

@@ -73,7 +73,7 @@ impl Author {
         Certificate { vote, signers: Signers::of(self.chain.size(), voters), signature: Signature([0; 96]) }
     }
 
-    /// Adds so many blocks, of which some are abandoned. The last is finalized.
+    /// Adds `blocks` blocks, of which some are abandoned. The last is finalized.
     pub fn grow(&mut self, branch: &mut Branch, blocks: usize) {
         let eagerness = self.rng.random_range(0.0..=1.0);
         for left in (0..blocks).rev() {

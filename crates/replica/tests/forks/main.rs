@@ -51,7 +51,7 @@ fn meet(author: &mut Author, stores: &[Store; 2], now: Time) {
     run(&mut replicas, stores, now, 5, |_| ());
 }
 
-/// Runs two replicas for so many slots, and returns their events. Each message takes a tenth of a
+/// Runs two replicas for `slots` slots, and returns their events. Each message takes a tenth of a
 /// slot, and `trim` may take things out of a segment on its way.
 fn run(
     replicas: &mut [Replica; 2],

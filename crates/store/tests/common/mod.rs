@@ -69,7 +69,7 @@ impl World {
         Block { header: header.into(), body, transfers: executed.transfers, state: executed.state }
     }
 
-    /// The one chain of blocks with so many transfers each. Height `h` is in slot `2h`.
+    /// The one chain of blocks with `transfers` transfers each. Height `h` is in slot `2h`.
     pub fn blocks(&self, transfers: u32) -> impl Iterator<Item = Block> {
         let mut parent = None;
         (1..).map(move |height| parent.insert(self.block(parent.as_ref(), 2 * height, transfers)).clone())

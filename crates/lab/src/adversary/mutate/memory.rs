@@ -16,7 +16,7 @@ use tessel_replica::{Best, Message};
 use super::kind::Kind;
 use crate::adversary::Hand;
 
-const REMEMBERED: usize = 16;
+const REMEMBERED_OF_EACH_KIND: usize = 16;
 
 #[derive(Clone, PartialEq)]
 pub struct Part {
@@ -61,7 +61,7 @@ pub struct Memory {
 }
 
 pub fn note<T>(list: &mut VecDeque<T>, newest: T) {
-    list.truncate(REMEMBERED - 1);
+    list.truncate(REMEMBERED_OF_EACH_KIND - 1);
     list.push_front(newest);
 }
 
@@ -76,9 +76,10 @@ impl Memory {
                 note(&mut self.proposals, Proposal::clone(proposal));
                 self.headers.insert(proposal.header.checkpoint(), proposal.header.clone());
             }
-            Message::Transfers { transfers, .. } if !hand.colludes(from) => {
-                transfers.iter().take(REMEMBERED).for_each(|&transfer| note(&mut self.transfers, transfer))
-            }
+            Message::Transfers { transfers, .. } if !hand.colludes(from) => transfers
+                .iter()
+                .take(REMEMBERED_OF_EACH_KIND)
+                .for_each(|&transfer| note(&mut self.transfers, transfer)),
             _ => {}
         }
     }
@@ -103,7 +104,7 @@ impl Memory {
         if list.iter().all(|kept| kept.vote != certificate.vote) {
             let place = list.partition_point(|kept| kept.vote.target() > certificate.vote.target());
             list.insert(place, certificate.clone());
-            list.truncate(REMEMBERED);
+            list.truncate(REMEMBERED_OF_EACH_KIND);
         }
     }
 

@@ -12,7 +12,7 @@ use super::Parcel;
 use super::lane::Entry;
 
 /// The least time between slices. Finer ones would only wake the sending thread more often.
-const STEP: Duration = Duration::from_millis(4);
+const SLICE_INTERVAL: Duration = Duration::from_millis(4);
 /// Some 6 MB. A full block makes at most about 4,000 slices.
 const MAX_SLICES: usize = 32_000;
 
@@ -47,7 +47,7 @@ impl<P: Parcel> Spreading<P> {
         now: Instant,
     ) {
         self.broadcasts += 1;
-        let count = to.len().min(over.div_duration_f32(STEP) as usize).max(1);
+        let count = to.len().min(over.div_duration_f32(SLICE_INTERVAL) as usize).max(1);
         for slice in 0..count {
             let to = to[slice * to.len() / count..(slice + 1) * to.len() / count].to_vec();
             let entry = if slice + 1 < count { Entry::sharing } else { Entry::new }(to, parcel.clone());

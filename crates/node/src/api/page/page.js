@@ -1,8 +1,8 @@
 // Draws the status page from the public API. Whatever the node sends goes in as text, never as markup.
 
 const POLL_MS = 500;
-const ROWS = 11;
-const HISTORY = 48;
+const SHOWN_ROWS = 11;
+const HISTORY_SLOTS = 48;
 /** As for /ready: no final block for longer than this is a stall. */
 const STALL_SLOTS = 5;
 
@@ -124,7 +124,7 @@ function drawSlots(status, slots) {
   const latest = (slot) => Math.max(slot?.proposed_ms ?? 0, slot?.justified_ms ?? 0, slot?.finalized_ms ?? 0);
   const worst = (numbers) => Math.max(1, ...numbers.map((number) => latest(byNumber.get(number))));
 
-  const rows = downFrom(newest, ROWS).filter(recorded);
+  const rows = downFrom(newest, SHOWN_ROWS).filter(recorded);
   $("slots").replaceChildren(...rows.map((number) => {
     const slot = byNumber.get(number);
     return element("tr", "",
@@ -135,9 +135,9 @@ function drawSlots(status, slots) {
       element("td", "", trackOf(number, slot, status, worst(rows))));
   }));
 
-  const history = downFrom(status.finalized.slot, HISTORY).reverse();
+  const history = downFrom(status.finalized.slot, HISTORY_SLOTS).reverse();
   const tallest = worst(history);
-  $("history-title").textContent = `Time to finality in the last ${HISTORY} slots, up to ${duration(tallest)}`;
+  $("history-title").textContent = `Time to finality in the last ${HISTORY_SLOTS} slots, up to ${duration(tallest)}`;
   $("history").replaceChildren(...history.map((number) => {
     const slot = byNumber.get(number);
     if (!recorded(number) || (slot?.height != null && slot.finalized_ms === null)) return element("i", "absent");

@@ -14,7 +14,7 @@ use tessel_client::{BlockPage, FeedUpdate};
 use tessel_protocol::{FeedBlock, Height};
 use utoipa::IntoParams;
 
-use super::{Called, HEARTBEAT, JSON, JSON_LINES, Shared, Wait, body_of, to_line};
+use super::{Called, HEARTBEAT_INTERVAL, JSON, JSON_LINES, Shared, Wait, body_of, to_line};
 use crate::api::callers::Caller;
 use crate::api::extract::{Path, Query};
 use crate::api::{Api, Rejection};
@@ -126,12 +126,12 @@ impl Follower {
     /// A [`FeedUpdate`] in pieces, so that a block's JSON is shared and not copied. `None` at the end.
     async fn next_line(&mut self) -> Result<Option<Vec<Bytes>>, Rejection> {
         let heartbeat = || vec![to_line(&FeedUpdate::Heartbeat).into()];
-        if !self.caller.pause(HEARTBEAT).await {
+        if !self.caller.pause(HEARTBEAT_INTERVAL).await {
             return Ok(Some(heartbeat()));
         }
         let left = self.patience.saturating_sub(self.last_block.elapsed());
-        if wait_beyond(&self.api, self.after, left.min(HEARTBEAT)).await? <= self.after {
-            return Ok((left > HEARTBEAT).then(heartbeat));
+        if wait_beyond(&self.api, self.after, left.min(HEARTBEAT_INTERVAL)).await? <= self.after {
+            return Ok((left > HEARTBEAT_INTERVAL).then(heartbeat));
         }
         let block = match read(&self.api, &self.caller, self.after + 1).await {
             Err(Rejection::RateLimited) => return Ok(Some(heartbeat())),

@@ -13,7 +13,7 @@ use crate::api::{Api, Rejection};
 use crate::handle::Tip;
 
 /// How many of the latest blocks are searched for a rival that the client did not name.
-const SEARCHED: usize = 16;
+const SEARCHED_BLOCKS: usize = 16;
 const UNNAMED: Rejection =
     Rejection::Unprovable("another transfer used its nonce; name that transfer's id as `rival`");
 
@@ -60,7 +60,7 @@ fn prove(api: &Api, tip: &Tip, request: FailureRequest) -> Result<FailureProof, 
 
 /// The recent transfer with the same sender and nonce.
 fn search(api: &Api, tip: &Tip, transfer: &Transfer) -> Result<Option<Proof>, Rejection> {
-    for height in (api.node.store().history_start()?.0..=tip.height.0).rev().take(SEARCHED) {
+    for height in (api.node.store().history_start()?.0..=tip.height.0).rev().take(SEARCHED_BLOCKS) {
         let block = api.history.block(tip, Height(height))?;
         let is_rival = |other: &Transfer| (other.from, other.nonce) == (transfer.from, transfer.nonce);
         if let Some(index) = block.transfers.list().iter().position(is_rival) {

@@ -32,7 +32,7 @@ use super::{Api, Rejection};
 const JSON: &str = "application/json";
 const JSON_LINES: &str = "application/x-ndjson";
 /// How long a stream stays silent before it says that it is alive.
-const HEARTBEAT: Duration = Duration::from_secs(5);
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
 
 type Shared = State<Arc<Api>>;
 type Called = Extension<Arc<Caller>>;

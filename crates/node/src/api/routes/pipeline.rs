@@ -13,12 +13,12 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures_util::StreamExt;
-use tessel_client::{MAX_BATCH, Update};
+use tessel_client::{MAX_BATCH_TRANSFERS, Update};
 use tessel_ledger::Refusal;
 use tessel_protocol::{FinalityProof, SignedTransfer};
 use tokio::time::Instant;
 
-use super::{Called, HEARTBEAT, JSON_LINES, Shared, body_of, to_line};
+use super::{Called, HEARTBEAT_INTERVAL, JSON_LINES, Shared, body_of, to_line};
 use crate::api::budget::with_claim;
 use crate::api::callers::Caller;
 use crate::api::extract::{self, MAX_TRANSFER_BYTES};
@@ -26,7 +26,7 @@ use crate::api::mailbox::{self, Answer, Letter, Mailbox, Sender};
 use crate::api::{Api, Rejection};
 
 /// A stream with nothing to wait for is closed after this long without a transfer.
-const IDLE: Duration = Duration::from_secs(60);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Submit a stream of transfers, and hear of each as it is settled.
 ///
@@ -72,13 +72,13 @@ struct Input {
 impl Pipeline {
     /// The next updates to write, or `None` at the end.
     async fn next(&mut self) -> Result<Option<Bytes>, Rejection> {
-        let heartbeat = Instant::now() + HEARTBEAT;
+        let heartbeat = Instant::now() + HEARTBEAT_INTERVAL;
         let mut letters = Vec::new();
         while letters.is_empty() {
             let chunk = async { self.input.as_mut()?.read().await.into() };
             tokio::select! {
                 biased;
-                count = self.mailbox.recv_many(&mut letters, MAX_BATCH) => {
+                count = self.mailbox.recv_many(&mut letters, MAX_BATCH_TRANSFERS) => {
                     if count == 0 {
                         return Ok(None);
                     }
@@ -96,7 +96,7 @@ impl Pipeline {
 
     fn heartbeat(&self) -> Result<Bytes, Rejection> {
         self.api.check_not_halted()?;
-        if self.unsettled == 0 && self.last_busy.elapsed() > IDLE {
+        if self.unsettled == 0 && self.last_busy.elapsed() > IDLE_TIMEOUT {
             return Err(Rejection::TooSlow);
         }
         Ok(to_line(&Update::Heartbeat).into())

@@ -9,7 +9,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use bytes::Bytes;
 use futures_util::stream;
-use tessel_client::{Batch, BatchStatus, MAX_BATCH, TransferStatus};
+use tessel_client::{Batch, BatchStatus, MAX_BATCH_TRANSFERS, TransferStatus};
 use tessel_protocol::{SignedTransfer, TransferId};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -63,8 +63,8 @@ pub async fn submit_batch(
     let declared = body.size_hint().exact().and_then(|bytes| usize::try_from(bytes).ok());
     let room = api.budget.reserve(declared.unwrap_or(MAX_BATCH_BYTES).min(MAX_BATCH_BYTES))?;
     let Batch { transfers } = extract::json(body, MAX_BATCH_BYTES).await?;
-    if transfers.len() > MAX_BATCH {
-        return Err(Rejection::TooLarge(MAX_BATCH, "transfers"));
+    if transfers.len() > MAX_BATCH_TRANSFERS {
+        return Err(Rejection::TooLarge(MAX_BATCH_TRANSFERS, "transfers"));
     }
     drop(room);
     let room = api.budget.reserve(transfers.len() * size_of::<(TransferId, Letter)>())?;
