@@ -1,5 +1,9 @@
 //! All that nodes say to each other.
+//!
+//! Every list has a bound at decoding. An empty item takes a few bytes in a message and far more in
+//! memory, so the message's size alone would not bound what it decodes to.
 
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -9,7 +13,23 @@ use tessel_ledger::Chunk;
 use tessel_network::Priority;
 use tessel_network::shards::Shard;
 use tessel_protocol::{Body, Certificate, Checkpoint, Header, Height, Offence, PartRef, Proposal};
-use tessel_protocol::{Reached, SignedTransfer, Slot, Time};
+use tessel_protocol::{MAX_PARTS, Reached, SignedTransfer, Slot, Time, bounded_list};
+
+/// The two blocks of a pair of slots.
+const MAX_PASSED_BLOCKS: usize = 2;
+/// An honest node sends only as many as fit one datagram.
+const MAX_BATCH_TRANSFERS: usize = 64;
+/// One try at mending a part asks for up to 256 of the asker's own shards, and as many of other relays'.
+const MAX_ASKED_SHARDS: usize = 512;
+
+// These follow from the default `Limits`, which are the largest.
+const MAX_LISTED_BLOCKS: usize = 16;
+const MAX_SEGMENT_BODIES: usize = 128;
+const MAX_RUN_HEADERS: usize = 512;
+/// A run of final headers, and a run of unfinalized ones.
+const MAX_SEGMENT_HEADERS: usize = 2 * MAX_RUN_HEADERS;
+/// One that finalizes each final header, and one that justifies the last header of each run.
+const MAX_SEGMENT_CERTIFICATES: usize = MAX_RUN_HEADERS + 2;
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub enum Message {
@@ -21,6 +41,7 @@ pub enum Message {
     /// A signed header, with those parts of its body that are too small for shards or were asked for.
     Proposal {
         proposal: Box<Proposal>,
+        #[borsh(deserialize_with = "bounded_list::<MAX_PARTS, _>")]
         parts: Vec<Bytes>,
         /// S8: a quorum's word that the slot is near, if the parent's certificate is too old to show it.
         reached: Option<Box<Reached>>,
@@ -28,12 +49,14 @@ pub enum Message {
     /// Justified blocks, newest first, and the newest one's certificate. Only small ones have their bodies.
     Passed {
         certificate: Box<Certificate>,
+        #[borsh(deserialize_with = "passed_blocks")]
         blocks: Vec<(Header, Option<Body>)>,
     },
     Shard(Shard),
     /// Clients' transfers, for a coming proposer.
     Transfers {
         batch: u32,
+        #[borsh(deserialize_with = "bounded_list::<MAX_BATCH_TRANSFERS, _>")]
         transfers: Vec<SignedTransfer>,
     },
     Received {
@@ -51,6 +74,7 @@ pub enum Message {
     Preview {
         slot: Slot,
         parent: Checkpoint,
+        #[borsh(deserialize_with = "bounded_list::<MAX_PARTS, _>")]
         parts: Vec<PartRef>,
     },
 }
@@ -69,7 +93,11 @@ pub enum Request {
     /// Answered by [`Message::Segment`], if the peer has anything newer.
     Chain(ChainRequest),
     /// Answered by [`Message::Proposal`], with these parts of its body.
-    Proposal { slot: Slot, parts: Vec<PartRef> },
+    Proposal {
+        slot: Slot,
+        #[borsh(deserialize_with = "bounded_list::<MAX_PARTS, _>")]
+        parts: Vec<PartRef>,
+    },
     /// Answered by [`Message::Chunk`], if the peer has a snapshot at that height.
     Chunk { height: Height, index: u32 },
     /// Answered by a [`Message::Offence`], with this charge of the peer's evidence.
@@ -77,9 +105,14 @@ pub enum Request {
     /// Answered by the [`Message::Offence`] that halted the peer.
     Fork,
     /// Answered by a [`Message::Shard`] for each of these that the peer relayed, or gave the asker to relay.
-    Shards { slot: Slot, part: PartRef, indices: Vec<u16> },
+    Shards {
+        slot: Slot,
+        part: PartRef,
+        #[borsh(deserialize_with = "bounded_list::<MAX_ASKED_SHARDS, _>")]
+        indices: Vec<u16>,
+    },
     /// Answered by a [`Message::Segment`] with as many of these bodies as the peer has, from the first on.
-    Bodies(Vec<Checkpoint>),
+    Bodies(#[borsh(deserialize_with = "bounded_list::<MAX_SEGMENT_BODIES, _>")] Vec<Checkpoint>),
 }
 
 /// How far a node is, and what it has found.
@@ -107,8 +140,10 @@ pub struct ChainRequest {
     pub bodies_after: Option<Height>,
     /// Some unfinalized blocks whose headers it has, with their ancestors'. An answer that cannot hold
     /// all the headers after `anchored` goes on from the last of these that is on its way.
+    #[borsh(deserialize_with = "bounded_list::<MAX_LISTED_BLOCKS, _>")]
     pub justified: Vec<Checkpoint>,
     /// Some unfinalized blocks that it holds whole, with their ancestors.
+    #[borsh(deserialize_with = "bounded_list::<MAX_LISTED_BLOCKS, _>")]
     pub held: Vec<Checkpoint>,
     /// A justified block that it lacks, which may not be the highest.
     pub toward: Option<Checkpoint>,
@@ -118,14 +153,30 @@ pub struct ChainRequest {
 #[derive(Debug, Default, Clone, BorshSerialize, BorshDeserialize)]
 pub struct Segment {
     /// Oldest first. Each carries the certificate that justifies the one before.
+    #[borsh(deserialize_with = "bounded_list::<MAX_SEGMENT_HEADERS, _>")]
     pub headers: Vec<Header>,
     /// Those that no header here carries.
+    #[borsh(deserialize_with = "bounded_list::<MAX_SEGMENT_CERTIFICATES, _>")]
     pub certificates: Vec<Certificate>,
+    #[borsh(deserialize_with = "segment_bodies")]
     pub bodies: Vec<(Checkpoint, Body)>,
     /// The sender no longer has the next body that was asked for.
     pub pruned: bool,
     /// The sender is itself short of many bodies, so it should not be asked for them.
     pub behind: bool,
+}
+
+#[derive(BorshDeserialize)]
+struct BoundedBody(#[borsh(deserialize_with = "bounded_list::<MAX_PARTS, _>")] Body);
+
+fn passed_blocks(reader: &mut impl io::Read) -> io::Result<Vec<(Header, Option<Body>)>> {
+    let blocks = bounded_list::<MAX_PASSED_BLOCKS, (Header, Option<BoundedBody>)>(reader)?;
+    Ok(blocks.into_iter().map(|(header, body)| (header, body.map(|BoundedBody(body)| body))).collect())
+}
+
+fn segment_bodies(reader: &mut impl io::Read) -> io::Result<Vec<(Checkpoint, Body)>> {
+    let bodies = bounded_list::<MAX_SEGMENT_BODIES, (Checkpoint, BoundedBody)>(reader)?;
+    Ok(bodies.into_iter().map(|(block, BoundedBody(body))| (block, body)).collect())
 }
 
 impl Message {
