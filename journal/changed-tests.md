@@ -107,15 +107,11 @@ still gives the scenario that it did. No expectation changed.
 
 ## When the checker learnt `inclusion`
 
-Not yet read by anyone but its author.
-
 | Change | Why |
 |---|---|
 | `any_number_of_wrong_clocks_costs_only_time` lets `inclusion` pass, but only in a run that also breaks `recovery` | It always waived liveness: with most clocks an hour ahead the chain stalls, and then nobody is paid. Every check that it made before, it still makes |
 
 ## Fees in the genesis
-
-Not yet read by anyone else.
 
 | Change | Was the old test wrong? | At least as strict? |
 |---|---|---|
@@ -125,15 +121,13 @@ Not yet read by anyone else.
 
 ## When the simulator took the API's rule
 
-Not yet read by anyone but its author.
-
 | Change | Why |
 |---|---|
 | `not_lost` no longer counts a block as having room if its body is 433 to 512 bytes and it was final over half a slot late | That is a small block of L2 with no room for one more. `inclusion` gives no such excuse, and a new test pins both bounds |
 | The simulator passes on what the pool says of a dropped transfer, and no longer looks it up again | The API does so. The second look could have hidden a wrong answer |
 | The API's stage publishes each output with its status | The core does so now. No expectation changed |
 
-## Changed with the mending of catching up, and awaiting a second reader
+## Changed with the mending of catching up
 
 | Change | Why |
 |---|---|
@@ -152,11 +146,56 @@ Not yet read by anyone but its author.
 
 ## When the outbox became generic
 
-Not yet read by anyone but its author.
-
 | Change | Why |
 |---|---|
 | The outbox's tests queue lengths in place of bytes, and name each message's purpose | The interface changed. Their limits did not. A new test holds those lengths to the real frames' |
 | That a message which is too long is refused is now asserted in `sending.rs` | That is where it is refused |
 
 The test of `capture` required the checker to report `inclusion`, while finding 3 was open. It now requires that no promise is broken.
+
+## Since 3d11e99, read by someone else
+
+This covers the sections above from "`explore` draws `mutate`" on, and the rest of the difference up to c2796c2 in the tests, the
+checker, `explore`, the scenarios and the specification's checks. No existing scenario or drill was changed.
+
+### Weaker than they needed to be, and replaced
+
+| Change | Was the old test wrong? | What was weak, and what holds now |
+|---|---|---|
+| `not_lost` excuses a final transfer whose block may be pruned (1d029e3) | Yes, with shrunk limits: a receipt that no node has cannot be owed | It excused any passing refusal, even `busy`, if the block was old by the end of the run. So it also excused a node that held the transfer, executed its block and never told the client. Now the refusal must be `history_unavailable`, from a node that had skipped the block or was far enough past it to prune it. A node that held the transfer must have skipped it, and said so within a slot. `planted/pruning.rs` fails on the looser rule |
+| Giving up a good signing record is a violation (6d1884b) | It is new | It was filed under `recovery`, which `explore` forgives in runs with Byzantine validators or shrunk limits, and the test of wrong clocks always. So a liar who made an honest validator give up its record could pass. It is now under `storage`, which nothing forgives |
+| The test of wrong clocks waives `inclusion` in any run that is late | The check is new, and did need a waiver | Only seeds 38 and 86 need it. Their clocks were an hour ahead, and the chain does not resume in the 64 s after they are set right. It is now waived only for that skew, and only if the chain never resumes |
+| `archive.rs` is replaced | Yes, it required finding 14 | Stricter in what matters, but it wanted its 16 tries in ten minutes where the old one allowed five. It now wants 32 |
+
+### As strict, and kept
+
+| Change | Why |
+|---|---|
+| A shrunk run may be late if it recovers, and passes with the real limits | Five slots were never promised for shrunk limits. Only `recovery` is forgiven, so `inclusion` still bounds the delay. It applied to 1 of seeds 0 to 2,999. **But only a quarter of `explore`'s seeds now have the real limits,** so a count of seeds says less of promise 5 than it did |
+| A late block of 433 to 512 bytes had no room | The old test was wrong: L2 allows such a block no more. The rule is a little wide, since a block that is late for another reason may have that size by chance. That costs one chance of five, and `inclusion` has no such excuse |
+| The default opening fee is 10, not 100 | No test changed: the drill that failed is as it was. But the node was right in that run, since a wallet with 100 cannot pay 50 and fees of 101. So a default was fitted to a workload, and filling validators' memory costs a ninth of what it did. Founders must choose their own fee |
+| Fees in the tests, the vectors and the independent check; the genesis version | The rules changed. Sums are still exact. Only a transfer with neither receipt nor stored bytes may have burned either fee |
+| `draw_scripted` for the seeds that once failed | Each keeps its scenario: the list of behaviours to draw from is as it was, and none of the 40 is a seed that gets a creeping clock |
+| A validator is out of the quorum after giving up a record that was put back | It is as with a wiped disk, and only for a disk that the scenario did put back |
+| The old disk that no certificate names; the signer's tests and the fuzzer's (89ded1f) first show a certificate | S8 needs it, and the assertions are the same. The case that was moved out has its own test |
+| `Restarts`, and two of its broken variants going from 3 slots to 4 | It assumes less. Both variants must still fail. They were read, and not run |
+| The simulator's rule for a dropped transfer; the API's stage; the outbox's tests; `capture` | Stricter or the same. The one assertion that left the outbox's tests is in `sending.rs` |
+| Not listed before: slow jobs count toward a validator's delay, and `snapshot_taken` follows the scenario's interval | Neither differs unless a scenario uses the new fault or shrinks that limit |
+| Not listed before: of equal refusals the latest counts, not the first | Stricter, since more blocks come before it |
+
+### `inclusion` counted validators that may not sign
+
+**Not yet read by anyone but its author,** and nor are the four replacements above.
+
+Seeds 207061 and 215655 broke `inclusion`. In each, three clocks of seven are about 3.5 s off, and the quorum needs some of them.
+A validator [signs only](../docs/protocol.md#starting) while a majority of clocks are within 3 s of its own, and promise 5 assumes
+clocks that agree. The checker counted a validator as connected up to 4 s. That did no harm while only `recovery` used the notion,
+since it judges no skew of 1 s or more. The cause shows as a step at 3 s:
+
+| Skew | 2.0 s | 2.9 s | 3.1 s | 3.9 s |
+|---|---|---|---|---|
+| 207061, longest wait | 175 s | 174 s | 255 s, a violation | 281 s, a violation |
+| 215655, longest wait | 114 s | 125 s | 523 s, a violation | 523 s, a violation |
+
+So the test was wrong. The one function that gives both checks their quorums now has the documented rule, and a planted record
+pins it at 3,000 and 3,001 ms. No quorum that `recovery` judges can change, since its clocks are within 2 s of each other.

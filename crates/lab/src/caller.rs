@@ -186,7 +186,7 @@ impl Call {
                 self.last_word = answer;
                 self.overdrafts += u8::from(reason == Reason::InsufficientFunds);
                 self.over = self.overdrafts == OVERDRAFT_TRIES
-                    || !matches!(reason, Reason::Passing | Reason::InsufficientFunds);
+                    || !matches!(reason, Reason::Passing | Reason::NoHistory | Reason::InsufficientFunds);
             }
             _ => {}
         }
@@ -204,7 +204,7 @@ impl Call {
     fn plan(&mut self, now: Time, reply: Option<Reply>, directory: &Directory) {
         match reply {
             Some(Reply::Pending) => self.be_patient(directory.slot_ms * 3 / 2, directory),
-            Some(Reply::Refused(Reason::Passing | Reason::InsufficientFunds)) => {
+            Some(Reply::Refused(Reason::Passing | Reason::NoHistory | Reason::InsufficientFunds)) => {
                 self.wake = Some(now + directory.slot_ms);
             }
             // If the first few choices are all out of reach, every node may be, so the client slows down.

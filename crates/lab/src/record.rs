@@ -179,6 +179,7 @@ impl From<Outcome> for Reply {
                 "insufficient_funds" => Reason::InsufficientFunds,
                 "nonce_used" => Reason::NonceUsed,
                 "expired" => Reason::Expired,
+                "history_unavailable" => Reason::NoHistory,
                 code if problem.retry || code == "halted" => Reason::Passing,
                 _ => Reason::Invalid,
             }),
@@ -189,8 +190,10 @@ impl From<Outcome> for Reply {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Reason {
-    /// Busy, catching up, halted or short of history: another try may help.
+    /// Busy, catching up or halted: another try may help.
     Passing,
+    /// The nonce is used, and the node no longer has the block that would say by what. Another node may.
+    NoHistory,
     /// Not a transfer, badly signed, for another chain, or overflowing.
     Invalid,
     InsufficientFunds,

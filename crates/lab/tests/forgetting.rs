@@ -78,5 +78,5 @@ fn the_checker_excuses_no_validator_that_gives_up_a_good_record() {
     let funds = Funds::new(2).unwrap();
     let mut run = sim::run(&scenario, 0, &funds, None).unwrap();
     run.record.entries.push(Entry { at: run.record.end, validator: ValidatorId(0), fact: Fact::LostRecord });
-    assert!(run.check().violations.iter().any(|violation| violation.promise == Promise::Recovery));
+    assert!(run.check().violations.iter().any(|violation| violation.promise == Promise::Storage));
 }

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use rayon::prelude::*;
 use serde_json::json;
-use tessel_lab::check::Promise;
+use tessel_lab::check::{Promise, recovery_after};
 use tessel_lab::explore::{self, Findings, draw, draw_scripted, draw_unscripted, examine};
 use tessel_lab::record::{Answer, Fact, Reason, Reply};
 use tessel_lab::recovery::{self, Before, Faulty, Links, Row, Setting};
@@ -107,8 +107,9 @@ fn a_clock_that_jumps_back_lets_in_no_second_proposal() {
 /// `explore` leaves most clocks right, since recovery needs that. Safety does not.
 #[test]
 fn any_number_of_wrong_clocks_costs_only_time() {
+    const HOUR_MS: i64 = 3_600_000;
     let funds = Funds::new(explore::WALLETS).unwrap();
-    let skews = [2_000, 6_000, 30_000, 3_600_000].into_iter().flat_map(|ms| [ms, -ms]).cycle();
+    let skews = [2_000, 6_000, 30_000, HOUR_MS].into_iter().flat_map(|ms| [ms, -ms]).cycle();
     (0..160).zip(skews).par_bridge().for_each(|(seed, ms)| {
         let mut scenario = draw_scripted(seed);
         let most: Group = scenario.ids().skip(seed as usize % 3).collect();
@@ -139,10 +140,10 @@ fn any_number_of_wrong_clocks_costs_only_time() {
                 && !paid.contains(&answer.row))
         });
         let mut violations = run.check().violations;
-        // Nobody is paid while the chain is stalled.
-        if violations.iter().any(|violation| violation.promise == Promise::Recovery) {
-            violations
-                .retain(|violation| !matches!(violation.promise, Promise::Recovery | Promise::Inclusion));
+        violations.retain(|violation| violation.promise != Promise::Recovery);
+        // A quorum that has signed for slots an hour ahead waits for that hour, and nobody is paid meanwhile.
+        if ms == HOUR_MS && recovery_after(&scenario, &run.record, scenario.duration_ms()).is_none() {
+            violations.retain(|violation| violation.promise != Promise::Inclusion);
         }
         assert_eq!(violations, [], "seed {seed}, clocks off by {ms} ms");
     });

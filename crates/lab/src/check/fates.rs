@@ -41,7 +41,9 @@ impl<'a> Fate<'a> {
         match (self.receipt, self.refused()) {
             (Some(_), _) => (Outcome::Finalized, self.receipt),
             (None, Some(Reason::Expired)) => (Outcome::Expired, self.refusal),
-            (None, Some(Reason::Passing)) if self.pending.is_some() => (Outcome::Unanswered, None),
+            (None, Some(Reason::Passing | Reason::NoHistory)) if self.pending.is_some() => {
+                (Outcome::Unanswered, None)
+            }
             (None, Some(_)) => (Outcome::Refused, self.refusal),
             (None, None) => (Outcome::Unanswered, None),
         }

@@ -13,6 +13,7 @@ mod ledger;
 mod liveness;
 mod money;
 mod old_records;
+mod pruning;
 mod quorums;
 mod resources;
 mod signatures;
@@ -54,7 +55,7 @@ pub enum Promise {
     Halting,
     /// Every final block, executed again from the stored bytes, gives what its header says.
     Validity,
-    /// Every honest node's store can be read, and starts a node again.
+    /// Every honest node's store can be read, and starts a node again. No good signing record is given up.
     Storage,
     /// A transfer that an honest node accepted, and that can be paid, is final in time.
     Inclusion,

@@ -26,7 +26,8 @@ pub(super) fn absences(run: &Run) -> Vec<Absence> {
 pub(super) fn check(run: &Run, findings: &mut Findings) {
     for loss in losses(run).filter(|loss| !had_old_disk(run, loss)) {
         let (who, when) = (loss.validator, run.when(loss.at));
-        findings.violate(Promise::Recovery, || format!("validator {who} gave up a good record at {when}"));
+        // Not `Recovery`, which `explore` forgives when Byzantine validators hold finality up.
+        findings.violate(Promise::Storage, || format!("validator {who} gave up a good record at {when}"));
     }
 }
 

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use tessel_protocol::{Chain, Height, Slot, Time};
 
-use super::{Books, Fate, Findings, History, Promise, Run};
+use super::{Books, Fate, Findings, History, Promise, Run, pruning};
 use crate::record::{Answer, Block, Reason};
 use crate::scenario::{Action, Fault};
 use crate::wallets::FIRST_BALANCE;
@@ -61,11 +61,7 @@ pub(super) fn check(
         let (answer, what) = match (fate.pending, fate.refusal, fate.refused()) {
             (_, _, Some(Reason::InsufficientFunds)) => continue,
             _ if fate.unrecorded => continue,
-            (_, _, Some(Reason::Passing))
-                if included.is_some_and(|slot| is_pruned_early(run, history, slot)) =>
-            {
-                continue;
-            }
+            _ if included.is_some_and(|slot| pruning::took_the_receipt(run, history, fate, slot)) => continue,
             (Some(accepted), ..) => {
                 let seen = heights[accepted.node.index()];
                 let calm = calm_since(run, accepted);
@@ -75,7 +71,7 @@ pub(super) fn check(
                     "lost",
                 )
             }
-            (None, Some(refusal), Some(Reason::Passing)) => {
+            (None, Some(refusal), Some(Reason::Passing | Reason::NoHistory)) => {
                 let last_fault = run.scenario.faults.last().map_or(0, Fault::at_ms);
                 let calm = run.record.start + last_fault.max(fate.row.at_ms.into());
                 let seen = heights[refusal.node.index()];
@@ -99,14 +95,6 @@ pub(super) fn check(
 fn had_room(chain: &Chain, block: &Block, final_at: Time) -> bool {
     let late = final_at > chain.start_of(block.checkpoint.slot) + chain.slot_ms() / 2;
     block.body_bytes < ROOMY_BYTES && !(late && FULL_SMALL_BYTES.contains(&block.body_bytes))
-}
-
-/// With shrunk limits, every node may have pruned a block seconds after it was final. A client that
-/// comes later can only be told `history_unavailable`, since the lab's chain has no archive.
-fn is_pruned_early(run: &Run, history: &History, slot: Slot) -> bool {
-    let later = history.blocks.iter().filter(|(block, _)| block.checkpoint.slot > slot).count();
-    run.scenario.limits != Default::default()
-        && run.scenario.keep_bodies.is_some_and(|keep| later >= keep as usize)
 }
 
 /// From when a node held a transfer undisturbed. `None` if it did not stay up.

@@ -65,6 +65,20 @@ fn the_clock_needs_the_node_to_stay_up_in_a_quorum() {
 }
 
 #[test]
+fn a_validator_whose_clock_stops_it_signing_is_no_part_of_the_quorum() {
+    let skewed = |ms: i64| {
+        let mut case = unpaid(payable(), 280, json!([]));
+        let faults = json!([{"at_s": 0, "do": "clock_skew", "validators": [2, 3], "ms": ms}]);
+        case.scenario.faults = serde_json::from_value(faults).unwrap();
+        case
+    };
+    for sign in [1, -1] {
+        skewed(sign * 3_000).breaks(Promise::Inclusion, "within 60 slots");
+        assert!(skewed(sign * 3_001).keeps(Promise::Inclusion));
+    }
+}
+
+#[test]
 fn only_honest_blocks_full_of_transfers_that_pay_as_much_excuse_it() {
     let filled = |least_fee| {
         let mut case = unpaid(payable(), 100, json!([]));
