@@ -39,7 +39,7 @@ impl Consensus {
 
     /// L7: a pair closes when the next begins, and its strong slot as soon as it has been missed.
     pub(crate) fn close(&mut self, now: Time, node: &impl NodeState, out: &mut Vec<Action>) {
-        let strong = pair(self.chain.slot_at(now - self.chain.scaled(timetable::CLOSE.unsigned_abs())));
+        let strong = pair(timetable::CLOSE.last_slot(&self.chain, now));
         let slot = if self.is_missed(strong) { strong } else { strong - 1 };
         if slot <= self.closed {
             return;

@@ -28,6 +28,7 @@
 mod closing;
 mod counting;
 mod interface;
+mod moment;
 mod proposing;
 mod roll;
 mod roster;
@@ -37,5 +38,6 @@ pub mod timetable;
 mod voting;
 
 pub use interface::{Action, Call, Candidate, NodeState, Signal, Size};
+pub use moment::Moment;
 pub use roster::{Roster, STEWARDS};
 pub use rules::Consensus;

@@ -4,7 +4,7 @@ use tessel_protocol::{Marks, Slot, Time};
 
 use crate::rules::{Candidacy, Refrain};
 use crate::timetable::{self, is_strong};
-use crate::{Action, Call, Consensus, NodeState, Signal, Size};
+use crate::{Action, Call, Consensus, Moment, NodeState, Signal, Size};
 
 impl Consensus {
     /// L1: a steward decides once whether it stands, since too few would hear of a later decision.
@@ -14,7 +14,7 @@ impl Consensus {
         let due = self.at(slot, if rank == 0 { timetable::FIRST_PRESENT } else { timetable::PRESENT });
         if self.considered < slot && now >= due {
             self.considered = slot;
-            let in_time = now <= due + self.chain.scaled(timetable::REPEAT_MS);
+            let in_time = now <= due + self.chain.duration_of(timetable::REPEAT_INTERVAL);
             if in_time && self.is_ready(slot, node) {
                 self.candidacy = Candidacy { slot, head: node.head().slot };
                 self.calling = Some(Refrain { what: (slot, Call::First), next: now });
@@ -51,7 +51,7 @@ impl Consensus {
         else {
             return;
         };
-        let ends = self.at(slot, if call == Call::First { 0 } else { timetable::STRONG_LATE });
+        let ends = self.at(slot, if call == Call::First { Moment::START } else { timetable::STRONG_LATE });
         let (head, floor) = (node.head().slot, self.floor);
         let unused = now < ends && self.proposed.max(self.justified) < slot;
         // One that turns out to have been behind stays out: news of its return would come too late.
@@ -115,7 +115,7 @@ impl Consensus {
     /// L2: a full block that this leader lacks may be what binds its voters, and is worth a round trip.
     fn can_wait(&self, now: Time, slot: Slot) -> bool {
         now < timetable::last_wait(&self.chain, slot)
-            && now.since(self.justified_at) < self.chain.scaled(timetable::FETCH_MS)
+            && now.duration_since(self.justified_at) < self.chain.duration_of(timetable::FETCH_WAIT)
     }
 
     /// L2, L9: once a quorum has timed out, their delay says whether to propose, and how much.
@@ -123,9 +123,9 @@ impl Consensus {
         let Some(timed_out_at) = self.rolls.get(&slot)?.timed_out_at() else {
             return (head + 1 == slot).then_some(Size::Small);
         };
-        let hop_ms = timed_out_at.since(self.at(slot, timetable::CLOSE));
-        match timetable::stride(&self.chain, hop_ms) {
-            2 if hop_ms > self.chain.scaled(timetable::FAST_MS) => Some(Size::Small),
+        let hop = timed_out_at.duration_since(self.at(slot, timetable::CLOSE));
+        match timetable::stride(&self.chain, hop) {
+            2 if hop > self.chain.duration_of(timetable::FAST_HOP) => Some(Size::Small),
             stride => slot.0.is_multiple_of(stride).then_some(Size::Full),
         }
     }

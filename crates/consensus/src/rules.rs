@@ -7,9 +7,9 @@ use tessel_protocol::{Chain, Checkpoint, Slot, Time, ValidatorId};
 
 use crate::roll::Roll;
 use crate::tally::Tallies;
-use crate::timetable::{self, CURRENT_SLOTS, at, is_strong};
+use crate::timetable::{self, CURRENT_SLOTS, is_strong};
 use crate::voting::Cast;
-use crate::{Action, Call, NodeState, Roster, Signal};
+use crate::{Action, Call, Moment, NodeState, Roster, Signal};
 
 /// Signals about slots further back than this are of no use.
 pub(crate) const REMEMBERED_SLOTS: u32 = timetable::LONGEST_STRIDE_SLOTS;
@@ -24,7 +24,7 @@ pub(crate) struct Refrain<T> {
 impl<T> Refrain<T> {
     /// It is also due if the clock has been set back since it was said.
     pub fn is_due(&self, chain: &Chain, now: Time) -> bool {
-        now >= self.next || self.next > now + chain.slot_ms()
+        now >= self.next || self.next > now + chain.slot_duration()
     }
 }
 
@@ -180,8 +180,8 @@ impl Consensus {
         let slots = [self.reminding, self.timing_out].into_iter().flatten().map(|refrain| refrain.next);
         let votes = [self.justifying, self.finalizing].into_iter().flatten().map(|refrain| refrain.next);
         let refrains = slots.chain(votes).chain(self.calling.map(|refrain| refrain.next));
-        let fetched =
-            Some(self.justified_at + self.chain.scaled(timetable::FETCH_MS)).filter(|&time| time > now);
+        let fetched = Some(self.justified_at + self.chain.duration_of(timetable::FETCH_WAIT))
+            .filter(|&time| time > now);
         refrains.chain(fetched).fold(timetable::next_moment(&self.chain, now), Time::min)
     }
 
@@ -222,13 +222,13 @@ impl Consensus {
         (current - REMEMBERED_SLOTS..=current + 1).contains(&slot)
     }
 
-    pub(crate) fn at(&self, slot: Slot, moment: i64) -> Time {
-        at(&self.chain, slot, moment)
+    pub(crate) fn at(&self, slot: Slot, moment: Moment) -> Time {
+        moment.of(&self.chain, slot)
     }
 
     /// A refrain that has just been said.
     pub(crate) fn said<T>(&self, now: Time, what: T) -> Option<Refrain<T>> {
-        Some(Refrain { what, next: now + self.chain.scaled(timetable::REPEAT_MS) })
+        Some(Refrain { what, next: now + self.chain.duration_of(timetable::REPEAT_INTERVAL) })
     }
 
     /// The rank of a steward of a recent slot, and that slot's roll.

@@ -1,10 +1,13 @@
 //! A checked genesis, and the signatures that can be checked against it.
 
+use std::time::Duration;
 use std::{ops::Deref, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Address, ChainId, Checkpoint, Fees, Genesis, GenesisError, Hash, Share, Signature, Signers};
+use crate::{
+    Address, ChainId, Checkpoint, Fees, Genesis, GenesisError, Hash, Interval, Share, Signature, Signers,
+};
 use crate::{Slot, Time, TransferId, ValidatorId, Vote, WalletSignature, bls, encode};
 
 /// Everything that a validator's key ever signs, its proof of possession aside.
@@ -134,6 +137,10 @@ impl Chain {
         self.genesis.slot_ms.into()
     }
 
+    pub fn slot_duration(&self) -> Duration {
+        Duration::from_millis(self.slot_ms())
+    }
+
     pub fn slot_at(&self, time: Time) -> Slot {
         Slot((time.since(self.genesis.start) / self.slot_ms()).try_into().unwrap_or(u32::MAX))
     }
@@ -142,7 +149,12 @@ impl Chain {
         self.genesis.start + u64::from(slot.0) * self.slot_ms()
     }
 
-    /// A span of the timetable, which is written for slots of 4 s, at this chain's pace.
+    /// How long an interval lasts with this chain's slots, rounded up to a millisecond.
+    pub fn duration_of(&self, interval: Interval) -> Duration {
+        Duration::from_millis(self.scaled(interval.as_millis()))
+    }
+
+    /// The same in bare milliseconds.
     pub fn scaled(&self, ms: u64) -> u64 {
         (ms * self.slot_ms()).div_ceil(4000)
     }

@@ -45,6 +45,6 @@ pub use reached::Reached;
 pub use receipt::{AccountProof, FinalityProof, ProofError, Receipt};
 pub use state::{Account, AccountNumber, StateSummary};
 pub use transfer::{SignedTransfer, Transfer, TransferError};
-pub use units::{Height, Slot, Time, ValidatorId};
+pub use units::{Height, Interval, Slot, Time, ValidatorId};
 pub use vote::{Checkpoint, Conflict, Marks, Span, Vote};
 pub use wallet::{Address, Wallet, WalletSignature};

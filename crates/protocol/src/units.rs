@@ -1,6 +1,7 @@
 //! Numbers that must not be mixed up.
 
 use std::ops::{Add, Sub};
+use std::time::Duration;
 
 use utoipa::openapi::{ObjectBuilder, RefOr, Schema, Type};
 
@@ -66,6 +67,59 @@ impl Time {
     /// Milliseconds from `earlier` to this time, or zero if it is not earlier.
     pub fn since(self, earlier: Time) -> u64 {
         self.0.saturating_sub(earlier.0)
+    }
+
+    /// The same as a [`Duration`].
+    pub fn duration_since(self, earlier: Time) -> Duration {
+        Duration::from_millis(self.since(earlier))
+    }
+}
+
+impl Add<Duration> for Time {
+    type Output = Self;
+
+    fn add(self, duration: Duration) -> Self {
+        self + whole_millis(duration)
+    }
+}
+
+impl Sub<Duration> for Time {
+    type Output = Self;
+
+    fn sub(self, duration: Duration) -> Self {
+        self - whole_millis(duration)
+    }
+}
+
+fn whole_millis(duration: Duration) -> u64 {
+    duration.as_millis().try_into().unwrap_or(u64::MAX)
+}
+
+/// A length of time as written for slots of 4 s, which shrinks and grows with a chain's slot. It cannot be
+/// added to a [`Time`] until [`Chain::duration_of`](crate::Chain::duration_of) has scaled it:
+///
+/// ```compile_fail,E0277
+/// use tessel_protocol::{Interval, Time};
+/// let _ = Time(0) + Interval::from_millis(500);
+/// ```
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Interval(u64);
+
+impl Interval {
+    pub const fn from_millis(ms: u64) -> Self {
+        Self(ms)
+    }
+
+    pub const fn as_millis(self) -> u64 {
+        self.0
+    }
+
+    pub const fn plus(self, other: Self) -> Self {
+        Self(self.0 + other.0)
+    }
+
+    pub const fn times(self, factor: u64) -> Self {
+        Self(self.0 * factor)
     }
 }
 

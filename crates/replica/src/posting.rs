@@ -1,8 +1,6 @@
 //! What a host must know of a message to put it in the right queue. Both hosts, the node and the
 //! simulator, ask here.
 
-use std::time::Duration;
-
 use tessel_network::shards;
 use tessel_network::transport::Purpose;
 use tessel_protocol::{Chain, ValidatorId};
@@ -29,7 +27,7 @@ impl Message {
             (Self::Shard(_) | Self::Ask(_), Recipients::One(peer)) if heard != Some(*peer) => Purpose::Own,
             (_, Recipients::One(_)) => Purpose::Answer,
             (Self::Shard(shard), _) => {
-                let over = Duration::from_millis(chain.scaled(shards::spread_ms(&shard.part)));
+                let over = chain.duration_of(shards::spread_interval(&shard.part));
                 Purpose::Relay { proposer: shard.proposer, over }
             }
             _ => Purpose::Own,

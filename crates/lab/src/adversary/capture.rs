@@ -126,7 +126,7 @@ impl Round {
         tally.iter_mut().for_each(|honest| _ = honest.insert(from, share));
         let Some(honest) = tally.take_if(|honest| hand.completes_a_quorum(honest.len())) else { return };
         let (slot, certificate) = (self.block.slot, hand.certify(vote, &honest));
-        let last_moment = hand.moment(slot + 1, FIRST_PRESENT - LAST_MOMENT_MS);
+        let last_moment = hand.moment(slot + 1, FIRST_PRESENT.as_millis() - LAST_MOMENT_MS);
         let (arrival, to, finalized) = if vote.is_finalize() {
             (last_moment, hand.others(), Some(certificate))
         } else {

@@ -1,5 +1,6 @@
 //! A moment of the timetable at which a tactic acts in every slot.
 
+use tessel_consensus::Moment;
 use tessel_protocol::{Slot, Time};
 
 use super::Hand;
@@ -27,7 +28,6 @@ impl Cue {
     }
 
     fn latest(&self, hand: &Hand) -> Slot {
-        let distance = hand.chain.scaled(self.moment.unsigned_abs());
-        hand.chain.slot_at(if self.moment < 0 { hand.now + distance } else { hand.now - distance })
+        Moment::from_millis(self.moment).last_slot(&hand.chain, hand.now)
     }
 }

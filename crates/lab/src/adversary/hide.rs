@@ -32,9 +32,9 @@ pub struct Hide {
 /// L7: when a failed slot closes, and which slot is tried after it.
 fn closing(hand: &Hand, slot: Slot) -> (Time, Slot) {
     if is_strong(slot) && hand.honest_links_are_fast() {
-        (hand.moment(slot, VERDICT), slot + 1)
+        (VERDICT.of(&hand.chain, slot), slot + 1)
     } else {
-        (hand.moment(pair(slot) + 2, CLOSE), pair(slot) + 2)
+        (CLOSE.of(&hand.chain, pair(slot) + 2), pair(slot) + 2)
     }
 }
 

@@ -19,7 +19,7 @@ impl Tactic for Lure {
             let slot = hand.chain.slot_at(clock);
             // To the victim the chain seems stalled, so it votes only late in a slot.
             if slot > hand.slot()
-                && clock >= hand.moment(slot, QUICK_LATE)
+                && clock >= QUICK_LATE.of(&hand.chain, slot)
                 && hand.stewards(slot).contains(&hand.me)
                 && let Some(header) = hand.empty_child(hand.replica.status().justified, slot)
             {

@@ -29,7 +29,7 @@ impl Tactic for Sidetrack {
             let (_, most) = hand.divide(slot);
             let proposal = hand.propose(header);
             if is_strong(slot) {
-                hand.send_to_arrive(hand.moment(slot, OVERDUE), most.clone(), proposal.clone());
+                hand.send_to_arrive(OVERDUE.of(&hand.chain, slot), most.clone(), proposal.clone());
             }
             hand.send(most, proposal);
         }

@@ -51,7 +51,7 @@ impl Starve {
         let (victims, mut holders) = (victims(hand), hand.others());
         holders.retain(|holder| !victims.contains(holder));
         // Any sooner, and the other stewards' junk would be unwelcome.
-        hand.send_to_arrive(hand.moment(slot, FIRST_PRESENT), hand.others(), present(slot, slot - 1));
+        hand.send_to_arrive(FIRST_PRESENT.of(&hand.chain, slot), hand.others(), present(slot, slot - 1));
         self.vote(hand, &header);
         hand.send_to_arrive(hand.moment(slot, BLOCK_MOMENT), holders, hand.propose_with(header, body));
     }

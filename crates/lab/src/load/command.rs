@@ -98,7 +98,7 @@ pub fn run(options: Options) -> Result<bool> {
     clients.run((0..).zip(rows), |row, call| {
         false_receipts += call.answers().filter(|answer| answer.reply == Reply::FalseReceipt).count();
         let (outcome, wait) = match call.answers().last().map(|answer| (answer.reply, answer.at)) {
-            Some((Reply::Receipt { .. }, at)) => (Outcome::Finalized, at.since(start + row.at_ms.into())),
+            Some((Reply::Receipt { .. }, at)) => (Outcome::Finalized, at.since(start + u64::from(row.at_ms))),
             Some((Reply::Refused(Reason::Expired), _)) => (Outcome::Expired, NEVER_MS),
             Some((Reply::Refused(_), _)) => (Outcome::Refused, NEVER_MS),
             _ => (Outcome::Unanswered, NEVER_MS),

@@ -112,7 +112,7 @@ impl Session {
             let Clients { start, progress, .. } = &session.clients;
             while let Some(chunk) = prepared.recv().await {
                 for item in chunk {
-                    let due = *start + item.row.at_ms.into();
+                    let due = *start + u64::from(item.row.at_ms);
                     if due > clock::now() {
                         sleep(clock::until(due)).await;
                     }

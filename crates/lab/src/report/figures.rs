@@ -93,7 +93,7 @@ impl Counts {
 
 /// A transfer that could not have been paid has no wait.
 pub(super) fn wait_ms(fate: &Fate, start: Time) -> Option<u64> {
-    let waited = fate.receipt.map(|receipt| receipt.at.since(start + fate.row.at_ms.into()));
+    let waited = fate.receipt.map(|receipt| receipt.at.since(start + u64::from(fate.row.at_ms)));
     waited.or(fate.owed.then_some(NEVER_MS))
 }
 
@@ -189,7 +189,7 @@ fn usage(subject: &Subject, span: &Range<Time>) -> (Usage, f64) {
     let mut memory = [(0u64, 0u64); MEMORY_PARTS];
     for entry in &subject.record.entries {
         let Fact::Sampled(sample @ Sample { span_ms, rss_mb, .. }) = entry.fact else { continue };
-        let from = (entry.at - span_ms.into()).max(span.start);
+        let from = (entry.at - u64::from(span_ms)).max(span.start);
         let inside_ms = entry.at.min(span.end).since(from) as f64;
         let share = inside_ms / f64::from(span_ms.max(1));
         deliveries += share * f64::from(sample.vote_deliveries);

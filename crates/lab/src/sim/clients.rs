@@ -72,7 +72,7 @@ impl Desk {
 impl Simulation<'_> {
     pub(super) fn plan_next_row(&mut self) {
         if let Some(row) = self.clients.rows.get(self.clients.calls.len()) {
-            self.schedule(self.record.start + row.at_ms.into(), Happening::NextRow);
+            self.schedule(self.record.start + u64::from(row.at_ms), Happening::NextRow);
         }
     }
 

@@ -2,19 +2,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::time::Duration;
 
-use tessel_protocol::{Chain, SignedTransfer, Slot, Time, ValidatorId, Verified};
+use tessel_protocol::{Chain, Interval, SignedTransfer, Slot, Time, ValidatorId, Verified};
 
 use super::Pool;
 
 /// Transfers take up to 197 bytes each, so these fit one datagram.
 const TRANSFERS_PER_BATCH: usize = 7;
 /// The pause after each burst, which limits the rate and lets batches fill.
-const BURST_PAUSE_MS: u64 = 10;
+const BURST_PAUSE: Duration = Duration::from_millis(10);
 /// For each proposer: 22,000 transfers a second, or three times what blocks can take.
 const BATCHES_PER_BURST: usize = 32;
 /// The wait for a first acknowledgment is longer than a round trip around the world. It then doubles.
-const FIRST_WAIT_MS: u64 = 500;
+const FIRST_WAIT: Interval = Interval::from_millis(500);
 /// By then the slot is over, and the transfers are renewed for another.
 const MAX_REPEATS: u32 = 4;
 
@@ -71,12 +72,12 @@ pub(super) struct Outbox {
     lanes: BTreeMap<ValidatorId, Lane>,
     next_batch: u32,
     last_burst: Time,
-    first_wait_ms: u64,
+    first_wait: Duration,
 }
 
 impl Outbox {
     pub fn new(chain: &Chain) -> Self {
-        Self { first_wait_ms: chain.scaled(FIRST_WAIT_MS), ..Self::default() }
+        Self { first_wait: chain.duration_of(FIRST_WAIT), ..Self::default() }
     }
 
     pub fn slot(&self) -> Slot {
@@ -130,7 +131,7 @@ impl Outbox {
             Some(_) => Some(Time(0)),
             None => lane.by_due.first().map(|&(due, _)| due),
         };
-        Some(self.lanes.values().filter_map(due).min()?.max(self.last_burst + BURST_PAUSE_MS))
+        Some(self.lanes.values().filter_map(due).min()?.max(self.last_burst + BURST_PAUSE))
     }
 
     /// A proposer's next datagram. Repeats come first, since later nonces depend on them.
@@ -152,7 +153,7 @@ impl Outbox {
             if repeats < MAX_REPEATS {
                 lane.expect(
                     batch,
-                    Unacknowledged { places, repeats, due: now + (self.first_wait_ms << repeats) },
+                    Unacknowledged { places, repeats, due: now + self.first_wait * (1 << repeats) },
                 );
             }
             return Some(Forward { to, batch, transfers });

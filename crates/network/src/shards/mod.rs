@@ -19,7 +19,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tessel_protocol::{Chain, Hash, MAX_BODY_BYTES, MAX_PARTS, PartRef, Slot, ValidatorId, merkle};
+use tessel_protocol::{Chain, Hash, Interval, MAX_BODY_BYTES, MAX_PARTS, PartRef, Slot, ValidatorId, merkle};
 
 pub use assembler::{Assembler, Received};
 pub use part::Part;
@@ -74,9 +74,11 @@ pub fn share_of_block(chain: &Chain) -> usize {
 /// Relays all start at the same moment. At their own pace, those of a large part would together
 /// overflow any link that they share. So the time grows with the number of shards: every validator
 /// then receives, and on average sends, 25 Mbit/s, or twice that for a full block in one part.
-pub fn spread_ms(part: &PartRef) -> u64 {
+pub fn spread_interval(part: &PartRef) -> Interval {
     let total = layout::code(part.bytes as usize).total as u64;
-    if total <= PROMPT_SHARDS { 0 } else { (total * PACKET_KBITS / PART_MBIT_S).min(LONGEST_SPREAD_MS) }
+    let ms =
+        if total <= PROMPT_SHARDS { 0 } else { (total * PACKET_KBITS / PART_MBIT_S).min(LONGEST_SPREAD_MS) };
+    Interval::from_millis(ms)
 }
 
 /// What a header says of this part.

@@ -1,6 +1,7 @@
 //! Shards: handing out this validator's own, relaying its share of others', and putting parts together.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tessel_network::shards::{self, Part, Shard};
 use tessel_protocol::{PartRef, Slot, ValidatorId};
@@ -20,19 +21,19 @@ impl Dissemination {
         }
     }
 
-    /// Starts gathering a part that its proposer has named. Its shards should start to come within `hop_ms`.
+    /// Starts gathering a part that its proposer has named. Its shards should start to come within `hop`.
     pub(super) fn gather(
         &mut self,
         cx: &mut Context,
         slot: Slot,
         proposer: ValidatorId,
         name: PartRef,
-        hop_ms: u64,
+        hop: Duration,
     ) {
         match self.assembler.want(slot, name) {
             Some(gathered) => cx.work(Task::Rebuild { slot, gathered }),
             None if self.assembler.held(slot, &name) < shards::needed(&name) => {
-                self.mending.expect(slot, proposer, name, cx.now + hop_ms);
+                self.mending.expect(slot, proposer, name, cx.now + hop);
             }
             None => {}
         }

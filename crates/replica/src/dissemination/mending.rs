@@ -12,7 +12,7 @@ use std::sync::Arc;
 use rand::seq::SliceRandom;
 use tessel_consensus::timetable::CURRENT_SLOTS;
 use tessel_network::shards::{self, Shard};
-use tessel_protocol::{Chain, PartRef, Slot, Time, ValidatorId};
+use tessel_protocol::{Chain, Interval, PartRef, Slot, Time, ValidatorId};
 
 use super::{Dissemination, Outlook};
 use crate::context::Context;
@@ -20,10 +20,10 @@ use crate::interface::Recipients;
 use crate::message::{Message, Request};
 
 /// A part is mended when none of its shards has come for this long.
-const QUIET_MS: u64 = 250;
+const QUIET_INTERVAL: Interval = Interval::from_millis(250);
 /// How often it is tried, and how long each try has: the longest round trip on Earth.
 const MOST_TRIES: u8 = 5;
-const TRY_MS: u64 = 400;
+const TRY_INTERVAL: Interval = Interval::from_millis(400);
 /// The most shards that one try asks for, or that one request is heeded for.
 const MOST_ASKED_SHARDS: usize = 256;
 /// What a peer is answered with in a slot, as a multiple of one relay's share of a full block.
@@ -74,8 +74,8 @@ impl Mending {
 
     /// Awaits a part whose shards should have started to come by `first_due`.
     pub fn expect(&mut self, slot: Slot, proposer: ValidatorId, part: PartRef, first_due: Time) {
-        let due = first_due + self.chain.scaled(QUIET_MS);
-        let last_due = due + self.chain.scaled(shards::spread_ms(&part));
+        let due = first_due + self.chain.duration_of(QUIET_INTERVAL);
+        let last_due = due + self.chain.duration_of(shards::spread_interval(&part));
         self.awaited.entry((slot, part)).or_insert(Awaited { proposer, due, last_due, tries: 0 });
     }
 
@@ -97,7 +97,7 @@ impl Mending {
             *heard = shard.slot;
         }
         let awaited = self.awaited.get_mut(&(shard.slot, shard.part))?;
-        awaited.due = (now + self.chain.scaled(QUIET_MS)).min(awaited.last_due).max(awaited.due);
+        awaited.due = (now + self.chain.duration_of(QUIET_INTERVAL)).min(awaited.last_due).max(awaited.due);
         Some(awaited.last_due)
     }
 
@@ -149,7 +149,7 @@ impl Dissemination {
             if self.best_proposal(outlook, slot).is_none_or(|best| best.header.proposer == awaited.proposer) {
                 self.ask_for_shards(cx, slot, awaited.proposer, part);
             }
-            (awaited.due, awaited.tries) = (now + cx.chain.scaled(TRY_MS), awaited.tries + 1);
+            (awaited.due, awaited.tries) = (now + cx.chain.duration_of(TRY_INTERVAL), awaited.tries + 1);
             if awaited.tries < MOST_TRIES && slot > anchored {
                 self.mending.awaited.insert((slot, part), awaited);
             }

@@ -1,12 +1,13 @@
 //! Headers and previews: which parts a steward has named, and so which are gathered.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tessel_network::shards::{self, Part};
 use tessel_protocol::{Header, MAX_BODY_BYTES, MAX_PARTS, Offence, PartRef, Proposal, Slot, ValidatorId};
 
-use super::repairing::SILENCE_MS;
+use super::repairing::SILENCE_INTERVAL;
 use super::{Dissemination, Outlook};
 use crate::chain::{Block, Place, Stage};
 use crate::context::Context;
@@ -59,12 +60,12 @@ impl Dissemination {
         self.drop_passed_over(cx, outlook, slot, &header.parts);
         if outlook.blocks.backlog_bytes() < MOST_BACKLOG_BYTES {
             // The header took one hop and the shards take two, so its delay says when they are due.
-            let hop_ms = cx.now.since(cx.chain.start_of(slot)).min(cx.chain.slot_ms() / 2);
+            let hop = cx.now.duration_since(cx.chain.start_of(slot)).min(cx.chain.slot_duration() / 2);
             let is_overdue =
                 missing.first() == header.parts.first() && self.missed_the_start(outlook, &header);
-            let wait_ms = if is_overdue { 0 } else { hop_ms + cx.chain.scaled(SILENCE_MS) };
-            self.repairs.schedule(slot, cx.now + wait_ms);
-            missing.into_iter().for_each(|name| self.gather(cx, slot, proposer, name, hop_ms));
+            let wait = if is_overdue { Duration::ZERO } else { hop + cx.chain.duration_of(SILENCE_INTERVAL) };
+            self.repairs.schedule(slot, cx.now + wait);
+            missing.into_iter().for_each(|name| self.gather(cx, slot, proposer, name, hop));
         }
     }
 
@@ -113,7 +114,7 @@ impl Dissemination {
         {
             self.drop_passed_over(cx, outlook, slot, &[]);
             for name in self.reuse(cx, outlook, slot, &names) {
-                self.gather(cx, slot, from, name, 0);
+                self.gather(cx, slot, from, name, Duration::ZERO);
             }
         }
     }

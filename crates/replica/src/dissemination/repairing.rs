@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use tessel_protocol::{PartRef, Slot, Time, ValidatorId};
+use tessel_protocol::{Interval, PartRef, Slot, Time, ValidatorId};
 
 use super::{Dissemination, Outlook};
 use crate::chain::Block;
@@ -13,7 +13,7 @@ use crate::message::{INLINE_BYTES, Message, Request};
 use crate::peers::Answer;
 
 /// A block is repaired when none of its shards has come for this long.
-pub(super) const SILENCE_MS: u64 = 400;
+pub(super) const SILENCE_INTERVAL: Interval = Interval::from_millis(400);
 /// Less than this is asked of three peers at once, and more of one.
 const SMALL_REPAIR_BYTES: u32 = 100_000;
 
@@ -45,9 +45,9 @@ impl Repairs {
     /// Shards that keep coming put the repair off, but a hostile relay's trickle only until a little
     /// after the last one was due.
     pub fn put_off(&mut self, cx: &Context, slot: Slot, last_due: Option<Time>) {
-        let (start, silence_ms) = (cx.chain.start_of(slot), cx.chain.scaled(SILENCE_MS));
-        let quiet = cx.now.max(start) + silence_ms;
-        let latest = last_due.map_or(start, |due| due + silence_ms).max(start + cx.chain.slot_ms() / 3);
+        let (start, silence) = (cx.chain.start_of(slot), cx.chain.duration_of(SILENCE_INTERVAL));
+        let quiet = cx.now.max(start) + silence;
+        let latest = last_due.map_or(start, |due| due + silence).max(start + cx.chain.slot_duration() / 3);
         let due = self.due.entry(slot).or_insert(quiet);
         *due = quiet.min(latest).max(*due);
     }
@@ -83,7 +83,7 @@ impl Dissemination {
                 self.repairs.invite(slot, peer);
                 cx.ask(peer, Request::Proposal { slot, parts: parts.clone() });
             }
-            self.repairs.schedule(slot, cx.now + cx.chain.scaled(SILENCE_MS));
+            self.repairs.schedule(slot, cx.now + cx.chain.duration_of(SILENCE_INTERVAL));
         }
     }
 

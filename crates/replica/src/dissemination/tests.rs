@@ -2,7 +2,7 @@ use tessel_consensus::timetable::PRESENT;
 use tessel_consensus::{Call, Consensus, Signal};
 use tessel_protocol::{Header, fixture};
 
-use super::repairing::SILENCE_MS;
+use super::repairing::SILENCE_INTERVAL;
 use super::*;
 use crate::context::Context;
 use crate::interface::{Output, Recipients};
@@ -10,6 +10,8 @@ use crate::message::{Message, Request};
 use crate::notice::Notice;
 use crate::testing::{Bench, Effects, Ledger};
 use crate::work::{Inputs, Outcome};
+
+const SILENCE_MS: u64 = SILENCE_INTERVAL.as_millis();
 
 const ME: ValidatorId = ValidatorId(0);
 
@@ -117,7 +119,7 @@ fn nothing_is_taken_or_relayed_for_a_slot_that_is_not_current_or_from_a_stand_in
         rig.propose(&firsts);
         assert!(!rig.holds(&firsts) && rig.shards(rig.first, &part).is_empty());
     }
-    rig.bench.at(rig.slot.0 - 1, rig.bench.cx.chain.slot_ms() - PRESENT.unsigned_abs() - 300);
+    rig.bench.at(rig.slot.0 - 1, rig.bench.cx.chain.slot_ms() - PRESENT.as_millis().unsigned_abs() - 300);
     rig.propose(&seconds);
     rig.propose(&firsts);
     assert!(rig.holds(&firsts) && !rig.holds(&seconds));

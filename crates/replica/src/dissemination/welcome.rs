@@ -1,7 +1,7 @@
 //! Whose blocks are worth taking in. Any steward can make one up, so most are not.
 
-use tessel_consensus::{Consensus, timetable};
-use tessel_protocol::{Header, PartRef, Proposal, Reached, Slot, ValidatorId};
+use tessel_consensus::{Consensus, Moment, timetable};
+use tessel_protocol::{Header, Interval, PartRef, Proposal, Reached, Slot, ValidatorId};
 use tessel_signer::LEAD_SLOTS;
 
 use crate::chain::Blocks;
@@ -10,7 +10,7 @@ use crate::message::{INLINE_BYTES, Message};
 
 /// A steward other than the first is heard from this moment on, which is when the first's call has
 /// reached everyone on a fast network. An honest one says nothing until a quarter of a second later.
-const STAND_INS_FROM_MS: i64 = timetable::PRESENT - 250;
+const STAND_INS_FROM: Moment = timetable::PRESENT.minus(Interval::from_millis(250));
 
 /// What dissemination reads of the rest of a validator.
 #[derive(Clone, Copy)]
@@ -27,8 +27,7 @@ impl Outlook<'_> {
         !self.blocks.is_halted()
             && slot >= self.blocks.certificates().justified_slot()
             && self.rules.welcomes(cx.now, slot, proposer)
-            && (cx.now >= timetable::at(&cx.chain, slot, STAND_INS_FROM_MS)
-                || self.rules.stewards(slot)[0] == proposer)
+            && (cx.now >= STAND_INS_FROM.of(&cx.chain, slot) || self.rules.stewards(slot)[0] == proposer)
     }
 
     /// Whether a block is certified, or could still be: one that skips a final block never will.
@@ -62,6 +61,6 @@ impl Outlook<'_> {
 
     /// Whether a block's body is worth checking now.
     pub fn could_vote_for(self, cx: &Context, header: &Header) -> bool {
-        cx.now >= timetable::at(&cx.chain, header.slot, timetable::VOTE_FROM) && self.wants(cx, header)
+        cx.now >= timetable::VOTE_FROM.of(&cx.chain, header.slot) && self.wants(cx, header)
     }
 }

@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use tessel_consensus::Moment;
 use tessel_ledger::Forward;
 use tessel_protocol::{Slot, Time, ValidatorId};
 
@@ -16,13 +17,13 @@ use crate::interface::Recipients;
 use crate::message::Message;
 
 /// How long into a slot to send again what its block left out, and then all that is not justified.
-const RENEW_MS: [u64; 2] = [1_000, 2_600];
+const RENEWALS: [Moment; 2] = [Moment::from_millis(1_000), Moment::from_millis(2_600)];
 /// After a burst of sending, a node rests for the time left in the slot over this.
 const REST_DIVISOR: u64 = 3;
 /// After a burst of this size, resting would gain little.
 const FULL_BURST_DATAGRAMS: usize = 4;
 /// A proposer forgets a forwarded transfer after this long. Its origin will not have.
-const FORWARDED_SLOTS: u64 = 3;
+const FORWARDED_SLOTS: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct Forwarding {
@@ -39,12 +40,12 @@ impl Mempool {
         let slot = cx.slot();
         self.pool.aim(slot + 1, proposer.as_slice());
         if self.renewal_due(cx, blocks).is_some_and(|due| due <= cx.now) {
-            let last = cx.now >= cx.chain.start_of(slot) + cx.chain.scaled(RENEW_MS[1]);
+            let last = cx.now >= RENEWALS[1].of(&cx.chain, slot);
             (self.forwarding.renewed_in, self.forwarding.renewals) = (slot, 1 + usize::from(last));
             let hopeful = blocks.of_slot(slot).filter(|_| !last);
             let executed = blocks.ancestry(blocks.head()).chain(hopeful).filter_map(Block::executed);
             self.pool.renew(&executed.map(|executed| Arc::clone(&executed.transfers)).collect::<Vec<_>>());
-            self.pool.forget_peers_before(cx.now - FORWARDED_SLOTS * cx.chain.slot_ms());
+            self.pool.forget_peers_before(cx.now - FORWARDED_SLOTS * cx.chain.slot_duration());
         }
     }
 
@@ -54,7 +55,7 @@ impl Mempool {
         let done = if self.forwarding.renewed_in == slot { self.forwarding.renewals } else { 0 };
         let is_coming =
             blocks.of_slot(slot).any(|block| matches!(block.stage, Stage::Waiting | Stage::Executing));
-        RENEW_MS.get(done.max(is_coming.into())).map(|&ms| cx.chain.start_of(slot) + cx.chain.scaled(ms))
+        RENEWALS.get(done.max(is_coming.into())).map(|moment| moment.of(&cx.chain, slot))
     }
 
     pub(super) fn forwarding_due(&self) -> Option<Time> {

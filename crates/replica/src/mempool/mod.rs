@@ -11,7 +11,7 @@ mod receiving;
 mod unchecked;
 
 use tessel_ledger::{Executed, Pool, Refusal, State};
-use tessel_protocol::{Slot, Time, TransferId};
+use tessel_protocol::{Interval, Slot, Time, TransferId};
 
 use self::admitting::Unanswered;
 use self::forwarding::Forwarding;
@@ -20,7 +20,7 @@ use crate::context::Context;
 use crate::interface::Output;
 
 /// Within this time of a slot's start, transfers are sent and checked without batching.
-const HURRY_MS: u64 = 500;
+const HURRY_INTERVAL: Interval = Interval::from_millis(500);
 
 pub struct Mempool {
     pool: Pool,
@@ -66,7 +66,7 @@ fn tell_of_failures(cx: &mut Context, failed: Vec<(TransferId, Refusal)>) {
 
 /// The end of a pause for batching: the time left until the next slot's hurry, over `divisor`.
 fn rest(cx: &Context, divisor: u64) -> Time {
-    let hurry = cx.chain.start_of(cx.slot() + 1) - cx.chain.scaled(HURRY_MS);
+    let hurry = cx.chain.start_of(cx.slot() + 1) - cx.chain.duration_of(HURRY_INTERVAL);
     cx.now + hurry.since(cx.now) / divisor
 }
 

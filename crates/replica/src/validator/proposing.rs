@@ -3,10 +3,12 @@
 //! Once the slot before is justified, the next proposer's parent cannot change. It then spreads what
 //! is in its pool in ever smaller parts, and at the start of its slot only has to add the last.
 
-use tessel_consensus::Size;
+use tessel_consensus::{Moment, Size};
 use tessel_ledger::Pool;
 use tessel_network::shards::Shard;
-use tessel_protocol::{Certificate, Checkpoint, Header, MAX_BODY_BYTES, Proposal, Slot, Time, ValidatorId};
+use tessel_protocol::{
+    Certificate, Checkpoint, Header, Interval, MAX_BODY_BYTES, Proposal, Slot, Time, ValidatorId,
+};
 
 use super::{Validator, unless_refused};
 use crate::chain::Blocks;
@@ -17,11 +19,18 @@ use crate::message::{INLINE_BYTES, Message};
 use crate::notice::Notice;
 use crate::work::{Execution, Finished, Inputs, Task};
 
-/// How long before its slot each early part is cut. Each is checked while the next is on its way.
-const EARLY_CUTS_MS: [u64; 6] = [2_400, 1_700, 1_100, 600, 280, 90];
+/// When each early part is cut. Each is checked while the next is on its way.
+const EARLY_CUTS: [Moment; 6] = [
+    Moment::from_millis(-2_400),
+    Moment::from_millis(-1_700),
+    Moment::from_millis(-1_100),
+    Moment::from_millis(-600),
+    Moment::from_millis(-280),
+    Moment::from_millis(-90),
+];
 /// How long an early part, and the last, may take the others to check.
-const EARLY_CHECK_MS: u64 = 500;
-const LAST_CHECK_MS: u64 = 1_300;
+const EARLY_CHECK_INTERVAL: Interval = Interval::from_millis(500);
+const LAST_CHECK_INTERVAL: Interval = Interval::from_millis(1_300);
 
 /// This validator's own block, until its header is signed.
 pub(super) struct Building {
@@ -89,10 +98,10 @@ impl Validator {
             return building.execution = Some(execution);
         }
         let last = building.is_due;
-        let check_ms = cx.chain.scaled(if last { LAST_CHECK_MS } else { EARLY_CHECK_MS });
+        let check_time = cx.chain.duration_of(if last { LAST_CHECK_INTERVAL } else { EARLY_CHECK_INTERVAL });
         let most_bytes = match building.size {
             Size::Small => INLINE_BYTES,
-            Size::Full => self.speed.bytes_in(check_ms).min(MAX_BODY_BYTES),
+            Size::Full => self.speed.bytes_in(check_time).min(MAX_BODY_BYTES),
         };
         let cut = execution.cut(pool, most_bytes);
         building.is_complete = last;
@@ -107,7 +116,7 @@ impl Validator {
 
     pub(super) fn next_cut(&self, cx: &Context) -> Option<Time> {
         let building = self.building.as_ref().filter(|building| building.execution.is_some())?;
-        let cuts = EARLY_CUTS_MS.map(|ms| cx.chain.start_of(building.slot) - cx.chain.scaled(ms));
+        let cuts = EARLY_CUTS.map(|moment| moment.of(&cx.chain, building.slot));
         cuts.into_iter().find(|&cut| cut > building.last_cut)
     }
 

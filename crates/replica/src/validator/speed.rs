@@ -4,6 +4,8 @@
 //! one is bigger still, and nothing is final again. So a proposer takes its own recent speed for
 //! everyone's, and leaves the rest in the pool. A wrong guess binds nobody.
 
+use std::time::Duration;
+
 /// Shorter jobs say more about the queue than about the speed.
 const TELLING_BYTES: usize = 32_000;
 /// Always allowed, so that there is something to measure once things are better.
@@ -19,7 +21,7 @@ pub struct Speed {
 }
 
 impl Speed {
-    /// `bytes` bytes of a body were checked, `ms` after they were handed to a worker.
+    /// A job of `bytes` bytes was done `ms` after it was handed to a worker.
     pub fn observe(&mut self, bytes: usize, ms: u64) {
         if bytes >= TELLING_BYTES {
             self.bytes = self.bytes * 3 / 4 + bytes as u64;
@@ -27,8 +29,9 @@ impl Speed {
         }
     }
 
-    /// How many bytes can be checked in `ms`.
-    pub fn bytes_in(&self, ms: u64) -> usize {
+    /// How many bytes can be checked in `time`.
+    pub fn bytes_in(&self, time: Duration) -> usize {
+        let ms = time.as_millis() as u64;
         let bytes = self.bytes.saturating_mul(ms).checked_div(self.ms).unwrap_or(u64::MAX);
         usize::try_from(bytes).unwrap_or(usize::MAX).max(LEAST_BYTES)
     }
@@ -42,15 +45,15 @@ mod tests {
 
     #[test]
     fn blocks_shrink_to_what_can_be_checked_and_grow_back() {
-        let mut speed = Speed::default();
+        let (mut speed, time) = (Speed::default(), Duration::from_millis(1_500));
         speed.observe(100, 500);
-        assert!(speed.bytes_in(1_500) >= MAX_BODY_BYTES);
+        assert!(speed.bytes_in(time) >= MAX_BODY_BYTES);
         speed.observe(2_000_000, 6_000);
-        assert_eq!(speed.bytes_in(1_500), 500_000);
+        assert_eq!(speed.bytes_in(time), 500_000);
         for _ in 0..8 {
-            let bytes = speed.bytes_in(1_500).min(MAX_BODY_BYTES);
+            let bytes = speed.bytes_in(time).min(MAX_BODY_BYTES);
             speed.observe(bytes, bytes as u64 / 4_000);
         }
-        assert!(speed.bytes_in(1_500) >= MAX_BODY_BYTES);
+        assert!(speed.bytes_in(time) >= MAX_BODY_BYTES);
     }
 }

@@ -4,6 +4,7 @@
 //! So each plan uses few kinds of message, few victims and few moments (swarm testing), and repeats
 //! them until the right coincidence comes.
 
+use tessel_consensus::Moment;
 use tessel_consensus::timetable::{CLOSE, FIRST_PRESENT, PRESENT, QUICK_LATE, STRONG_LATE, VOTE_FROM};
 use tessel_protocol::{MAX_BODY_BYTES, ValidatorId};
 
@@ -145,17 +146,17 @@ fn candidacy(dice: &mut Dice, audience: Audience) -> Vec<Habit> {
     let has_previews = dice.one_in(4) != matches!(audience, Audience::Everyone);
     let mut steps = Vec::new();
     if !has_previews {
-        steps.push((Cue::between(dice, -SLOT_MS, STRONG_LATE), Kind::Proposal));
+        steps.push((Cue::between(dice, -SLOT_MS, STRONG_LATE.as_millis()), Kind::Proposal));
     } else {
         steps.push((Cue::between(dice, -SLOT_MS, 0), Kind::Preview));
         for _ in 0..dice.pick(&[0, 1, 1, 1, 2, 2]) {
             let rival = Cue::Hears(vec![dice.pick(&[Kind::Present, Kind::Preview, Kind::Preview])]);
             steps.push((
-                if dice.one_in(2) { rival } else { Cue::Clock { from_ms: PRESENT, to_ms: 0 } },
+                if dice.one_in(2) { rival } else { Cue::Clock { from_ms: PRESENT.as_millis(), to_ms: 0 } },
                 Kind::Preview,
             ));
         }
-        steps.push((Cue::between(dice, 0, STRONG_LATE), Kind::Proposal));
+        steps.push((Cue::between(dice, 0, STRONG_LATE.as_millis()), Kind::Proposal));
     }
     let habit = |(cue, kind)| Habit { slots, audience, whim, ..Habit::plain(dice, cue, Deed::Invent(kind)) };
     steps.into_iter().map(habit).collect()
@@ -235,8 +236,8 @@ fn kinds(dice: &mut Dice, topics: &[Kind]) -> Vec<Kind> {
 impl Cue {
     /// A stretch of time within these bounds. It is often at one, or where the timetable has a rule change.
     fn between(dice: &mut Dice, from_ms: i64, to_ms: i64) -> Self {
-        let landmarks = [FIRST_PRESENT, PRESENT, VOTE_FROM, 0, CLOSE, STRONG_LATE, QUICK_LATE];
-        let landmark = dice.pick(&landmarks).clamp(from_ms, to_ms);
+        let landmarks = [FIRST_PRESENT, PRESENT, VOTE_FROM, Moment::START, CLOSE, STRONG_LATE, QUICK_LATE];
+        let landmark = dice.pick(&landmarks).as_millis().clamp(from_ms, to_ms);
         match dice.below(4) {
             0 | 1 => Self::Clock { from_ms, to_ms: from_ms + 50 },
             2 => Self::Clock { from_ms: from_ms.max(landmark - 200), to_ms: landmark + 200 },

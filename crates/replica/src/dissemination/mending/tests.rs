@@ -44,10 +44,11 @@ fn a_greedy_peer_uses_up_only_its_own_allowance() {
 #[test]
 fn nothing_is_asked_for_while_shards_are_due_but_a_trickle_delays_no_further() {
     let (mut mending, part, shards) = proposer(400_000);
-    let ((relay, shard), last_due) = (&shards[0], shards::spread_ms(&part) + QUIET_MS);
+    let ((relay, shard), last_due) =
+        (&shards[0], shards::spread_interval(&part).plus(QUIET_INTERVAL).as_millis());
     mending.expect(SLOT, PROPOSER, part, Time(0));
     for now in (0..2_000).step_by(100) {
         mending.hear(*relay, shard, Time(now));
-        assert_eq!(mending.deadline(), Some(Time(last_due.min(now + QUIET_MS))));
+        assert_eq!(mending.deadline(), Some(Time(last_due.min(now + QUIET_INTERVAL.as_millis()))));
     }
 }
