@@ -55,6 +55,12 @@ class Stage:
         while min(await heights()) < goal:
             await sleep(0.5)
 
+    async def leave_pending(self, node):
+        """Has a node hold a transfer behind a gap in the nonces. On a quick chain no other answer need be `pending`."""
+        gapped = self.clients.sign(self.clients.spare.pop(), nonce="1")
+        while (await self.clients.call(node, "/v1/transfers?wait_ms=0", gapped)).get("status") != "pending":
+            await sleep(0.5)
+
     async def away(self, names, seconds):
         """Kills these nodes, and changes the fate of some transfers meanwhile."""
         self.net.kill(*names)
@@ -324,6 +330,7 @@ async def short(s):
     async with asyncio.timeout(HANG_S):
         await s.open(slot_ms=2000)
         await s.grow(4, everyone)
+        await s.leave_pending("v2")
         s.net.kill("v0", "v1")
         await s.grow(2, ALL[2:])
         s.net.wipe("v0")
