@@ -5,7 +5,7 @@ benchmark. Speed is compared with it.
 
 ```sh
 cargo build --release -p tessel-lab
-target/release/tessel-lab drill scenarios/peak --out OUT
+target/release/tessel-lab drill scenarios/peak --out OUT    # in later commits, scenarios/load/peak
 ```
 
 That is 16 validators on the `world` network, with 3,000 transfers a second among 400,000 wallets, for five minutes.

@@ -4,7 +4,7 @@
 ([at-full-scale.md](at-full-scale.md)). We blamed the spoiled slots, and meant to bench their proposers.
 
 **That was a wrong guess.** The simulator ran the same attack on 1,200 validators with a p99 wait of 20 s and no growth. It showed the growth only
-with processors three times slower, as those of twenty validators on a host are (`scenarios/slow-and-byzantine`). And there, long stretches of
+with processors three times slower, as those of twenty validators on a host are (`scenarios/adversaries/slow-and-byzantine`). And there, long stretches of
 *unspoiled* slots had blocks a third full, while the busiest wallet moved on by a few dozen nonces a slot and sent 840.
 
 A count at each cut showed why. The proposer had checked 30,000 forwarded transfers, could use 9,000, and had 25,000 more waiting. Each peer's
@@ -19,7 +19,7 @@ The backlog then kept the queue full for the next proposer too.
 | Check the oldest first | Dropped on paper. A nonce that a client has just sent again is young, and holds up thousands that are old |
 | **Check each peer's nearest turns first, and drop the furthest** | Built (53426fc). It is only an order, so when there is time everything is checked as before |
 
-`tessel-lab sim scenarios/slow-and-byzantine`, 200 s of load. The waits are p50 / p99 in seconds, and every transfer became final.
+`tessel-lab sim scenarios/adversaries/slow-and-byzantine`, 200 s of load. The waits are p50 / p99 in seconds, and every transfer became final.
 
 | Seed | 2997213 | de7493d, with the new catching up | The same, by turn |
 |---|---|---|---|

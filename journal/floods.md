@@ -1,7 +1,7 @@
 # One validator's flood
 
 **The problem.** A validator is authenticated, so its datagrams cannot be refused at the door, and it chooses their priority and what they
-cost to handle. `scenarios/blast` has one of 16 send as fast as two threads can, about 13,000 datagrams a second to each of the others, at
+cost to handle. `scenarios/adversaries/blast` has one of 16 send as fast as two threads can, about 13,000 datagrams a second to each of the others, at
 peak load. It sends only what cannot prove it a liar.
 
 **The first design** had a budget of datagrams for each peer, and charged each peer the core thread's time, so that a costly one waits behind
@@ -9,7 +9,7 @@ everyone. The first drill showed what that missed. A victim had sent the flooder
 and its core thread was 21% busy, since two parity fragments cost 0.4 ms to decode. "It only gets time that nobody wanted" is also false on a
 machine that is short of CPU. So history is now rationed for each peer, and a decoding is paid for from the sender's budget. The core thread then took 5%.
 
-**Every run,** with `tessel-lab drill scenarios/blast --seed 1`, of 30 slots each. The flooder, its victims and much other work shared one machine
+**Every run,** with `tessel-lab drill scenarios/adversaries/blast --seed 1`, of 30 slots each. The flooder, its victims and much other work shared one machine
 of 32 cores. "Waited" is how long the victims' core threads were ready and not run, for each second that they ran.
 
 | Code | Validator 3 | Machine's load | Waited | Slots missed | Finality p99 | Wait p99 | Cores | MB | Promises |

@@ -2,7 +2,7 @@
 
 Every run of these drills so far, the failures too. Each has 16 validators on one 32-core machine, which other work kept at a
 load of 50 to 290, and once over 800. That is poor for timing and good for finding faults. The command is
-`tessel-lab drill scenarios/NAME --out OUT`.
+`tessel-lab drill scenarios/GROUP/NAME --out OUT`.
 
 **In no run did an honest validator sign two conflicting messages, and none was accused.**
 

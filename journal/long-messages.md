@@ -28,7 +28,7 @@ peers that were asked in the last 10 s lose their fragments last, and every peer
 **A wrong guess: that asking again would cover the rest.** Above about 12% loss, a message of megabytes does not arrive less often. It
 never arrives, and each new request starts from nothing. The same goes for a link slower than the pace. So a sender now keeps its last
 16 MB of long answers for 8 s, and an asker whose answer has paused says which fragments it holds. That is a small part of option 2, off
-the usual path. In `scenarios/lossy-catch-up`, a wiped validator is 13 slots behind on links that lose 30% (one run each, seed 1):
+the usual path. In `scenarios/outages/lossy-catch-up`, a wiped validator is 13 slots behind on links that lose 30% (one run each, seed 1):
 
 | | From its restart to its first vote |
 |---|---|

@@ -13,7 +13,7 @@ Instead a proposer times its own checks of recent blocks, and cuts no part that 
 
 The same drill then missed no slot at a load of 110, with a p99 wait of 8.3 s. That proves less than it seems, since spreading bodies
 ahead of their slot landed in between. An attempt to compare the two builds on two cores each starved both, and was abandoned.
-In the simulator (`scenarios/slow-processors`, on the earlier timetable) the collapse does not happen at all, because the proposer's intake slows down too. There the limit
+In the simulator (`scenarios/load/slow-processors`, on the earlier timetable) the collapse does not happen at all, because the proposer's intake slows down too. There the limit
 only saves a slot:
 
 | Processors 4 times slower, seeds 1 and 2 | p99 wait | Missed slots |

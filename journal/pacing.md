@@ -41,7 +41,7 @@ shared links below are simulated,** on `world`, with 20 validators to a host and
 | | **Both** | 1.4% | 0 | 616 / 1,181 | 4,934 |
 
 **Both are kept.** Spreading makes drops rare on the links that we had, and mending makes them survivable on any that we tried at
-the peak. `scenarios/shared-links` guards each: with seed 1 the old pacing loses 4 of its 10 slots, and on a link of half the rate,
+the peak. `scenarios/links/shared-links` guards each: with seed 1 the old pacing loses 4 of its 10 slots, and on a link of half the rate,
 6 are lost without mending.
 
 ## What it costs

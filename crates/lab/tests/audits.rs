@@ -41,7 +41,7 @@ impl Deed<'_> {
 }
 
 fn scenario(attack: &str) -> Scenario {
-    let folder = format!("{}/../../scenarios/audit-{attack}", env!("CARGO_MANIFEST_DIR"));
+    let folder = format!("{}/../../scenarios/audits/audit-{attack}", env!("CARGO_MANIFEST_DIR"));
     Scenario::read(Path::new(&folder)).unwrap()
 }
 

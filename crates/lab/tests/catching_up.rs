@@ -23,7 +23,7 @@ fn simulate(scenario: &Scenario, seed: u64, branches: &[&str]) -> (Report, bool)
 
 #[test]
 fn a_third_that_is_300_blocks_behind_on_slow_links_finalizes_within_five_slots() {
-    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/far-behind");
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/outages/far-behind");
     let (report, distrusted) =
         simulate(&Scenario::read(&folder).unwrap(), 1, &["takes up a snapshot", "serves bodies alone"]);
     assert!(!distrusted, "a late answer was taken for a lie");
@@ -75,7 +75,7 @@ fn the_chain_goes_on_after_blocks_that_are_final_at_once_and_after_a_lost_snapsh
     [("bare", "final through a descendant"), ("no-snapshot", "crash that loses a snapshot")]
         .par_iter()
         .for_each(|(name, branch)| {
-            let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").join(name);
+            let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/outages").join(name);
             simulate(&Scenario::read(&folder).unwrap(), 1, &[branch]);
         });
 }

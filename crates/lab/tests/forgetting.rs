@@ -10,7 +10,7 @@ use tessel_lab::sim::{self, Funds};
 use tessel_protocol::ValidatorId;
 
 fn scenario(name: &str) -> Scenario {
-    Scenario::read(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").join(name)).unwrap()
+    Scenario::read(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/signing").join(name)).unwrap()
 }
 
 /// Runs it with each seed, and requires every promise to be kept. Returns what each validator did.

@@ -9,7 +9,7 @@ use tessel_lab::sim::{self, Drops, Funds};
 const SLOT_MS: u64 = 4_000;
 
 fn read(name: &str) -> Scenario {
-    Scenario::read(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").join(name)).unwrap()
+    Scenario::read(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/links").join(name)).unwrap()
 }
 
 /// Simulates a scenario in which every promise must hold, and every transfer be paid.

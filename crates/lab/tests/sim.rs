@@ -164,7 +164,8 @@ fn each_adversary_is_withstood() {
         ("twins", "proves a fork by double votes"),
         ("surround", "proves a fork by surround votes"),
     ];
-    let folders = std::fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios")).unwrap();
+    let folders =
+        std::fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/adversaries")).unwrap();
     let mut scenarios: Vec<_> =
         folders.filter_map(|entry| Scenario::read(&entry.unwrap().path()).ok()).collect();
     scenarios.retain(|scenario| scenario.name.starts_with("adversary-"));
@@ -180,7 +181,7 @@ fn each_adversary_is_withstood() {
 #[test]
 fn the_fork_drills_bring_about_what_they_expect_and_convict_a_third() {
     ["double-vote", "surround-vote", "after-snapshot", "stays-halted"].par_iter().for_each(|name| {
-        let folder = format!("{}/../../scenarios/fork-{name}", env!("CARGO_MANIFEST_DIR"));
+        let folder = format!("{}/../../scenarios/forks/fork-{name}", env!("CARGO_MANIFEST_DIR"));
         withstand(&Scenario::read(Path::new(&folder)).unwrap(), 1);
     });
 }

@@ -14,9 +14,13 @@ fn scenario(json: Value) -> Scenario {
 
 #[test]
 fn every_scenario_in_the_repository_can_be_run() {
-    for folder in fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios")).unwrap() {
-        let path = folder.unwrap().path();
-        if path.is_dir() {
+    let folders_in = |folder: &Path| {
+        fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()).filter(|path| path.is_dir())
+    };
+    for group in folders_in(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios")) {
+        let paths: Vec<_> = folders_in(&group).collect();
+        assert!(!paths.is_empty(), "{} holds no scenarios: move it into a group", group.display());
+        for path in paths {
             let scenario = Scenario::read(&path).unwrap();
             assert!(scenario.unknown.is_empty() && !scenario.description.is_empty(), "{}", path.display());
         }
