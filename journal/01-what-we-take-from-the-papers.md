@@ -1,5 +1,7 @@
 # What Tessel takes from the papers
 
+*First written on 2027-01-04, in c7ba257.*
+
 **The problem.** Finality in about a second, with 1,200 voters, and a proof from signatures alone of who caused any
 fork. Each of three lines of work has part of that.
 
@@ -28,7 +30,7 @@ to skip one that they acknowledged. The acknowledgment is our finalize vote.
 
 *Changed:* we number a justify vote (2·source, 2·target) and a finalize vote (2·slot, 2·slot + 1). The extra offence then
 is an ordinary surround vote. So a signer needs only two high-water marks, its history fits EIP-3076, and a node compares a
-new certificate only with its neighbours in one ordered table (see `finding-forks.md`).
+new certificate only with its neighbours in one ordered table (see `02-finding-forks.md`).
 
 *Left:* the dynamically available chain, and with it head votes, view merging and phases that wait for the clock.
 

@@ -18,5 +18,5 @@ pub use config::Config;
 pub use keys::Keys;
 pub use runtime::{Clock, Hooks, Node, WrapMachine, WrapWire, now, run};
 /// The allocator for a program that runs a node. The system's keeps half as much again:
-/// see `journal/allocator.md`.
+/// see `journal/08-allocator.md`.
 pub use tikv_jemallocator::Jemalloc as Allocator;

@@ -1,0 +1,53 @@
+# The journal
+
+Why Tessel is as it is. Each entry has a problem, the options with their numbers, the choice, and the wrong guesses. Entries are numbered in the
+order in which they were first committed, and each gives its date. They describe the code of their time: [docs/](../docs) says how it is now.
+
+"Findings" are the sixteen flaws that the first audits found in 3d11e99. Entries from [32](32-executing-again.md) on answer them.
+[changed-tests.md](changed-tests.md) is a running log of the tests whose expectations were changed, and of who checked each change.
+
+| | Question | Answer | Does it still hold? |
+|---|---|---|---|
+| [01](01-what-we-take-from-the-papers.md) | What do Casper FFG, single-slot and three-slot finality give us? | Casper's offences and proof, with a second round of votes in the slot and no fork-choice rule | Yes |
+| [02](02-finding-forks.md) | How is a fork found after 300 slots apart? | Compare each certificate with its neighbours, and let catching up bring the other branch's | Yes. Followers were not told of a fork until [35](35-getting-unstuck.md) |
+| [03](03-one-core-for-node-and-simulator.md) | How does the simulator run the production code? | One state machine with no IO, and slow work as jobs | Yes. The simulator still had its own outbox until [38](38-answers-and-their-cost.md) |
+| [04](04-body-format.md) | How do 12,000 transfers fit in a block? | Account numbers and short integers, at 75 bytes each | Yes |
+| [05](05-pool.md) | What does a pool keep when nonces come in any order? | Everything, and it prefers what can run only when room is short | Yes. Its invariants later found a lost renewal |
+| [06](06-state-tree.md) | How are many versions of the state held at once? | A persistent tree, keyed by account number | Yes. Accounts were free to open until [34](34-fees.md) |
+| [07](07-signing-record.md) | How does the signing record survive a torn write? | Two pairs of stamped cells, and no record when in doubt | The format does. That the roll call covers an old copy does not: see [40](40-forgetting-and-clocks.md) |
+| [08](08-allocator.md) | Which allocator keeps memory flat? | jemalloc, from one rough comparison | Yes |
+| [09](09-long-messages.md) | How do megabytes travel without a second transport? | As erasure-coded fragments, completed on request | Yes. Their lanes and rations are now those of [38](38-answers-and-their-cost.md) |
+| [10](10-sealed-datagrams.md) | How are datagrams sealed with no handshake? | Static keys, a nonce from chance and the clock, and one replay window for each peer | Yes. [36](36-one-spelling.md) tightened which keys are accepted |
+| [11](11-shard-layout.md) | Into how many shards is a part cut, and who relays them? | Four standard deviations to spare, and a shuffle that is read one place at a time | Yes, unless links are shared: see [29](29-pacing.md) |
+| [12](12-api.md) | How do 12,000 clients wait, and can they delay votes? | On a stream of receipts, with limits that charge each client for its work | Yes, with the corrections in its last section |
+| [13](13-storage-engine.md) | Which engine stores the blocks and the index of transfers? | fjall, with a twelfth of the writes of a B-tree | Yes. A snapshot lost to a power cut was mishandled until [35](35-getting-unstuck.md) |
+| [14](14-independent-check.md) | Do the promises hold for someone who knows only the documents? | Yes, after the faults that it lists were mended | As far as it tests. Its only attack is a doubled key, and it passed with all sixteen findings present |
+| [15](15-judging-from-outside.md) | How is a drill on hundreds of hosts run and judged? | With no controller, and by replaying the receipts | No controller, yes. Receipts were not enough: see [32](32-executing-again.md) |
+| [16](16-overload.md) | What happens when processors are short? | A collapse, until proposers kept blocks to what they can check in time | Yes. [31](31-checking-by-turn.md) found another cause of backlog |
+| [17](17-floods.md) | Can one validator's flood cost a slot? | Not with cores to spare, once history and decoding are rationed | No. A few validators could keep a block from leaving its leader: see [38](38-answers-and-their-cost.md) |
+| [18](18-fuzzing.md) | Do the decoders survive hostile input? | None crashed in ten million inputs each | For crashes. What decoded was not bounded until [36](36-one-spelling.md) |
+| [19](19-fork-and-crash-drills.md) | Do forks convict, and kills leave no conflict, on real processes? | In every run, though finality was sometimes late | For those runs. [40](40-forgetting-and-clocks.md) has two ways to a conflict that they missed |
+| [20](20-checking-the-spec.md) | How do the model checks finish, and mean something? | Small separate models, each with broken variants that must fail | Yes, but for the signer's assumptions about clocks and old disks: see [40](40-forgetting-and-clocks.md) |
+| [21](21-replay.md) | How are the code and the spec kept together? | Each node's trace is replayed alone, against named rules | Yes. It takes execution on trust, and so missed the flaw of [33](33-validity.md) |
+| [22](22-simulator.md) | How are thousands of runs made quickly, and what did they find? | Stand-in signatures and shared work; bugs that no written scenario found | In part. Its way of sharing work hid the flaw of [33](33-validity.md), and its scenarios were too short for [35](35-getting-unstuck.md) |
+| [23](23-paired-slots.md) | Which rules recover best from Byzantine proposers? | Paired slots, and not signed wishes to close a slot | Yes, as amended by [28](28-late-without-an-adversary.md). They let colluders keep the lead until [40](40-forgetting-and-clocks.md) |
+| [24](24-baseline.md) | What is speed compared with? | d44d2b1, on the benchmark of 16 validators | Yes |
+| [25](25-spreading-ahead.md) | Why does a block take a second to become valid? | Its whole body travelled in its slot, so now most goes before | The design does. That a preview could not affect a vote was false: see [33](33-validity.md) |
+| [26](26-the-last-part.md) | What is left between the header and the vote? | Mostly signatures, so the last part was made smaller | Yes |
+| [27](27-at-full-scale.md) | What failed only with 1,200 validators? | Repeated transfers, full links, slow catching up, and a backlog under attack | As a record. The last three went on to [29](29-pacing.md), [30](30-catching-up.md) and [31](31-checking-by-turn.md) |
+| [28](28-late-without-an-adversary.md) | Why were four runs late with nobody Byzantine? | A leader that only one voter heard, and a start slot read too late | In part. The start slot no longer rests on the clock ([40](40-forgetting-and-clocks.md)), and restarts on slow links can still be late |
+| [29](29-pacing.md) | How do relays share a link without losing shards? | They spread large parts over time, and are asked again for what is missing | In the simulator and on one machine. Not run on many hosts |
+| [30](30-catching-up.md) | Why did a node 300 slots behind take over a minute? | Round trips in a row, so it now fetches pieces from many peers at once | The speed does. It could get stuck in five ways: see [35](35-getting-unstuck.md) |
+| [31](31-checking-by-turn.md) | Why did the backlog grow under attack? | Proposers checked transfers by arrival, and not by whose turn it was | In the simulator. Not run on many hosts |
+| [32](32-executing-again.md) | Why did the checker not see an invalid final block? | It never read one. Now it executes each, and checks inclusion | Yes |
+| [33](33-validity.md) | How did a header with no body become valid? | A job's result was matched by slot and proposer. Now a type names all its inputs | Yes |
+| [34](34-fees.md) | What stops a proposer from opening accounts for nothing? | Fees in the genesis. Keys of low order get no account | Yes |
+| [35](35-getting-unstuck.md) | Can honest nodes always catch up? | Not from five states, now mended. Random scenarios shrink the limits to find more | Yes |
+| [36](36-one-spelling.md) | Can two verifiers disagree about a proof? | They did. Now each proof has one spelling, and what decodes has a bound | Yes |
+| [37](37-paying-once.md) | Can one transfer be counted for two orders? | It could, in the withdrawal example and in `tessel send` | Yes, for a key that is on one machine |
+| [38](38-answers-and-their-cost.md) | What can a peer make a node do or send? | Only up to a written bound, which the simulator meters | Yes |
+| [39](39-scripting-the-audits.md) | Do the audits' attacks get round the fixes? | Only that of finding 3 did | That one was then mended in [40](40-forgetting-and-clocks.md) |
+| [40](40-forgetting-and-clocks.md) | How did honest validators come to sign conflicting votes? | By a creeping clock and by an old record. Now they keep pace with a quorum, and drop a record shown to be behind | Yes. [One case](../docs/protocol.md#starting) is left |
+| [41](41-unscripted-adversary.md) | Does an adversary with no script find the sixteen again? | Only four of them, which is short of the aim. It also found two new faults | Yes. A stall behind a bridged partition is open |
+
+A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.

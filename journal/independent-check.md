@@ -1,110 +1,0 @@
-# The independent check
-
-The lab's checker was written beside the system, and shares its types and its authors' assumptions. [blackbox/](../blackbox) was
-written by someone who read only the requirements, the documents, `/openapi.json` and `--help`. It shares no code with Tessel.
-
-## What is promised, and what checks it
-
-| Promise | Made in | Check |
-|---|---|---|
-| What an honest node calls final is never reverted; heights are the same everywhere | promise 1 | `never_reverted` |
-| A node reports only what it has synced | S6 | `remembers_what_it_reported`, for kills only |
-| After a fork every honest node names a third, with no help from the culprits | promise 2 | `a_fork_convicts_a_third` |
-| Evidence and all other proofs verify offline, as the formats page says | promise 2, formats | `proofs_verify`, `tessel_verify_agrees`, the vectors |
-| No crash, delay or partition halts a node or gets an honest one named | forks | `only_the_guilty_are_named` |
-| A halted node issues no proofs, stays halted, and learns again if wiped | forks | `halted_stays_halted`, `a_fork_convicts_a_third` |
-| A transfer is acknowledged only once final, and only that is a 200 | promise 3, API | `acknowledged_only_when_final` |
-| No honest validator signs conflicting votes, whatever becomes of its disk | promise 4 | `no_conflicting_votes` |
-| Finality resumes within five slots, with delays under 2 s | promise 5 | `finality_resumes` |
-| Finality takes at most three slots | the requirements | `final_within_three_slots`, while there is no fault |
-| Nothing is final without a quorum | S1 | `nothing_final_without_a_quorum` |
-| The feed hides, repeats and invents nothing | exchanges | `feed_is_whole`, `money_adds_up` |
-| A nonce is paid once, in order, signed, covered and in time; fees are burned; balances are right | formats | `money_adds_up` |
-| `expired`, `nonce_used` and a failure proof mean never paid | API | `failed_means_never_paid` |
-| Sending again is safe, and ends in a receipt or a failure proof | exchanges | `every_order_is_settled` |
-| A node holds a pending transfer until it is settled or the node crashes | API | `pending_is_held` |
-| Bad input is refused, with a reason | API | `bad_input_is_refused` |
-| A node with an old or empty disk catches up before it answers | operators, API | `catches_up_before_answering` |
-| Its `pending` and `insufficient_funds` never come from the state that it left with | API | `verdicts_are_current` |
-| It holds a submission until it has caught up, and refuses only after a slot | API | `held_for_a_slot`, `was_met_while_behind` |
-| It passes the transfer on all the same | API | `every_order_is_settled`, for one that is sent only once |
-| After a snapshot it gives receipts and every other proof, and can be followed | protocol, API | `proves_again`, `proofs_verify` |
-| An archive keeps every body | operators | `an_archive_has_every_block` |
-| A node with such a disk, or a damaged record, votes again by itself; also through a snapshot | operators, forks | `finality_resumes`, with a quorum that needs it |
-| One upstream cannot hold a follower back | operators | `finality_resumes` |
-| A node ends by itself only if its disk fails | operators | `no_node_ends_by_itself` |
-| Founders get the same id; a validator may come late or move; a second process or an open key file is refused; with no record it waits out a stall | operators | by hand |
-| The SDK's examples can be killed, and credit and pay once | exchanges | by hand |
-
-**Not tested here:** 1,200 validators, 3,000 transfers a second, 2 MB blocks and the costs in CPU, memory and traffic (each chain
-has 7 validators and about 30 transfers a second); a fork of 300 slots (this one lasts 20); validators that lie, beyond
-doubled keys; floods and the API's limits; power cuts, full disks and damaged stores; wrong clocks; the feed as a stream; the
-systemd unit; the specification. Votes travel encrypted, so `no_conflicting_votes` sees a vote that reached no certificate
-only in its signer's own trace.
-
-A second reader compared the list with the requirements and the documents at `1856d7c`. It has all five promises. These lesser
-ones are **not tested here** either: the odds in [liveness.md](../docs/liveness.md), and finality on links of 3 s and 6 s; that a lone
-offence is recorded and spread; forged and replayed datagrams, and false history from a peer; `/ready`, and each error's `retry`.
-S7 and the rules for starting are seen only through their effects.
-
-A third reader, who had read the code, compared the list with the documents at `53426fc`, and added the five rows on holding, snapshots and
-archives, with the stories `returns` and `snapshots`. No older check, story or limit was changed, and the new checks run on the older stories
-too. Also **not tested here**: the limit of 24,000 held submissions; a fork met by a node that has taken a snapshot, and so holds fewer
-finalize certificates; lost shards and shared links, since these blocks are small.
-
-## Findings
-
-**A follower believes an upstream that has not caught up itself.** All nodes are killed. A follower comes back with an old disk,
-and its upstream with an empty one. The upstream rightly refuses clients, but the follower takes its word for how far the chain is.
-For 9 s, until other validators returned, it was `running`, gave balances and nonces of height 2 where 29 was final, and did not
-know transfers that had been paid. Every answer was true of the height that it named. The `disks` story finds it. With three
-upstreams it showed in two runs of three, so the story also has a follower with only that one. `3e34e63` fixed it.
-
-**The check itself was wrong once.** In `pruned`, a double spend's loser was never settled. Its client chose a node at random 37
-times and never hit the only archive, where the API says to ask one after `history_unavailable`. It now does. The check and its
-limit are unchanged.
-
-**The status can trail a receipt.** At `b8c3f0f`, in `pruned`, a follower gave receipts of height 374, and a status asked for 2 ms later
-said 373. The core publishes a final block at once, and its status only after the rest of that step's work. Nothing is lost or reverted, and
-the next request saw 374. But `remembers_what_it_reported` is right to object, and is unchanged. That code was as at `fb2a366`.
-`fd8a64d` fixed it: the status now takes the published block when that is newer. The race is rare and has no test of its own, so one clean run shows little.
-
-**One breach in that run was the tester's doing.** In `crashes`, a paused validator died of SIGHUP at the instant when the shell that had put the
-check in the background exited. A stopped `sleep` dies the same way. So that validator was restarted 8 s after it should have been resumed.
-Run the check in the foreground.
-
-**Reading the code found two faults that these stories did not.** An empty disk could sign too soon if its clock crept right (fixed in `9079584`).
-An archive could give up its history after one lost request (`2e89d54`). Each has a test in `crates/replica/tests`. `snapshots` aims at the second,
-but passed before the fix, so it is no guard against it.
-
-Smaller things:
-
-- A pruned node answered `history_unavailable` for that transfer although its rival was final 2 s before, in a block that the
-  node held. That is as documented, but it sends clients to an archive for the fate of a fresh double spend.
-- A node that catches up logged `running` at height 28 while it held 30 headers. No request fell in that moment.
-- Slot 1 of a new chain had no block at `d5f1b54`, so the first was final 8 s after the start.
-- The operators' guide left out where `alice.json` and `/etc/tessel/network` come from, that a follower cannot reach an API
-  on its default address, and `--home` for `signer init`. The exchanges' guide gave an `init` command that does not run. The
-  formats page did not say how accounts are numbered. All are corrected. That page was otherwise enough: the verifier
-  judged all 27 vectors rightly the first time.
-
-## Runs
-
-On 32 cores shared with other work, at a load of 80 to 200, and of up to 17 for `1856d7c`. Recoveries are until the last node reports a block whose slot began
-after the fault ended, and may take 20 s. The counts leave out the fork.
-
-| Commit | Stories | Transfers paid | Recoveries | Slowest | Breaches |
-|---|---|---|---|---|---|
-| `d5f1b54`, before paired slots | all but `backups` | 19,324 | 20 | 15.8 s, all killed at once | the follower |
-| `b8a6c10` | all | 25,212 | 26 | 14.0 s, four old disks at once | none |
-| `b8a6c10` | `disks`, with the second follower | 5,015 | 7 | 10.5 s | the follower |
-| `0e8319d` | all | 24,583 | 26 | 15.5 s, all killed at once | the follower; the client that missed the archive |
-| `8515e8f`, after both fixes | `disks`, `pruned` | 10,594 | 10 | 10.2 s, a lost store in a stall | none |
-| `1856d7c`, run once by the second reader | all | 24,093 | 26 | 12.7 s, one-way cuts healed to delays of 1.5 to 1.8 s | none |
-| `53426fc`, while the two stories were written | `returns`, `snapshots` | 8,070 | 6 | 10.2 s, two that were behind and are needed | Four, from two mistakes in `snapshots`: an archive's configuration, and a block that it never asked for |
-| `53426fc`, after mending those | `snapshots` | 5,325 | 3 | 1.5 s | none |
-| `b221f3e`, run once | all eight | 34,367 | 32 | 11.7 s, one-way cuts healed to delays of 1.5 to 1.8 s | none |
-| `b8c3f0f`, run once, since a rule had changed again | all eight | 31,659 | 32 | 13.2 s, the same | **The status that trailed a receipt**; the SIGHUP |
-| `fd8a64d`, run once, after the last fixes | all eight | 34,939 | 32 | 13.1 s, the same | none |
-
-The last five runs had 10 or 16 cores, on a shared machine.
