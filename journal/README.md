@@ -3,7 +3,7 @@
 Why Tessel is as it is. Each entry has a problem, the options with their numbers, the choice, and the wrong guesses. Entries are numbered in the
 order in which they were first committed, and each gives its date. They describe the code of their time: [docs/](../docs) says how it is now.
 
-"Findings" are the sixteen flaws that the first audits found in 3d11e99. Entries from [32](32-executing-again.md) on answer them.
+"Findings" are the sixteen flaws that the first audits found in 3d11e99. Entries [32](32-executing-again.md) to 41 answer them.
 [changed-tests.md](changed-tests.md) is a running log of the tests whose expectations were changed, and of who checked each change.
 
 | | Question | Answer | Does it still hold? |

@@ -1,0 +1,78 @@
+//! The documents' links lead somewhere, and the indexes leave nothing out.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use walkdir::{DirEntry, WalkDir};
+
+/// What builds and runs leave behind.
+const GENERATED: [&str; 4] = ["target", "node_modules", "out", "devnet"];
+
+fn root() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).with_file_name("")
+}
+
+fn files_under(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    let is_source = |entry: &DirEntry| {
+        let name = entry.file_name().to_string_lossy();
+        entry.depth() == 0 || !(name.starts_with('.') || GENERATED.contains(&&*name))
+    };
+    let entries = WalkDir::new(folder).sort_by_file_name().into_iter().filter_entry(is_source);
+    entries.map(Result::unwrap).filter(|entry| entry.file_type().is_file()).map(DirEntry::into_path)
+}
+
+/// The paths that a page links to, outside its blocks of code, and without their fragments.
+fn links(page: &Path) -> BTreeSet<String> {
+    let text = fs::read_to_string(page).unwrap();
+    let prose: String = text.split("```").step_by(2).collect();
+    let paths = prose.split("](").skip(1).filter_map(|rest| rest.split([')', '#']).next());
+    paths.filter(|path| !path.is_empty() && !path.contains("://")).map(String::from).collect()
+}
+
+fn assert_indexed(folder: &Path, paths: impl Iterator<Item = PathBuf>) {
+    let index = folder.join("README.md");
+    let listed: BTreeSet<PathBuf> = links(&index).iter().map(|link| folder.join(link)).collect();
+    let paths: Vec<PathBuf> = paths.filter(|path| *path != index).collect();
+    let unlisted: Vec<_> = paths.iter().filter(|path| !listed.contains(*path)).collect();
+    assert!(!paths.is_empty());
+    assert!(unlisted.is_empty(), "add these to {}: {unlisted:#?}", index.display());
+}
+
+#[test]
+fn every_relative_link_leads_to_a_file() {
+    let (mut checked, mut broken) = (0, Vec::new());
+    for page in files_under(&root()).filter(|path| path.extension().is_some_and(|it| it == "md")) {
+        for link in links(&page) {
+            checked += 1;
+            if !page.with_file_name(&link).exists() {
+                broken.push(format!("{}: {link}", page.display()));
+            }
+        }
+    }
+    assert!(checked > 0);
+    assert!(broken.is_empty(), "these links lead nowhere: {broken:#?}");
+}
+
+#[test]
+fn the_journals_index_lists_every_entry() {
+    let journal = root().join("journal");
+    assert_indexed(&journal, files_under(&journal));
+}
+
+#[test]
+fn the_journals_entries_are_numbered_in_turn() {
+    let paths = files_under(&root().join("journal"));
+    let names = paths.map(|path| path.file_name().unwrap().to_string_lossy().into_owned());
+    let entries = names.filter(|name| !["README.md", "changed-tests.md"].contains(&name.as_str()));
+    for (number, name) in (1..).zip(entries) {
+        assert!(name.starts_with(&format!("{number:02}-")), "journal/{name} should be number {number:02}");
+    }
+}
+
+#[test]
+fn the_scenarios_index_lists_every_scenario() {
+    let scenarios = root().join("scenarios");
+    let files = files_under(&scenarios).filter(|path| path.ends_with("scenario.json"));
+    assert_indexed(&scenarios, files.map(|path| path.parent().unwrap().into()));
+}
