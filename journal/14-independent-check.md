@@ -110,3 +110,16 @@ after the fault ended, and may take 20 s. The counts leave out the fork.
 | `fd8a64d`, run once, after the last fixes | all eight | 34,939 | 32 | 13.1 s, the same | none |
 
 The last five runs had 10 or 16 cores, on a shared machine.
+
+## A short story for CI
+
+The check ran only by hand, and its stories have deadlines that a busy machine misses. `short` waits for blocks instead, and has only the checks
+that set no deadline. Every run so far, with seed 1 and on two cores:
+
+| Beside it on those cores | Result |
+|---|---|
+| A build | Passed in 63 s |
+| 16 busy loops | No breach, but the check itself broke: no answer had been `pending`, and two forgeries need one. The story now makes one |
+| Nothing of ours | Passed |
+| 16 busy loops | Passed in 72 s |
+| 16 busy loops at a higher priority, which leave each node a few hundredths of a core | Passed, but only because the loops ended: until then nothing was final for 350 s. After 600 s the story gives up and fails |

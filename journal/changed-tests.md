@@ -199,3 +199,8 @@ since it judges no skew of 1 s or more. The cause shows as a step at 3 s:
 
 So the test was wrong. The one function that gives both checks their quorums now has the documented rule, and a planted record
 pins it at 3,000 and 3,001 ms. No quorum that `recovery` judges can change, since its clocks are within 2 s of each other.
+
+## When the scenarios were grouped
+
+`every_scenario_in_the_repository_can_be_run` now goes one folder deeper, and fails if a group is empty. It reads the same 69 scenarios. The other
+tests changed only in their paths. Nobody else has read these changes yet.
