@@ -10,6 +10,7 @@ use serde::Serialize;
 use tessel_client::Outcome;
 use tessel_protocol::{Checkpoint, Evidence, Header, Height, Slot, StateSummary, Time, Transfer};
 use tessel_protocol::{ValidatorId, Vote};
+use tessel_replica::{Message, Request};
 
 #[derive(Debug, Default, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Record {
@@ -199,4 +200,17 @@ pub enum Reason {
     InsufficientFunds,
     NonceUsed,
     Expired,
+}
+
+/// Whether a message is part of agreeing on blocks, rather than of moving them.
+pub fn is_consensus(message: &Message) -> bool {
+    matches!(
+        message,
+        Message::Signal { .. }
+            | Message::Status(_)
+            | Message::Offence(_)
+            | Message::Ask(
+                Request::Status { .. } | Request::Chain(_) | Request::Offence { .. } | Request::Fork
+            )
+    )
 }

@@ -84,10 +84,11 @@ impl Chain {
         genesis.check_shape()?;
         genesis.check_identities()?;
         let keys = bls::Keys::new(&genesis.validators)?;
-        Self::with_scheme(genesis, Box::new(keys))
+        Ok(Self { id: genesis.id(), genesis, scheme: Box::new(keys) })
     }
 
     /// Accepts a genesis whose keys belong to another scheme, for simulations.
+    #[cfg(feature = "simulation")]
     pub fn with_scheme(genesis: Genesis, scheme: Box<dyn Scheme>) -> Result<Self, GenesisError> {
         genesis.check_shape()?;
         Ok(Self { id: genesis.id(), genesis, scheme })

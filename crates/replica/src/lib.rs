@@ -58,4 +58,6 @@ pub use limits::Limits;
 pub use message::{Best, ChainRequest, Message, PeerStatus, Request, Segment, size_of};
 pub use proof::SharedProof;
 pub use replica::Replica;
-pub use work::{Done, Job, SharedJobs, serve};
+#[cfg(feature = "simulation")]
+pub use work::{Description, Inputs};
+pub use work::{Done, Job, serve};

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use tessel_protocol::Height;
 
-/// Each is valid from its value in [`Self::LEAST`] up to its default. All nodes of a chain need the
+/// None may exceed its default. All nodes of a chain need the
 /// same ones, since they judge each other's answers by them, and ask for snapshots by height.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -54,6 +54,14 @@ impl Default for Limits {
 }
 
 impl Limits {
+    /// The height of the newest snapshot on a chain of this height.
+    pub fn snapshot_before(&self, height: Height) -> Height {
+        height - height.0 % self.snapshot_interval_blocks
+    }
+}
+
+#[cfg(feature = "simulation")]
+impl Limits {
     /// The smallest with which a node still catches up.
     pub const LEAST: Self = Self {
         segment_headers: 2,
@@ -86,10 +94,5 @@ impl Limits {
             snapshot_interval_blocks, snapshot_gap_blocks, prefetch_bytes, piece_bytes, queued_writes,
             early_transfers
         }
-    }
-
-    /// The height of the newest snapshot on a chain of this height.
-    pub fn snapshot_before(&self, height: Height) -> Height {
-        height - height.0 % self.snapshot_interval_blocks
     }
 }

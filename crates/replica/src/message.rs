@@ -213,19 +213,6 @@ impl Message {
             Self::Proposal { .. } | Self::Segment(_) | Self::Chunk { .. } => Priority::Bulk,
         }
     }
-
-    /// Whether this is part of agreeing on blocks, rather than of moving them.
-    pub fn is_consensus(&self) -> bool {
-        matches!(
-            self,
-            Self::Signal { .. }
-                | Self::Status(_)
-                | Self::Offence(_)
-                | Self::Ask(
-                    Request::Status { .. } | Request::Chain(_) | Request::Offence { .. } | Request::Fork
-                )
-        )
-    }
 }
 
 /// A part up to this size travels with its header, which saves the hop through the relays.

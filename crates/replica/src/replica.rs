@@ -430,7 +430,7 @@ impl Machine for Replica {
 
     fn check(&self) -> Result<(), String> {
         self.validating.iter().try_for_each(|it| it.validator.check())?;
-        self.blocks.check()?;
+        self.blocks.check(self.cx.now)?;
         self.mempool.pool().check()
     }
 

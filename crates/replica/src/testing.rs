@@ -185,7 +185,7 @@ impl Bench {
         while let Some(batch) = self.start_write() {
             self.finish_write(batch);
         }
-        self.blocks.check().unwrap();
+        self.blocks.check(self.cx.now).unwrap();
     }
 }
 

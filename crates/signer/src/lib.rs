@@ -18,10 +18,14 @@ mod error;
 mod history;
 mod interchange;
 mod medium;
+#[cfg(feature = "simulation")]
+mod memory;
 mod record;
 mod signer;
 
 pub use error::SignerError;
 pub use interchange::{Interchange, InterchangeError};
-pub use medium::{FileMedium, Medium, MemoryMedium};
+pub use medium::{FileMedium, Medium};
+#[cfg(feature = "simulation")]
+pub use memory::MemoryMedium;
 pub use signer::{LEAD_SLOTS, Signer};

@@ -10,6 +10,7 @@ use crate::Key;
 
 pub const BODIES: u8 = b'p';
 pub const CHUNKS: u8 = b'k';
+/// The first byte of every key in the index of transfers.
 pub const INDEX: u8 = b'i';
 
 /// The layout's version and the chain's id.

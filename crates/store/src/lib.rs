@@ -17,6 +17,7 @@ mod disk;
 mod engine;
 mod error;
 mod key;
+#[cfg(feature = "simulation")]
 mod memory;
 mod read;
 mod snapshot;
@@ -27,5 +28,6 @@ pub use batch::Batch;
 pub use disk::DiskEngine;
 pub use engine::{Change, Engine, Key, Order};
 pub use error::StoreError;
-pub use memory::MemoryEngine;
 pub use store::Store;
+#[cfg(feature = "simulation")]
+pub use {key::INDEX as INDEX_TABLE, memory::MemoryEngine};

@@ -95,7 +95,7 @@ impl Store {
         for height in (start.0..self.tips()?.applied.height.0).map(|parent| Height(parent + 1)) {
             state = self.replay(&self.applied_header(height)?, &state, chain)?;
             if due == Some(height) {
-                self.save_snapshot(height, state.clone())?;
+                self.start_saving(height, state.clone())?;
             }
         }
         Ok(state)

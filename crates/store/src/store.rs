@@ -34,11 +34,6 @@ impl Store {
         Self::start(Arc::new(DiskEngine::open(path.as_ref())?), chain, true)
     }
 
-    /// A store on any engine, which does all its work on the caller's thread.
-    pub fn new(engine: Arc<dyn Engine>, chain: ChainId) -> Result<Self, StoreError> {
-        Self::start(engine, chain, false)
-    }
-
     fn start(engine: Arc<dyn Engine>, chain: ChainId, threaded: bool) -> Result<Self, StoreError> {
         match engine.read::<(u32, ChainId)>(key::IDENTITY)? {
             Some((VERSION, id)) if id == chain => {}
@@ -63,13 +58,11 @@ impl Store {
 
     /// Takes all the batch's steps or none, and returns once they are synced.
     pub fn write(&self, batch: Batch) -> Result<(), StoreError> {
-        self.write_but_for_snapshot(batch)?
-            .map_or(Ok(()), |(height, state)| self.save_snapshot(height, state))
+        self.commit(batch)?.map_or(Ok(()), |(height, state)| self.start_saving(height, state))
     }
 
-    /// The first half of [`Self::write`]. It returns the snapshot that the batch asks for, so that a
-    /// simulation can let time pass, and the power fail, before that is saved.
-    pub fn write_but_for_snapshot(&self, batch: Batch) -> Result<Option<(Height, State)>, StoreError> {
+    /// Syncs the batch, and returns the snapshot that it asks for.
+    fn commit(&self, batch: Batch) -> Result<Option<(Height, State)>, StoreError> {
         let mut writer = self.writer.lock().unwrap_or_else(PoisonError::into_inner);
         if writer.saving.as_ref().is_some_and(JoinHandle::is_finished) {
             writer.finish_saving()?;
@@ -95,10 +88,29 @@ impl Store {
         Ok(saved)
     }
 
-    /// The second half. A store on disk returns at once, and saves it on a thread.
-    pub fn save_snapshot(&self, height: Height, state: State) -> Result<(), StoreError> {
+    /// A store on disk returns at once, and saves the snapshot on a thread.
+    pub(crate) fn start_saving(&self, height: Height, state: State) -> Result<(), StoreError> {
         let mut writer = self.writer.lock().unwrap_or_else(PoisonError::into_inner);
         writer.save(Arc::clone(&self.engine), height, state)
+    }
+}
+
+#[cfg(feature = "simulation")]
+impl Store {
+    /// A store on any engine, which does all its work on the caller's thread.
+    pub fn new(engine: Arc<dyn Engine>, chain: ChainId) -> Result<Self, StoreError> {
+        Self::start(engine, chain, false)
+    }
+
+    /// The first half of [`Self::write`]. It returns the snapshot that the batch asks for, so that a
+    /// simulation can let time pass, and the power fail, before that is saved.
+    pub fn write_but_for_snapshot(&self, batch: Batch) -> Result<Option<(Height, State)>, StoreError> {
+        self.commit(batch)
+    }
+
+    /// The second half.
+    pub fn save_snapshot(&self, height: Height, state: State) -> Result<(), StoreError> {
+        self.start_saving(height, state)
     }
 }
 

@@ -14,7 +14,7 @@ use tessel_store::Store;
 
 use super::log::{Line, Log};
 use super::{site::Site, stores::Shelf};
-use crate::record::{Entry, Fact, Sample};
+use crate::record::{Entry, Fact, Sample, is_consensus};
 use crate::{clock, conditions::Instance, watch::Watch};
 
 const SAMPLE_MS: u64 = 4000;
@@ -98,7 +98,7 @@ impl Recorder {
 
 impl Machine for Recorded {
     fn handle(&mut self, now: Time, input: Input, out: &mut Vec<Output>) -> Result<(), Fault> {
-        let is_vote = matches!(&input, Input::Message { message, .. } if message.is_consensus());
+        let is_vote = matches!(&input, Input::Message { message, .. } if is_consensus(message));
         self.recorder.meter.vote_deliveries += u32::from(is_vote);
         let (first, copied) = (out.len(), self.recorder.copy_final_blocks(&self.store));
         let result = self.inner.handle(now, input, out);

@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use tessel_protocol::{Hash, Time, ValidatorId};
 use tessel_replica::Output;
 
-use super::{Funds, Simulation};
+use super::{Funds, Simulation, jobs};
 use crate::explore::{WALLETS, draw};
 
 #[derive(clap::Args)]
@@ -51,7 +51,7 @@ impl Transcript {
     pub fn note(&mut self, at: Time, node: ValidatorId, output: &Output) {
         let what = match output {
             Output::Send { to, message } => format!("send {to:?} {}", Hash::of("tessel/lab/sent", message)),
-            Output::Work(job) => format!("work {} {}", job.is_urgent(), job.cost_us()),
+            Output::Work(job) => format!("work {} {}", job.is_urgent(), jobs::cost_us(job)),
             Output::Write(batch) => format!("{batch:?}"),
             Output::Admitted { ticket, results } => format!("admitted {ticket} {results:?}"),
             Output::Reported(block) => format!("reported {:?}", block.proof.header.checkpoint()),

@@ -16,13 +16,14 @@ mod block;
 mod certificates;
 mod disk;
 mod intake;
+mod invariants;
 mod passing;
 mod reporting;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tessel_ledger::{Executed, State};
-use tessel_protocol::{Chain, Checkpoint, Header, Height, Slot};
+use tessel_protocol::{Chain, Checkpoint, Hash, Header, Height, Slot};
 use tessel_store::Store;
 
 pub use self::block::{Block, Place, Stage, Tip};
@@ -108,7 +109,11 @@ impl Blocks {
     }
 
     pub fn of_slot(&self, slot: Slot) -> impl Iterator<Item = &Block> {
-        self.iter().filter(move |block| block.header.slot == slot)
+        self.since(slot).take_while(move |block| block.header.slot == slot)
+    }
+
+    fn since(&self, slot: Slot) -> impl Iterator<Item = &Block> {
+        self.tree.range(Checkpoint { slot, hash: Hash::ZERO }..).map(|(_, block)| block)
     }
 
     pub fn final_at(&self, height: Height) -> Option<&Block> {
@@ -182,40 +187,6 @@ impl Blocks {
         let justified = self.whole().into_values().filter(|block| block.place >= Place::Justified);
         justified.filter(|block| block.executed().is_none()).map(|block| block.header.body_bytes()).sum()
     }
-
-    /// The tree's invariants.
-    pub fn check(&self) -> Result<(), String> {
-        require(self.reported.height() <= self.root.height(), "a block past the root is reported")?;
-        require(self.root.height() <= self.anchor.height(), "the root is past the anchor")?;
-        let committed = self.root.header.as_ref().map(|header| header.state);
-        require(committed.is_none_or(|state| state == self.state.summary()), "the root has another state")?;
-        let (mut proposed, mut seen) = (self.iter().filter(|block| block.proposed), BTreeSet::new());
-        let is_one_each = proposed.all(|block| seen.insert((block.header.slot, block.header.proposer)));
-        require(is_one_each, "a steward has two proposals held for one slot")?;
-        self.iter().try_for_each(|block| {
-            let (slot, place) = (block.header.slot, block.place);
-            self.check_block(block)
-                .map_err(|what| format!("the block of slot {slot}, which is {place:?}: {what}"))
-        })
-    }
-
-    fn check_block(&self, block: &Block) -> Result<(), String> {
-        let (Header { slot, parent, .. }, anchor) = (&*block.header, self.anchor.checkpoint);
-        let is_rooted = *parent == anchor || self.get(parent).is_some_and(|it| it.place == Place::Justified);
-        let is_in_place = match block.place {
-            Place::Loose => true,
-            Place::Linked | Place::Justified => *slot > anchor.slot && is_rooted,
-            Place::Final => *slot <= anchor.slot,
-        };
-        require(*slot > self.root.checkpoint.slot, "it is not after the root")?;
-        require(is_in_place, "it has no way to the anchor")?;
-        require(block.executed().is_none() || block.is_whole(), "it is valid without a body")?;
-        require(!self.is_kept(block.checkpoint) || block.place >= Place::Justified, "it is kept")
-    }
-}
-
-fn require(holds: bool, otherwise: &str) -> Result<(), String> {
-    if holds { Ok(()) } else { Err(otherwise.to_owned()) }
 }
 
 #[cfg(test)]

@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-use tessel_protocol::{Evidence, ValidatorId, Vote, fixture};
+use tessel_protocol::{Evidence, Time, ValidatorId, Vote, fixture};
 
 use super::advancing::PATIENCE_SLOTS;
 use super::*;
@@ -195,4 +195,21 @@ fn a_slow_disk_stops_execution() {
     assert!(!bench.blocks.may_execute());
     bench.sync();
     assert!(bench.blocks.may_execute());
+}
+
+#[test]
+fn a_large_tree_is_checked_at_its_ends_every_time_and_in_between_as_the_clock_moves() {
+    let (mut bench, mut tip) = (Bench::new(), None);
+    for slot in 1..=100 {
+        tip = Some(bench.grow(tip.as_ref(), slot, &[]));
+    }
+    for slot in (1..=100).map(Slot) {
+        let set = |blocks: &mut Blocks, place| {
+            blocks.tree.values_mut().find(|block| block.header.slot == slot).unwrap().place = place;
+        };
+        set(&mut bench.blocks, Place::Final);
+        let found = (0..=100).filter(|&ms| bench.blocks.check(Time(ms)).is_err()).count();
+        assert!(if (10..=90).contains(&slot.0) { found > 0 } else { found == 101 }, "in slot {slot}");
+        set(&mut bench.blocks, Place::Justified);
+    }
 }

@@ -1,8 +1,9 @@
 //! Work too slow for the thread that handles votes. Each job is a function of what it holds.
 
+#[cfg(feature = "simulation")]
+mod description;
 mod segment;
 mod serve;
-mod sharing;
 mod validity;
 
 use std::sync::Arc;
@@ -14,9 +15,10 @@ use tessel_protocol::{Chain, Checkpoint, Header, SignedTransfer, Slot};
 use tessel_protocol::{Time, ValidatorId, Verified};
 use tessel_store::{Store, StoreError};
 
+#[cfg(feature = "simulation")]
+pub use self::description::Description;
 pub use self::segment::{CheckedSegment, FetchedBlocks};
 pub use self::serve::{is_in_bounds, serve};
-pub use self::sharing::SharedJobs;
 pub use self::validity::{Cut, Execution, Finished, Inputs, Valid};
 use crate::limits::Limits;
 use crate::message::{Message, Request, Segment};
@@ -109,33 +111,6 @@ impl Job {
     pub fn is_urgent(&self) -> bool {
         use Task::*;
         !matches!(self.task, CheckSegment { .. } | CheckChunk { .. } | Restore { .. } | Serve { .. })
-    }
-
-    /// The peer whose request it answers from the store, if that is what it does.
-    pub fn asker(&self) -> Option<ValidatorId> {
-        match self.task {
-            Task::Serve { to, .. } => Some(to),
-            _ => None,
-        }
-    }
-
-    /// Roughly how long it takes on one core, for simulations.
-    pub fn cost_us(&self) -> u64 {
-        let bytes = |parts: &[Bytes]| parts.iter().map(|part| part.len() as u64).sum::<u64>();
-        50 + match &self.task {
-            Task::Build(cut) | Task::Spread { cut, .. } => cut.bytes() as u64 / 40,
-            Task::Rebuild { gathered, .. } => u64::from(gathered.part().bytes) / 100,
-            Task::Commit { parts, .. } => bytes(parts) / 300,
-            Task::Execute { .. } | Task::Apply { .. } => self.checked_bytes() as u64 / 4,
-            Task::CheckTransfers { transfers, .. } => 25 * transfers.len() as u64,
-            Task::CheckSegment { segment, .. } => {
-                let certificates = (segment.headers.len() + segment.certificates.len()) as u64;
-                let bodies = segment.bodies.iter().map(|(_, body)| bytes(body)).sum::<u64>();
-                600 * certificates.min(1) + 1_000 * certificates + bodies / 300
-            }
-            Task::CheckChunk { .. } | Task::Serve { .. } => 2_000,
-            Task::Restore { header, .. } => u64::from(header.state.accounts) / 2,
-        }
     }
 
     pub(crate) fn checked_bytes(&self) -> usize {

@@ -7,8 +7,10 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use bytes::Bytes;
 use tessel_protocol::{Time, ValidatorId};
-use tessel_replica::{FinalBlock, Input, Machine, Message, Output, Recipients, Replica, Request};
-use tessel_replica::{Role, Settings, Setup};
+use tessel_replica::{
+    Description, FinalBlock, Input, Machine, Message, Output, Recipients, Replica, Request,
+};
+use tessel_replica::{Job, Role, Settings, Setup};
 use tessel_store::{Change, Engine, Key, MemoryEngine, Order, Store, StoreError};
 
 use crate::history::{Block, History};
@@ -137,7 +139,7 @@ impl<'a> Follower<'a> {
         for output in outputs {
             match output {
                 Output::Work(job) => {
-                    self.worker_free = self.worker_free.max(self.now) + job.cost_us() / 1_000;
+                    self.worker_free = self.worker_free.max(self.now) + cost_ms(&job);
                     self.schedule(self.worker_free, Input::Done(job.run()));
                 }
                 Output::Write(batch) => {
@@ -172,4 +174,18 @@ fn start(history: &History, store: &Store, upstreams: u16, keep_bodies: Option<u
     let settings = Settings { keep_bodies, limits: history.limits, ..Settings::default() };
     let (chain, role) = (Arc::clone(&history.chain), Role::Follower { upstreams });
     Replica::new(Setup { chain, role, store: store.clone(), state, seed: now.0, settings }, now).unwrap()
+}
+
+/// Roughly how long a follower's job takes on one core.
+fn cost_ms(job: &Job) -> u64 {
+    let work_us = match job.describe() {
+        Description::Execute { bytes, .. } => bytes / 4,
+        Description::CheckSegment { certificates, body_bytes } => {
+            600 * certificates.min(1) + 1_000 * certificates + body_bytes / 300
+        }
+        Description::Restore { accounts } => accounts as usize / 2,
+        Description::CheckChunk | Description::Serve { .. } => 2_000,
+        _ => unreachable!("a follower with no clients has no other jobs"),
+    };
+    (50 + work_us as u64) / 1_000
 }

@@ -13,7 +13,7 @@ use tessel_protocol::{Chain, ValidatorId};
 use tessel_replica::{Input, Message, Output, Recipients, Request};
 
 use self::bounds::{Account, Bound};
-use super::{Place, Simulation};
+use super::{Place, Simulation, jobs};
 use crate::record::Fact;
 
 /// A last shard leads to a rebuilding, and that to an execution. Any later job is the next in a
@@ -118,9 +118,9 @@ impl Cost {
     fn of(chain: &Chain, payer: Option<Payer>, output: &Output) -> Option<Self> {
         match output {
             Output::Work(job) => {
-                let peer = job.asker().or(payer.and_then(Payer::of_result).map(|payer| payer.peer))?;
+                let peer = jobs::asker(job).or(payer.and_then(Payer::of_result).map(|payer| payer.peer))?;
                 let account = if job.is_urgent() { Account::UrgentWork } else { Account::OtherWork };
-                Some(Self { peer, account, amount: job.cost_us() })
+                Some(Self { peer, account, amount: jobs::cost_us(job) })
             }
             Output::Send { to, message } => {
                 let (peer, account) = match to {

@@ -1,0 +1,64 @@
+//! How long a replica's jobs take, and running only once those that every replica would repeat.
+
+use std::collections::VecDeque;
+
+use tessel_protocol::{Checkpoint, PartRef, Slot, ValidatorId};
+use tessel_replica::{Description, Done, Inputs, Job};
+
+const REMEMBERED_JOBS: usize = 32;
+
+/// Roughly how long a job takes on one core.
+pub fn cost_us(job: &Job) -> u64 {
+    let work_us = match job.describe() {
+        Description::Cut { bytes } => bytes / 40,
+        Description::Rebuild { part, .. } => part.bytes as usize / 100,
+        Description::Commit { bytes } => bytes / 300,
+        Description::Execute { bytes, .. } => bytes / 4,
+        Description::CheckTransfers { transfers } => 25 * transfers,
+        Description::CheckSegment { certificates, body_bytes } => {
+            600 * certificates.min(1) + 1_000 * certificates + body_bytes / 300
+        }
+        Description::CheckChunk | Description::Serve { .. } => 2_000,
+        Description::Restore { accounts } => accounts as usize / 2,
+    };
+    50 + work_us as u64
+}
+
+/// The peer whose request a job answers from the store, if that is what it does.
+pub fn asker(job: &Job) -> Option<ValidatorId> {
+    match job.describe() {
+        Description::Serve { asker } => Some(asker),
+        _ => None,
+    }
+}
+
+/// All that a job's result depends on.
+#[derive(PartialEq)]
+enum Subject {
+    Part { slot: Slot, part: PartRef },
+    Body { inputs: Inputs, block: Option<Checkpoint> },
+}
+
+/// Runs jobs for the replicas of one chain. The newest result is first.
+#[derive(Default)]
+pub struct SharedJobs(VecDeque<(Subject, Done)>);
+
+impl SharedJobs {
+    pub fn run(&mut self, job: Job) -> Done {
+        let subject = match job.describe() {
+            Description::Rebuild { slot, part } => Subject::Part { slot, part },
+            Description::Execute { inputs, block, .. } => Subject::Body { inputs, block },
+            _ => return job.run(),
+        };
+        let known = self.0.iter().find(|(known, _)| *known == subject);
+        if let Some(done) = known.and_then(|(_, done)| done.try_clone()) {
+            return job.finish_as(done);
+        }
+        let done = job.run();
+        if let Some(copy) = done.try_clone() {
+            self.0.truncate(REMEMBERED_JOBS - 1);
+            self.0.push_front((subject, copy));
+        }
+        done
+    }
+}
