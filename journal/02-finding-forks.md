@@ -15,7 +15,7 @@ among those of both branches, with no help from the culprits.
 
 **Chosen: the third,** because of a small fact. Order certificates by their target number (S5). If no two conflict, their
 source numbers are in order as well. A newcomer that conflicts with any of them therefore conflicts with its predecessor,
-its successor, or the one with its own number. Three look-ups replace the search (`crates/replica/src/witness.rs`).
+its successor, or the one with its own number. Three look-ups replace the search (`crates/replica/src/chain/certificates.rs`).
 
 The other half is getting the right certificate to the node, and ordinary catching up does it. The side that is behind sees a
 higher finalize certificate, and asks for the final headers *after its own final slot*. (By slot: a height means nothing

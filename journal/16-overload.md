@@ -11,7 +11,7 @@ held two slots' transfers and took longer still, and so on up to full blocks: no
 
 Halving the block after each lost slot was rejected on paper: the first success would bring back a full block, and lose two more slots.
 Instead a proposer times its own checks of recent blocks, and cuts no part that it would itself have checked too late
-(`crates/replica/src/speed.rs`, 0d6379b). At the usual speed the limit is above a full block.
+(`crates/replica/src/validator/speed.rs`, 0d6379b). At the usual speed the limit is above a full block.
 
 The same drill then missed no slot at a load of 110, with a p99 wait of 8.3 s. That proves less than it seems, since spreading bodies
 ahead of their slot landed in between. An attempt to compare the two builds on two cores each starved both, and was abandoned.

@@ -28,6 +28,9 @@
 //! | `sync` | Catching up, and serving those who are |
 //! | `mempool` | Admitting and forwarding transfers |
 //! | `replica` | The router |
+//!
+//! `docs/architecture.md` follows a transfer and a restart through them, and `tests/structure.rs` holds the
+//! code to this table.
 
 mod chain;
 mod context;

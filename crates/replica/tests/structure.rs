@@ -1,4 +1,4 @@
-//! Keeps the replica in parts, by reading its source against the table in lib.rs.
+//! Keeps the replica in parts, by reading its source against the table in lib.rs, and the map of it true.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -86,5 +86,23 @@ fn only_the_router_knows_the_replica_and_only_it_can_change_the_chain() {
         assert_eq!(names_it, path == src().join("replica.rs"), "{}", path.display());
         let may_change = [LAST_SHARED, ROUTER].contains(&module.as_str());
         assert!(may_change || !code.contains("mut Blocks"), "{} changes the chain", path.display());
+    }
+}
+
+#[test]
+fn each_step_of_the_architecture_page_names_functions_that_are_in_its_file() {
+    let crates = src().join("../..");
+    let page = fs::read_to_string(crates.join("../docs/architecture.md")).unwrap();
+    let rows = page.lines().map(|line| line.split('|').map(str::trim).collect::<Vec<_>>());
+    let steps: Vec<_> =
+        rows.filter(|cells| cells.get(1).is_some_and(|it| it.parse::<u8>().is_ok())).collect();
+    assert!(!steps.is_empty());
+    for cells in steps {
+        let file = cells[2].trim_matches('`');
+        let code = fs::read_to_string(crates.join(file)).unwrap_or_else(|_| panic!("there is no {file}"));
+        for function in cells[3].split('`').skip(1).step_by(2) {
+            let is_there = ['(', '<'].iter().any(|next| code.contains(&format!("fn {function}{next}")));
+            assert!(is_there, "docs/architecture.md names `{function}`, which is not in {file}");
+        }
     }
 }

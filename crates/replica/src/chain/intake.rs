@@ -85,7 +85,7 @@ impl Blocks {
     /// Verifies those of the certificates that came with a message that are news.
     pub fn check_best(&self, cx: &mut Context, from: ValidatorId, best: &Best) -> Step {
         for certificate in best.justified.iter().chain(&best.finalized) {
-            if !self.certificates.knows(&certificate.vote)? && !announce(cx, from, certificate) {
+            if !self.certificates.knows(&certificate.vote)? && !verify_and_notify(cx, from, certificate) {
                 return Ok(());
             }
         }
@@ -99,7 +99,7 @@ impl Blocks {
     /// Says whether a header's copy of its parent's certificate is good. Even one for a known vote is
     /// verified, since this very copy is stored and served.
     pub fn check_parent_certificate(&self, cx: &mut Context, from: ValidatorId, header: &Header) -> bool {
-        self.unverified_copy(header).is_none_or(|copy| announce(cx, from, copy))
+        self.unverified_copy(header).is_none_or(|copy| verify_and_notify(cx, from, copy))
     }
 
     pub(super) fn unverified_copy<'a>(&self, header: &'a Header) -> Option<&'a Certificate> {
@@ -209,6 +209,6 @@ pub(super) fn verify(
 }
 
 /// The same, for a caller that cannot change the chain. Says whether the certificate was good.
-fn announce(cx: &mut Context, from: ValidatorId, certificate: &Certificate) -> bool {
+fn verify_and_notify(cx: &mut Context, from: ValidatorId, certificate: &Certificate) -> bool {
     verify(cx, from, certificate).map(|verified| cx.notify(Notice::Verified(verified))).is_some()
 }

@@ -80,14 +80,14 @@ impl Validator {
             (self.signer.marks().filter(|_| self.may_sign(blocks)), self.signer.reached() + LEAD_SLOTS);
         let mut actions = Vec::new();
         self.rules.poll(cx.now, &Surroundings { blocks, marks, horizon }, &mut actions);
-        announce(cx, actions);
+        notify_decided(cx, actions);
     }
 
     pub fn on_certified(&mut self, cx: &mut Context, certificate: &Verified<Certificate>) {
         let mut actions = Vec::new();
         self.signer.see_certificate(certificate);
         self.rules.certified(cx.now, certificate.vote, &mut actions);
-        announce(cx, actions);
+        notify_decided(cx, actions);
     }
 
     pub fn on_signal(&mut self, cx: &mut Context, blocks: &Blocks, from: ValidatorId, signal: &Signal) {
@@ -95,7 +95,7 @@ impl Validator {
         if !blocks.is_halted() && self.rules.receive(cx.now, from, signal, &mut actions) {
             cx.notify(Notice::Changed);
         }
-        announce(cx, actions);
+        notify_decided(cx, actions);
     }
 
     /// Takes a header whose proposer's signature has been checked.
@@ -193,7 +193,7 @@ impl Validator {
     }
 }
 
-fn announce(cx: &mut Context, actions: Vec<Action>) {
+fn notify_decided(cx: &mut Context, actions: Vec<Action>) {
     actions.into_iter().for_each(|action| cx.notify(Notice::Decided(action)));
 }
 
