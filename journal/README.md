@@ -49,5 +49,6 @@ order in which they were first committed, and each gives its date. They describe
 | [39](39-scripting-the-audits.md) | Do the audits' attacks get round the fixes? | Only that of finding 3 did | That one was then mended in [40](40-forgetting-and-clocks.md) |
 | [40](40-forgetting-and-clocks.md) | How did honest validators come to sign conflicting votes? | By a creeping clock and by an old record. Now they keep pace with a quorum, and drop a record shown to be behind | Yes. [One case](../docs/protocol.md#starting) is left |
 | [41](41-unscripted-adversary.md) | Does an adversary with no script find the sixteen again? | Only four of them, which is short of the aim. It also found two new faults | Yes. A stall behind a bridged partition is open |
+| [42](42-fetching-among-colluders.md) | Can colluders keep a node from fetching? | They could, in three ways. Now history has a virtual clock, and every retry also goes to a random peer | Yes. They can still delay a long answer by minutes |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.

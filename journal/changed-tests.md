@@ -204,3 +204,8 @@ pins it at 3,000 and 3,001 ms. No quorum that `recovery` judges can change, sinc
 
 `every_scenario_in_the_repository_can_be_run` now goes one folder deeper, and fails if a group is empty. It reads the same 69 scenarios. The other
 tests changed only in their paths. Nobody else has read these changes yet.
+
+## The test of a fair share of history
+
+It is new, but two drafts of it failed on the mended outbox and were replaced, for the reasons in [42](42-fetching-among-colluders.md).
+The one that stays has the audit's own workload, and fails on the old outbox. Nobody else has read this change yet.

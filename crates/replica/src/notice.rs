@@ -45,7 +45,7 @@ pub enum Notice {
     /// A peer's answer has been checked, and its certificates have been announced.
     Fetched { from: ValidatorId, fetched: FetchedBlocks },
     /// It held a header or a body that was missing.
-    Gained,
+    Gained { from: ValidatorId },
     /// A final block's state has been put together from a snapshot.
     Restored { header: Arc<Header>, state: State },
     /// Enough peers have answered for this node to know how far the chain is.

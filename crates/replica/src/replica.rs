@@ -298,7 +298,7 @@ impl Replica {
             Notice::Skipped { slot, state } => self.mempool.skip_to(cx, slot, state),
             Notice::Holder { peer, is_news } => self.catch_up.on_holder(peer, is_news),
             Notice::Fetched { from, fetched } => self.blocks.add_fetched(cx, from, fetched),
-            Notice::Gained => self.catch_up.on_gained(),
+            Notice::Gained { from } => self.catch_up.on_gained(cx, from),
             Notice::Restored { header, state } => self.blocks.skip_to(cx, header, state),
             Notice::Oriented => self.freshness.on_oriented(),
             Notice::Decided(action) => {

@@ -58,6 +58,21 @@ fn an_abandoned_block_loses_its_body_and_keeps_its_header_and_certificate() {
     });
 }
 
+/// The threat model says what this can cost an archive.
+#[test]
+fn an_abandoned_block_leaves_its_keys_in_the_index() {
+    on_both_engines(|world, store, blocks| {
+        let abandoned = world.block(None, 1, 40);
+        let id = abandoned.transfers.ids().iter().find(|id| !blocks[0].transfers.ids().contains(id)).unwrap();
+        write(store, |batch| {
+            [&abandoned, &blocks[0]].into_iter().for_each(|block| block.store(batch));
+            world.finalize(&blocks[0], batch);
+        })
+        .unwrap();
+        assert_eq!(store.locate(id).unwrap(), [Height(1)]);
+    });
+}
+
 #[test]
 fn a_batch_with_a_step_out_of_order_changes_nothing() {
     on_both_engines(|world, store, blocks| {

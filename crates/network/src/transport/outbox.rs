@@ -5,6 +5,7 @@
 //! its own accord, and two carry answers. Nothing that a peer asks for enters the first two, and
 //! they never wait for the others. Each answer is charged to its asker's ration.
 
+mod history;
 mod lane;
 mod rations;
 mod spreading;
@@ -13,6 +14,7 @@ use std::time::{Duration, Instant};
 
 use tessel_protocol::ValidatorId;
 
+use self::history::History;
 use self::lane::{BURST, Entry, Lane};
 use self::rations::Rations;
 use self::spreading::Spreading;
@@ -70,29 +72,13 @@ pub struct Departure<F> {
     pub answer: Vec<F>,
 }
 
-/// A lane for answers, and how much of it each peer has had.
-struct Rationed<P: Parcel> {
-    lane: Lane<P>,
-    bytes: Rations,
-    /// How far ahead a ration may be drawn on.
-    grace: Duration,
-}
-
-impl<P: Parcel> Rationed<P> {
-    /// An answer that finds the lane full is charged all the same, since it has been read and made.
-    fn push(&mut self, peer: ValidatorId, parcel: P, now: Instant) -> bool {
-        self.bytes.has_some(peer, now + self.grace) && {
-            self.bytes.take(peer, parcel.bytes(), now);
-            self.lane.push(None, Entry::new(vec![peer], parcel))
-        }
-    }
-}
-
 pub struct Outbox<P: Parcel> {
     urgent: Lane<P>,
     blocks: Lane<P>,
-    replies: Rationed<P>,
-    history: Rationed<P>,
+    replies: Lane<P>,
+    history: History<P>,
+    reply_bytes: Rations,
+    history_bytes: Rations,
     reads: Rations,
     spreading: Spreading<P>,
 }
@@ -106,16 +92,10 @@ impl<P: Parcel> Outbox<P> {
         Self {
             urgent: lane(4 * mbit_s),
             blocks: lane(mbit_s),
-            replies: Rationed {
-                lane: lane(mbit_s / 2),
-                bytes: rations(reply_bytes_s, REPLY_BURST),
-                grace: Duration::ZERO,
-            },
-            history: Rationed {
-                lane: lane(MAX_HISTORY_MBIT_S.min(mbit_s / 2)),
-                bytes: rations(HISTORY_BYTES_S, HISTORY_BURST),
-                grace: HISTORY_GRACE,
-            },
+            replies: lane(mbit_s / 2),
+            history: History::new(validators, MAX_HISTORY_MBIT_S.min(mbit_s / 2), now),
+            reply_bytes: rations(reply_bytes_s, REPLY_BURST),
+            history_bytes: rations(HISTORY_BYTES_S, HISTORY_BURST),
             reads: rations(READS_S, READS_BURST),
             spreading: Spreading::default(),
         }
@@ -124,7 +104,7 @@ impl<P: Parcel> Outbox<P> {
     /// Whether a request of `peer`'s is worth reading the store for. If so, the read is charged to it.
     pub fn may_answer(&mut self, peer: ValidatorId, now: Instant) -> bool {
         let may = self.history_waiting(peer) < HISTORY_BACKLOG_BYTES
-            && self.history.bytes.has_some(peer, now)
+            && self.history_bytes.has_some(peer, now)
             && self.reads.has_some(peer, now);
         self.reads.take(peer, may.into(), now);
         may
@@ -132,7 +112,7 @@ impl<P: Parcel> Outbox<P> {
 
     /// The bytes of history that have yet to leave for `peer`.
     pub(super) fn history_waiting(&self, peer: ValidatorId) -> usize {
-        self.history.lane.waiting_for(peer)
+        self.history.waiting_for(peer)
     }
 
     /// Queues a message, and says whether there was room for it, and ration if it is an answer.
@@ -144,11 +124,9 @@ impl<P: Parcel> Outbox<P> {
         parcel: P,
         now: Instant,
     ) -> bool {
-        let is_history = priority == Priority::Bulk || parcel.bytes() > MAX_REPLY_BYTES;
         match (purpose, priority) {
             (Purpose::Answer, _) | (_, Priority::Bulk) => {
-                let answers = if is_history { &mut self.history } else { &mut self.replies };
-                to.into_iter().filter(|&peer| !answers.push(peer, parcel.clone(), now)).count() == 0
+                to.into_iter().filter(|&peer| !self.answer(peer, priority, parcel.clone(), now)).count() == 0
             }
             // When too many are being spread it is not held back, so hostile stewards cannot crowd it out.
             (Purpose::Relay { proposer, over }, _) if over.is_zero() || self.spreading.is_full() => {
@@ -163,6 +141,23 @@ impl<P: Parcel> Outbox<P> {
         }
     }
 
+    /// An answer that finds its lane full uses up ration all the same, since it has been read and made.
+    fn answer(&mut self, peer: ValidatorId, priority: Priority, parcel: P, now: Instant) -> bool {
+        let is_history = priority == Priority::Bulk || parcel.bytes() > MAX_REPLY_BYTES;
+        let (rations, grace) = match is_history {
+            true => (&mut self.history_bytes, HISTORY_GRACE),
+            false => (&mut self.reply_bytes, Duration::ZERO),
+        };
+        if !rations.has_some(peer, now + grace) {
+            return false;
+        }
+        rations.take(peer, parcel.bytes(), now);
+        match is_history {
+            true => self.history.push(peer, parcel, now),
+            false => self.replies.push(None, Entry::new(vec![peer], parcel)),
+        }
+    }
+
     /// The next frame that is due, if there is one.
     pub fn pop(&mut self, now: Instant) -> Option<Departure<P::Frame>> {
         while let Some(slice) = self.spreading.pop(now) {
@@ -171,15 +166,15 @@ impl<P: Parcel> Outbox<P> {
         if let Some(own) = self.urgent.pop(now).or_else(|| self.blocks.pop(now)) {
             return Some(Departure { answer: Vec::new(), ..own });
         }
-        let history = self.is_quiet().then_some(&mut self.history.lane);
-        self.replies.lane.pop(now).or_else(|| history?.pop(now))
+        let history = self.is_quiet().then_some(&mut self.history);
+        self.replies.pop(now).or_else(|| history?.pop(now))
     }
 
     /// How long to sleep when nothing is due: until half a burst is, so that batches are full.
     /// `None` if nothing waits.
     pub fn pause(&self, now: Instant) -> Option<Duration> {
-        let history = self.history.lane.wait(now).filter(|_| self.is_quiet());
-        let waits = [self.urgent.wait(now), self.blocks.wait(now), self.replies.lane.wait(now), history];
+        let history = self.history.wait(now).filter(|_| self.is_quiet());
+        let waits = [self.urgent.wait(now), self.blocks.wait(now), self.replies.wait(now), history];
         waits.into_iter().flatten().chain(self.spreading.wait(now)).min().map(|wait| wait + BURST / 2)
     }
 

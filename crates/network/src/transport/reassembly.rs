@@ -1,8 +1,9 @@
 //! Putting long messages together, in bounded memory.
 //!
 //! A third of the validators may each start messages that they never finish. So when the memory is
-//! full, the largest holder among the peers that were not asked for anything loses a message. A
-//! peer that was asked keeps its answer, and any peer keeps a small message.
+//! full the oldest is dropped, first among the peers that were not asked for anything. Some hostile
+//! peers are asked too, but what they already hold then goes before an answer that has just begun.
+//! Any peer keeps a small message.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -35,6 +36,8 @@ pub(super) struct Pieces {
 
 struct Partial {
     label: Label,
+    /// How many messages were begun before it.
+    number: u64,
     pieces: Pieces,
     grew: Instant,
     /// When to ask for the rest. Never, unless the message began as an answer.
@@ -66,11 +69,12 @@ impl Peer {
 pub(super) struct Reassembly {
     peers: Vec<Peer>,
     held: usize,
+    begun: u64,
 }
 
 impl Reassembly {
     pub fn new(validators: usize) -> Self {
-        Self { peers: std::iter::repeat_with(Peer::default).take(validators).collect(), held: 0 }
+        Self { peers: std::iter::repeat_with(Peer::default).take(validators).collect(), held: 0, begun: 0 }
     }
 
     pub fn held(&self) -> usize {
@@ -90,10 +94,12 @@ impl Reassembly {
         let position = peer.partials.iter().position(|partial| partial.label == label).unwrap_or_else(|| {
             peer.partials.push_back(Partial {
                 label,
+                number: self.begun,
                 pieces: Pieces { code, by_index: BTreeMap::new() },
                 grew: now,
                 remind: peer.is_invited(now).then_some(now),
             });
+            self.begun += 1;
             peer.partials.len() - 1
         });
         let partial = &mut peer.partials[position];
@@ -141,13 +147,19 @@ impl Reassembly {
         {
             self.remove(sender, 0);
         }
-        let reserved = RESERVED_BYTES / self.peers.len();
-        let expendability = |peer: &Peer| (!peer.is_invited(now) && peer.held > reserved, peer.held);
         while self.held > MAX_HELD_BYTES
-            && let Some(victim) = (0..self.peers.len()).max_by_key(|&peer| expendability(&self.peers[peer]))
+            && let Some(victim) = self.most_expendable(now)
         {
             self.remove(victim, 0);
         }
+    }
+
+    /// The peer that loses its oldest message when the memory is full.
+    fn most_expendable(&self, now: Instant) -> Option<usize> {
+        let reserved = RESERVED_BYTES / self.peers.len();
+        let holders = self.peers.iter().enumerate().filter(|(_, peer)| peer.held > reserved);
+        let (index, _) = holders.min_by_key(|(_, peer)| (peer.is_invited(now), peer.partials[0].number))?;
+        Some(index)
     }
 
     fn remove(&mut self, peer: usize, position: usize) -> Option<Pieces> {

@@ -161,7 +161,7 @@ impl Blocks {
             let is_new = header.slot > self.anchor.checkpoint.slot && self.get(&link.target()).is_none();
             if is_new && self.certificates.get(&link).is_some() {
                 self.insert(header);
-                cx.notify(Notice::Gained);
+                cx.notify(Notice::Gained { from });
             }
         }
         for (checkpoint, parts) in bodies {
@@ -172,7 +172,7 @@ impl Blocks {
                 return cx.distrust(from);
             }
             parts.iter().for_each(|part| block.fill(part));
-            cx.notify(Notice::Gained);
+            cx.notify(Notice::Gained { from });
         }
     }
 

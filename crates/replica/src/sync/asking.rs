@@ -1,4 +1,7 @@
 //! Whom to ask, which answers are welcome, and how long to wait for one.
+//!
+//! Colluders can make themselves preferred, so no progress rests on a preference: some polls, and
+//! every piece that is asked for again, also go to a peer drawn at random.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -8,16 +11,17 @@ use crate::chain::Blocks;
 use crate::context::Context;
 use crate::message::Request;
 
-/// Answers are taken only to this number of the latest requests.
-const REMEMBERED_REQUESTS: usize = 96;
+/// Answers are taken only to this number of the latest requests. Quick colluders can shrink the wait
+/// for a piece to the slack, so it is what is then asked during the longest wait.
+const REMEMBERED_REQUESTS: usize = 512;
 /// How long a request, or a peer's help, counts.
 const REMEMBERED_SLOTS: u64 = 8;
 /// While this many answers to polls, or to requests for pieces, wait to be checked, more are dropped.
 const MOST_UNCHECKED_ANSWERS: usize = 16;
 /// A peer that has denied a body is not asked for another within this time.
 const DENIED_MS: u64 = 500;
-/// The wait for a piece is half as long again as the median of the latest answers took, plus some
-/// slack, up to a limit. A median, so that a few peers cannot stretch it by dawdling.
+/// The wait for a piece is half as long again as the median of the latest useful answers took, plus
+/// some slack, up to a limit. A median, so that a few peers cannot stretch it by dawdling.
 const TIMED_ANSWERS: usize = 7;
 const SLACK_MS: u64 = 500;
 const LONGEST_WAIT_MS: u64 = 8_000;
@@ -35,7 +39,8 @@ struct Asked {
 #[derive(PartialEq)]
 enum Answer {
     Awaited,
-    Checking,
+    /// How long it took, for as long as the peer can still earn credit by it.
+    Checking(Option<u64>),
     /// The peer said at this time that it has pruned these bodies.
     Denied(Time),
 }
@@ -44,9 +49,22 @@ impl Asked {
     fn is_poll(&self) -> bool {
         matches!(self.request, Request::Chain(_))
     }
+
+    fn is_checking(&self) -> bool {
+        matches!(self.answer, Answer::Checking(_))
+    }
+
+    fn overlaps(&self, request: &Request) -> bool {
+        match (&self.request, request) {
+            (Request::Bodies(earlier), Request::Bodies(now)) => {
+                now.first().is_some_and(|it| earlier.contains(it))
+            }
+            (earlier, now) => earlier == now,
+        }
+    }
 }
 
-/// A peer that had something to give.
+/// A peer whose answer was complete, passed its checks and held something new.
 struct Helper {
     peer: ValidatorId,
     at: Time,
@@ -75,35 +93,47 @@ impl Asking {
             .iter()
             .position(|it| it.peer == peer && it.answer == Answer::Awaited && fits(&it.request))?;
         let answer_ms = now.since(self.asked[position].at);
-        self.answer_ms.truncate(TIMED_ANSWERS - 1);
-        self.answer_ms.push_front(answer_ms);
-        self.forget_helper(peer);
-        self.helpers.truncate(REMEMBERED_HELPERS - 1);
-        self.helpers.push_front(Helper { peer, at: now, answer_ms });
         let is_poll = self.asked[position].is_poll();
-        let checking =
-            self.asked.iter().filter(|it| it.answer == Answer::Checking && it.is_poll() == is_poll);
+        let checking = self.asked.iter().filter(|it| it.is_checking() && it.is_poll() == is_poll);
         if checking.count() >= MOST_UNCHECKED_ANSWERS {
             self.asked.remove(position);
             return None;
         }
-        self.asked[position].answer = Answer::Checking;
+        self.asked[position].answer = Answer::Checking(Some(answer_ms));
         Some(self.asked[position].request.clone())
+    }
+
+    /// The answer that is being checked has brought something new.
+    pub fn credit(&mut self, peer: ValidatorId, now: Time) {
+        if let Some(checked) = self.asked.iter_mut().rfind(|it| it.peer == peer && it.is_checking())
+            && let Answer::Checking(answer_ms) = &mut checked.answer
+            && let Some(answer_ms) = answer_ms.take()
+        {
+            self.answer_ms.truncate(TIMED_ANSWERS - 1);
+            self.answer_ms.push_front(answer_ms);
+            self.helpers.retain(|helper| helper.peer != peer);
+            self.helpers.truncate(REMEMBERED_HELPERS - 1);
+            self.helpers.push_front(Helper { peer, at: now, answer_ms });
+        }
+    }
+
+    /// The peer has less than was asked for, so it is no helper, whatever its answer brings.
+    pub fn discredit(&mut self, peer: ValidatorId) {
+        self.helpers.retain(|helper| helper.peer != peer);
+        let checking = self.asked.iter_mut().filter(|it| it.peer == peer && it.is_checking());
+        checking.for_each(|it| it.answer = Answer::Checking(None));
     }
 
     /// A peer's answer has been checked.
     pub fn finish(&mut self, peer: ValidatorId) {
-        let position = self.asked.iter().rposition(|it| it.peer == peer && it.answer == Answer::Checking);
+        let position = self.asked.iter().rposition(|it| it.peer == peer && it.is_checking());
         position.and_then(|position| self.asked.remove(position));
     }
 
     /// Instead of [`Self::finish`], for a piece that a peer has pruned. It counts against the peer as
     /// silence would, or else one that only ever denies would outrank an archive that missed a request.
     pub fn deny(&mut self, peer: ValidatorId, now: Time) {
-        let piece = self
-            .asked
-            .iter_mut()
-            .find(|it| it.peer == peer && it.answer == Answer::Checking && !it.is_poll());
+        let piece = self.asked.iter_mut().find(|it| it.peer == peer && it.is_checking() && !it.is_poll());
         piece.into_iter().for_each(|it| it.answer = Answer::Denied(now));
     }
 
@@ -113,12 +143,8 @@ impl Asking {
         denied.map(|it| it.peer).collect()
     }
 
-    pub fn forget_helper(&mut self, peer: ValidatorId) {
-        self.helpers.retain(|helper| helper.peer != peer);
-    }
-
     pub fn is_checking_a_poll(&self) -> bool {
-        self.asked.iter().any(|it| it.answer == Answer::Checking && it.is_poll())
+        self.asked.iter().any(|it| it.is_checking() && it.is_poll())
     }
 
     /// The pieces that are being checked, or are not yet overdue, and who was asked for each.
@@ -129,7 +155,7 @@ impl Asking {
         let wait = (median * 3 / 2 + chain.scaled(SLACK_MS)).min(chain.scaled(LONGEST_WAIT_MS));
         let is_under_way = |it: &Asked| match it.answer {
             Answer::Awaited => now.0.abs_diff(it.at.0) < wait,
-            Answer::Checking => true,
+            Answer::Checking(_) => true,
             Answer::Denied(_) => false,
         };
         let pieces = self.asked.iter().filter(|it| !it.is_poll() && is_under_way(it));
@@ -138,10 +164,20 @@ impl Asking {
 
     pub fn ask(&mut self, cx: &mut Context, peer: ValidatorId, request: Request) {
         let mut places = 1..REMEMBERED_REQUESTS;
-        self.asked
-            .retain(|it| it.answer == Answer::Checking || (is_recent(cx, it.at) && places.next().is_some()));
+        self.asked.retain(|it| it.is_checking() || (is_recent(cx, it.at) && places.next().is_some()));
         self.asked.push_front(Asked { peer, request: request.clone(), at: cx.now, answer: Answer::Awaited });
         cx.ask(peer, request);
+    }
+
+    /// If a piece has been asked for before, in vain, a peer drawn at random to ask for it as well.
+    pub fn second_supplier(
+        &self,
+        cx: &mut Context,
+        request: &Request,
+        excluded: &BTreeSet<ValidatorId>,
+    ) -> Option<ValidatorId> {
+        self.asked.iter().find(|it| it.overlaps(request))?;
+        cx.some_peers(excluded.len() + 1).into_iter().find(|peer| !excluded.contains(peer))
     }
 
     /// The best peer to ask for a piece, since a wrong choice costs more than a round trip. Those who

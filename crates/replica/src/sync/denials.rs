@@ -14,6 +14,8 @@ use crate::context::Context;
 pub(super) struct Denials {
     height: Height,
     first_at: Time,
+    /// When they first came to a third of the validators.
+    third_at: Option<Time>,
     peers: BTreeSet<ValidatorId>,
 }
 
@@ -28,8 +30,12 @@ impl CatchUp {
     pub(super) fn on_denied(&mut self, cx: &Context, blocks: &Blocks, peer: ValidatorId, height: Height) {
         if height == blocks.root().height() + 1 && height <= blocks.anchor().height() {
             let earlier = self.denials.take().filter(|denials| denials.height == height);
-            let denials = earlier.unwrap_or(Denials { height, first_at: cx.now, peers: BTreeSet::new() });
-            self.denials.insert(denials).peers.insert(peer);
+            let first = Denials { height, first_at: cx.now, third_at: None, peers: BTreeSet::new() };
+            let denials = self.denials.insert(earlier.unwrap_or(first));
+            denials.peers.insert(peer);
+            if denials.peers.len() >= cx.chain.overlap().max(2) {
+                denials.third_at.get_or_insert(cx.now);
+            }
         }
     }
 
@@ -41,10 +47,14 @@ impl CatchUp {
 
     pub(super) fn gives_up_on_next_body(&self, cx: &Context, blocks: &Blocks) -> bool {
         let Some(denials) = self.denials(blocks) else { return false };
-        let waited_slots = cx.now.0.abs_diff(denials.first_at.0) / cx.chain.slot_ms();
+        let has_waited = |since: Option<Time>, slots: Option<u64>| {
+            since
+                .zip(slots)
+                .is_some_and(|(since, slots)| cx.now.0.abs_diff(since.0) >= slots * cx.chain.slot_ms())
+        };
         denials.is_unanimous(cx)
-            || self.policy.patience_slots.is_some_and(|patience| waited_slots >= patience)
-            || (self.policy.heeds_a_third && denials.peers.len() >= cx.chain.overlap().max(2))
+            || has_waited(Some(denials.first_at), self.policy.slots_after_one_denial)
+            || has_waited(denials.third_at, self.policy.slots_after_a_third)
     }
 
     /// The denials of the next body, while it is missing.

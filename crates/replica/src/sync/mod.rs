@@ -46,21 +46,21 @@ pub struct Policy {
     /// An archive takes up a snapshot only in place of bodies that it has given up on.
     is_archive: bool,
     /// How long after the first denial of a body to give up on it, unless all peers deny it sooner.
-    patience_slots: Option<u64>,
-    /// Whether denials by a third of the validators, of whom one is honest, are enough at once.
-    heeds_a_third: bool,
+    slots_after_one_denial: Option<u64>,
+    /// The same, after denials by a third of the validators, of whom one is honest.
+    slots_after_a_third: Option<u64>,
 }
 
 impl Policy {
     /// A validator cannot wait for every peer's word: some are always away, and the chain may need its vote.
+    /// But an archive never loses history on the word of colluders alone.
     pub fn validator(is_archive: bool) -> Self {
-        let patience_slots = Some(if is_archive { 150 } else { 2 });
         Self {
             poll_pause_ms: 500,
             polls_unprompted: false,
             is_archive,
-            patience_slots,
-            heeds_a_third: !is_archive,
+            slots_after_one_denial: (!is_archive).then_some(2),
+            slots_after_a_third: Some(if is_archive { 150 } else { 0 }),
         }
     }
 
@@ -70,8 +70,8 @@ impl Policy {
             poll_pause_ms: 200,
             polls_unprompted: true,
             is_archive,
-            patience_slots: None,
-            heeds_a_third: false,
+            slots_after_one_denial: None,
+            slots_after_a_third: None,
         }
     }
 }
@@ -126,8 +126,12 @@ impl CatchUp {
         self.polls.is_eager |= is_news;
     }
 
-    /// An answer has brought something, so there may be more.
-    pub fn on_gained(&mut self) {
+    /// A peer's answer has brought something, so there may be more.
+    pub fn on_gained(&mut self, cx: &Context, from: ValidatorId) {
+        self.asking.credit(from, cx.now);
         self.polls.is_eager = true;
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,4 +1,4 @@
-//! Fetching bodies and a snapshot, from many peers at once and each piece from one.
+//! Fetching bodies and a snapshot, from many peers at once and each piece at first from one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -108,7 +108,10 @@ impl CatchUp {
                 None => self.next_by_bodies(cx, holdings, &under_way),
                 Some(height) => self.next_by_snapshot(cx, holdings, &under_way, height),
             }?;
-            self.asking.ask(cx, peer, request);
+            let mut excluded = under_way.excluded;
+            excluded.insert(peer);
+            let second = self.asking.second_supplier(cx, &request, &excluded);
+            [peer].into_iter().chain(second).for_each(|peer| self.asking.ask(cx, peer, request.clone()));
             self.pieces.pause = cx.now..cx.now + bytes / BYTES_PER_MS;
         }
         Some(self.pieces.pause.end)
@@ -161,12 +164,19 @@ impl CatchUp {
         header: Arc<Header>,
         chunk: Option<Chunk>,
     ) {
+        match chunk {
+            Some(chunk) => self.add_chunk(cx, from, header, chunk),
+            None => cx.distrust(from),
+        }
         self.asking.finish(from);
-        let Some(chunk) = chunk else { return cx.distrust(from) };
+    }
+
+    fn add_chunk(&mut self, cx: &mut Context, from: ValidatorId, header: Arc<Header>, chunk: Chunk) {
         let is_current = |download: &&mut Download| download.header == header && !download.is_restoring;
         let Some(download) = self.pieces.download.as_mut().filter(is_current) else { return };
         if download.chunks.insert(chunk.index, chunk).is_none() {
             self.pieces.awaiting_chunk = None;
+            self.asking.credit(from, cx.now);
         }
         if download.chunks.len() == Chunk::count(&header.state) as usize {
             download.is_restoring = true;
@@ -176,7 +186,7 @@ impl CatchUp {
     }
 
     pub fn on_restored(&mut self, cx: &mut Context, header: Arc<Header>, state: Option<State>) {
-        self.on_gained();
+        self.polls.is_eager = true;
         // The download is abandoned if the bodies turn up meanwhile.
         if self.pieces.download.take_if(|download| download.header == header).is_some()
             && let Some(state) = state

@@ -42,7 +42,7 @@ impl CatchUp {
         // One who gives a little at a time would otherwise be asked for the rest, and so set the pace.
         let is_short = matches!(&request, Request::Bodies(asked) if segment.bodies.len() < asked.len());
         if is_short || segment.pruned || segment.behind {
-            self.asking.forget_helper(from);
+            self.asking.discredit(from);
         }
         match request {
             // No answer is dropped for another's sake, so a peer whose answers are slow to check and bring
@@ -76,14 +76,14 @@ impl CatchUp {
         from: ValidatorId,
         segment: Option<CheckedSegment>,
     ) {
-        self.asking.finish(from);
         let Some(CheckedSegment { certificates, fetched }) = segment else { return cx.distrust(from) };
         certificates.into_iter().for_each(|certificate| cx.notify(Notice::Verified(certificate)));
         cx.notify(Notice::Fetched { from, fetched });
     }
 
-    /// Goes on to the next answer to a poll, once the chain has taken in that of the peer `after`.
+    /// Once the chain has taken in the segment of the peer `after`, goes on to the next answer to a poll.
     pub fn check_next(&mut self, cx: &mut Context, blocks: &Blocks, after: ValidatorId) -> Step {
+        self.asking.finish(after);
         match self.poll_answers.pop_front_if(|answer| answer.from == after) {
             Some(_) => self.check_first_poll_answer(cx, blocks),
             None => Ok(()),

@@ -18,7 +18,7 @@ const MAX_FLOW_BYTES: usize = 12 << 20;
 /// Shared out evenly, as what may wait for each peer even when its lane is full.
 pub const RESERVED_BYTES: usize = 24 << 20;
 /// Roughly what a message takes in a queue besides its content.
-const ENTRY_BYTES: usize = 128;
+pub const ENTRY_BYTES: usize = 128;
 /// How far ahead of its pace a lane may run.
 pub const BURST: Duration = Duration::from_millis(4);
 

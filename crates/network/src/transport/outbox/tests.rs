@@ -252,3 +252,32 @@ fn requests_that_find_nothing_are_rationed_too() {
     let later = now + Duration::from_secs(1);
     assert_eq!((0..1_000).filter(|_| outbox.may_answer(greedy, later)).count(), 50);
 }
+
+/// From the second round of audits. For two minutes 399 colluders each ask twelve times a second, and
+/// another peer asks for 500 kB once a second.
+#[test]
+fn amid_a_third_that_asks_for_history_without_end_a_peer_is_never_two_answers_short_of_its_share() {
+    let (start, honest, answer) = (Instant::now(), ValidatorId(1_000), message(500_000));
+    for theirs in [60_000, 500_000, 3_000_000].map(message) {
+        let (mut outbox, mut all_frames, mut honest_frames) = (Outbox::new(1_200, 200, start), 0, 0);
+        for ms in 0..120_000 {
+            let now = start + Duration::from_millis(ms);
+            let crowd = ((ms % 83) as u16..399).step_by(83).map(|peer| (ValidatorId(peer), theirs));
+            for (peer, parcel) in crowd.chain((ms % 1_000 == 999).then_some((honest, answer))) {
+                if outbox.may_answer(peer, now) {
+                    outbox.push(vec![peer], Priority::Bulk, Purpose::Answer, parcel, now);
+                }
+            }
+            while let Some(left) = outbox.pop(now) {
+                all_frames += 1;
+                honest_frames += if left.to == honest { left.answer.len() } else { 0 };
+            }
+            let share = all_frames / 400;
+            assert!(
+                honest_frames + 2 * answer.total > share,
+                "{honest_frames} of {share} at {ms} ms: {theirs:?}"
+            );
+        }
+        assert!(honest_frames >= 4 * answer.total, "{honest_frames} amid {theirs:?}");
+    }
+}
