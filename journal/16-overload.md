@@ -26,7 +26,7 @@ only saves a slot:
 ## Transfers left behind
 
 At 6,000 a second and a load of 200, the validators got 0.2 of a core each, and a backlog grew until 163,000 transfers expired. The
-checker also found 729 that were next in turn, and were passed over while later ones were paid. A proposer checks only so many
+checker also found 729 that were next in turn, and were passed over while later ones were paid. A proposer checks a limited number of
 forwarded transfers in a slot, and each node sent first the lowest nonce *that it held* of each sender, however far that was from its turn.
 
 Nodes now send first what is nearest to the account's own nonce (319b414). Simulated, with seeds 1 and 2:

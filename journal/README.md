@@ -14,7 +14,7 @@ order in which they were first committed, and each gives its date. They describe
 | [04](04-body-format.md) | How do 12,000 transfers fit in a block? | Account numbers and short integers, at 75 bytes each | Yes |
 | [05](05-pool.md) | What does a pool keep when nonces come in any order? | Everything, and it prefers what can run only when room is short | Yes. Its invariants later found a lost renewal |
 | [06](06-state-tree.md) | How are many versions of the state held at once? | A persistent tree, keyed by account number | Yes. Accounts were free to open until [34](34-fees.md) |
-| [07](07-signing-record.md) | How does the signing record survive a torn write? | Two pairs of stamped cells, and no record when in doubt | The format does. That the roll call covers an old copy does not: see [40](40-forgetting-and-clocks.md) |
+| [07](07-signing-record.md) | How does the signing record survive a torn write? | Two pairs of stamped cells, and no record when in doubt | The format does. That the survey covers an old copy does not: see [40](40-forgetting-and-clocks.md) |
 | [08](08-allocator.md) | Which allocator keeps memory flat? | jemalloc, from one rough comparison | Yes |
 | [09](09-long-messages.md) | How do megabytes travel without a second transport? | As erasure-coded fragments, completed on request | Yes. Their lanes and rations are now those of [38](38-answers-and-their-cost.md) |
 | [10](10-sealed-datagrams.md) | How are datagrams sealed with no handshake? | Static keys, a nonce from chance and the clock, and one replay window for each peer | Yes. [36](36-one-spelling.md) tightened which keys are accepted |
@@ -38,7 +38,7 @@ order in which they were first committed, and each gives its date. They describe
 | [28](28-late-without-an-adversary.md) | Why were four runs late with nobody Byzantine? | A leader that only one voter heard, and a start slot read too late | In part. The start slot no longer rests on the clock ([40](40-forgetting-and-clocks.md)), and restarts on slow links can still be late |
 | [29](29-pacing.md) | How do relays share a link without losing shards? | They spread large parts over time, and are asked again for what is missing | In the simulator and on one machine. Not run on many hosts |
 | [30](30-catching-up.md) | Why did a node 300 slots behind take over a minute? | Round trips in a row, so it now fetches pieces from many peers at once | The speed does. It could get stuck in five ways: see [35](35-getting-unstuck.md) |
-| [31](31-checking-by-turn.md) | Why did the backlog grow under attack? | Proposers checked transfers by arrival, and not by whose turn it was | In the simulator. Not run on many hosts |
+| [31](31-checking-by-turn.md) | Why did the backlog grow under attack? | Proposers checked transfers by arrival, and not by their nonce gap | In the simulator. Not run on many hosts |
 | [32](32-executing-again.md) | Why did the checker not see an invalid final block? | It never read one. Now it executes each, and checks inclusion | Yes |
 | [33](33-validity.md) | How did a header with no body become valid? | A job's result was matched by slot and proposer. Now a type names all its inputs | Yes |
 | [34](34-fees.md) | What stops a proposer from opening accounts for nothing? | Fees in the genesis. Keys of low order get no account | Yes |

@@ -13,7 +13,7 @@ pub(super) struct Signatures {
     /// For each checkpoint that a quorum voted to finalize: when that quorum was complete, and the
     /// earliest such time of any checkpoint that sorts after it.
     finalized: BTreeMap<Checkpoint, (Time, Time)>,
-    /// So many validators' signatures are unknown that they could finalize anything.
+    /// The validators whose signatures are unknown are enough to finalize anything.
     blind: bool,
     clock_slack_ms: u64,
 }

@@ -22,7 +22,7 @@ struct Answer {
     label: Label,
     frames: Vec<Bytes>,
     sent: Instant,
-    rounds: u8,
+    resends: u8,
 }
 
 /// What is kept for one peer, oldest first.
@@ -47,7 +47,7 @@ impl Answers {
             return;
         }
         kept.frames += frames.len();
-        kept.answers.push_back(Answer { label, frames, sent: now, rounds: 0 });
+        kept.answers.push_back(Answer { label, frames, sent: now, resends: 0 });
         while self.0.values().map(|kept| kept.frames).sum::<usize>() > MAX_FRAMES
             && let Some(most) = self.0.values_mut().max_by_key(|kept| kept.frames)
             && let Some(oldest) = most.answers.pop_front()
@@ -58,10 +58,10 @@ impl Answers {
 
     /// The frames that `peer` lacks of a message that it was sent.
     pub fn missing(&mut self, peer: ValidatorId, holding: &Holding, now: Instant) -> Vec<Bytes> {
-        let asked = |answer: &&mut Answer| answer.label == holding.label && answer.rounds < MAX_RESENDS;
+        let asked = |answer: &&mut Answer| answer.label == holding.label && answer.resends < MAX_RESENDS;
         let answer = self.0.get_mut(&peer).and_then(|kept| kept.answers.iter_mut().find(asked));
         let Some(answer) = answer else { return Vec::new() };
-        (answer.sent, answer.rounds) = (now, answer.rounds + 1);
+        (answer.sent, answer.resends) = (now, answer.resends + 1);
         (0..)
             .zip(&answer.frames)
             .filter(|(index, _)| !holding.has(*index))
