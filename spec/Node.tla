@@ -147,6 +147,8 @@ GoOn(checkpoint, fromRecord) ==
 
 Close(now, slot, head) ==
     /\ Running /\ MayClose(now, slot)
+    /\ Rule("L7 a promise lapses only if the clock is set back before its slot",
+            slot > memory.timing.closed \/ now < At(memory.timing.closed, 0))
     /\ Rule("L7 the head of a timeout is justified", IsJustified(head))
     /\ Remember([memory EXCEPT !.timing = AfterClose(@, slot, head.slot)])
 

@@ -9,7 +9,7 @@ EXTENDS Signer
 CONSTANTS Slots,  \* The last slot.
           Disks   \* What can happen to the disk: a subset of {"empty", "old"}.
 
-VARIABLES now,    \* The slot, by the clocks of its peers.
+VARIABLES now,    \* The slot before the last in which its peers can have voted.
           copy,   \* A backup of the record.
           stale,  \* The disk was replaced, and the validator has not gone on and recorded since.
           shown   \* Since then, it has been shown a vote of its own that the record lacks.

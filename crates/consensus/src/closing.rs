@@ -41,7 +41,8 @@ impl Consensus {
     pub(crate) fn close(&mut self, now: Time, node: &impl NodeState, out: &mut Vec<Action>) {
         let strong = pair(timetable::CLOSE.last_slot(&self.chain, now));
         let slot = if self.is_missed(strong) { strong } else { strong - 1 };
-        if slot <= self.closed {
+        // A slot that has not begun was closed by a wrong clock. That promise lapses, as at a restart.
+        if (slot..=self.chain.slot_at(now)).contains(&self.closed) {
             return;
         }
         let head = node.head();

@@ -157,10 +157,11 @@ impl Consensus {
     /// Applies every rule whose time has come.
     pub fn poll(&mut self, now: Time, node: &impl NodeState, out: &mut Vec<Action>) {
         self.forget(now);
+        self.forget_the_future(now);
         let (parent, last_final) = node.last_final_link();
         (self.floor, self.stalls_after) =
             (self.floor.max(parent), timetable::stalls_after(parent, last_final));
-        // A node that must not sign may have a wrong clock, and closing a slot cannot be undone.
+        // A node that must not sign may have a wrong clock, so it promises nothing either.
         if let Some(marks) = node.marks() {
             self.give_verdict(now, out);
             self.close(now, node, out);
@@ -240,6 +241,18 @@ impl Consensus {
     ) -> Option<(usize, &mut Roll)> {
         let rank = self.is_recent(now, slot).then(|| self.roster.rank(slot, who))??;
         Some((rank, self.rolls.entry(slot).or_default()))
+    }
+
+    /// What was done under a clock that ran ahead must not stand in the way of the slots before it.
+    /// The signer's marks still rule out a second proposal. For `closed`, see `close`.
+    fn forget_the_future(&mut self, now: Time) {
+        let next = self.chain.slot_at(now) + 1;
+        for slot in [&mut self.considered, &mut self.candidacy.slot, &mut self.proposed, &mut self.judged] {
+            if *slot > next {
+                *slot = Slot(0);
+            }
+        }
+        self.justified_at = self.justified_at.min(now);
     }
 
     fn forget(&mut self, now: Time) {

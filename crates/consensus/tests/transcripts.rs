@@ -90,6 +90,7 @@ impl Stage {
             }
             ["watch", ref words @ ..] => self.watched = words.iter().map(|&word| word.into()).collect(),
             ["at", time] => return self.wait_until(time),
+            ["clock", "is", "set", "back", "to", slot] => self.now = self.chain.start_of(Slot(number(slot))),
             ["justified", slot] => {
                 self.node.justified.push(justify(self.node.head().slot.0, number(slot), 0));
                 self.rules.certified(self.now, justify(0, number(slot), 0), &mut out);

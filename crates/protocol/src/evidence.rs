@@ -53,6 +53,17 @@ impl Offence {
         }
     }
 
+    /// The two votes, or the certificates that the two headers carry, which [`Self::verify`] does not check.
+    pub fn certificates(&self) -> impl Iterator<Item = &Certificate> {
+        let both = match self {
+            Self::Votes { first, second } => [first, second].map(|it| Some(&**it)),
+            Self::Proposals { first, second } => {
+                [first, second].map(|it| it.header.parent_certificate.as_ref())
+            }
+        };
+        both.into_iter().flatten()
+    }
+
     /// Those who signed both messages, if the signatures are good.
     pub fn culprits(&self, chain: &Chain) -> Signers {
         match self {

@@ -17,7 +17,7 @@
 //!
 //! | Module | Holds |
 //! |---|---|
-//! | `message`, `event`, `limits`, `proof`, `peers` | What nodes say to each other and of themselves, and whom they trust |
+//! | `message`, `event`, `limits`, `proof`, `peers`, `clock` | What nodes say to each other and of themselves, whom they trust, and when a clock has jumped |
 //! | `work` | The jobs, each a function of what it holds. Among them is the only test of a block's validity |
 //! | `interface`, `posting`, `notice`, `context` | What passes between the replica and its host, and between its parts |
 //! | `chain` | The blocks, the certificates, and what must be on disk first (S3, S4, S6, S7) |
@@ -33,6 +33,7 @@
 //! code to this table.
 
 mod chain;
+mod clock;
 mod context;
 mod dissemination;
 mod event;

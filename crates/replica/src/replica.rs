@@ -9,6 +9,7 @@ use tessel_ledger::Pool;
 use tessel_protocol::{Evidence, Slot, Time, ValidatorId};
 
 use crate::chain::Blocks;
+use crate::clock::Jumps;
 use crate::context::{Context, Effect};
 use crate::dissemination::{Dissemination, Outlook};
 use crate::event::Event;
@@ -20,11 +21,12 @@ use crate::message::{Message, PeerStatus, Request};
 use crate::notice::Notice;
 use crate::peers::{Answer, Peers};
 use crate::sync::{CatchUp, Freshness, Holdings, Policy, Serving};
-use crate::validator::{Validator, clock_tolerance_ms};
+use crate::validator::Validator;
 use crate::work::{Done, Inputs, Outcome};
 
 pub struct Replica {
     cx: Context,
+    jumps: Jumps,
     blocks: Blocks,
     executor: Executor,
     accuser: Accuser,
@@ -85,6 +87,7 @@ impl Replica {
                 dissemination: Dissemination::new(&chain, validator.id()),
                 validator,
             }),
+            jumps: Jumps::new(now),
             executor: Executor::default(),
             mempool: Mempool::new(Pool::new(&chain, settings.pool, state, reported.slot)),
             catch_up: CatchUp::new(policy),
@@ -102,10 +105,9 @@ impl Replica {
     }
 
     fn step(&mut self, now: Time, input: Input) -> Step {
-        let has_jumped = now.0.abs_diff(self.cx.now.0) > clock_tolerance_ms(&self.cx.chain);
         self.cx.now = now;
         self.blocks.settle(&mut self.cx);
-        if has_jumped {
+        if self.jumps.observe(&self.cx.chain, now) {
             self.cx.notify(Notice::ClockJumped);
         }
         self.route()?;
@@ -282,7 +284,10 @@ impl Replica {
                 self.accuser.on_certified(&mut self.cx, &certificate);
             }
             Notice::Conflict { source, offence } => self.accuser.accuse(cx, source, offence),
-            Notice::Accused { evidence, is_fork } => self.blocks.on_accused(evidence, is_fork),
+            Notice::Accused { evidence, is_fork } => {
+                self.blocks.on_accused(Arc::clone(&evidence), is_fork);
+                self.with_validator(|validator, cx, _| validator.on_accused(cx, &evidence)).transpose()?;
+            }
             Notice::Proposal(proposal) => {
                 self.with_validator(|validator, cx, _| validator.on_proposal(cx, &proposal.header));
                 self.disseminate(|it, cx, outlook| it.admit(cx, outlook, *proposal));

@@ -10,8 +10,8 @@ pub(crate) struct History {
     pub votes: [Option<Vote>; 2],
     pub proposal: Option<Checkpoint>,
     pub skipped: Skipped,
-    /// A vote has turned up that this history lacks. Its marks are then only a lower bound.
-    pub behind: bool,
+    /// The marks of a vote that has turned up, and that this history lacks. Its own are then only a lower bound.
+    pub lacks: Option<Marks>,
 }
 
 /// The target numbers that the last start passed over. The marks cover them, and yet the record
@@ -30,10 +30,16 @@ impl History {
         target > self.marks.target || (after < target && target <= through)
     }
 
+    /// The marks, less the targets that were passed over since the last vote.
+    pub fn without_precaution(&self) -> Marks {
+        let Skipped { after, through } = self.skipped;
+        Marks { target: if through == self.marks.target { after } else { self.marks.target }, ..self.marks }
+    }
+
     /// Raised to a `floor` that is known to cover all that was ever signed.
     pub fn vouched_for(self, floor: Marks) -> Self {
         let skipped = Skipped { after: self.skipped.after.max(floor.target), ..self.skipped };
-        Self { marks: self.marks.join(floor), skipped, behind: false, ..self }
+        Self { marks: self.marks.join(floor), skipped, lacks: None, ..self }
     }
 
     /// Raised to a `floor` that is only a precaution. Starts with no vote between them count as one.

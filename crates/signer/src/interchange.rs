@@ -23,6 +23,12 @@ pub enum InterchangeError {
     NotListed,
     #[error("the history holds the number {0}, which no slot has: is it numbered as S5 says?")]
     OutOfRange(u64),
+    #[error(
+        "the history is too old: it lacks a vote from {} to {} that this key has signed. \
+         Import one that was exported after the last vote, or start the node and let it rejoin a live chain",
+        lacks.source, lacks.target
+    )]
+    TooOld { lacks: Marks },
     #[error(transparent)]
     Signer(#[from] SignerError),
 }
@@ -110,8 +116,11 @@ impl KeyHistory {
 
 impl Signer {
     /// The marks, for another machine. This machine must never sign again afterwards.
+    ///
+    /// An import vouches for its marks. So the slots that a start has just passed over are left out,
+    /// or moving an old record would hide that it is old. The next start passes over them again.
     pub fn export(&self) -> Result<Interchange, SignerError> {
-        let Marks { source, target, proposal } = self.marks().ok_or(SignerError::NoRecord)?;
+        let Marks { source, target, proposal } = self.record.history()?.without_precaution();
         let history = KeyHistory {
             pubkey: pubkey_of(self.chain(), self.id()),
             signed_blocks: vec![SignedBlock { slot: proposal.0.into() }],
@@ -130,7 +139,11 @@ impl Signer {
 
     /// Raises the marks over all that `history` lists for this key, and returns them. It never lowers one.
     pub fn import(&mut self, history: &Interchange) -> Result<Marks, InterchangeError> {
-        self.raise(history.marks_of(self.chain(), self.id())?)?;
+        let marks = history.marks_of(self.chain(), self.id())?;
+        if let Some(lacks) = self.record.lacks().filter(|&lacks| marks.join(lacks) != marks) {
+            return Err(InterchangeError::TooOld { lacks });
+        }
+        self.raise(marks)?;
         Ok(self.marks().ok_or(SignerError::NoRecord)?)
     }
 }

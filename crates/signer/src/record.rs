@@ -18,7 +18,7 @@ use tessel_protocol::{ChainId, Hash, Marks, ValidatorId, encode};
 use crate::history::History;
 use crate::{Medium, SignerError};
 
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 const PAGE_BYTES: usize = 4096;
 const STAMP_BYTES: usize = 8;
 const CHECKSUM_BYTES: usize = 32;
@@ -120,11 +120,12 @@ impl Record {
         if self.poisoned {
             return Err(SignerError::Poisoned);
         }
-        (self.trusted && !self.is_behind()).then_some(&self.entry.history).ok_or(SignerError::NoRecord)
+        (self.trusted && self.lacks().is_none()).then_some(&self.entry.history).ok_or(SignerError::NoRecord)
     }
 
-    pub fn is_behind(&self) -> bool {
-        self.entry.history.behind
+    /// The marks of the vote for which this record was given up, if it was.
+    pub fn lacks(&self) -> Option<Marks> {
+        self.entry.history.lacks
     }
 
     /// Joins the marks with `floor`. This is the only way from no record to a record.

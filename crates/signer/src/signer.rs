@@ -18,7 +18,7 @@ pub struct Signer {
     chain: Arc<Chain>,
     me: ValidatorId,
     key: Box<dyn SigningKey>,
-    record: Record,
+    pub(crate) record: Record,
     /// The signatures of the record's two votes, which are repeated until answered (L8).
     shares: [Option<(Vote, Share)>; 2],
     /// S8: the last slot that a quorum's signatures have shown it to have reached.
@@ -78,14 +78,14 @@ impl Signer {
         self.record.history().is_ok_and(|history| history.denies(vote))
     }
 
-    /// Makes a record that is behind count as none, durably, until [`Self::raise`].
-    pub fn give_up_record(&mut self) -> Result<(), SignerError> {
-        self.record.save(History { behind: true, ..*self.record.history()? })
+    /// Makes a record that lacks `vote` count as none, durably, until [`Self::raise`].
+    pub fn give_up_record(&mut self, vote: &Vote) -> Result<(), SignerError> {
+        self.record.save(History { lacks: Some(Marks::default().after(vote)), ..*self.record.history()? })
     }
 
     /// Whether there is no record because it was given up.
     pub fn record_is_behind(&self) -> bool {
-        self.record.is_behind()
+        self.record.lacks().is_some()
     }
 
     /// S8: the last slot that a quorum is known to have reached.

@@ -129,7 +129,7 @@ fn a_record_that_was_given_up_is_none_until_someone_vouches_for_new_marks() {
     let (chain, medium) = (chain(1), MemoryMedium::default());
     let mut signer = veteran(&chain, medium.clone());
     signer.skip_to(Marks::floor(Slot(5), Slot(9))).unwrap();
-    signer.give_up_record().unwrap();
+    signer.give_up_record(&finalize(7, 0)).unwrap();
     let mut signer = open(&chain, 0, medium).unwrap();
     assert!(signer.marks().is_none() && signer.record_is_behind());
     assert!(matches!(signer.sign_vote(finalize(5, 0)), Err(SignerError::NoRecord)));
@@ -140,6 +140,32 @@ fn a_record_that_was_given_up_is_none_until_someone_vouches_for_new_marks() {
     signer.raise(Marks::floor(Slot(7), Slot(7))).unwrap();
     assert!(!signer.denies(&finalize(7, 0)) && signer.denies(&justify(7, 8, 0)));
     assert_eq!(signer.marks(), Some(Marks::floor(Slot(7), Slot(9))));
+}
+
+#[test]
+fn an_import_must_cover_the_vote_for_which_the_record_was_given_up() {
+    let (chain, medium) = (chain(1), MemoryMedium::default());
+    let mut signer = veteran(&chain, medium.clone());
+    signer.skip_to(Marks::floor(Slot(5), Slot(9))).unwrap();
+    let stale = signer.export().unwrap();
+    signer.give_up_record(&justify(5, 7, 0)).unwrap();
+
+    let mut signer = open(&chain, 0, medium).unwrap();
+    assert!(matches!(signer.import(&stale), Err(InterchangeError::TooOld { .. })));
+    assert!(signer.record_is_behind());
+    let mut original = veteran(&chain, MemoryMedium::default());
+    original.sign_vote(justify(5, 7, 0)).unwrap();
+    assert_eq!(signer.import(&original.export().unwrap()).unwrap(), Marks::floor(Slot(5), Slot(9)));
+}
+
+#[test]
+fn a_record_that_is_moved_still_denies_what_its_last_start_passed_over() {
+    let chain = chain(1);
+    let mut signer = veteran(&chain, MemoryMedium::default());
+    signer.skip_to(Marks::floor(Slot(5), Slot(9))).unwrap();
+    let mut moved = open(&chain, 0, MemoryMedium::default()).unwrap();
+    moved.import(&signer.export().unwrap()).unwrap();
+    assert!(moved.denies(&justify(5, 7, 0)) && !moved.denies(&finalize(5, 0)));
 }
 
 #[test]

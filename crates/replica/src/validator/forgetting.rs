@@ -4,7 +4,7 @@
 //! most are in a certificate. One such signature is proof, and the record then counts as lost, since
 //! there may be more that nobody shows. Only this validator's key can make one, so no liar can.
 
-use tessel_protocol::{Certificate, ValidatorId};
+use tessel_protocol::{Certificate, Charge, Evidence, ValidatorId};
 
 use super::Validator;
 use crate::chain::Blocks;
@@ -32,7 +32,23 @@ impl Validator {
         let Some(marks) = self.signer.marks() else { return Ok(()) };
         let later = blocks.store().certificates_from(marks.target + 1, SEARCHED_CERTIFICATES)?;
         let proof = later.iter().chain(blocks.certificates().recent()).find(|it| self.belies_record(it));
-        proof.map_or(Ok(()), |proof| self.give_up_record(cx, proof))
+        if let Some(proof) = proof {
+            return self.give_up_record(cx, proof);
+        }
+        let evidence = blocks.store().evidence()?;
+        evidence.iter().flat_map(|it| &it.charges).try_for_each(|charge| self.compare_charge(cx, charge))
+    }
+
+    /// The evidence has a new charge.
+    pub fn on_accused(&mut self, cx: &mut Context, evidence: &Evidence) -> Step {
+        evidence.charges.last().map_or(Ok(()), |charge| self.compare_charge(cx, charge))
+    }
+
+    /// A guilty proposer may have forged the certificates in its headers, and honest peers pass those on.
+    /// So nobody answers for them, and they are looked at only in the evidence, which is bounded.
+    fn compare_charge(&mut self, cx: &mut Context, charge: &Charge) -> Step {
+        let is_proof = |it: &&Certificate| self.belies_record(it) && it.check_signature(&cx.chain).is_ok();
+        charge.offence.certificates().find(is_proof).map_or(Ok(()), |proof| self.give_up_record(cx, proof))
     }
 
     fn belies_record(&self, certificate: &Certificate) -> bool {
@@ -40,7 +56,7 @@ impl Validator {
     }
 
     fn give_up_record(&mut self, cx: &mut Context, proof: &Certificate) -> Step {
-        self.signer.give_up_record()?;
+        self.signer.give_up_record(&proof.vote)?;
         cx.emit(Event::RecordLost { vote: proof.vote });
         self.joining.start_over(cx);
         Ok(())

@@ -133,7 +133,7 @@ impl Joining {
     pub fn advance(&mut self, cx: &mut Context, signer: &mut Signer, progress: Progress) -> Step {
         if let Some(survey) = &mut self.survey {
             let findings = survey.findings(cx);
-            if findings.as_ref().is_none_or(|findings| findings.clock_is_off)
+            if findings.is_none_or(|findings| findings == Findings::ClockOff)
                 && let Some(absent) = survey.due(cx)
             {
                 let question = Request::Status { nonce: survey.nonce(), asked: cx.now };
@@ -150,17 +150,23 @@ impl Joining {
     /// Step 1.
     fn on_surveyed(&mut self, cx: &mut Context, findings: Findings, Progress { justified, .. }: Progress) {
         cx.notify(Notice::Oriented);
-        if findings.clock_is_off {
-            return self.clock = Clock::Off;
-        }
+        let Findings::StartSlot(start_slot) = findings else { return self.clock = Clock::Off };
         (self.clock, self.survey) = (Clock::Agreed, None);
-        if self.gate == Gate::Unsurveyed {
-            // Step 2 counts on no certificate being later, even if the clocks have all been set back.
-            let slot = findings.start_slot.max(justified - 1);
-            let ended = slot.max(cx.slot());
-            let chain_is_live = justified > Slot(0) && justified + 2 >= ended;
-            self.gate = Gate::Rejoining(Start { slot, ended, chain_is_live });
-            cx.emit(Event::Surveyed { start_slot: slot });
+        match &mut self.gate {
+            Gate::Unsurveyed => {
+                // Step 2 counts on no certificate being later, even if the clocks have all been set back.
+                let slot = start_slot.max(justified - 1);
+                let ended = slot.max(cx.slot());
+                let chain_is_live = justified > Slot(0) && justified + 2 >= ended;
+                self.gate = Gate::Rejoining(Start { slot, ended, chain_is_live });
+                cx.emit(Event::Surveyed { start_slot: slot });
+            }
+            // The clock may have been set back, and no wait is to count from a slot that is yet to come.
+            Gate::Rejoining(start) => {
+                start.ended = start.ended.min(cx.slot()).max(start.slot);
+                self.lagged = self.lagged.min(cx.slot());
+            }
+            Gate::Open => {}
         }
     }
 

@@ -12,6 +12,8 @@ mod joining;
 mod proposing;
 mod speed;
 mod survey;
+#[cfg(test)]
+mod tests;
 mod voting;
 
 use std::sync::Arc;
@@ -23,7 +25,6 @@ use tessel_signer::{Signer, SignerError};
 use self::joining::{Joining, Progress};
 use self::proposing::Building;
 use self::speed::Speed;
-pub use self::survey::clock_tolerance_ms;
 use crate::chain::Blocks;
 use crate::context::Context;
 use crate::interface::{Fault, Step, Wait};

@@ -1,21 +1,27 @@
 //! Asking a quorum where the chain is, and what time it is.
+//!
+//! The time is a peer's answer to a fresh nonce, as it was given: the lowest that the faulty are too
+//! few to have given alone. That holds among any of the answers. So this node's own clock, which chooses
+//! the answers that count, can delay the end of a survey and cannot make the start slot too early.
+//!
+//! Nor can either make it much too late, which would silence this node until then. Some honest
+//! answer is among those that count, and all of those are within seven tolerances of each other.
+
+use std::collections::BTreeMap;
 
 use rand::RngExt;
-use tessel_protocol::{Chain, Signers, Slot, Time, ValidatorId};
+use tessel_consensus::timetable::HOP;
+use tessel_protocol::{Slot, Time, ValidatorId};
 
+use crate::clock::clock_tolerance_ms;
 use crate::context::Context;
 use crate::message::PeerStatus;
 
 /// Those who have not answered are asked again after this long, and then less often.
 const REPEAT_MS: u64 = 500;
 const SLOWEST_REPEAT_MS: u64 = 2_000;
-
-/// Clocks further apart than this disagree. It is under a slot, because a vote may be signed just
-/// before its slot, and must still fall within the silence that follows a start. The floor, which
-/// only the short slots of tests reach, keeps a busy machine from seeming wrong.
-pub fn clock_tolerance_ms(chain: &Chain) -> u64 {
-    chain.scaled(3_000).max(1_000)
-}
+/// An answer counts until it is this many tolerances old, which is two of the longest hops (L9).
+const ANSWER_LIFE_TOLERANCES: u64 = 6;
 
 /// Whether a peer's clock, read between the question and now, is far from this node's.
 pub fn disagrees(cx: &Context, status: &PeerStatus) -> bool {
@@ -24,41 +30,29 @@ pub fn disagrees(cx: &Context, status: &PeerStatus) -> bool {
 }
 
 pub struct Survey {
+    me: ValidatorId,
     nonce: u64,
-    answered: Signers,
-    /// This node's slot when it began to ask.
-    own_slot: Slot,
-    /// The slot that each answer gave, this node's own included.
-    slots: Vec<Slot>,
-    /// Some answer was so far ahead that it was cut down to this node's own time.
-    cut_down: bool,
-    /// Those whose clock agreed with this node's. The others are asked again.
-    agreeing: Signers,
+    began: Time,
+    /// Who has answered, and the time that it gave if that agreed with this node's. The rest are asked again.
+    answers: BTreeMap<ValidatorId, Option<Time>>,
     next: Time,
     pause_ms: u64,
 }
 
 /// What a quorum said.
-pub struct Findings {
-    /// An earlier life had not passed this slot, by its peers' clocks or by its own.
-    pub start_slot: Slot,
-    /// No majority of all validators has agreed with this node's clock yet. A majority of the quorum
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Findings {
+    /// No majority of all validators agrees with this node's clock yet. A majority of the quorum
     /// would not do: then two halves with different clocks could each think that theirs is right.
-    pub clock_is_off: bool,
+    ClockOff,
+    /// When the survey began, no slot after the next can have had a certificate.
+    StartSlot(Slot),
 }
 
 impl Survey {
     pub fn new(cx: &mut Context, me: ValidatorId) -> Self {
-        Self {
-            nonce: cx.rng.random(),
-            answered: cx.chain.only(me),
-            own_slot: cx.slot(),
-            slots: vec![cx.slot()],
-            cut_down: false,
-            agreeing: cx.chain.only(me),
-            next: cx.now,
-            pause_ms: REPEAT_MS,
-        }
+        let (nonce, answers) = (cx.rng.random(), BTreeMap::new());
+        Self { me, nonce, began: cx.now, answers, next: cx.now, pause_ms: REPEAT_MS }
     }
 
     pub fn nonce(&self) -> u64 {
@@ -74,33 +68,51 @@ impl Survey {
         (cx.now >= self.next).then(|| {
             self.next = cx.now + cx.chain.scaled(self.pause_ms);
             self.pause_ms = SLOWEST_REPEAT_MS.min(2 * self.pause_ms);
-            cx.chain.validators().filter(|&peer| !self.agreeing.contains(peer)).collect()
+            self.forget_stale(cx);
+            let agrees = |peer| self.answers.get(&peer).is_some_and(Option::is_some);
+            cx.chain.validators().filter(|&peer| peer != self.me && !agrees(peer)).collect()
         })
     }
 
     pub fn hear(&mut self, cx: &Context, from: ValidatorId, status: &PeerStatus) {
-        if status.nonce != self.nonce {
-            return;
-        }
-        if self.answered.insert(from) {
-            // Clocks far ahead must not set the start slot, which would silence this node until then.
-            let latest = cx.now + clock_tolerance_ms(&cx.chain);
-            self.slots.push(cx.chain.slot_at(status.clock.min(latest)));
-            self.cut_down |= status.clock > latest;
-        }
-        if !disagrees(cx, status) {
-            self.agreeing.insert(from);
+        if status.nonce == self.nonce && from != self.me {
+            // So no honest answer that counts is far below `began`, which the start slot may come from.
+            let is_early = status.clock < self.began - clock_tolerance_ms(&cx.chain);
+            let agreed = (!is_early && !disagrees(cx, status)).then_some(status.clock);
+            let answer = self.answers.entry(from).or_default();
+            *answer = answer.or(agreed);
         }
     }
 
+    /// `None` until a quorum has answered. This node is one of it, and agrees with itself.
     pub fn findings(&mut self, cx: &Context) -> Option<Findings> {
-        (self.slots.len() >= cx.chain.quorum()).then(|| {
-            self.slots.sort_unstable_by(|a, b| b.cmp(a));
-            let clock_is_off = 2 * self.agreeing.count() <= cx.chain.size();
-            // It may be this node's clock that was behind, and has crept right since. Then every slot so
-            // far is too early, and only the present one, which a majority agrees with, can be trusted.
-            let own_slot = if self.cut_down { cx.slot() } else { self.own_slot };
-            Findings { start_slot: self.slots[cx.chain.overlap() - 1].max(own_slot), clock_is_off }
+        let has_quorum = |survey: &Self| survey.answers.len() + 1 >= cx.chain.quorum();
+        if has_quorum(self) {
+            self.forget_stale(cx);
+        }
+        has_quorum(self).then(|| {
+            let mut times: Vec<Time> = self.answers.values().flatten().copied().collect();
+            if 2 * (times.len() + 1) <= cx.chain.size() {
+                return Findings::ClockOff;
+            }
+            times.sort_unstable();
+            // A majority holds more peers than this, unless the chain has only one validator.
+            let most_faulty = (cx.chain.size() - 1) / 3;
+            Findings::StartSlot(times.get(most_faulty).map_or(Slot(0), |&time| self.start_slot(cx, time)))
         })
+    }
+
+    /// Voting for the slot after the next opens 3.5 s after this one ends (L3), so that much of the peer's time
+    /// can be spared. A hop of that is taken off, since the question took time to arrive, and each slot too
+    /// many is one of silence. The rest allows for a peer whose clock is a little slow.
+    fn start_slot(&self, cx: &Context, peers_time: Time) -> Slot {
+        cx.chain.slot_at((peers_time - cx.chain.scaled(HOP.as_millis())).max(self.began))
+    }
+
+    /// An agreement says nothing of a clock that has since moved far from it, either way.
+    fn forget_stale(&mut self, cx: &Context) {
+        let tolerance_ms = clock_tolerance_ms(&cx.chain);
+        let fresh = cx.now - ANSWER_LIFE_TOLERANCES * tolerance_ms..=cx.now + tolerance_ms;
+        self.answers.retain(|_, time| time.is_none_or(|time| fresh.contains(&time)));
     }
 }

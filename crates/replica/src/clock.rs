@@ -1,0 +1,44 @@
+//! Noticing that this node's clock has been set.
+
+use tessel_protocol::{Chain, Time};
+
+/// Clocks further apart than this disagree. It is under a slot, because a vote may be signed just
+/// before its slot, and must still fall within the silence that follows a start. The floor, which
+/// only the short slots of tests reach, keeps a busy machine from seeming wrong.
+pub fn clock_tolerance_ms(chain: &Chain) -> u64 {
+    chain.scaled(3_000).max(1_000)
+}
+
+pub struct Jumps {
+    /// The latest time that the clock has shown since it last jumped.
+    latest: Time,
+}
+
+impl Jumps {
+    pub fn new(now: Time) -> Self {
+        Self { latest: now }
+    }
+
+    /// Says whether the clock has jumped. Small steps back add up, so a deadline is never put off by
+    /// more than the tolerance unnoticed. Small steps ahead look like the passing of time.
+    pub fn observe(&mut self, chain: &Chain, now: Time) -> bool {
+        let has_jumped = now.0.abs_diff(self.latest.0) > clock_tolerance_ms(chain);
+        self.latest = if has_jumped { now } else { self.latest.max(now) };
+        has_jumped
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tessel_protocol::fixture::credulous_chain;
+
+    use super::*;
+
+    #[test]
+    fn steps_back_add_up_to_a_jump_and_steps_ahead_do_not() {
+        let (chain, mut jumps) = (credulous_chain(4), Jumps::new(Time(10_000)));
+        let seen =
+            [12, 14, 16, 14, 12, 10, 8, 12].map(|seconds| jumps.observe(&chain, Time(seconds * 1_000)));
+        assert_eq!(seen, [false, false, false, false, true, false, true, true]);
+    }
+}
