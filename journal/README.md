@@ -35,7 +35,7 @@ order in which they were first committed, and each gives its date. They describe
 | [25](25-spreading-ahead.md) | Why does a block take a second to become valid? | Its whole body travelled in its slot, so now most goes before | The design does. That a preview could not affect a vote was false: see [33](33-validity.md) |
 | [26](26-the-last-part.md) | What is left between the header and the vote? | Mostly signatures, so the last part was made smaller | Yes |
 | [27](27-at-full-scale.md) | What failed only with 1,200 validators? | Repeated transfers, full links, slow catching up, and a backlog under attack | As a record. The last three went on to [29](29-pacing.md), [30](30-catching-up.md) and [31](31-checking-by-turn.md) |
-| [28](28-late-without-an-adversary.md) | Why were four runs late with nobody Byzantine? | A leader that only one voter heard, and a start slot read too late | In part. The start slot no longer rests on the clock ([40](40-forgetting-and-clocks.md)), and restarts on slow links can still be late |
+| [28](28-late-without-an-adversary.md) | Why were four runs late with nobody Byzantine? | A leader that only one voter heard, and a start slot read too late | In part. The start slot no longer rests on the clock ([43](43-clocks-that-go-back.md)), and restarts on slow links can still be late |
 | [29](29-pacing.md) | How do relays share a link without losing shards? | They spread large parts over time, and are asked again for what is missing | In the simulator and on one machine. Not run on many hosts |
 | [30](30-catching-up.md) | Why did a node 300 slots behind take over a minute? | Round trips in a row, so it now fetches pieces from many peers at once | The speed does. It could get stuck in five ways: see [35](35-getting-unstuck.md) |
 | [31](31-checking-by-turn.md) | Why did the backlog grow under attack? | Proposers checked transfers by arrival, and not by their nonce gap | In the simulator. Not run on many hosts |
@@ -47,8 +47,9 @@ order in which they were first committed, and each gives its date. They describe
 | [37](37-paying-once.md) | Can one transfer be counted for two orders? | It could, in the withdrawal example and in `tessel send` | Yes, for a key that is on one machine |
 | [38](38-answers-and-their-cost.md) | What can a peer make a node do or send? | Only up to a written bound, which the simulator meters | Yes |
 | [39](39-scripting-the-audits.md) | Do the audits' attacks get round the fixes? | Only that of finding 3 did | That one was then mended in [40](40-forgetting-and-clocks.md) |
-| [40](40-forgetting-and-clocks.md) | How did honest validators come to sign conflicting votes? | By a creeping clock and by an old record. Now they keep pace with a quorum, and drop a record shown to be behind | Yes. [One case](../docs/protocol.md#starting) is left |
+| [40](40-forgetting-and-clocks.md) | How did honest validators come to sign conflicting votes? | By a creeping clock and by an old record. Now they keep pace with a quorum, and drop a record shown to be behind | In part: [43](43-clocks-that-go-back.md) mends five faults in it. [One case](../docs/protocol.md#starting) is left |
 | [41](41-unscripted-adversary.md) | Does an adversary with no script find the sixteen again? | Only four of them, which is short of the aim. It also found two new faults | Yes. A stall behind a bridged partition is open |
 | [42](42-fetching-among-colluders.md) | Can colluders keep a node from fetching? | They could, in three ways. Now history has a virtual clock, and every retry also goes to a random peer | Yes. They can still delay a long answer by minutes |
+| [43](43-clocks-that-go-back.md) | What does a clock that goes back leave behind? | A start slot that was too early, and two halts. The start slot now rests on the peers, and what was done for slots yet to come lapses | Yes |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.

@@ -209,3 +209,11 @@ tests changed only in their paths. Nobody else has read these changes yet.
 
 It is new, but two drafts of it failed on the mended outbox and were replaced, for the reasons in [42](42-fetching-among-colluders.md).
 The one that stays has the audit's own workload, and fails on the old outbox. Nobody else has read this change yet.
+
+## Longer creeps
+
+Not yet read by anyone but its author.
+
+| Change | Why |
+|---|---|
+| `explore`'s seeds that leave 24 or 31 when divided by 32 draw creeps of 17 to 128 steps in place of 2 to 16, some with a jump or a partition, and expect the clock's owner to vote at the end | Stricter. Those that leave 8 or 15 draw as before |
