@@ -51,5 +51,6 @@ order in which they were first committed, and each gives its date. They describe
 | [41](41-unscripted-adversary.md) | Does an adversary with no script find the sixteen again? | Only four of them, which is short of the aim. It also found two new faults | Yes. A stall behind a bridged partition is open |
 | [42](42-fetching-among-colluders.md) | Can colluders keep a node from fetching? | They could, in three ways. Now history has a virtual clock, and every retry also goes to a random peer | Yes. They can still delay a long answer by minutes |
 | [43](43-clocks-that-go-back.md) | What does a clock that goes back leave behind? | A start slot that was too early, and two halts. The start slot now rests on the peers, and what was done for slots yet to come lapses | Yes |
+| [44](44-parts-alone.md) | Do the replica's parts keep their invariants alone, and what is there only for the simulator? | One leaned on its callers, and was mended. The simulator's code is in the lab, or behind a feature | Yes |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.

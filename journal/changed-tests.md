@@ -217,3 +217,9 @@ Not yet read by anyone but its author.
 | Change | Why |
 |---|---|
 | `explore`'s seeds that leave 24 or 31 when divided by 32 draw creeps of 17 to 128 steps in place of 2 to 16, some with a jump or a partition, and expect the clock's owner to vote at the end | Stricter. Those that leave 8 or 15 draw as before |
+
+## When the simulator's code left the replica
+
+`Blocks::check`, which the simulator runs after every step, looks at 36 blocks of a larger tree, and no longer at all of them. That is
+less strict for one step, and was done for speed. The tests of catching up have their own copy of the jobs' costs, with the same
+figures. The four tests of `ahead.rs` are back, as tests of `execution` and `previews`. Nobody else has read these changes yet.
