@@ -73,6 +73,11 @@ impl Time {
     pub fn duration_since(self, earlier: Time) -> Duration {
         Duration::from_millis(self.since(earlier))
     }
+
+    /// How far apart two times are, whichever is first: a clock may have been set back between them.
+    pub fn distance_to(self, other: Time) -> Duration {
+        Duration::from_millis(self.0.abs_diff(other.0))
+    }
 }
 
 impl Add<Duration> for Time {

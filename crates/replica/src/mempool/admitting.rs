@@ -34,7 +34,7 @@ struct Submission {
 
 impl Unanswered {
     pub fn deadline(&self, cx: &Context) -> Option<Time> {
-        self.submissions.front().map(|oldest| oldest.came + cx.chain.slot_ms())
+        self.submissions.front().map(|oldest| oldest.came + cx.chain.slot_duration())
     }
 }
 
@@ -54,7 +54,7 @@ impl Mempool {
     /// The pool must have settled every block that was reported.
     pub fn answer_held(&mut self, cx: &mut Context, phase: Phase) {
         while let Some(oldest) = self.unanswered.submissions.front()
-            && (cx.now.0.abs_diff(oldest.came.0) >= cx.chain.slot_ms() || !is_behind(phase))
+            && (cx.now.distance_to(oldest.came) >= cx.chain.slot_duration() || !is_behind(phase))
             && let Some(Submission { ticket, transfers, .. }) = self.unanswered.submissions.pop_front()
         {
             self.unanswered.transfers -= transfers.len();

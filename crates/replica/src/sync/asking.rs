@@ -4,8 +4,9 @@
 //! every piece that is asked for again, also go to a peer drawn at random.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
-use tessel_protocol::{Time, ValidatorId};
+use tessel_protocol::{Interval, Time, ValidatorId};
 
 use crate::chain::Blocks;
 use crate::context::Context;
@@ -15,16 +16,16 @@ use crate::message::Request;
 /// for a piece to the slack, so it is what is then asked during the longest wait.
 const REMEMBERED_REQUESTS: usize = 512;
 /// How long a request, or a peer's help, counts.
-const REMEMBERED_SLOTS: u64 = 8;
+const REMEMBERED_SLOTS: u32 = 8;
 /// While this many answers to polls, or to requests for pieces, wait to be checked, more are dropped.
 const MOST_UNCHECKED_ANSWERS: usize = 16;
 /// A peer that has denied a body is not asked for another within this time.
-const DENIED_MS: u64 = 500;
+const DENIED_INTERVAL: Interval = Interval::from_millis(500);
 /// The wait for a piece is half as long again as the median of the latest useful answers took, plus
 /// some slack, up to a limit. A median, so that a few peers cannot stretch it by dawdling.
 const TIMED_ANSWERS: usize = 7;
-const SLACK_MS: u64 = 500;
-const LONGEST_WAIT_MS: u64 = 8_000;
+const SLACK: Interval = Interval::from_millis(500);
+const LONGEST_WAIT: Interval = Interval::from_millis(8_000);
 /// A piece goes to the best of the peers that have helped lately, and of some drawn at random.
 const REMEMBERED_HELPERS: usize = 32;
 const DRAWN_STRANGERS: usize = 16;
@@ -40,7 +41,7 @@ struct Asked {
 enum Answer {
     Awaited,
     /// How long it took, for as long as the peer can still earn credit by it.
-    Checking(Option<u64>),
+    Checking(Option<Duration>),
     /// The peer said at this time that it has pruned these bodies.
     Denied(Time),
 }
@@ -68,14 +69,14 @@ impl Asked {
 struct Helper {
     peer: ValidatorId,
     at: Time,
-    answer_ms: u64,
+    answer_time: Duration,
 }
 
 #[derive(Default)]
 pub(super) struct Asking {
     /// All three are newest first.
     asked: VecDeque<Asked>,
-    answer_ms: VecDeque<u64>,
+    answer_times: VecDeque<Duration>,
     helpers: VecDeque<Helper>,
 }
 
@@ -92,28 +93,28 @@ impl Asking {
             .asked
             .iter()
             .position(|it| it.peer == peer && it.answer == Answer::Awaited && fits(&it.request))?;
-        let answer_ms = now.since(self.asked[position].at);
+        let answer_time = now.duration_since(self.asked[position].at);
         let is_poll = self.asked[position].is_poll();
         let checking = self.asked.iter().filter(|it| it.is_checking() && it.is_poll() == is_poll);
         if checking.count() >= MOST_UNCHECKED_ANSWERS {
             self.asked.remove(position);
             return None;
         }
-        self.asked[position].answer = Answer::Checking(Some(answer_ms));
+        self.asked[position].answer = Answer::Checking(Some(answer_time));
         Some(self.asked[position].request.clone())
     }
 
     /// The answer that is being checked has brought something new.
     pub fn credit(&mut self, peer: ValidatorId, now: Time) {
         if let Some(checked) = self.asked.iter_mut().rfind(|it| it.peer == peer && it.is_checking())
-            && let Answer::Checking(answer_ms) = &mut checked.answer
-            && let Some(answer_ms) = answer_ms.take()
+            && let Answer::Checking(answer_time) = &mut checked.answer
+            && let Some(answer_time) = answer_time.take()
         {
-            self.answer_ms.truncate(TIMED_ANSWERS - 1);
-            self.answer_ms.push_front(answer_ms);
+            self.answer_times.truncate(TIMED_ANSWERS - 1);
+            self.answer_times.push_front(answer_time);
             self.helpers.retain(|helper| helper.peer != peer);
             self.helpers.truncate(REMEMBERED_HELPERS - 1);
-            self.helpers.push_front(Helper { peer, at: now, answer_ms });
+            self.helpers.push_front(Helper { peer, at: now, answer_time });
         }
     }
 
@@ -138,7 +139,7 @@ impl Asking {
     }
 
     pub fn recent_deniers(&self, Context { chain, now, .. }: &Context) -> BTreeSet<ValidatorId> {
-        let is_recent = |at: Time| now.0.abs_diff(at.0) < chain.scaled(DENIED_MS);
+        let is_recent = |at: Time| now.distance_to(at) < chain.duration_of(DENIED_INTERVAL);
         let denied = self.asked.iter().filter(|it| matches!(it.answer, Answer::Denied(at) if is_recent(at)));
         denied.map(|it| it.peer).collect()
     }
@@ -149,12 +150,12 @@ impl Asking {
 
     /// The pieces that are being checked, or are not yet overdue, and who was asked for each.
     pub fn under_way(&self, Context { chain, now, .. }: &Context) -> Vec<(ValidatorId, Request)> {
-        let mut times = Vec::from(self.answer_ms.clone());
+        let mut times = Vec::from(self.answer_times.clone());
         times.sort_unstable();
         let median = times.get(times.len() / 2).copied().unwrap_or_default();
-        let wait = (median * 3 / 2 + chain.scaled(SLACK_MS)).min(chain.scaled(LONGEST_WAIT_MS));
+        let wait = (median * 3 / 2 + chain.duration_of(SLACK)).min(chain.duration_of(LONGEST_WAIT));
         let is_under_way = |it: &Asked| match it.answer {
-            Answer::Awaited => now.0.abs_diff(it.at.0) < wait,
+            Answer::Awaited => now.distance_to(it.at).as_millis() < wait.as_millis(),
             Answer::Checking(_) => true,
             Answer::Denied(_) => false,
         };
@@ -191,7 +192,7 @@ impl Asking {
         let mut strangers = cx.some_peers(excluded.len() + DRAWN_STRANGERS);
         strangers.sort_by_key(|&peer| !signed_best(blocks, peer));
         let mut helpers: Vec<_> = self.helpers.iter().filter(|helper| is_recent(cx, helper.at)).collect();
-        helpers.sort_by_key(|helper| helper.answer_ms);
+        helpers.sort_by_key(|helper| helper.answer_time);
         let peers = helpers.into_iter().map(|helper| helper.peer).chain(strangers);
         let eligible = peers.filter(|peer| !excluded.contains(peer) && cx.peers.trusts(*peer));
         eligible.min_by_key(|&peer| self.pieces_owed_by(peer))
@@ -214,5 +215,5 @@ fn signed_best(blocks: &Blocks, peer: ValidatorId) -> bool {
 }
 
 fn is_recent(cx: &Context, at: Time) -> bool {
-    cx.now.0.abs_diff(at.0) < REMEMBERED_SLOTS * cx.chain.slot_ms()
+    cx.now.distance_to(at) < REMEMBERED_SLOTS * cx.chain.slot_duration()
 }

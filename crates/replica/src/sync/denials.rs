@@ -47,10 +47,10 @@ impl CatchUp {
 
     pub(super) fn gives_up_on_next_body(&self, cx: &Context, blocks: &Blocks) -> bool {
         let Some(denials) = self.denials(blocks) else { return false };
-        let has_waited = |since: Option<Time>, slots: Option<u64>| {
+        let has_waited = |since: Option<Time>, slots: Option<u32>| {
             since
                 .zip(slots)
-                .is_some_and(|(since, slots)| cx.now.0.abs_diff(since.0) >= slots * cx.chain.slot_ms())
+                .is_some_and(|(since, slots)| cx.now.distance_to(since) >= slots * cx.chain.slot_duration())
         };
         denials.is_unanimous(cx)
             || has_waited(Some(denials.first_at), self.policy.slots_after_one_denial)

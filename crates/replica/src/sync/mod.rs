@@ -25,7 +25,7 @@ mod serving;
 
 use std::collections::VecDeque;
 
-use tessel_protocol::{Height, Slot, Time, ValidatorId};
+use tessel_protocol::{Height, Interval, Slot, Time, ValidatorId};
 
 use self::asking::Asking;
 use self::denials::Denials;
@@ -40,15 +40,15 @@ use crate::context::Context;
 /// How a node goes about catching up, which depends on what it is for.
 #[derive(Clone, Copy)]
 pub struct Policy {
-    poll_pause_ms: u64,
+    poll_pause: Interval,
     /// Whether to poll with no sign that anything is missing.
     polls_unprompted: bool,
     /// An archive takes up a snapshot only in place of bodies that it has given up on.
     is_archive: bool,
     /// How long after the first denial of a body to give up on it, unless all peers deny it sooner.
-    slots_after_one_denial: Option<u64>,
+    slots_after_one_denial: Option<u32>,
     /// The same, after denials by a third of the validators, of whom one is honest.
-    slots_after_a_third: Option<u64>,
+    slots_after_a_third: Option<u32>,
 }
 
 impl Policy {
@@ -56,7 +56,7 @@ impl Policy {
     /// But an archive never loses history on the word of colluders alone.
     pub fn validator(is_archive: bool) -> Self {
         Self {
-            poll_pause_ms: 500,
+            poll_pause: Interval::from_millis(500),
             polls_unprompted: false,
             is_archive,
             slots_after_one_denial: (!is_archive).then_some(2),
@@ -67,7 +67,7 @@ impl Policy {
     /// A follower hears of nothing unless it asks, and gives up only on the word of all its upstreams.
     pub fn follower(is_archive: bool) -> Self {
         Self {
-            poll_pause_ms: 200,
+            poll_pause: Interval::from_millis(200),
             polls_unprompted: true,
             is_archive,
             slots_after_one_denial: None,

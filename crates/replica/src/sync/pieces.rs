@@ -14,7 +14,7 @@ use crate::notice::Notice;
 use crate::work::Task;
 
 /// When no chunk has come for this long, bodies are fetched from the root as well. Nobody may have the snapshot.
-const SNAPSHOT_PATIENCE_SLOTS: u64 = 2;
+const SNAPSHOT_PATIENCE_SLOTS: u32 = 2;
 const MOST_PIECES_UNDER_WAY: usize = 32;
 /// Requests are spaced so that all the answers come no faster than one peer would send them: 100 Mbit/s.
 const BYTES_PER_MS: u64 = 12_500;
@@ -138,7 +138,7 @@ impl CatchUp {
         snapshot: Height,
     ) -> Option<(ValidatorId, Piece)> {
         let since = *self.pieces.awaiting_chunk.get_or_insert(cx.now);
-        let is_stalled = cx.now.0.abs_diff(since.0) > SNAPSHOT_PATIENCE_SLOTS * cx.chain.slot_ms();
+        let is_stalled = cx.now.distance_to(since) > SNAPSHOT_PATIENCE_SLOTS * cx.chain.slot_duration();
         let piece = self.pieces.next_chunk(coming).or_else(|| next_bodies(cx, holdings, snapshot, coming));
         let goes_by_bodies = is_stalled && (piece.is_none() || cx.random_below(2) == 0);
         let bodies = if goes_by_bodies { self.next_by_bodies(cx, holdings, under_way) } else { None };

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use rand::{rngs::SmallRng, seq::IndexedRandom};
-use tessel_protocol::{Checkpoint, Time, ValidatorId};
+use tessel_protocol::{Checkpoint, Interval, Time, ValidatorId};
 
 use super::asking::peer_to_poll;
 use super::{CatchUp, Holdings};
@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::message::{ChainRequest, Request};
 
 /// A slot that is not final this long after its start may have been missed.
-const SUSPICION_MS: u64 = 1_500;
+const SUSPICION_INTERVAL: Interval = Interval::from_millis(1_500);
 
 #[derive(Default)]
 pub(super) struct Polls {
@@ -28,9 +28,9 @@ pub(super) struct Polls {
 impl CatchUp {
     /// Asks for whatever is newer, if there may be any. Returns when to look again.
     pub(super) fn poll(&mut self, cx: &mut Context, holdings: Holdings, is_near: bool) -> Time {
-        let (polls, pause_ms) = (&mut self.polls, cx.chain.scaled(self.policy.poll_pause_ms));
-        let is_rested = cx.now.0.abs_diff(polls.last_at.0) >= pause_ms;
-        let next = if is_rested { cx.now } else { polls.last_at } + pause_ms;
+        let (polls, pause) = (&mut self.polls, cx.chain.duration_of(self.policy.poll_pause));
+        let is_rested = cx.now.distance_to(polls.last_at) >= pause;
+        let next = if is_rested { cx.now } else { polls.last_at } + pause;
         let is_busy =
             self.asking.is_checking_a_poll() || holdings.blocks.queued_writes() > cx.limits.queued_writes;
         if is_busy || !(is_rested || polls.is_eager) {
@@ -38,7 +38,8 @@ impl CatchUp {
         }
         let request = chain_request(cx, holdings, is_near, polls.sent_in_want);
         polls.sent_in_want = if request.toward.is_some() { polls.sent_in_want + 1 } else { 0 };
-        let is_overdue = request.anchored < cx.chain.slot_at(cx.now - cx.chain.scaled(SUSPICION_MS));
+        let is_overdue =
+            request.anchored < cx.chain.slot_at(cx.now - cx.chain.duration_of(SUSPICION_INTERVAL));
         if request.toward.is_none() && !(is_rested && (self.policy.polls_unprompted || is_overdue)) {
             return next;
         }
@@ -47,7 +48,7 @@ impl CatchUp {
         peers.extend(polls.informant.take().filter(|informant| !peers.contains(informant)));
         peers.into_iter().for_each(|peer| self.asking.ask(cx, peer, Request::Chain(request.clone())));
         (polls.last_at, polls.is_eager) = (cx.now, false);
-        cx.now + pause_ms
+        cx.now + pause
     }
 }
 
