@@ -204,7 +204,7 @@ impl Consensus {
     /// few and have no quorum of timeouts, while the rest follow another. So until the verdict, the best
     /// steward whose block skips nothing takes its place. A distant leader is waited for: on links at
     /// the limit several stewards may propose, and whose block comes first is chance.
-    fn is_overdue(&self, now: Time, slot: Slot) -> bool {
+    pub fn is_overdue(&self, now: Time, slot: Slot) -> bool {
         is_strong(slot)
             && (self.at(slot, timetable::OVERDUE)..self.at(slot, timetable::VERDICT)).contains(&now)
             && self.rolls.get(&slot).is_some_and(|roll| roll.is_kept_waiting(self.floor))

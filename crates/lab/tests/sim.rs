@@ -4,14 +4,18 @@ use std::path::Path;
 
 use rayon::prelude::*;
 use serde_json::json;
+use tessel_consensus::{Roster, timetable::is_strong};
 use tessel_lab::check::{Promise, recovery_after};
 use tessel_lab::explore::{self, Findings, draw, draw_scripted, draw_unscripted, examine};
 use tessel_lab::record::{Answer, Fact, Reason, Reply};
 use tessel_lab::recovery::{self, Before, Faulty, Links, Row, Setting};
 use tessel_lab::scenario::{Action, Behaviour, Fault, Group, Scenario};
 use tessel_lab::sim::{self, Funds};
+use tessel_protocol::{Slot, ValidatorId};
 
 /// The seeds of `tessel-lab explore` that once failed, and now pass. The journal says why each did.
+/// A seed keeps its faults, but any change to the genesis draws it other stewards. So these are a second
+/// net: a fix that depends on who leads needs a test of its own.
 const ONCE_FAILED: &[u64] = &[
     133, 165, 282, 338, 471, 633, 698, 793, 814, 963, 1147, 1329, 1436, 1598, 1665, 1668, 1731, 1786, 2305,
     4758, 7694, 10513, 11821, 15355, 18076, 24667, 28542, 30395, 30580, 34093, 37674, 37797, 38618, 50544,
@@ -212,6 +216,34 @@ fn half_of_the_clocks_jumping_together_costs_only_as_long_as_it_lasts() {
         {"at_s": 5, "do": "clock_skew", "validators": [0, 1], "ms": 3600000},
         {"at_s": 20, "do": "clock_skew", "validators": [0, 1], "ms": 0}]}"#;
     (0..10).for_each(|seed| drop(withstand(&serde_json::from_str(scenario).unwrap(), seed)));
+}
+
+/// L1. Validator 2 reaches only validator 3, whom the quorum needs. When 2 is a strong slot's first
+/// steward, 3 turns the stand-in's shards away until 2's block is overdue, and must then fetch them at once.
+#[test]
+fn a_bridge_that_waited_for_a_cut_off_leader_votes_for_the_stand_in() {
+    let (cut_off, bridge) = (ValidatorId(2), ValidatorId(3));
+    let scenario = json!({"validators": 4, "duration_s": 200, "drain_s": 0, "wallets": explore::WALLETS,
+        "load": {"per_second": 3, "wallets": explore::WALLETS},
+        "faults": [{"at_s": 0, "do": "partition", "sides": [[2], [0, 1]]}]});
+    let (scenario, funds) =
+        (serde_json::from_value(scenario).unwrap(), Funds::new(explore::WALLETS).unwrap());
+    let rescues = (0..40).into_par_iter().map(|seed| {
+        let run = sim::run(&scenario, seed, &funds, None).unwrap();
+        let (roster, history) = (Roster::new(&run.chain), run.check().history);
+        let is_final = |slot| history.blocks.iter().any(|(block, _)| block.checkpoint.slot == slot);
+        let slots = run.chain.slot_at(run.record.start).0 + 3..run.chain.slot_at(run.record.end).0 - 2;
+        // The cut-off steward needs reports, which it lacks, unless one of the last two slots has only just
+        // been justified. If the bridge is next in rank, the others wait for it, and the slot is lost.
+        let needs_rescue = |&slot: &Slot| {
+            let (stewards, last_strong) = (roster.stewards(slot), roster.stewards(slot - 2));
+            let needs_reports = !is_final(slot - 1) && last_strong[0] != cut_off;
+            is_strong(slot) && needs_reports && stewards[0] == cut_off && stewards[1] != bridge
+        };
+        let rescued = |&slot: &Slot| assert!(is_final(slot), "seed {seed} lost slot {}", slot.0);
+        slots.map(Slot).filter(needs_rescue).inspect(rescued).count()
+    });
+    assert!(rescues.sum::<usize>() >= 10, "too few slots needed the stand-in");
 }
 
 #[test]

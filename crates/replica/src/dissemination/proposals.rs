@@ -62,7 +62,7 @@ impl Dissemination {
             // The header took one hop and the shards take two, so its delay says when they are due.
             let hop = cx.now.duration_since(cx.chain.start_of(slot)).min(cx.chain.slot_duration() / 2);
             let is_overdue =
-                missing.first() == header.parts.first() && self.missed_the_start(outlook, &header);
+                missing.first() == header.parts.first() && self.missed_the_start(cx, outlook, &header);
             let wait = if is_overdue { Duration::ZERO } else { hop + cx.chain.duration_of(SILENCE_INTERVAL) };
             self.repairs.schedule(slot, cx.now + wait);
             missing.into_iter().for_each(|name| self.gather(cx, slot, proposer, name, hop));
@@ -70,13 +70,15 @@ impl Dissemination {
     }
 
     /// Whether a block's first part is short of shards that may have been spread before the header.
-    /// They were if other parts follow. A node that lacks the parent was away, and cannot tell.
-    fn missed_the_start(&self, outlook: Outlook, header: &Header) -> bool {
+    /// They were if other parts follow. A node that lacks the parent was away, and cannot tell. One that
+    /// waited for another leader until that was overdue (L1) has turned them away.
+    fn missed_the_start(&self, cx: &Context, outlook: Outlook, header: &Header) -> bool {
         let [first, rest @ ..] = &header.parts[..] else { return false };
         let held = self.assembler.held(header.slot, first);
         let was_away = outlook.blocks.state_at(header.parent).is_none();
+        let turned_away = outlook.rules.is_overdue(cx.now, header.slot);
         let is_coming = held > 0 && self.mending.awaits(header.slot, first);
-        (was_away || !rest.is_empty()) && held < shards::needed(first) && !is_coming
+        (was_away || turned_away || !rest.is_empty()) && held < shards::needed(first) && !is_coming
     }
 
     /// Takes the parts that came with a proposal: small ones from anyone, and large ones if invited.
