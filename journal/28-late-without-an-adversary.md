@@ -44,6 +44,31 @@ block came, so it now means half a second, as elsewhere in the rules. A bridge o
 **A wrong guess** was that the rule would open slow networks, of over 2 s, to Byzantine stewards, and much thought went into guarding it. They were open
 already: such a steward's block comes before the honest leader's call does. [liveness.md](../docs/liveness.md) now says so.
 
+## The bridge again
+
+Seed 1002215 of `explore --unscripted` later stalled for 26 s behind a bridge on a fast network, for two reasons.
+
+**The rule above worked only for small blocks.** The bridge had turned the stand-in's shards away, and took its header at the overdue moment. From
+the header's delay it concluded that the links were slow, and waited 2.4 s for shards before it asked for the body. That is after the verdict.
+It now asks at once. The transcripts missed this since their blocks have no bodies, and a stalled chain's blocks are all small.
+
+**If the bridge is next in rank, nobody proposes.** All stewards answer the second call at once. The bridge then gives way to the cut-off one, while
+the others wait for the bridge.
+
+| | Late, of 1,000 runs with one of four bridged | Late, of 3,200 in the table with nobody Byzantine (40 validators) |
+|---|---|---|
+| Before | 24 | 1 |
+| **The body is asked for at once** (kept) | 13 | 1 |
+| Also, a steward that was outranked in the first call answers the second 0.5 s later | 0 | **91** |
+
+The last was dropped. If the first steward has crashed on links of 1.9 s, the others' calls then come after the late time, and several propose.
+Delaying only on a fast network would be a second clause to patch the first, so the case is [reported](../docs/liveness.md#late-in-random-scenarios) instead.
+
+**The seeds above had stopped testing any of this.** A seed's stewards are drawn from the chain's id, and the genesis had changed. With the overdue rule
+taken out, or its half second, every seed that once failed still passed. The transcripts `unheard_leader` and `distant_leader` did fail. Pinning
+the stewards would need a way to set a chain's id, so the bridge got a test that looks for the right stewards in each run. Seeds 34093 and 95388,
+below, do still fail without their fix.
+
 ## The start slot was read too late
 
 In seeds 34093 and 95388, validators that the quorum needed restarted on links of 1.7 s. The start slot was the later of the peers' and the

@@ -50,7 +50,8 @@ verdicts that caught it. Steering by coverage was not tried.
   clock, and the block tree does not, so a clock that jumped back and returned let a second block in. The tree's invariant caught it.
 - **Open: a bridged partition** (`explore --unscripted --first-seed 1002215 --seeds 1`), with no liar at all. Validator 2 of four reaches
   only validator 3, and nothing is final for 26 s though 0, 1 and 3 are connected. It seems that 3 follows 2 whenever 2 ranks best, and
-  the other two are then short of a quorum. That scenario fails for 2 of 300 seeds, on 3d11e99 as well.
+  the other two are then short of a quorum. That scenario fails for 2 of 300 seeds, on 3d11e99 as well. It was later
+  [mended in part](28-late-without-an-adversary.md#the-bridge-again).
 - On 039a93f, seed 1002472 had a node call a valid block invalid with no stale job. Why is not known. That code has since been replaced.
 
 **Cost.** A seed with `mutate` takes about 110 ms of a core, and `explore` as a whole 90 ms, from 38 ms before this and the new checks.
