@@ -52,5 +52,7 @@ order in which they were first committed, and each gives its date. They describe
 | [42](42-fetching-among-colluders.md) | Can colluders keep a node from fetching? | They could, in three ways. Now history has a virtual clock, and every retry also goes to a random peer | Yes. They can still delay a long answer by minutes |
 | [43](43-clocks-that-go-back.md) | What does a clock that goes back leave behind? | A start slot that was too early, and two halts. The start slot now rests on the peers, and what was done for slots yet to come lapses | Yes |
 | [44](44-parts-alone.md) | Do the replica's parts keep their invariants alone, and what is there only for the simulator? | One leaned on its callers, and was mended. The simulator's code is in the lab, or behind a feature | Yes |
+| [45](45-a-replica-of-parts.md) | How is the replica cut, and how do we know that the cut changed nothing? | Into parts that leave notices for one router. 400 random runs had the same fingerprints after each move | Yes |
+| [46](46-audits.md) | What has each round of audits found, and why had the tests missed it? | Scripted adversaries, a trusting checker, a kind simulator, short runs and simple faults | Yes |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.

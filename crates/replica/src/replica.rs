@@ -276,6 +276,7 @@ impl Replica {
             Notice::Changed => {}
             Notice::ClockJumped => {
                 self.freshness.on_clock_jump();
+                self.catch_up.on_clock_jump();
                 self.with_validator(|validator, cx, _| validator.on_clock_jump(cx));
             }
             Notice::Verified(certificate) => self.blocks.accept(cx, certificate)?,

@@ -39,6 +39,11 @@ impl CatchUp {
         }
     }
 
+    /// Nobody was asked during a pause or a jump of the clock, so it must not count as patience.
+    pub fn on_clock_jump(&mut self) {
+        self.denials = None;
+    }
+
     /// Those not worth asking for the next body. Once all have denied it, any may be asked again.
     pub(super) fn deniers(&self, cx: &Context, blocks: &Blocks) -> BTreeSet<ValidatorId> {
         let denials = self.denials(blocks).filter(|denials| !denials.is_unanimous(cx));

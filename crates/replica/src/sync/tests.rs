@@ -213,6 +213,14 @@ fn an_archives_patience_does_not_run_on_the_word_of_fewer_than_a_third() {
 }
 
 #[test]
+fn a_jump_of_the_clock_uses_up_no_patience() {
+    let mut node = Behind::new(10, Policy::validator(true));
+    (1..=2).for_each(|peer| node.deny(peer, 1));
+    node.catch_up.on_clock_jump();
+    assert!(!node.gives_up_after(1_000));
+}
+
+#[test]
 fn a_follower_gives_up_on_a_body_only_when_every_upstream_has_denied_it() {
     let mut node = Behind::new(10, Policy::follower(false));
     (1..=2).for_each(|peer| node.deny(peer, 1));

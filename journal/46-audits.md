@@ -1,0 +1,47 @@
+# The audits, and why the tests had missed what they found
+
+*First written on 2027-01-04.*
+
+At 3d11e99, 100,000 random scenarios, the replay against the spec and the black-box check all passed. Two short audits then found
+sixteen flaws. Each auditor had written none of the code, and had one brief: break the promises in the real code, by reading,
+suspecting, and then reproducing with a new adversary. This entry lists every round. The mends are in the entries that it links.
+
+## Why the tests passed
+
+1. **The adversaries said only what their author had thought of.** None sent a preview, padded a message, or voted to everyone.
+2. **The checker believed the nodes.** It never executed a stored block or reopened a store, and had no idea of cost or of inclusion.
+3. **The simulator was kinder than a node.** Jobs finished in order, large runs shared their results, and its outbox had no limits.
+4. **Runs were shorter than the limits.** A boundary at 512 or 1,024 blocks takes an hour to reach.
+5. **Faults came one kind at a time, and in one step.** No clock crept, and no bound was tried against a third acting together.
+
+## The first round, on 3d11e99
+
+| Finding | What it did | Missed by | Mended in |
+|---|---|---|---|
+| 1 | One validator undid a final payment, through a job that outlived its preview | 1, 2, 3 | [33](33-validity.md), [32](32-executing-again.md) |
+| 2 | A tenth halted the chain, with junk that counted as backlog | 1 | [33](33-validity.md) |
+| 3 | Under a third kept the lead, and paid nobody | 1, 2 | [40](40-forgetting-and-clocks.md) |
+| 4 | A creeping clock and a wipe led to a surround vote | 5 | [40](40-forgetting-and-clocks.md) |
+| 5 | An old disk in a stall signed conflicting votes | The case was admitted, and drawn too seldom | [40](40-forgetting-and-clocks.md) |
+| 6, 7 | Long runs without finalize certificates left nodes stuck | 4 | [35](35-getting-unstuck.md) |
+| 8 | A power cut lost a snapshot that nobody saved again | 3, 4 | [35](35-getting-unstuck.md) |
+| 9 | Requests starved a leader's own block | 2, 3 | [38](38-answers-and-their-cost.md), [33](33-validity.md) |
+| 10 | One vote made everyone broadcast | 1, 2 | [40](40-forgetting-and-clocks.md) |
+| 11 | A padded vote pinned 4.4 MB | 1, 2 | [33](33-validity.md), [36](36-one-spelling.md) |
+| 12, 13 | A steward's junk displaced the leader's parts | 1, 2 | [33](33-validity.md) |
+| 14, 15 | One upstream left holes in a follower's history, or hid a fork from it | The simulator has no followers | [35](35-getting-unstuck.md) |
+| 16 | A proposer opened accounts for nothing | No rule forbade it | [34](34-fees.md) |
+
+[Entry 39](39-scripting-the-audits.md) has the attacks as lab behaviours, and [41](41-unscripted-adversary.md) says which of them random
+scenarios find again.
+
+## The second round, on 415901a
+
+Two auditors, for under 25 minutes each.
+
+| What it did | Missed by | Mended in |
+|---|---|---|
+| A clock that crept back during a survey led to a false conviction | 5: clocks crept ahead, and not back at that moment | [43](43-clocks-that-go-back.md) |
+| Two halts after a clock had run ahead and been corrected | 5: a jump ahead stops signing, and a creep was too short to matter | [43](43-clocks-that-go-back.md) |
+| Proof that a record is old was ignored inside an offence, and a stale import revived the record | New code, tested only on the ways that its author had in mind | [43](43-clocks-that-go-back.md) |
+| Colluders crowded out, drew off or evicted what a needed validator fetched: two halts | 5: each bound was tested against one peer | [42](42-fetching-among-colluders.md) |
