@@ -59,6 +59,11 @@ impl Pieces {
         self.awaiting_chunk.take_if(|_| height.is_none());
     }
 
+    fn is_stalled(&self, cx: &Context) -> bool {
+        let patience = SNAPSHOT_PATIENCE_SLOTS * cx.chain.slot_duration();
+        self.awaiting_chunk.is_some_and(|since| cx.now.distance_to(since) > patience)
+    }
+
     /// The first chunk that is neither here nor `coming`.
     fn next_chunk(&self, coming: &[Request]) -> Option<Piece> {
         let Download { header, chunks, .. } = self.download.as_ref().filter(|it| !it.is_restoring)?;
@@ -79,9 +84,12 @@ impl CatchUp {
     pub fn snapshot_wanted(&self, cx: &Context, blocks: &Blocks) -> Option<Height> {
         let (root, anchor) = (blocks.root().height(), blocks.anchor().height());
         let is_wanted = self.would_skip_to(cx, blocks, anchor) || self.gives_up_on_next_body(cx, blocks);
-        // Peers keep two, so one that was begun can be finished after the next appears.
+        // Peers keep two, so one that was begun can be finished after the next appears. But they may
+        // have passed over this one, and a chain that waits for this node brings no other.
         let begun = self.pieces.download.as_ref().map(|download| download.header.height);
-        let height = begun.filter(|&height| anchor < height + 2 * cx.limits.snapshot_interval_blocks);
+        let height = begun
+            .filter(|_| !self.pieces.is_stalled(cx))
+            .filter(|&height| anchor < height + 2 * cx.limits.snapshot_interval_blocks);
         Some(height.unwrap_or(cx.limits.snapshot_before(anchor))).filter(|&height| is_wanted && height > root)
     }
 
@@ -137,8 +145,8 @@ impl CatchUp {
         under_way @ UnderWay { coming, excluded }: &UnderWay,
         snapshot: Height,
     ) -> Option<(ValidatorId, Piece)> {
-        let since = *self.pieces.awaiting_chunk.get_or_insert(cx.now);
-        let is_stalled = cx.now.distance_to(since) > SNAPSHOT_PATIENCE_SLOTS * cx.chain.slot_duration();
+        self.pieces.awaiting_chunk.get_or_insert(cx.now);
+        let is_stalled = self.pieces.is_stalled(cx);
         let piece = self.pieces.next_chunk(coming).or_else(|| next_bodies(cx, holdings, snapshot, coming));
         let goes_by_bodies = is_stalled && (piece.is_none() || cx.random_below(2) == 0);
         let bodies = if goes_by_bodies { self.next_by_bodies(cx, holdings, under_way) } else { None };
