@@ -223,3 +223,14 @@ Not yet read by anyone but its author.
 `Blocks::check`, which the simulator runs after every step, looks at 36 blocks of a larger tree, and no longer at all of them. That is
 less strict for one step, and was done for speed. The tests of catching up have their own copy of the jobs' costs, with the same
 figures. The four tests of `ahead.rs` are back, as tests of `execution` and `previews`. Nobody else has read these changes yet.
+
+## When `explore` was made to reach further
+
+No assertion changed, and nobody else has read these changes yet. No test was failing.
+
+| Change | Effect on the tests |
+|---|---|
+| `mutate` has new habits, and its scenarios have other odds | The tests that draw them run other scenarios from the same seeds |
+| `Limits` has `backlog_bytes` | The shrunk scenarios take one more draw, so theirs differ too |
+| A slow disk saves snapshots slowly | Runs with `slow_disk` lose more snapshots |
+| The checks of S8, of who announces certificates, and of retained messages apply to every simulation | Stricter |

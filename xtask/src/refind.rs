@@ -148,3 +148,13 @@ fn explore(program: &Path, first: u64, seeds: u64) -> Result<Vec<Failure>> {
         serde_json::from_slice(&fs::read(out.join("explore.json")).with_context(failed)?)?;
     Ok(explored.failures)
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn every_edit_still_fits_the_source() {
+        for edit in super::findings().unwrap().iter().flat_map(|finding| &finding.edit) {
+            edit.apply(&crate::shell::root()).unwrap();
+        }
+    }
+}

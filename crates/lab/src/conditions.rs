@@ -3,6 +3,7 @@
 use rand::{Rng, RngExt};
 use tessel_protocol::ValidatorId;
 
+use crate::messages::Kinds;
 use crate::scenario::{Action, Behaviour, Impairment, Network, Scenario};
 
 /// One running copy of a validator. Only twins have more than one: during a partition, twin `k`
@@ -29,8 +30,15 @@ pub struct Lot {
     pub skew_ms: i64,
     pub disk_ms: u32,
     pub job_ms: u32,
+    pub muted: Kinds,
     region: usize,
     twins: bool,
+}
+
+impl Lot {
+    pub fn is_untroubled(&self) -> bool {
+        *self == Self { region: self.region, twins: self.twins, ..Self::default() }
+    }
 }
 
 /// The conditions at one moment.
@@ -71,6 +79,7 @@ impl Conditions {
                 Action::ClockSkew { ms, .. } => lot.skew_ms = *ms,
                 Action::SlowDisk { ms, .. } => lot.disk_ms = *ms,
                 Action::SlowJobs { ms, .. } => lot.job_ms = *ms,
+                Action::Mute { kinds, .. } => lot.muted = Kinds::of(kinds),
                 Action::Kill { .. } | Action::PowerLoss { .. } => (lot.down, lot.paused) = (true, false),
                 Action::Restart { .. } => (lot.down, lot.paused) = (false, false),
                 Action::Pause { .. } => lot.paused = !lot.down,

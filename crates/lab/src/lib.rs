@@ -12,6 +12,7 @@ pub mod conditions;
 pub mod drill;
 pub mod explore;
 pub mod load;
+pub mod messages;
 pub mod record;
 pub mod recovery;
 pub mod report;

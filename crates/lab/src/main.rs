@@ -72,9 +72,7 @@ fn run(command: Command) -> anyhow::Result<bool> {
         Command::Sim { scenario, seed, out } => sim::command(&Scenario::read(&scenario)?, seed, &out),
         Command::Fingerprint(options) => sim::transcript::fingerprint(&options),
         Command::Explore(options) => explore::run(&options),
-        Command::Draw { seed, out } => {
-            explore::shrink(explore::draw(seed), seed, true).write(&out).map(|()| true)
-        }
+        Command::Draw { seed, out } => explore::scenario(seed, false).write(&out).map(|()| true),
         Command::Recovery(options) => recovery::run(&options),
         Command::Drill(options) => drill::run(options),
         Command::Merge(options) => drill::merge::run(options),

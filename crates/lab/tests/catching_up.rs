@@ -80,6 +80,22 @@ fn the_chain_goes_on_after_blocks_that_are_final_at_once_and_after_a_lost_snapsh
         });
 }
 
+/// Peers that apply many blocks at once save only the last snapshot among them. A node that had begun
+/// an earlier one once waited for it as long as the chain waited for that node.
+#[test]
+fn a_snapshot_that_every_peer_passed_over_is_given_up() {
+    let scenario = r#"{"validators": 4, "duration_s": 70, "drain_s": 64, "network": "world", "keep_bodies": 4,
+        "limits": {"segment_headers": 3, "snapshot_interval_blocks": 3, "snapshot_gap_blocks": 1},
+        "load": {"per_second": 1, "wallets": 12}, "faults": [{"at_s": 0, "do": "kill", "validators": [0]},
+            {"at_s": 27, "do": "mute", "validators": [1, 3], "kinds": ["finalize_vote"]},
+            {"at_s": 62, "do": "mute", "validators": [1, 3], "kinds": []},
+            {"at_s": 69, "do": "power_loss", "validators": [1, 2, 3]},
+            {"at_s": 70, "do": "restart", "validators": [1, 2, 3]}, {"at_s": 70, "do": "restart", "validators": [0]},
+            {"at_s": 70, "do": "kill", "validators": [3]}]}"#;
+    let scenario = serde_json::from_str(scenario).unwrap();
+    (0..60).into_par_iter().for_each(|seed| drop(simulate(&scenario, seed, &[])));
+}
+
 #[test]
 fn random_scenarios_with_shrunk_limits_keep_every_promise() {
     let funds = Funds::new(explore::WALLETS).unwrap();

@@ -33,6 +33,8 @@ pub struct Limits {
     pub queued_writes: usize,
     /// Fewer new transfers than this are not worth an early part of their own.
     pub early_transfers: usize,
+    /// A node that is catching up gathers no new bodies while certified ones of this size wait to be executed.
+    pub backlog_bytes: u64,
 }
 
 impl Default for Limits {
@@ -49,6 +51,7 @@ impl Default for Limits {
             piece_bytes: 500_000,
             queued_writes: 512,
             early_transfers: 64,
+            backlog_bytes: 32_000_000,
         }
     }
 }
@@ -75,6 +78,7 @@ impl Limits {
         piece_bytes: 1,
         queued_writes: 1,
         early_transfers: 1,
+        backlog_bytes: 1,
     };
 
     pub fn is_valid(self) -> bool {
@@ -92,7 +96,7 @@ impl Limits {
         each! {
             segment_headers, segment_bodies, listed_blocks, near_blocks, window_blocks,
             snapshot_interval_blocks, snapshot_gap_blocks, prefetch_bytes, piece_bytes, queued_writes,
-            early_transfers
+            early_transfers, backlog_bytes
         }
     }
 }

@@ -109,7 +109,10 @@ pub(super) fn members(run: &Run, conditions: &Conditions, side: u8, timely: bool
         let own_ms = 2.0 * (skew_ms + f64::from(lot.disk_ms)) + 4.0 * f64::from(lot.job_ms);
         let prompt = base + link.one_way_ms + link.jitter_ms + own_ms < slot_ms / 2.0
             && link.loss_percent <= TIMELY_LOSS_PERCENT;
-        runs && link.loss_percent <= CONNECTED_LOSS_PERCENT && skew_ms < slot_ms && (prompt || !timely)
+        runs && lot.muted.is_empty()
+            && link.loss_percent <= CONNECTED_LOSS_PERCENT
+            && skew_ms < slot_ms
+            && (prompt || !timely)
     };
     run.scenario.ids().filter(takes_part).collect()
 }

@@ -132,7 +132,11 @@ fn note_method(scenario: &Scenario, real_network: bool, record: &mut Record) {
     );
     note(
         faults().any(|fault| {
-            fault.while_signing || matches!(fault.action, Action::SlowDisk { .. } | Action::SlowJobs { .. })
+            fault.while_signing
+                || matches!(
+                    fault.action,
+                    Action::SlowDisk { .. } | Action::SlowJobs { .. } | Action::Mute { .. }
+                )
         }),
         "a drill cannot slow a disk or a job, or aim a crash at the signer. A simulation can",
     );

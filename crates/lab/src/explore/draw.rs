@@ -18,7 +18,7 @@ const SIZES: [usize; 20] = [1, 2, 3, 4, 4, 4, 4, 4, 4, 5, 5, 6, 6, 7, 7, 7, 7, 9
 /// Sizes with room for a third of liars, who in the larger ones hold several stewards' seats in a row.
 const UNSCRIPTED_SIZES: [usize; 16] = [4, 4, 4, 4, 4, 4, 4, 5, 6, 7, 7, 7, 7, 7, 10, 19];
 /// Long enough for the checker to ask whether every validator has caught up.
-const CALM_S: f64 = 64.0;
+pub(super) const CALM_S: f64 = 64.0;
 
 /// The scenario of a seed. Even seeds have the unscripted adversary, and odd ones the scripted ones.
 pub fn draw(seed: u64) -> Scenario {
@@ -82,7 +82,7 @@ fn draw_with(seed: u64, unscripted: bool) -> Scenario {
     // One seed in eight, and none of those that are kept as tests because they once failed.
     if !forks
         && matches!(seed % 16, 8 | 15)
-        && let Some(&drifter) = draft.drifters.first()
+        && let Some(&drifter) = draft.drifters.iter().find(|&&it| !unscripted || draft.scenario.is_honest(it))
     {
         // A `mutate` that comes only now may have no money, since the clients' wallets are chosen.
         let lie = if unscripted { Behaviour::Mutate } else { Behaviour::Lure };
@@ -134,7 +134,7 @@ impl Draft {
         if count > 0 && self.rng.random_ratio(1, 4) {
             self.lean_on_liars(count);
         }
-        if self.rng.random_ratio(2, 3) {
+        if self.rng.random_ratio(1, 2) {
             let validators =
                 if self.rng.random_ratio(1, 4) { self.some() } else { self.scenario.ids().collect() };
             let ms = self.pick(&[20, 400, 2_000, 4_000, 4_000, 4_000]);

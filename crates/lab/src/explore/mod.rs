@@ -1,5 +1,6 @@
 //! Searching for broken promises in random scenarios.
 
+mod brink;
 mod creep;
 mod draw;
 mod shrink;
@@ -15,14 +16,21 @@ use tessel_replica::Limits;
 
 pub use self::draw::{WALLETS, draw, draw_scripted, draw_unscripted};
 pub use self::shrink::shrink;
+use self::shrink::shrink_limits;
 use crate::check::{Promise, Violation, recovery_after};
-use crate::scenario::Scenario;
+use crate::scenario::{Network, Scenario};
 use crate::sim::{Funds, Simulation, Tally};
 
 /// How much longer a chain with Byzantine validators gets to show that it has not stopped for good.
 const OVERTIME_MS: u64 = 120_000;
 /// The most failures that are printed and saved.
 const SHOWN_FAILURES: usize = 50;
+
+/// One seed in this many is drawn by `brink`. It is odd, so that odd and even seeds give up equal shares.
+const BRINK_SEEDS: u64 = 5;
+/// A block's shards take two hops, and mending them two more. The rest is for waiting and executing.
+const PROMPT_ON_LAN_MS: u64 = 400;
+const PROMPT_ON_WORLD_MS: u64 = 1_000;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -63,9 +71,21 @@ pub struct Failure {
     pub violations: Vec<Violation>,
 }
 
+/// The scenario that `explore` runs for a seed.
+pub fn scenario(seed: u64, unscripted: bool) -> Scenario {
+    let mut scenario = match unscripted {
+        _ if seed.is_multiple_of(BRINK_SEEDS) => shrink_limits(brink::draw(seed), seed),
+        true => shrink(draw_unscripted(seed), seed, false),
+        false => shrink(draw(seed), seed, true),
+    };
+    scenario.expect.valid_within_ms =
+        Some(if scenario.network == Network::Lan { PROMPT_ON_LAN_MS } else { PROMPT_ON_WORLD_MS });
+    scenario
+}
+
 /// Returns whether every promise held in every scenario.
 pub fn run(&Options { seeds, first_seed, unscripted, ref out }: &Options) -> Result<bool> {
-    let draw = |seed| shrink(if unscripted { draw_unscripted(seed) } else { draw(seed) }, seed, !unscripted);
+    let draw = |seed| scenario(seed, unscripted);
     let (funds, progress) = (Funds::new(WALLETS)?, ProgressBar::new(seeds));
     fs::create_dir_all(out).with_context(|| format!("cannot make {}", out.display()))?;
     let findings = (first_seed..first_seed.saturating_add(seeds))

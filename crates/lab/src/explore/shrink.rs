@@ -10,16 +10,10 @@ use crate::scenario::{Action, Behaviour, Byzantine, Fault, Group, Scenario};
 /// Shrinks the limits of three scenarios in four. Where nobody lies or loses a disk, it may add a
 /// long absence, and with `may_script` the `bare` adversary.
 pub fn shrink(mut scenario: Scenario, seed: u64, may_script: bool) -> Scenario {
-    let rng = &mut Xoshiro256PlusPlus::seed_from_u64(seed ^ 0x11_3175);
-    if rng.random_ratio(1, 4) {
+    let rng = &mut dice(seed);
+    if !draw_limits(&mut scenario, rng) {
         return scenario;
     }
-    scenario.limits = scenario.limits.map(|_, least, most| match rng.random_range(0..8) {
-        0 => most,
-        1 => rng.random_range(least..=most.min(1_000)),
-        _ => least + rng.random_range(0..4),
-    });
-    scenario.keep_bodies = rng.random_ratio(1, 2).then(|| rng.random_range(1..8)).or(scenario.keep_bodies);
 
     let loses_disk = |fault: &Fault| matches!(fault.action, Action::Wipe { .. } | Action::RestoreDisk { .. });
     if scenario.validators >= 4 && scenario.byzantine.is_empty() && !scenario.faults.iter().any(loses_disk) {
@@ -33,6 +27,30 @@ pub fn shrink(mut scenario: Scenario, seed: u64, may_script: bool) -> Scenario {
         scenario.faults.sort_by_key(Fault::at_ms);
     }
     scenario
+}
+
+/// The same limits, and no more faults.
+pub fn shrink_limits(mut scenario: Scenario, seed: u64) -> Scenario {
+    draw_limits(&mut scenario, &mut dice(seed));
+    scenario
+}
+
+fn dice(seed: u64) -> Xoshiro256PlusPlus {
+    Xoshiro256PlusPlus::seed_from_u64(seed ^ 0x11_3175)
+}
+
+/// Says whether this is one of the scenarios that are shrunk.
+fn draw_limits(scenario: &mut Scenario, rng: &mut Xoshiro256PlusPlus) -> bool {
+    if rng.random_ratio(1, 4) {
+        return false;
+    }
+    scenario.limits = scenario.limits.map(|_, least, most| match rng.random_range(0..8) {
+        0 => most,
+        1 => rng.random_range(least..=most.min(1_000)),
+        _ => least + rng.random_range(0..4),
+    });
+    scenario.keep_bodies = rng.random_ratio(1, 2).then(|| rng.random_range(1..8)).or(scenario.keep_bodies);
+    true
 }
 
 /// `bare`, while just too few honest validators are up. The absent return to blocks that are not

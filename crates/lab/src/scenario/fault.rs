@@ -6,6 +6,8 @@ use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use tessel_protocol::ValidatorId;
 
+use crate::messages::Kind;
+
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Fault {
     pub at_s: f64,
@@ -70,6 +72,11 @@ pub enum Action {
     SlowJobs {
         validators: Group,
         ms: u32,
+    },
+    /// What they send of these kinds is lost. Replaces their last one. Only the simulator can do this.
+    Mute {
+        validators: Group,
+        kinds: Vec<Kind>,
     },
 }
 
@@ -139,6 +146,7 @@ impl Action {
             | Self::RestoreDisk { validators }
             | Self::SlowDisk { validators, .. }
             | Self::SlowJobs { validators, .. }
+            | Self::Mute { validators, .. }
             | Self::ClockSkew { validators, .. } => std::slice::from_ref(validators),
             Self::Partition { sides } => sides,
             Self::Delay { validators, .. } => validators.as_slice(),

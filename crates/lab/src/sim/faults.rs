@@ -61,6 +61,7 @@ impl Simulation<'_> {
 
     fn apply(&mut self, action: &Action) {
         self.conditions.apply(action);
+        self.promptness.on_fault(self.now());
         for validator in self.plan.ids() {
             self.match_twins(validator);
             if action.names(validator) {

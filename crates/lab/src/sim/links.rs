@@ -131,6 +131,9 @@ impl Simulation<'_> {
     pub(super) fn send(&mut self, at: Place, Post { to, purpose, message }: Post, signing_ms: u64) {
         let Some(node) = self.nodes[at as usize].as_deref_mut() else { return };
         let Some(process) = &mut node.process else { return };
+        if self.conditions.of(node.instance.validator).muted.covers(&message) {
+            return;
+        }
         let Some(datagrams) = borsh::object_length(&*message).ok().and_then(datagrams) else { return };
         let mut to = match to {
             Recipients::Everyone => {

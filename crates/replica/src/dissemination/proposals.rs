@@ -17,9 +17,6 @@ use crate::message::INLINE_BYTES;
 use crate::notice::Notice;
 use crate::work::{Inputs, Task};
 
-/// A node that is catching up gathers no new bodies while certified ones of this size wait to be executed.
-const MOST_BACKLOG_BYTES: u64 = 32_000_000;
-
 impl Dissemination {
     /// Verifies a steward's first proposal for a slot. A second one is an offence.
     pub fn on_proposal(&self, cx: &mut Context, outlook: Outlook, from: ValidatorId, proposal: &Proposal) {
@@ -58,7 +55,7 @@ impl Dissemination {
         self.repairs.invite(slot, proposer);
         let missing = self.reuse(cx, outlook, slot, &header.parts);
         self.drop_passed_over(cx, outlook, slot, &header.parts);
-        if outlook.blocks.backlog_bytes() < MOST_BACKLOG_BYTES {
+        if outlook.blocks.backlog_bytes() < cx.limits.backlog_bytes {
             // The header took one hop and the shards take two, so its delay says when they are due.
             let hop = cx.now.duration_since(cx.chain.start_of(slot)).min(cx.chain.slot_duration() / 2);
             let is_overdue =

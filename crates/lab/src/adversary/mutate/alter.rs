@@ -6,7 +6,7 @@ use tessel_protocol::{Certificate, MAX_PARTS, Offence, Signers};
 use tessel_replica::{Best, Message, Request};
 
 use super::invent::Inventor;
-use super::kind::Kind;
+use crate::messages::Kind;
 
 impl Inventor<'_> {
     pub fn alter(&mut self, message: &Message) -> Option<Message> {

@@ -139,9 +139,10 @@ impl Inventor<'_> {
     fn stand(&mut self, quirks: &[Quirk]) {
         let age = if quirks.contains(&OldHead) { self.dice.pick(&[1, 1, 1, 2]) } else { 0 };
         let head = self.memory.justified.get(age).map_or(Slot(0), |it| it.vote.target().slot);
-        let signal = Signal::Present { slot: self.slot, call: Call::First, head };
-        self.before
-            .extend((!quirks.contains(&Unannounced)).then_some(Message::Signal { signal, best: None }));
+        let calls = if self.dice.one_in(2) { &[Call::First][..] } else { &[Call::First, Call::Second] };
+        let signals = calls.iter().map(|&call| Signal::Present { slot: self.slot, call, head });
+        let said = signals.filter(|_| !quirks.contains(&Unannounced));
+        self.before.extend(said.map(|signal| Message::Signal { signal, best: None }));
     }
 
     /// The certificate of the last justified block or of the last final one, which are mostly the same.

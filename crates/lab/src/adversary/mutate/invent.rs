@@ -9,10 +9,10 @@ use tessel_protocol::{Certificate, Checkpoint, Header, Height, Offence, PartRef,
 use tessel_replica::{Best, ChainRequest, Message, PeerStatus, Request, Segment};
 
 use super::dice::Dice;
-use super::kind::Kind;
 use super::memory::Memory;
 use super::plan::Plan;
 use crate::adversary::Hand;
+use crate::messages::Kind;
 
 /// All that goes into one deed.
 pub struct Inventor<'a> {

@@ -13,8 +13,8 @@ use tessel_protocol::{
 use tessel_protocol::{StateSummary, ValidatorId, Vote};
 use tessel_replica::{Best, Message};
 
-use super::kind::Kind;
 use crate::adversary::Hand;
+use crate::messages::Kind;
 
 const REMEMBERED_OF_EACH_KIND: usize = 16;
 

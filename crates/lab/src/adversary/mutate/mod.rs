@@ -9,7 +9,6 @@ mod alter;
 mod blocks;
 mod dice;
 mod invent;
-mod kind;
 mod memory;
 mod plan;
 
@@ -23,10 +22,10 @@ use tessel_replica::{Input, Message, Output, Recipients};
 
 use self::dice::Dice;
 use self::invent::Inventor;
-use self::kind::{Kind, slot_of};
 use self::memory::{Memory, note};
 use self::plan::{Audience, Cue, Deed, Habit, Plan, Slots, Whim};
 use super::{Hand, Tactic};
+use crate::messages::{Kind, slot_of};
 
 /// A plan lasts this long, which is ample to tell a chain that has stopped from one that is slow.
 const ERA_SLOTS: u32 = 512;
@@ -72,6 +71,13 @@ impl Tactic for Mutate {
                 self.act(hand, &plan, number, &occasion, to);
             }
         }
+    }
+
+    fn heeds(&self, hand: &mut Hand, message: &Message) -> bool {
+        let (kind, slot) = (Kind::of(message), slot_of(message).unwrap_or(hand.slot()));
+        !self.plan.iter().flat_map(|plan| &plan.habits).any(|habit| {
+            matches!(&habit.cue, Cue::Ignores(kinds) if kinds.contains(&kind)) && applies(hand, habit, slot)
+        })
     }
 
     fn alter(&mut self, hand: &mut Hand, output: Output) -> Option<Output> {

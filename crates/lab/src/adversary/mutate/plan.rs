@@ -9,8 +9,8 @@ use tessel_consensus::timetable::{CLOSE, FIRST_PRESENT, PRESENT, QUICK_LATE, STR
 use tessel_protocol::{MAX_BODY_BYTES, ValidatorId};
 
 use super::dice::Dice;
-use super::kind::Kind;
 use crate::adversary::Hand;
+use crate::messages::Kind;
 
 /// A slot's length in the timetable's terms. Nothing about a slot is welcome earlier than this before it.
 pub const SLOT_MS: i64 = 4_000;
@@ -48,6 +48,8 @@ pub enum Cue {
     InsteadOf(Vec<Kind>),
     Says(Vec<Kind>),
     Hears(Vec<Kind>),
+    /// The replica never gets these.
+    Ignores(Vec<Kind>),
     /// A moment of each slot, between these two in the timetable's terms.
     Clock {
         from_ms: i64,
@@ -107,7 +109,7 @@ impl Plan {
             habits.push(Habit::any(dice, &topics));
         }
         for _ in 0..dice.pick(&[0, 0, 1, 2, 3]) {
-            habits.push(Habit::silence(dice));
+            habits.extend(Habit::silence(dice));
         }
         let faces = match dice.below(8) {
             // There are races to be won, and nothing else starts as many jobs.
@@ -119,6 +121,9 @@ impl Plan {
         };
         for &audience in &faces {
             habits.extend(candidacy(dice, audience));
+        }
+        if dice.one_in(4) {
+            habits.extend(Habit::retorts(dice));
         }
         if !faces.is_empty() && !dice.one_in(4) {
             let cue = Cue::InsteadOf(vec![Kind::Present, Kind::Preview, Kind::Proposal, Kind::Shard]);
@@ -207,19 +212,41 @@ impl Habit {
         }
     }
 
-    /// Never says some things, to some validators, from some slot on.
-    fn silence(dice: &mut Dice) -> Self {
-        let cue = Cue::InsteadOf(match dice.below(4) {
-            0 | 1 => Kind::JustifyVote.family().to_vec(),
+    /// Answers a peer that speaks of a slot's leader with something made up about that slot, whatever
+    /// its own clock says.
+    fn retorts(dice: &mut Dice) -> Vec<Self> {
+        let said = dice.pick(&[
+            Kind::Present.family(),
+            Kind::JustifyVote.family(),
+            &[Kind::Proposal],
+            &[Kind::Proposal],
+        ]);
+        let audience = dice.pick(&[Audience::Correspondents, Audience::Everyone]);
+        let delay_ms = dice.pick(&[0, 1, 2]) * SLOT_MS as u64 / 2;
+        let retort = |&kind: &Kind| {
+            let habit = Self::plain(dice, Cue::Hears(Kind::Present.family().to_vec()), Deed::Invent(kind));
+            Self { audience, delay_ms, whim: Whim::EachSlot, ..habit }
+        };
+        said.iter().map(retort).collect()
+    }
+
+    /// Never says some things, to some validators, from some slot on. It may be deaf to them as well,
+    /// since a replica that counts its own withheld vote would pass it on in a certificate.
+    fn silence(dice: &mut Dice) -> Vec<Self> {
+        let unsaid = match dice.below(4) {
+            0 => Kind::JustifyVote.family().to_vec(),
+            1 => vec![dice.pick(&[Kind::JustifyVote, Kind::FinalizeVote])],
             2 => kinds(dice, &[Kind::JustifyVote, Kind::FinalizeVote, Kind::Proposal]),
             _ => kinds(dice, Kind::all()),
-        });
-        Self {
+        };
+        let mute = Self {
             slots: dice.pick(&[Slots::All, Slots::Ours, Slots::Theirs]),
             asleep_slots: if dice.one_in(3) { dice.below(20) as u32 } else { 0 },
             audience: if dice.one_in(2) { Audience::Everyone } else { Audience::draw(dice) },
-            ..Self::plain(dice, cue, Deed::Nothing)
-        }
+            ..Self::plain(dice, Cue::InsteadOf(unsaid.clone()), Deed::Nothing)
+        };
+        let deaf = dice.one_in(2).then(|| Self { cue: Cue::Ignores(unsaid), ..mute.clone() });
+        [mute].into_iter().chain(deaf).collect()
     }
 }
 

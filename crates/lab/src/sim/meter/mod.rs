@@ -4,14 +4,16 @@
 //! that this started. Sends count as they leave the replica: that the outbox would drop some is a
 //! second defence, and must not hide the lack of the first.
 
+mod announcers;
 mod bounds;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_consensus::STEWARDS;
-use tessel_protocol::{Chain, ValidatorId};
+use tessel_protocol::{Chain, Time, ValidatorId};
 use tessel_replica::{Input, Message, Output, Recipients, Request};
 
+use self::announcers::Announcer;
 use self::bounds::{Account, Bound};
 use super::{Place, Simulation, jobs};
 use crate::record::Fact;
@@ -47,6 +49,7 @@ pub struct Meter {
     asked: BTreeMap<ValidatorId, u32>,
     /// Each excess is reported once.
     reported: BTreeSet<(ValidatorId, usize)>,
+    announcer: Announcer,
 }
 
 impl Meter {
@@ -164,11 +167,14 @@ fn recipients(chain: &Chain, to: &Recipients) -> usize {
 impl Simulation<'_> {
     /// Charges a step that made `checks` signature checks, if its node is honest.
     pub(super) fn meter(&mut self, at: Place, payer: Option<Payer>, checks: u64, outputs: &[Output]) {
-        let (chain, now_ms) = (&*self.chain, self.agenda.now());
+        let (chain, now, now_ms) = (&*self.chain, self.now(), self.agenda.now());
         let Some(node) = self.nodes[at as usize].as_deref_mut() else { return };
         let Some(meter) = node.process.as_mut().and_then(|process| process.meter.as_mut()) else { return };
         let (me, mut excesses) = (node.instance.validator, Vec::new());
+        let clock = Time(now.0.saturating_add_signed(self.conditions.of(me).skew_ms));
+        meter.announcer.reach(chain.slot_at(clock));
         for output in outputs {
+            excesses.extend(meter.announcer.see(&self.roster, me, output));
             meter.note_request(output);
             excesses.extend(self.deliveries.count(chain, output, now_ms));
         }

@@ -1,10 +1,12 @@
 //! The kinds of message. Every `match` on them is exhaustive, so a new one cannot be left out.
 
+use serde::{Deserialize, Serialize};
 use tessel_consensus::Signal;
 use tessel_protocol::Slot;
 use tessel_replica::{Message, Request};
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
 pub enum Kind {
     Present,
     JustifyVote,
@@ -87,6 +89,24 @@ impl Kind {
                 &[AskChain, AskProposal, AskChunk, AskShards, AskBodies]
             }
         }
+    }
+}
+
+/// A set of kinds, a bit each.
+#[derive(Debug, Default, Clone, Copy, PartialEq)]
+pub struct Kinds(u32);
+
+impl Kinds {
+    pub fn of(kinds: &[Kind]) -> Self {
+        Self(kinds.iter().fold(0, |bits, &kind| bits | 1 << kind as u32))
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    pub fn covers(self, message: &Message) -> bool {
+        self.0 & 1 << Kind::of(message) as u32 != 0
     }
 }
 

@@ -1,0 +1,100 @@
+//! No attacker can delay an honest leader's block, or one that is certified.
+//!
+//! While nothing is wrong with any honest validator, each that holds such a block's parent must find
+//! the block valid in time.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tessel_protocol::{Checkpoint, Time, ValidatorId};
+use tessel_replica::Event;
+
+use super::Simulation;
+use crate::record::Fact;
+
+/// A job that was slowed, or a message that was delayed, can outlast its fault by this much.
+const SETTLING_MS: u64 = 12_000;
+/// A justified block may have to be fetched from the one honest validator that has it.
+const FETCHING_SLOTS: u64 = 4;
+
+#[derive(Default)]
+pub struct Promptness {
+    calm_from: Time,
+    /// Who has found each block valid since the last fault.
+    holders: BTreeMap<Checkpoint, BTreeSet<ValidatorId>>,
+    awaited: Vec<Awaited>,
+}
+
+struct Awaited {
+    block: Checkpoint,
+    by: ValidatorId,
+    since: Time,
+    within_ms: u64,
+    /// Why it is awaited.
+    adjective: &'static str,
+}
+
+impl Promptness {
+    /// Forgets all that was awaited, since the fault may be to blame.
+    pub fn on_fault(&mut self, now: Time) {
+        *self = Self { calm_from: now + SETTLING_MS, ..Self::default() };
+    }
+
+    fn holders_of(&self, block: Checkpoint) -> BTreeSet<ValidatorId> {
+        self.holders.get(&block).cloned().unwrap_or_default()
+    }
+
+    fn take_overdue(&mut self, now: Time) -> Option<Awaited> {
+        let place = self.awaited.iter().position(|it| it.since + it.within_ms < now)?;
+        Some(self.awaited.remove(place))
+    }
+}
+
+impl Simulation<'_> {
+    /// Takes an honest node's event.
+    pub(super) fn time_blocks(&mut self, me: ValidatorId, event: &Event) {
+        let (Some(within_ms), since) = (self.plan.expect.valid_within_ms, self.now()) else { return };
+        while let Some(Awaited { block, by, within_ms, adjective, .. }) = self.promptness.take_overdue(since)
+        {
+            let slot = block.slot;
+            let words =
+                format!("the {adjective} block of slot {slot} was not valid here within {within_ms} ms");
+            self.note(by, Fact::Overspent(words));
+        }
+        match *event {
+            Event::Executed { checkpoint, .. } => {
+                self.promptness.holders.entry(checkpoint).or_default().insert(me);
+                self.promptness.awaited.retain(|it| it.by != me || it.block != checkpoint);
+            }
+            Event::Reported { checkpoint, .. } | Event::Skipped { checkpoint, .. } => {
+                self.promptness.awaited.retain(|it| it.by != me || it.block.slot > checkpoint.slot);
+            }
+            // One that skips a slot may rightly be dropped, since a block of that slot may be final.
+            Event::Proposed { checkpoint: block, parent }
+                if parent.slot + 1 == block.slot
+                    && self.roster.rank(block.slot, me) == Some(0)
+                    && self.is_calm() =>
+            {
+                let others = self.promptness.holders_of(parent).into_iter().filter(|&other| other != me);
+                let awaited = others.map(|by| Awaited { block, by, since, within_ms, adjective: "honest" });
+                self.promptness.awaited.extend(awaited);
+            }
+            Event::Justified { checkpoint: block, parent } if self.is_calm() => {
+                let is_skipped = |other: Checkpoint| parent.slot < other.slot && other.slot < block.slot;
+                self.promptness.awaited.retain(|it| it.by != me || !is_skipped(it.block));
+                let holders = self.promptness.holders_of(block);
+                let can_fetch = !holders.is_empty() && self.promptness.holders_of(parent).contains(&me);
+                let within_ms = FETCHING_SLOTS * self.chain.slot_ms();
+                let awaited = Awaited { block, by: me, since, within_ms, adjective: "justified" };
+                self.promptness.awaited.extend((can_fetch && !holders.contains(&me)).then_some(awaited));
+            }
+            _ => {}
+        }
+    }
+
+    fn is_calm(&self) -> bool {
+        let (honest, liars): (Vec<_>, Vec<_>) = self.plan.ids().partition(|&it| self.plan.is_honest(it));
+        self.now() >= self.promptness.calm_from
+            && 3 * liars.len() < self.chain.size()
+            && honest.into_iter().all(|validator| self.conditions.of(validator).is_untroubled())
+    }
+}
