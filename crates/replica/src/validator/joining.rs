@@ -7,7 +7,7 @@
 //! 2. A certificate may exist for the slot after that, so an earlier life can have signed for two slots
 //!    more (S8). Once a block of that slot or a later one is justified and kept, the source mark is
 //!    raised to it. No earlier vote can conflict with one above those marks.
-//! 3. If the chain is not advancing, it may need this validator, which then goes on from its record,
+//! 3. If a quorum shows a `stall`, the chain may need this validator, which then goes on from its record,
 //!    after the slot that follows the start slot. Without one, or if anyone has shown it to be behind
 //!    (see `forgetting`), it waits.
 //!
@@ -17,6 +17,7 @@ use rand::RngExt;
 use tessel_protocol::{Checkpoint, Marks, Slot, Time, ValidatorId};
 use tessel_signer::{LEAD_SLOTS, Signer};
 
+use super::stall::Stall;
 use super::survey::{Findings, Survey, disagrees};
 use crate::context::Context;
 use crate::event::Event;
@@ -72,6 +73,7 @@ pub struct Joining {
     gate: Gate,
     clock: Clock,
     survey: Option<Survey>,
+    stall: Stall,
     /// The nonce of this slot's poll of one peer, and how many more have disagreed than agreed.
     poll_nonce: u64,
     doubting: u8,
@@ -82,16 +84,16 @@ pub struct Joining {
 impl Joining {
     pub fn new(cx: &mut Context, me: ValidatorId) -> Self {
         let (gate, clock, survey) = (Gate::Unsurveyed, Clock::Unchecked, Some(Survey::new(cx, me)));
-        Self { me, gate, clock, survey, poll_nonce: 0, doubting: 0, lagged: Slot(0) }
+        Self { me, gate, clock, survey, stall: Stall::default(), poll_nonce: 0, doubting: 0, lagged: Slot(0) }
     }
 
     pub fn may_sign(&self) -> bool {
         self.gate == Gate::Open && self.clock == Clock::Agreed
     }
 
-    /// When to repeat the survey's question.
+    /// When to ask the peers again.
     pub fn deadline(&self) -> Option<Time> {
-        self.survey.as_ref().map(Survey::deadline)
+        self.survey.as_ref().map(Survey::deadline).or(self.stall.deadline())
     }
 
     /// A long pause looks the same as a jump, and needs the same care.
@@ -114,6 +116,12 @@ impl Joining {
     }
 
     pub fn on_status(&mut self, cx: &mut Context, from: ValidatorId, status: &PeerStatus) {
+        if self.gate != Gate::Open {
+            self.stall.hear(from, status.clock);
+        }
+        if self.stall.deadline().is_some() && self.stall.is_shown(cx) {
+            cx.notify(Notice::Changed);
+        }
         if let Some(survey) = &mut self.survey {
             survey.hear(cx, from, status);
             if survey.findings(cx).is_some() {
@@ -181,7 +189,11 @@ impl Joining {
         // An old record may have lost a vote that binds it to the highest justified block.
         let has_waited = cx.slot() > start.ended.max(justified).max(self.lagged) + FETCH_SLOTS;
         let is_level = head.slot >= finalized && (head.slot >= justified || has_waited);
-        let may_use_record = is_level && start.is_needed(cx, justified) && signer.marks().is_some();
+        if signer.marks().is_none() {
+            self.stall = Stall::default();
+        }
+        let has_stalled = signer.marks().is_some() && self.stall.review(cx, self.me, justified);
+        let may_use_record = is_level && has_stalled && start.is_needed(cx, justified);
         if !head_is_kept || (from_record && !may_use_record) {
             return Ok(());
         }
@@ -192,7 +204,7 @@ impl Joining {
             let floor = Marks::floor(head.slot, last_signed);
             signer.raise(Marks { target: floor.target - 1, ..floor })?;
         }
-        self.gate = Gate::Open;
+        (self.gate, self.stall) = (Gate::Open, Stall::default());
         cx.emit(Event::Resumed { marks: signer.marks().unwrap_or_default(), from_record, head });
         Ok(())
     }

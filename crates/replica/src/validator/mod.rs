@@ -11,6 +11,7 @@ mod forgetting;
 mod joining;
 mod proposing;
 mod speed;
+mod stall;
 mod survey;
 #[cfg(test)]
 mod tests;

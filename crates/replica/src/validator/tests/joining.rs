@@ -40,10 +40,37 @@ fn on_a_stalled_chain_it_goes_on_from_its_record_after_the_next_slot() {
 #[test]
 fn it_goes_on_from_its_record_when_a_live_chain_misses_a_second_slot() {
     let mut node = surveyed(RECORD, all_final(START));
-    node.pass(SLOT_MS / 2 + SLOT_MS + 1_199);
+    node.pass(SLOT_MS / 2 + SLOT_MS);
+    node.hear_truth(1..=2);
+    node.pass(1_199);
     assert_eq!(node.wait(), Some(Wait::Rejoining));
     node.pass(1);
     assert!(node.joining.may_sign());
+}
+
+/// From the third round of audits: it was cut off after its survey, and took the silence for a stall.
+#[test]
+fn neither_silence_nor_its_own_clock_nor_a_few_peers_make_a_stall() {
+    let mut node = surveyed(RECORD, all_final(START));
+    node.creep_to(60_000);
+    node.hear_truth(1..=3);
+    node.creep_to(0);
+    node.pass(100 * SLOT_MS);
+    assert_eq!(node.asked, [1, 2, 3]);
+    node.hear_truth([3]);
+    assert_eq!(node.wait(), Some(Wait::Rejoining));
+    node.hear_truth([1]);
+    assert!(node.joining.may_sign());
+}
+
+#[test]
+fn a_higher_certificate_outdates_the_word_of_a_stall() {
+    let mut node = surveyed(RECORD, all_final(START));
+    node.pass(SLOT_MS / 2 + SLOT_MS);
+    node.hear_truth(1..=2);
+    node.see(all_final(START + 1));
+    node.pass(100 * SLOT_MS);
+    assert_eq!(node.wait(), Some(Wait::Rejoining));
 }
 
 #[test]
