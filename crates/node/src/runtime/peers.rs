@@ -79,7 +79,10 @@ impl Peers {
             Recipients::Some(peers) => peers,
         };
         if let (Message::Ask(request), [peer]) = (message, &to[..])
-            && !matches!(request, Request::Status { .. } | Request::Shards { .. })
+            && matches!(
+                request,
+                Request::Chain(_) | Request::Bodies(_) | Request::Chunk { .. } | Request::Proposal { .. }
+            )
         {
             self.transport.invite(*peer);
         }
