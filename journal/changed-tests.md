@@ -234,3 +234,8 @@ No assertion changed, and nobody else has read these changes yet. No test was fa
 | `Limits` has `backlog_bytes` | The shrunk scenarios take one more draw, so theirs differ too |
 | A slow disk saves snapshots slowly | Runs with `slow_disk` lose more snapshots |
 | The checks of S8, of who announces certificates, and of retained messages apply to every simulation | Stricter |
+
+## When a stall came to need a quorum's word
+
+`it_goes_on_from_its_record_when_a_live_chain_misses_a_second_slot` let the validator resume on its own clock and silence, which is the
+flaw that the third round of audits used. Two peers now answer in it, at the start of the second slot. Its moment of resuming is unchanged.
