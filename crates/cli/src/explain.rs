@@ -39,9 +39,20 @@ pub fn receipt(receipt: &Receipt, chain: &Chain) -> String {
 pub fn undecided(transfer: &Transfer) -> String {
     let (id, nonce, slot) = (transfer.id(), transfer.nonce, transfer.last_valid_slot);
     format!(
-        "the transfer may still be paid, up to slot {slot}; look it up with `tessel receipt {id}`, and send it again \
-         only with --nonce {nonce}"
+        "the transfer may still be paid, up to slot {slot}, or have been paid already; look it up with \
+         `tessel receipt {id}`, and send it again only with --nonce {nonce}"
     )
+}
+
+/// A proof of expiry is about one transfer. Another try with its nonce may be valid for longer.
+pub fn after_failure(proof: &FailureProof) -> String {
+    match proof.reason {
+        FailureReason::Expired { .. } => format!(
+            "\nAnother try with its nonce may still be paid. If you made one, send again only with --nonce {}.",
+            proof.transfer.nonce
+        ),
+        FailureReason::Replaced { .. } => String::new(),
+    }
 }
 
 /// A printout that adds a transfer's outcome to `json`, and is a success only if it was paid.

@@ -1,5 +1,6 @@
 //! The `tessel` program. Each command has a module, and ends in a [`Printout`].
 
+mod claims;
 mod devnet;
 mod explain;
 mod genesis;

@@ -70,8 +70,10 @@ impl Receipt {
                 explain::receipt(receipt, client.chain())
             }
             Outcome::Pending => "Pending: it is not final yet.".into(),
-            Outcome::Refused(problem) => format!("Refused: {problem}."),
-            Outcome::Expired => "Expired, says the node.".into(),
+            Outcome::Refused(problem) => {
+                format!("Refused, says the node: {problem}. That does not prove that it failed.")
+            }
+            Outcome::Expired => "Expired, says the node. That does not prove that it failed.".into(),
         };
         Ok(explain::outcome(text, json!({ "id": self.id }), &outcome))
     }

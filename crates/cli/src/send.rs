@@ -12,7 +12,7 @@ use tessel_protocol::{Address, FailureProof, SignedTransfer, Transfer};
 use crate::printout::{Format, Printout, save};
 use crate::remote::Remote;
 use crate::wallet_lock::WalletLock;
-use crate::{explain, wallet};
+use crate::{claims, explain, wallet};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_WAIT: Duration = Duration::from_secs(20);
@@ -20,10 +20,11 @@ const LONGEST_WAIT: Duration = Duration::from_secs(20);
 /// Pay someone, wait until the transfer is final, and verify its receipt.
 ///
 /// Exits 0 only with a verified receipt. Unless it is proved to have failed, the transfer may still be
-/// paid, up to its last valid slot: to try again with no risk of paying twice, give the same --nonce.
+/// paid, even if the node refused it: to try again with no risk of paying twice, give the same --nonce.
 ///
-/// Commands on this machine that pay from one wallet take turns. If several machines share a wallet, give
-/// each payment a --nonce of its own: equal payments with one nonce may be one transfer, paid once.
+/// Commands on this machine that pay from one wallet take turns, and note what they sign in the folder
+/// KEY_FILE.signed. If several machines share a wallet, give each payment a --nonce of its own: equal
+/// payments with one nonce may be one transfer, paid once.
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
@@ -78,11 +79,12 @@ impl Arguments {
         }
         let client = self.remote.connect().await?;
         let deadline = Instant::now() + Duration::from_secs(self.timeout.into());
-        let lock = match self.nonce {
+        let _lock = match self.nonce {
             Some(_) => None,
             None => Some(WalletLock::take(&self.from, client.chain(), deadline).await?),
         };
         let transfer = self.transfer(&client, payer.address(), to, deadline).await?;
+        let transfer = self.claim(transfer)?;
         let id = transfer.id();
         format.progress(&format!(
             "Sending transfer {id} with nonce {}, and waiting for finality...",
@@ -92,35 +94,41 @@ impl Arguments {
         let outcome = deliver(&client, &payer.sign(transfer), deadline).await;
         let waited = sent.elapsed();
         let mut json = json!({ "id": id, "transfer": transfer, "wait_ms": waited.as_millis() as u64 });
-        if let Some(lock) = lock {
-            lock.end(client.chain(), transfer.last_valid_slot - self.valid_for).await;
-        }
         let outcome = outcome.with_context(|| explain::undecided(&transfer))?;
         if let Some(proof) = failure(&client, transfer, &outcome).await {
             save(self.failure.as_deref(), &proof)?;
             json["failure"] = json!(proof);
-            return Ok(explain::outcome(explain::failure(&proof, client.chain()), json, &outcome));
+            let text = explain::failure(&proof, client.chain()) + &explain::after_failure(&proof);
+            return Ok(explain::outcome(text, json, &outcome));
         }
-        let text = match &outcome {
+        let unproved = match &outcome {
             Outcome::Finalized { receipt } => {
                 let saved = save(self.receipt.as_deref(), receipt);
                 saved.with_context(|| {
                     format!("the transfer was PAID; get its receipt with `tessel receipt {id}`")
                 })?;
-                format!(
-                    "Final after {:.1} s. {}",
-                    waited.as_secs_f64(),
-                    explain::receipt(receipt, client.chain())
-                )
+                let paid = explain::receipt(receipt, client.chain());
+                let text = format!("Final after {:.1} s. {paid}", waited.as_secs_f64());
+                return Ok(explain::outcome(text, json, &outcome));
             }
-            Outcome::Pending => format!("Not final in time: {}.", explain::undecided(&transfer)),
-            Outcome::Refused(problem) => format!("Refused: {problem}."),
-            Outcome::Expired => format!(
-                "Expired: the node says that no block up to slot {} holds it.",
-                transfer.last_valid_slot
-            ),
+            Outcome::Pending => "Not final in time".into(),
+            Outcome::Refused(problem) => format!("Refused, says the node: {problem}"),
+            Outcome::Expired => "Expired, says the node".into(),
         };
+        let advice = explain::undecided(&transfer);
+        let text = format!("{unproved}.\nNothing is proved: {advice}.");
+        json["undecided"] = advice.into();
         Ok(explain::outcome(text, json, &outcome))
+    }
+
+    /// With --nonce the caller keeps payments apart, so a key on a read-only disk can do without a claim.
+    fn claim(&self, transfer: Transfer) -> Result<Transfer> {
+        match claims::claim(&self.from, transfer) {
+            Err(_) if self.nonce.is_some() => Ok(transfer),
+            claimed => claimed.with_context(|| {
+                format!("nothing was sent: cannot note the transfer beside {}; give --nonce", self.from)
+            }),
+        }
     }
 
     async fn transfer(

@@ -1,18 +1,16 @@
 //! Lets one `tessel send` at a time choose a wallet's next nonce.
 //!
-//! Two equal commands that read the same nonce in the same slot would sign the very same transfer. It
-//! would be paid once, and both would print its receipt.
+//! Commands that read the same nonce would compete for it, and only one of them would be paid.
 
 use std::fs::{File, OpenOptions, TryLockError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use tessel_node::now;
-use tessel_protocol::{Chain, Slot};
+use tessel_protocol::Chain;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-/// A lock on a wallet, among the processes of this machine.
+/// A lock on a wallet, among the processes of this machine. Dropping it frees the wallet.
 pub struct WalletLock {
     _lock: File,
 }
@@ -37,12 +35,6 @@ impl WalletLock {
                 }
             }
         }
-    }
-
-    /// Frees the wallet once `signed_in` is over. The next command's transfer then has a later last valid
-    /// slot, so it differs from this one even if a node that lags or lies gives it the same nonce.
-    pub async fn end(self, chain: &Chain, signed_in: Slot) {
-        tokio::time::sleep(Duration::from_millis(chain.start_of(signed_in + 1).since(now()))).await;
     }
 }
 

@@ -1,4 +1,7 @@
+use std::collections::HashSet;
+
 use nix::sys::signal::Signal;
+use serde_json::Value;
 
 use crate::shell::{Background, Shell, alterations, until};
 
@@ -89,5 +92,36 @@ fn equal_commands_at_once_each_pay_and_a_second_try_says_that_the_first_paid() {
     std::thread::scope(|scope| (0..3).for_each(|_| _ = scope.spawn(|| shell.ok(&send))));
     assert_eq!(shell.json(&format!("balance dev:1 --node {}", nodes[0]))["balance"], "1000000015");
     shell.fails(&format!("{send} --nonce 2"), "may be your earlier try");
+    assert!(devnet.stop(Signal::SIGTERM).success());
+}
+
+#[test]
+fn an_outcome_without_a_receipt_says_how_to_try_again_without_paying_twice() {
+    let shell = Shell::new();
+    let (devnet, nodes) = start(&shell, "--validators 1 --wallets 2 --slot-ms 500");
+    let send = format!("send --node {} --from dev:0 --to dev:1", nodes[0]);
+    for refused in ["--amount 2000000000", "--amount 1 --fee 0", "--amount 1 --fee 0 --json"] {
+        let printed = shell.exits(1, &format!("{send} {refused}"));
+        assert!(printed.contains("may still be paid") && printed.contains("with --nonce 0"), "{printed}");
+    }
+    // The proof is about this transfer alone, and an earlier try may be valid for longer.
+    shell.fails(&format!("{send} --amount 1 --nonce 5 --valid-for 2"), "only with --nonce 5");
+    assert!(devnet.stop(Signal::SIGTERM).success());
+}
+
+#[test]
+fn commands_that_are_given_one_nonce_never_sign_one_transfer() {
+    let shell = Shell::new();
+    let (devnet, nodes) = start(&shell, "--validators 1 --wallets 1 --slot-ms 1000");
+    // Nothing is paid from an empty wallet, so an honest node repeats the nonce as a liar would.
+    shell.ok("wallet new empty.key");
+    let send = format!("send --node {} --from empty.key --to dev:0 --amount 5 --json", nodes[0]);
+    let mut ids = HashSet::new();
+    for valid_for in [152, 151, 150, 150, 150] {
+        let printed = shell.exits(1, &format!("{send} --valid-for {valid_for}"));
+        let sent: Value = serde_json::from_str(&printed).unwrap();
+        assert_eq!(sent["transfer"]["nonce"], "0");
+        assert!(ids.insert(sent["id"].to_string()), "two commands signed {}", sent["id"]);
+    }
     assert!(devnet.stop(Signal::SIGTERM).success());
 }
