@@ -2,8 +2,8 @@
 //
 //   node dist/examples/withdraw.js GENESIS KEY_FILE TO AMOUNT ORDER URL...
 //
-// Exits 0 if the order is paid, 1 if it is not paid yet and should be run again, and 2 for a mistake in the
-// arguments. Two rules make it safe:
+// Exits 0 if the order is paid, 1 if that is not proved yet and it should be run again, and 2 for a mistake
+// in the arguments. Two rules make it safe:
 //
 // 1. An order is paid at most once. Its transfer is saved in the file ORDER before it is sent, and only a
 //    failure proof allows another, in ORDER.retry-1 and so on. None of these files is ever replaced.
@@ -16,11 +16,13 @@
 import { mkdirSync, readFileSync, readdirSync, realpathSync } from "node:fs";
 import { dirname, join } from "node:path";
 
-import { Chain, Client, type SignedTransfer, Wallet } from "../src/index.js";
+import { Chain, Client, type Settlement, type SignedTransfer, Wallet } from "../src/index.js";
 import { isAddress, parseJson, transferId } from "../src/index.js";
 import { create, load, save, sync } from "./save.js";
 
 const VALID_SLOTS = 30;
+/** How long to wait for a proof once the transfer has expired. */
+const PROOF_SLOTS = 10;
 
 function quit(status: number, reason: string): never {
   console.error(reason);
@@ -62,6 +64,20 @@ async function signInto(file: string): Promise<void> {
   if (BigInt(amount) + BigInt(signed.transfer.fee) <= BigInt(balance)) create(file, claim(signed));
 }
 
+/** A node finds an old rival only by its id. So if a stranger to `claims` used the nonce, no proof ever comes. */
+async function settle(signed: SignedTransfer): Promise<Settlement> {
+  const { nonce, last_valid_slot } = signed.transfer;
+  const slots = Math.max(last_valid_slot - chain.slotNow(), 0) + PROOF_SLOTS;
+  const signal = AbortSignal.timeout(slots * chain.genesis.slot_ms);
+  try {
+    return await client.send(signed, { signal, rivals: claimedWith(nonce) });
+  } catch (error) {
+    if (!signal.aborted) throw error;
+    const rival = `If another program used nonce ${nonce}, first create ${join(claims, `${nonce}-ID`)} with its transfer's id`;
+    quit(1, `no proof yet, so the order may have been paid: run it again, with the same file. ${rival}`);
+  }
+}
+
 for (let attempt = 0; ; attempt++) {
   const file = attempt === 0 ? orderFile : `${orderFile}.retry-${attempt}`;
   if (!load(file)) await signInto(file);
@@ -71,7 +87,7 @@ for (let attempt = 0; ; attempt++) {
   if (!terms || transfer.to !== to || transfer.amount !== amount) {
     quit(2, `${file} is another order, of ${transfer.amount} to ${transfer.to}: give each its own file`);
   }
-  const settlement = await client.send(signed, { rivals: claimedWith(transfer.nonce) });
+  const settlement = await settle(signed);
   if (settlement.paid) {
     save(`${orderFile}.receipt`, settlement.receipt);
     console.log(`paid in slot ${settlement.receipt.finality.header.slot}`);

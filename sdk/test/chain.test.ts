@@ -213,3 +213,26 @@ test("equal orders are each paid once, though their runs are killed at random", 
   assert.deepEqual(await Promise.all([..."abc"].map(persist)), [0, 0, 0]);
   assert.equal(await balanceOf(customer), "90");
 });
+
+test("an order whose nonce another program used long ago ends, and is paid once that transfer is named", async () => {
+  const [withdraw, customer] = [await hotWallet("shared", 14), Wallet.dev(107).address];
+  const wallet = new Wallet(readFileSync(join(dir, "shared.key"), "utf8"));
+  const rival = wallet.sign(pay(14, {}).transfer);
+  const order = wallet.sign({
+    ...rival.transfer,
+    to: customer,
+    amount: "30",
+    last_valid_slot: chain.slotNow(),
+  });
+  writeFileSync(join(dir, "shared-a"), JSON.stringify(order));
+  const paid = await client.send(rival, { signal });
+  assert.ok(paid.paid);
+  const beyondSearch = paid.receipt.finality.header.height + 18;
+  while ((await client.account(wallet.address, { signal })).finality.header.height < beyondSearch)
+    await sleep(250);
+
+  assert.equal(await withdraw("a", customer, "30"), 1);
+  writeFileSync(join(dir, "shared.key.signed", `0-${transferId(rival.transfer)}`), "");
+  assert.equal(await withdraw("a", customer, "30"), 0);
+  assert.equal(await balanceOf(customer), "30");
+});
