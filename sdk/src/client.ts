@@ -2,16 +2,15 @@
 
 import type { Chain } from "./chain.js";
 import { address as Address, ensure, parse } from "./encoding.js";
+import { Feed } from "./feed.js";
 import { type AccountProof, Cursor, type FailureProof, type FeedBlock, type Receipt } from "./formats.js";
 import { type SignedTransfer, type Transfer, transferId } from "./formats.js";
 import { type Ask, Nodes, Problem } from "./nodes.js";
-import { verifyAccount, verifyFailure, verifyFeedBlock, verifyReceipt } from "./proofs.js";
+import { verifyAccount, verifyFailure, verifyReceipt } from "./proofs.js";
 import type { Wallet } from "./wallet.js";
 
 /** How long a node has to come up with something, before the next is asked. */
 const PATIENCE_SLOTS = 3;
-/** Checking a block takes a while here, and nothing else runs meanwhile, so pages are kept short. */
-const PAGE_BLOCKS = 20;
 
 export interface ClientOptions {
   /** Told of every refusal, error and false proof. The client then moves on to the next node. */
@@ -72,7 +71,8 @@ export class Client {
    * Submits a transfer until it is proved paid, or proved to have failed for good. It is safe to call
    * this again for the same transfer, at any time. An overdraft ends when the transfer expires.
    *
-   * `rivals` are the ids of other transfers that you signed with the same nonce.
+   * `rivals` are the ids of other transfers that you signed with the same nonce. If one that is not among
+   * them was paid more than 16 blocks ago, no node can prove it, and only `signal` ends the call.
    */
   async send(
     signed: SignedTransfer,
@@ -118,26 +118,13 @@ export class Client {
     { signal }: Abortable = {},
   ): AsyncGenerator<{ block: FeedBlock; cursor: Cursor }> {
     parse(Cursor, cursor);
+    const feed = new Feed(this.#nodes, this.#waitMs, signal);
     for (;;) {
-      const page = await this.#nodes.until(signal, async (ask) => {
-        const { blocks } = await ask(
-          `/v1/feed?after=${cursor.height}&limit=${PAGE_BLOCKS}&wait_ms=${this.#waitMs}`,
-        );
-        ensure(Array.isArray(blocks), "the answer is no page of blocks");
-        let at = cursor;
-        const steps = blocks.map((json) => {
-          const step = verifyFeedBlock(this.chain, at, json);
-          at = step.cursor;
-          return step;
-        });
-        return steps.length > 0 ? steps : undefined;
-      });
-      for (const step of page) {
+      for (const step of await feed.page(cursor)) {
+        signal?.throwIfAborted();
         cursor = step.cursor;
         yield step;
       }
-      // A node that doles out old blocks slowly tells no lie, and must not keep the client either.
-      if (cursor.checkpoint.slot + PATIENCE_SLOTS < this.chain.slotNow()) this.#nodes.rotate();
     }
   }
 

@@ -38,6 +38,8 @@ export class Forked extends Error {
 /** Sends a GET, or with a body a POST, to one node, and returns the JSON object that it answers with. */
 export type Ask = (path: string, body?: unknown) => Promise<Record<string, unknown>>;
 
+type Attempt<T> = (ask: Ask) => Promise<T | undefined>;
+
 async function readObject(response: Response): Promise<Record<string, unknown>> {
   const [reader, decoder] = [response.body?.getReader(), new TextDecoder()];
   let [text, size] = ["", 0];
@@ -67,29 +69,31 @@ export class Nodes {
     for (const url of urls) new URL(url);
   }
 
-  /** The next request goes to another node. */
-  rotate(): void {
-    this.#turn++;
-  }
-
   /**
    * Tries `attempt` on one node after another until it returns something. It ends otherwise only
    * when `signal` aborts, or with `Forked`.
    */
-  async until<T>(signal: AbortSignal | undefined, attempt: (ask: Ask) => Promise<T | undefined>): Promise<T> {
+  async until<T>(signal: AbortSignal | undefined, attempt: Attempt<T>): Promise<T> {
     for (let turn = this.#turn; ; this.#turn = ++turn) {
-      const url = this.urls[turn % this.urls.length] as string;
-      const ask: Ask = (path, body) => this.#request(url, path, body, signal);
-      try {
-        const result = await attempt(ask);
-        if (result !== undefined) return result;
-      } catch (trouble) {
-        signal?.throwIfAborted();
-        this.onTrouble?.(url, trouble);
-        if (trouble instanceof Problem && trouble.code === "halted") await this.#checkForFork(ask);
-      }
-      await new Promise((resume) => setTimeout(resume, PAUSE_MS));
+      const result = await this.once(turn % this.urls.length, signal, attempt);
+      if (result !== undefined) return result;
     }
+  }
+
+  /** Tries `attempt` on one node. If nothing comes of it, this pauses, so that no caller spins. */
+  async once<T>(node: number, signal: AbortSignal | undefined, attempt: Attempt<T>): Promise<T | undefined> {
+    const url = this.urls[node] as string;
+    const ask: Ask = (path, body) => this.#request(url, path, body, signal);
+    try {
+      const result = await attempt(ask);
+      if (result !== undefined) return result;
+    } catch (trouble) {
+      signal?.throwIfAborted();
+      this.onTrouble?.(url, trouble);
+      if (trouble instanceof Problem && trouble.code === "halted") await this.#checkForFork(ask);
+    }
+    await new Promise((resume) => setTimeout(resume, PAUSE_MS));
+    return undefined;
   }
 
   /** One node must not be able to stop a client by merely saying that there is a fork. */

@@ -66,12 +66,31 @@ export function verifyFailure(chain: Chain, json: unknown): FailureProof {
   return proof;
 }
 
+/** A verified block, and the cursor after it. */
+export interface FeedStep {
+  block: FeedBlock;
+  cursor: Cursor;
+}
+
 /** This is the whole of the final block after `cursor`, with its certificates whole (S6). Also returns the next cursor. */
-export function verifyFeedBlock(
+export function verifyFeedBlock(chain: Chain, cursor: Cursor, json: unknown): FeedStep {
+  const checks = checkFeedBlock(chain, cursor, json, new Set());
+  for (;;) {
+    const check = checks.next();
+    if (check.done) return check.value;
+  }
+}
+
+/**
+ * `verifyFeedBlock`, with a pause before each header. `checkedHeaders` holds the hashes of final headers
+ * after the cursor that have passed already, since each may be in the proof of every block before it.
+ */
+export function* checkFeedBlock(
   chain: Chain,
   cursor: Cursor,
   json: unknown,
-): { block: FeedBlock; cursor: Cursor } {
+  checkedHeaders: Set<string>,
+): Generator<void, FeedStep> {
   const block = parse(FeedBlock, json);
   const { finality, justification, transfers } = block;
   const { header, descendants } = finality;
@@ -79,8 +98,12 @@ export function verifyFeedBlock(
   ensure(follows, "the block does not follow the cursor");
   const last = checkFinality(chain, finality);
   for (const each of [header, ...descendants]) {
+    const { hash } = checkpointOf(each);
+    if (checkedHeaders.has(hash)) continue;
+    yield;
     checkWellFormed(chain, each);
     if (each.parent_certificate) chain.checkQuorum(each.parent_certificate);
+    checkedHeaders.add(hash);
   }
   ensure(same(Vote, justification.vote, linkOf(last)), "the certificate does not justify the last header");
   chain.checkQuorum(justification);
@@ -89,5 +112,7 @@ export function verifyFeedBlock(
     transfers.length === header.transfers && root === header.transfers_root,
     "the transfers are not the block's",
   );
-  return { block, cursor: { height: header.height, checkpoint: checkpointOf(header) } };
+  const checkpoint = checkpointOf(header);
+  checkedHeaders.delete(checkpoint.hash);
+  return { block, cursor: { height: header.height, checkpoint } };
 }

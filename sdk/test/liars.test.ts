@@ -5,8 +5,9 @@ import { once } from "node:events";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { type TestContext, test } from "node:test";
+import { isDeepStrictEqual } from "node:util";
 
-import { Client, Forked, Wallet } from "../src/index.js";
+import { Client, type FeedBlock, Forked, Wallet } from "../src/index.js";
 import { chain, pinned } from "./pinned.js";
 
 /** A node that answers by the start of the path, and otherwise never. */
@@ -80,4 +81,63 @@ test("a call ends when its signal aborts", async (t) => {
   await assert.rejects(client.account(Wallet.dev(0).address, { signal: AbortSignal.timeout(50) }), {
     name: "TimeoutError",
   });
+});
+
+/** Puts the pinned blocks far behind the clock, and lets no turn take any time. */
+function farBehind(t: TestContext): void {
+  t.mock.method(chain, "slotNow", () => 1000);
+  t.mock.method(performance, "now", () => 0);
+}
+
+async function heightsFrom(client: Client): Promise<number[]> {
+  const heights = [];
+  for await (const { cursor } of client.blocks(chain.firstCursor)) {
+    if (heights.push(cursor.height) === 3) break;
+  }
+  return heights;
+}
+
+/** The pinned blocks, each proved final through all that follow it. */
+function padded() {
+  const blocks: FeedBlock[] = pinned("three blocks").blocks;
+  const [headers, last] = [blocks.map(({ finality }) => finality.header), blocks.at(-1) as FeedBlock];
+  const pad = (block: FeedBlock, at: number) => ({
+    ...block,
+    finality: { ...last.finality, header: block.finality.header, descendants: headers.slice(at + 1) },
+    justification: last.justification,
+  });
+  return { blocks: blocks.map(pad), lastHeader: last.finality.header };
+}
+
+test("a feed that is behind stays with a node that gains on the clock", async (t) => {
+  farBehind(t);
+  const blocks: FeedBlock[] = pinned("three blocks").blocks;
+  const pages = blocks.map((block, after) => [`/v1/feed?after=${after}`, { blocks: [block] }]);
+  const urls = await Promise.all([node(t, Object.fromEntries(pages)), node(t, { "/": null })]);
+  const onTrouble = t.mock.fn();
+  assert.deepEqual(await heightsFrom(new Client(chain, urls, { onTrouble })), [1, 2, 3]);
+  assert.equal(onTrouble.mock.callCount(), 0);
+});
+
+test("a header's certificate is checked once, however many proofs it pads", async (t) => {
+  const { blocks, lastHeader } = padded();
+  const checks = t.mock.method(chain, "checkQuorum").mock;
+  assert.deepEqual(await heightsFrom(new Client(chain, [await node(t, { "/": { blocks } })])), [1, 2, 3]);
+  const repeats = checks.calls.filter((call) =>
+    isDeepStrictEqual(call.arguments[0], lastHeader.parent_certificate),
+  );
+  assert.equal(repeats.length, 1);
+});
+
+test("a feed ends when its signal aborts, within a page and within a long proof", async (t) => {
+  const client = new Client(chain, [await node(t, { "/": { blocks: padded().blocks } })]);
+  const [inPage, inProof] = [new AbortController(), new AbortController()];
+  const feed = client.blocks(chain.firstCursor, inPage);
+  await feed.next();
+  inPage.abort();
+  await assert.rejects(feed.next(), { name: "AbortError" });
+
+  const checks = t.mock.method(chain, "checkQuorum", () => inProof.abort()).mock;
+  await assert.rejects(client.blocks(chain.firstCursor, inProof).next(), { name: "AbortError" });
+  assert.equal(checks.callCount(), 1);
 });
