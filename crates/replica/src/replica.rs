@@ -373,6 +373,7 @@ impl Replica {
         for first in snapshot.into_iter().chain([self.blocks.root().height() + 1]) {
             self.blocks.recall(&self.cx, first)?;
         }
+        self.catch_up.fill_gaps(&mut self.cx, &self.blocks)?;
         let arriving = self.validating.as_ref().map(|it| it.dissemination.arriving_slots(&self.cx));
         let holdings = Holdings { blocks: &self.blocks, arriving_slots: &arriving.unwrap_or_default() };
         Ok(self.catch_up.fetch(&mut self.cx, holdings, snapshot))

@@ -12,12 +12,14 @@
 //!    at once, each for a different **piece**: some bodies, or a chunk of a snapshot.
 //!
 //! `polls` and `pieces` are the two steps, `asking` chooses the peers and times them, `segments` takes
-//! the answers in, and `denials` says when to give up on a body. `freshness` says whether the node is
-//! fit to answer clients, and `serving` is the other end.
+//! the answers in, and `denials` says when to give up on a body. `gaps` asks again for finalize
+//! certificates that were left out. `freshness` says whether the node is fit to answer clients, and
+//! `serving` is the other end.
 
 mod asking;
 mod denials;
 mod freshness;
+mod gaps;
 mod pieces;
 mod polls;
 mod segments;
@@ -30,6 +32,7 @@ use tessel_protocol::{Height, Interval, Slot, Time, ValidatorId};
 use self::asking::Asking;
 use self::denials::Denials;
 pub use self::freshness::Freshness;
+use self::gaps::Gaps;
 use self::pieces::Pieces;
 use self::polls::Polls;
 use self::segments::PollAnswer;
@@ -98,6 +101,7 @@ pub struct CatchUp {
     asking: Asking,
     polls: Polls,
     pieces: Pieces,
+    gaps: Gaps,
     denials: Option<Denials>,
     /// The first is being checked. They are mostly alike, so the others will have little news by their turn.
     poll_answers: VecDeque<PollAnswer>,
@@ -105,15 +109,14 @@ pub struct CatchUp {
 
 impl CatchUp {
     pub fn new(policy: Policy) -> Self {
-        let (asking, polls, pieces, poll_answers) = Default::default();
-        Self { policy, asking, polls, pieces, denials: None, poll_answers }
+        let (asking, polls, pieces, gaps, poll_answers) = Default::default();
+        Self { policy, asking, polls, pieces, gaps, denials: None, poll_answers }
     }
 
     /// Asks for whatever is missing, and returns when to look again. `snapshot` is from [`Self::snapshot_wanted`].
     pub fn fetch(&mut self, cx: &mut Context, holdings: Holdings, snapshot: Option<Height>) -> Time {
         let blocks = holdings.blocks;
-        let is_far =
-            snapshot.is_some() || blocks.anchor().height() > blocks.root().height() + cx.limits.near_blocks;
+        let is_far = snapshot.is_some() || lacks_many_bodies(cx, blocks);
         let next_poll = self.poll(cx, holdings, !is_far);
         self.pieces.aim_at_snapshot(blocks, snapshot);
         let next_piece = if is_far { self.fetch_pieces(cx, holdings, snapshot) } else { None };
@@ -131,6 +134,10 @@ impl CatchUp {
         self.asking.credit(from, cx.now);
         self.polls.is_eager = true;
     }
+}
+
+fn lacks_many_bodies(cx: &Context, blocks: &Blocks) -> bool {
+    blocks.anchor().height() > blocks.root().height() + cx.limits.near_blocks
 }
 
 #[cfg(test)]

@@ -4,6 +4,7 @@ use tessel_protocol::{Certificate, Checkpoint, Slot, ValidatorId};
 use tessel_store::StoreError;
 
 use super::CatchUp;
+use super::gaps::TOLERATED_DESCENDANTS;
 use crate::chain::{Blocks, Place};
 use crate::context::Context;
 use crate::interface::Step;
@@ -14,7 +15,7 @@ use crate::work::{CheckedSegment, Task};
 
 /// Of the blocks that a snapshot will cover, one in this number keeps its own finalize certificate. This
 /// node will give no receipts from them, and they are final through their descendants (S4).
-const BLOCKS_PER_KEPT_CERTIFICATE: u32 = 16;
+const BLOCKS_PER_KEPT_CERTIFICATE: u32 = TOLERATED_DESCENDANTS;
 
 /// The answer to a poll, until it has been checked.
 pub(super) struct PollAnswer {
@@ -119,13 +120,21 @@ impl CatchUp {
         let certificates = certificates.filter(|it| {
             !it.vote.is_finalize() || it.vote.target().slot >= skipped || places.next() == Some(0)
         });
+        let mut certificates: Vec<_> = certificates.cloned().collect();
+        for certificate @ Certificate { vote, .. } in &segment.certificates {
+            let slot = vote.target().slot;
+            let fills_gap = vote.is_finalize() && slot <= after && self.gaps.wants(slot);
+            if fills_gap && !blocks.certificates().knows(vote)? {
+                certificates.push(certificate.clone());
+            }
+        }
         let bodies = segment.bodies.iter().filter(|(checkpoint, _)| match blocks.get(checkpoint) {
             Some(block) => !block.is_whole(),
             None => checkpoint.slot > blocks.anchor().checkpoint.slot,
         });
         Ok(Segment {
             headers: headers.cloned().collect(),
-            certificates: certificates.cloned().collect(),
+            certificates,
             bodies: bodies.cloned().collect(),
             ..Segment::default()
         })

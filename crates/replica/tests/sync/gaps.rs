@@ -1,0 +1,51 @@
+//! A liar cannot leave a node without finalize certificates, and seeking ones that never were dies down.
+
+use crate::*;
+
+fn longest_proof(follower: &Follower) -> usize {
+    let proof = |height| follower.store.finality_proof(Height(height)).unwrap().unwrap();
+    (1..=follower.height()).map(|height| proof(height).descendants.len()).max().unwrap()
+}
+
+#[test]
+fn finalize_certificates_that_an_upstream_left_out_are_fetched_from_another() {
+    let history = History::new(Limits { segment_headers: 32, ..small() }, 100, |_| true);
+    let upstream = history.store();
+    for restarts in [false, true] {
+        let mut archive = Follower::new(&history, 2, ARCHIVE);
+        let answer = |peer, request: &Request| match history.answer(&upstream, request)? {
+            Message::Segment(mut segment) if peer == 0 => {
+                segment.certificates.retain(|it| !it.vote.is_finalize() || it.vote.target().slot.0 == 100);
+                Some(Message::Segment(segment))
+            }
+            honest => Some(honest),
+        };
+        archive.run(2 * MINUTE_MS, |peer, request| answer(peer, request).filter(|_| peer == 0));
+        assert_eq!((archive.height(), longest_proof(&archive)), (100, 99));
+        if restarts {
+            archive.restart();
+        }
+        archive.run(5 * MINUTE_MS, answer);
+        assert!(longest_proof(&archive) <= 16, "{} descendants", longest_proof(&archive));
+    }
+}
+
+#[test]
+fn certificates_that_nobody_has_are_asked_for_ever_more_rarely_and_a_short_run_never() {
+    for (run, expected) in [(16, [0, 0]), (17, [6, 1])] {
+        let history = History::new(small(), 40, |height| !(10..10 + run).contains(&height));
+        let (upstream, mut archive) = (history.store(), Follower::new(&history, 1, ARCHIVE));
+        let asked = expected.map(|_| {
+            let mut asked = 0;
+            archive.run(50 * history.chain.slot_ms(), |_, request| {
+                let is_for_run = |it: &ChainRequest| it.anchored == Slot(9) && it.justified.is_empty();
+                asked += u32::from(
+                    matches!(request, Request::Chain(it) if is_for_run(it) && it.bodies_after.is_none()),
+                );
+                history.answer(&upstream, request)
+            });
+            asked
+        });
+        assert_eq!(asked, expected);
+    }
+}
