@@ -11,6 +11,10 @@ use super::{Limits, Rejection};
 pub const READERS: usize = 2;
 /// Whoever has queued this long for a reader is told "busy".
 const QUEUE_TIME: Duration = Duration::from_secs(2);
+/// What a descendant in a proof is charged, in memory or as JSON.
+const HEADER_BYTES: usize = 1_000;
+/// A proof with no more descendants than this is small beside a connection's own buffers.
+const FREE_DESCENDANTS: usize = 16;
 
 pub struct Budget {
     readers: Arc<Semaphore>,
@@ -56,6 +60,11 @@ impl Budget {
         let kilobytes = bytes.div_ceil(1_000).try_into().unwrap_or(u32::MAX);
         let room = Arc::clone(&self.kilobytes).try_acquire_many_owned(kilobytes);
         room.map_err(|_| Rejection::Busy("its buffers are full"))
+    }
+
+    /// Room to write out a proof. Nothing bounds its descendants, since finalize votes can be withheld.
+    pub fn reserve_proof(&self, descendants: usize) -> Result<OwnedSemaphorePermit, Rejection> {
+        self.reserve(descendants.saturating_sub(FREE_DESCENDANTS) * HEADER_BYTES)
     }
 
     pub fn hold(&self, mut bytes: Vec<u8>) -> Result<Bytes, Rejection> {

@@ -112,7 +112,7 @@ impl Desk {
         drop(files);
 
         // Every proof is made before any is posted, so that a stream finds many under one certificate.
-        let finality = Arc::new(block.proof.to_proof());
+        let finality = Arc::new(block.proof.clone());
         let mut post = Vec::with_capacity(found.len());
         for (index, waiters) in found {
             let answer = Answer::Final(Proof::new(&finality, &block.transfers, index).into());

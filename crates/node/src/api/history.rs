@@ -6,7 +6,8 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use tessel_ledger::{Refusal, Transfers};
-use tessel_protocol::{AccountProof, Address, FeedBlock, FinalityProof, Height, Transfer, TransferId};
+use tessel_protocol::{AccountProof, Address, FeedBlock, Height, Transfer, TransferId};
+use tessel_replica::SharedProof;
 use tessel_store::Store;
 
 use super::budget::Budget;
@@ -24,7 +25,7 @@ pub struct History {
 }
 
 pub(super) struct Block {
-    pub finality: Arc<FinalityProof>,
+    pub finality: Arc<SharedProof>,
     pub transfers: Arc<Transfers>,
     /// Made once, and shared by everyone who follows the feed.
     json: Mutex<Option<Bytes>>,
@@ -95,16 +96,16 @@ impl History {
     /// `None` if the account was never paid.
     pub(super) fn account(&self, tip: &Tip, address: &Address) -> Result<Option<AccountProof>, Rejection> {
         let Some((number, account)) = tip.state.find(address) else { return Ok(None) };
-        let (path, finality) = (tip.state.path(number), self.finality(tip, tip.height)?);
+        let (path, finality) = (tip.state.path(number), self.finality(tip, tip.height)?.to_proof());
         Ok(Some(AccountProof { version: AccountProof::VERSION, account, number, path, finality }))
     }
 
-    fn finality(&self, tip: &Tip, height: Height) -> Result<FinalityProof, Rejection> {
+    fn finality(&self, tip: &Tip, height: Height) -> Result<SharedProof, Rejection> {
         if let Some(block) = tip.block.as_ref().filter(|_| height == tip.height) {
-            return Ok(block.proof.to_proof());
+            return Ok(block.proof.clone());
         }
         let proof = self.store.finality_proof(height)?;
-        proof.ok_or(UNCERTIFIED)
+        proof.map(SharedProof::from).ok_or(UNCERTIFIED)
     }
 
     fn load(&self, tip: &Tip, height: Height) -> Result<Block, Rejection> {
@@ -123,11 +124,11 @@ impl Block {
         if let Some(json) = &*json {
             return Ok(json.clone());
         }
-        let link = self.finality.descendants.last().unwrap_or(&self.finality.header).link();
+        let link = self.finality.descendants().last().unwrap_or(&self.finality.header).link();
         let block = FeedBlock {
             justification: store.certificate_for(link)?.ok_or(UNCERTIFIED)?,
             version: FeedBlock::VERSION,
-            finality: FinalityProof::clone(&self.finality),
+            finality: self.finality.to_proof(),
             transfers: self.transfers.list().to_vec(),
         };
         let text = serde_json::to_vec(&block).map_err(|error| Rejection::internal(&error))?;

@@ -60,8 +60,20 @@ fn sit(api: &Api, claims: &[(Transfer, Arc<Caller>)]) -> Vec<Result<Proof, Rejec
     let mut order: Vec<_> = claims.iter().enumerate().collect();
     order.sort_by_cached_key(|(_, (transfer, _))| std::cmp::Reverse(place(transfer)));
     let mut verdicts = vec![Err(BUSY); claims.len()];
+    let mut previous = None;
     for (case, (transfer, caller)) in order.into_iter().take_while(|_| start.elapsed() < BATCH_TIMEOUT) {
-        verdicts[case] = caller.pay_for(|| api.history.fate(&tip, transfer));
+        let verdict = caller.pay_for(|| api.history.fate(&tip, transfer));
+        verdicts[case] = verdict.and_then(|proof| with_room(api, proof, previous.as_ref()));
+        previous = verdicts[case].as_ref().ok().cloned().or(previous);
     }
     verdicts
+}
+
+/// Each block that is read brings its own copy of its descendants, which stays until the client takes it.
+fn with_room(api: &Api, mut proof: Proof, previous: Option<&Proof>) -> Result<Proof, Rejection> {
+    proof.room = match previous.filter(|previous| Arc::ptr_eq(&previous.finality, &proof.finality)) {
+        Some(previous) => previous.room.clone(),
+        None => Some(Arc::new(api.budget.reserve_proof(proof.finality.descendants().len())?)),
+    };
+    Ok(proof)
 }

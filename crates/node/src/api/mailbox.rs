@@ -7,8 +7,9 @@ use std::sync::Arc;
 
 use tessel_client::{Inclusion, Outcome};
 use tessel_ledger::{Refusal, Transfers};
-use tessel_protocol::{FinalityProof, Hash, Receipt, Transfer};
-use tokio::sync::mpsc;
+use tessel_protocol::{Hash, Receipt, Transfer};
+use tessel_replica::SharedProof;
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use super::Rejection;
 use super::callers::{Caller, Permit};
@@ -25,7 +26,9 @@ pub enum Answer {
 /// A receipt that shares its block's proof, and keeps nothing else of the block alive.
 #[derive(Clone)]
 pub struct Proof {
-    pub finality: Arc<FinalityProof>,
+    pub finality: Arc<SharedProof>,
+    /// The room that `finality` takes, if it was read from the store and may wait in a mailbox.
+    pub room: Option<Arc<OwnedSemaphorePermit>>,
     transfer: Transfer,
     index: u32,
     path: Vec<Hash>,
@@ -94,9 +97,9 @@ impl Waiter {
 
 impl Proof {
     /// `index` must be a position in `transfers`, the block that `finality` is about.
-    pub fn new(finality: &Arc<FinalityProof>, transfers: &Transfers, index: u32) -> Self {
+    pub fn new(finality: &Arc<SharedProof>, transfers: &Transfers, index: u32) -> Self {
         let (transfer, path) = (transfers.list()[index as usize], transfers.path(index));
-        Self { finality: Arc::clone(finality), transfer, index, path }
+        Self { finality: Arc::clone(finality), room: None, transfer, index, path }
     }
 
     pub fn into_inclusion(self, line: u64) -> Inclusion {
@@ -104,12 +107,17 @@ impl Proof {
     }
 
     pub fn into_receipt(self) -> Receipt {
-        let Self { finality, transfer, index, path } = self;
-        Receipt { version: Receipt::VERSION, transfer, index, path, finality: Arc::unwrap_or_clone(finality) }
+        let Self { finality, transfer, index, path, .. } = self;
+        Receipt { version: Receipt::VERSION, transfer, index, path, finality: finality.to_proof() }
     }
 }
 
 impl Answer {
+    /// How many headers its receipt carries after its own block's.
+    pub fn descendants(&self) -> usize {
+        if let Self::Final(proof) = self { proof.finality.descendants().len() } else { 0 }
+    }
+
     /// A word for the metrics.
     pub fn label(&self) -> &'static str {
         match self {

@@ -4,6 +4,7 @@ mod history;
 mod liars;
 mod limits;
 mod live;
+mod long_proofs;
 mod outcomes;
 #[path = "../stage/mod.rs"]
 mod stage;

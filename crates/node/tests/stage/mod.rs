@@ -182,6 +182,22 @@ impl Core {
         self.advance(slot + 1, [20, 150, 280], true);
     }
 
+    /// Stores a block with no finalize certificate of its own, for a later [`Self::finalize`] to cover.
+    pub fn add_uncertified(&mut self) {
+        let slot = self.status.finalized.slot + 1;
+        let (header, body, executed) = self.build(slot, MAX_BODY_BYTES);
+        let justify = fixture::certificate(&self.chain, header.link(), self.voters.clone());
+        let (mut batch, stored) = (Batch::default(), Arc::new(header.clone()));
+        batch.block(stored.clone(), body, executed.transfers.clone());
+        batch.certificate(justify.clone().verify(&self.chain).unwrap());
+        batch.anchor(stored.clone());
+        batch.apply(stored);
+        self.store.write(batch).unwrap();
+        (self.status.finalized, self.status.height) = (header.checkpoint(), header.height);
+        self.pool.settle(slot, &executed);
+        (self.state, self.tip) = (executed.state, Some((header, justify)));
+    }
+
     fn build(&self, slot: Slot, max_bytes: usize) -> (Header, Body, Executed) {
         let mut draft = Draft::new(&self.state, &self.chain, slot);
         let part = self.pool.fill(&mut draft, max_bytes);

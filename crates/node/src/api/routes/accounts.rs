@@ -1,10 +1,10 @@
 //! Balances and nonces, as of the latest final block.
 
-use axum::{Extension, Json, extract::State};
+use axum::{Extension, Json, extract::State, response::Response};
 use tessel_client::AccountStatus;
 use tessel_protocol::{Account, AccountProof, Address};
 
-use super::{Called, Shared};
+use super::{Called, Shared, with_proof};
 use crate::api::Rejection;
 use crate::api::extract::Path;
 
@@ -33,8 +33,9 @@ pub async fn account_proof(
     State(api): Shared,
     Extension(caller): Called,
     Path(address): Path<Address>,
-) -> Result<Json<AccountProof>, Rejection> {
+) -> Result<Response, Rejection> {
     api.check_serving()?;
     let proof = api.prove(&caller, move |api, tip| api.history.account(tip, &address)).await?;
-    proof.map(Json).ok_or(Rejection::NotFound("no final block has paid this address"))
+    let proof = proof.ok_or(Rejection::NotFound("no final block has paid this address"))?;
+    with_proof(&api, proof.finality.descendants.len(), &proof)
 }

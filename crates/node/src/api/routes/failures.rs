@@ -1,12 +1,12 @@
 //! Proof that a transfer has failed for good, so that a withdrawal can be issued again.
 
 use axum::body::Body;
-use axum::{Extension, Json, extract::State};
+use axum::{Extension, extract::State, response::Response};
 use tessel_client::FailureRequest;
 use tessel_ledger::Refusal;
 use tessel_protocol::{FailureProof, FailureReason, Height, Transfer};
 
-use super::{Called, Shared};
+use super::{Called, Shared, with_proof};
 use crate::api::extract::{self, MAX_TRANSFER_BYTES};
 use crate::api::mailbox::Proof;
 use crate::api::{Api, Rejection};
@@ -27,13 +27,18 @@ pub async fn failure(
     State(api): Shared,
     Extension(caller): Called,
     body: Body,
-) -> Result<Json<FailureProof>, Rejection> {
+) -> Result<Response, Rejection> {
     let request: FailureRequest = extract::json(body, MAX_TRANSFER_BYTES).await?;
     if request.transfer.chain != api.node.chain().id() {
         return Err(Refusal::WrongChain.into());
     }
     api.check_serving()?;
-    api.prove(&caller, move |api, tip| prove(api, tip, request)).await.map(Json)
+    let proof = api.prove(&caller, move |api, tip| prove(api, tip, request)).await?;
+    let finality = match &proof.reason {
+        FailureReason::Expired { sender } => &sender.finality,
+        FailureReason::Replaced { rival } => &rival.finality,
+    };
+    with_proof(&api, finality.descendants.len(), &proof)
 }
 
 fn prove(api: &Api, tip: &Tip, request: FailureRequest) -> Result<FailureProof, Rejection> {

@@ -26,6 +26,7 @@ use utoipa::openapi::{Content, Ref, ResponseBuilder};
 use utoipa::{IntoParams, OpenApi};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
+use super::budget::with_claim;
 use super::callers::Caller;
 use super::{Api, Rejection};
 
@@ -132,6 +133,12 @@ async fn meter(State(api): Shared, Extension(caller): Called, request: Request, 
 
 fn body_of(pieces: impl Stream<Item = Bytes> + Send + 'static) -> Body {
     Body::from_stream(pieces.map(Ok::<_, Infallible>))
+}
+
+/// An answer that holds a proof with this number of descendants.
+fn with_proof(api: &Api, descendants: usize, answer: &impl Serialize) -> Result<Response, Rejection> {
+    let room = api.budget.reserve_proof(descendants)?;
+    Ok(([(CONTENT_TYPE, JSON)], with_claim(to_json(answer), room)).into_response())
 }
 
 fn to_json(value: &impl Serialize) -> Vec<u8> {

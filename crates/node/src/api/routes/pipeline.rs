@@ -3,6 +3,7 @@
 //! One loop reads the one and writes the other, and it runs only while the client takes what is
 //! written. So a client that stops reading stops being read.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use bytes::Bytes;
 use futures_util::StreamExt;
 use tessel_client::{MAX_BATCH_TRANSFERS, Update};
 use tessel_ledger::Refusal;
-use tessel_protocol::{FinalityProof, SignedTransfer};
+use tessel_protocol::{Height, SignedTransfer};
 use tokio::time::Instant;
 
 use super::{Called, HEARTBEAT_INTERVAL, JSON_LINES, Shared, body_of, to_line};
@@ -40,7 +41,9 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 pub async fn submit_stream(State(api): Shared, Extension(caller): Called, body: Body) -> Response {
     let (sender, mailbox) = mailbox::open(Arc::clone(&caller));
     let input = Input { body: body.into_data_stream(), sender, caller, partial: Vec::new(), next_line: 0 };
-    let stream = Pipeline { api, input: Some(input), mailbox, unsettled: 0, last_busy: Instant::now() };
+    let unwritten = VecDeque::new();
+    let stream =
+        Pipeline { api, input: Some(input), mailbox, unwritten, unsettled: 0, last_busy: Instant::now() };
     let chunks = futures_util::stream::unfold(Some(stream), |stream| async {
         let mut stream = stream?;
         Some(match stream.next().await {
@@ -56,6 +59,8 @@ struct Pipeline {
     /// `None` once the request has ended. The mailbox then closes with its last waiter.
     input: Option<Input>,
     mailbox: Mailbox,
+    /// Letters in their groups. One group is written at a time, since a proof can be large.
+    unwritten: VecDeque<Vec<Letter>>,
     unsettled: usize,
     last_busy: Instant,
 }
@@ -74,7 +79,7 @@ impl Pipeline {
     async fn next(&mut self) -> Result<Option<Bytes>, Rejection> {
         let heartbeat = Instant::now() + HEARTBEAT_INTERVAL;
         let mut letters = Vec::new();
-        while letters.is_empty() {
+        while letters.is_empty() && self.unwritten.is_empty() {
             let chunk = async { self.input.as_mut()?.read().await.into() };
             tokio::select! {
                 biased;
@@ -89,9 +94,8 @@ impl Pipeline {
             }
         }
         self.last_busy = Instant::now();
-        letters.iter().for_each(|letter| self.api.metrics.count_answer(&letter.answer));
-        let permits: Vec<_> = letters.iter_mut().filter_map(|letter| letter.permit.take()).collect();
-        Ok(Some(with_claim(group(letters).iter().map(to_line).collect::<Vec<_>>().concat(), permits)))
+        self.unwritten.extend(group(letters));
+        Ok(self.unwritten.pop_front().map(|letters| write(&self.api, letters)))
     }
 
     fn heartbeat(&self) -> Result<Bytes, Rejection> {
@@ -153,21 +157,50 @@ impl Input {
     }
 }
 
-/// Words answers as updates, joining neighbours that are pending or are in the same block.
-fn group(letters: Vec<Letter>) -> Vec<Update> {
+/// Sorts letters into groups: the pending, the refused, and each block's receipts.
+/// The pending go first, since a transfer's acceptance must come before its end.
+fn group(letters: Vec<Letter>) -> VecDeque<Vec<Letter>> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for letter in letters {
+        let topic = match &letter.answer {
+            Answer::Pending => Topic::Pending,
+            Answer::Rejected(_) => Topic::Rejected,
+            Answer::Final(proof) => Topic::Block(proof.finality.header.height),
+        };
+        groups.entry(topic).or_default().push(letter);
+    }
+    groups.into_values().collect()
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Topic {
+    Pending,
+    Rejected,
+    Block(Height),
+}
+
+/// Writes out one group. Without room for its block's proof, each transfer in it is told "busy".
+fn write(api: &Api, mut letters: Vec<Letter>) -> Bytes {
+    let room = api.budget.reserve_proof(letters[0].answer.descendants());
+    let permits: Vec<_> = letters.iter_mut().filter_map(|letter| letter.permit.take()).collect();
+    if let Err(busy) = &room {
+        letters.iter_mut().for_each(|letter| letter.answer = Answer::Rejected(busy.clone()));
+    }
+    letters.iter().for_each(|letter| api.metrics.count_answer(&letter.answer));
+    with_claim(word(letters).iter().map(to_line).collect::<Vec<_>>().concat(), (permits, room.ok()))
+}
+
+fn word(group: Vec<Letter>) -> Vec<Update> {
     let mut updates = Vec::new();
-    let mut last_block: Option<Arc<FinalityProof>> = None;
-    for Letter { line, answer, .. } in letters {
+    for Letter { line, answer, .. } in group {
         match (updates.last_mut(), answer) {
             (Some(Update::Pending { lines }), Answer::Pending) => lines.push(line),
             (_, Answer::Pending) => updates.push(Update::Pending { lines: vec![line] }),
-            (Some(Update::Finalized { included, .. }), Answer::Final(proof))
-                if last_block.as_ref().is_some_and(|block| Arc::ptr_eq(block, &proof.finality)) =>
-            {
+            (Some(Update::Finalized { included, .. }), Answer::Final(proof)) => {
                 included.push(proof.into_inclusion(line));
             }
             (_, Answer::Final(proof)) => {
-                let finality = Box::new(FinalityProof::clone(last_block.insert(Arc::clone(&proof.finality))));
+                let finality = Box::new(proof.finality.to_proof());
                 updates.push(Update::Finalized { finality, included: vec![proof.into_inclusion(line)] });
             }
             (_, Answer::Rejected(Rejection::Refused(Refusal::Expired))) => {

@@ -2,18 +2,18 @@
 
 use std::{iter::once, sync::Arc, time::Duration};
 
+use axum::Extension;
 use axum::body::{Body, HttpBody};
 use axum::extract::State;
 use axum::http::{StatusCode, header::CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
-use axum::{Extension, Json};
 use bytes::Bytes;
 use futures_util::stream;
 use tessel_client::{Batch, BatchStatus, MAX_BATCH_TRANSFERS, TransferStatus};
 use tessel_protocol::{SignedTransfer, TransferId};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::{Called, JSON, Shared, Wait, body_of, to_json};
+use super::{Called, JSON, Shared, Wait, body_of, to_json, with_proof};
 use crate::api::budget::with_claim;
 use crate::api::callers::Caller;
 use crate::api::extract::{self, MAX_TRANSFER_BYTES, Path, Query};
@@ -44,7 +44,7 @@ pub async fn submit(
 ) -> Result<Response, Rejection> {
     let signed: SignedTransfer = extract::json(body, MAX_TRANSFER_BYTES).await?;
     let letter = submit_and_wait(&api, caller, vec![signed], wait.or(DEFAULT_WAIT)).await?.pop();
-    Ok(respond(signed.transfer.id(), letter.ok_or(Rejection::Internal)?.answer))
+    respond(&api, signed.transfer.id(), letter.ok_or(Rejection::Internal)?.answer)
 }
 
 /// Submit up to 1,000 transfers, and wait until all are settled.
@@ -74,6 +74,8 @@ pub async fn submit_batch(
     let all_final = letters.iter().all(|letter| matches!(letter.answer, Answer::Final(_)));
     let status = if all_final { StatusCode::OK } else { StatusCode::MULTI_STATUS };
     // A thousand receipts are 3 MB, so each is written out only when the client is ready for it.
+    let longest = letters.iter().map(|letter| letter.answer.descendants()).max().unwrap_or(0);
+    let room = [room, api.budget.reserve_proof(longest)?];
     let items = ids.into_iter().zip(letters).map(|(id, Letter { line, answer, permit })| {
         let comma: &[u8] = if line > 0 { b"," } else { b"" };
         with_claim([comma, &to_json(&TransferStatus { id, outcome: answer.into() })].concat(), permit)
@@ -103,16 +105,16 @@ pub async fn transfer(
     let held = api.desk.watch(id, sender.waiter(0)?);
     if !held {
         if let Some(proof) = api.prove(&caller, move |api, tip| api.history.find(tip, &id)).await? {
-            return Ok(respond(id, Answer::Final(proof.into())));
+            return respond(&api, id, Answer::Final(proof.into()));
         }
         api.check_serving()?;
         if let Some(refusal) = api.desk.failure(&id) {
-            return Ok(respond(id, Answer::Rejected(refusal.into())));
+            return respond(&api, id, Answer::Rejected(refusal.into()));
         }
     }
     match timeout(wait.or(Duration::ZERO), mailbox.recv()).await {
-        Ok(Some(letter)) => Ok(respond(id, letter.answer)),
-        _ if held => Ok(respond(id, Answer::Pending)),
+        Ok(Some(letter)) => respond(&api, id, letter.answer),
+        _ if held => respond(&api, id, Answer::Pending),
         _ => Err(Rejection::NotFound(
             "this node holds no such transfer, pending or in the blocks that it keeps",
         )),
@@ -150,11 +152,12 @@ async fn submit_and_wait(
 }
 
 /// Only a receipt is ever a 200.
-fn respond(id: TransferId, answer: Answer) -> Response {
+fn respond(api: &Api, id: TransferId, answer: Answer) -> Result<Response, Rejection> {
     let status = match &answer {
         Answer::Final(_) => StatusCode::OK,
         Answer::Pending => StatusCode::ACCEPTED,
         Answer::Rejected(rejection) => rejection.status(),
     };
-    (status, Json(TransferStatus { id, outcome: answer.into() })).into_response()
+    let body = with_proof(api, answer.descendants(), &TransferStatus { id, outcome: answer.into() })?;
+    Ok((status, body).into_response())
 }

@@ -1,0 +1,58 @@
+//! A receipt can carry any number of descendants, so it counts against the buffers like a block.
+
+use tessel_protocol::SignedTransfer;
+
+use crate::*;
+
+/// Two transfers in neighbouring blocks, which are final only through a block that is much later.
+fn paid_long_before(stage: &Stage, blocks: usize) -> [SignedTransfer; 2] {
+    let (paid, mut core) = ([stage.payment(0, 0), stage.payment(1, 0)], stage.core());
+    for signed in paid {
+        core.receive(signed);
+        core.add_uncertified();
+    }
+    (0..blocks).for_each(|_| core.add_uncertified());
+    core.finalize();
+    paid
+}
+
+fn stream(stage: &Stage, transfers: impl Iterator<Item = SignedTransfer>) -> Vec<Value> {
+    let lines: String = transfers.map(|signed| serde_json::to_string(&signed).unwrap() + "\n").collect();
+    stage.run(raw(stage, "/v1/transfers/stream", Some(lines.into()))).1.lines().map(json).collect()
+}
+
+#[test]
+fn a_stream_that_alternates_between_blocks_gets_each_receipt_under_its_own_block() {
+    let stage = stage();
+    let paid = paid_long_before(&stage, 20);
+    let mut lines = Vec::new();
+    for update in stream(&stage, paid.into_iter().cycle().take(100)) {
+        for inclusion in update["included"].as_array().into_iter().flatten() {
+            let line = inclusion["line"].as_u64().unwrap();
+            assert_eq!(update["finality"]["header"]["height"], line % 2 + 1);
+            lines.push(line);
+        }
+    }
+    lines.sort_unstable();
+    assert_eq!(lines, Vec::from_iter(0..100));
+}
+
+#[test]
+fn no_route_writes_a_proof_that_the_buffers_have_no_room_for() {
+    let stage = Stage::new(4, Limits { buffer_megabytes: 1, ..Limits::default() });
+    let [signed, _] = paid_long_before(&stage, 1_100);
+    let rival = stage.transfer(0, 0, |transfer| transfer.amount += 1).transfer;
+    let post = |value: Value| Some(value.to_string().into_bytes());
+    let requests = [
+        ("/v1/transfers", post(serde_json::json!(signed))),
+        ("/v1/transfers/batch", post(serde_json::json!({ "transfers": [signed] }))),
+        ("/v1/failures", post(serde_json::json!({ "transfer": rival, "rival": signed.transfer.id() }))),
+        (&format!("/v1/transfers/{}", signed.transfer.id()), None),
+    ];
+    for (path, body) in requests {
+        let (status, answer) = stage.run(raw(&stage, path, body));
+        assert!(answer.contains("its buffers are full"), "{path}: {status}, {} bytes", answer.len());
+    }
+    let updates = stream(&stage, [signed].into_iter());
+    assert_eq!(updates.last().unwrap()["problem"]["code"], "busy");
+}
