@@ -120,7 +120,13 @@ fn validators_that_hold_junk_still_fetch_a_justified_block() {
 #[test]
 fn colluders_cannot_keep_the_lead_by_denying_the_next_stewards_a_block() {
     [1, 2].into_par_iter().for_each(|seed| {
-        let report = run(&scenario("capture"), seed, |_| {});
+        let mut filled = BTreeSet::new();
+        let report = run(&scenario("capture"), seed, |deed| {
+            // The honest load makes blocks of about eight transfers.
+            let is_filled = |header: &&Header| header.transfers >= 1_000;
+            filled.extend(deed.attacking_header().filter(is_filled).map(|header| header.slot));
+        });
+        assert!(filled.len() >= 2, "seed {seed}: the colluders filled only {} blocks", filled.len());
         assert!(report.violations.is_empty(), "seed {seed}: {:?}", report.violations);
         assert_eq!(report.whole.missed_slots, 0, "seed {seed}");
     });
