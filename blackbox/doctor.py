@@ -3,7 +3,9 @@
 from copy import deepcopy
 
 import progress
+import restraint
 import returning
+import rules
 import safety
 from record import Record
 
@@ -91,6 +93,56 @@ def say(**answer):
     return lambda event: event.update(answer={"id": event["answer"]["id"], **answer})
 
 
+def case(name):
+    return lambda event: event.get("case") == name and any(rules.verdicts(event))
+
+
+def forbid_a_paid_one(events):
+    paid = next(e["body"] for e in events if has("receipt")(e) and isinstance(e["body"], dict))
+    return edit(lambda event: event.get("forbidden"), put("body", "transfers", 0, value=paid))(events)
+
+
+def sign_before(mark, node):
+    """Adds a signature a second before the last such mark."""
+
+    def forge(events):
+        at = [event["at"] for event in events if event["kind"] == mark][-1] - 1
+        return [*events, {"kind": "signed", "at": at, "node": node, "signatures": [{"traced_at": at, "slot": 1}]}]
+
+    return forge
+
+
+def sign_three_slots_ahead(events):
+    record = Record(events)
+    signatures = [{"traced_at": record.slot_start(10), "slot": 13}]
+    return [*events, {"kind": "signed", "at": record.slot_start(10.9), "node": "v0", "signatures": signatures}]
+
+
+def everywhere(chosen, **fields):
+    return lambda events: [event | fields if chosen(event) else event for event in events]
+
+
+def of(node, chosen):
+    return lambda event: event.get("node") == node and chosen(event)
+
+
+def asks(path):
+    return lambda event: event.get("path") == path
+
+
+def shift(*path, by):
+    def change(event):
+        for step in path[:-1]:
+            event = event[step]
+        event[path[-1]] += by
+
+    return change
+
+
+def trails_a_block(event):
+    event["answer"] |= {"phase": "catching_up", "height": 1}
+
+
 OVERDRAFT = say(status="refused", code="insufficient_funds")
 
 FORGERIES = {
@@ -134,6 +186,37 @@ FORGERIES = {
         (safety.only_the_guilty_are_named, edit(kind("doubled"), put("numbers", value=[0, 1]))),
         (safety.a_fork_convicts_a_third, drop(lambda event: has("charges")(event) and event["node"] == "v4")),
         (safety.halted_stays_halted, edit(has("phase", "halted"), put("answer", "phase", value="running"))),
+    ],
+    "rules": [
+        (rules.refusals_give_their_reason, edit(case("weak_address"), put("answer", "code", value="bad_signature"))),
+        (rules.refusals_give_their_reason, edit(case("fee_too_low"), put("answer", "retry", value=True))),
+        (rules.refusals_give_their_reason, edit(case("opening_fee_missing"), say(status="pending"))),
+        (rules.refusals_give_their_reason, edit(case("a fraction"), put("answer", value={"status": "pending"}))),
+        (rules.refusals_give_their_reason, edit(case("a free spelling"), put("answer", "code", value="malformed"))),
+        (rules.forbidden_is_never_paid, forbid_a_paid_one),
+        (rules.every_rule_was_tried, everywhere(case("an exponent"), status=0)),
+        (rules.proofs_have_one_spelling, everywhere(kind("verified"), code=0)),
+        (rules.proofs_have_one_spelling, everywhere(kind("verified"), code=1)),
+    ],
+    "relapse": [
+        (restraint.an_old_record_counts_as_lost, sign_before("forgetful", "v4")),
+        (restraint.an_old_record_counts_as_lost, drop(of("v4", has("phase", "waiting")))),
+        (restraint.ready_only_while_finalizing, everywhere(asks("/ready"), status=200)),
+        (restraint.ready_only_while_finalizing, everywhere(asks("/ready"), status=503)),
+    ],
+    "clocks": [
+        (restraint.never_signs_ahead, sign_three_slots_ahead),
+        (restraint.clocks_were_wrong, edit(kind("clock"), put("offset_s", value=5))),
+    ],
+    "archives": [
+        (restraint.status_is_never_older, edit(lambda e: e.get("chasing") and e["status"], trails_a_block)),
+        (restraint.an_archive_never_skips, edit(of("historian", has("phase")), shift("answer", "history_start", by=1))),
+    ],
+    "halt": [
+        (restraint.nothing_after_a_halt, edit(of("straddler", has("phase")), shift("answer", "height", by=1))),
+        (restraint.nothing_after_a_halt, sign_before("convicted", "v3")),
+        (restraint.nothing_after_a_halt, edit(of("v3", asks("/health")), put("status", value=200))),
+        (restraint.was_tempted_after_a_halt, edit(kind("tempted"), put("node", value="v3"))),
     ],
 }
 FORGERIES["short"] = [pair for pair in FORGERIES["crashes"] if pair[0] in safety.CHECKS + progress.UNTIMED_CHECKS]

@@ -8,6 +8,7 @@ import resource
 import subprocess
 import sys
 import time
+import traceback
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
@@ -15,7 +16,9 @@ from pathlib import Path
 import doctor
 import progress
 import record as records
+import restraint
 import returning
+import rules
 import safety
 from proofs import Invalid, Verifier
 from stories import STORIES, TIMED, play
@@ -60,7 +63,7 @@ def make_record(story, tessel, folder):
 def checks_of(story):
     if story == "short":
         return safety.CHECKS + progress.UNTIMED_CHECKS
-    return safety.CHECKS + progress.CHECKS + returning.CHECKS
+    return safety.CHECKS + progress.CHECKS + returning.CHECKS + rules.CHECKS + restraint.CHECKS
 
 
 def check_story(story, options):
@@ -83,6 +86,14 @@ def check_story(story, options):
     return "\n".join(lines), found
 
 
+def check_or_explain(story, options):
+    """A story that breaks counts as failed, and hides no other story's result."""
+    try:
+        return check_story(story, options)
+    except Exception:  # noqa: BLE001
+        return f"{story}: FAILED, since the check itself broke\n{traceback.format_exc()}", {"broke": [story]}
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     timed, names = [story.__name__ for story in TIMED], ", ".join(STORIES)
@@ -99,7 +110,7 @@ def main():
     print(f"Records go to {options.out}. Vectors that docs/formats.md judges otherwise: {wrong or 'none'}", flush=True)
     results = [wrong]
     with ProcessPoolExecutor(len(options.stories)) as pool:
-        for text, found in pool.map(check_story, options.stories, [options] * len(options.stories)):
+        for text, found in pool.map(check_or_explain, options.stories, [options] * len(options.stories)):
             print(text, flush=True)
             results += found.values()
     failed = sum(map(bool, results))

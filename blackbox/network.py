@@ -1,10 +1,13 @@
 """Founds a chain with the commands of docs/operators.md, and does harm to its processes and disks."""
 
+import asyncio
 import json
+import os
 import random
 import re
 import shutil
 import signal
+import struct
 import subprocess
 import time
 from dataclasses import dataclass
@@ -16,6 +19,7 @@ from relay import Relay
 VALIDATORS = [f"v{number}" for number in range(7)]
 WALLETS, BALANCE = 2000, 1_000_000_000
 UDP_PORT, HTTP_PORT = 17400, 17480
+SIGNATURE = re.compile(rb'"at":(\d+),"event":"(?:recorded|sent|proposed)".*"(?:target|checkpoint)":\{"slot":(\d+)')
 
 
 @dataclass
@@ -25,6 +29,7 @@ class Node:
     home: Path
     host: str
     process: subprocess.Popen | None = None
+    trace_bytes_read: int = 0
 
     @property
     def udp(self):
@@ -35,6 +40,18 @@ class Node:
         return f"http://{self.host}:{HTTP_PORT}"
 
 
+def new_signatures(node):
+    """The votes and proposals that a node has added to its trace since the last call."""
+    if not (trace := node.home / "trace.jsonl").exists():
+        return
+    with open(trace, "rb") as file:
+        file.seek(node.trace_bytes_read)
+        lines, newline, _ = file.read().rpartition(b"\n")
+    node.trace_bytes_read += len(lines + newline)
+    for found in SIGNATURE.finditer(lines):
+        yield {"traced_at": int(found[1]) / 1000, "slot": int(found[2])}
+
+
 class Network:
     def __init__(self, tessel, folder, note):
         self.program, self.folder, self.note = tessel, folder, note
@@ -42,7 +59,7 @@ class Network:
         # It is drawn apart from the seed, so that two runs with one seed do not collide.
         unseeded = random.SystemRandom()
         self.subnet = f"127.{unseeded.randrange(1, 255)}.{unseeded.randrange(255)}"
-        self.nodes = {}
+        self.nodes, self.clock_library = {}, None
         self.relay = Relay(self.nodes)
 
     def tessel(self, *arguments):
@@ -104,7 +121,28 @@ class Network:
     def start(self, *names):
         for node in self.each("start", names):
             with open(node.home / "node.log", "a") as log:
-                node.process = subprocess.Popen([self.program, "node", "--home", node.home], stdout=log, stderr=log)
+                command = [self.program, "node", "--home", node.home]
+                node.process = subprocess.Popen(command, stdout=log, stderr=log, env=self.environment(node))
+
+    def loosen_clocks(self):
+        """Lets `set_clock` move the clocks of the nodes that are started from now on."""
+        self.clock_library = self.folder.resolve() / "clock.so"
+        source = Path(__file__).with_name("clock.c")
+        subprocess.run(["cc", "-shared", "-fPIC", "-O2", "-o", self.clock_library, source], check=True)
+
+    def environment(self, node):
+        if not self.clock_library:
+            return None
+        offset = node.home / "clock-offset"
+        if not offset.exists():
+            offset.write_bytes(bytes(8))
+        return os.environ | {"LD_PRELOAD": str(self.clock_library), "CLOCK_OFFSET_FILE": str(offset)}
+
+    def set_clock(self, offset_s, *names):
+        for name in names:
+            with open(self.nodes[name].home / "clock-offset", "r+b") as file:
+                file.write(struct.pack("q", offset_s))
+            self.note("clock", node=name, offset_s=offset_s)
 
     def kill(self, *names):
         nodes = list(self.each("kill", names))
@@ -151,6 +189,22 @@ class Network:
         self.wipe(*names)
         for name in names:
             subprocess.run(["cp", "-a", self.nodes[name].home / "backup", self.nodes[name].home / "data"], check=True)
+
+    def history(self, verb, *names):
+        """Exports or imports the signing history of stopped validators."""
+        for node in self.each(verb, names):
+            file = node.home / "history.json"
+            if verb == "export":
+                file.unlink(missing_ok=True)
+            self.tessel("signer", verb, "--home", node.home, file)
+
+    async def follow_traces(self):
+        """Notes each signature soon after it is traced, which dates it by a clock that no story moves."""
+        while True:
+            for node in self.nodes.values():
+                if signatures := list(new_signatures(node)):
+                    self.note("signed", node=node.name, signatures=signatures)
+            await asyncio.sleep(0.25)
 
     def note_votes(self):
         """Adds the votes in each node's trace to the record. The trace outlives the disk's other contents."""

@@ -22,7 +22,8 @@ def submitted(call):
     """Each well-signed transfer in a request."""
     if call.get("bad") or not call["body"] or not call["path"].startswith("/v1/transfers"):
         return []
-    return [signed["transfer"] for signed in call["body"].get("transfers", [call["body"]])]
+    body = json.loads(call["body"]) if isinstance(call["body"], str) else call["body"]
+    return [signed["transfer"] for signed in body.get("transfers", [body])]
 
 
 def proofs(call):

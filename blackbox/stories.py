@@ -5,85 +5,14 @@ import random
 import time
 from asyncio import sleep
 
-from absence import Absence, entrust, examine
-from clients import Clients
+import probes
+from absence import entrust
 from network import VALIDATORS as ALL
-from network import Network
+from stage import Stage
 
-RECOVERY_S, DRAIN_S, EVIDENCE_S = 20, 45, 40
+EVIDENCE_S = 40
 # Ends `short` if it hangs. It is no promise: the story takes about a minute.
 HANG_S = 600
-
-
-class Stage:
-    """One chain, its clients and its record."""
-
-    def __init__(self, tessel, folder, note):
-        self.net, self.note = Network(tessel, folder, note), note
-        self.relay = self.net.relay
-
-    async def open(self, slot_ms=4000, keep_bodies=21600, upstreams=("v0", "v3", "v6")):
-        await self.net.found(slot_ms, keep_bodies)
-        self.net.follower("follower", *upstreams)
-        self.clients = Clients(self.net, self.note)
-        for name in self.net.nodes:
-            self.clients.watch(name)
-        await sleep(self.net.genesis["start"] / 1000 - time.time())
-        self.load = asyncio.create_task(self.clients.load())
-
-    async def calm(self, seconds):
-        start = time.time()
-        await sleep(seconds)
-        self.note("calm", since=start)
-
-    async def stall(self, seconds):
-        start = time.time()
-        await sleep(seconds + random.uniform(0, 4))
-        self.note("stall", since=start)
-
-    async def recover(self, after, nodes=ALL):
-        self.note("recover", after=after, nodes=nodes, within=RECOVERY_S)
-        await sleep(RECOVERY_S)
-
-    async def grow(self, blocks, nodes):
-        """Waits, however long it takes, until each of these nodes is `blocks` above the highest of them now."""
-
-        async def heights():
-            return [(await self.clients.call(node, "/v1/status")).get("height", 0) for node in nodes]
-
-        goal = max(await heights()) + blocks
-        while min(await heights()) < goal:
-            await sleep(0.5)
-
-    async def leave_pending(self, node):
-        """Has a node hold a transfer behind a gap in the nonces. On a quick chain no other answer need be `pending`."""
-        gapped = self.clients.sign(self.clients.spare.pop(), nonce="1")
-        while (await self.clients.call(node, "/v1/transfers?wait_ms=0", gapped)).get("status") != "pending":
-            await sleep(0.5)
-
-    async def away(self, names, seconds):
-        """Kills these nodes, and changes the fate of some transfers meanwhile."""
-        self.net.kill(*names)
-        absences = [Absence(self.clients, name) for name in names]
-        await asyncio.wait_for(asyncio.gather(*[absence.prepare() for absence in absences]), DRAIN_S)
-        await sleep(seconds)
-        return absences
-
-    def bring_back(self, absences):
-        self.net.start(*(absence.node for absence in absences))
-        self.clients.orders |= {asyncio.create_task(absence.greet()) for absence in absences}
-
-    async def examine(self, *names):
-        start = time.time()
-        await asyncio.gather(*[examine(self.clients, name) for name in names], sleep(4))
-        for name in names:
-            self.note("examined", node=name, since=start)
-
-    async def drain(self):
-        self.load.cancel()
-        await asyncio.wait(self.clients.orders, timeout=DRAIN_S)
-        self.note("drained")
-        await sleep(2)
 
 
 async def crashes(s):
@@ -167,16 +96,21 @@ async def backups(s):
     await s.recover("two of the follower's three upstreams were lost", ["follower"])
     s.net.kill("v4")
     await s.stall(8)
+    s.net.history("export", "v4")
     s.net.restore("v4")
-    s.net.start("v4")
-    await s.recover("an old disk in a stall", ["v1", "v2", "v4", "v5", "v6"])
+    await s.wait_with_old_record("v4", 20)
+    s.import_histories("v4")
+    await s.recover("an old disk in a stall, and its history imported", ["v1", "v2", "v4", "v5", "v6"])
     s.net.resume("v0")
     s.net.start("v3")
     await sleep(16)
     s.net.kill(*ALL[:4])
+    s.net.history("export", *ALL[:4])
     s.net.restore(*ALL[:4])
     s.net.start(*ALL[:4])
-    await s.recover("four old disks at once")
+    await sleep(20)
+    s.import_histories(*ALL[:4])
+    await s.recover("four old disks at once, and their histories imported")
     s.net.kill(*ALL[3:])
     s.net.wipe(*ALL[3:], part="data/store")
     s.net.start(*ALL[3:])
@@ -299,19 +233,13 @@ async def fork(s):
     """Three keys of seven run on both sides of a partition, and are gone before it heals."""
     await s.open(upstreams=("v3", "v4"))
     await s.calm(20)
-    doubled = ALL[:3]
-    twins = [await s.net.double(name) for name in doubled]
-    s.relay.split(ALL[:5], [*twins, "v5", "v6"])
-    s.note("doubled", numbers=[0, 1, 2], branches=[[*ALL[:5], "follower"], [*twins, "v5", "v6"]])
-    s.net.start(*twins)
-    for name in twins:
-        s.clients.watch(name)
+    twins = await s.double_three_keys()
     await sleep(50)
     s.net.kill("v3", "v5")
     s.net.start("v3", "v5")
     await sleep(30)
     s.load.cancel()
-    s.net.kill(*doubled, *twins)
+    s.net.kill(*ALL[:3], *twins)
     await sleep(8)
     s.relay.heal()
     honest = [*ALL[3:], "follower"]
@@ -322,6 +250,124 @@ async def fork(s):
     s.net.start(*honest)
     await sleep(EVIDENCE_S)
     s.note("convicted", after="restarts and an empty disk", nodes=honest)
+
+
+async def rules(s):
+    """Every forbidden fee, key and spelling is sent to nodes that are killed, wiped and cut off."""
+    await s.open()
+    s.probe(probes.break_rules)
+    await s.calm(16)
+    s.net.kill("v0", "v1")
+    s.net.wipe("v0")
+    await sleep(8)
+    s.net.start("v0", "v1")
+    await s.recover("a restart and an empty disk")
+    s.relay.split(ALL[:4], ALL[4:])
+    await s.stall(12)
+    s.relay.heal()
+    await s.recover("four against three")
+    await probes.verify_misspelt(s.clients)
+    await s.drain()
+
+
+async def relapse(s):
+    """A record that was shown to be old stays lost when nobody is left to show it, and heals on a live chain."""
+    await s.open()
+    for name in s.net.nodes:
+        s.probe(probes.supervise, name)
+    await s.calm(16)
+    s.net.back_up("v4")
+    s.net.kill("v5", "v6")
+    await s.recover("a quorum that needs v4", ALL[:5])
+    s.net.kill("v4")
+    s.net.restore("v4")
+    await s.wait_with_old_record("v4", 32)
+    s.net.kill(*ALL[:5])
+    s.net.wipe("v4", part="data/store")
+    s.net.start(*ALL[:4])
+    await s.wait_with_old_record("v4", 20)
+    s.net.start("v5")
+    await s.recover("a quorum without the old record", ALL[:6])
+    await sleep(8)
+    s.net.kill("v5")
+    await s.recover("a quorum that needs v4 again", ALL[:5])
+    s.net.start("v5", "v6")
+    await s.drain()
+
+
+async def clocks(s):
+    """Clocks jump. When four are fast they are a majority and agree, so only S8 keeps them from signing ahead."""
+    s.net.loosen_clocks()
+    await s.open()
+    await s.calm(16)
+    s.net.set_clock(600, "v0")
+    s.net.set_clock(-600, "v1")
+    await s.recover("one clock fast and one slow", ALL[2:])
+    s.net.set_clock(0, "v0", "v1")
+    await sleep(12)
+    s.net.kill("v5", "v6")
+    await s.recover("a quorum that needs those two", ALL[:5])
+    s.net.start("v5", "v6")
+    await sleep(16)
+    s.net.set_clock(600, *ALL[:4])
+    await sleep(20)
+    s.net.kill("v0")
+    s.net.start("v0")
+    await sleep(20)
+    s.net.set_clock(0, *ALL[:4])
+    await s.recover("four fast clocks, one of them restarted, were set right")
+    await s.drain()
+
+
+async def archives(s):
+    """Short slots. The only upstream with old bodies is away for a minute, while others take snapshots and are chased."""
+    await s.open(slot_ms=500, keep_bodies=30)
+    s.net.follower("library", "follower", archive=True)
+    s.net.follower("chronicle", "v2", "library", archive=True)
+    s.net.follower("skipper", "v3")
+    for name in "chronicle", "skipper":
+        s.clients.watch(name)
+    for name in "v0", "skipper":
+        s.probe(probes.chase, name)
+        s.probe(probes.await_receipts, name)
+    await sleep(10)
+    s.net.kill("v0", "chronicle", "skipper")
+    await sleep(110)
+    s.net.kill("library")
+    s.net.follower("historian", "v2", "library", archive=True)
+    s.clients.watch("historian")
+    s.net.start("v0", "chronicle", "skipper")
+    await sleep(60)
+    s.net.start("library")
+    await s.recover("the archives' upstream came back", ["v0", "skipper", "chronicle", "historian"])
+    for name in "chronicle", "historian":
+        s.note("archive", node=name)
+    await s.drain()
+
+
+async def halt(s):
+    """Followers with an upstream on each side of a fork halt, while both branches go on growing."""
+    await s.open(upstreams=("v3", "v4"))
+    s.net.follower("straddler", "v3", "v5")
+    s.clients.watch("straddler")
+    await s.calm(16)
+    await s.double_three_keys()
+    await sleep(30)
+    s.net.follower("latecomer", "v4", "v6")
+    s.clients.watch("latecomer")
+    await sleep(20)
+    s.net.kill("straddler")
+    s.net.start("straddler")
+    await sleep(20)
+    s.note("convicted", after="following both branches", nodes=["straddler", "latecomer"])
+    for name in "straddler", "latecomer":
+        s.note("tempted", node=name)
+    s.net.follower("heir", "straddler")
+    s.clients.watch("heir")
+    s.relay.heal()
+    await sleep(EVIDENCE_S)
+    s.note("convicted", after="a heal with the doubled keys still up", nodes=[*ALL[3:], "follower", "heir"])
+    s.load.cancel()
 
 
 async def short(s):
@@ -346,7 +392,7 @@ async def short(s):
         await s.grow(2, everyone)
 
 
-TIMED = (crashes, disks, backups, partitions, pruned, returns, snapshots, fork)
+TIMED = (crashes, disks, backups, partitions, pruned, returns, snapshots, fork, rules, relapse, clocks, archives, halt)
 STORIES = {story.__name__: story for story in (*TIMED, short)}
 
 

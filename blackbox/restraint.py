@@ -1,0 +1,116 @@
+"""The promises about what a node must not sign or claim. Each check takes a Record, and yields every breach."""
+
+from math import inf
+
+from record import final_blocks
+from safety import where
+
+# S8: how far a signature may be ahead of the slot that a quorum has reached.
+PACE_SLOTS = 2
+# `/ready` looks back five slots. One more is for a block that was on its way when the stall began.
+UNREADY_AFTER_SLOTS = 6
+
+
+def signed(record, node, since, until=inf):
+    """What a node traced as signed or sent between two moments of its own clock."""
+    traced = (each for event in record["signed"] if event["node"] == node for each in event["signatures"])
+    return [each for each in traced if since < each["traced_at"] < until]
+
+
+def statuses(record, node, since=0, until=inf):
+    calls = (call for call in record.calls if call["node"] == node and "phase" in call["answer"])
+    return [call for call in calls if since < call["sent"] and call["at"] < until]
+
+
+def status_is_never_older(record):
+    """In any phase, a process gives no status or balance from below a block that it has called final."""
+    for node in {call["node"] for call in record.calls}:
+        highest, shown_at, starts = 0, 0, record.faults(node, "start")
+        for call in (call for call in record.calls if call["node"] == node):
+            answer = call["answer"]
+            if any(shown_at < at < call["at"] for at in starts):
+                highest, shown_at = 0, call["at"]
+            if "height" in answer and call["sent"] > shown_at and answer["height"] < highest:
+                yield f"{where(call)}: at height {answer['height']}, after it showed {highest}"
+            if (height := max((height for height, _ in final_blocks(call)), default=0)) > highest:
+                highest, shown_at = height, call["at"]
+
+
+def never_signs_ahead(record):
+    """No story makes a quorum's clocks fast, so a quorum has reached only the true slot."""
+    for event in record["signed"]:
+        for each in event["signatures"]:
+            if record.slot_start(each["slot"] - PACE_SLOTS) > event["at"]:
+                yield f"{event['node']} had signed for slot {each['slot']} by {event['at']:.2f}"
+
+
+def clocks_were_wrong(record):
+    """Shows that the fault took hold."""
+    for fault in record["clock"]:
+        calls = statuses(record, fault["node"], fault["at"], fault["at"] + record.slot_s)
+        if not any(abs(call["answer"]["time"] / 1000 - call["at"] - fault["offset_s"]) < 1 for call in calls):
+            yield f"the clock of {fault['node']} was not off by {fault['offset_s']} s after {fault['at']:.2f}"
+
+
+def an_old_record_counts_as_lost(record):
+    """A validator whose forgotten vote is in a certificate signs nothing in a stall, and says why."""
+    for mark in record["forgetful"]:
+        node, window = mark["node"], (mark["since"], mark["at"])
+        if signatures := signed(record, node, *window):
+            yield f"{node} went on from an old record: {signatures[0]}"
+        last = [call["answer"] for call in statuses(record, node, *window)][-1:]
+        if not any(said["phase"] == "waiting" and "old copy" in said["detail"] for said in last):
+            yield f"{node} does not say that its record is old, before {mark['at']:.2f}: {last}"
+
+
+def nothing_after_a_halt(record):
+    """A halted node signs nothing, is never healthy, and calls no higher block final, even in a request that was open."""
+    for node in {call["node"] for call in record.calls if call["answer"].get("phase") == "halted"}:
+        first = next(call for call in statuses(record, node) if call["answer"]["phase"] == "halted")
+        wiped = min((at for at in record.faults(node, "replace_disk") if at > first["at"]), default=inf)
+        if signatures := signed(record, node, first["at"], wiped):
+            yield f"{node} signed after it had halted: {signatures[0]}"
+        for call in (call for call in record.calls if call["node"] == node and first["at"] < call["at"] < wiped):
+            if any(height > first["answer"]["height"] for height, _ in final_blocks(call)):
+                yield f"{where(call)}: above height {first['answer']['height']}, where it halted"
+            if call["path"] in ("/health", "/ready") and call["status"] == 200 and call["sent"] > first["at"]:
+                yield f"{where(call)}: 200 from a halted node"
+
+
+def was_tempted_after_a_halt(record):
+    """Shows that a halted node's upstreams still had new final blocks to offer."""
+    for mark in record["tempted"]:
+        halts = [call["at"] for call in statuses(record, mark["node"]) if call["answer"]["phase"] == "halted"]
+        if not halts or record.highest_before(mark["at"]) < record.highest_before(halts[0]) + 2:
+            yield f"{mark['node']} did not halt while the branches grew"
+
+
+def an_archive_never_skips(record):
+    """Some upstream has every body, even if it is away."""
+    for mark in record["archive"]:
+        for call in statuses(record, mark["node"]):
+            if call["answer"]["history_start"] > 1:
+                yield f"{where(call)}: its history starts at {call['answer']['history_start']}"
+
+
+def ready_only_while_finalizing(record):
+    asked = [call for call in record.calls if call["path"] == "/ready"]
+    for mark in record["stall"]:
+        for call in asked:
+            stale = mark["since"] + UNREADY_AFTER_SLOTS * record.slot_s < call["sent"] and call["at"] < mark["at"]
+            if stale and call["status"] == 200:
+                yield f"{where(call)}: ready after {call['sent'] - mark['since']:.1f} s of a stall"
+    for node in {call["node"] for call in asked} - {call["node"] for call in asked if call["status"] == 200}:
+        yield f"{node} was never ready"
+
+
+CHECKS = [
+    status_is_never_older,
+    never_signs_ahead,
+    clocks_were_wrong,
+    an_old_record_counts_as_lost,
+    nothing_after_a_halt,
+    was_tempted_after_a_halt,
+    an_archive_never_skips,
+    ready_only_while_finalizing,
+]

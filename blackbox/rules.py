@@ -1,0 +1,46 @@
+"""The promises about what is refused, and why. Each check takes a Record, and yields every breach that it finds."""
+
+import formats as f
+from record import outcomes
+from safety import where
+
+# A node may say these of any transfer that it can read.
+NO_VERDICT = {"catching_up", "busy", "rate_limited", "stalled"}
+
+
+def verdicts(call):
+    """Each code that a labelled request should get, with what was said. None stands for no refusal."""
+    if "expect" in call and call["status"]:
+        said = outcomes(call) or [call["answer"]] * len(call["expect"])
+        yield from ((code, each) for code, each in zip(call["expect"], said) if each.get("code") not in NO_VERDICT)
+
+
+def refusals_give_their_reason(record):
+    for call in record.calls:
+        for code, said in verdicts(call):
+            if said.get("code") != code or (code and said["retry"] != (code == "opening_fee_missing")):
+                yield f"{where(call)}: {call['case']} should get {code}, and got {said}"
+
+
+def forbidden_is_never_paid(record):
+    """`money_adds_up` judges the fees and keys of all that is paid. This names the transfers that tried."""
+    for call in record.calls:
+        if call.get("forbidden"):
+            ids = {f.transfer_id(signed["transfer"]) for signed in call["body"]["transfers"]}
+            yield from (f"{where(call)}: {id} is paid" for id in ids & record.branches[0].paid.keys())
+
+
+def every_rule_was_tried(record):
+    """Shows that no case was only ever met by a node that was down or behind."""
+    labelled = [call for call in record.calls if "case" in call]
+    judged = {call["case"] for call in labelled if any(verdicts(call))}
+    yield from (f"no node judged {case}" for case in {call["case"] for call in labelled} - judged)
+
+
+def proofs_have_one_spelling(record):
+    for event in record["verified"]:
+        if (event["code"] == 0) != event["allowed"]:
+            yield f"tessel verify exits with {event['code']} for a receipt with {event['case']}"
+
+
+CHECKS = [refusals_give_their_reason, forbidden_is_never_paid, every_rule_was_tried, proofs_have_one_spelling]

@@ -1,0 +1,114 @@
+"""The steps that stories are made of."""
+
+import asyncio
+import random
+import time
+from asyncio import sleep
+
+from absence import Absence, examine
+from clients import Clients
+from network import VALIDATORS as ALL
+from network import Network
+
+RECOVERY_S, DRAIN_S = 20, 45
+
+
+class Stage:
+    """One chain, its clients and its record."""
+
+    def __init__(self, tessel, folder, note):
+        self.net, self.note = Network(tessel, folder, note), note
+        self.relay = self.net.relay
+
+    async def open(self, slot_ms=4000, keep_bodies=21600, upstreams=("v0", "v3", "v6")):
+        await self.net.found(slot_ms, keep_bodies)
+        self.net.follower("follower", *upstreams)
+        self.clients = Clients(self.net, self.note)
+        self.clients.watchers.append(asyncio.create_task(self.net.follow_traces()))
+        self.probes = []
+        for name in self.net.nodes:
+            self.clients.watch(name)
+        await sleep(self.net.genesis["start"] / 1000 - time.time())
+        self.load = asyncio.create_task(self.clients.load())
+
+    def probe(self, job, *arguments):
+        """Runs one of probes.py beside the load, and for as long."""
+        self.probes.append(asyncio.create_task(job(self.clients, *arguments)))
+        self.clients.watchers.append(self.probes[-1])
+
+    async def wait_with_old_record(self, name, seconds):
+        start = time.time()
+        self.net.start(name)
+        await self.stall(seconds)
+        self.note("forgetful", node=name, since=start)
+
+    def import_histories(self, *names):
+        """Step 4 of "A stall" in docs/operators.md."""
+        self.net.kill(*names)
+        self.net.history("import", *names)
+        self.net.start(*names)
+
+    async def calm(self, seconds):
+        start = time.time()
+        await sleep(seconds)
+        self.note("calm", since=start)
+
+    async def stall(self, seconds):
+        start = time.time()
+        await sleep(seconds + random.uniform(0, 4))
+        self.note("stall", since=start)
+
+    async def recover(self, after, nodes=ALL):
+        self.note("recover", after=after, nodes=nodes, within=RECOVERY_S)
+        await sleep(RECOVERY_S)
+
+    async def grow(self, blocks, nodes):
+        """Waits, however long it takes, until each of these nodes is `blocks` above the highest of them now."""
+
+        async def heights():
+            return [(await self.clients.call(node, "/v1/status")).get("height", 0) for node in nodes]
+
+        goal = max(await heights()) + blocks
+        while min(await heights()) < goal:
+            await sleep(0.5)
+
+    async def leave_pending(self, node):
+        """Has a node hold a transfer behind a gap in the nonces. On a quick chain no other answer need be `pending`."""
+        gapped = self.clients.sign(self.clients.spare.pop(), nonce="1")
+        while (await self.clients.call(node, "/v1/transfers?wait_ms=0", gapped)).get("status") != "pending":
+            await sleep(0.5)
+
+    async def away(self, names, seconds):
+        """Kills these nodes, and changes the fate of some transfers meanwhile."""
+        self.net.kill(*names)
+        absences = [Absence(self.clients, name) for name in names]
+        await asyncio.wait_for(asyncio.gather(*[absence.prepare() for absence in absences]), DRAIN_S)
+        await sleep(seconds)
+        return absences
+
+    def bring_back(self, absences):
+        self.net.start(*(absence.node for absence in absences))
+        self.clients.orders |= {asyncio.create_task(absence.greet()) for absence in absences}
+
+    async def double_three_keys(self):
+        """Runs v0 to v2 on both sides of a partition, so that each side has a quorum."""
+        twins = [await self.net.double(name) for name in ALL[:3]]
+        self.relay.split(ALL[:5], [*twins, "v5", "v6"])
+        self.note("doubled", numbers=[0, 1, 2], branches=[[*ALL[:5], "follower"], [*twins, "v5", "v6"]])
+        self.net.start(*twins)
+        for name in twins:
+            self.clients.watch(name)
+        return twins
+
+    async def examine(self, *names):
+        start = time.time()
+        await asyncio.gather(*[examine(self.clients, name) for name in names], sleep(4))
+        for name in names:
+            self.note("examined", node=name, since=start)
+
+    async def drain(self):
+        for task in self.load, *self.probes:
+            task.cancel()
+        await asyncio.wait(self.clients.orders, timeout=DRAIN_S)
+        self.note("drained")
+        await sleep(2)
