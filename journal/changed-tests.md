@@ -239,3 +239,32 @@ No assertion changed, and nobody else has read these changes yet. No test was fa
 
 `it_goes_on_from_its_record_when_a_live_chain_misses_a_second_slot` let the validator resume on its own clock and silence, which is the
 flaw that the third round of audits used. Two peers now answer in it, at the start of the second slot. Its moment of resuming is unchanged.
+
+## A third reading, up to 86ccb55
+
+By someone who made none of these changes. It covers all that the sections above call unread. The changes were read, and not run, unless a row says so.
+
+| Change | Verdict |
+|---|---|
+| `not_lost` wants a true `history_unavailable` (37c979b) | Stricter, and kept. **A gap remains:** the record does not tell a snapshot from an executed block, so `skipped_at` takes any block at a snapshot's height for a skipped one. A node that executes such a block and then denies its waiting client is excused, with shrunk limits only |
+| Giving up a good record is filed under `storage` | Stricter: nothing forgives it now |
+| Wrong clocks waive `inclusion` only at an hour ahead, if the chain never resumes | Stricter. The waiver does not check its own reason, that a quorum's clocks were fast. With four or five validators and two slow clocks they are not, and a stall there would pass, as it did before |
+| `archive.rs` wants 32 tries | The old rate, in twice the time. As strict |
+| `clock_agrees` in `check/quorums.rs` | The test was wrong, and the rule is the documented one. It counts the clocks of validators that are down or cut off as agreeing, which errs on the strict side. The members of a timely quorum are a majority within 2 s of each other, so `recovery` is untouched |
+| `every_scenario_in_the_repository_can_be_run` | As strict. A scenario left outside a group now fails it |
+| `Adversary::check` returns `Ok` (168f70d) | Right. It stopped attackers and so weakened attacks. Honest nodes are checked as before |
+| `starve` compares with `stall`, before it landed | The draft was wrong: no rule keeps a leader from wasting its slots, and colluders may lead over a third of 25. But the yardstick is the same code, so a fault that costs slots under both attacks passes, and `recovery` is waived. It still requires `inclusion`, the junk and two fetches |
+| `capture` requires no violation and no missed slot (e4e29a0) | Stricter in what it requires, but **it no longer showed that the attack was mounted**, and idle colluders would have passed. It now also requires two blocks that they filled. Run once, and passed. That addition has had no second reader |
+| The simulator's draws were put back in their old order after seeds 63273 and 70382 failed ([38](38-answers-and-their-cost.md#what-failed)) | Allowed, since it gives those seeds back the runs that they had, and changes no limit. **But it is no fix, and the two seeds pass by luck:** that entry measured their scenarios late in 2% and 0.7% of network seeds. They guard against the faults for which they were pinned, and say nothing for promise 5 in those scenarios |
+| Not listed before: a tree of over 36 blocks is checked by a sample of 36 (f1c3a0e) | Weaker, for speed. A break in the middle of a large tree is missed if it heals within a few steps. Trees are that large only in stalls, floods of junk and catching up. Kept |
+| Not listed before: the tests of previews moved to `execution/tests.rs` and `dissemination/previews.rs`; a follower's job costs moved into its test | All four tests are there. Finding 1's now tries two bodies, and judges the block's verdict. The costs are the same |
+| The fair share of history, and its two drafts | The drafts were wrong: a 400th of the lane cannot carry 500 kB a second. The test has the audit's workload and is exact at every moment. It promises a share, and not a prompt answer |
+| Longer creeps; `give_up_record` takes the vote | Stricter. Half of the short creeps became long ones, and the rest draw as before |
+
+### The independent check's `backups`
+
+**Not yet read by anyone but its author.** It gave old disks to validators that the quorum needed, and required finality within five slots.
+On f1c3a0e, unchanged, it [failed](14-independent-check.md#after-the-audits): they saw their forgotten votes in certificates, gave up their records, and waited.
+The test was wrong, since going on from such a record is finding 5. Now the first of them must say why it waits and sign nothing for five slots.
+Then each gets the history that was exported after its last vote, as the operators' guide says, and the same five slots apply from there.
+The later faults, the load and the limits are unchanged. What is no longer required, recovery with no operator, is now a stated limit of promise 5.
