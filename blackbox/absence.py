@@ -15,7 +15,8 @@ class Absence:
         """Has each of some wallets pay most of its money to a new one, through the nodes that are up."""
         c = self.clients
         wallets = [(c.spare.pop(), next(c.newcomers)) for _ in range(ROUNDS)]
-        self.rounds = [(old, new, c.sign(old, to=new.address, amount="900000000")) for old, new in wallets]
+        terms = {"amount": "900000000", "fee": c.both_fees}
+        self.rounds = [(old, new, c.sign(old, to=new.address, **terms)) for old, new in wallets]
         self.missed_slot = c.slot() + 1
         await asyncio.gather(*[c.settle(funding) for _, _, funding in self.rounds])
 

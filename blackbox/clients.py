@@ -35,6 +35,7 @@ class Clients:
     def __init__(self, network, note):
         self.network, self.note = network, note
         self.chain = f.chain_id(network.genesis).hex()
+        self.both_fees = str(sum(map(int, network.genesis["fees"].values())))
         self.hot, self.spare = network.wallets[:HOT_WALLETS], network.wallets[HOT_WALLETS:]
         self.newcomers = map(f.Wallet, count(len(network.wallets)))
         self.http = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0), timeout=aiohttp.ClientTimeout(12))
@@ -138,8 +139,7 @@ class Clients:
     async def newcomer(self):
         """A new account, which spends all its money, and tries to before it has any."""
         wallet = next(self.newcomers)
-        fee = sum(map(int, self.network.genesis["fees"].values()))
-        funding = self.sign(self.hot_wallet(), to=wallet.address, amount="50", fee=str(fee))
+        funding = self.sign(self.hot_wallet(), to=wallet.address, amount="50", fee=self.both_fees)
         await asyncio.gather(self.settle(funding), self.settle(self.sign(wallet, amount="49")))
 
     async def batch(self):

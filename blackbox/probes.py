@@ -82,7 +82,7 @@ async def mend_the_fee(c):
     wallet, to = c.spare.pop(), next(c.newcomers).address
     short = c.sign(wallet, nonce="0", to=to)
     await c.call(c.any_node(), SUBMIT, short, expect=["opening_fee_missing"], case="opening_fee_missing")
-    mended = c.sign(wallet, nonce="0", to=to, fee=str(sum(map(int, c.network.genesis["fees"].values()))))
+    mended = c.sign(wallet, nonce="0", to=to, fee=c.both_fees)
     await c.call(c.any_node(), SUBMIT, freely_spelt(mended), expect=[None], case="a free spelling")
     await c.settle(mended)
 
