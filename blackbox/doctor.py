@@ -226,5 +226,10 @@ def unnoticed(story, record, found):
     """The forgeries of this story that no check noticed. `found` is what each check found in the true record."""
     for number, (check, forge) in enumerate(FORGERIES.get(story, [])):
         known = set(found[check.__name__])
-        if all(breach in known for breach in check(Record(forge(record.events)))):
+        try:
+            forged = Record(forge(record.events))
+        except (ValueError, StopIteration):
+            yield f"the record lacks what forgery {number} changes"
+            continue
+        if all(breach in known for breach in check(forged)):
             yield f"{check.__name__} passed forgery {number}"

@@ -104,7 +104,7 @@ class Network:
         self.start(name)
 
     async def double(self, name):
-        """Makes a second, stopped, copy of a validator, with its key and its disk."""
+        """Makes a second, stopped, copy of a paused validator, with its key and its disk."""
         original = self.nodes[name]
         twin = self.add(f"{name}-twin", original.number)
         twin.home.mkdir()
@@ -175,15 +175,15 @@ class Network:
             record.write_bytes(random.randbytes(record.stat().st_size))
 
     def copy_disk(self, name, to):
-        self.pause(name)
         time.sleep(0.05)  # SIGSTOP takes a moment to reach every thread.
         shutil.rmtree(to, ignore_errors=True)
         subprocess.run(["cp", "-a", self.nodes[name].home / "data", to], check=True)
-        self.resume(name)
 
     def back_up(self, *names):
         for name in names:
+            self.pause(name)
             self.copy_disk(name, self.nodes[name].home / "backup")
+            self.resume(name)
 
     def restore(self, *names):
         self.wipe(*names)

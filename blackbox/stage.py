@@ -92,9 +92,12 @@ class Stage:
 
     async def double_three_keys(self):
         """Runs v0 to v2 on both sides of a partition, so that each side has a quorum."""
+        # A copy that saw a later vote of its original's would give up its record, and make no fork.
+        self.net.pause(*ALL[:3])
         twins = [await self.net.double(name) for name in ALL[:3]]
         self.relay.split(ALL[:5], [*twins, "v5", "v6"])
         self.note("doubled", numbers=[0, 1, 2], branches=[[*ALL[:5], "follower"], [*twins, "v5", "v6"]])
+        self.net.resume(*ALL[:3])
         self.net.start(*twins)
         for name in twins:
             self.clients.watch(name)
