@@ -30,6 +30,9 @@ def status_is_never_older(record):
             answer = call["answer"]
             if any(shown_at < at < call["at"] for at in starts):
                 highest, shown_at = 0, call["at"]
+            # The process before may have answered this one, and its client read that only after the start.
+            if any(call["sent"] < at < call["at"] for at in starts):
+                continue
             if "height" in answer and call["sent"] > shown_at and answer["height"] < highest:
                 yield f"{where(call)}: at height {answer['height']}, after it showed {highest}"
             if (height := max((height for height, _ in final_blocks(call)), default=0)) > highest:
