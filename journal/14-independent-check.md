@@ -32,7 +32,7 @@ written by someone who read only the requirements, the documents, `/openapi.json
 | It passes the transfer on all the same | API | `every_order_is_settled`, for one that is sent only once |
 | After a snapshot it gives receipts and every other proof, and can be followed | protocol, API | `proves_again`, `proofs_verify` |
 | An archive keeps every body | operators | `an_archive_has_every_block` |
-| A node with such a disk, or a damaged record, votes again by itself; also through a snapshot | operators, forks | `finality_resumes`, with a quorum that needs it |
+| A node with such a disk, or a damaged record, votes again by itself on a live chain; also through a snapshot | operators, forks | `finality_resumes`, with a quorum that needs it |
 | One upstream cannot hold a follower back | operators | `finality_resumes` |
 | A node ends by itself only if its disk fails | operators | `no_node_ends_by_itself` |
 | Founders get the same id; a validator may come late or move; a second process or an open key file is refused; with no record it waits out a stall | operators | by hand |
@@ -40,7 +40,7 @@ written by someone who read only the requirements, the documents, `/openapi.json
 
 **Not tested here:** 1,200 validators, 3,000 transfers a second, 2 MB blocks and the costs in CPU, memory and traffic (each chain
 has 7 validators and about 30 transfers a second); a fork of 300 slots (this one lasts 20); validators that lie, beyond
-doubled keys; floods and the API's limits; power cuts, full disks and damaged stores; wrong clocks; the feed as a stream; the
+doubled keys; floods and the API's limits; power cuts, full disks and damaged stores; the feed as a stream; the
 systemd unit; the specification. Votes travel encrypted, so `no_conflicting_votes` sees a vote that reached no certificate
 only in its signer's own trace.
 
@@ -123,3 +123,34 @@ that set no deadline. Every run so far, with seed 1 and on two cores:
 | Nothing of ours | Passed |
 | 16 busy loops | Passed in 72 s |
 | 16 busy loops at a higher priority, which leave each node a few hundredths of a core | Passed, but only because the loops ended: until then nothing was final for 350 s. After 600 s the story gives up and fails |
+
+## After the audits
+
+A fourth reader listed the promises afresh at f1c3a0e, and added five stories and these checks. Each fails on a forged record in every run.
+
+| Promise | Made in | Check |
+|---|---|---|
+| A low fee, a missing opening fee and a weak key are refused with their own `code` and `retry`, by every route, and never paid. Exactly both fees are enough | API, formats | `refusals_give_their_reason`, `forbidden_is_never_paid`, `every_rule_was_tried` |
+| A transfer or a proof has one spelling, apart from white space, order and escapes | formats | the same, and `proofs_have_one_spelling` |
+| In no phase is a status or balance older than a proof that the process gave | S6 | `status_is_never_older` |
+| A record that is shown to be old counts as none, also after a restart | protocol | `an_old_record_counts_as_lost` |
+| No clock makes a validator sign far ahead of a quorum, and the chain resumes once clocks are right | S8, promise 5 | `never_signs_ahead`, `clocks_were_wrong`, `finality_resumes` |
+| An archive skips no body while an upstream is away | operators | `an_archive_never_skips`, `an_archive_has_every_block` |
+| A follower of both branches, or of a halted node, halts. It then reports nothing higher, and a validator signs nothing | promise 2, forks | `a_fork_convicts_a_third`, `nothing_after_a_halt`, `was_tempted_after_a_halt` |
+| `/ready` is a 200 only while blocks become final | API | `ready_only_while_finalizing` |
+
+Still **not tested here**: clocks that creep; a follower that is no archive while its upstream is away; improper network keys in a genesis; the
+refusal of a stale import. What is signed is seen only in each node's own trace. A status that trails a snapshot's tip is a race that these clients may well miss.
+
+Every run, all with seed 1 and on 12 cores of a machine with 32. The load is the whole machine's.
+
+| Node | Stories | Load | Slowest recovery | Result |
+|---|---|---|---|---|
+| f1c3a0e | `backups`, as it was | 45 to 56 | never | **Failed.** Old records that the quorum needed were given up, and the chain waited for an operator. That is the mended rule, but the threat model did not list it as a limit of promise 5. Now it does |
+| f1c3a0e | the five new ones, and `backups` with imports | 49 to 57 | never | **`clocks` failed:** four validators had closed slots up to 179 by their fast clocks, and were still silent a minute after those were set right. [43](43-clocks-that-go-back.md) mends that. The rest held, once three slips in the new checking code were mended and the same records read again |
+| 86ccb55 | all | 20 to 34 | 10.9 s | **`returns` and `snapshots` broke,** since they paid no opening fee. They cannot have run since fees came in. The rest held |
+| 510789c | all | 44 to 82 | 12.2 s | **`fork` and `halt` made no fork:** a doubled key's copy saw its original's vote and gave up its record. So `halt` ended on a live chain, with 46 transfers in its last block whose request had not been recorded yet. The rest held |
+| 510789c | all | 45 to 80 | 14.7 s | **One breach, the check's own:** in `backups` it took a killed process's answer for its successor's. With that mended, the same record passes |
+| 0ece8f1 | all, and `short` beside them | 39 to 86 | 10.7 s | All 495 checks passed, and the 19 of `short` |
+
+No run was repeated unchanged. [The changes to the stories](changed-tests.md#the-independent-check) await a second reader.

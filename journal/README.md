@@ -21,7 +21,7 @@ order in which they were first committed, and each gives its date. They describe
 | [11](11-shard-layout.md) | Into how many shards is a part cut, and who relays them? | Four standard deviations to spare, and a shuffle that is read one place at a time | Yes, unless links are shared: see [29](29-pacing.md) |
 | [12](12-api.md) | How do 12,000 clients wait, and can they delay votes? | On a stream of receipts, with limits that charge each client for its work | Yes, with the corrections in its last section |
 | [13](13-storage-engine.md) | Which engine stores the blocks and the index of transfers? | fjall, with a twelfth of the writes of a B-tree | Yes. A snapshot lost to a power cut was mishandled until [35](35-getting-unstuck.md) |
-| [14](14-independent-check.md) | Do the promises hold for someone who knows only the documents? | Yes, after the faults that it lists were mended | As far as it tests. Its only attack is a doubled key, and it passed with all sixteen findings present |
+| [14](14-independent-check.md) | Do the promises hold for someone who knows only the documents? | Yes, after the faults that it lists were mended | As far as it tests. Its only attack by validators is a doubled key, and it passed with all sixteen findings present. It has five more stories since |
 | [15](15-judging-from-outside.md) | How is a drill on hundreds of hosts run and judged? | With no controller, and by replaying the receipts | No controller, yes. Receipts were not enough: see [32](32-executing-again.md) |
 | [16](16-overload.md) | What happens when processors are short? | A collapse, until proposers kept blocks to what they can check in time | Yes. [31](31-checking-by-turn.md) found another cause of backlog |
 | [17](17-floods.md) | Can one validator's flood cost a slot? | Not with cores to spare, once history and decoding are rationed | No. A few validators could keep a block from leaving its leader: see [38](38-answers-and-their-cost.md) |

@@ -240,7 +240,7 @@ No assertion changed, and nobody else has read these changes yet. No test was fa
 `it_goes_on_from_its_record_when_a_live_chain_misses_a_second_slot` let the validator resume on its own clock and silence, which is the
 flaw that the third round of audits used. Two peers now answer in it, at the start of the second slot. Its moment of resuming is unchanged.
 
-## A third reading, up to 86ccb55
+## A third reading, up to 0ece8f1
 
 By someone who made none of these changes. It covers all that the sections above call unread. The changes were read, and not run, unless a row says so.
 
@@ -260,11 +260,19 @@ By someone who made none of these changes. It covers all that the sections above
 | Not listed before: the tests of previews moved to `execution/tests.rs` and `dissemination/previews.rs`; a follower's job costs moved into its test | All four tests are there. Finding 1's now tries two bodies, and judges the block's verdict. The costs are the same |
 | The fair share of history, and its two drafts | The drafts were wrong: a 400th of the lane cannot carry 500 kB a second. The test has the audit's workload and is exact at every moment. It promises a share, and not a prompt answer |
 | Longer creeps; `give_up_record` takes the vote | Stricter. Half of the short creeps became long ones, and the rest draw as before |
+| `explore` reaches further (510789c) | No assertion changed. Not listed there: a validator with muted messages is no part of a quorum. That is right, and touches only scenarios with the new fault |
+| The joining test in which two peers now answer (132c468) | The test was wrong: it resumed on silence. The moment is still pinned to the millisecond, and two new tests forbid the old way |
 
-### The independent check's `backups`
+### The independent check
 
-**Not yet read by anyone but its author.** It gave old disks to validators that the quorum needed, and required finality within five slots.
+**None of these has been read by anyone but its author.** `backups` gave old disks to validators that the quorum needed, and required finality within five slots.
 On f1c3a0e, unchanged, it [failed](14-independent-check.md#after-the-audits): they saw their forgotten votes in certificates, gave up their records, and waited.
 The test was wrong, since going on from such a record is finding 5. Now the first of them must say why it waits and sign nothing for five slots.
 Then each gets the history that was exported after its last vote, as the operators' guide says, and the same five slots apply from there.
 The later faults, the load and the limits are unchanged. What is no longer required, recovery with no operator, is now a stated limit of promise 5.
+
+| Also changed, after a failed run | Why the test was wrong |
+|---|---|
+| `returns` and `snapshots` pay the opening fee when they fund new wallets | They had not since fees came in, so they could not get past their first step. No check changed |
+| `fork` and `halt` pause the three keys while their disks are copied and the network is cut | A copy could be shown its original's next vote, and then rightly gave up its record, so no fork came about. No check changed |
+| `status_is_never_older` passes over a request that was open across a restart | It took the old process's answer for the new one's, whose store had been wiped. `remembers_what_it_reported` is unchanged |
