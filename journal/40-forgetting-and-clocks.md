@@ -44,7 +44,7 @@ those count it whom an honest voter could have chosen.
 
 **Finding 3.** A leader showed the next stewards that its block was final and kept the block from them, so that they did not stand. No check asked
 whether anyone was paid. A steward now stands if its head is at most two slots old, and has 2 s to fetch the rest. With 17 of 52 validators attacking,
-nobody was paid in 80 s before, and the median wait is now 6.4 and 6.7 s in two seeds. This mends that attack. Other ways to keep the lead were not looked for.
+nobody was paid in 80 s before, and the median wait is now 6.4 and 6.7 s in two seeds. This mends that attack. Other ways to keep the lead were not looked for, and [there was one](47-old-news.md).
 
 ## The recovery table
 

@@ -30,7 +30,7 @@ order in which they were first committed, and each gives its date. They describe
 | [20](20-checking-the-spec.md) | How do the model checks finish, and mean something? | Small separate models, each with broken variants that must fail | Yes, but for the signer's assumptions about clocks and old disks: see [40](40-forgetting-and-clocks.md) |
 | [21](21-replay.md) | How are the code and the spec kept together? | Each node's trace is replayed alone, against named rules | Yes. It takes execution on trust, and so missed the flaw of [33](33-validity.md) |
 | [22](22-simulator.md) | How are thousands of runs made quickly, and what did they find? | Stand-in signatures and shared work; bugs that no written scenario found | In part. Its way of sharing work hid the flaw of [33](33-validity.md), and its scenarios were too short for [35](35-getting-unstuck.md) |
-| [23](23-paired-slots.md) | Which rules recover best from Byzantine proposers? | Paired slots, and not signed wishes to close a slot | Yes, as amended by [28](28-late-without-an-adversary.md). They let colluders keep the lead until [40](40-forgetting-and-clocks.md) |
+| [23](23-paired-slots.md) | Which rules recover best from Byzantine proposers? | Paired slots, and not signed wishes to close a slot | Yes, as amended by [28](28-late-without-an-adversary.md). They let colluders keep the lead until [47](47-old-news.md) |
 | [24](24-baseline.md) | What is speed compared with? | d44d2b1, on the benchmark of 16 validators | Yes |
 | [25](25-spreading-ahead.md) | Why does a block take a second to become valid? | Its whole body travelled in its slot, so now most goes before | The design does. That a preview could not affect a vote was false: see [33](33-validity.md) |
 | [26](26-the-last-part.md) | What is left between the header and the vote? | Mostly signatures, so the last part was made smaller | Yes |
@@ -46,7 +46,7 @@ order in which they were first committed, and each gives its date. They describe
 | [36](36-one-spelling.md) | Can two verifiers disagree about a proof? | They did. Now each proof has one spelling, and what decodes has a bound | Yes |
 | [37](37-paying-once.md) | Can one transfer be counted for two orders? | It could, in the withdrawal example and in `tessel send` | Yes, for a key that is on one machine |
 | [38](38-answers-and-their-cost.md) | What can a peer make a node do or send? | Only up to a written bound, which the simulator meters | Yes |
-| [39](39-scripting-the-audits.md) | Do the audits' attacks get round the fixes? | Only that of finding 3 did | That one was then mended in [40](40-forgetting-and-clocks.md) |
+| [39](39-scripting-the-audits.md) | Do the audits' attacks get round the fixes? | Only that of finding 3 did | That one was then mended in [40](40-forgetting-and-clocks.md), and again in [47](47-old-news.md) |
 | [40](40-forgetting-and-clocks.md) | How did honest validators come to sign conflicting votes? | By a creeping clock and by an old record. Now they keep pace with a quorum, and drop a record shown to be behind | In part: [43](43-clocks-that-go-back.md) mends five faults in it. [One case](../docs/protocol.md#starting) is left |
 | [41](41-unscripted-adversary.md) | Does an adversary with no script find the sixteen again? | At first four. Now thirteen, six of them by checks written for the purpose. It also found three new faults | Yes. A stall behind a bridged partition is mended only in part ([28](28-late-without-an-adversary.md#the-bridge-again)) |
 | [42](42-fetching-among-colluders.md) | Can colluders keep a node from fetching? | They could, in three ways. Now history has a virtual clock, and every retry also goes to a random peer | Yes. They can still delay a long answer by minutes |
@@ -54,5 +54,6 @@ order in which they were first committed, and each gives its date. They describe
 | [44](44-parts-alone.md) | Do the replica's parts keep their invariants alone, and what is there only for the simulator? | One leaned on its callers, and was mended. The simulator's code is in the lab, or behind a feature | Yes |
 | [45](45-a-replica-of-parts.md) | How is the replica cut, and how do we know that the cut changed nothing? | Into parts that leave notices for one router. 400 random runs had the same fingerprints after each move | Yes |
 | [46](46-audits.md) | What has each round of audits found, and why had the tests missed it? | Scripted adversaries, a trusting checker, a kind simulator, short runs and simple faults | Yes |
+| [47](47-old-news.md) | Can colluders keep the lead by showing their blocks later still? | They could. Now a certificate counts against a steward only once it has been known for a slot | Yes. For blocks hidden four slots or more it rests on an argument |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.

@@ -276,3 +276,8 @@ The later faults, the load and the limits are unchanged. What is no longer requi
 | `returns` and `snapshots` pay the opening fee when they fund new wallets | They had not since fees came in, so they could not get past their first step. No check changed |
 | `fork` and `halt` pause the three keys while their disks are copied and the network is cut | A copy could be shown its original's next vote, and then rightly gave up its record, so no fork came about. No check changed |
 | `status_is_never_older` passes over a request that was open across a restart | It took the old process's answer for the new one's, whose store had been wiped. `remembers_what_it_reported` is unchanged |
+
+## The head that `ghost` claims
+
+`ghost` needs to be passed over during the roll call. Since [47](47-old-news.md) that takes a head one slot older, and its test failed with
+"ghost blocks were judged only 0 times". The behaviour now claims that head. The test, its seeds and its expectations are unchanged.

@@ -19,7 +19,7 @@ impl Consensus {
                 (self.justified, self.justified_on, self.justified_at) = (slot, vote.source().slot, now)
             }
             Kind::Finalize if slot == self.justified => {
-                (self.finalized, self.floor) = (slot, self.justified_on)
+                (self.finalized, self.finalized_on) = (slot, self.justified_on)
             }
             Kind::Finalize => self.finalized = slot,
         }

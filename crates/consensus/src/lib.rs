@@ -29,6 +29,7 @@ mod closing;
 mod counting;
 mod interface;
 mod moment;
+mod old_news;
 mod proposing;
 mod roll;
 mod roster;

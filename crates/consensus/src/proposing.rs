@@ -23,10 +23,10 @@ impl Consensus {
     }
 
     /// L1: a steward needs the last final block and no more, or anyone could put it out of the running
-    /// by showing it a hidden certificate. Not even that, if it has the block of two slots ago: the last
-    /// leader can keep its own from it until now, and there is still time to fetch it.
+    /// by showing it a hidden certificate. Not even that, if it has only just heard of the block: the last
+    /// leaders can keep theirs from it until now, and there is still time to fetch them.
     fn is_ready(&self, slot: Slot, node: &impl NodeState) -> bool {
-        node.head().slot >= self.finalized.min(slot - 2)
+        node.head().slot >= self.required.slot().min(slot - 2)
             && node.marks().is_some_and(|marks| marks.proposal < slot)
     }
 
@@ -34,11 +34,12 @@ impl Consensus {
     /// have crashed since, or have been cut off when it spoke.
     pub(crate) fn call_again(&mut self, now: Time, slot: Slot, node: &impl NodeState) {
         // If nobody at all has stood, a steward that was not ready in time displaces no one.
-        let vacant = self.rolls.get(&slot).and_then(|roll| roll.best(Call::First, self.floor)).is_none();
+        let vacant =
+            self.rolls.get(&slot).and_then(|roll| roll.best(Call::First, self.floor.slot())).is_none();
         if vacant && self.candidacy.slot < slot && self.is_ready(slot, node) {
             self.candidacy = Candidacy { slot, head: node.head().slot };
         }
-        let proposed = self.rolls.get(&slot).is_some_and(|roll| roll.is_under_way(self.floor));
+        let proposed = self.rolls.get(&slot).is_some_and(|roll| roll.is_under_way(self.floor.slot()));
         if self.candidacy.slot == slot && !(proposed && self.finalized + 1 >= slot) {
             self.calling = Some(Refrain { what: (slot, Call::Second), next: now });
         }
@@ -52,7 +53,7 @@ impl Consensus {
             return;
         };
         let ends = self.at(slot, if call == Call::First { Moment::START } else { timetable::STRONG_LATE });
-        let (head, floor) = (node.head().slot, self.floor);
+        let (head, floor) = (node.head().slot, self.floor.slot());
         let unused = now < ends && self.proposed.max(self.justified) < slot;
         // One that turns out to have been behind stays out: news of its return would come too late.
         let passed_over = self.candidacy.head < floor;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use tessel_protocol::{Chain, Checkpoint, Slot, Time, ValidatorId};
 
+use crate::old_news::OldNews;
 use crate::roll::Roll;
 use crate::tally::Tallies;
 use crate::timetable::{self, CURRENT_SLOTS, is_strong};
@@ -50,8 +51,11 @@ pub struct Consensus {
     pub(crate) justified_at: Time,
     /// The slot of the highest justified block's parent.
     pub(crate) justified_on: Slot,
-    /// L1: the slot of the last final block's parent.
-    pub(crate) floor: Slot,
+    /// The slot of the last final block's parent.
+    pub(crate) finalized_on: Slot,
+    /// L1: `finalized` and `finalized_on`, as far as they can be held against a steward.
+    pub(crate) required: OldNews,
+    pub(crate) floor: OldNews,
     pub(crate) stalls_after: Slot,
 
     /// L1: the last slot for which this node decided whether to stand, and the last time that it did stand.
@@ -84,7 +88,9 @@ impl Consensus {
             finalized: Slot(0),
             justified_at: Time(0),
             justified_on: Slot(0),
-            floor: Slot(0),
+            finalized_on: Slot(0),
+            required: OldNews::default(),
+            floor: OldNews::default(),
             stalls_after: Slot(0),
             considered: Slot(0),
             candidacy: Candidacy::default(),
@@ -109,7 +115,7 @@ impl Consensus {
 
     /// The best-ranked steward that has said that it is present for `slot`.
     pub fn expected_proposer(&self, slot: Slot) -> Option<ValidatorId> {
-        let rank = self.rolls.get(&slot)?.best(Call::First, self.floor)?;
+        let rank = self.rolls.get(&slot)?.best(Call::First, self.floor.slot())?;
         Some(self.roster.stewards(slot)[rank])
     }
 
@@ -123,8 +129,8 @@ impl Consensus {
         let Some(roll) = self.rolls.get(&slot) else { return true };
         let leads = |best: Option<usize>| best.is_none_or(|best| rank <= best);
         let called_again = is_strong(slot) && now >= self.at(slot, timetable::CLOSE);
-        leads(roll.best(Call::First, self.floor))
-            || (called_again && leads(roll.best(Call::Second, self.floor)))
+        leads(roll.best(Call::First, self.floor.slot()))
+            || (called_again && leads(roll.best(Call::Second, self.floor.slot())))
             || (self.is_overdue(now, slot) && leads(roll.best_on(self.justified)))
     }
 
@@ -159,8 +165,10 @@ impl Consensus {
         self.forget(now);
         self.forget_the_future(now);
         let (parent, last_final) = node.last_final_link();
-        (self.floor, self.stalls_after) =
-            (self.floor.max(parent), timetable::stalls_after(parent, last_final));
+        (self.finalized_on, self.stalls_after) =
+            (self.finalized_on.max(parent), timetable::stalls_after(parent, last_final));
+        self.required.update(&self.chain, now, self.finalized);
+        self.floor.update(&self.chain, now, self.finalized_on);
         // A node that must not sign may have a wrong clock, so it promises nothing either.
         if let Some(marks) = node.marks() {
             self.give_verdict(now, out);
@@ -194,9 +202,9 @@ impl Consensus {
             false if self.is_stalled(slot) => None,
             true if is_strong(slot) => {
                 let instead = roll.best_on(self.justified).filter(|_| self.is_overdue(now, slot));
-                instead.or(roll.best(Call::Second, self.floor))
+                instead.or(roll.best(Call::Second, self.floor.slot()))
             }
-            _ => roll.best(Call::First, self.floor),
+            _ => roll.best(Call::First, self.floor.slot()),
         }
     }
 
@@ -207,7 +215,7 @@ impl Consensus {
     pub fn is_overdue(&self, now: Time, slot: Slot) -> bool {
         is_strong(slot)
             && (self.at(slot, timetable::OVERDUE)..self.at(slot, timetable::VERDICT)).contains(&now)
-            && self.rolls.get(&slot).is_some_and(|roll| roll.is_kept_waiting(self.floor))
+            && self.rolls.get(&slot).is_some_and(|roll| roll.is_kept_waiting(self.floor.slot()))
     }
 
     pub(crate) fn is_stalled(&self, slot: Slot) -> bool {

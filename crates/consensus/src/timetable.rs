@@ -43,7 +43,7 @@ pub const FETCH_WAIT: Interval = HOP.times(2).plus(Interval::from_millis(250));
 /// L2: the longest hop on a fast network. Timeouts that take no longer show that a full block has time.
 pub const FAST_HOP: Interval = Interval::from_millis(500);
 /// L2, L3: with nothing final for more slots than this, the chain is stalled.
-const STALL_SLOTS: u32 = 4;
+pub(crate) const STALL_SLOTS: u32 = 4;
 /// L9: the most slots from one proposal to the next, which allows for hops of 8 s.
 pub const LONGEST_STRIDE_SLOTS: u32 = 8;
 /// For how many slots after its own a block is still put together, and voted for.

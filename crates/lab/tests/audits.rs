@@ -10,7 +10,7 @@ use tessel_lab::check::{Promise, Violation};
 use tessel_lab::report::Report;
 use tessel_lab::scenario::{Behaviour, Scenario};
 use tessel_lab::sim::{Funds, Simulation};
-use tessel_protocol::{Checkpoint, Header, Time, ValidatorId};
+use tessel_protocol::{Checkpoint, Header, Slot, Time, ValidatorId};
 use tessel_replica::{Best, Event, Message, Output, Recipients, Request};
 
 /// Something that a node did.
@@ -130,6 +130,22 @@ fn colluders_cannot_keep_the_lead_by_denying_the_next_stewards_a_block() {
         assert!(report.violations.is_empty(), "seed {seed}: {:?}", report.violations);
         assert_eq!(report.whole.missed_slots, 0, "seed {seed}");
     });
+}
+
+/// In this seed the colluders come to lead twice in a row early on, which the attack needs.
+#[test]
+fn colluders_cannot_keep_the_lead_by_showing_each_block_a_slot_later() {
+    let (mut called, mut late) = (Slot(0), BTreeSet::new());
+    let report = run(&scenario("late-capture"), 7, |deed| match deed.message() {
+        Some(Message::Signal { signal: Signal::Present { slot, .. }, .. }) => called = called.max(*slot),
+        Some(Message::Signal { signal: Signal::Certified, best: Some(best) }) if !deed.is_honest => {
+            let shown = best.finalized.as_ref().map(|certificate| certificate.vote.target().slot);
+            late.extend(shown.filter(|&slot| slot + 2 == called));
+        }
+        _ => {}
+    });
+    assert!(report.violations.is_empty(), "{:?}", report.violations);
+    assert!(!late.is_empty(), "no block was shown late");
 }
 
 #[test]

@@ -1,19 +1,22 @@
 //! The colluders keep the lead, so that no slot is missed and nobody is paid: finding 3 of the
 //! first audits.
 //!
-//! A steward stands only if it holds the last final block (L1). So a colluding leader gives its block
-//! to just enough honest validators to make a quorum with the colluders, and to none of the next
-//! slot's stewards if it can help it. The colluders among those stewards collect the votes, and alone
-//! can complete the certificates. They show the finalize certificate just before the first steward
-//! decides. No honest steward stands, and the best-ranked colluder leads again.
+//! A steward that knows itself to be behind does not stand (L1). So a colluding leader gives its block
+//! to just enough honest validators to make a quorum with the colluders, and to none of the coming
+//! stewards if it can help it. The colluders among the next stewards collect the votes, and alone can
+//! complete the certificates. They show the finalize certificate just as the stewards of a later slot
+//! decide. If no honest steward stands, the best-ranked colluder leads again. How many slots later is
+//! their lag, which they agree on for the whole run.
 //!
 //! The other stewards decide half a second later than the first. Where one of them matters, the block is
 //! filled with the colluders' own transfers, so that it cannot be fetched and checked in that time.
 //! Each colluder makes the same body for itself, and hands its shards to its share of the holders.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tessel_consensus::{Signal, timetable::FIRST_PRESENT};
+use tessel_consensus::Signal;
+use tessel_consensus::timetable::{CURRENT_SLOTS, FIRST_PRESENT, PRESENT};
 use tessel_network::shards;
 use tessel_protocol::{Certificate, Checkpoint, Proposal, Share, Slot, Time, ValidatorId, Vote};
 use tessel_replica::{Best, Message};
@@ -34,12 +37,16 @@ const LEAD_MOMENT: i64 = -1_750;
 const LAST_MOMENT_MS: i64 = 20;
 /// What the holders need to sync the justify certificate and to sign, besides the links' delays.
 const SIGNING_MS: u64 = 80;
+/// How often a leader looks whether the block to build on has become final.
+const RETRY_MS: u64 = 20;
 
 pub struct Capture {
     lead: Cue,
     /// The best rank that an honest steward has stood with, for the coming slots.
     honest_rank: BTreeMap<Slot, usize>,
     round: Option<Round>,
+    /// The slots that it has stood for, and has yet to propose in.
+    leading: BTreeSet<Slot>,
 }
 
 /// The votes for the colluders' latest block.
@@ -50,23 +57,41 @@ struct Round {
     justified: Option<Certificate>,
 }
 
+/// In slots: the first colluder's number, so that a scenario can choose it. A block that waited longer
+/// than `CURRENT_SLOTS` for its parent would get no votes.
+fn lag(hand: &Hand) -> u32 {
+    u32::from(hand.allies()[0].0).clamp(1, CURRENT_SLOTS)
+}
+
 fn filler(count: usize) -> Order {
     Order { from: 0, to: 0, amount: 0, count }
 }
 
 /// The honest validators that get the block of `slot`: those least likely to lead next, and no quorum.
 fn holders(hand: &mut Hand, slot: Slot) -> Vec<ValidatorId> {
-    let (next, mut honest) = (hand.stewards(slot + 1), hand.honest());
+    let next: Vec<_> = (1..=lag(hand)).rev().flat_map(|ahead| hand.stewards(slot + ahead)).collect();
+    let mut honest = hand.honest();
     let colluders = hand.chain.size() - honest.len();
-    honest.sort_by_key(|holder| next.iter().rev().position(|steward| steward == holder));
+    honest.sort_by_key(|holder| {
+        Reverse(next.iter().position(|steward| steward == holder).unwrap_or(usize::MAX))
+    });
     // A few more than it takes, in case some are down.
     honest.truncate((hand.chain.quorum() + colluders / 8).saturating_sub(colluders));
     honest
 }
 
+fn can_build(hand: &Hand, slot: Slot) -> bool {
+    hand.last_final.as_ref().is_some_and(|base| base.block.slot + 1 == slot)
+}
+
 impl Capture {
     pub fn new() -> Self {
-        Self { lead: Cue::at(LEAD_MOMENT), honest_rank: BTreeMap::new(), round: None }
+        Self {
+            lead: Cue::at(LEAD_MOMENT),
+            honest_rank: BTreeMap::new(),
+            round: None,
+            leading: BTreeSet::new(),
+        }
     }
 
     fn lead(&mut self, hand: &mut Hand, slot: Slot) {
@@ -75,12 +100,21 @@ impl Capture {
         if hand.best_ally(slot) != Some(hand.me) || is_outranked {
             return;
         }
-        let second_matters = hand.stewards(slot + 1).into_iter().take(2).all(|next| !hand.is_ally(next));
+        if lag(hand) > 1 || can_build(hand, slot) {
+            // Claiming the slot before as its head releases everyone from their promise (L7).
+            hand.send(hand.others(), present(slot, slot - 1));
+            self.leading.insert(slot);
+        }
+    }
+
+    fn propose(&mut self, hand: &mut Hand, slot: Slot) {
+        let matter = if lag(hand) == 1 { 2 } else { 1 };
+        let stewards = hand.stewards(slot + lag(hand));
+        let second_matters = stewards.into_iter().take(matter).all(|next| !hand.is_ally(next));
         let copies = holders(hand, slot).len() / hand.allies().len() + 1;
         let wanted = if second_matters { FULL_BODY_TRANSFERS } else { FEW_TRANSFERS };
         let count = wanted.min(MOST_FULL_COPIES * FULL_BODY_TRANSFERS / copies);
         let Some((header, _)) = hand.child_of_last_final(slot, filler(count)) else { return };
-        hand.send(hand.others(), present(slot, header.parent.slot));
         let proposal = hand.sign_header(header);
         self.hand_out(hand, &proposal);
         hand.send(
@@ -126,20 +160,24 @@ impl Round {
         tally.iter_mut().for_each(|honest| _ = honest.insert(from, share));
         let Some(honest) = tally.take_if(|honest| hand.completes_a_quorum(honest.len())) else { return };
         let (slot, certificate) = (self.block.slot, hand.certify(vote, &honest));
-        let last_moment = hand.moment(slot + 1, FIRST_PRESENT.as_millis() - LAST_MOMENT_MS);
-        let (arrival, to, finalized) = if vote.is_finalize() {
-            (last_moment, hand.others(), Some(certificate))
+        let target = slot + lag(hand);
+        let last_moment = hand.moment(target, FIRST_PRESENT.as_millis() - LAST_MOMENT_MS);
+        let insiders = [holders(hand, slot), hand.allies()].concat();
+        if vote.is_finalize() {
+            let (news, first) = (self.news(Some(certificate)), hand.stewards(target)[0]);
+            hand.send_to_arrive(last_moment, [insiders, vec![first]].concat(), news.clone());
+            let others_decide = hand.moment(target, PRESENT.as_millis() - LAST_MOMENT_MS);
+            hand.send_to_arrive(others_decide, hand.others(), news);
         } else {
             self.justified = Some(certificate);
-            let to = [holders(hand, slot), hand.allies()].concat();
-            (last_moment - 2 * hand.slowest_link_ms() - SIGNING_MS, to, None)
-        };
+            let arrival = last_moment - 2 * hand.slowest_link_ms() - SIGNING_MS;
+            hand.send_to_arrive(arrival, insiders, self.news(None));
+        }
+    }
+
+    fn news(&self, finalized: Option<Certificate>) -> Message {
         let best = Best { justified: self.justified.clone(), finalized };
-        hand.send_to_arrive(
-            arrival,
-            to,
-            Message::Signal { signal: Signal::Certified, best: Some(best.into()) },
-        );
+        Message::Signal { signal: Signal::Certified, best: Some(best.into()) }
     }
 }
 
@@ -168,6 +206,12 @@ impl Tactic for Capture {
             self.lead(hand, slot);
             self.honest_rank.retain(|&coming, _| coming > slot);
         }
-        self.lead.next(hand)
+        self.leading.retain(|&slot| slot + lag(hand) > hand.slot());
+        if let Some(&slot) = self.leading.iter().find(|&&slot| can_build(hand, slot)) {
+            self.leading.remove(&slot);
+            self.propose(hand, slot);
+        }
+        let next = self.lead.next(hand);
+        if self.leading.is_empty() { next } else { next.min(hand.now + RETRY_MS) }
     }
 }

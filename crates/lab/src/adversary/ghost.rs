@@ -145,7 +145,8 @@ impl Attempt {
         let (slot, opens) = (self.slot, hand.moment(self.slot - 1, 2));
         let (first, shards) = shards::encode(&hand.chain, slot, hand.me, &self.second_spend);
         let parts = vec![first, shards::commit(&self.filler)];
-        hand.send_to_arrive(opens, hand.others(), present(slot, slot - 3));
+        // A head that still counts, and is passed over half a second later (L1).
+        hand.send_to_arrive(opens, hand.others(), present(slot, slot - 4));
         hand.send_to_arrive(
             opens + 1,
             hand.others(),
