@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use tessel_protocol::{AccountProof, Address, Chain, Cursor, Evidence, FailureProof, FeedBlock, Height};
 use tessel_protocol::{SignedTransfer, Transfer, TransferId};
 
-use crate::endpoint::{PATIENCE, body, json, success};
+use crate::endpoint::{PATIENCE, json};
 use crate::{
     Batch, BatchStatus, Endpoint, Error, FailureRequest, Feed, Outcome, Pipeline, TransferStatus, Verifier,
 };
@@ -151,14 +151,6 @@ impl Client {
         let Some(evidence) = self.find::<Evidence>("/v1/evidence").await? else { return Ok(None) };
         evidence.verify(self.chain())?;
         Ok(Some(evidence))
-    }
-
-    /// Carries a follower's encoded request for catching up, and returns the encoded answer if the
-    /// node has one. The follower's replica verifies it.
-    pub async fn sync(&self, request: Vec<u8>) -> Result<Option<Bytes>, Error> {
-        let post = self.endpoint.request(Method::POST, "/v1/sync").timeout(PATIENCE);
-        let response = success(post.header(CONTENT_TYPE, "application/octet-stream").body(request)).await?;
-        Ok(Some(body(response).await?).filter(|answer| !answer.is_empty()))
     }
 
     async fn find<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>, Error> {

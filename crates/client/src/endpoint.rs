@@ -18,7 +18,11 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Shorter than a node keeps an idle connection, so that no request meets one that is closing.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(8);
 /// Room for a few full blocks, written as JSON.
-const MAX_ANSWER_BYTES: usize = 32 << 20;
+pub(crate) const MAX_ANSWER_BYTES: usize = 32 << 20;
+/// Tagged enums are parsed by way of a tree, in which the four bytes `[0],` take hundreds. A long answer
+/// that is honest is mostly hashes and signatures, and so has fewer lists, objects and items than these.
+const MAX_ANSWER_CONTAINERS: usize = MAX_ANSWER_BYTES / 64;
+const MAX_ANSWER_COMMAS: usize = MAX_ANSWER_BYTES / 16;
 
 /// One node's API. Nothing that it returns has been verified. Clones share their connections.
 #[derive(Clone)]
@@ -68,8 +72,16 @@ pub(crate) async fn json<T: DeserializeOwned>(request: RequestBuilder) -> Result
     let response = request.send().await.map_err(Error::unreachable)?;
     let status = response.status();
     let body = body(response).await?;
-    serde_json::from_slice(&body)
-        .map_err(|error| if status.is_success() { Error::nonsense(error) } else { problem(status, &body) })
+    parse(&body).map_err(|error| if status.is_success() { error } else { problem(status, &body) })
+}
+
+fn parse<T: DeserializeOwned>(json: &[u8]) -> Result<T, Error> {
+    let containers = json.iter().filter(|byte| matches!(byte, b'[' | b'{')).count();
+    let commas = json.iter().filter(|byte| **byte == b',').count();
+    if containers > MAX_ANSWER_CONTAINERS || commas > MAX_ANSWER_COMMAS {
+        return Err(Error::nonsense("it holds too many values"));
+    }
+    serde_json::from_slice(json).map_err(Error::nonsense)
 }
 
 /// Sends a request, and returns the response if it is a success.
@@ -85,11 +97,11 @@ pub(crate) async fn success(request: RequestBuilder) -> Result<Response, Error> 
 }
 
 /// An error that is not in the API's form comes from something in between, such as a proxy.
-fn problem(status: reqwest::StatusCode, body: &[u8]) -> Error {
+pub(crate) fn problem(status: reqwest::StatusCode, body: &[u8]) -> Error {
     serde_json::from_slice(body).map_or_else(|_| Error::Unreachable(format!("HTTP {status}")), Error::Node)
 }
 
-pub(crate) async fn body(mut response: Response) -> Result<Bytes, Error> {
+async fn body(mut response: Response) -> Result<Bytes, Error> {
     let mut body = BytesMut::new();
     while let Some(chunk) = response.chunk().await.map_err(Error::unreachable)? {
         if body.len() + chunk.len() > MAX_ANSWER_BYTES {
@@ -114,6 +126,6 @@ impl Lines {
     pub(crate) async fn next<T: DeserializeOwned>(&mut self) -> Result<T, Error> {
         let line = tokio::time::timeout(PATIENCE, self.0.next()).await.map_err(Error::unreachable)?;
         let line = line.ok_or_else(|| Error::Unreachable("it closed the connection".into()))??;
-        serde_json::from_str(&line).map_err(Error::nonsense)
+        parse(line.as_bytes())
     }
 }

@@ -30,7 +30,7 @@ impl Error {
     }
 
     pub(crate) fn nonsense(reason: impl ToString) -> Self {
-        Self::Nonsense(reason.to_string())
+        Self::Nonsense(one_line(&reason.to_string()))
     }
 
     /// Keeps only the innermost cause, which is the one that a person can act on.
@@ -38,4 +38,9 @@ impl Error {
         let causes = std::iter::successors(error.source(), |cause| cause.source());
         Self::Unreachable(causes.last().map_or_else(|| error.to_string(), ToString::to_string))
     }
+}
+
+/// A node's words are shown inside the client's own, and must not pass for a line that the client wrote.
+pub(crate) fn one_line(text: &str) -> String {
+    text.replace(char::is_control, "?")
 }

@@ -5,6 +5,7 @@
 //! - A [`Pipeline`] carries any number of transfers over one connection, on which a block's
 //!   certificate travels once for many receipts.
 //! - A [`Feed`] follows the final blocks, and checks that nothing is missing from them.
+//! - An [`Upstream`] carries a follower's requests, within one budget of bytes for their answers.
 //!
 //! Submitting is idempotent. After any [`Error`], send the same transfer again, to any node.
 
@@ -14,6 +15,7 @@ mod error;
 mod feed;
 mod pipeline;
 mod types;
+mod upstream;
 mod verifier;
 
 pub use client::Client;
@@ -22,4 +24,5 @@ pub use error::Error;
 pub use feed::Feed;
 pub use pipeline::{Pipeline, Ticket};
 pub use types::*;
+pub use upstream::Upstream;
 pub use verifier::Verifier;

@@ -3,9 +3,11 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::error::one_line;
+
 /// Why a request or a transfer was turned down.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
-#[error("{message} ({code})")]
+#[error("{} ({})", one_line(.message), one_line(.code))]
 pub struct Problem {
     /// A stable word for programs, such as `bad_signature`, `insufficient_funds` or `busy`.
     pub code: String,

@@ -1,12 +1,11 @@
 //! A follower's link to the nodes that it follows, over their public API.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
-use tessel_client::{Client, Outcome, Verifier};
-use tessel_network::Priority;
+use tessel_client::Upstream;
+use tessel_network::{MAX_MESSAGE_BYTES, Priority};
 use tessel_protocol::{Chain, ValidatorId, encode};
 use tessel_replica::{Message, Recipients};
 use tokio::{runtime::Handle, sync::Semaphore};
@@ -19,14 +18,14 @@ use crate::config::FollowerConfig;
 /// datagram might be, and the replica sends it again.
 const MAX_CALLS: usize = 16;
 
-struct Upstream {
-    client: Client,
+struct Calls {
+    client: Upstream,
     asks: Arc<Semaphore>,
     submissions: Arc<Semaphore>,
 }
 
 pub(super) struct Upstreams {
-    upstreams: Vec<Upstream>,
+    upstreams: Vec<Calls>,
     inbox: Arc<CoreInbox>,
     runtime: Handle,
 }
@@ -34,14 +33,13 @@ pub(super) struct Upstreams {
 impl Upstreams {
     pub fn new(
         config: &FollowerConfig,
-        chain: &Arc<Chain>,
+        _chain: &Arc<Chain>,
         inbox: Arc<CoreInbox>,
         runtime: Handle,
     ) -> Result<Self> {
-        let (verifier, calls) = (Verifier::new(Arc::clone(chain)), || Arc::new(Semaphore::new(MAX_CALLS)));
-        let upstream = |url: &String| {
-            Ok(Upstream { client: Client::new(url, verifier.clone())?, asks: calls(), submissions: calls() })
-        };
+        let calls = || Arc::new(Semaphore::new(MAX_CALLS));
+        let upstream =
+            |url: &String| Ok(Calls { client: Upstream::new(url)?, asks: calls(), submissions: calls() });
         Ok(Self { upstreams: config.upstreams.iter().map(upstream).collect::<Result<_>>()?, inbox, runtime })
     }
 
@@ -64,7 +62,7 @@ impl Upstreams {
         self.runtime.spawn(async move {
             match exchange(&client, &message).await {
                 Ok(answer) => drop(inbox.post(answer.map(|answer| mail(to, answer)))),
-                Err(error) => tracing::debug!(upstream = client.endpoint().url(), %error, "no answer"),
+                Err(error) => tracing::debug!(upstream = client.url(), %error, "no answer"),
             }
             drop(permit);
         });
@@ -72,13 +70,11 @@ impl Upstreams {
 }
 
 /// Carries a message, and returns the encoded reply if there is one.
-async fn exchange(client: &Client, message: &Message) -> Result<Option<Bytes>, tessel_client::Error> {
+async fn exchange(client: &Upstream, message: &Message) -> Result<Option<Bytes>, tessel_client::Error> {
     match message {
-        Message::Ask(request) => client.sync(encode(request)).await,
+        Message::Ask(request) => client.sync(encode(request), MAX_MESSAGE_BYTES).await,
         Message::Transfers { batch, transfers } => {
-            let outcomes = client.submit_batch(transfers, Duration::ZERO).await?;
-            let again = |outcome: &Outcome| matches!(outcome, Outcome::Refused(problem) if problem.retry);
-            Ok((!outcomes.iter().any(again)).then(|| encode(&Message::Received { batch: *batch }).into()))
+            Ok(client.forward(transfers).await?.then(|| encode(&Message::Received { batch: *batch }).into()))
         }
         _ => Ok(None),
     }

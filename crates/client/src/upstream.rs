@@ -1,0 +1,105 @@
+//! What a follower asks of a node that it follows, and what a node that lies can cost it in memory.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use reqwest::{Method, Response, header::CONTENT_TYPE};
+use serde::Deserialize;
+use tessel_protocol::SignedTransfer;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::endpoint::{MAX_ANSWER_BYTES, PATIENCE, problem};
+use crate::{Batch, Endpoint, Error};
+
+/// For all the answers that are arriving from one node. Beside the longest, there is room to catch up.
+const BUDGET_BYTES: usize = MAX_ANSWER_BYTES + (16 << 20);
+/// A problem is a code and a sentence or two.
+const MAX_PROBLEM_BYTES: usize = 16 << 10;
+
+/// A node that is followed. Nothing that it returns has been verified. Clones share one budget of bytes.
+#[derive(Clone)]
+pub struct Upstream {
+    endpoint: Endpoint,
+    budget: Arc<Semaphore>,
+}
+
+/// An answer, which counts against the budget until it is dropped.
+struct Answer {
+    bytes: Vec<u8>,
+    charge: OwnedSemaphorePermit,
+}
+
+/// All that a follower needs of a [`BatchStatus`](crate::BatchStatus). The rest is skipped, not stored.
+#[derive(Deserialize)]
+struct Forwarded {
+    transfers: Vec<Retry>,
+}
+
+#[derive(Deserialize)]
+struct Retry {
+    #[serde(default)]
+    retry: bool,
+}
+
+impl Upstream {
+    pub fn new(url: &str) -> Result<Self, Error> {
+        Ok(Self { endpoint: Endpoint::new(url)?, budget: Arc::new(Semaphore::new(BUDGET_BYTES)) })
+    }
+
+    pub fn url(&self) -> &str {
+        self.endpoint.url()
+    }
+
+    /// Carries an encoded request for catching up, and returns the encoded answer if the node has one
+    /// of at most `max_bytes`. The follower's replica verifies it.
+    pub async fn sync(&self, request: Vec<u8>, max_bytes: usize) -> Result<Option<Bytes>, Error> {
+        let post = self.endpoint.request(Method::POST, "/v1/sync").timeout(PATIENCE);
+        let response = post.header(CONTENT_TYPE, "application/octet-stream").body(request).send().await;
+        let answer = self.receive(response.map_err(Error::unreachable)?, max_bytes).await?;
+        Ok((!answer.bytes.is_empty()).then(|| answer.bytes.into()))
+    }
+
+    /// Submits transfers. Returns whether the node took each or refused it for good, so that there is
+    /// no use in sending them again.
+    pub async fn forward(&self, batch: &[SignedTransfer]) -> Result<bool, Error> {
+        let post = self.endpoint.request(Method::POST, "/v1/transfers/batch?wait_ms=0").timeout(PATIENCE);
+        let response = post.json(&Batch { transfers: batch.to_vec() }).send().await;
+        // A transfer that is already final comes back with its receipt, whose proof may be long.
+        let answer = match self.receive(response.map_err(Error::unreachable)?, MAX_ANSWER_BYTES).await {
+            Err(Error::Node(problem)) => return Ok(!problem.retry),
+            answer => answer?,
+        };
+        let parsed = tokio::task::spawn_blocking(move || answer.forwarded()).await;
+        let Forwarded { transfers } = parsed.map_err(Error::unreachable)??;
+        if transfers.len() != batch.len() {
+            return Err(Error::nonsense("it answers for another number of transfers"));
+        }
+        Ok(!transfers.iter().any(|transfer| transfer.retry))
+    }
+
+    /// An answer that does not fit is given up at once. If it waited for room, all might wait for ever.
+    async fn receive(&self, mut response: Response, max_bytes: usize) -> Result<Answer, Error> {
+        let status = response.status();
+        let max_bytes = if status.is_success() { max_bytes } else { MAX_PROBLEM_BYTES };
+        let mut answer = Answer { bytes: Vec::new(), charge: self.charge(0)? };
+        while let Some(chunk) = response.chunk().await.map_err(Error::unreachable)? {
+            if answer.bytes.len() + chunk.len() > max_bytes {
+                return Err(Error::nonsense("it is too long"));
+            }
+            answer.charge.merge(self.charge(chunk.len())?);
+            answer.bytes.extend_from_slice(&chunk);
+        }
+        if status.is_success() { Ok(answer) } else { Err(problem(status, &answer.bytes)) }
+    }
+
+    fn charge(&self, bytes: usize) -> Result<OwnedSemaphorePermit, Error> {
+        let charge = Arc::clone(&self.budget).try_acquire_many_owned(bytes.try_into().unwrap_or(u32::MAX));
+        charge.map_err(|_| Error::Unreachable("its unfinished answers leave no room for another".into()))
+    }
+}
+
+impl Answer {
+    fn forwarded(self) -> Result<Forwarded, Error> {
+        serde_json::from_slice(&self.bytes).map_err(Error::nonsense)
+    }
+}
