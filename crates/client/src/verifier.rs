@@ -7,6 +7,8 @@ use tessel_protocol::{Chain, FinalityProof, ProofError, Receipt, Verified};
 
 /// Each of a slot's 16 stewards makes a certificate of its own, so this covers a few slots.
 const REMEMBERED_CERTIFICATES: usize = 64;
+/// A proof may run through any number of descendants, and so be as long as an answer.
+const REMEMBERED_DESCENDANTS: usize = 256;
 
 /// A chain, and the latest proofs of finality checked against it. Clones share their memory, so one
 /// verifier should serve all of a program's clients.
@@ -34,10 +36,41 @@ impl Verifier {
         let verified = proof.clone().verify(&self.chain)?;
         checked.push_front(verified.clone());
         checked.truncate(REMEMBERED_CERTIFICATES);
+        // The newest stays whatever its length, since the next receipts are likely to bring it again.
+        while checked.iter().skip(1).map(|old| old.descendants.len()).sum::<usize>() > REMEMBERED_DESCENDANTS
+        {
+            checked.pop_back();
+        }
         Ok(verified)
     }
 
     pub fn receipt(&self, receipt: &Receipt) -> Result<(), ProofError> {
         receipt.verify_with(&self.chain, &self.finality(&receipt.finality)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tessel_protocol::{Vote, fixture};
+
+    use super::*;
+
+    #[test]
+    fn long_proofs_are_not_hoarded() {
+        let chain = fixture::credulous_chain(4);
+        let verifier = Verifier::new(Arc::clone(&chain));
+        let mut headers = vec![fixture::header(&chain, None, 1)];
+        for slot in 2..REMEMBERED_DESCENDANTS as u32 + 10 {
+            headers.push(fixture::header(&chain, headers.last(), slot));
+        }
+        let certificate =
+            fixture::quorum(&chain, Vote::Finalize { target: headers.last().unwrap().checkpoint() });
+        for first in 0..3 {
+            let (header, descendants) = (headers[first].clone(), headers[first + 1..].to_vec());
+            verifier
+                .finality(&FinalityProof { header, descendants, certificate: certificate.clone() })
+                .unwrap();
+        }
+        assert_eq!(verifier.checked.lock().unwrap().len(), 1);
     }
 }
