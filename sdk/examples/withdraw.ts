@@ -21,7 +21,7 @@ import { isAddress, parseJson, transferId } from "../src/index.js";
 import { create, load, save, sync } from "./save.js";
 
 const VALID_SLOTS = 30;
-/** How long to wait for a proof once the transfer has expired. */
+/** How long to wait for a proof once the transfer has expired, before each node gets a last turn. */
 const PROOF_SLOTS = 10;
 
 function quit(status: number, reason: string): never {
@@ -68,11 +68,11 @@ async function signInto(file: string): Promise<void> {
 async function settle(signed: SignedTransfer): Promise<Settlement> {
   const { nonce, last_valid_slot } = signed.transfer;
   const slots = Math.max(last_valid_slot - chain.slotNow(), 0) + PROOF_SLOTS;
-  const signal = AbortSignal.timeout(slots * chain.genesis.slot_ms);
+  const lastRound = AbortSignal.timeout(slots * chain.genesis.slot_ms);
   try {
-    return await client.send(signed, { signal, rivals: claimedWith(nonce) });
+    return await client.send(signed, { lastRound, rivals: claimedWith(nonce) });
   } catch (error) {
-    if (!signal.aborted) throw error;
+    if (error !== lastRound.reason) throw error;
     const rival = `If another program used nonce ${nonce}, first create ${join(claims, `${nonce}-ID`)} with its transfer's id`;
     quit(1, `no proof yet, so the order may have been paid: run it again, with the same file. ${rival}`);
   }

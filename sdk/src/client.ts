@@ -15,7 +15,7 @@ const PATIENCE_SLOTS = 3;
 export interface ClientOptions {
   /** Told of every refusal, error and false proof. The client then moves on to the next node. */
   onTrouble?: (url: string, trouble: unknown) => void;
-  /** How long a node may take to answer, beyond any wait that is asked of it. The default is 10 s. */
+  /** How long a node may take over its turn, beyond any wait that is asked of it. The default is 10 s. */
   timeoutMs?: number;
 }
 
@@ -72,15 +72,18 @@ export class Client {
    * this again for the same transfer, at any time. An overdraft ends when the transfer expires.
    *
    * `rivals` are the ids of other transfers that you signed with the same nonce. If one that is not among
-   * them was paid more than 16 blocks ago, no node can prove it, and only `signal` ends the call.
+   * them was paid more than 16 blocks ago, no node can prove it, and only a signal ends the call.
+   *
+   * Once `lastRound` aborts, every node gets one more turn, and then the call throws its reason. Give up with
+   * this and not with `signal`, or slow nodes at the head of the list can use up the time on every run.
    */
   async send(
     signed: SignedTransfer,
-    { signal, rivals = [] }: Abortable & { rivals?: string[] } = {},
+    { signal, lastRound, rivals = [] }: Abortable & { lastRound?: AbortSignal; rivals?: string[] } = {},
   ): Promise<Settlement> {
     const id = transferId(signed.transfer);
     ensure(signed.transfer.chain === this.chain.id, "the transfer is for another chain");
-    return this.#nodes.until<Settlement>(signal, async (ask) => {
+    const attempt = async (ask: Ask): Promise<Settlement | undefined> => {
       try {
         const answer = await ask(`/v1/transfers?wait_ms=${this.#waitMs}`, signed);
         if (answer.status === "pending") return undefined;
@@ -89,7 +92,8 @@ export class Client {
         if (!(trouble instanceof Problem) || !this.#mayHaveFailed(signed.transfer, trouble)) throw trouble;
       }
       return { paid: false, proof: await this.#failureOf(signed.transfer, rivals, ask) };
-    });
+    };
+    return this.#nodes.until(signal, attempt, lastRound);
   }
 
   /** The receipt of a transfer that is, or will be, final. */
@@ -118,14 +122,7 @@ export class Client {
     { signal }: Abortable = {},
   ): AsyncGenerator<{ block: FeedBlock; cursor: Cursor }> {
     parse(Cursor, cursor);
-    const feed = new Feed(this.#nodes, this.#waitMs, signal);
-    for (;;) {
-      for (const step of await feed.page(cursor)) {
-        signal?.throwIfAborted();
-        cursor = step.cursor;
-        yield step;
-      }
-    }
+    yield* new Feed(this.#nodes, this.#waitMs, signal).follow(cursor);
   }
 
   /** For every final block after `cursor`, what others paid to `address` in it. */

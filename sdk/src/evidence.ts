@@ -45,6 +45,20 @@ function judgeProposals(chain: Chain, first: Proposal, second: Proposal): Verdic
   return { culprits: [a.proposer], fork: false };
 }
 
+/**
+ * Whether the first charge that claims a fork proves it. That costs two signature checks, whereas a few
+ * culprits could sign enough true charges against themselves to keep `verifyEvidence` busy for many slots.
+ */
+export function provesFork(chain: Chain, json: unknown): boolean {
+  const claimsQuorum = (certificate: Certificate) =>
+    chain.members(certificate.signers).length >= chain.quorum;
+  for (const { offence } of parse(Evidence, json).charges) {
+    if (offence.kind === "votes" && claimsQuorum(offence.first) && claimsQuorum(offence.second))
+      return judgeVotes(chain, offence.first, offence.second).fork;
+  }
+  return false;
+}
+
 export function verifyEvidence(chain: Chain, json: unknown): Verdict {
   const evidence = parse(Evidence, json);
   ensure(evidence.chain === chain.id, "the evidence is for another chain");

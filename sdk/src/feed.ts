@@ -3,6 +3,7 @@
 import type { Chain } from "./chain.js";
 import { ensure } from "./encoding.js";
 import type { Cursor } from "./formats.js";
+import { Lookout } from "./lookout.js";
 import type { Ask, Nodes } from "./nodes.js";
 import { Pacer } from "./pacer.js";
 import { type FeedStep, checkFeedBlock } from "./proofs.js";
@@ -28,8 +29,26 @@ export class Feed {
     this.#pacer = new Pacer(nodes.urls.length);
   }
 
+  /** Every final block after `cursor`, until any node proves a fork. */
+  async *follow(cursor: Cursor): AsyncGenerator<FeedStep> {
+    const lookout = new Lookout(this.#nodes);
+    try {
+      for (;;) {
+        lookout.check(this.#pacer.node);
+        for (const step of await this.#page(cursor)) {
+          this.#signal?.throwIfAborted();
+          lookout.check(this.#pacer.node);
+          cursor = step.cursor;
+          yield step;
+        }
+      }
+    } finally {
+      lookout.close();
+    }
+  }
+
   /** Gives one node a turn. Returns the verified blocks after `cursor` that it had, which may be none. */
-  async page(cursor: Cursor): Promise<FeedStep[]> {
+  async #page(cursor: Cursor): Promise<FeedStep[]> {
     const startMs = performance.now();
     const steps = await this.#nodes.once(this.#pacer.node, this.#signal, async (ask) => {
       const verified = await this.#fetch(cursor, ask);

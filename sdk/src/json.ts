@@ -6,8 +6,36 @@ import { Invalid, ensure } from "./encoding.js";
 /** In valid JSON: a string with the colon that makes it a field's name, a number, or a brace. */
 const TOKENS = /("[^"\\]*(?:\\.[^"\\]*)*")(\s*:)?|(-?[0-9][0-9.eE+-]*)|[{}]/g;
 
+/** Proofs and pages of the feed are about ten deep. */
+const MAX_DEPTH = 32;
+/** Most of an honest text is hashes and signatures, so it is well above these averages. */
+const MIN_CHARS_PER_CONTAINER = 32;
+const MIN_CHARS_PER_COMMA = 12;
+/** Allowed beyond the averages: for short texts, and for evidence that lists every validator. */
+const SPARE_CONTAINERS = 256;
+const SPARE_COMMAS = 4096;
+
+/** Two characters can cost `JSON.parse` a hundred bytes, and running out of memory cannot be caught. */
+function checkShape(text: string): void {
+  let [depth, containers, commas] = [0, 0, 0];
+  for (let at = 0; at < text.length; at++) {
+    const char = text[at];
+    if (char === '"') {
+      for (at++; at < text.length && text[at] !== '"'; at++) if (text[at] === "\\") at++;
+    } else if (char === "{" || char === "[") {
+      containers++;
+      ensure(++depth <= MAX_DEPTH, "the JSON is nested too deeply");
+    } else if (char === "}" || char === "]") depth--;
+    else if (char === ",") commas++;
+  }
+  const maxContainers = SPARE_CONTAINERS + text.length / MIN_CHARS_PER_CONTAINER;
+  const maxCommas = SPARE_COMMAS + text.length / MIN_CHARS_PER_COMMA;
+  ensure(containers <= maxContainers && commas <= maxCommas, "the JSON has too many values for its length");
+}
+
 /** Use this in place of `JSON.parse` for a proof or a genesis. Throws `Invalid`. */
 export function parseJson(text: string): unknown {
+  checkShape(text);
   let value: unknown;
   try {
     value = JSON.parse(text);

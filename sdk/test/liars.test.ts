@@ -5,9 +5,11 @@ import { once } from "node:events";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { type TestContext, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { isDeepStrictEqual } from "node:util";
 
-import { Client, type FeedBlock, Forked, Wallet } from "../src/index.js";
+import { Client, type FeedBlock, Forked, Invalid, Wallet, parseJson } from "../src/index.js";
+import { Nodes } from "../src/nodes.js";
 import { chain, pinned } from "./pinned.js";
 
 /** A node that answers by the start of the path, and otherwise never. */
@@ -140,4 +142,63 @@ test("a feed ends when its signal aborts, within a page and within a long proof"
   const checks = t.mock.method(chain, "checkQuorum", () => inProof.abort()).mock;
   await assert.rejects(client.blocks(chain.firstCursor, inProof).next(), { name: "AbortError" });
   assert.equal(checks.callCount(), 1);
+});
+
+test("the requests of a turn share one deadline", async (t) => {
+  const signals: AbortSignal[] = [];
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  t.mock.method(globalThis, "fetch", async (_: string, { signal }: { signal: AbortSignal }) => {
+    t.mock.timers.tick(600);
+    signals.push(signal);
+    return new Response("{}");
+  });
+  const late = await new Nodes(chain, ["http://127.0.0.1:2"], 1000).once(0, undefined, async (ask) => {
+    await ask("/first");
+    await ask("/second");
+    return signals[1]?.aborted;
+  });
+  assert.equal(late, true);
+});
+
+test("a payer who has run out of patience gives up only after every node has had a turn", async (t) => {
+  const receipt = pinned("a tagged transfer");
+  const liar = await node(t, { "/": { status: "expired" } });
+  const honest = await node(t, { "/": { status: "finalized", receipt } });
+  const options = { lastRound: AbortSignal.abort(), signal: AbortSignal.timeout(20_000) };
+  const send = (urls: string[]) =>
+    new Client(chain, urls).send(Wallet.dev(0).sign(receipt.transfer), options);
+  assert.equal((await send([liar, liar, honest])).paid, true);
+  await assert.rejects(send([liar, liar]), { name: "AbortError" });
+});
+
+test("JSON that would swell in memory is refused before it is parsed", (t) => {
+  const parses = t.mock.method(JSON, "parse").mock;
+  const deep = "[".repeat(100) + "]".repeat(100);
+  for (const text of [deep, `[${"{},".repeat(2000)}0]`, `[${"0,".repeat(10_000)}0]`]) {
+    assert.throws(() => parseJson(text), Invalid);
+  }
+  assert.equal(parses.callCount(), 0);
+  const inString = { text: `\\"${deep}` };
+  assert.deepEqual(parseJson(JSON.stringify(inString)), inString);
+});
+
+test("a feed stops on a fork that another node proves, though its own node keeps up", async (t) => {
+  let slot = 0;
+  t.mock.method(chain, "slotNow", () => slot++);
+  const urls = await Promise.all([
+    node(t, { "/v1/feed": pinned("three blocks") }),
+    node(t, {}),
+    node(t, { "/v1/evidence": { charges: [] } }),
+    node(t, { "/v1/evidence": pinned("a fork by double vote") }),
+  ]);
+  const checks = t.mock.method(chain, "checkSigned").mock;
+  const proof = pinned("a fork by double vote").charges.at(-1).offence.second;
+  const heard = () => checks.calls.some((call) => isDeepStrictEqual(call.arguments[0], proof));
+  const feed = new Client(chain, urls).blocks(chain.firstCursor);
+  t.after(() => feed.return(undefined));
+  await feed.next();
+  await feed.next();
+  // The bound is only so that a feed that never asks fails the test instead of hanging it.
+  for (let wait = 0; wait < 1000 && !heard(); wait++) await sleep(10);
+  await assert.rejects(feed.next(), Forked);
 });
