@@ -45,3 +45,24 @@ Two auditors, for under 25 minutes each.
 | Two halts after a clock had run ahead and been corrected | 5: a jump ahead stops signing, and a creep was too short to matter | [43](43-clocks-that-go-back.md) |
 | Proof that a record is old was ignored inside an offence, and a stale import revived the record | New code, tested only on the ways that its author had in mind | [43](43-clocks-that-go-back.md) |
 | Colluders crowded out, drew off or evicted what a needed validator fetched: two halts | 5: each bound was tested against one peer | [42](42-fetching-among-colluders.md) |
+
+## The third round, on 86ccb55
+
+Three auditors, for under 20 minutes each. One of them had the clients' side to itself for the first time.
+
+| What it did | Why the tests missed it | The mend |
+|---|---|---|
+| A validator with an old disk, cut off just after its survey, took the silence for a stall on a live chain, and was convicted | Old disks met stalls, and never a cut at that moment. Our own test required that it resume on its clock alone | 132c468: only a quorum's word shows a stall (`validator/stall.rs`) |
+| Colluders kept the lead again, by hiding a block for one slot longer | The mend of finding 3 moved a constant, and its adversary had one timing | See [40](40-forgetting-and-clocks.md) |
+| One upstream left finalize certificates out, and an archive lacked them for good | Tests checked heights and bodies, and never the length of a proof | de77daa: a node asks again for runs of over 16 blocks without one, after waits that double |
+| One request took 1.3 GB, when blocks were final through 1,000 descendants | Every block in the API's tests had its own certificate | 7c56787: answers are written a block at a time, and long proofs are charged |
+| `tessel send` advised sending again after an unproved refusal, which pays twice | Tests checked a refusal's code, and never its advice | 0b34a44: every unproved outcome says to retry only with `--nonce` |
+| Two `send` commands with different lifetimes reported one transfer as two | The test used equal commands, and a node that never repeated a nonce | 0b34a44: each command first claims its transfer's id |
+| One slow or padding node kept the SDK's feed behind for good | Its tests had three blocks, and were never behind the clock | 0ece8f1: the feed stays with a node that gains, and checks each header once |
+| The exchanges' guide allowed a new nonce while a second signing could still be paid | Found by reading | 6b856d3 |
+| `tessel init` under a clock set before the genesis makes a blank record | No test gave the command line a wrong clock | Not mended. The threat model says so |
+
+**A stall on a quorum's word.** The other option was to survey again at the last chance, which costs a round trip in every stall. A status
+already gives a peer's time and its highest certificates, so the first survey's answers show a long stall at no cost, and only a stall that
+begins with the restart needs more questions. With it, 1 of 20,000 random scenarios from seed 3,000,000 was late (3010865, 22.9 s, with three
+restarts of needed validators and a partition). We did not run those seeds without it.
