@@ -281,3 +281,10 @@ The later faults, the load and the limits are unchanged. What is no longer requi
 
 `ghost` needs to be passed over during the roll call. Since [47](47-old-news.md) that takes a head one slot older, and its test failed with
 "ghost blocks were judged only 0 times". The behaviour now claims that head. The test, its seeds and its expectations are unchanged.
+
+## Two planted bugs after S8
+
+`cargo xtask planted` failed twice once S8 was in. "A quorum one short" was still caught, but by S8's rule for timeouts, which comes first in every
+trace of a chain whose validators are all stewards. That case is kept, and names that rule. "Signing by its own clock" had never been run, and
+could not show on such a chain, where each validator adds up the timeouts itself. Both now use `wide.json`, with 24 validators and a stall,
+and 8 of 24 traces break the rule that each names. Without a bug all 24 pass.

@@ -117,7 +117,7 @@ impl Joining {
 
     pub fn on_status(&mut self, cx: &mut Context, from: ValidatorId, status: &PeerStatus) {
         if self.gate != Gate::Open {
-            self.stall.hear(from, status.clock);
+            self.stall.hear(cx, from, status.clock);
         }
         if self.stall.deadline().is_some() && self.stall.is_shown(cx) {
             cx.notify(Notice::Changed);
@@ -192,7 +192,7 @@ impl Joining {
         if signer.marks().is_none() {
             self.stall = Stall::default();
         }
-        let has_stalled = signer.marks().is_some() && self.stall.review(cx, self.me, justified);
+        let has_stalled = signer.marks().is_some() && self.stall.review(cx, self.me, start.slot, justified);
         let may_use_record = is_level && has_stalled && start.is_needed(cx, justified);
         if !head_is_kept || (from_record && !may_use_record) {
             return Ok(());

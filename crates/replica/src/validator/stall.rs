@@ -17,7 +17,7 @@ const REPEAT_INTERVAL: Interval = Interval::from_millis(1_000);
 
 #[derive(Default)]
 pub struct Stall {
-    /// The latest time that each peer has given.
+    /// The time that each peer gave last.
     times: BTreeMap<ValidatorId, Time>,
     /// A status shows a stall if it gives this time or a later one.
     shows_from: Time,
@@ -26,9 +26,10 @@ pub struct Stall {
 }
 
 impl Stall {
-    /// Takes the time of a status whose certificates have been taken in.
-    pub fn hear(&mut self, from: ValidatorId, time: Time) {
-        self.times.entry(from).and_modify(|latest| *latest = time.max(*latest)).or_insert(time);
+    /// Takes the time of a status whose certificates have been taken in. It counts for no later than
+    /// this validator's own, or one reading of a fast clock would show every stall to come.
+    pub fn hear(&mut self, cx: &Context, from: ValidatorId, time: Time) {
+        self.times.insert(from, time.min(cx.now));
     }
 
     /// Whether a quorum, this validator among it, has shown a stall, as of the last [`Self::review`].
@@ -41,9 +42,10 @@ impl Stall {
     }
 
     /// Says whether the chain has stalled after `justified`. If it may have, asks those who have not said so.
-    pub fn review(&mut self, cx: &mut Context, me: ValidatorId, justified: Slot) -> bool {
-        // A chain with no block yet needs everyone from the start.
-        self.shows_from = if justified == Slot(0) { Time(0) } else { cx.chain.start_of(justified + 2) };
+    pub fn review(&mut self, cx: &mut Context, me: ValidatorId, start: Slot, justified: Slot) -> bool {
+        // Founders cannot wait for a slot to be missed, and can have signed nothing before slot 0 is over.
+        self.shows_from =
+            if start.max(justified) == Slot(0) { Time(0) } else { cx.chain.start_of(justified + 2) };
         let pause = cx.chain.duration_of(REPEAT_INTERVAL);
         let rested = self.asked_at.filter(|&at| at <= cx.now).map_or(Time(0), |at| at + pause);
         self.next_question = (!self.is_shown(cx)).then_some(rested.max(self.shows_from));

@@ -50,7 +50,8 @@ impl<P: Parcel> History<P> {
 
     /// Queues an answer. Says whether there was room, without dropping it or another.
     pub fn push(&mut self, peer: ValidatorId, parcel: P, now: Instant) -> bool {
-        let cost = self.cost(&parcel);
+        // An answer that finds the lane idle delays nobody, and must not leave a debt for busier times.
+        let cost = if self.leaving.is_empty() { Duration::ZERO } else { self.cost(&parcel) };
         let account = self.accounts.entry(peer).or_insert(Account { last_stamp: now, waiting_bytes: 0 });
         account.last_stamp = account.last_stamp.max(now) + cost;
         account.waiting_bytes += weight(&parcel);

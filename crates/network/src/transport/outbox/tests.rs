@@ -281,3 +281,23 @@ fn amid_a_third_that_asks_for_history_without_end_a_peer_is_never_two_answers_sh
         assert!(honest_frames >= 4 * answer.total, "{honest_frames} amid {theirs:?}");
     }
 }
+
+/// From the fourth round of audits.
+#[test]
+fn what_a_peer_fetched_over_an_idle_lane_is_not_held_against_it() {
+    let (mut now, honest) = (Instant::now(), ValidatorId(1_000));
+    let mut outbox = Outbox::new(1_200, 200, now);
+    for _ in 0..40 {
+        assert!(outbox.push(vec![honest], Priority::Bulk, Purpose::Answer, message(500_000), now));
+        now += drain(&mut outbox, now).last().unwrap().0.max(Duration::from_millis(100));
+    }
+    for colluder in (0..399).map(ValidatorId) {
+        outbox.push(vec![colluder], Priority::Bulk, Purpose::Answer, message(500_000), now);
+    }
+    outbox.push(vec![honest], Priority::Bulk, Purpose::Answer, message(2_000), now);
+    let mut pops = (0..1_000).flat_map(|ms| {
+        let now = now + Duration::from_millis(ms);
+        std::iter::from_fn(|| outbox.pop(now)).collect::<Vec<_>>()
+    });
+    assert!(pops.any(|left| left.to == honest));
+}

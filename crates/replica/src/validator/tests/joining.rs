@@ -63,6 +63,15 @@ fn neither_silence_nor_its_own_clock_nor_a_few_peers_make_a_stall() {
     assert!(node.joining.may_sign());
 }
 
+/// From the fourth round of audits.
+#[test]
+fn one_reading_of_a_peers_fast_clock_shows_no_later_stall() {
+    let mut node = surveyed(RECORD, all_final(START));
+    node.hear_lie(1..=2, node.time + 1_000 * SLOT_MS);
+    node.pass(100 * SLOT_MS);
+    assert_eq!(node.wait(), Some(Wait::Rejoining));
+}
+
 #[test]
 fn a_higher_certificate_outdates_the_word_of_a_stall() {
     let mut node = surveyed(RECORD, all_final(START));
