@@ -53,7 +53,7 @@ Three auditors, for under 20 minutes each. One of them had the clients' side to 
 | What it did | Why the tests missed it | The mend |
 |---|---|---|
 | A validator with an old disk, cut off just after its survey, took the silence for a stall on a live chain, and was convicted | Old disks met stalls, and never a cut at that moment. Our own test required that it resume on its clock alone | 132c468: only a quorum's word shows a stall (`validator/stall.rs`) |
-| Colluders kept the lead again, by hiding a block for one slot longer | The mend of finding 3 moved a constant, and its adversary had one timing | See [40](40-forgetting-and-clocks.md) |
+| Colluders kept the lead again, by hiding a block for one slot longer | The mend of finding 3 moved a constant, and its adversary had one timing | 5c1a284: see [47](47-old-news.md) |
 | One upstream left finalize certificates out, and an archive lacked them for good | Tests checked heights and bodies, and never the length of a proof | de77daa: a node asks again for runs of over 16 blocks without one, after waits that double |
 | One request took 1.3 GB, when blocks were final through 1,000 descendants | Every block in the API's tests had its own certificate | 7c56787: answers are written a block at a time, and long proofs are charged |
 | `tessel send` advised sending again after an unproved refusal, which pays twice | Tests checked a refusal's code, and never its advice | 0b34a44: every unproved outcome says to retry only with `--nonce` |
@@ -66,3 +66,21 @@ Three auditors, for under 20 minutes each. One of them had the clients' side to 
 already gives a peer's time and its highest certificates, so the first survey's answers show a long stall at no cost, and only a stall that
 begins with the restart needs more questions. With it, 1 of 20,000 random scenarios from seed 3,000,000 was late (3010865, 22.9 s, with three
 restarts of needed validators and a partition). We did not run those seeds without it.
+
+## The fourth round, on 7c56787
+
+Two auditors, for under 14 minutes each. Neither got a false proof accepted, lost data or halted the chain.
+
+| What it did | Why the tests missed it | The mend |
+|---|---|---|
+| One lying upstream took a follower to 4.6 GB | Answers were limited one at a time, in bytes on the wire. No test measured what one costs to hold | e1fd142: one budget for each upstream, and a flat parse. The same attacks reach 135 MB |
+| One answer exhausted an SDK process's heap | Tests checked an answer's spelling, and never its cost | 763ccee: depth and containers are bounded before parsing |
+| A liar listed first blocked an expired withdrawal on every run | New in the third round's mend. The tests' liars answered at once | 763ccee: one deadline for each turn, and a last turn for every node |
+| The SDK's feed never heard of a fork that its other nodes could prove | In the test every node had halted | 763ccee: it asks another node for evidence in each slot |
+| What a peer had fetched over an idle lane kept it out of a busy one for up to half an hour | New in the second round's mend. Its test began with no debts | 819ff04: an answer that finds the lane idle is free |
+| One reading of a peer's fast clock counted as a stall for a whole rejoin, and so did any status before the first certificate | New in the third round's mend | 819ff04: a peer's last time counts, and for no later than the validator's own. Only a start in slot 0 needs no stall |
+
+For the history lane we first tried self-clocked fair queueing, in which the clock is the stamp of the answer that is leaving. An honest
+peer then got none of 846 long answers in the crowding test, so we kept the real clock.
+
+Half of these findings were in the mends of earlier rounds, each less than an hour old.

@@ -6,7 +6,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use tessel_client::Upstream;
 use tessel_network::{MAX_MESSAGE_BYTES, Priority};
-use tessel_protocol::{Chain, ValidatorId, encode};
+use tessel_protocol::{ValidatorId, encode};
 use tessel_replica::{Message, Recipients};
 use tokio::{runtime::Handle, sync::Semaphore};
 
@@ -31,12 +31,7 @@ pub(super) struct Upstreams {
 }
 
 impl Upstreams {
-    pub fn new(
-        config: &FollowerConfig,
-        _chain: &Arc<Chain>,
-        inbox: Arc<CoreInbox>,
-        runtime: Handle,
-    ) -> Result<Self> {
+    pub fn new(config: &FollowerConfig, inbox: Arc<CoreInbox>, runtime: Handle) -> Result<Self> {
         let calls = || Arc::new(Semaphore::new(MAX_CALLS));
         let upstream =
             |url: &String| Ok(Calls { client: Upstream::new(url)?, asks: calls(), submissions: calls() });
