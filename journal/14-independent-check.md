@@ -153,4 +153,4 @@ Every run, all with seed 1 and on 12 cores of a machine with 32. The load is the
 | 510789c | all | 45 to 80 | 14.7 s | **One breach, the check's own:** in `backups` it took a killed process's answer for its successor's. With that mended, the same record passes |
 | 0ece8f1 | all, and `short` beside them | 39 to 86 | 10.7 s | All 495 checks passed, and the 19 of `short` |
 
-No run was repeated unchanged. [The changes to the stories](changed-tests.md#the-independent-check) await a second reader.
+No run was repeated unchanged. [The changes to the stories](changed-tests.md#the-independent-check) have had [a second reader](changed-tests.md#a-fourth-reading-up-to-819ff04).

@@ -254,7 +254,7 @@ By someone who made none of these changes. It covers all that the sections above
 | `every_scenario_in_the_repository_can_be_run` | As strict. A scenario left outside a group now fails it |
 | `Adversary::check` returns `Ok` (168f70d) | Right. It stopped attackers and so weakened attacks. Honest nodes are checked as before |
 | `starve` compares with `stall`, before it landed | The draft was wrong: no rule keeps a leader from wasting its slots, and colluders may lead over a third of 25. But the yardstick is the same code, so a fault that costs slots under both attacks passes, and `recovery` is waived. It still requires `inclusion`, the junk and two fetches |
-| `capture` requires no violation and no missed slot (e4e29a0) | Stricter in what it requires, but **it no longer showed that the attack was mounted**, and idle colluders would have passed. It now also requires two blocks that they filled. Run once, and passed. That addition has had no second reader |
+| `capture` requires no violation and no missed slot (e4e29a0) | Stricter in what it requires, but **it no longer showed that the attack was mounted**, and idle colluders would have passed. It now also requires two blocks that they filled. Run once, and passed. That addition is in the fourth reading |
 | The simulator's draws were put back in their old order after seeds 63273 and 70382 failed ([38](38-answers-and-their-cost.md#what-failed)) | Allowed, since it gives those seeds back the runs that they had, and changes no limit. **But it is no fix, and the two seeds pass by luck:** that entry measured their scenarios late in 2% and 0.7% of network seeds. They guard against the faults for which they were pinned, and say nothing for promise 5 in those scenarios |
 | Not listed before: a tree of over 36 blocks is checked by a sample of 36 (f1c3a0e) | Weaker, for speed. A break in the middle of a large tree is missed if it heals within a few steps. Trees are that large only in stalls, floods of junk and catching up. Kept |
 | Not listed before: the tests of previews moved to `execution/tests.rs` and `dissemination/previews.rs`; a follower's job costs moved into its test | All four tests are there. Finding 1's now tries two bodies, and judges the block's verdict. The costs are the same |
@@ -265,7 +265,7 @@ By someone who made none of these changes. It covers all that the sections above
 
 ### The independent check
 
-**None of these has been read by anyone but its author.** `backups` gave old disks to validators that the quorum needed, and required finality within five slots.
+The verdicts on these are in [the fourth reading](#a-fourth-reading-up-to-819ff04). `backups` gave old disks to validators that the quorum needed, and required finality within five slots.
 On f1c3a0e, unchanged, it [failed](14-independent-check.md#after-the-audits): they saw their forgotten votes in certificates, gave up their records, and waited.
 The test was wrong, since going on from such a record is finding 5. Now the first of them must say why it waits and sign nothing for five slots.
 Then each gets the history that was exported after its last vote, as the operators' guide says, and the same five slots apply from there.
@@ -288,3 +288,24 @@ The later faults, the load and the limits are unchanged. What is no longer requi
 trace of a chain whose validators are all stewards. That case is kept, and names that rule. "Signing by its own clock" had never been run, and
 could not show on such a chain, where each validator adds up the timeouts itself. Both now use `wide.json`, with 24 validators and a stall,
 and 8 of 24 traces break the rule that each names. Without a bug all 24 pass.
+
+## A fourth reading, up to 819ff04
+
+By someone who made none of these changes. They were read, and nothing was run.
+
+| Change | Was the old test wrong? | As strict? |
+|---|---|---|
+| `backups`, one old disk | Yes. It required going on from a record that is shown to be old, which is finding 5 | Stricter on safety: the validator must sign nothing and say why. Recovery has the same five slots, from the import. **Recovery with no operator is no longer required,** and the threat model says so |
+| `backups`, four old disks | Yes, for the same reason | **Not quite.** Nothing is required of the four in the 20 s before the import, beyond the checks that always apply. If they went on from their old records, and their votes happened not to conflict, it would pass. They should get the `forgetful` mark that the single one gets |
+| `returns` and `snapshots` pay the opening fee | Yes. They could not get past funding | Yes. No check changed |
+| `fork` and `halt` pause the three keys until the network is cut | Yes. They could end with no fork | Yes. A run with no fork still fails |
+| `status_is_never_older` passes over a request that was open across a start | Yes. The record cannot tell which process answered | Yes, for every answer whose process is known |
+| Not listed before: a story that breaks, or a forgery with nothing to change, is reported and no longer ends the run; `Stage` has its own file; bodies sent as text are parsed | No | Yes. Both still count as failures, and the deadlines are the same |
+| `ghost` claims a head one slot older | Yes. Its old head is no longer passed over in time, and the test rightly said that nothing was judged | The assertions are the same, and by the rule the new head is passed over at about the same moment. **But no run shows that it still catches finding 1.** The "before" in [the results](../docs/results/audits.md) is of the old behaviour, and nodes from before 47 would pass over the new head at once. It should be run with that fix taken out, as `xtask/refind.toml` does |
+| `capture` must fill two blocks (9134401) | Yes. Idle colluders passed | Stricter |
+| Not listed before: `capture` has a lag, and shows its certificate to each steward just before that one decides (5c1a284) | It had one timing, and missed the later attack | Yes. The old test has a lag of one, with the same holders, filler, seeds and assertions. The later stewards get less warning than before |
+| The joining test in which two peers answer | Yes. It resumed on silence | Yes, as the third reading found. It still waits at 1,199 ms and signs at 1,200 |
+| "A quorum one short" uses `wide.json` | Yes. S8 came first, and hid S1 | Stricter. S1 must still be named, and the old scenario stays, with S8 |
+| "Signing by its own clock" uses `wide.json` | Yes. It could not show | Yes: the same bug and rule. Only the scenarios in `spec/replay/scenarios` are replayed with no bug, so that `wide.json` passes then rests on one run by hand |
+
+Every other change to tests since 0ece8f1 only adds a test, a transcript or a fixture.
