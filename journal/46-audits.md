@@ -84,3 +84,22 @@ For the history lane we first tried self-clocked fair queueing, in which the clo
 peer then got none of 846 long answers in the crowding test, so we kept the real clock.
 
 Half of these findings were in the mends of earlier rounds, each less than an hour old.
+
+## The fifth round, on 819ff04
+
+Two auditors, for about 15 minutes each. They found no wrong answer, loss or false conviction, and these four. **None is mended,** so no round has yet come back empty.
+
+| What it does | Cause | Why the tests miss it |
+|---|---|---|
+| 39 of 120 keep the lead, and none of 240 transfers is paid. One seed, on `lan` | `OldNews::update` counts a block four slots old at once | `capture` hides blocks that it made on time. These are made late |
+| A node in the SDK's list freezes its process for 95% of the time | `checkShape` bounds neither the length nor the number of field names, and the lookout asks that node again in every slot | New in the fourth round's mend |
+| One line of 4 MB makes a Rust `Pipeline` allocate 1.5 GB | `Reader::finalize` copies a long proof for each transfer | The mend of the same flaw in the node was not carried to the client |
+| A feed that is behind yields pages before it has asked every node for evidence | The lookout asks one node in a slot | New in the fourth round's mend |
+
+**The capture, in its third form.** The colluders must be first steward in four slots in a row, from a quick one, which they know in advance. From then
+on one steward in each slot is enough. With t − 4 the last final block, they wait until the honest stewards of t + 1 and t + 2 have stood on it. Then
+they propose empty blocks for t − 3 and t − 2, to a bare quorum, and finalize both. The floor rises at once, those stewards are passed over, and the
+colluders lead t + 1 and t + 2. A block gets votes for five slots, and is judged stalled by its own slot and not the present one, so
+the argument of entry 47 is wrong. Each mend so far has only moved the moment. While a steward's head can count against it, colluders choose when: the draw alone should fix the leader.
+
+**The black-box check** was run again on 724b15b, after the last change to the node: `blackbox/run --seed 1` passed 495 of 495.
