@@ -13,7 +13,7 @@ fn block(finality: &FinalityProof, chain: &Chain) -> String {
     let (header, signers) = (&finality.header, finality.certificate.signers.count());
     format!(
         "slot {}, height {}, finalized by {signers} of {} validators",
-        header.slot,
+        header.round,
         header.height,
         chain.size()
     )
@@ -130,7 +130,7 @@ fn charge(Charge { culprits, offence }: &Charge) -> String {
     format!("{rule}\n   One is {first}.\n   The other is {second}.\n   Signed both: {newly}.")
 }
 
-fn named(Checkpoint { slot, hash }: Checkpoint) -> String {
+fn named(Checkpoint { round, hash }: Checkpoint) -> String {
     format!("block {hash:.12} of slot {slot}")
 }
 

@@ -76,7 +76,7 @@ fn receipt(file: &[u8], chain: &Chain) -> Result<(String, Value)> {
     receipt.verify(chain)?;
     let (transfer, header) = (receipt.transfer, &receipt.finality.header);
     let json =
-        json!({ "id": transfer.id(), "transfer": transfer, "slot": header.slot, "height": header.height });
+        json!({ "id": transfer.id(), "transfer": transfer, "slot": header.round, "height": header.height });
     Ok((explain::receipt(&receipt, chain), json))
 }
 
@@ -94,7 +94,7 @@ fn account(file: &[u8], chain: &Chain) -> Result<(String, Value)> {
     proof.verify(chain)?;
     Ok((
         explain::account(&proof, chain),
-        json!({ "account": proof.account, "slot": proof.finality.header.slot }),
+        json!({ "account": proof.account, "slot": proof.finality.header.round }),
     ))
 }
 

@@ -41,7 +41,7 @@ impl NodeState for Node {
     }
 
     fn justified(&self) -> impl Iterator<Item = Vote> {
-        self.justified.iter().copied().filter(|link| link.target().slot > self.last_final_link.1)
+        self.justified.iter().copied().filter(|link| link.target().round > self.last_final_link.1)
     }
 
     fn is_kept(&self, checkpoint: Checkpoint) -> bool {
@@ -119,8 +119,8 @@ impl Stage {
                 let (proposer, size) =
                     (self.steward(rank, slot), if size == "full" { Size::Full } else { Size::Small });
                 let (checkpoint, parent) = (checkpoint(number(slot), 0), checkpoint(number(parent), 0));
-                if self.rules.welcomes(self.now, checkpoint.slot, proposer) {
-                    self.rules.proposed(self.now, proposer, checkpoint.slot, parent.slot);
+                if self.rules.welcomes(self.now, checkpoint.round, proposer) {
+                    self.rules.proposed(self.now, proposer, checkpoint.round, parent.round);
                     self.node.candidates.push(Candidate { checkpoint, parent, proposer, size });
                 }
             }
@@ -204,17 +204,17 @@ impl Stage {
 
 fn describe(action: &Action) -> String {
     let name = |vote: &Vote| match vote {
-        Vote::Justify { source, target } => format!("justify {} -> {}", source.slot, target.slot),
-        Vote::Finalize { target } => format!("finalize {}", target.slot),
+        Vote::Justify { source, target } => format!("justify {} -> {}", source.round, target.round),
+        Vote::Finalize { target } => format!("finalize {}", target.round),
     };
     match action {
-        Action::Propose { slot, parent, size } => format!("propose {size:?} {slot} on {}", parent.slot),
+        Action::Propose { slot, parent, size } => format!("propose {size:?} {slot} on {}", parent.round),
         Action::Remind(slot) => format!("repeat header {slot}"),
         Action::Vote { vote, to, again: false } => format!("vote {}, to {}", name(vote), to.len()),
         Action::Vote { vote, to, again: true } => format!("repeat {}, to {}", name(vote), to.len()),
-        Action::Closed { slot, head } => format!("close {slot} with head {}", head.slot),
+        Action::Closed { slot, head } => format!("close {slot} with head {}", head.round),
         Action::Released { bound } => format!("released as far as {bound}"),
-        Action::Timeout { slot, head, .. } => format!("timeout {slot} with head {}", head.slot),
+        Action::Timeout { slot, head, .. } => format!("timeout {slot} with head {}", head.round),
         Action::Announce(Signal::Present { slot, call, .. }) => format!("present for {slot}, {call:?} call"),
         Action::Announce(Signal::Miss(slot)) => format!("tell everyone: missed {slot}"),
         Action::Announce(_) => "tell everyone: certificates".into(),

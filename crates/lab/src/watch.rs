@@ -40,13 +40,13 @@ impl Watch {
             }
             Output::Event(Event::RecordLost { .. }) => Some(Fact::LostRecord),
             Output::Event(Event::Seen { checkpoint, .. }) => {
-                Some(Fact::Reached(checkpoint.slot, Stage::ProposalSeen))
+                Some(Fact::Reached(checkpoint.round, Stage::ProposalSeen))
             }
             Output::Event(Event::Executed { checkpoint, .. }) => {
-                Some(Fact::Reached(checkpoint.slot, Stage::BlockValid))
+                Some(Fact::Reached(checkpoint.round, Stage::BlockValid))
             }
             Output::Event(Event::Justified { checkpoint, .. }) => {
-                Some(Fact::Reached(checkpoint.slot, Stage::Justified))
+                Some(Fact::Reached(checkpoint.round, Stage::Justified))
             }
             _ => None,
         }

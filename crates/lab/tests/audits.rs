@@ -72,7 +72,7 @@ fn a_header_with_no_body_and_an_old_draft_is_valid_nowhere() {
             if let Some(Message::Preview { slot, parts, .. }) = deed.attack() {
                 returns.extend(parts.is_empty().then_some(*slot));
             }
-            let is_ghost = |header: &&Header| header.transfers > 0 && returns.contains(&header.slot);
+            let is_ghost = |header: &&Header| header.transfers > 0 && returns.contains(&header.round);
             ghosts.extend(deed.attacking_header().filter(is_ghost).map(Header::checkpoint));
             match deed.honest_event() {
                 Some(Event::Executed { checkpoint, .. }) => {
@@ -124,7 +124,7 @@ fn colluders_cannot_keep_the_lead_by_denying_the_next_stewards_a_block() {
         let report = run(&scenario("capture"), seed, |deed| {
             // The honest load makes blocks of about eight transfers.
             let is_filled = |header: &&Header| header.transfers >= 1_000;
-            filled.extend(deed.attacking_header().filter(is_filled).map(|header| header.slot));
+            filled.extend(deed.attacking_header().filter(is_filled).map(|header| header.round));
         });
         assert!(filled.len() >= 2, "seed {seed}: the colluders filled only {} blocks", filled.len());
         assert!(report.violations.is_empty(), "seed {seed}: {:?}", report.violations);
@@ -139,7 +139,7 @@ fn colluders_cannot_keep_the_lead_by_showing_each_block_a_slot_later() {
     let report = run(&scenario("late-capture"), 7, |deed| match deed.message() {
         Some(Message::Signal { signal: Signal::Present { slot, .. }, .. }) => called = called.max(*slot),
         Some(Message::Signal { signal: Signal::Certified, best: Some(best) }) if !deed.is_honest => {
-            let shown = best.finalized.as_ref().map(|certificate| certificate.vote.target().slot);
+            let shown = best.finalized.as_ref().map(|certificate| certificate.vote.target().round);
             late.extend(shown.filter(|&slot| slot + 2 == called));
         }
         _ => {}
@@ -234,7 +234,7 @@ fn junk_that_waits_does_not_delay_an_honest_leaders_block() {
         let report = run(&scenario("backlog"), seed, |deed| {
             junk.extend(deed.attacking_header().map(Header::checkpoint));
             match deed.honest_event() {
-                Some(Event::Reported { checkpoint, .. }) => junk.retain(|junk| junk.slot > checkpoint.slot),
+                Some(Event::Reported { checkpoint, .. }) => junk.retain(|junk| junk.slot > checkpoint.round),
                 Some(Event::Proposed { checkpoint, .. }) => {
                     proposed.insert(*checkpoint, deed.at);
                     most_junk = most_junk.max(junk.len());

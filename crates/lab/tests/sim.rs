@@ -130,7 +130,7 @@ fn any_number_of_wrong_clocks_costs_only_time() {
         let last_valid = scenario.last_valid_slot(&run.chain, run.record.start);
         let mut expired_at = std::collections::BTreeMap::new();
         for entry in &run.record.entries {
-            if matches!(&entry.fact, Fact::Finalized(block) if block.checkpoint.slot >= last_valid) {
+            if matches!(&entry.fact, Fact::Finalized(block) if block.checkpoint.round >= last_valid) {
                 expired_at.entry(entry.validator).or_insert(entry.at);
             }
         }
@@ -231,7 +231,7 @@ fn a_bridge_that_waited_for_a_cut_off_leader_votes_for_the_stand_in() {
     let rescues = (0..40).into_par_iter().map(|seed| {
         let run = sim::run(&scenario, seed, &funds, None).unwrap();
         let (roster, history) = (Roster::new(&run.chain), run.check().history);
-        let is_final = |slot| history.blocks.iter().any(|(block, _)| block.checkpoint.slot == slot);
+        let is_final = |slot| history.blocks.iter().any(|(block, _)| block.checkpoint.round == slot);
         let slots = run.chain.slot_at(run.record.start).0 + 3..run.chain.slot_at(run.record.end).0 - 2;
         // The cut-off steward needs reports, which it lacks, unless one of the last two slots has only just
         // been justified. If the bridge is next in rank, the others wait for it, and the slot is lost.

@@ -105,7 +105,10 @@ impl Draft {
 
     pub fn finish(mut self) -> Executed {
         self.settle();
-        Executed { state: self.state, transfers: Arc::new(Transfers::new(self.list, self.ids, self.tree)) }
+        Executed {
+            state: self.state,
+            transfers: Arc::new(Transfers::new(self.slot, self.list, self.ids, self.tree)),
+        }
     }
 
     fn run(

@@ -3,12 +3,13 @@
 use std::collections::{HashMap, HashSet, hash_map::Entry};
 use std::{fmt, sync::OnceLock};
 
-use tessel_protocol::{Account, Body, ChainId, Hash, Slot, Transfer, TransferId, merkle};
+use tessel_protocol::{Account, ChainId, Hash, Slot, Transfer, TransferId, merkle};
 
 use crate::compact::{Compact, Recipient, read_number, write_number};
 use crate::{InvalidBlock, State};
 
 pub struct Transfers {
+    slot: Slot,
     list: Vec<Transfer>,
     ids: Vec<TransferId>,
     tree: merkle::Tree,
@@ -23,10 +24,20 @@ pub(crate) fn cover(tree: &mut merkle::Tree, ids: &[TransferId]) {
 
 impl Transfers {
     /// `tree` is over as many of the first `ids` as have been hashed already.
-    pub(crate) fn new(mut list: Vec<Transfer>, ids: Vec<TransferId>, mut tree: merkle::Tree) -> Self {
+    pub(crate) fn new(
+        slot: Slot,
+        mut list: Vec<Transfer>,
+        ids: Vec<TransferId>,
+        mut tree: merkle::Tree,
+    ) -> Self {
         list.shrink_to_fit();
         cover(&mut tree, &ids);
-        Self { list, ids, tree, by_id: OnceLock::new() }
+        Self { slot, list, ids, tree, by_id: OnceLock::new() }
+    }
+
+    /// The slot of the block, without which its body cannot be read.
+    pub fn slot(&self) -> Slot {
+        self.slot
     }
 
     pub fn len(&self) -> usize {
@@ -77,7 +88,7 @@ impl Transfers {
     /// changes, so any state from that block on can supply the addresses. Compare the result's root
     /// with the header's.
     pub fn expand(
-        body: &Body,
+        body: &[u8],
         mut nonces: &[u8],
         slot: Slot,
         chain: ChainId,
@@ -85,7 +96,7 @@ impl Transfers {
     ) -> Result<Self, InvalidBlock> {
         let account = |number| later.get(number).ok_or(InvalidBlock::UnknownAccount);
         let (mut senders, mut list) = (HashMap::new(), Vec::new());
-        for compact in body.iter().flat_map(|part| Compact::read_all(slot, part)) {
+        for compact in Compact::read_all(slot, body) {
             let compact = compact?;
             let sender = match senders.entry(compact.from) {
                 Entry::Occupied(sender) => sender.into_mut(),
@@ -104,7 +115,7 @@ impl Transfers {
         let ids = list.iter().map(Transfer::id).collect();
         nonces
             .is_empty()
-            .then(|| Self::new(list, ids, merkle::Tree::new(Vec::new())))
+            .then(|| Self::new(slot, list, ids, merkle::Tree::new(Vec::new())))
             .ok_or(InvalidBlock::Malformed)
     }
 }

@@ -45,7 +45,7 @@ impl Story {
             let part = pool.fill(&mut draft, MAX_BODY_BYTES);
             let block = draft.finish();
             // A client does not open a part's commitment, so any hash will do for it.
-            let part = PartRef { root: merkle::leaf(&[&part]), bytes: part.len() as u32 };
+            let part = BodyRef { root: merkle::leaf(&[&part]), bytes: part.len() as u32 };
             let header = Header {
                 parts: Vec::from_iter((part.bytes > 0).then_some(part)),
                 transfers: block.transfers.len() as u32,

@@ -11,7 +11,7 @@ use common::{chain, noise, secret};
 use tessel_network::shards::{self, Assembler};
 use tessel_network::transport::{Intake, Purpose, Seals, Setup, Transport, UdpWire, cut};
 use tessel_network::{Datagram, Priority, Wire};
-use tessel_protocol::{Chain, MAX_BODY_BYTES, Slot, ValidatorId, encode};
+use tessel_protocol::{Chain, MAX_BODY_BYTES, Round, ValidatorId, encode};
 
 const ME: ValidatorId = ValidatorId(0);
 /// The byte that marks a message as a shard, the frame's byte, the seal, UDP and IPv4.
@@ -28,15 +28,15 @@ fn median<T>(mut work: impl FnMut() -> T) -> Duration {
     times[15]
 }
 
-fn parts(chain: &Arc<Chain>) {
+fn bodies(chain: &Arc<Chain>) {
     println!("bytes needed/total expansion encode receive rebuild");
     for bytes in [800, 5_000, 20_000, 125_000, 250_000, 1_000_000, MAX_BODY_BYTES] {
         let data = noise(bytes, 0);
-        let cut = || shards::encode(chain, Slot(1), ME, &data);
-        let (part, shards) = cut();
+        let cut = || shards::encode(chain, Round(1), ME, &data);
+        let (body, shards) = cut();
         let gather = || {
             let mut assembler = Assembler::new(Arc::clone(chain), ME);
-            assembler.want(Slot(1), part);
+            assembler.want(Round(1), body);
             shards
                 .iter()
                 .step_by(2)
@@ -48,7 +48,7 @@ fn parts(chain: &Arc<Chain>) {
         let times = [median(cut), median(gather), median(|| gathered.clone().rebuild())];
         println!(
             "{bytes} {}/{} {:.2} {times:.1?}",
-            shards::needed(&part),
+            shards::needed(&body),
             shards.len(),
             sent as f64 / bytes as f64
         );
@@ -121,7 +121,7 @@ fn broadcast(chain: &Chain) -> std::io::Result<()> {
 
 fn main() -> std::io::Result<()> {
     let chain = chain("bench", 1_200);
-    parts(&chain);
+    bodies(&chain);
     seals(&chain);
     broadcast(&chain)
 }

@@ -1,4 +1,4 @@
-//! Spreading a part through relays, some of whom are down or lying.
+//! Spreading a body through relays, some of whom are down or lying.
 
 mod common;
 
@@ -9,44 +9,44 @@ use common::{chain, noise};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use tessel_network::MAX_SHORT_MESSAGE_BYTES;
 use tessel_network::shards::{self, Assembler, Misfit, Shard};
-use tessel_protocol::{Chain, MAX_BODY_BYTES, MAX_PARTS, PartRef, Slot, ValidatorId, encode, merkle};
+use tessel_protocol::{BodyRef, Chain, MAX_BODY_BYTES, MAX_PARTS, Round, ValidatorId, encode, merkle};
 
-const SLOT: Slot = Slot(9);
+const SLOT: Round = Round(9);
 const PROPOSER: ValidatorId = ValidatorId(0);
 const ME: ValidatorId = ValidatorId(1);
 const SIZES: [usize; 9] = [1, 2, 1_236, 1_237, 5_001, 20_000, 125_000, 1_000_000, MAX_BODY_BYTES];
 
 type Spread = Vec<(ValidatorId, Shard)>;
 
-fn spread(chain: &Chain, bytes: usize, seed: u64) -> (PartRef, Spread) {
+fn spread(chain: &Chain, bytes: usize, seed: u64) -> (BodyRef, Spread) {
     shards::encode(chain, SLOT, PROPOSER, &noise(bytes, seed))
 }
 
 fn rebuild(
     chain: &Arc<Chain>,
-    part: PartRef,
+    body: BodyRef,
     shards: &[(ValidatorId, Shard)],
 ) -> Option<Result<Bytes, Misfit>> {
     let mut assembler = Assembler::new(Arc::clone(chain), ME);
-    assert!(assembler.want(SLOT, part).is_none());
+    assert!(assembler.want(SLOT, body).is_none());
     let gathered: Vec<_> =
         shards.iter().filter_map(|(from, shard)| assembler.receive(*from, shard).gathered).collect();
     assert!(gathered.len() <= 1);
-    gathered.into_iter().next().map(|gathered| gathered.rebuild().map(|part| part.bytes().clone()))
+    gathered.into_iter().next().map(|gathered| gathered.rebuild().map(|body| body.bytes().clone()))
 }
 
 #[test]
 fn any_half_rebuilds_a_part_and_too_few_do_not() {
     let (chain, mut rng) = (chain("a", 16), StdRng::seed_from_u64(1));
     for bytes in SIZES {
-        let (part, mut shards) = spread(&chain, bytes, 0);
-        assert_eq!(part, shards::commit(&noise(bytes, 0)));
-        let needed = shards::needed(&part);
+        let (body, mut shards) = spread(&chain, bytes, 0);
+        assert_eq!(body, shards::commit(&noise(bytes, 0)));
+        let needed = shards::needed(&body);
         assert!(2 * needed <= shards.len());
-        assert_eq!(rebuild(&chain, part, &shards[..needed]), Some(Ok(noise(bytes, 0).into())));
+        assert_eq!(rebuild(&chain, body, &shards[..needed]), Some(Ok(noise(bytes, 0).into())));
         shards.shuffle(&mut rng);
-        assert_eq!(rebuild(&chain, part, &shards), Some(Ok(noise(bytes, 0).into())));
-        assert_eq!(rebuild(&chain, part, &shards[..needed - 1]), None);
+        assert_eq!(rebuild(&chain, body, &shards), Some(Ok(noise(bytes, 0).into())));
+        assert_eq!(rebuild(&chain, body, &shards[..needed - 1]), None);
     }
 }
 
@@ -81,12 +81,12 @@ fn parts_survive_a_third_of_the_relays_down_and_loss_on_both_hops() {
     for bytes in [100, 2_000, 10_000, 125_000] {
         let mut short = 0;
         for seed in 0..300 {
-            let (part, shards) = spread(&chain, bytes, seed);
+            let (body, shards) = spread(&chain, bytes, seed);
             let relayed = shards.iter().filter(|(relay, _)| relay.0 >= 399 && rng.random_bool(0.95)).count();
             let received = |_| (0..relayed).filter(|_| rng.random_bool(0.95)).count();
-            short += (0..20).map(received).filter(|&got| got < shards::needed(&part)).count();
+            short += (0..20).map(received).filter(|&got| got < shards::needed(&body)).count();
         }
-        assert!(short <= 6, "{short} of 6,000 validators were short of a part of {bytes} bytes");
+        assert!(short <= 6, "{short} of 6,000 validators were short of a body of {bytes} bytes");
     }
 }
 
@@ -97,13 +97,13 @@ fn shards_that_do_not_fit_are_a_misfit_from_every_half() {
         let (_, mut shards) = spread(&chain, bytes, 0);
         shards[5].1.data = noise(shards[5].1.data.len(), 1).into();
         let tree = merkle::Tree::new(shards.iter().map(|(_, shard)| merkle::leaf(&[&shard.data])).collect());
-        let part = PartRef { root: tree.root(), bytes: bytes as u32 };
+        let body = BodyRef { root: tree.root(), bytes: bytes as u32 };
         for (_, shard) in &mut shards {
-            shard.part = part;
+            shard.body = body;
             shard.path = tree.path(shard.index.into()).iter().flat_map(|hash| hash.0).collect();
         }
         for _ in 0..30 {
-            assert_eq!(rebuild(&chain, part, &shards), Some(Err(Misfit)));
+            assert_eq!(rebuild(&chain, body, &shards), Some(Err(Misfit)));
             shards.shuffle(&mut rng);
         }
     }
@@ -116,8 +116,8 @@ fn an_altered_shard_is_invalid() {
     let alterations: [fn(&mut Shard); 6] = [
         |shard| shard.index += 1,
         |shard| shard.index = u16::MAX,
-        |shard| shard.part.bytes = u32::MAX,
-        |shard| shard.part.bytes = 0,
+        |shard| shard.body.bytes = u32::MAX,
+        |shard| shard.body.bytes = 0,
         |shard| shard.path.truncate(33),
         |shard| shard.data = noise(shard.data.len(), 1).into(),
     ];
@@ -156,7 +156,7 @@ fn a_proposer_gets_one_block_relayed() {
 fn invented_parts_displace_only_their_inventors_shards() {
     let (chain, liar) = (chain("a", 1_200), ValidatorId(1_199));
     let mut assembler = Assembler::new(Arc::clone(&chain), ME);
-    let (part, shards) = spread(&chain, 20_000, 0);
+    let (body, shards) = spread(&chain, 20_000, 0);
     for (relay, shard) in &shards {
         assert!(assembler.receive(*relay, shard).gathered.is_none());
     }
@@ -165,9 +165,9 @@ fn invented_parts_displace_only_their_inventors_shards() {
         .iter()
         .flat_map(|(_, shards)| shards)
         .for_each(|(_, shard)| drop(assembler.receive(liar, shard)));
-    assert!(inventions.iter().map(|(part, _)| assembler.held(SLOT, part)).sum::<usize>() <= 36);
-    assert_eq!(assembler.want(SLOT, part).unwrap().rebuild(), Ok(shards::Part::new(noise(20_000, 0).into())));
-    assert!(assembler.want(SLOT, part).is_none());
+    assert!(inventions.iter().map(|(body, _)| assembler.held(SLOT, body)).sum::<usize>() <= 36);
+    assert_eq!(assembler.want(SLOT, body).unwrap().rebuild(), Ok(shards::Body::new(noise(20_000, 0).into())));
+    assert!(assembler.want(SLOT, body).is_none());
     assembler.forget_before(SLOT + 1);
-    assert_eq!(assembler.held(SLOT, &part), 0);
+    assert_eq!(assembler.held(SLOT, &body), 0);
 }

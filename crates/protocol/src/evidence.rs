@@ -48,7 +48,7 @@ impl Offence {
             Self::Votes { first, second } => first.vote.conflict(&second.vote),
             Self::Proposals { first, second } => {
                 let (a, b) = (&first.header, &second.header);
-                (a != b && a.slot == b.slot && a.proposer == b.proposer).then_some(Conflict::DoubleProposal)
+                (a != b && a.round == b.round && a.proposer == b.proposer).then_some(Conflict::DoubleProposal)
             }
         }
     }
@@ -120,7 +120,7 @@ pub struct Evidence {
 }
 
 impl Evidence {
-    pub const VERSION: u32 = 1;
+    pub const VERSION: u32 = 2;
 
     /// Evidence against nobody, to which offences are added.
     pub fn new(chain: &Chain) -> Self {

@@ -45,7 +45,7 @@ pub struct FeedBlock {
 }
 
 impl FeedBlock {
-    pub const VERSION: u32 = 1;
+    pub const VERSION: u32 = 2;
 
     /// Checks that this is the whole of the final block that follows `cursor`, and returns the next cursor.
     pub fn verify(&self, chain: &Chain, cursor: &Cursor) -> Result<Cursor, ProofError> {

@@ -11,6 +11,8 @@ use crate::{ChainId, Fees, Hash, NetworkKey, Signature, StateSummary, Time, bls,
 
 /// With more, a signed header would no longer fit one datagram.
 pub const MAX_VALIDATORS: usize = 2_048;
+/// Also the default. Around the world, a round takes too long for more.
+pub const MAX_BLOCKS_PER_SLOT: u8 = 4;
 
 /// What a validator publishes in order to be included in a genesis.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, Serialize, Deserialize, ToSchema)]
@@ -31,6 +33,8 @@ pub struct Genesis {
     /// When slot 0 starts.
     pub start: Time,
     pub slot_ms: u32,
+    /// How many blocks a slot may hold, and so how many beats it has.
+    pub blocks_per_slot: u8,
     pub fees: Fees,
     /// The sum of the first balances.
     #[serde(with = "decimal")]
@@ -49,6 +53,8 @@ pub enum GenesisError {
     Size(usize),
     #[error("the genesis has slots of {0} ms, and they must last from 50 ms to an hour")]
     SlotLength(u32),
+    #[error("the genesis allows {0} blocks in a slot, and must allow 1 to {MAX_BLOCKS_PER_SLOT}")]
+    BlocksPerSlot(u8),
     #[error("the least fee and the opening fee add up to 2^64 or more")]
     Fees,
     #[error("validator {0} repeats a key of an earlier validator")]
@@ -62,7 +68,7 @@ pub enum GenesisError {
 }
 
 impl Genesis {
-    pub const VERSION: u32 = 2;
+    pub const VERSION: u32 = 3;
 
     pub fn id(&self) -> ChainId {
         ChainId(Hash::of("tessel/genesis", self).0)
@@ -78,6 +84,9 @@ impl Genesis {
         }
         if !(50..=3_600_000).contains(&self.slot_ms) {
             return Err(GenesisError::SlotLength(self.slot_ms));
+        }
+        if !(1..=MAX_BLOCKS_PER_SLOT).contains(&self.blocks_per_slot) {
+            return Err(GenesisError::BlocksPerSlot(self.blocks_per_slot));
         }
         self.fees.least.checked_add(self.fees.opening).ok_or(GenesisError::Fees)?;
         let (mut vote_keys, mut network_keys) = (HashSet::new(), HashSet::new());

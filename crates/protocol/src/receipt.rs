@@ -47,7 +47,7 @@ impl FinalityProof {
     pub fn verify(self, chain: &Chain) -> Result<Verified<Self>, ProofError> {
         let mut last = &self.header;
         for header in &self.descendants {
-            if !header.extends(Some(last)) {
+            if !header.extends(chain, Some(last)) {
                 return Err(ProofError::BrokenChain);
             }
             last = header;
@@ -74,7 +74,7 @@ pub struct Receipt {
 }
 
 impl Receipt {
-    pub const VERSION: u32 = 1;
+    pub const VERSION: u32 = 2;
 
     pub fn verify(&self, chain: &Chain) -> Result<(), ProofError> {
         self.verify_with(chain, &self.finality.clone().verify(chain)?)
@@ -110,7 +110,7 @@ pub struct AccountProof {
 }
 
 impl AccountProof {
-    pub const VERSION: u32 = 1;
+    pub const VERSION: u32 = 2;
 
     pub fn verify(&self, chain: &Chain) -> Result<(), ProofError> {
         if self.version != Self::VERSION {

@@ -4,14 +4,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Hash, Slot};
+use crate::{Hash, Round};
 
-/// S2: a block's hash, and the slot in that block's header.
+/// S2: a block's hash, and the round in that block's header.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)] //
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Checkpoint {
-    pub slot: Slot,
+    pub round: Round,
     pub hash: Hash,
 }
 
@@ -45,7 +45,7 @@ impl Vote {
 
     /// S5: the numbering that puts both kinds of vote on one line.
     pub fn span(&self) -> Span {
-        let number = |checkpoint: Checkpoint| 2 * u64::from(checkpoint.slot.0);
+        let number = |checkpoint: Checkpoint| 2 * u64::from(checkpoint.round.0);
         Span { source: number(self.source()), target: number(self.target()) + u64::from(self.is_finalize()) }
     }
 
@@ -99,14 +99,14 @@ pub struct Marks {
     pub source: u64,
     /// The highest target number.
     pub target: u64,
-    /// The latest slot proposed in.
-    pub proposal: Slot,
+    /// The latest round proposed in.
+    pub proposal: Round,
 }
 
 impl Marks {
-    /// Marks that allow nothing in `slot` or before it, and no link from before `source`.
-    pub fn floor(source: Slot, slot: Slot) -> Self {
-        Self { source: 2 * u64::from(source.0), target: 2 * u64::from(slot.0) + 1, proposal: slot }
+    /// Marks that allow nothing in `round` or before it, and no link from before `source`.
+    pub fn floor(source: Round, round: Round) -> Self {
+        Self { source: 2 * u64::from(source.0), target: 2 * u64::from(round.0) + 1, proposal: round }
     }
 
     /// S5: whether `vote` is safe to sign.
@@ -118,7 +118,7 @@ impl Marks {
     /// The marks once `vote` is signed.
     pub fn after(self, vote: &Vote) -> Self {
         let Span { source, target } = vote.span();
-        self.join(Self { source, target, proposal: Slot(0) })
+        self.join(Self { source, target, proposal: Round(0) })
     }
 
     /// The lowest marks that are at or above both.

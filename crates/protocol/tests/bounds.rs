@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tessel_protocol::fixture::{self, finalize};
-use tessel_protocol::{Certificate, Hash, Header, MAX_PARTS, MAX_VALIDATORS, Offence, PartRef, Proposal};
+use tessel_protocol::{BodyRef, Certificate, Hash, Header, MAX_PARTS, MAX_VALIDATORS, Offence, Proposal};
 use tessel_protocol::{Signature, Signers, encode};
 
 fn decodes<T: BorshSerialize + BorshDeserialize>(value: &T) -> bool {
@@ -18,7 +18,7 @@ fn two_proposals(validators: usize, parts: usize) -> Offence {
             signers: Signers::none(validators),
             signature,
         }),
-        parts: vec![PartRef { root: Hash::ZERO, bytes: 1 }; parts],
+        parts: vec![BodyRef { root: Hash::ZERO, bytes: 1 }; parts],
         ..fixture::header(&fixture::credulous_chain(1), None, 2)
     };
     let proposal = Box::new(Proposal { header, signature });

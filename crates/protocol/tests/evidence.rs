@@ -31,7 +31,7 @@ fn proposals(first: Proposal, second: Proposal) -> Offence {
     Offence::Proposals { first: first.into(), second: second.into() }
 }
 
-/// Two different headers for slot 2.
+/// Two different headers for round 2.
 fn rivals(chain: &Chain) -> (Header, Header) {
     (header(chain, None, 2), header(chain, Some(&header(chain, None, 1)), 2))
 }
@@ -165,12 +165,12 @@ fn no_field_can_be_altered() {
 #[test]
 fn an_offender_is_charged_once_and_only_two_quorums_prove_a_fork() {
     let chain = chain(7);
-    let alone = |slot, culprit| {
-        let [first, second] = [0, 1].map(|branch| certificate(&chain, finalize(slot, branch), [culprit]));
+    let alone = |round, culprit| {
+        let [first, second] = [0, 1].map(|branch| certificate(&chain, finalize(round, branch), [culprit]));
         Offence::votes(first, second)
     };
     let mut evidence =
-        evidence_of(&chain, (1..20).flat_map(|slot| [2, 3, 4].map(|culprit| alone(slot, culprit))));
+        evidence_of(&chain, (1..20).flat_map(|round| [2, 3, 4].map(|culprit| alone(round, culprit))));
     assert_eq!(evidence.charges.len(), 3);
     assert!(!evidence.proves_fork(&chain));
 

@@ -74,7 +74,7 @@ impl Context {
     }
 
     pub fn work(&mut self, task: Task) {
-        self.output(Output::Work(Job::new(&self.chain, task, self.now)));
+        self.output(Output::Work(Job::new(&self.chain, task)));
     }
 
     /// A peer has sent what no honest peer would.

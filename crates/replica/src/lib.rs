@@ -59,7 +59,7 @@ pub use event::{Durable, Event, TraceLine};
 pub use interface::{Fault, FinalBlock, Input, Machine, Output, Phase, Recipients, Role};
 pub use interface::{Settings, Setup, Status, Wait};
 pub use limits::Limits;
-pub use message::{Best, ChainRequest, Message, PeerStatus, Request, Segment, size_of};
+pub use message::{Best, ChainRequest, Message, PeerStatus, Request, Segment};
 pub use proof::SharedProof;
 pub use replica::Replica;
 #[cfg(feature = "simulation")]

@@ -123,14 +123,14 @@ impl Bench {
     }
 
     fn finish(&self, header: &Header, parts: &[Part]) -> Finished {
-        let execution = self.blocks.start_child(&self.cx.chain, header.parent, header.slot).unwrap();
+        let execution = self.blocks.start_child(&self.cx.chain, header.parent, header.round).unwrap();
         execution.apply(&self.cx.chain, parts.to_vec()).unwrap().finish()
     }
 
     /// A proposal and these of its parts have arrived.
     pub fn offer(&mut self, header: &Header, parts: &[Part]) {
         self.blocks.add_candidate(Arc::new(header.clone()));
-        parts.iter().for_each(|part| self.blocks.add_part(header.slot, part));
+        parts.iter().for_each(|part| self.blocks.add_part(header.round, part));
         self.advance();
     }
 

@@ -2,11 +2,11 @@
 
 use bytes::Bytes;
 use tessel_protocol::fixture::{self, finalize};
-use tessel_protocol::{Address, Body, Certificate, Hash, Header, MAX_PARTS, PartRef, Proposal, Signature};
+use tessel_protocol::{Address, Body, BodyRef, Certificate, Hash, Header, MAX_PARTS, Proposal, Signature};
 use tessel_protocol::{SignedTransfer, Signers, Slot, Transfer, WalletSignature, encode};
 use tessel_replica::{ChainRequest, Limits, Message, Request, Segment};
 
-const PART: PartRef = PartRef { root: Hash::ZERO, bytes: 1 };
+const PART: BodyRef = BodyRef { root: Hash::ZERO, bytes: 1 };
 const SLOT: Slot = Slot(1);
 
 #[track_caller]

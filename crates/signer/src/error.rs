@@ -2,7 +2,7 @@
 
 use std::{io, path::PathBuf};
 
-use tessel_protocol::{ChainId, Marks, Slot, Span, ValidatorId};
+use tessel_protocol::{ChainId, Marks, Round, Span, ValidatorId};
 
 #[derive(Debug, thiserror::Error)]
 pub enum SignerError {
@@ -15,10 +15,10 @@ pub enum SignerError {
         vote.source, vote.target, marks.source, marks.target
     )]
     UnsafeVote { vote: Span, marks: Marks },
-    #[error("a proposal for slot {slot} could be a second one: the mark is slot {mark}")]
-    UnsafeProposal { slot: Slot, mark: Slot },
-    #[error("slot {slot} is too far ahead (S8): a quorum is only known to have reached slot {reached}")]
-    TooEarly { slot: Slot, reached: Slot },
+    #[error("a proposal for round {round} could be a second one: the mark is round {mark}")]
+    UnsafeProposal { round: Round, mark: Round },
+    #[error("this needs a certificate of round {round} (S8), and the highest is of round {ended}")]
+    TooEarly { round: Round, ended: Round },
     #[error("the signing record cannot be read or written ({0}): repair the disk, then start again")]
     Disk(io::Error),
     #[error("an earlier write to the signing record failed: repair the disk, then start again")]

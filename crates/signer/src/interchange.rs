@@ -1,11 +1,11 @@
 //! A signing history in the interchange format of EIP-3076, version 5.
 //!
-//! An attestation's epochs are the source and target numbers of S5, a block's slot is its slot,
+//! An attestation's epochs are the source and target numbers of S5, a block's `slot` is its round,
 //! and `genesis_validators_root` is the chain's id. An export is the EIP's minimal form, which
 //! holds only the marks. An import takes either form, and keeps the highest of each number.
 
 use serde::{Deserialize, Serialize};
-use tessel_protocol::{Chain, Marks, Slot, ValidatorId, decimal};
+use tessel_protocol::{Chain, Marks, Round, ValidatorId, decimal};
 
 use crate::{Signer, SignerError};
 
@@ -21,7 +21,7 @@ pub enum InterchangeError {
     WrongChain(String),
     #[error("the history says nothing of this validator's key: export it from the machine that held the key")]
     NotListed,
-    #[error("the history holds the number {0}, which no slot has: is it numbered as S5 says?")]
+    #[error("the history holds the number {0}, which no round has: is it numbered as S5 says?")]
     OutOfRange(u64),
     #[error(
         "the history is too old: it lacks a vote from {} to {} that this key has signed. \
@@ -106,21 +106,18 @@ impl KeyHistory {
         let votes = &self.signed_attestations;
         let source = votes.iter().map(|vote| vote.source_epoch).max().unwrap_or(0);
         let target = votes.iter().map(|vote| vote.target_epoch).max().unwrap_or(0);
-        let slot = self.signed_blocks.iter().map(|block| block.slot).max().unwrap_or(0);
+        let round = self.signed_blocks.iter().map(|block| block.slot).max().unwrap_or(0);
         let highest = source.max(target);
         u32::try_from(highest / 2).map_err(|_| InterchangeError::OutOfRange(highest))?;
-        let proposal = Slot(slot.try_into().map_err(|_| InterchangeError::OutOfRange(slot))?);
+        let proposal = Round(round.try_into().map_err(|_| InterchangeError::OutOfRange(round))?);
         Ok(Marks { source, target, proposal })
     }
 }
 
 impl Signer {
     /// The marks, for another machine. This machine must never sign again afterwards.
-    ///
-    /// An import vouches for its marks. So the slots that a start has just passed over are left out,
-    /// or moving an old record would hide that it is old. The next start passes over them again.
     pub fn export(&self) -> Result<Interchange, SignerError> {
-        let Marks { source, target, proposal } = self.record.history()?.without_precaution();
+        let Marks { source, target, proposal } = self.record.history()?.marks;
         let history = KeyHistory {
             pubkey: pubkey_of(self.chain(), self.id()),
             signed_blocks: vec![SignedBlock { slot: proposal.0.into() }],

@@ -9,7 +9,7 @@
 //!   one. The signer then refuses until [`Signer::raise`] tells it where it is safe to start.
 //! - An old copy of a record looks healthy. That is why a node asks its peers at every start, and
 //!   gives the record up if anyone shows it a vote that the record [denies](Signer::denies).
-//! - Nothing is signed more than [`LEAD_SLOTS`] ahead of a quorum (S8), and no clock is read here. So a
+//! - Nothing is signed in a round until the one before has ended (S8), and no clock is read here. So a
 //!   validator that has lost its record knows how far its earlier self can have gone.
 //!
 //! [`Interchange`] carries the marks to another machine, in the format of EIP-3076.
@@ -28,4 +28,4 @@ pub use interchange::{Interchange, InterchangeError};
 pub use medium::{FileMedium, Medium};
 #[cfg(feature = "simulation")]
 pub use memory::MemoryMedium;
-pub use signer::{LEAD_SLOTS, Signer};
+pub use signer::Signer;

@@ -18,7 +18,7 @@ use tessel_protocol::{ChainId, Hash, Marks, ValidatorId, encode};
 use crate::history::History;
 use crate::{Medium, SignerError};
 
-const VERSION: u32 = 3;
+const VERSION: u32 = 4;
 const PAGE_BYTES: usize = 4096;
 const STAMP_BYTES: usize = 8;
 const CHECKSUM_BYTES: usize = 32;

@@ -159,7 +159,7 @@ fn first_lives(chain: &Arc<Chain>, sync_removed: bool) -> Vec<Life> {
 fn conflict(a: &Statement, b: &Statement) -> bool {
     match (a, b) {
         (Statement::Vote(a), Statement::Vote(b)) => a.conflict(b).is_some(),
-        (Statement::Proposal(a), Statement::Proposal(b)) => a.slot == b.slot && a != b,
+        (Statement::Proposal(a), Statement::Proposal(b)) => a.round == b.round && a != b,
         _ => false,
     }
 }

@@ -7,7 +7,7 @@ use serde_json::json;
 use tessel_protocol::fixture::{
     self, Credulous, chain, checkpoint, credulous_chain, finalize, justify, key, quorum,
 };
-use tessel_protocol::{Chain, Marks, Reached, Signers, Slot, Statement, ValidatorId};
+use tessel_protocol::{Chain, Marks, Reached, Round, Signers, Statement, ValidatorId};
 use tessel_signer::{FileMedium, Interchange, InterchangeError, Medium, MemoryMedium, Signer, SignerError};
 
 fn open(chain: &Arc<Chain>, me: u16, medium: impl Medium + 'static) -> Result<Signer, SignerError> {
@@ -16,7 +16,7 @@ fn open(chain: &Arc<Chain>, me: u16, medium: impl Medium + 'static) -> Result<Si
     Ok(signer)
 }
 
-/// Validator 0, having proposed, justified and finalized slot 5.
+/// Validator 0, having proposed, justified and finalized round 5.
 fn veteran(chain: &Arc<Chain>, medium: impl Medium + 'static) -> Signer {
     let mut signer = open(chain, 0, medium).unwrap();
     signer.raise(Marks::default()).unwrap();
@@ -26,7 +26,7 @@ fn veteran(chain: &Arc<Chain>, medium: impl Medium + 'static) -> Signer {
     signer
 }
 
-const VETERAN: Marks = Marks { source: 10, target: 11, proposal: Slot(5) };
+const VETERAN: Marks = Marks { source: 10, target: 11, proposal: Round(5) };
 
 fn assert_refuses_conflicts(signer: &mut Signer) {
     for vote in [
@@ -81,7 +81,7 @@ fn a_missing_record_is_not_a_clean_one() {
     assert!(matches!(signer.sign_vote(justify(0, 1, 0)), Err(SignerError::NoRecord)));
     assert!(matches!(signer.sign_proposal(checkpoint(1, 0)), Err(SignerError::NoRecord)));
     assert!(matches!(signer.export(), Err(SignerError::NoRecord)));
-    signer.raise(Marks::floor(Slot(5), Slot(5))).unwrap();
+    signer.raise(Marks::floor(Round(5), Round(5))).unwrap();
     assert_refuses_conflicts(&mut signer);
 }
 
@@ -95,10 +95,10 @@ fn nothing_is_signed_more_than_two_slots_ahead_of_a_quorum() {
     assert!(matches!(signer.sign_proposal(checkpoint(8, 0)), Err(SignerError::TooEarly { .. })));
     assert_eq!(signer.marks(), Some(VETERAN));
 
-    let reached = |slot, said, members: &[u16]| {
-        let signature = fixture::signature(&chain, &Statement::Reached(Slot(said)), members);
+    let reached = |round, said, members: &[u16]| {
+        let signature = fixture::signature(&chain, &Statement::Reached(Round(said)), members);
         let signers = Signers::of(3, members.iter().copied().map(ValidatorId));
-        Reached { slot: Slot(slot), signers, signature }.verify(&chain)
+        Reached { round: Round(round), signers, signature }.verify(&chain)
     };
     assert!(reached(6, 6, &[0]).is_none() && reached(6, 5, &[0, 1]).is_none());
     signer.see_reached(&reached(6, 6, &[0, 1]).unwrap());
@@ -110,9 +110,9 @@ fn nothing_is_signed_more_than_two_slots_ahead_of_a_quorum() {
 #[test]
 fn raising_the_marks_at_a_start_does_not_hide_that_a_record_is_behind() {
     let (chain, medium) = (chain(1), MemoryMedium::default());
-    veteran(&chain, medium.clone()).skip_to(Marks::floor(Slot(5), Slot(9))).unwrap();
+    veteran(&chain, medium.clone()).skip_to(Marks::floor(Round(5), Round(9))).unwrap();
     let mut signer = open(&chain, 0, medium.clone()).unwrap();
-    signer.skip_to(Marks::floor(Slot(5), Slot(11))).unwrap();
+    signer.skip_to(Marks::floor(Round(5), Round(11))).unwrap();
     signer.see_certificate(&quorum(&chain, justify(5, 12, 0)).verify(&chain).unwrap());
     signer.sign_vote(justify(5, 12, 0)).unwrap();
     let signer = open(&chain, 0, medium).unwrap();
@@ -128,7 +128,7 @@ fn raising_the_marks_at_a_start_does_not_hide_that_a_record_is_behind() {
 fn a_record_that_was_given_up_is_none_until_someone_vouches_for_new_marks() {
     let (chain, medium) = (chain(1), MemoryMedium::default());
     let mut signer = veteran(&chain, medium.clone());
-    signer.skip_to(Marks::floor(Slot(5), Slot(9))).unwrap();
+    signer.skip_to(Marks::floor(Round(5), Round(9))).unwrap();
     signer.give_up_record(&finalize(7, 0)).unwrap();
     let mut signer = open(&chain, 0, medium).unwrap();
     assert!(signer.marks().is_none() && signer.record_is_behind());
@@ -137,16 +137,16 @@ fn a_record_that_was_given_up_is_none_until_someone_vouches_for_new_marks() {
     assert!(matches!(signer.export(), Err(SignerError::NoRecord)));
 
     // As by an import. It settles only the votes that it covers.
-    signer.raise(Marks::floor(Slot(7), Slot(7))).unwrap();
+    signer.raise(Marks::floor(Round(7), Round(7))).unwrap();
     assert!(!signer.denies(&finalize(7, 0)) && signer.denies(&justify(7, 8, 0)));
-    assert_eq!(signer.marks(), Some(Marks::floor(Slot(7), Slot(9))));
+    assert_eq!(signer.marks(), Some(Marks::floor(Round(7), Round(9))));
 }
 
 #[test]
 fn an_import_must_cover_the_vote_for_which_the_record_was_given_up() {
     let (chain, medium) = (chain(1), MemoryMedium::default());
     let mut signer = veteran(&chain, medium.clone());
-    signer.skip_to(Marks::floor(Slot(5), Slot(9))).unwrap();
+    signer.skip_to(Marks::floor(Round(5), Round(9))).unwrap();
     let stale = signer.export().unwrap();
     signer.give_up_record(&justify(5, 7, 0)).unwrap();
 
@@ -155,14 +155,14 @@ fn an_import_must_cover_the_vote_for_which_the_record_was_given_up() {
     assert!(signer.record_is_behind());
     let mut original = veteran(&chain, MemoryMedium::default());
     original.sign_vote(justify(5, 7, 0)).unwrap();
-    assert_eq!(signer.import(&original.export().unwrap()).unwrap(), Marks::floor(Slot(5), Slot(9)));
+    assert_eq!(signer.import(&original.export().unwrap()).unwrap(), Marks::floor(Round(5), Round(9)));
 }
 
 #[test]
 fn a_record_that_is_moved_still_denies_what_its_last_start_passed_over() {
     let chain = chain(1);
     let mut signer = veteran(&chain, MemoryMedium::default());
-    signer.skip_to(Marks::floor(Slot(5), Slot(9))).unwrap();
+    signer.skip_to(Marks::floor(Round(5), Round(9))).unwrap();
     let mut moved = open(&chain, 0, MemoryMedium::default()).unwrap();
     moved.import(&signer.export().unwrap()).unwrap();
     assert!(moved.denies(&justify(5, 7, 0)) && !moved.denies(&finalize(5, 0)));
@@ -211,7 +211,7 @@ fn a_validator_moves_with_its_history() {
         "metadata": {"interchange_format_version": "5", "genesis_validators_root": format!("0x{}", chain.id())},
         "data": [{
             "pubkey": format!("0x{}", key(0).public_key()),
-            "signed_blocks": [{"slot": "5"}],
+            "signed_blocks": [{"round": "5"}],
             "signed_attestations": [{"source_epoch": "10", "target_epoch": "11"}],
         }],
     });
@@ -232,10 +232,10 @@ fn an_import_takes_the_highest_numbers_for_this_key_and_lowers_nothing() {
         let metadata = json!({"interchange_format_version": version, "genesis_validators_root": root});
         signer.import(&Interchange::from_json(&json!({"metadata": metadata, "data": data}).to_string())?)
     };
-    let entry = |owner: u16, slot: u64, source: u64, target: u64| {
+    let entry = |owner: u16, round: u64, source: u64, target: u64| {
         json!({
             "pubkey": format!("0x{}", key(owner).public_key().to_string().to_uppercase()),
-            "signed_blocks": [{"slot": slot.to_string(), "signing_root": "0x00"}],
+            "signed_blocks": [{"round": round.to_string(), "signing_root": "0x00"}],
             "signed_attestations": [{"source_epoch": source.to_string(), "target_epoch": target.to_string()}],
         })
     };
@@ -253,5 +253,5 @@ fn an_import_takes_the_highest_numbers_for_this_key_and_lowers_nothing() {
     assert!(matches!(import("5", root(), json!([{"pubkey": 1}])), Err(InterchangeError::Malformed(_))));
     assert_eq!(import("5", root(), json!([entry(0, 1, 0, 2)])).unwrap(), VETERAN);
     let several = json!([entry(0, 2, 12, 20), entry(1, 99, 98, 99), entry(0, 8, 14, 15)]);
-    assert_eq!(import("5", root(), several).unwrap(), Marks { source: 14, target: 20, proposal: Slot(8) });
+    assert_eq!(import("5", root(), several).unwrap(), Marks { source: 14, target: 20, proposal: Round(8) });
 }

@@ -5,13 +5,13 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::thread::{self, JoinHandle};
 
 use tessel_ledger::State;
-use tessel_protocol::{ChainId, Checkpoint, Hash, Height, Slot, encode};
+use tessel_protocol::{ChainId, Checkpoint, Hash, Height, Round, encode};
 
 use crate::batch::Step;
 use crate::transaction::{Tips, Transaction};
 use crate::{Batch, DiskEngine, Engine, StoreError, key, snapshot};
 
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 
 /// A handle that any thread may read through. Reads see only what is synced.
 #[derive(Clone)]
@@ -40,7 +40,7 @@ impl Store {
             Some((VERSION, id)) => return Err(StoreError::WrongChain(id)),
             Some((version, _)) => return Err(StoreError::Version(version)),
             None => {
-                let tips = Tips::at_genesis(Checkpoint { slot: Slot(0), hash: Hash(chain.0) });
+                let tips = Tips::at_genesis(Checkpoint { round: Round(0), hash: Hash(chain.0) });
                 let first = [(key::IDENTITY, encode(&(VERSION, chain))), (key::TIPS, encode(&tips))];
                 engine.write(first.map(|(key, value)| (key.into(), Some(value.into()))).into())?;
             }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use common::{Block, World, write};
 use tessel_protocol::fixture::{finalize, justify};
-use tessel_protocol::{Certificate, ChainId, Evidence, Height, Slot, Verified, Vote};
+use tessel_protocol::{Certificate, ChainId, Evidence, Height, Round, Verified, Vote};
 use tessel_store::{MemoryEngine, Store, StoreError};
 
 fn on_both_engines(test: impl Fn(&World, &Store, &[Block])) {
@@ -22,9 +22,9 @@ fn a_stored_block_is_not_found_until_it_is_applied() {
     on_both_engines(|world, store, blocks| {
         let (first, id) = (&blocks[0], blocks[0].transfers.ids()[0]);
         write(store, |batch| first.store(batch)).unwrap();
-        assert_eq!(store.stored_after(Slot(1)).unwrap(), [(*first.header).clone()]);
+        assert_eq!(store.stored_after(Round(1)).unwrap(), [(*first.header).clone()]);
         assert_eq!(store.body(&first.header.checkpoint()).unwrap().as_ref(), Some(&first.body));
-        assert_eq!(store.stored_after(Slot(2)).unwrap(), []);
+        assert_eq!(store.stored_after(Round(2)).unwrap(), []);
         assert_eq!(store.locate(&id).unwrap(), []);
         assert_eq!(store.finality_proof(Height(1)).unwrap(), None);
         assert_eq!(world.audit(store, blocks).unwrap(), 0);
@@ -37,7 +37,7 @@ fn a_stored_block_is_not_found_until_it_is_applied() {
 fn an_abandoned_block_loses_its_body_and_keeps_its_header_and_certificate() {
     on_both_engines(|world, store, blocks| {
         let [early, same_batch, late] =
-            [(1, 3), (2, 4), (1, 5)].map(|(slot, size)| world.block(None, slot, size));
+            [(1, 3), (2, 4), (1, 5)].map(|(round, size)| world.block(None, round, size));
         write(store, |batch| {
             early.store(batch);
             batch.certificate(world.certificate(early.header.link()));
@@ -54,7 +54,7 @@ fn an_abandoned_block_loses_its_body_and_keeps_its_header_and_certificate() {
             assert_eq!(store.header(&header.checkpoint().hash).unwrap().as_ref(), Some(&**header));
         }
         assert_eq!(store.certificate(2).unwrap().unwrap().vote, early.header.link());
-        assert_eq!(store.stored_after(Slot(0)).unwrap().len(), 2);
+        assert_eq!(store.stored_after(Round(0)).unwrap().len(), 2);
     });
 }
 
@@ -120,7 +120,8 @@ fn a_block_can_be_final_through_a_descendant() {
         let proof = store.finality_proof(Height(1)).unwrap().unwrap();
         assert_eq!(proof.verify(&world.chain).unwrap().descendants.len(), 2);
         assert_eq!(store.finality_proof(Height(4)).unwrap(), None);
-        let height_after = |slot| store.first_final_after(Slot(slot)).unwrap().map(|header| header.height.0);
+        let height_after =
+            |round| store.first_final_after(Round(round)).unwrap().map(|header| header.height.0);
         assert_eq!([0, 2, 3, 8, u32::MAX].map(height_after), [Some(1), Some(2), Some(2), None, None]);
     });
 }
@@ -135,7 +136,7 @@ fn pruning_spares_headers_certificates_and_all_that_follows_a_snapshot() {
         assert_eq!(store.snapshot_heights().unwrap(), [Height(8), Height(12)]);
         assert_eq!(store.snapshot_chunk(Height(4), 0).unwrap(), None);
         assert_eq!(store.history_start().unwrap(), Height(9));
-        assert_eq!(store.stored_after(Slot(0)).unwrap().len(), 6);
+        assert_eq!(store.stored_after(Round(0)).unwrap().len(), 6);
         assert_eq!(store.certificates_from(0, 99).unwrap().len(), 28);
     });
 }

@@ -151,7 +151,7 @@ impl Speller {
         format!("{operator}({}, {})", self.checkpoint(source), self.checkpoint(target))
     }
 
-    fn checkpoint(&mut self, Checkpoint { slot, hash }: &Checkpoint) -> String {
+    fn checkpoint(&mut self, Checkpoint { round, hash }: &Checkpoint) -> String {
         self.far.extend((*slot >= FAR).then_some(*slot));
         let slot = FAR.min(*slot) + self.far.range(..slot).count() as u32;
         let next = self.hashes.len();

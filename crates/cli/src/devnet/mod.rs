@@ -140,7 +140,7 @@ impl Arguments {
             let node = Endpoint::new(url)?;
             while !status(&node).await.is_some_and(|status| {
                 status.phase == Phase::Halted
-                    || (status.phase.is_serving() && status.finalized.slot > launched)
+                    || (status.phase.is_serving() && status.finalized.round > launched)
             }) {
                 if let Some(death) = processes.deaths().first() {
                     bail!("{death}");
@@ -192,6 +192,7 @@ async fn status(node: &Endpoint) -> Option<NodeStatus> {
 }
 
 fn finalized(NodeStatus { finalized, height, .. }: &NodeStatus) -> Printout {
-    let text = format!("slot {:>6}  final  height {height:>6}  block {:.16}", finalized.slot, finalized.hash);
+    let text =
+        format!("slot {:>6}  final  height {height:>6}  block {:.16}", finalized.round, finalized.hash);
     Printout::new(text, json!({ "event": "finalized", "checkpoint": finalized, "height": height }))
 }

@@ -51,7 +51,7 @@ pub fn message(input: &[u8]) -> bool {
         Message::Shard(shard) => {
             let mut assembler = Assembler::new(Arc::clone(chain), ME);
             assembler.receive(shard.proposer, &shard);
-            assembler.want(shard.slot, shard.part).map(|gathered| gathered.rebuild());
+            assembler.want(shard.round, shard.part).map(|gathered| gathered.rebuild());
         }
         Message::Proposal { proposal, .. } => drop(proposal.verify(chain)),
         Message::Transfers { transfers, .. } => drop(SignedTransfer::verify_all(&transfers, chain)),
@@ -114,7 +114,7 @@ pub fn body(input: &[u8]) -> bool {
     let Some((&nonce_bytes, rest)) = input.split_first() else { return false };
     let Some((nonces, part)) = rest.split_at_checked(nonce_bytes.into()) else { return false };
     let (chain, block, body) = (&SAMPLE.chain, SAMPLE.block(), vec![part.to_vec().into()]);
-    let slot = block.proof.header.slot;
+    let slot = block.proof.header.round;
     let _ = Transfers::expand(&body, nonces, slot, chain.id(), &block.state);
     let mut draft = Draft::new(&SAMPLE.first_state, chain, slot);
     let valid = draft.apply(part, chain).is_ok();

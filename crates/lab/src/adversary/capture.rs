@@ -81,7 +81,7 @@ fn holders(hand: &mut Hand, slot: Slot) -> Vec<ValidatorId> {
 }
 
 fn can_build(hand: &Hand, slot: Slot) -> bool {
-    hand.last_final.as_ref().is_some_and(|base| base.block.slot + 1 == slot)
+    hand.last_final.as_ref().is_some_and(|base| base.block.round + 1 == slot)
 }
 
 impl Capture {
@@ -126,14 +126,14 @@ impl Capture {
     /// The next colluder gets the body too, since its replica has to follow the chain.
     fn hand_out(&mut self, hand: &mut Hand, proposal: &Proposal) {
         let (header, allies) = (&proposal.header, hand.allies());
-        if self.round.as_ref().is_some_and(|round| round.block.slot >= header.slot) {
+        if self.round.as_ref().is_some_and(|round| round.block.round >= header.round) {
             return;
         }
         self.round = Some(Round { block: header.checkpoint(), votes: BTreeMap::new(), justified: None });
         let Some(base) = hand.last_final.as_ref().filter(|base| base.block == header.parent) else { return };
-        let body = hand.part(&base.state, header.slot, filler(header.transfers as usize));
+        let body = hand.part(&base.state, header.round, filler(header.transfers as usize));
         let place = allies.partition_point(|&ally| ally < hand.me);
-        let share = holders(hand, header.slot).into_iter().skip(place).step_by(allies.len());
+        let share = holders(hand, header.round).into_iter().skip(place).step_by(allies.len());
         let to: Vec<_> = share.chain([allies[(place + 1) % allies.len()]]).collect();
         hand.send(
             to.clone(),
@@ -144,7 +144,7 @@ impl Capture {
         }
         // A whole part is taken only from its proposer, and a shard from anyone. But a relay that got
         // its own shard from the proposer would pass it on to everyone.
-        let (part, shards) = shards::encode(&hand.chain, header.slot, header.proposer, &body);
+        let (part, shards) = shards::encode(&hand.chain, header.round, header.proposer, &body);
         let unrelayed =
             shards.into_iter().filter(|(relay, _)| hand.me != header.proposer || !to.contains(relay));
         let needed = shards::needed(&part);
@@ -159,7 +159,7 @@ impl Round {
         let tally = self.votes.entry(vote).or_insert_with(|| Some(BTreeMap::new()));
         tally.iter_mut().for_each(|honest| _ = honest.insert(from, share));
         let Some(honest) = tally.take_if(|honest| hand.completes_a_quorum(honest.len())) else { return };
-        let (slot, certificate) = (self.block.slot, hand.certify(vote, &honest));
+        let (slot, certificate) = (self.block.round, hand.certify(vote, &honest));
         let target = slot + lag(hand);
         let last_moment = hand.moment(target, FIRST_PRESENT.as_millis() - LAST_MOMENT_MS);
         let insiders = [holders(hand, slot), hand.allies()].concat();

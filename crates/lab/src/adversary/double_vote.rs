@@ -12,19 +12,19 @@ pub struct DoubleVote;
 impl Tactic for DoubleVote {
     fn hear(&mut self, hand: &mut Hand, _from: ValidatorId, message: &Message) {
         if let Message::Proposal { proposal, .. } = message {
-            let stewards = hand.stewards(proposal.header.slot + 1);
+            let stewards = hand.stewards(proposal.header.round + 1);
             hand.send(stewards, hand.vote(proposal.header.link(), false));
         }
     }
 
     fn alter(&mut self, hand: &mut Hand, output: Output) -> Option<Output> {
         if let Some(Message::Signal { signal: Signal::Vote { vote, again: false, .. }, .. }) = sent(&output) {
-            let target = hand.invent(vote.target().slot);
+            let target = hand.invent(vote.target().round);
             let conflicting = match *vote {
                 Vote::Finalize { .. } if hand.rng.random() => Vote::Finalize { target },
                 // S5: a link from the genesis that jumps over this slot surrounds the vote.
                 Vote::Finalize { .. } => {
-                    Vote::Justify { source: hand.chain.origin(), target: hand.invent(target.slot + 1) }
+                    Vote::Justify { source: hand.chain.origin(), target: hand.invent(target.round + 1) }
                 }
                 Vote::Justify { source, .. } => Vote::Justify { source, target },
             };

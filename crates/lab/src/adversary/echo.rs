@@ -8,7 +8,7 @@
 //! A ration for each peer leaves their sum. So each colluder also asks the next leader for the whole
 //! body of this slot's block, while that leader has it at hand. In all else the colluders are honest.
 
-use tessel_protocol::{PartRef, Slot, Time, ValidatorId};
+use tessel_protocol::{BodyRef, Slot, Time, ValidatorId};
 use tessel_replica::{Message, Request};
 
 use super::{Hand, Tactic, cue::Cue, junk::Junk};
@@ -27,7 +27,7 @@ const BODY_MOMENTS: [i64; 4] = [20, 80, 140, 200];
 
 pub struct Echo {
     /// The parts of the last preview heard.
-    previewed: Vec<PartRef>,
+    previewed: Vec<BodyRef>,
     ask_for_body: Cue,
     plant: Cue,
     junk: Junk,

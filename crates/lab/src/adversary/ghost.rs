@@ -89,7 +89,7 @@ impl Tactic for Ghost {
         let is_muted = match sent(&output) {
             Some(Message::Signal { signal: Signal::Present { .. }, .. }) => true,
             Some(Message::Signal { signal: Signal::Vote { vote, .. }, .. }) => {
-                hand.stewards(vote.target().slot)[0] == hand.me
+                hand.stewards(vote.target().round)[0] == hand.me
             }
             other => other.is_some_and(|message| hand.is_own_block(message)),
         };
@@ -190,7 +190,7 @@ impl Attempt {
         let (slot, parent) = (self.slot, hand.replica.status().finalized);
         for to in hand.others() {
             let arrival = hand.now + hand.link_ms(to) + RETURN_MS;
-            hand.send_to_arrive(arrival, vec![to], present(slot, parent.slot));
+            hand.send_to_arrive(arrival, vec![to], present(slot, parent.round));
             hand.send_to_arrive(arrival + 3, vec![to], Message::Preview { slot, parent, parts: Vec::new() });
         }
     }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tessel_consensus::STEWARDS;
 use tessel_network::shards;
-use tessel_protocol::{Hash, Header, Height, MAX_BODY_BYTES, MAX_PARTS, PartRef, Slot, ValidatorId};
+use tessel_protocol::{Hash, Header, Height, MAX_BODY_BYTES, MAX_PARTS, BodyRef, Slot, ValidatorId};
 
 use super::Hand;
 
@@ -19,7 +19,7 @@ pub const FEED_MOMENT: i64 = EARLY_MOMENT - 100;
 /// A body that names one part eight times, and so counts for eight times what it costs to send.
 pub struct Junk {
     pub part: Bytes,
-    name: PartRef,
+    name: BodyRef,
 }
 
 impl Junk {

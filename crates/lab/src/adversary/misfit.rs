@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use rand::RngExt;
 use tessel_network::shards::{self, Shard};
-use tessel_protocol::{Header, PartRef, merkle};
+use tessel_protocol::{BodyRef, Header, merkle};
 use tessel_replica::{Message, Output};
 
 use super::{Hand, Tactic, instead};
@@ -31,9 +31,9 @@ impl Tactic for Misfit {
 }
 
 /// Sends everyone the shards of random bytes. Unless they `fit`, one is changed before they are committed to.
-fn spread_noise(hand: &mut Hand, header: &Header, fit: bool) -> PartRef {
+fn spread_noise(hand: &mut Hand, header: &Header, fit: bool) -> BodyRef {
     let noise: Vec<u8> = (0..PART_BYTES).map(|_| hand.rng.random()).collect();
-    let (mut part, mut shards) = shards::encode(&hand.chain, header.slot, hand.me, &noise);
+    let (mut part, mut shards) = shards::encode(&hand.chain, header.round, hand.me, &noise);
     if let Some((_, first)) = shards.first_mut().filter(|_| !fit) {
         first.data = first.data.iter().map(|byte| !byte).collect();
     }

@@ -24,7 +24,7 @@ impl Tactic for Sidetrack {
         let first_colluder = hand.stewards(slot).into_iter().find(|&steward| hand.colludes(steward));
         let status = hand.replica.status();
         // An older block has been skipped already, and too many may be bound to it to go lower.
-        let parent = if status.justified.slot + 2 < slot { status.justified } else { status.finalized };
+        let parent = if status.justified.round + 2 < slot { status.justified } else { status.finalized };
         if let Some(header) = hand.empty_child(parent, slot).filter(|_| first_colluder == Some(hand.me)) {
             let (_, most) = hand.divide(slot);
             let proposal = hand.propose(header);

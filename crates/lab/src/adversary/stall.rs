@@ -26,7 +26,7 @@ impl Tactic for Stall {
 
     /// L1: it answers each call. The head that it shows is high enough to count, and releases nobody (L7).
     fn tick(&mut self, hand: &mut Hand) -> Time {
-        let (slot, head) = (hand.slot(), hand.replica.status().finalized.slot);
+        let (slot, head) = (hand.slot(), hand.replica.status().finalized.round);
         let second = is_strong(slot).then_some((slot, Call::Second));
         for (slot, call) in second.into_iter().chain([(slot, Call::First), (slot + 1, Call::First)]) {
             if hand.stewards(slot).contains(&hand.me) {

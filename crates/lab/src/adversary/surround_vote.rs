@@ -17,7 +17,7 @@ impl Tactic for SurroundVote {
         if let Some(Message::Signal { signal: Signal::Vote { vote, again: false, .. }, .. }) = sent(&output)
             && vote.is_finalize()
         {
-            let target = hand.invent(vote.target().slot + AHEAD_SLOTS);
+            let target = hand.invent(vote.target().round + AHEAD_SLOTS);
             let surrounding = hand.vote(Vote::Justify { source: hand.chain.origin(), target }, false);
             hand.send(hand.recipients(&output), surrounding);
         }

@@ -55,7 +55,7 @@ impl<'a> Books<'a> {
         for number in self.ledger.pay(transfer)? {
             let Account { balance, nonce, .. } = self.ledger.accounts()[number];
             let past = self.pasts.entry(number).or_default();
-            past.pop_if(|last| last.slot == slot);
+            past.pop_if(|last| last.round == slot);
             past.push(PastAccount { slot, balance, nonce });
         }
         Ok(())
@@ -63,7 +63,7 @@ impl<'a> Books<'a> {
 
     /// The slot of the last block that changed an account.
     pub fn changed(&self, number: usize) -> Slot {
-        self.pasts.get(&number).and_then(|past| past.last()).map_or(Slot(0), |last| last.slot)
+        self.pasts.get(&number).and_then(|past| past.last()).map_or(Slot(0), |last| last.round)
     }
 
     /// From the block that left a transfer next in turn and affordable to the one that used its

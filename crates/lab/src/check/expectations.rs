@@ -16,7 +16,7 @@ pub(super) fn check(run: &Run, chain: &Chain, findings: &mut Findings) {
     let expect = &run.scenario.expect;
     let mut miss = |detail: String| findings.violate(Promise::Expectation, || detail);
     let (heights, slots) =
-        (disputes(run, |block| block.height.0), disputes(run, |block| block.checkpoint.slot.0));
+        (disputes(run, |block| block.height.0), disputes(run, |block| block.checkpoint.round.0));
     let extent = format!("different blocks were final at {heights} heights, and in {slots} slots");
     if Some(heights) < expect.forked_blocks || Some(slots) < expect.contested_slots {
         miss(format!("the fork is too short: {extent}"));

@@ -53,10 +53,10 @@ impl History {
 
     /// Whether a block with a finalize certificate is at odds with all that honest nodes reported.
     pub(super) fn contradicts(&self, block: Checkpoint) -> bool {
-        let next = self.blocks.partition_point(|(known, _)| known.checkpoint.slot < block.slot);
+        let next = self.blocks.partition_point(|(known, _)| known.checkpoint.round < block.round);
         // Only a block at or before the next one's parent could be hidden by a gap in the reports.
         let passed_over = |(known, _): &(Block, Time)| {
-            known.parent.slot < block.slot || self.reported.contains(&known.parent)
+            known.parent.round < block.round || self.reported.contains(&known.parent)
         };
         !self.reported.contains(&block) && self.blocks.get(next).is_some_and(passed_over)
     }
@@ -77,7 +77,7 @@ impl History {
         let mut own_reports = BTreeMap::new();
         for entry in run.honest_entries() {
             let Fact::Finalized(block) = &entry.fact else { continue };
-            let (who, slot, height) = (entry.validator, block.checkpoint.slot, block.height);
+            let (who, slot, height) = (entry.validator, block.checkpoint.round, block.height);
             if !signatures.could_be_final(block.checkpoint, entry.at) {
                 let when = run.when(entry.at);
                 let detail =
@@ -103,7 +103,7 @@ fn precedes(block: &Block, later: &Block) -> bool {
     match later.height.0 - block.height.0 {
         0 => false,
         1 => later.parent == block.checkpoint,
-        _ => block.checkpoint.slot < later.parent.slot,
+        _ => block.checkpoint.round < later.parent.round,
     }
 }
 

@@ -63,7 +63,7 @@ pub(super) fn check<'a>(
 
     let mut books = Books::new(chain, wallets, run.last_valid_slot(chain));
     known.iter().for_each(|contents| play(contents, &mut books, findings));
-    let played = known.last().map_or(Slot(0), |last| last.block.checkpoint.slot);
+    let played = known.last().map_or(Slot(0), |last| last.block.checkpoint.round);
     if known.last().is_some_and(|last| last.block.state.root != books.ledger().tree().root()) {
         let detail = || format!("the balances of slot {played} are not what the receipts give");
         findings.violate(Promise::Conservation, detail);
@@ -72,9 +72,9 @@ pub(super) fn check<'a>(
     if !rest.is_empty() {
         check_gap(played, rest.iter().map(Contents::unknown).sum(), fates, history, findings);
     }
-    books.gap = rest.first().map(|first| first.block.checkpoint.slot);
-    for Receipted { block, fate, .. } in receipted.iter().filter(|it| it.block.slot > played) {
-        let _ = books.pay(&books.transfer(&fate.row), block.slot);
+    books.gap = rest.first().map(|first| first.block.checkpoint.round);
+    for Receipted { block, fate, .. } in receipted.iter().filter(|it| it.block.round > played) {
+        let _ = books.pay(&books.transfer(&fate.row), block.round);
     }
     books
 }
@@ -95,7 +95,7 @@ fn final_blocks(
 }
 
 fn play(contents: &Contents, books: &mut Books, findings: &mut Findings) {
-    let slot = contents.block.checkpoint.slot;
+    let slot = contents.block.checkpoint.round;
     let mut payments: BTreeMap<_, _> =
         contents.unreceipted().map(|(index, it)| (index, (it, None))).collect();
     books.unreceipted.extend(payments.values().map(|(transfer, _)| (transfer.id(), slot)));
@@ -132,7 +132,7 @@ fn check_fees(Fees { least, opening }: Fees, blocks: &[Contents], books: &Books,
         fees += contents.unreceipted().map(|(_, transfer)| transfer.fee).sum::<u64>();
         let unknown = contents.unknown() as u64;
         fees += least * unknown;
-        let (slot, burned) = (contents.block.checkpoint.slot, contents.block.state.burned);
+        let (slot, burned) = (contents.block.checkpoint.round, contents.block.state.burned);
         // A transfer that is not known is some row, and so burned the least fee, with or without the opening fee.
         fees = (0..=unknown)
             .map(|openings| fees + openings * opening)

@@ -25,8 +25,8 @@ pub(super) fn took_the_receipt(run: &Run, history: &History, fate: &Fate, slot: 
 /// Whether the node had reported as many later blocks as it keeps, by the time of its answer.
 fn has_pruned(run: &Run, history: &History, answer: &Answer, slot: Slot) -> bool {
     let tip = reports(run, answer.node).take_while(|&(at, _)| at <= answer.at).last();
-    let later = slot + 1..=tip.map_or(Slot(0), |(_, block)| block.checkpoint.slot);
-    let count = history.blocks.iter().filter(|(block, _)| later.contains(&block.checkpoint.slot)).count();
+    let later = slot + 1..=tip.map_or(Slot(0), |(_, block)| block.checkpoint.round);
+    let count = history.blocks.iter().filter(|(block, _)| later.contains(&block.checkpoint.round)).count();
     run.scenario.keep_bodies.is_some_and(|keep| count >= keep as usize)
 }
 
@@ -43,7 +43,7 @@ fn gave_up(run: &Run, accepted: &Answer, slot: Slot) -> bool {
 
 /// When the node first got to the block of `slot` or past it, if that was at the height of a snapshot.
 fn skipped_at(run: &Run, node: ValidatorId, slot: Slot) -> Option<Time> {
-    let (at, block) = reports(run, node).find(|(_, block)| block.checkpoint.slot >= slot)?;
+    let (at, block) = reports(run, node).find(|(_, block)| block.checkpoint.round >= slot)?;
     block.height.0.is_multiple_of(run.scenario.limits.snapshot_interval_blocks).then_some(at)
 }
 

@@ -26,7 +26,7 @@ impl Signatures {
             match (&entry.fact, votes.get_mut(entry.validator.index())) {
                 (Fact::Voted(vote), Some(votes)) => votes.push((vote, entry.at)),
                 (Fact::Proposed(block), _) if run.is_honest(entry.validator) => {
-                    let (who, slot) = (entry.validator, block.slot);
+                    let (who, slot) = (entry.validator, block.round);
                     if proposals.insert((who, slot), block).is_some_and(|other| other != block) {
                         let detail = || format!("validator {who} proposed two blocks for slot {slot}");
                         findings.violate(Promise::HonestSigning, detail);
@@ -86,7 +86,7 @@ impl Signatures {
     /// S4: whether, by `at`, a quorum had voted to finalize this block or one of a later slot.
     pub fn could_be_final(&self, block: Checkpoint, at: Time) -> bool {
         let own = self.finalized.get(&block).map(|&(complete, _)| complete);
-        let later = self.finalized.range(block..).find(|(other, _)| other.slot > block.slot);
+        let later = self.finalized.range(block..).find(|(other, _)| other.slot > block.round);
         let later = later.map(|(_, &(complete, later))| complete.min(later));
         self.blind || own.into_iter().chain(later).any(|complete| complete <= at + self.clock_slack_ms)
     }

@@ -132,7 +132,7 @@ impl Subject<'_> {
         for fate in &self.verdict.fates {
             let (outcome, answer) = fate.outcome();
             let answered_ms = answer.map(|answer| answer.at.since(self.record.start));
-            let slot = fate.place().map(|(block, _)| block.slot);
+            let slot = fate.place().map(|(block, _)| block.round);
             table.serialize(OutcomeLine {
                 row: fate.number,
                 due_ms: fate.row.at_ms,

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use tessel_protocol::{Checkpoint, PartRef, Slot, ValidatorId};
+use tessel_protocol::{BodyRef, Checkpoint, Slot, ValidatorId};
 use tessel_replica::{Description, Done, Inputs, Job};
 
 const REMEMBERED_JOBS: usize = 32;
@@ -35,7 +35,7 @@ pub fn asker(job: &Job) -> Option<ValidatorId> {
 /// All that a job's result depends on.
 #[derive(PartialEq)]
 enum Subject {
-    Part { slot: Slot, part: PartRef },
+    Part { slot: Slot, part: BodyRef },
     Body { inputs: Inputs, block: Option<Checkpoint> },
 }
 

@@ -27,7 +27,7 @@ impl Verdicts {
         if first.valid == valid {
             return Ok(());
         }
-        let (slot, word) = (block.slot, if valid { "valid" } else { "invalid" });
+        let (slot, word) = (block.round, if valid { "valid" } else { "invalid" });
         Err(format!("it finds a block of slot {slot} {word}, and validator {} did not", first.judge))
     }
 }

@@ -121,14 +121,14 @@ impl Case {
 }
 
 fn made_up(slot: u32) -> Checkpoint {
-    Checkpoint { slot: Slot(slot), hash: Hash::ZERO }
+    Checkpoint { round: Round(slot), hash: Hash::ZERO }
 }
 
 #[test]
 fn a_fork_with_no_culprits() {
     let mut case = Case::good();
     let block = case.block(3);
-    case.add(1, Fact::Finalized(Block { checkpoint: made_up(block.checkpoint.slot.0), ..block }));
+    case.add(1, Fact::Finalized(Block { checkpoint: made_up(block.checkpoint.round.0), ..block }));
     case.breaks(Promise::Finality, "yet only 0 signed conflicting votes");
     case.breaks(Promise::Finality, "validator 1 switched sides");
 }
@@ -153,12 +153,12 @@ fn a_quorum_one_short() {
 #[test]
 fn a_double_vote_a_surround_vote_and_a_second_proposal() {
     let proposal = |entry: &Entry| match entry.fact {
-        Fact::Proposed(block) => Some((entry.validator.0, Fact::Proposed(made_up(block.slot.0)))),
+        Fact::Proposed(block) => Some((entry.validator.0, Fact::Proposed(made_up(block.round.0)))),
         _ => None,
     };
     let mut good = Case::good();
     let offences = [
-        (1, Fact::Voted(Vote::Finalize { target: made_up(good.block(3).checkpoint.slot.0) })),
+        (1, Fact::Voted(Vote::Finalize { target: made_up(good.block(3).checkpoint.round.0) })),
         (1, Fact::Voted(Vote::Justify { source: good.block(3).checkpoint, target: made_up(1000) })),
         good.record.entries.iter().find_map(proposal).unwrap(),
     ];
@@ -207,7 +207,7 @@ fn a_receipt_before_finality_or_for_an_abandoned_block() {
     case.breaks(Promise::Acknowledgment, "no quorum had finalized");
 
     let mut case = Case::good();
-    let block = made_up(case.block(2).checkpoint.slot.0);
+    let block = made_up(case.block(2).checkpoint.round.0);
     case.say(LOSER, 30, Reply::Receipt { block, index: 0 });
     case.breaks(Promise::Acknowledgment, "not on the final chain");
 }

@@ -1,10 +1,10 @@
-//! Getting a slot's transfers to its proposers, in paced datagrams that are repeated until acknowledged.
+//! Getting a round's transfers to its leaders, in paced datagrams that are repeated until acknowledged.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use tessel_protocol::{Chain, Interval, SignedTransfer, Slot, Time, ValidatorId, Verified};
+use tessel_protocol::{Chain, Interval, Round, SignedTransfer, Time, ValidatorId, Verified};
 
 use super::Pool;
 
@@ -12,11 +12,11 @@ use super::Pool;
 const TRANSFERS_PER_BATCH: usize = 7;
 /// The pause after each burst, which limits the rate and lets batches fill.
 const BURST_PAUSE: Duration = Duration::from_millis(10);
-/// For each proposer: 22,000 transfers a second, or three times what blocks can take.
+/// For each leader: 22,000 transfers a second, or three times what blocks can take.
 const BATCHES_PER_BURST: usize = 32;
 /// The wait for a first acknowledgment is longer than a round trip around the world. It then doubles.
 const FIRST_WAIT: Interval = Interval::from_millis(500);
-/// By then the slot is over, and the transfers are renewed for another.
+/// By then the round is over, and the transfers are renewed for another.
 const MAX_REPEATS: u32 = 4;
 
 /// One datagram's worth of transfers.
@@ -33,7 +33,7 @@ struct Unacknowledged {
     due: Time,
 }
 
-/// What one proposer has been sent.
+/// What one leader has been sent.
 #[derive(Default)]
 struct Lane {
     /// The first place in the queue that has not been sent.
@@ -60,11 +60,11 @@ impl Lane {
     }
 }
 
-/// All that is sent, or to be sent, for one slot. Transfers are known by their arrival in the pool,
+/// All that is sent, or to be sent, for one round. Transfers are known by their arrival in the pool,
 /// and leave the outbox when they leave the pool.
 #[derive(Default)]
 pub(super) struct Outbox {
-    slot: Slot,
+    round: Round,
     queue: BTreeMap<u64, Verified<SignedTransfer>>,
     /// From a transfer's arrival to its place in the queue.
     places: BTreeMap<u64, u64>,
@@ -80,8 +80,8 @@ impl Outbox {
         Self { first_wait: chain.duration_of(FIRST_WAIT), ..Self::default() }
     }
 
-    pub fn slot(&self) -> Slot {
-        self.slot
+    pub fn round(&self) -> Round {
+        self.round
     }
 
     pub fn contains(&self, arrival: u64) -> bool {
@@ -110,19 +110,19 @@ impl Outbox {
         }
     }
 
-    pub fn aim(&mut self, slot: Slot, proposers: &[ValidatorId]) {
-        if slot != self.slot {
-            // What nobody was sent yet goes to the new proposers at once. The rest waits to be renewed.
+    pub fn aim(&mut self, round: Round, leaders: &[ValidatorId]) {
+        if round != self.round {
+            // What nobody was sent yet goes to the new leaders at once. The rest waits to be renewed.
             let unsent = self.lanes.values().map(|lane| lane.cursor).max().unwrap_or(0);
             self.queue = self.queue.split_off(&unsent);
             self.places.retain(|_, place| *place >= unsent);
             self.lanes.clear();
             // Starting afresh also forgets a time read from a clock that has since jumped back.
-            (self.slot, self.last_burst) = (slot, Time(0));
+            (self.round, self.last_burst) = (round, Time(0));
         }
-        self.lanes.retain(|proposer, _| proposers.contains(proposer));
-        for &proposer in proposers {
-            self.lanes.entry(proposer).or_default();
+        self.lanes.retain(|leader, _| leaders.contains(leader));
+        for &leader in leaders {
+            self.lanes.entry(leader).or_default();
         }
     }
 
@@ -134,7 +134,7 @@ impl Outbox {
         Some(self.lanes.values().filter_map(due).min()?.max(self.last_burst + BURST_PAUSE))
     }
 
-    /// A proposer's next datagram. Repeats come first, since later nonces depend on them.
+    /// A leader's next datagram. Repeats come first, since later nonces depend on them.
     fn next_for(&mut self, to: ValidatorId, now: Time) -> Option<Forward> {
         let lane = self.lanes.get_mut(&to)?;
         loop {

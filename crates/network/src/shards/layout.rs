@@ -1,10 +1,10 @@
-//! How many shards a part has. That depends on its length alone, so its root does too.
+//! How many shards a body has. That depends on its length alone, so its root does too.
 
 use crate::{MAX_SHORT_MESSAGE_BYTES, erasure::Code};
 
 /// What a shard takes besides its path and data, with the byte that marks a message as a shard.
 const FRAMING_BYTES: usize = 53;
-/// Enough for any part that a peer can name, valid or not.
+/// Enough for any body that a peer can name, valid or not.
 const MAX_TREE_DEPTH: usize = 24;
 
 /// The fewest shards that each fit a datagram. More shards mean longer paths and less room for data.

@@ -1,10 +1,10 @@
 //! Who relays which shard.
 //!
-//! The validators are shuffled afresh for each part, and shards are dealt round that order, so no
+//! The validators are shuffled afresh for each body, and shards are dealt round that order, so no
 //! relay gets two more than another. A fixed stride would be simpler, but failures come in runs (a
-//! region, a host), and some strides put all of a small part's relays in one run.
+//! region, a host), and some strides put all of a small body's relays in one run.
 
-use tessel_protocol::{Chain, Hash, PartRef, Slot, ValidatorId};
+use tessel_protocol::{BodyRef, Chain, Hash, Round, ValidatorId};
 
 /// A shuffle that is read one position at a time, since a relay only asks about its own shard: a
 /// Feistel network, applied again until its output is a validator's number.
@@ -14,8 +14,8 @@ pub(super) struct Relays {
 }
 
 impl Relays {
-    pub fn new(chain: &Chain, slot: Slot, proposer: ValidatorId, part: &PartRef) -> Self {
-        let seed = Hash::of("tessel/relays", &(chain.id(), slot, proposer, part));
+    pub fn new(chain: &Chain, round: Round, proposer: ValidatorId, body: &BodyRef) -> Self {
+        let seed = Hash::of("tessel/relays", &(chain.id(), round, proposer, body));
         Self { seed, validators: chain.size() as u32 }
     }
 

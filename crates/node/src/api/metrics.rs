@@ -104,8 +104,8 @@ fn readings(api: &Api) -> Result<Registry, Rejection> {
     let (status, mut registry) = (status::of(&api.node)?, Registry::with_prefix("tessel"));
     let gauges: [(_, _, u64); 13] = [
         ("slot", "The current slot, by this node's clock", status.slot.0.into()),
-        ("justified_slot", "The latest slot seen justified", status.justified.slot.0.into()),
-        ("finalized_slot", "The slot of the latest block reported final", status.finalized.slot.0.into()),
+        ("justified_round", "The latest slot seen justified", status.justified.round.0.into()),
+        ("finalized_round", "The slot of the latest block reported final", status.finalized.round.0.into()),
         ("known_slot", "The latest slot with a finalize certificate", status.known_slot.0.into()),
         ("height", "The height of the latest block reported final", status.height.0.into()),
         ("history_start", "The first height from which all blocks are held", status.history_start.0.into()),

@@ -9,12 +9,12 @@ use crate::handle::Handle;
 pub fn of(node: &Handle) -> Result<NodeStatus, Rejection> {
     let (status, chain, time) = (node.status(), node.chain(), node.now());
     let (height, finalized) = (status.height, status.finalized);
-    let certified = status.best.finalized.as_ref().map(|certificate| certificate.vote.target().slot);
-    let known_slot = certified.unwrap_or_default().max(finalized.slot);
+    let certified = status.best.finalized.as_ref().map(|certificate| certificate.vote.target().round);
+    let known_slot = certified.unwrap_or_default().max(finalized.round);
     let (phase, detail) = match if node.is_halted() { Core::Halted } else { status.phase } {
         Core::Starting => (Phase::Starting, Some("it has not yet heard from enough peers".to_owned())),
         Core::CatchingUp => {
-            let progress = format!("it has reached slot {} of {known_slot}", finalized.slot);
+            let progress = format!("it has reached slot {} of {known_slot}", finalized.round);
             (Phase::CatchingUp, Some(progress))
         }
         Core::Waiting(reason) => (Phase::Waiting, Some(reason.to_string())),

@@ -22,8 +22,8 @@ impl Timeline {
 
     fn note(&self, api: &Api, time: Time, event: Event) {
         let slot = match &event {
-            Event::Accepted { vote, .. } => vote.target().slot,
-            Event::Seen { checkpoint, .. } | Event::Reported { checkpoint, .. } => checkpoint.slot,
+            Event::Accepted { vote, .. } => vote.target().round,
+            Event::Seen { checkpoint, .. } | Event::Reported { checkpoint, .. } => checkpoint.round,
             _ => return,
         };
         // What is learnt while catching up says nothing about how fast the chain was.

@@ -157,7 +157,7 @@ impl Core {
 
     /// Finalizes all that the pool can run, in the next slot. Returns when the API was told.
     pub fn finalize(&mut self) -> Instant {
-        self.finalize_in(self.status.finalized.slot + 1, [20, 150, 280])
+        self.finalize_in(self.status.finalized.round + 1, [20, 150, 280])
     }
 
     /// The same in a given slot, proposed, justified and final at `times`, in milliseconds from its start.
@@ -174,7 +174,7 @@ impl Core {
     /// Stores a block of all that the pool can run, which is never final. Then takes up a snapshot of
     /// an empty block of that height.
     pub fn abandon_and_skip(&mut self) {
-        let slot = self.status.finalized.slot + 1;
+        let slot = self.status.finalized.round + 1;
         let (header, body, executed) = self.build(slot, MAX_BODY_BYTES);
         let mut batch = Batch::default();
         batch.block(header.into(), body, executed.transfers);
@@ -184,7 +184,7 @@ impl Core {
 
     /// Stores a block with no finalize certificate of its own, for a later [`Self::finalize`] to cover.
     pub fn add_uncertified(&mut self) {
-        let slot = self.status.finalized.slot + 1;
+        let slot = self.status.finalized.round + 1;
         let (header, body, executed) = self.build(slot, MAX_BODY_BYTES);
         let justify = fixture::certificate(&self.chain, header.link(), self.voters.clone());
         let (mut batch, stored) = (Batch::default(), Arc::new(header.clone()));
@@ -288,7 +288,7 @@ impl Core {
         let (chain, target) = (&self.chain, self.status.finalized);
         let offence = Offence::votes(
             fixture::certificate(chain, Vote::Finalize { target }, ours),
-            fixture::certificate(chain, fixture::finalize(target.slot.0, 1), theirs),
+            fixture::certificate(chain, fixture::finalize(target.round.0, 1), theirs),
         );
         let mut evidence = Evidence::new(chain);
         evidence.add(&offence.verify(chain).unwrap(), chain);

@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use tessel_protocol::{Evidence, Time, ValidatorId, Vote, fixture};
 
-use super::advancing::PATIENCE_SLOTS;
+use super::advancing::PATIENCE_ROUNDS;
 use super::*;
 use crate::event::Event;
 use crate::interface::Output;
@@ -13,10 +13,10 @@ fn place(bench: &Bench, header: &Header) -> Option<Place> {
     bench.blocks.get(&header.checkpoint()).map(|block| block.place)
 }
 
-/// The slots of the blocks that the host has been told are final since the last look.
+/// The rounds of the blocks that the host has been told are final since the last look.
 fn reported(bench: &mut Bench) -> Vec<u32> {
-    let slot = |output| if let Output::Reported(it) = output { Some(it.proof.header.slot.0) } else { None };
-    bench.effects().outputs.into_iter().filter_map(slot).collect()
+    let round = |output| if let Output::Reported(it) = output { Some(it.proof.header.round.0) } else { None };
+    bench.effects().outputs.into_iter().filter_map(round).collect()
 }
 
 fn halt(bench: &mut Bench) {
@@ -140,7 +140,7 @@ fn a_branch_that_the_anchor_leaves_behind_is_dropped_and_cannot_come_back() {
 
 #[test]
 fn only_a_block_that_is_not_justified_is_passed_over_or_given_up() {
-    let give_up = |blocks: &mut Blocks, header: &Header| blocks.enter(header.slot + PATIENCE_SLOTS + 1);
+    let give_up = |blocks: &mut Blocks, header: &Header| blocks.enter(header.round + PATIENCE_ROUNDS + 1);
     for drop in [give_up, |blocks: &mut Blocks, header: &Header| blocks.pass_over(header.checkpoint())] {
         let mut bench = Bench::new();
         let justified = bench.grow(None, 1, &[]);
@@ -186,9 +186,9 @@ fn a_halted_chain_reports_nothing_more_even_what_was_being_written() {
 #[test]
 fn a_slow_disk_stops_execution() {
     let (mut bench, mut tip) = (Bench::new(), None);
-    for slot in 1..=MOST_UNREPORTED_BLOCKS + 1 {
+    for round in 1..=MOST_UNREPORTED_BLOCKS + 1 {
         assert!(bench.blocks.may_execute());
-        let header = bench.grow(tip.as_ref(), slot, &[]);
+        let header = bench.grow(tip.as_ref(), round, &[]);
         bench.finalize(&header);
         tip = Some(header);
     }
@@ -200,16 +200,16 @@ fn a_slow_disk_stops_execution() {
 #[test]
 fn a_large_tree_is_checked_at_its_ends_every_time_and_in_between_as_the_clock_moves() {
     let (mut bench, mut tip) = (Bench::new(), None);
-    for slot in 1..=100 {
-        tip = Some(bench.grow(tip.as_ref(), slot, &[]));
+    for round in 1..=100 {
+        tip = Some(bench.grow(tip.as_ref(), round, &[]));
     }
-    for slot in (1..=100).map(Slot) {
+    for round in (1..=100).map(Round) {
         let set = |blocks: &mut Blocks, place| {
-            blocks.tree.values_mut().find(|block| block.header.slot == slot).unwrap().place = place;
+            blocks.tree.values_mut().find(|block| block.header.round == round).unwrap().place = place;
         };
         set(&mut bench.blocks, Place::Final);
         let found = (0..=100).filter(|&ms| bench.blocks.check(Time(ms)).is_err()).count();
-        assert!(if (10..=90).contains(&slot.0) { found > 0 } else { found == 101 }, "in slot {slot}");
+        assert!(if (10..=90).contains(&round.0) { found > 0 } else { found == 101 }, "in round {round}");
         set(&mut bench.blocks, Place::Justified);
     }
 }

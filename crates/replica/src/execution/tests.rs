@@ -16,7 +16,7 @@ fn run_blocks(executor: &mut Executor, bench: &mut Bench) -> Vec<Outcome> {
 
 fn valid_slots(outcomes: Vec<Outcome>) -> Vec<u32> {
     let slot = |outcome| match outcome {
-        Outcome::Valid(valid) => valid.checkpoint().slot.0,
+        Outcome::Valid(valid) => valid.checkpoint().round.0,
         _ => panic!("a valid block was not found valid"),
     };
     outcomes.into_iter().map(slot).collect()

@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::ops::{Range, RangeInclusive};
 
-use tessel_protocol::{Header, Height, Slot, Vote};
+use tessel_protocol::{Header, Height, Round, Slot, Vote};
 use tessel_store::{Store, StoreError};
 
 use super::CatchUp;
@@ -39,13 +39,13 @@ pub(super) struct Gaps {
     /// Every gap up to this height is in one of the stretches.
     searched: u32,
     stretches: Vec<Stretch>,
-    asked: VecDeque<RangeInclusive<Slot>>,
+    asked: VecDeque<RangeInclusive<Round>>,
 }
 
 impl Gaps {
-    /// Whether the finalize certificate of this slot's block has been asked for lately.
-    pub fn wants(&self, slot: Slot) -> bool {
-        self.asked.iter().any(|slots| slots.contains(&slot))
+    /// Whether the finalize certificate of this round's block has been asked for lately.
+    pub fn wants(&self, round: Round) -> bool {
+        self.asked.iter().any(|rounds| rounds.contains(&round))
     }
 
     fn search_next_stretch(&mut self, cx: &Context, store: &Store) -> Step {
@@ -71,10 +71,10 @@ impl Gaps {
         stretch.due_turn = self.turn + stretch.wait_turns;
         stretch.wait_turns *= 2;
         self.asked.truncate(REMEMBERED_REQUESTS - 1);
-        self.asked.push_front(first.slot..=last.slot);
+        self.asked.push_front(first.round..=last.round);
         let (justified, held) = (Vec::new(), Vec::new());
         Ok(Some(ChainRequest {
-            anchored: first.parent.slot,
+            anchored: first.parent.round,
             bodies_after: None,
             justified,
             held,

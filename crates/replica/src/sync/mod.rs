@@ -1,4 +1,4 @@
-//! L8: fetching what this node has missed, and serving those who do the same.
+//! Fetching what this node has missed, and serving those who do the same.
 //!
 //! Invariant: nothing fetched is believed before it is checked against certificates (S6), and only
 //! what was asked for is taken. No single peer, and nothing uncertified, can hold the fetching up.
@@ -27,7 +27,7 @@ mod serving;
 
 use std::collections::VecDeque;
 
-use tessel_protocol::{Height, Interval, Slot, Time, ValidatorId};
+use tessel_protocol::{Height, Interval, Round, Time, ValidatorId};
 
 use self::asking::Asking;
 use self::denials::Denials;
@@ -83,16 +83,16 @@ impl Policy {
 #[derive(Clone, Copy)]
 pub struct Holdings<'a> {
     pub blocks: &'a Blocks,
-    /// The slots whose proposal's shards are still arriving, or being repaired.
-    pub arriving_slots: &'a [Slot],
+    /// The rounds whose proposal's shards are still arriving, or being repaired.
+    pub arriving_rounds: &'a [Round],
 }
 
 impl Holdings<'_> {
-    /// Repairs go to the best-ranked proposal of a slot, so one that has an incomplete rival cannot count on them.
+    /// Repairs go to a round's first proposal, so one that has an incomplete rival cannot count on them.
     fn is_arriving(self, block: &Block) -> bool {
         let is_rival = |other: &Block| other.checkpoint != block.checkpoint && !other.is_whole();
-        let slot = block.header.slot;
-        block.proposed && self.arriving_slots.contains(&slot) && !self.blocks.of_slot(slot).any(is_rival)
+        let round = block.header.round;
+        block.proposed && self.arriving_rounds.contains(&round) && !self.blocks.of_round(round).any(is_rival)
     }
 }
 

@@ -101,8 +101,8 @@ impl CatchUp {
         snapshot: Option<Height>,
     ) -> Option<Time> {
         // While many headers are still to come, peers have long replaced the snapshot.
-        let replaced = holdings.blocks.anchor().checkpoint.slot + cx.limits.snapshot_interval_blocks;
-        if snapshot.is_some() && holdings.blocks.certificates().finalized_slot() > replaced {
+        let replaced = holdings.blocks.anchor().checkpoint.round + cx.limits.snapshot_interval_blocks;
+        if snapshot.is_some() && holdings.blocks.certificates().finalized_round() > replaced {
             return None;
         }
         while !self.pieces.pause.contains(&cx.now) {
@@ -223,9 +223,9 @@ fn next_bodies(cx: &Context, holdings: Holdings, base: Height, coming: &[Request
         {
             break;
         }
-        bytes_ahead += block.header.body_bytes();
+        bytes_ahead += u64::from(block.header.body.bytes);
         if !block.is_whole() && !holdings.is_arriving(block) && !is_coming(&block.checkpoint) {
-            bytes += block.header.body_bytes();
+            bytes += u64::from(block.header.body.bytes);
             wanted.push(block.checkpoint);
         }
     }

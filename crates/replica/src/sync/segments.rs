@@ -1,6 +1,6 @@
 //! Taking in a segment of the chain: what is new in it goes to a worker to be checked.
 
-use tessel_protocol::{Certificate, Checkpoint, Slot, ValidatorId};
+use tessel_protocol::{Certificate, Checkpoint, Round, ValidatorId};
 use tessel_store::StoreError;
 
 use super::CatchUp;
@@ -20,7 +20,7 @@ const BLOCKS_PER_KEPT_CERTIFICATE: u32 = TOLERATED_DESCENDANTS;
 /// The answer to a poll, until it has been checked.
 pub(super) struct PollAnswer {
     from: ValidatorId,
-    anchored: Slot,
+    anchored: Round,
     segment: Segment,
 }
 
@@ -64,7 +64,7 @@ impl CatchUp {
                 }
             }
             _ => {
-                let segment = self.news_in(cx, blocks, segment, blocks.anchor().checkpoint.slot)?;
+                let segment = self.news_in(cx, blocks, segment, blocks.anchor().checkpoint.round)?;
                 cx.work(Task::CheckSegment { from, segment });
             }
         }
@@ -106,31 +106,31 @@ impl CatchUp {
         cx: &Context,
         blocks: &Blocks,
         segment: &Segment,
-        after: Slot,
+        after: Round,
     ) -> Result<Segment, StoreError> {
         let after = after.max(shared_until(blocks, segment)?);
         let is_known = |certificate: &Certificate| blocks.certificates().get(&certificate.vote).is_some();
-        let headers = segment.headers.iter().filter(|header| header.slot > after).filter(|header| {
+        let headers = segment.headers.iter().filter(|header| header.round > after).filter(|header| {
             blocks.get(&header.checkpoint()).is_none() || !header.parent_certificate.iter().all(is_known)
         });
         let certificates =
-            segment.certificates.iter().filter(|it| it.vote.target().slot > after && !is_known(it));
+            segment.certificates.iter().filter(|it| it.vote.target().round > after && !is_known(it));
         let (skipped, mut places) =
             (self.skipped_in(cx, blocks, segment), (0..BLOCKS_PER_KEPT_CERTIFICATE).cycle());
         let certificates = certificates.filter(|it| {
-            !it.vote.is_finalize() || it.vote.target().slot >= skipped || places.next() == Some(0)
+            !it.vote.is_finalize() || it.vote.target().round >= skipped || places.next() == Some(0)
         });
         let mut certificates: Vec<_> = certificates.cloned().collect();
         for certificate @ Certificate { vote, .. } in &segment.certificates {
-            let slot = vote.target().slot;
-            let fills_gap = vote.is_finalize() && slot <= after && self.gaps.wants(slot);
+            let round = vote.target().round;
+            let fills_gap = vote.is_finalize() && round <= after && self.gaps.wants(round);
             if fills_gap && !blocks.certificates().knows(vote)? {
                 certificates.push(certificate.clone());
             }
         }
         let bodies = segment.bodies.iter().filter(|(checkpoint, _)| match blocks.get(checkpoint) {
             Some(block) => !block.is_whole(),
-            None => checkpoint.slot > blocks.anchor().checkpoint.slot,
+            None => checkpoint.round > blocks.anchor().checkpoint.round,
         });
         Ok(Segment {
             headers: headers.cloned().collect(),
@@ -140,33 +140,33 @@ impl CatchUp {
         })
     }
 
-    /// The slot before which a segment's blocks will be covered by a snapshot.
+    /// The round before which a segment's blocks will be covered by a snapshot.
     fn skipped_in(
         &self,
         cx: &Context,
         blocks: &Blocks,
         Segment { headers, certificates, .. }: &Segment,
-    ) -> Slot {
+    ) -> Round {
         let finalized =
-            certificates.iter().filter(|it| it.vote.is_finalize()).map(|it| it.vote.target().slot).max();
-        let last = headers.iter().rfind(|header| Some(header.slot) <= finalized).map(|last| last.height);
+            certificates.iter().filter(|it| it.vote.is_finalize()).map(|it| it.vote.target().round).max();
+        let last = headers.iter().rfind(|header| Some(header.round) <= finalized).map(|last| last.height);
         let snapshot = last
             .filter(|&last| self.would_skip_to(cx, blocks, last))
             .map(|last| cx.limits.snapshot_before(last));
-        headers.iter().find(|header| Some(header.height) == snapshot).map_or(Slot(0), |header| header.slot)
+        headers.iter().find(|header| Some(header.height) == snapshot).map_or(Round(0), |header| header.round)
     }
 }
 
-/// The slot up to which a segment repeats this node's final headers. One that is the same has the
+/// The round up to which a segment repeats this node's final headers. One that is the same has the
 /// same ancestors. If it differs, all of them are looked at, since they may prove a fork.
-fn shared_until(blocks: &Blocks, segment: &Segment) -> Result<Slot, StoreError> {
-    let anchored = blocks.anchor().checkpoint.slot;
-    let Some(header) = segment.headers.iter().rfind(|header| header.slot <= anchored) else {
-        return Ok(Slot(0));
+fn shared_until(blocks: &Blocks, segment: &Segment) -> Result<Round, StoreError> {
+    let anchored = blocks.anchor().checkpoint.round;
+    let Some(header) = segment.headers.iter().rfind(|header| header.round <= anchored) else {
+        return Ok(Round(0));
     };
     let is_in_memory = blocks.get(&header.checkpoint()).is_some_and(|block| block.place == Place::Final);
     let is_shared = is_in_memory || blocks.store().final_header(header.height)?.as_ref() == Some(header);
-    Ok(if is_shared { header.slot } else { Slot(0) })
+    Ok(if is_shared { header.round } else { Round(0) })
 }
 
 /// Whether an honest peer could have sent this. Its headers are at most two runs, the final and the
@@ -185,7 +185,7 @@ fn answers(Segment { headers, bodies, pruned, .. }: &Segment, request: &Request)
         // Only the first header of each run follows one that the asker had.
         Request::Chain(ChainRequest { anchored, bodies_after, .. }) => {
             (bodies_after.is_some() || (bodies.is_empty() && !headers.is_empty()))
-                && headers.iter().filter(|header| header.parent.slot <= *anchored).count() <= 2
+                && headers.iter().filter(|header| header.parent.round <= *anchored).count() <= 2
         }
         Request::Bodies(asked) => {
             let sent: Vec<Checkpoint> = bodies.iter().map(|(block, _)| *block).collect();

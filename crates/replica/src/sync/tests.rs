@@ -46,7 +46,7 @@ impl Behind {
     fn fetch(&mut self, after_ms: u64) -> Vec<(ValidatorId, Request)> {
         let Bench { cx, blocks, .. } = &mut self.bench;
         cx.now = cx.now + after_ms;
-        self.catch_up.fetch(cx, Holdings { blocks, arriving_slots: &[] }, None);
+        self.catch_up.fetch(cx, Holdings { blocks, arriving_rounds: &[] }, None);
         self.bench.effects().asked()
     }
 
@@ -240,7 +240,7 @@ fn a_node_is_fresh_only_once_it_is_oriented_and_level_and_until_its_clock_jumps(
     assert_eq!(shortfall(&mut freshness, &level), Some(Phase::Starting));
     freshness.on_oriented();
     assert_eq!(shortfall(&mut freshness, &level), None);
-    assert_eq!(behind.blocks.anchor().checkpoint.slot, Slot(3));
+    assert_eq!(behind.blocks.anchor().checkpoint.round, Slot(3));
     assert_eq!(shortfall(&mut freshness, &behind), Some(Phase::CatchingUp));
     freshness.on_clock_jump();
     assert_eq!(shortfall(&mut freshness, &level), Some(Phase::Starting));

@@ -1,9 +1,11 @@
 //! Finding out that the signing record is an old copy.
 //!
-//! Nothing on the disk need show it. But each vote that the record lacks went to sixteen stewards, and
+//! Nothing on the disk need show it. But each vote that the record lacks went to its collectors, and
 //! most are in a certificate. One such signature is proof, and the record then counts as lost, since
 //! there may be more that nobody shows. Only this validator's key can make one, so no liar can.
 
+use rand::RngExt;
+use tessel_consensus::Input;
 use tessel_protocol::{Certificate, Charge, Evidence, ValidatorId};
 
 use super::Validator;
@@ -14,7 +16,7 @@ use crate::interface::Step;
 use crate::message::Message;
 
 /// How many stored certificates a start looks at, from the record's last vote on.
-const SEARCHED_CERTIFICATES: usize = 1_024;
+const SEARCHED_CERTIFICATES: usize = 4_096;
 
 impl Validator {
     /// Looks at every certificate in a message, known votes too: this copy may have other signers.
@@ -58,7 +60,8 @@ impl Validator {
     fn give_up_record(&mut self, cx: &mut Context, proof: &Certificate) -> Step {
         self.signer.give_up_record(&proof.vote)?;
         cx.emit(Event::RecordLost { vote: proof.vote });
-        self.joining.start_over(cx);
+        self.nonce = cx.rng.random();
+        self.input(cx, Input::RecordLost);
         Ok(())
     }
 }

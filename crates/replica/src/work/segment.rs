@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use tessel_network::shards::Part;
-use tessel_protocol::{Body, Certificate, Chain, Checkpoint, Header, PartRef, Verified};
+use bytes::Bytes;
+use tessel_network::shards::Body;
+use tessel_protocol::{Certificate, Chain, Checkpoint, Header, MAX_BODY_BYTES, Verified};
 
 use crate::message::Segment;
 
@@ -19,7 +20,7 @@ pub struct CheckedSegment {
 /// Well-formed headers, oldest first, and bodies that have yet to be compared with theirs.
 pub struct FetchedBlocks {
     pub headers: Vec<Arc<Header>>,
-    pub bodies: Vec<(Checkpoint, Vec<Part>)>,
+    pub bodies: Vec<(Checkpoint, Body)>,
 }
 
 pub fn check(
@@ -32,10 +33,8 @@ pub fn check(
         certificates.chunks(BATCH_CERTIFICATES).map(|batch| Certificate::verify_all(batch.to_vec(), chain));
     let certificates = batches.collect::<Option<Vec<_>>>()?.concat();
     let header = |header: Header| header.is_well_formed(chain).then(|| header.into());
-    let body = |(checkpoint, body): (Checkpoint, Body)| {
-        let sizes = body.iter().map(|part| PartRef { root: checkpoint.hash, bytes: part.len() as u32 });
-        PartRef::fit_a_block(&sizes.collect::<Vec<_>>())
-            .then(|| (checkpoint, body.into_iter().map(Part::new).collect()))
+    let body = |(block, bytes): (Checkpoint, Bytes)| {
+        (bytes.len() <= MAX_BODY_BYTES).then(|| (block, Body::new(bytes)))
     };
     let headers = headers.into_iter().map(header).collect::<Option<_>>()?;
     let bodies = bodies.into_iter().map(body).collect::<Option<_>>()?;

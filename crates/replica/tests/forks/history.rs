@@ -16,10 +16,10 @@ use tessel_store::{Batch, MemoryEngine, Store};
 pub fn conflict(a: &Vote, b: &Vote) -> bool {
     let jumps_over = |outer: &Vote, inner: &Vote| {
         !outer.is_finalize()
-            && outer.source().slot < inner.source().slot
-            && inner.target().slot < outer.target().slot
+            && outer.source().round < inner.source().round
+            && inner.target().round < outer.target().round
     };
-    let same_place = a.is_finalize() == b.is_finalize() && a.target().slot == b.target().slot;
+    let same_place = a.is_finalize() == b.is_finalize() && a.target().round == b.target().round;
     (same_place && a != b) || jumps_over(a, b) || jumps_over(b, a)
 }
 
@@ -109,7 +109,7 @@ impl Author {
     }
 
     pub fn store_block(&self, header: Arc<Header>, batch: &mut Batch) {
-        let nothing = Draft::new(&self.state, &self.chain, header.slot).finish().transfers;
+        let nothing = Draft::new(&self.state, &self.chain, header.round).finish().transfers;
         batch.block(header, Vec::new(), nothing);
     }
 

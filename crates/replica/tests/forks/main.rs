@@ -136,8 +136,8 @@ fn an_old_disk_that_is_slow_to_catch_up_on_a_stalled_chain_waits_for_the_last_ju
     let mut replicas = [0, 1].map(|me| start(&mut author, me, &stores[usize::from(me)], me == 0, now));
     let mut events = run(&mut replicas, &stores, now, 5, |segment| *segment = Segment::default());
     let only_final = |segment: &mut Segment| {
-        segment.headers.retain(|header| header.slot < branch.slot);
-        segment.certificates.retain(|certificate| certificate.vote.target().slot < branch.slot);
+        segment.headers.retain(|header| header.round < branch.slot);
+        segment.certificates.retain(|certificate| certificate.vote.target().round < branch.slot);
     };
     events.extend(run(&mut replicas, &stores, now + 5 * SLOT_MS, 2, only_final));
     events.extend(run(&mut replicas, &stores, now + 7 * SLOT_MS, 3, |_| ()));

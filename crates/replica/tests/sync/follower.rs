@@ -69,7 +69,7 @@ pub struct Follower<'a> {
 impl<'a> Follower<'a> {
     /// Starts on an empty disk, just after the history's last slot.
     pub fn new(history: &'a History, upstreams: u16, keep_bodies: Option<u32>) -> Self {
-        let last = history.blocks.last().unwrap().header.slot;
+        let last = history.blocks.last().unwrap().header.round;
         Self::starting_at(history.chain.start_of(last + 1), history, upstreams, keep_bodies)
     }
 

@@ -15,7 +15,7 @@ fn finalize_certificates_that_an_upstream_left_out_are_fetched_from_another() {
         let mut archive = Follower::new(&history, 2, ARCHIVE);
         let answer = |peer, request: &Request| match history.answer(&upstream, request)? {
             Message::Segment(mut segment) if peer == 0 => {
-                segment.certificates.retain(|it| !it.vote.is_finalize() || it.vote.target().slot.0 == 100);
+                segment.certificates.retain(|it| !it.vote.is_finalize() || it.vote.target().round.0 == 100);
                 Some(Message::Segment(segment))
             }
             honest => Some(honest),

@@ -79,7 +79,7 @@ impl History {
     /// Brings a store up to a slot.
     pub fn publish(&self, store: &Store, last: Slot) {
         let applied = store.applied().unwrap().map_or(0, |tip| tip.height.0 as usize);
-        let new = &self.blocks[applied..self.blocks.partition_point(|block| block.header.slot <= last)];
+        let new = &self.blocks[applied..self.blocks.partition_point(|block| block.header.round <= last)];
         let finals = new.iter().rposition(|block| block.finalized).map_or(0, |last| last + 1);
         for (place, Block { header, body, executed, finalized }) in new.iter().enumerate() {
             let mut batch = Batch::default();

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tessel_ledger::{Draft, Origin, Pool, PoolLimits, State, Transfers};
 use tessel_protocol::{Account, Address, Body, Certificate, Chain, Genesis, Hash, Header, MAX_BODY_BYTES};
 use tessel_protocol::{
-    PartRef, SignedTransfer, Slot, Time, Transfer, Verified, Vote, WalletSignature, fixture,
+    BodyRef, Round, SignedTransfer, Time, Transfer, Verified, Vote, WalletSignature, fixture,
 };
 use tessel_store::{Batch, Store, StoreError};
 
@@ -34,17 +34,17 @@ impl World {
     }
 
     /// A block in two parts, whose transfers are between wallets drawn evenly.
-    pub fn block(&self, parent: Option<&Block>, slot: u32, transfers: u32) -> Block {
+    pub fn block(&self, parent: Option<&Block>, round: u32, transfers: u32) -> Block {
         let state = parent.map_or(&self.genesis, |parent| &parent.state);
-        let mut pool = Pool::new(&self.chain, PoolLimits::default(), state.clone(), Slot(slot - 1));
+        let mut pool = Pool::new(&self.chain, PoolLimits::default(), state.clone(), Round(round - 1));
         let mut nonces = std::collections::HashMap::new();
         for i in 0..transfers {
-            let noise = Hash::of("transfer", &(slot, i)).0;
+            let noise = Hash::of("transfer", &(round, i)).0;
             let wallet = |at: usize| u32::from_le_bytes([noise[at], noise[at + 1], noise[at + 2], 0]);
             let [from, to] = [0, 3].map(|at| state.get(wallet(at) % state.summary().accounts).unwrap());
             let next = nonces.entry(from.address).or_insert(from.nonce);
             let (chain, nonce) = (self.chain.id(), std::mem::replace(next, *next + 1));
-            let (from, to, last_valid_slot) = (from.address, to.address, Slot(slot + 900));
+            let (from, to, last_valid_slot) = (from.address, to.address, Round(round + 900));
             let transfer =
                 Transfer { chain, from, to, amount: 1_000, fee: 1, nonce, last_valid_slot, tag: None };
             let signature = WalletSignature(std::array::from_fn(|at| noise[at % 32]));
@@ -55,21 +55,21 @@ impl World {
             )
             .unwrap();
         }
-        let mut draft = Draft::new(state, &self.chain, Slot(slot));
+        let mut draft = Draft::new(state, &self.chain, Round(round));
         let parts = [200, MAX_BODY_BYTES].map(|room| pool.fill(&mut draft, room));
         let body: Body = parts.into_iter().filter(|part| !part.is_empty()).collect();
         let executed = draft.finish();
         let header = Header {
-            parts: body.iter().map(|part| PartRef { root: Hash::ZERO, bytes: part.len() as u32 }).collect(),
+            parts: body.iter().map(|part| BodyRef { root: Hash::ZERO, bytes: part.len() as u32 }).collect(),
             transfers,
             transfers_root: executed.transfers.root(),
             state: executed.state.summary(),
-            ..fixture::header(&self.chain, parent.map(|parent| &*parent.header), slot)
+            ..fixture::header(&self.chain, parent.map(|parent| &*parent.header), round)
         };
         Block { header: header.into(), body, transfers: executed.transfers, state: executed.state }
     }
 
-    /// The one chain of blocks with `transfers` transfers each. Height `h` is in slot `2h`.
+    /// The one chain of blocks with `transfers` transfers each. Height `h` is in round `2h`.
     pub fn blocks(&self, transfers: u32) -> impl Iterator<Item = Block> {
         let mut parent = None;
         (1..).map(move |height| parent.insert(self.block(parent.as_ref(), 2 * height, transfers)).clone())

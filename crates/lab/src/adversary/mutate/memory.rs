@@ -8,7 +8,7 @@ use bytes::Bytes;
 use tessel_consensus::Signal;
 use tessel_ledger::State;
 use tessel_protocol::{
-    Certificate, Checkpoint, Hash, Header, PartRef, Proposal, Share, SignedTransfer, Slot,
+    BodyRef, Certificate, Checkpoint, Hash, Header, Proposal, Share, SignedTransfer, Slot,
 };
 use tessel_protocol::{StateSummary, ValidatorId, Vote};
 use tessel_replica::{Best, Message};
@@ -20,7 +20,7 @@ const REMEMBERED_OF_EACH_KIND: usize = 16;
 
 #[derive(Clone, PartialEq)]
 pub struct Part {
-    pub name: PartRef,
+    pub name: BodyRef,
     pub bytes: Bytes,
 }
 
@@ -110,9 +110,9 @@ impl Memory {
 
     /// Forgets older votes, and older headers unless they were justified.
     pub fn forget_before(&mut self, slot: Slot) {
-        self.shares.retain(|vote, _| vote.target().slot >= slot);
+        self.shares.retain(|vote, _| vote.target().round >= slot);
         let is_justified = |block| self.justified.iter().any(|it| it.vote.target() == block);
-        self.headers.retain(|&block, _| block.slot >= slot || is_justified(block));
+        self.headers.retain(|&block, _| block.round >= slot || is_justified(block));
     }
 
     pub fn parts(&self) -> impl Iterator<Item = &Part> {
@@ -125,6 +125,6 @@ impl Memory {
 
     /// The state after a block, or failing that the last one known before it.
     pub fn state(&self, block: Checkpoint) -> Option<&State> {
-        self.states.iter().find(|(known, _)| known.slot <= block.slot).map(|(_, state)| state)
+        self.states.iter().find(|(known, _)| known.slot <= block.round).map(|(_, state)| state)
     }
 }

@@ -3,10 +3,10 @@ use tessel_protocol::fixture;
 use super::*;
 use crate::testing::context;
 
-const SLOT: Slot = Slot(9);
+const SLOT: Round = Round(9);
 const PROPOSER: ValidatorId = ValidatorId(0);
 
-fn proposer(bytes: usize) -> (Mending, PartRef, Vec<(ValidatorId, Shard)>) {
+fn proposer(bytes: usize) -> (Mending, BodyRef, Vec<(ValidatorId, Shard)>) {
     let chain = fixture::credulous_chain(16);
     let (part, shards) = shards::encode(&chain, SLOT, PROPOSER, &vec![7; bytes]);
     let mut mending = Mending::new(&chain);
@@ -16,7 +16,7 @@ fn proposer(bytes: usize) -> (Mending, PartRef, Vec<(ValidatorId, Shard)>) {
     (mending, part, shards)
 }
 
-fn answers(mending: &mut Mending, to: ValidatorId, part: PartRef, asked: &[u16]) -> usize {
+fn answers(mending: &mut Mending, to: ValidatorId, part: BodyRef, asked: &[u16]) -> usize {
     let mut cx = context(&mending.chain);
     mending.answer(&mut cx, to, SLOT, part, asked);
     cx.effects().count()
@@ -28,7 +28,7 @@ fn a_peer_gets_only_shards_that_were_meant_for_it_and_only_while_they_are_curren
     let (peer, all) = (ValidatorId(3), Vec::from_iter(0..200));
     let meant = shards.iter().filter(|(relay, _)| [PROPOSER, peer].contains(relay)).count();
     assert_eq!(answers(&mut mending, peer, part, &all), meant);
-    mending.enter(SLOT + CURRENT_SLOTS + 1);
+    mending.enter(SLOT + CURRENT_ROUNDS + 1);
     assert_eq!(answers(&mut mending, peer, part, &all), 0);
 }
 

@@ -1,35 +1,38 @@
-//! A part of a body, together with its name.
+//! A block's transfers in their compact form, together with their name.
 
 use bytes::Bytes;
-use tessel_protocol::{Chain, PartRef, Slot, ValidatorId};
+use tessel_protocol::{BodyRef, Chain, INLINE_BODY_BYTES, Round, ValidatorId};
 
 use super::{Shard, commit, encode};
 
 /// Bytes, and the commitment that was computed from them. The two cannot be paired in any other way.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Part {
-    name: PartRef,
+pub struct Body {
+    name: BodyRef,
     bytes: Bytes,
 }
 
-impl Part {
-    /// For a large part this takes milliseconds.
+impl Body {
+    /// For a large body this takes milliseconds.
     pub fn new(bytes: Bytes) -> Self {
         Self { name: commit(&bytes), bytes }
     }
 
-    /// The part, and its shards as [`encode`] gives them.
+    /// The body, and its shards as [`encode`] gives them. One that travels with its header needs none.
     pub fn with_shards(
         chain: &Chain,
-        slot: Slot,
+        round: Round,
         proposer: ValidatorId,
         bytes: Bytes,
     ) -> (Self, Vec<(ValidatorId, Shard)>) {
-        let (name, shards) = encode(chain, slot, proposer, &bytes);
+        if bytes.len() <= INLINE_BODY_BYTES {
+            return (Self::new(bytes), Vec::new());
+        }
+        let (name, shards) = encode(chain, round, proposer, &bytes);
         (Self { name, bytes }, shards)
     }
 
-    pub fn name(&self) -> PartRef {
+    pub fn name(&self) -> BodyRef {
         self.name
     }
 

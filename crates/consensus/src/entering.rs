@@ -1,0 +1,98 @@
+//! L2: upon a certificate of the present round or a later one, enter the next, and tell the coming leaders.
+//!
+//! They must hear of it from every validator. A certificate that colluders show to some voters, and keep from
+//! a leader, would start that leader's time without it, or lock those voters on a block that it does not know.
+
+use std::time::Duration;
+
+use tessel_protocol::{Round, Time, Vote};
+
+use crate::{Action, Consensus, Signal};
+
+/// All that is forgotten when a round ends.
+pub(crate) struct Present {
+    pub round: Round,
+    pub entered: Time,
+    /// The promise (L5): the highest round that was known to be justified on entering.
+    pub promise: Round,
+    pub step: Step,
+    pub lead: Lead,
+    /// The justify vote that this validator has cast in the round. A skip vote does not bar it.
+    pub justifying: Option<Vote>,
+    /// For how long the round's timer has stood still, and since when it does now (L8).
+    pub paused: Duration,
+    pub executing_since: Option<Time>,
+}
+
+/// How far a validator has come in a round, as a voter.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Step {
+    /// The coming leaders have yet to be told.
+    Entered,
+    Waiting,
+    /// It has voted to skip the rounds up to this one.
+    Skipping(Round),
+}
+
+/// How far the round's leader has come. Only the leader itself knows of the last.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Lead {
+    Silent,
+    Called,
+    Proposed,
+}
+
+impl Present {
+    pub fn new(round: Round, promise: Round, entered: Time) -> Self {
+        let (step, lead, paused) = (Step::Entered, Lead::Silent, Duration::ZERO);
+        Self { round, entered, promise, step, lead, justifying: None, paused, executing_since: None }
+    }
+
+    /// Whether the round began with a skip certificate, and not with a justify certificate.
+    pub fn follows_skip(&self) -> bool {
+        self.promise + 1 < self.round
+    }
+}
+
+impl Consensus {
+    pub(crate) fn on_certified(&mut self, vote: Vote) {
+        let round = vote.target().round;
+        if round <= if vote.is_finalize() { self.finalized } else { self.justified } {
+            return;
+        }
+        if vote.is_finalize() {
+            self.finalized = round;
+            self.finalizing.take_if(|cast| cast.target().round <= round);
+        }
+        // Honest validators finalize only what is justified, so either kind of certificate shows that.
+        if round > self.justified {
+            (self.justified, self.justified_at) = (round, self.now);
+        }
+        if round >= self.present.round {
+            self.forgive();
+            self.enter(round + 1);
+        }
+        self.pass_on(round);
+    }
+
+    pub(crate) fn on_skipped(&mut self, round: Round) {
+        if round >= self.present.round {
+            self.strike();
+            self.enter(round + 1);
+            self.pass_on(round);
+        }
+    }
+
+    fn enter(&mut self, round: Round) {
+        self.present = Present::new(round, self.justified, self.now);
+        self.forget_tallies();
+    }
+
+    pub(crate) fn tell_leaders(&mut self) {
+        if self.present.step == Step::Entered {
+            self.present.step = Step::Waiting;
+            let to = self.others(self.roster.collectors(self.present.round - 1));
+            self.act(Action::Tell { to, signal: Signal::Certified });
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! L3: upon leading, call. Propose on the head, once its beat is over and no honest lock can be higher.
+//!
+//! A block needs every honest vote if the rest abstain, and S5 bars whoever is locked above its parent.
+
+use tessel_protocol::{Beat, INLINE_BODY_BYTES, Interval, MAX_BODY_BYTES, Marks, Round, ValidatorId};
+
+use crate::entering::Lead;
+use crate::{Action, Consensus, Signal, View};
+
+/// With a longer hop than this, the links are slow.
+const SLOW_HOP: Interval = Interval::from_millis(500);
+
+impl Consensus {
+    pub(crate) fn lead(&mut self, view: &View, marks: Marks) {
+        let (round, parent) = (self.present.round, view.head.checkpoint);
+        let is_unused = marks.proposal < round && marks.target < 2 * u64::from(round.0);
+        if self.leader(round) != self.me || !is_unused || !self.can_lead() {
+            return;
+        }
+        if self.present.lead == Lead::Silent {
+            self.present.lead = Lead::Called;
+            // The call carries this validator's certificates to everyone.
+            self.collector.has_news = false;
+            self.act(Action::Announce(Signal::Call(round)));
+        }
+        if self.present.lead == Lead::Called
+            && (parent.round >= self.finalized && round <= view.synced_round)
+            && self.knows_highest_lock(view)
+            && self.has_come(self.next_beat(view))
+        {
+            self.present.lead = Lead::Proposed;
+            let (beat, room) = self.roomiest_beat(view.head.beat);
+            self.say(Action::Propose { round, beat, parent, most_bytes: room });
+        }
+    }
+
+    pub(crate) fn on_call(&mut self, from: ValidatorId, round: Round) {
+        self.hear(from);
+        if round == self.present.round && from == self.leader(round) {
+            self.present.lead = self.present.lead.max(Lead::Called);
+        }
+    }
+
+    /// Nobody can be locked above the round just before. After a skip, the leader waits to be told of higher
+    /// certificates (L2), and then for their block. It gives up on that in the end, since a power cut can leave a
+    /// justified block with nobody, and then nobody is locked on it (S7).
+    fn knows_highest_lock(&mut self, view: &View) -> bool {
+        let head = view.head.checkpoint.round;
+        head + 1 == self.present.round
+            || (self.present.follows_skip()
+                && self.has_come(self.present.entered + self.leaders_wait())
+                && (head >= self.justified
+                    || (self.has_come(self.justified_at + self.fetch_patience(view)) && !view.is_executing)))
+    }
+
+    /// The present beat, or the last one of the slot before if that has as much room: its room would be lost.
+    fn roomiest_beat(&self, parent: Beat) -> (Beat, usize) {
+        let present = self.chain.beat_at(self.clock).max(parent + 1);
+        let room = |beat| self.chain.room(parent, beat).min(self.most_bytes());
+        let eve = self.chain.eve_of(present);
+        let is_roomier = room(eve) >= room(present) && self.most_bytes() > INLINE_BODY_BYTES;
+        let beat = if is_roomier { eve } else { present };
+        (beat, room(beat))
+    }
+
+    /// Voters allow time for a usual block. On slow links their spare hops cover a larger one, and it takes that
+    /// to carry the load. But after a skip there, finality comes first, and a small block saves it a hop.
+    fn most_bytes(&self) -> usize {
+        match (self.hop() > self.chain.duration_of(SLOW_HOP), self.present.follows_skip()) {
+            (false, _) => self.usual_bytes(),
+            (true, false) => MAX_BODY_BYTES,
+            (true, true) => INLINE_BODY_BYTES,
+        }
+    }
+}

@@ -1,0 +1,195 @@
+//! L12: upon starting, ask everyone. Sign only once their answers make that safe. No clock is read for this.
+//!
+//! A disk can come back empty or old, and an old one looks healthy. There are two ways to go on:
+//!
+//! - **Rejoin,** with any disk. Had an earlier life signed in round R, it held a certificate of the round before (S8).
+//!   One of its signers is honest and has answered since, and that one's own certificate is at most [`LONGEST_RUN`]
+//!   rounds lower. So the answers bound R, and a head of that round is above all that was ever signed.
+//! - **Resume,** from the record, if a quorum is stalled and so may need this validator. Only the case that
+//!   `docs/protocol.md` names is left open by that.
+
+use std::collections::BTreeMap;
+
+use tessel_protocol::{Interval, Marks, Round, Time, ValidatorId};
+
+use crate::{Action, Consensus, LONGEST_RUN, Standing, View};
+
+const ASK_INTERVAL: Interval = Interval::from_millis(1_000);
+/// So many rounds with no new head are a stall too: colluders may be helping to skip, and never to justify.
+/// A third of the leaders get such a run by chance once in two years.
+const STALLED_ROUNDS: u32 = 16;
+
+pub(crate) struct Start {
+    phase: Phase,
+    /// Set at a start and by a stall, and cleared by a new head.
+    is_stalled: bool,
+    /// The round of the head and whether there is a record, at the last poll.
+    head: Option<Round>,
+    has_record: bool,
+}
+
+enum Phase {
+    Asking(Asking),
+    /// It signs only above these marks, as well as the record's.
+    Signing(Marks),
+}
+
+struct Asking {
+    answers: BTreeMap<ValidatorId, Standing>,
+    ask_at: Time,
+    /// The last round in which an earlier life can have signed, once enough have answered.
+    last_signed: Option<Round>,
+    skipped: Option<Round>,
+}
+
+impl Start {
+    pub fn new(now: Time) -> Self {
+        Self { phase: Phase::asking(now), is_stalled: true, head: None, has_record: false }
+    }
+
+    /// A validator that is starting votes to skip one round only. If it went on, a chain that needs its
+    /// other votes would never stall.
+    pub fn may_skip(&mut self, round: Round) -> bool {
+        match &mut self.phase {
+            Phase::Asking(asking) => *asking.skipped.get_or_insert(round) == round,
+            Phase::Signing(_) => true,
+        }
+    }
+}
+
+impl Phase {
+    fn asking(ask_at: Time) -> Self {
+        Self::Asking(Asking { answers: BTreeMap::new(), ask_at, last_signed: None, skipped: None })
+    }
+}
+
+impl Consensus {
+    pub fn may_sign(&self) -> bool {
+        matches!(self.start.phase, Phase::Signing(_))
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.start.is_stalled
+    }
+
+    /// Whether a quorum, this validator included, has said how far the chain is.
+    pub fn is_oriented(&self) -> bool {
+        match &self.start.phase {
+            Phase::Asking(asking) => asking.answers.len() + 1 >= self.chain.quorum(),
+            Phase::Signing(_) => true,
+        }
+    }
+
+    /// What this validator answers to one that is starting.
+    pub fn standing(&self) -> Standing {
+        match self.start.head {
+            Some(head) if self.start.has_record && self.start.is_stalled => Standing::Stalled(head),
+            Some(_) if self.start.has_record => Standing::Moving,
+            _ => Standing::NoRecord,
+        }
+    }
+
+    /// One that is starting, or far behind, is no better a leader than a dead one.
+    pub(crate) fn can_lead(&self) -> bool {
+        self.may_sign() && self.start.head.is_some_and(|head| head + LONGEST_RUN >= self.justified)
+    }
+
+    pub(crate) fn start_over(&mut self) {
+        (self.start.phase, self.start.has_record) = (Phase::asking(self.now), false);
+        (self.finalizing, self.present.justifying) = (None, None);
+        self.poll_at_once();
+    }
+
+    /// Answers may overtake each other, and a stall's head says how long it still counts. So that word is kept.
+    pub(crate) fn on_answer(&mut self, from: ValidatorId, standing: Standing) {
+        let Phase::Asking(asking) = &mut self.start.phase else { return };
+        let kept = asking.answers.entry(from).or_insert(standing);
+        if *kept == Standing::NoRecord || matches!(standing, Standing::Stalled(_)) {
+            *kept = standing;
+        }
+        if self.is_oriented() {
+            self.poll_at_once();
+        }
+    }
+
+    /// Goes on with the start. Returns the marks to sign above, if this validator may sign.
+    pub(crate) fn start(&mut self, view: &View) -> Option<Marks> {
+        let is_stuck = self.notice_stall(view);
+        if let Phase::Signing(floor) = self.start.phase {
+            return view.marks.map(|marks| marks.join(floor));
+        }
+        let Some(floor) = self.go_on(view) else {
+            self.ask(view, is_stuck);
+            return None;
+        };
+        (self.start.phase, self.start.has_record) = (Phase::Signing(floor), true);
+        Some(view.marks.unwrap_or_default().join(floor))
+    }
+
+    /// Sets or clears the flag, and says whether the certificates themselves have stopped coming. The time that
+    /// strikes add does not count, or colluders could drag a round into a stall.
+    fn notice_stall(&mut self, view: &View) -> bool {
+        let (head, round) = (view.head.checkpoint.round, self.present.round);
+        let began = self.present.entered.max(self.next_beat(view));
+        let has_lasted = self.has_come(began + self.chain.slot_duration() + self.struck_time());
+        let is_new = self.start.head.replace(head).is_some_and(|last| last != head);
+        self.start.is_stalled =
+            (self.start.is_stalled && !is_new) || has_lasted || round > head + STALLED_ROUNDS;
+        self.start.has_record = view.marks.is_some();
+        self.now >= began + self.chain.duration_of(ASK_INTERVAL) || round > self.justified + STALLED_ROUNDS
+    }
+
+    fn go_on(&mut self, view: &View) -> Option<Marks> {
+        let Phase::Asking(asking) = &mut self.start.phase else { return None };
+        let (head, round, quorum) = (view.head.checkpoint.round, self.present.round, self.chain.quorum());
+        // Where a quorum is over two thirds, colluders who vote and never answer could keep a validator out for good.
+        // So one with a record needs only two thirds, and its own old disk then counts among the faults.
+        let enough = if view.marks.is_some() { (2 * self.chain.size() / 3).max(1) } else { quorum };
+        if asking.answers.values().filter(|&&standing| standing != Standing::NoRecord).count() >= enough {
+            asking.last_signed.get_or_insert(round + LONGEST_RUN);
+        }
+        let stalled = asking.answers.values().filter(|standing| is_stalled_by(standing, head)).count();
+        let is_needed = self.start.is_stalled && stalled + 1 >= quorum && view.marks.is_some();
+        // Either way the head may still be finalized: an earlier life that did so would have been in a later round.
+        let above = |ended: Round| Marks {
+            source: 2 * u64::from(head.0),
+            target: 2 * u64::from(ended.0),
+            proposal: ended,
+        };
+        let (floor, action): (_, fn(_) -> _) = match asking.last_signed {
+            _ if !view.head.is_kept => return None,
+            Some(last) if head >= last => (above(head), Action::Rejoin),
+            _ if is_needed => (above(round - 1), Action::Resume),
+            _ => return None,
+        };
+        self.act(action(floor));
+        Some(floor)
+    }
+
+    /// Asks until enough have answered. After that, only a chain that has stopped is worth asking again.
+    fn ask(&mut self, view: &View, is_stuck: bool) {
+        let Phase::Asking(asking) = &self.start.phase else { return };
+        let (ask_at, head) = (asking.ask_at, view.head.checkpoint.round);
+        if !self.has_come(ask_at) {
+            return;
+        }
+        let Phase::Asking(asking) = &mut self.start.phase else { return };
+        let wants_stall = is_stuck && view.marks.is_some();
+        let is_wanted = |peer: &ValidatorId| match asking.answers.get(peer) {
+            Some(standing) if wants_stall => !is_stalled_by(standing, head),
+            Some(Standing::Moving | Standing::Stalled(_)) => false,
+            Some(Standing::NoRecord) | None => wants_stall || asking.last_signed.is_none(),
+        };
+        let to: Vec<_> = self.chain.validators().filter(|&peer| peer != self.me).filter(is_wanted).collect();
+        let next = self.now + self.chain.duration_of(ASK_INTERVAL);
+        asking.ask_at = next;
+        self.has_come(next);
+        if !to.is_empty() {
+            self.act(Action::Ask(to));
+        }
+    }
+}
+
+fn is_stalled_by(standing: &Standing, head: Round) -> bool {
+    matches!(*standing, Standing::Stalled(theirs) if theirs <= head)
+}

@@ -1,0 +1,133 @@
+//! Every timer, and L11: upon a skipped round add a strike, and upon a justified one take one off.
+//!
+//! Timers are the attack surface. Too long, and a bad leader holds everyone up. Too short, and colluders help to
+//! skip every honest leader. So all of them are sums of three quantities, each with a cap:
+//!
+//! | Quantity | Cap | A third can raise it | And lower it |
+//! |---|---|---|---|
+//! | The hop, as measured (L10) | 4 s | In one beat of 800, until the next probe | To what the nearest honest sixth take. Strikes make up for that |
+//! | The hop, by strikes | 2.2 s | To k strikes for a share 2⁻ᵏ of the time | Only in its own rounds, so it rises while honest ones fail |
+//! | Time for bodies | A usual block's, and a slot of executing | To the cap, in its own rounds and the next | Not at all |
+
+use std::time::Duration;
+
+use tessel_protocol::{Interval, MAX_SLOT_BYTES, Time};
+
+use crate::{Consensus, View};
+
+/// What a message takes between most places on Earth.
+const LEAST_HOP: Interval = Interval::from_millis(150);
+/// Enough for the delays of promise 5.
+pub(crate) const MOST_HOP: Interval = Interval::from_millis(2_200);
+/// So many strikes are common with a third of the leaders bad, and lengthen nothing.
+const FREE_STRIKES: u32 = 4;
+/// What each further strike adds to a hop. The last one takes it to the cap.
+const STRIKE_INTERVAL: Interval = Interval::from_millis(75);
+const MOST_STRIKES: u32 = 32;
+
+/// After a skip: for the last voter to enter the round, and to tell the leader of its lock. One is to spare.
+const WAIT_HOPS: u32 = 3;
+/// For a block that was kept from the leader: the question and the answer.
+const FETCH_HOPS: u32 = 2;
+/// From the proposal: two through the relays, the vote, the certificate, and the leader entering after the voter.
+const ROUND_HOPS: u32 = 5;
+/// The longest that a leader waits after a skip, until strikes show that this is too short.
+const HASTY_WAIT: Interval = Interval::from_millis(500);
+/// A vote may come this long before its block's beat, which allows for a leader whose clock is ahead.
+pub(crate) const EARLY_INTERVAL: Interval = Interval::from_millis(500);
+
+/// No larger block gets more time, unless it is only one beat's share of a slot.
+const USUAL_BYTES: usize = 1_000_000;
+/// The time for a megabyte to arrive.
+const MEGABYTE_INTERVAL: Interval = Interval::from_millis(400);
+
+impl Consensus {
+    pub(crate) fn strike(&mut self) {
+        self.strikes = (self.strikes + 1).min(MOST_STRIKES);
+    }
+
+    pub(crate) fn forgive(&mut self) {
+        self.strikes = self.strikes.saturating_sub(1);
+    }
+
+    pub(crate) fn least_hop(&self) -> Duration {
+        self.chain.duration_of(LEAST_HOP)
+    }
+
+    /// Probes do not see the few slow validators that a quorum may need. Only lost rounds show those.
+    fn struck_hop(&self) -> Duration {
+        let added = STRIKE_INTERVAL.times(self.strikes.saturating_sub(FREE_STRIKES).into());
+        self.chain.duration_of(LEAST_HOP.plus(added).min(MOST_HOP))
+    }
+
+    /// What a message is taken to need.
+    pub fn hop(&self) -> Duration {
+        self.measured_hop().max(self.struck_hop())
+    }
+
+    /// What strikes have added to the length of a round.
+    pub(crate) fn struck_time(&self) -> Duration {
+        (WAIT_HOPS + FETCH_HOPS + ROUND_HOPS) * (self.struck_hop() - self.least_hop())
+    }
+
+    pub(crate) fn usual_bytes(&self) -> usize {
+        USUAL_BYTES.max(MAX_SLOT_BYTES / self.chain.beats_per_slot() as usize)
+    }
+
+    fn time_to_send(&self, bytes: usize) -> Duration {
+        let ms = bytes.min(self.usual_bytes()) as u64 * MEGABYTE_INTERVAL.as_millis() / 1_000_000;
+        self.chain.duration_of(Interval::from_millis(ms))
+    }
+
+    /// The time for anyone to get the highest justified block, once it has heard of it.
+    fn time_to_fetch(&self, view: &View) -> Duration {
+        let is_held = view.head.checkpoint.round >= self.justified;
+        FETCH_HOPS * self.hop()
+            + self.time_to_send(if is_held { view.head.bytes } else { self.usual_bytes() })
+    }
+
+    /// How long a leader waits for that block before it builds on a lower one (L3).
+    pub(crate) fn fetch_patience(&self, view: &View) -> Duration {
+        self.time_to_fetch(view) + ROUND_HOPS * self.hop()
+    }
+
+    /// How long a leader waits after a skip (L3). On slow links promise 5 leaves no time for the full wait, and only
+    /// hidden certificates call for it. Those cost rounds, and so bring the strikes that end the haste.
+    pub(crate) fn leaders_wait(&self) -> Duration {
+        let full = WAIT_HOPS * self.hop();
+        if self.strikes >= FREE_STRIKES { full } else { full.min(self.chain.duration_of(HASTY_WAIT)) }
+    }
+
+    /// When the head's beat is over. A clock that is behind holds nobody up for long, once the chain has begun.
+    pub(crate) fn next_beat(&self, view: &View) -> Time {
+        let by_clock = self.when(self.chain.time_of(view.head.beat + 1));
+        let at_most =
+            self.present.entered + self.chain.beat_duration() + self.chain.duration_of(EARLY_INTERVAL);
+        if view.head.checkpoint == self.chain.origin() { by_clock } else { by_clock.min(at_most) }
+    }
+
+    /// When an honest leader has proposed at the latest, whatever the one before it did.
+    fn proposed_by(&self, view: &View) -> Time {
+        let wait = if self.present.follows_skip() { WAIT_HOPS * self.hop() } else { Duration::ZERO };
+        let told = self.present.entered + wait;
+        // A certificate that turns up later than that is not one that the leader had to build on.
+        let fetched = self.justified_at.min(told) + self.time_to_fetch(view);
+        told.max(fetched).max(self.next_beat(view))
+    }
+
+    /// L8: the round's end. The time that this validator takes to execute blocks is added, since others take as long.
+    pub(crate) fn end(&self, view: &View) -> Time {
+        let body = self.time_to_send(view.proposed.map_or(0, |block| block.bytes));
+        let paused = if view.is_executing { self.chain.slot_duration() } else { self.present.paused };
+        self.proposed_by(view) + ROUND_HOPS * self.hop() + body + paused
+    }
+
+    pub(crate) fn count_pause(&mut self, view: &View) {
+        let since =
+            std::mem::replace(&mut self.present.executing_since, view.is_executing.then_some(self.now));
+        if let Some(since) = since {
+            let paused = self.present.paused + self.now.duration_since(since.max(self.next_beat(view)));
+            self.present.paused = paused.min(self.chain.slot_duration());
+        }
+    }
+}

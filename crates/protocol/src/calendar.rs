@@ -1,0 +1,83 @@
+//! Slots and beats: when they are, and how much a block may hold.
+
+use std::time::Duration;
+
+use crate::block::HEADER_BYTES;
+use crate::{Beat, Chain, Header, Interval, MAX_SLOT_BYTES, Slot, Time};
+
+impl Chain {
+    pub fn slot_ms(&self) -> u64 {
+        self.genesis().slot_ms.into()
+    }
+
+    pub fn slot_duration(&self) -> Duration {
+        Duration::from_millis(self.slot_ms())
+    }
+
+    pub fn slot_at(&self, time: Time) -> Slot {
+        self.slot_of(self.beat_at(time))
+    }
+
+    pub fn start_of(&self, slot: Slot) -> Time {
+        self.genesis().start + u64::from(slot.0) * self.slot_ms()
+    }
+
+    pub fn beats_per_slot(&self) -> u32 {
+        self.genesis().blocks_per_slot.into()
+    }
+
+    /// Rounded up to a millisecond.
+    pub fn beat_duration(&self) -> Duration {
+        Duration::from_millis(self.slot_ms().div_ceil(self.beats_per_slot().into()))
+    }
+
+    pub fn beat_at(&self, time: Time) -> Beat {
+        let elapsed = time.since(self.genesis().start);
+        let beats = elapsed.saturating_mul(self.beats_per_slot().into()) / self.slot_ms();
+        Beat(beats.try_into().unwrap_or(u32::MAX))
+    }
+
+    /// When a beat starts.
+    pub fn time_of(&self, beat: Beat) -> Time {
+        self.genesis().start + (u64::from(beat.0) * self.slot_ms()).div_ceil(self.beats_per_slot().into())
+    }
+
+    /// A block's beat. The genesis, which has no header, has the last one of slot 0.
+    pub fn beat_of(&self, block: Option<&Header>) -> Beat {
+        block.map_or(Beat(self.beats_per_slot() - 1), |header| header.beat)
+    }
+
+    pub fn slot_of(&self, beat: Beat) -> Slot {
+        Slot(beat.0 / self.beats_per_slot())
+    }
+
+    /// The last beat of the slots before this beat's.
+    pub fn eve_of(&self, beat: Beat) -> Beat {
+        beat - beat.0 % self.beats_per_slot() - 1
+    }
+
+    /// The last slot that can hold no descendant of a block with this beat. Once the block is final,
+    /// a transfer that was valid only until then has expired.
+    pub fn slot_closed_by(&self, beat: Beat) -> Slot {
+        self.slot_of(beat + 1) - 1
+    }
+
+    /// The most bytes in the body of a block at `beat`, whose parent is at `parent`.
+    ///
+    /// Each beat brings an equal share of its slot's bytes. A block has its own beat's share, and those of the
+    /// earlier beats of its slot that no ancestor had. So no slot is overfilled, and no leader can use up the next one's room.
+    pub fn room(&self, parent: Beat, beat: Beat) -> usize {
+        let beats = beat.0.saturating_sub(parent.max(self.eve_of(beat)).0) as usize;
+        (beats * (MAX_SLOT_BYTES / self.beats_per_slot() as usize)).saturating_sub(HEADER_BYTES)
+    }
+
+    /// How long an interval lasts with this chain's slots, rounded up to a millisecond.
+    pub fn duration_of(&self, interval: Interval) -> Duration {
+        Duration::from_millis(self.scaled(interval.as_millis()))
+    }
+
+    /// The same in bare milliseconds.
+    pub fn scaled(&self, ms: u64) -> u64 {
+        (ms * self.slot_ms()).div_ceil(4000)
+    }
+}

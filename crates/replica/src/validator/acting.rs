@@ -1,0 +1,117 @@
+//! Carrying out what the rules decide.
+
+use std::sync::Arc;
+
+use tessel_consensus::{Action, Signal};
+use tessel_ledger::Pool;
+use tessel_protocol::{Marks, Round, ValidatorId, Vote};
+
+use super::{Validator, unless_refused};
+use crate::chain::Blocks;
+use crate::context::Context;
+use crate::event::Event;
+use crate::interface::{Recipients, Step};
+use crate::message::{Message, Request};
+use crate::notice::Notice;
+use crate::peers::Answer;
+
+impl Validator {
+    pub fn act(&mut self, cx: &mut Context, blocks: &Blocks, pool: &Pool, action: Action) -> Step {
+        match action {
+            _ if blocks.is_halted() => {}
+            Action::Propose { round, beat, parent, most_bytes } => {
+                if let Some(execution) = blocks.start_child(&cx.chain, parent, beat) {
+                    self.cut(cx, round, execution.cut(pool, most_bytes));
+                }
+            }
+            Action::Remind(round) => cx.notify(Notice::Remind(round)),
+            Action::Vote { vote, to, again } => self.vote(cx, blocks, vote, &to, again)?,
+            Action::Skip { round, to, again } => self.vote_to_skip(cx, blocks, round, &to, again),
+            Action::Announce(signal) => cx.send(Recipients::Everyone, message(blocks, signal)),
+            Action::Tell { to, signal } => self.tell(cx, blocks, &to, signal),
+            Action::Answer(to, signal) => {
+                if to != self.id() && cx.peers.may_answer(to, Answer::of(&signal)) {
+                    cx.send(Recipients::One(to), message(blocks, signal));
+                }
+            }
+            Action::Certify(certificate) => cx.notify(Notice::Verified(certificate)),
+            Action::CertifySkip(certificate) => cx.notify(Notice::VerifiedSkip(certificate)),
+            Action::Distrust(validator) => cx.distrust(validator),
+            Action::Ask(to) => {
+                cx.send(Recipients::Some(to), Message::Ask(Request::Status { nonce: self.nonce }))
+            }
+            Action::Rejoin(floor) => {
+                self.signer.raise(floor)?;
+                self.note_resumed(cx, blocks, floor, false);
+            }
+            Action::Resume(floor) => self.note_resumed(cx, blocks, floor, true),
+        }
+        Ok(())
+    }
+
+    fn note_resumed(&self, cx: &mut Context, blocks: &Blocks, floor: Marks, from_record: bool) {
+        let marks = self.signer.marks().unwrap_or_default().join(floor);
+        cx.emit(Event::Resumed { marks, from_record, head: blocks.head() });
+    }
+
+    /// The signer records the vote, and syncs, before it gives out the signature.
+    fn vote(
+        &mut self,
+        cx: &mut Context,
+        blocks: &Blocks,
+        vote: Vote,
+        to: &[ValidatorId],
+        again: bool,
+    ) -> Step {
+        if !again {
+            cx.emit(Event::Voted { vote });
+        }
+        let Some(share) = unless_refused(self.signer.sign_vote(vote))? else { return Ok(()) };
+        if !again {
+            cx.emit(Event::Recorded { vote });
+        }
+        cx.emit(Event::Sent { vote });
+        self.tell(cx, blocks, to, Signal::Vote { vote, share, again });
+        Ok(())
+    }
+
+    /// The next leader is among the present round's collectors, and may lack the head.
+    fn vote_to_skip(
+        &mut self,
+        cx: &mut Context,
+        blocks: &Blocks,
+        round: Round,
+        to: &[ValidatorId],
+        again: bool,
+    ) {
+        if !again {
+            cx.emit(Event::VotedToSkip { round });
+        }
+        if let Some(head) = blocks.show(blocks.head()) {
+            cx.send(self.others(&[self.rules.leader(round + 1)]), head);
+        }
+        self.tell(cx, blocks, to, Signal::Skip { round, share: self.signer.sign_skip(round), again });
+    }
+
+    /// This validator may be one of its own collectors.
+    fn tell(&mut self, cx: &mut Context, blocks: &Blocks, to: &[ValidatorId], signal: Signal) {
+        cx.send(self.others(to), message(blocks, signal.clone()));
+        if to.contains(&self.id()) {
+            self.on_signal(cx, self.id(), signal);
+        }
+    }
+
+    fn others(&self, validators: &[ValidatorId]) -> Recipients {
+        Recipients::Some(validators.iter().copied().filter(|&validator| validator != self.id()).collect())
+    }
+}
+
+/// This validator's highest certificates go with whatever shows that the two may be in different rounds.
+fn message(blocks: &Blocks, signal: Signal) -> Message {
+    let with_best = match signal {
+        Signal::Call(_) | Signal::Certified | Signal::Skip { .. } => true,
+        Signal::Vote { again, .. } => again,
+        Signal::Ping(_) | Signal::Pong { .. } => false,
+    };
+    Message::Signal { signal, best: with_best.then(|| Arc::clone(blocks.certificates().best())) }
+}

@@ -1,0 +1,40 @@
+//! The chain as the rules see it.
+
+use tessel_consensus::{Head, Justified, Proposed, View};
+use tessel_protocol::Marks;
+
+use crate::chain::{Block, Blocks, Place, Stage};
+
+/// Older justified blocks get no finalize vote, which would cost a sync each. They are final with the newer ones.
+const SHOWN_BLOCKS: usize = 4;
+
+pub(super) fn of(blocks: &Blocks, marks: Option<Marks>) -> View {
+    let (checkpoint, header) = (blocks.head(), blocks.header(blocks.head()));
+    let head = Head {
+        checkpoint,
+        beat: header.map_or(blocks.root().beat, |header| header.beat),
+        bytes: header.map_or(0, |header| header.body.size()),
+        is_kept: blocks.is_kept(checkpoint),
+    };
+    let valid =
+        blocks.iter().rev().filter(|block| block.place == Place::Justified && block.executed().is_some());
+    let describe = |&Block { checkpoint, .. }| Justified { checkpoint, is_kept: blocks.is_kept(checkpoint) };
+    let mut justified: Vec<_> = valid.take(SHOWN_BLOCKS).map(describe).collect();
+    justified.reverse();
+    let proposed = blocks.of_round(blocks.round()).find(|block| block.proposed).map(|block| Proposed {
+        checkpoint: block.checkpoint,
+        parent: block.header.parent,
+        beat: block.header.beat,
+        bytes: block.header.body.size(),
+        is_valid: block.executed().is_some() && blocks.is_kept(block.header.parent),
+    });
+    let is_executing = blocks.iter().any(|block| matches!(block.stage, Stage::Executing));
+    View {
+        marks,
+        synced_round: blocks.certificates().synced_round(),
+        head,
+        justified,
+        proposed,
+        is_executing,
+    }
+}
