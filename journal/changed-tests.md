@@ -309,3 +309,9 @@ By someone who made none of these changes. They were read, and nothing was run.
 | "Signing by its own clock" uses `wide.json` | Yes. It could not show | Yes: the same bug and rule. Only the scenarios in `spec/replay/scenarios` are replayed with no bug, so that `wide.json` passes then rests on one run by hand |
 
 Every other change to tests since 0ece8f1 only adds a test, a transcript or a fixture.
+
+## Fetching from many peers: awaiting a second reader
+
+| Change | Why |
+|---|---|
+| `a_flood_of_costly_urgent_messages_soon_waits_behind_everything` lets one message of the flood go first, and not four | Credit is now pooled, so among 1,200 a peer has under 1 ms of it |

@@ -21,6 +21,8 @@ const ENTRY_BYTES: usize = 128;
 const MAX_CLIENT_ENTRIES: usize = 1_024;
 /// How much of the core's time a peer may take at once without losing its place.
 const CREDIT_TIME: Duration = Duration::from_millis(30);
+/// The same for all peers together. Colluders can spend theirs at the same moment, ahead of every shard.
+const POOLED_CREDIT_TIME: Duration = Duration::from_millis(1_000);
 
 /// A peer's message, still encoded.
 pub(super) struct Mail<M> {
@@ -71,7 +73,7 @@ impl<I, M> Queues<I, M> {
     }
 
     fn line_up(&mut self, id: ValidatorId, now: Instant) {
-        let limit = now + CREDIT_TIME * self.rate();
+        let limit = now + CREDIT_TIME.min(POOLED_CREDIT_TIME / self.peers.len() as u32) * self.rate();
         let peer = &mut self.peers[id.index()];
         if let Some(place) = peer.place.take() {
             self.line.remove(&place);

@@ -14,6 +14,7 @@ mod disk;
 mod hooks;
 mod inbox;
 mod log;
+mod names;
 mod peers;
 mod trace;
 mod upstreams;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, ToSocketAddrs, UdpSocket};
 use std::sync::{Arc, Weak};
-use std::{thread, time::Duration};
+use std::{ops::ControlFlow, thread};
 
 use anyhow::{Context, Result};
 use tessel_network::transport::{Counters, Delivery, Setup, Transport, UdpWire};
@@ -12,13 +12,11 @@ use tessel_replica::{Message, Recipients, Request};
 
 use super::hooks::WrapWire;
 use super::inbox::Mail;
+use super::names::keep_resolving;
 use super::{CoreInbox, Encoded};
 use crate::Keys;
 use crate::config::ValidatorConfig;
 use crate::founding::{self, PeerAddress};
-
-/// How often names are looked up again, so that a peer can move.
-const RESOLVE_EVERY: Duration = Duration::from_secs(30);
 
 pub(super) struct Peers {
     transport: Arc<Transport>,
@@ -58,9 +56,7 @@ impl Peers {
         }
         if !names.is_empty() {
             let transport = Arc::downgrade(&transport);
-            thread::Builder::new()
-                .name("resolver".into())
-                .spawn(move || resolve(&names, local, &transport))?;
+            thread::Builder::new().name("resolver".into()).spawn(move || resolve(names, local, transport))?;
         }
         let others = chain.validators().filter(|&peer| peer != me).collect();
         Ok(Self { transport, chain: Arc::clone(chain), others })
@@ -110,32 +106,22 @@ fn reachable(address: SocketAddr, local: SocketAddr) -> Option<SocketAddr> {
     }
 }
 
-/// Runs until the transport is gone. A name that fails keeps its last address, and stops nothing.
-///
-/// After the first round the look-ups are spread out. All at once, 1,200 of them delay a slot.
-fn resolve(
-    names: &BTreeMap<String, Vec<(ValidatorId, u16)>>,
-    local: SocketAddr,
-    transport: &Weak<Transport>,
-) {
-    let mut pause = Duration::ZERO;
-    loop {
-        let mut failed = Vec::new();
-        for (host, peers) in names {
-            thread::sleep(pause);
-            let mut addresses = (host.as_str(), 0).to_socket_addrs().into_iter().flatten();
-            let found = addresses.find_map(|address| reachable(address, local));
-            let Some(transport) = transport.upgrade() else { return };
-            match found {
-                Some(found) => peers
-                    .iter()
-                    .for_each(|&(peer, port)| transport.set_address(peer, (found.ip(), port).into())),
-                None => failed.push(host),
-            }
+/// Runs until the transport is gone. A name that fails keeps its last address.
+fn resolve(names: BTreeMap<String, Vec<(ValidatorId, u16)>>, local: SocketAddr, transport: Weak<Transport>) {
+    let (hosts, watched): (Vec<_>, _) = (names.keys().cloned().collect(), transport.clone());
+    let look_up = move |host: &str| {
+        let mut addresses = (host, 0).to_socket_addrs().into_iter().flatten();
+        let Some(found) = addresses.find_map(|address| reachable(address, local)) else {
+            return tracing::warn!(host, "a peer has no address that {local} can reach");
+        };
+        if let Some(transport) = transport.upgrade() {
+            names[host]
+                .iter()
+                .for_each(|&(peer, port)| transport.set_address(peer, (found.ip(), port).into()));
         }
-        if let Some(first) = failed.first() {
-            tracing::warn!(hosts = failed.len(), first, "some peers have no address that {local} can reach");
-        }
-        pause = RESOLVE_EVERY / names.len() as u32;
-    }
+    };
+    keep_resolving(&hosts, look_up, |pause| {
+        thread::sleep(pause);
+        if watched.strong_count() > 0 { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    });
 }

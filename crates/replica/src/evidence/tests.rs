@@ -3,6 +3,7 @@ use tessel_protocol::{SigningKey, Statement, fixture};
 
 use super::*;
 use crate::testing::{Bench, Effects, context};
+use crate::work::Outcome;
 
 const PEER: ValidatorId = ValidatorId(1);
 
@@ -17,6 +18,16 @@ fn accuser() -> (Accuser, Context) {
 fn vote(accuser: &mut Accuser, cx: &mut Context, blocks: &Blocks, vote: Vote) {
     let share = fixture::key(PEER.0).sign(&cx.chain.message(&Statement::Vote(vote)));
     accuser.on_vote(cx, blocks, PEER, vote, share);
+}
+
+/// Says how many there were.
+fn run_checks(accuser: &mut Accuser, cx: &mut Context) -> usize {
+    let check = |outcome| {
+        let Outcome::Offence { suspect, offence } = outcome else { panic!("another job") };
+        (suspect, offence)
+    };
+    let checks: Vec<_> = Effects::take(cx).run_jobs().into_iter().map(check).collect();
+    checks.into_iter().map(|(suspect, offence)| accuser.on_checked(cx, Some(suspect), offence)).count()
 }
 
 fn fork(cx: &Context) -> Offence {
@@ -50,12 +61,27 @@ fn a_lone_vote_is_compared_with_certificates_that_come_before_or_after_it() {
     vote(&mut early, &mut cx, &bench.blocks, fixture::justify(1, 2, 1));
     let certificate = fixture::quorum(&cx.chain, fixture::justify(1, 2, 0));
     early.on_certified(&mut cx, &certificate);
+    run_checks(&mut early, &mut cx);
     assert_eq!(culprits(&early, &cx), [PEER]);
 
     let (mut late, mut cx) = accuser();
     bench.blocks.accept(&mut bench.cx, certificate.verify(&cx.chain).unwrap()).unwrap();
     vote(&mut late, &mut cx, &bench.blocks, fixture::justify(1, 2, 1));
     assert_eq!(culprits(&late, &cx), [PEER]);
+}
+
+#[test]
+fn a_forged_vote_that_surrounds_every_certificate_is_checked_once_and_by_a_worker() {
+    let ((mut accuser, mut cx), blocks) = (accuser(), Bench::new().blocks);
+    let share = fixture::key(PEER.0).sign(b"something else");
+    accuser.on_vote(&mut cx, &blocks, PEER, fixture::justify(0, u32::MAX, 0), share);
+    for slot in 1..20 {
+        let certificate = fixture::quorum(&cx.chain, fixture::justify(slot, slot + 1, 0));
+        accuser.on_certified(&mut cx, &certificate);
+    }
+    assert!(cx.peers.trusts(PEER), "nothing has been checked yet");
+    assert_eq!(run_checks(&mut accuser, &mut cx), 1);
+    assert!(!cx.peers.trusts(PEER) && culprits(&accuser, &cx).is_empty());
 }
 
 #[test]

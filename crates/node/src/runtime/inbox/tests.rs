@@ -34,7 +34,7 @@ fn a_flood_of_costly_urgent_messages_soon_waits_behind_everything() {
     let inbox = Names::new(1_200);
     inbox.post((0..10).map(|_| mail(0, Priority::Urgent, "flood")));
     inbox.post([mail(1, Priority::Bulk, "history")]);
-    assert_eq!(serve(&inbox).iter().position(|&name| name == "history"), Some(4));
+    assert_eq!(serve(&inbox).iter().position(|&name| name == "history"), Some(1));
 }
 
 #[test]
@@ -52,4 +52,17 @@ fn long_messages_from_a_third_of_the_validators_take_bounded_memory() {
         inbox.post((0..399).map(|from| Mail { bytes: 4_000_000, ..mail(from, Priority::Bulk, "long") }));
     assert_eq!(399 - dropped, OVERSHOOT_BYTES.div_ceil(4_000_000));
     assert_eq!(inbox.post([mail(500, Priority::Urgent, "vote")]), 0);
+}
+
+#[test]
+fn colluders_who_spend_their_credit_together_hold_a_shard_back_for_half_a_second_of_work_at_most() {
+    let (inbox, cost) = (Names::new(1_200), Duration::from_millis(1));
+    inbox.post((0..399).flat_map(|from| (0..10).map(move |_| mail(from, Priority::Urgent, "flood"))));
+    inbox.post([mail(500, Priority::Block, "shard")]);
+    let mut ahead = Duration::ZERO;
+    while let Next::Mail(Mail { from, content: "flood", .. }) = inbox.next(Duration::ZERO) {
+        inbox.charge(from, cost);
+        ahead += cost;
+    }
+    assert!(ahead <= Duration::from_millis(500), "{ahead:?}");
 }

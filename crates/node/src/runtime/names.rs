@@ -1,0 +1,66 @@
+//! Looking up peers' names, side by side. A name whose servers are silent holds up no other.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+/// How often names are looked up again, so that a peer can move.
+const RESOLVE_EVERY: Duration = Duration::from_secs(30);
+
+/// Calls `look_up` for each name again and again, for as long as `goes_on` says.
+///
+/// The system's resolver cannot be interrupted, so each call has a thread, and each name one call at a time.
+/// After the first round they are spread out. All at once, 1,200 of them delay a slot.
+pub(super) fn keep_resolving(
+    names: &[String],
+    look_up: impl Fn(&str) + Send + Sync + 'static,
+    mut goes_on: impl FnMut(Duration) -> ControlFlow<()>,
+) {
+    let (look_up, mut calls) = (Arc::new(look_up), BTreeMap::<&str, JoinHandle<()>>::new());
+    for (turn, name) in names.iter().cycle().enumerate() {
+        let pause = if turn < names.len() { Duration::ZERO } else { RESOLVE_EVERY / names.len() as u32 };
+        if goes_on(pause).is_break() {
+            return;
+        }
+        calls.retain(|_, call| !call.is_finished());
+        if !calls.contains_key(name.as_str()) {
+            let (look_up, host) = (Arc::clone(&look_up), name.clone());
+            match thread::Builder::new().name("look-up".into()).spawn(move || look_up(&host)) {
+                Ok(call) => _ = calls.insert(name, call),
+                Err(error) => tracing::warn!(name, "cannot look up a peer, and will try again: {error}"),
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use parking_lot::RwLock;
+
+    use super::*;
+
+    #[test]
+    fn silent_names_hold_up_no_other_and_have_one_call_each() {
+        let names: Vec<_> = (0..40).map(|it| format!("silent-{it}")).chain(["honest".into()]).collect();
+        let (servers, (called, calls)) = (Arc::new(RwLock::new(())), mpsc::channel());
+        let (silence, shared) = (servers.write(), Arc::clone(&servers));
+        let look_up = move |name: &str| {
+            called.send(name.to_owned()).unwrap();
+            name.starts_with("silent").then(|| drop(shared.read()));
+        };
+        let mut turns = 0..3 * names.len();
+        let goes_on = move |_| turns.next().map_or(ControlFlow::Break(()), |_| ControlFlow::Continue(()));
+        let resolver = thread::spawn(move || keep_resolving(&names, look_up, goes_on));
+        let mut seen = Vec::new();
+        while seen.last().is_none_or(|last| last != "honest") {
+            seen.push(calls.recv_timeout(Duration::from_secs(60)).expect("the honest name was held up"));
+        }
+        resolver.join().unwrap();
+        drop(silence);
+        assert_eq!(seen.into_iter().chain(calls).filter(|name| name != "honest").count(), 40);
+    }
+}
