@@ -315,3 +315,12 @@ Every other change to tests since 0ece8f1 only adds a test, a transcript or a fi
 | Change | Why |
 |---|---|
 | `a_flood_of_costly_urgent_messages_soon_waits_behind_everything` lets one message of the flood go first, and not four | Credit is now pooled, so among 1,200 a peer has under 1 ms of it |
+
+## When snapshots came to keep final bodies
+
+Awaiting a second reader.
+
+| Change | Why |
+|---|---|
+| `a_skip_leaves_a_gap_and_keeps_what_came_before` requires the body of height 2, which it had required to be gone | The test was wrong: that block is final and was stored, so it pinned the loss |
+| `lost-bodies` and `lost-bodies-drill` expect their honest validators to vote at the end, where the audit's drafts expected them to take a snapshot | A node that holds every body now takes none. Their faults, load and seed are the audit's, and on the old store both break `blocks_kept` |

@@ -1,5 +1,5 @@
 //! What the lab reads from honest nodes' stores: each block as it becomes final, before it can be
-//! pruned, and at the end of a run whether the node could start again.
+//! pruned, and at the end of a run which bodies are left, and whether the node could start again.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, PoisonError};
@@ -7,11 +7,13 @@ use std::sync::{Arc, Mutex, PoisonError};
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tessel_ledger::{Chunk, State};
-use tessel_protocol::{Body, Chain, Header, Height, Time, encode};
+use tessel_protocol::{Body, Chain, Checkpoint, Header, Height, Slot, Time, encode};
 use tessel_replica::{Replica, Role, Settings, Setup};
 use tessel_signer::Signer;
 use tessel_store::{Store, StoreError};
 use xxhash_rust::xxh3::Xxh3;
+
+use crate::record::Bodies;
 
 /// A final block, as some honest node's store holds it.
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -39,6 +41,27 @@ pub fn read_final(
         };
         block = StoredBlock { header, body: Some(body) };
     }
+}
+
+/// Lists the bodies in a store, and reads the final ones that `is_known` denies: a node that passes over
+/// a block by a snapshot never reports it.
+pub fn take_stock(
+    store: &Store,
+    is_known: impl Fn(&Checkpoint) -> bool,
+) -> Result<(Bodies, Vec<StoredBlock>)> {
+    let (mut bodies, mut unknown) = (Bodies::default(), Vec::new());
+    for header in store.stored_after(Slot(0))? {
+        let checkpoint = header.checkpoint();
+        if store.final_header(header.height)?.as_ref() != Some(&header) {
+            bodies.others.push((header.height, checkpoint));
+            continue;
+        }
+        bodies.add_final(header.height);
+        if !is_known(&checkpoint) {
+            unknown.push(StoredBlock { header, body: store.body(&checkpoint)? });
+        }
+    }
+    Ok((bodies, unknown))
 }
 
 /// Starts replicas from stores, as a node does.

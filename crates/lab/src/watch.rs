@@ -38,6 +38,7 @@ impl Watch {
                 let culprits = evidence.culprits(chain).count() as u16;
                 Some(Fact::Accused { culprits, fork: evidence.proves_fork(chain) })
             }
+            Output::Event(Event::Skipped { height, .. }) => Some(Fact::Skipped(*height)),
             Output::Event(Event::RecordLost { .. }) => Some(Fact::LostRecord),
             Output::Event(Event::Seen { checkpoint, .. }) => {
                 Some(Fact::Reached(checkpoint.slot, Stage::ProposalSeen))

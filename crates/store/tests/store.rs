@@ -158,7 +158,7 @@ fn a_skip_leaves_a_gap_and_keeps_what_came_before() {
         assert_eq!(world.audit(store, blocks).unwrap(), 9);
         assert_eq!(store.history_start().unwrap(), Height(9));
         let has_body = |height| store.transfers(Height(height), &blocks[8].state).unwrap().is_some();
-        assert_eq!([1, 2, 8].map(has_body), [true, false, false]);
+        assert_eq!([1, 2, 8].map(has_body), [true, true, false]);
     });
 }
 

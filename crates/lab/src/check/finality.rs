@@ -51,6 +51,12 @@ impl History {
         Self { blocks, fork, halted, reported }
     }
 
+    /// The block with this checkpoint, if it is one of [`Self::blocks`].
+    pub(super) fn block(&self, checkpoint: Checkpoint) -> Option<&Block> {
+        let place = self.blocks.binary_search_by_key(&checkpoint, |(block, _)| block.checkpoint).ok()?;
+        Some(&self.blocks[place].0)
+    }
+
     /// Whether a block with a finalize certificate is at odds with all that honest nodes reported.
     pub(super) fn contradicts(&self, block: Checkpoint) -> bool {
         let next = self.blocks.partition_point(|(known, _)| known.checkpoint.slot < block.slot);

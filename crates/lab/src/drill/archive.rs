@@ -24,7 +24,7 @@ use crate::record::{Answer, Entry, Execution};
 
 pub const PART_FILE: &str = "part.json";
 pub const SEALED: &str = "sealed";
-const MAGIC: &[u8; 16] = b"tessel-record/2\n";
+const MAGIC: &[u8; 16] = b"tessel-record/3\n";
 
 /// Which part of which drill a record is.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]

@@ -65,8 +65,7 @@ impl Host {
         let end = clock::now();
         drop((fleet, display));
         clients.join().map_err(|_| anyhow!("the clients panicked"))??;
-        self.execute_final_blocks(start, &log)?;
-        self.reopen_stores(end, &log)?;
+        self.check_stores(start, end, &log)?;
 
         let (host, latest_row_ms) = (self.site.host, progress.lateness_ms.load(Relaxed));
         if latest_fault_ms.max(latest_row_ms) > NOTABLE_MS || busiest > NOTABLE_LOAD {

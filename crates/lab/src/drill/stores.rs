@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use rayon::prelude::*;
 use tessel_ledger::State;
-use tessel_protocol::{Header, Time, encode};
+use tessel_protocol::{Checkpoint, Header, Time, encode};
 use tessel_store::Store;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -16,7 +16,7 @@ use super::log::{Line, Log};
 use super::site::Site;
 use crate::check::execute;
 use crate::record::{Entry, Fact};
-use crate::stores::{Reopener, StoredBlock, read_final};
+use crate::stores::{Reopener, StoredBlock, read_final, take_stock};
 
 /// A folder of the final blocks that a host's honest validators stored. Each file is named by the hash
 /// of its content, so copies that agree are one file, and one that a power cut tore is known for that.
@@ -61,10 +61,20 @@ impl Shelf {
 }
 
 impl Host {
-    pub fn execute_final_blocks(&self, start: Time, log: &Log) -> Result<()> {
+    pub fn check_stores(&self, start: Time, end: Time, log: &Log) -> Result<()> {
+        let mut blocks = Shelf::open(&self.site)?.blocks()?;
+        let shelved: HashSet<_> = blocks.iter().map(|block| block.header.checkpoint()).collect();
+        for block in self.reopen_stores(&shelved, end, log)? {
+            if !blocks.contains(&block) {
+                blocks.push(block);
+            }
+        }
+        self.execute_final_blocks(&blocks, start, log)
+    }
+
+    fn execute_final_blocks(&self, blocks: &[StoredBlock], start: Time, log: &Log) -> Result<()> {
         let Site { scenario, layout, .. } = &*self.site;
-        let mut executions =
-            execute(&self.chain, self.wallets.accounts(), &Shelf::open(&self.site)?.blocks()?);
+        let mut executions = execute(&self.chain, self.wallets.accounts(), blocks);
         if layout.hosts.len() > 1 {
             // The record must be small enough to carry home. Receipts will tell where the workload's own transfers are.
             let last_valid_slot = scenario.last_valid_slot(&self.chain, start);
@@ -77,19 +87,25 @@ impl Host {
         executions.into_iter().try_for_each(|execution| log.write(&[Line::Execution(execution)]))
     }
 
-    pub fn reopen_stores(&self, end: Time, log: &Log) -> Result<()> {
+    /// Logs what each store holds, and whether it starts a node. Returns the final blocks that are not `shelved`.
+    fn reopen_stores(&self, shelved: &HashSet<Checkpoint>, end: Time, log: &Log) -> Result<Vec<StoredBlock>> {
         let genesis = State::new(self.wallets.accounts(), 0)?;
         let reopener = Reopener::new(&self.chain, &genesis);
         let honest = self.site.validators().into_par_iter().filter(|&id| self.site.scenario.is_honest(id));
-        let failures = honest.filter_map(|validator| {
+        let findings = honest.map(|validator| {
             let config = self.site.config(validator.into());
             let reopen = || {
-                let signer = config.open_signer(&self.chain)?;
-                reopener.reopen(Store::open(config.store_path(), self.chain.id())?, signer, end)
+                let store = Store::open(config.store_path(), self.chain.id())?;
+                let (bodies, unshelved) = take_stock(&store, |block| shelved.contains(block))?;
+                reopener.reopen(store, config.open_signer(&self.chain)?, end)?;
+                anyhow::Ok((Fact::Holds(bodies), unshelved))
             };
-            let fact = Fact::Unreadable(format!("{:#}", reopen().err()?));
-            Some(Line::Entry(Entry { at: end, validator, fact }))
+            let (fact, unshelved) =
+                reopen().unwrap_or_else(|error| (Fact::Unreadable(format!("{error:#}")), Vec::new()));
+            (Line::Entry(Entry { at: end, validator, fact }), unshelved)
         });
-        log.write(&failures.collect::<Vec<_>>())
+        let (lines, unshelved): (Vec<_>, Vec<_>) = findings.unzip();
+        log.write(&lines)?;
+        Ok(unshelved.into_iter().flatten().collect())
     }
 }

@@ -6,8 +6,8 @@ use tessel_protocol::{Checkpoint, Header};
 
 use super::{Place, Simulation};
 use crate::check::execute;
-use crate::record::Fact;
-use crate::stores::{Reopener, StoredBlock, read_final};
+use crate::record::{Bodies, Fact};
+use crate::stores::{Reopener, StoredBlock, read_final, take_stock};
 
 /// The final blocks that honest nodes stored, with every copy that differs from the others.
 #[derive(Default)]
@@ -29,6 +29,27 @@ impl Simulation<'_> {
         let (me, Some(process)) = (node.instance.validator, &node.process) else { return };
         if let Err(error) = read_final(&process.store, header, |block| Ok(self.shelf.keep(block))) {
             self.note(me, Fact::Unreadable(format!("{error:#}")));
+        }
+    }
+
+    /// Copies the final blocks in a node's store that the shelf lacks, and says which bodies are there.
+    pub(super) fn take_stock(&mut self, at: Place) -> Option<Bodies> {
+        let node = self.nodes[at as usize].as_deref()?;
+        let me = node.instance.validator;
+        let read = || take_stock(&node.disk.store(&self.chain)?, |block| self.shelf.0.contains_key(block));
+        let (bodies, unshelved) =
+            read().inspect_err(|error| self.note(me, Fact::Unreadable(format!("{error:#}")))).ok()?;
+        unshelved.into_iter().for_each(|block| _ = self.shelf.keep(block));
+        Some(bodies)
+    }
+
+    pub(super) fn list_bodies(&mut self) {
+        for me in self.plan.ids() {
+            if self.plan.is_honest(me)
+                && let Some(bodies) = self.take_stock(me.0.into())
+            {
+                self.note(me, Fact::Holds(bodies));
+            }
         }
     }
 

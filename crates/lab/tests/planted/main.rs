@@ -2,6 +2,7 @@
 //! it what one bug would have left there, and expects the checker to name the broken promise.
 
 mod inclusion;
+mod keeping;
 mod pruning;
 mod validity;
 

@@ -90,7 +90,8 @@ impl CatchUp {
         let height = begun
             .filter(|_| !self.pieces.is_stalled(cx))
             .filter(|&height| anchor < height + 2 * cx.limits.snapshot_interval_blocks);
-        Some(height.unwrap_or(cx.limits.snapshot_before(anchor))).filter(|&height| is_wanted && height > root)
+        Some(height.unwrap_or(cx.limits.snapshot_before(anchor)))
+            .filter(|&height| is_wanted && height > root && !holds_all_up_to(blocks, height))
     }
 
     /// Asks for the next pieces. Returns when to go on, if that is soon.
@@ -202,6 +203,11 @@ impl CatchUp {
             cx.notify(Notice::Restored { header, state });
         }
     }
+}
+
+/// Whether every final block up to a height only waits to be executed. A snapshot would leave them unreported.
+fn holds_all_up_to(blocks: &Blocks, height: Height) -> bool {
+    blocks.final_at(height).is_some_and(|block| blocks.whole().contains_key(&block.checkpoint))
 }
 
 /// The first bodies after `base` that are neither here nor `coming`.

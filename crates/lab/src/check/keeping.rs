@@ -1,0 +1,94 @@
+//! No final block is lost: S6 and S7 put its body on honest disks, and only pruning takes it off.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tessel_protocol::{Height, ValidatorId, Vote};
+use tessel_replica::Settings;
+
+use super::{Findings, History, Promise, Run, finality::disk_replaced};
+use crate::record::{Bodies, Entry, Fact};
+
+pub(super) fn check(run: &Run, history: &History, findings: &mut Findings) {
+    let mut entries: BTreeMap<ValidatorId, Vec<&Entry>> = BTreeMap::new();
+    run.honest_entries().for_each(|entry| entries.entry(entry.validator).or_default().push(entry));
+    let (mut stores, mut lifelong) = (Vec::new(), 0);
+    for (who, entries) in entries {
+        let Some(bodies) = entries.iter().find_map(|entry| held(entry)) else {
+            if run.is_recorded(who) {
+                findings.violate(Promise::BlocksKept, || format!("validator {who}'s store was not read"));
+            }
+            continue;
+        };
+        let replaced = disk_replaced(run, who);
+        // The process that a wipe ends may still be heard from just after the wipe was due.
+        let on_this_disk =
+            entries.iter().skip_while(|entry| entry.at < replaced || entry.fact != Fact::Started);
+        let lost = lost_by_one(run, history, on_this_disk.map(|entry| &entry.fact), bodies);
+        if let Some(lost) = describe(&lost) {
+            findings
+                .violate(Promise::BlocksKept, || format!("validator {who} had, and no longer holds, {lost}"));
+        }
+        stores.push(bodies);
+        lifelong += usize::from(replaced < run.record.start);
+    }
+    let Some(lost) = describe(&lost_by_all(run, history, &stores)) else { return };
+    // Every quorum that voted to finalize a block had stored it. So only if the others make one can it be gone.
+    if run.scenario.validators - lifelong < run.scenario.quorum() {
+        findings.violate(Promise::BlocksKept, || format!("no honest store holds {lost}"));
+    } else {
+        let why = "a quorum was Byzantine, had its disks replaced or left no record";
+        findings.notes.push(format!("no honest store holds {lost}, but {why}"));
+    }
+}
+
+fn held(entry: &Entry) -> Option<&Bodies> {
+    if let Fact::Holds(bodies) = &entry.fact { Some(bodies) } else { None }
+}
+
+/// The lowest height that a node must keep once it has reported `tip`.
+fn oldest_kept(run: &Run, tip: Height) -> Height {
+    let keep = run.scenario.keep_bodies.or(Settings::default().keep_bodies);
+    keep.map_or(Height(1), |keep| (tip + 1 - keep).max(Height(1)))
+}
+
+/// The final blocks that a node reported or voted to finalize, other than by a snapshot, and has dropped too soon.
+fn lost_by_one<'a>(
+    run: &Run,
+    history: &History,
+    facts: impl Iterator<Item = &'a Fact>,
+    bodies: &Bodies,
+) -> Vec<Height> {
+    let (mut had, mut skipped, mut tip) = (BTreeMap::new(), BTreeSet::new(), Height(0));
+    for fact in facts {
+        let block = match fact {
+            Fact::Skipped(height) => {
+                skipped.insert(*height);
+                None
+            }
+            Fact::Finalized(block) => {
+                tip = tip.max(block.height);
+                Some(block)
+            }
+            // After a fork, a node rightly drops what the other side finalized.
+            Fact::Voted(Vote::Finalize { target }) if history.fork.is_none() => history.block(*target),
+            _ => None,
+        };
+        had.extend(block.filter(|it| !skipped.contains(&it.height)).map(|it| (it.height, it.checkpoint)));
+    }
+    let owed = had.range(oldest_kept(run, tip)..);
+    owed.filter(|&(&height, &block)| !bodies.has(height, Some(block))).map(|(&height, _)| height).collect()
+}
+
+/// The heights that nobody may have pruned yet, and whose final block is in none of `stores`.
+fn lost_by_all(run: &Run, history: &History, stores: &[&Bodies]) -> Vec<Height> {
+    let tip = history.blocks.last().map_or(Height(0), |(block, _)| block.height);
+    let reported = history.blocks.iter().map(|(block, _)| (block.height, block.checkpoint));
+    let reported: BTreeMap<_, _> = reported.collect();
+    let is_held = |height| stores.iter().any(|bodies| bodies.has(height, reported.get(&height).copied()));
+    (oldest_kept(run, tip).0..=tip.0).map(Height).filter(|&height| !is_held(height)).collect()
+}
+
+fn describe(heights: &[Height]) -> Option<String> {
+    let (count, first, last) = (heights.len(), heights.first()?, heights.last()?);
+    Some(format!("{count} final blocks of heights {first} to {last}"))
+}
