@@ -1,6 +1,7 @@
 //! The `tessel` program. Each command has a module, and ends in a [`Printout`].
 
 mod claims;
+mod compare;
 mod devnet;
 mod explain;
 mod genesis;

@@ -7,7 +7,7 @@ use serde_json::json;
 use tessel_client::{NodeStatus, Outcome};
 use tessel_protocol::TransferId;
 
-use crate::printout::{Printout, save};
+use crate::printout::{Printout, read, save};
 use crate::remote::Remote;
 use crate::{explain, wallet};
 
@@ -108,7 +108,7 @@ impl Status {
     }
 }
 
-/// Fetch and verify all that a node can prove against validators.
+/// Fetch and verify all that a node can prove against validators, or hand it evidence.
 #[derive(clap::Args)]
 pub struct Evidence {
     #[command(flatten)]
@@ -116,11 +116,25 @@ pub struct Evidence {
     /// Save the evidence, for `tessel verify`.
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
+    /// Hand this evidence to the node, which passes it on to its peers. Proof of a fork halts them all.
+    #[arg(long, value_name = "FILE", conflicts_with = "out")]
+    submit: Option<PathBuf>,
 }
 
 impl Evidence {
     pub async fn run(self) -> Result<Printout> {
         let client = self.remote.connect().await?;
+        if let Some(path) = &self.submit {
+            let evidence = tessel_protocol::json::read(&read(path)?)
+                .with_context(|| format!("{} is not evidence", path.display()))?;
+            let status = client.hand_in(&evidence).await?;
+            let state = if status.halted { "has halted" } else { "goes on, since there is no fork" };
+            let text = format!(
+                "The node says that it holds evidence against {} validators, and {state}.",
+                status.culprits
+            );
+            return Ok(Printout::new(text, json!(status)));
+        }
         let Some(evidence) = client.evidence().await? else {
             return Ok(Printout::new("The node holds no evidence against anyone.", json!(null)));
         };

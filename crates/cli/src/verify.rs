@@ -1,6 +1,6 @@
 //! Checking a proof offline, with nothing but the genesis.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
@@ -9,23 +9,33 @@ use tessel_protocol::{
     AccountProof, Chain, Cursor, Evidence, FailureProof, FeedBlock, Genesis, Height, Receipt, json,
 };
 
+use crate::compare::{self, Claims};
 use crate::explain;
-use crate::printout::{Printout, read};
+use crate::printout::{Printout, read, save};
 
 /// Check a receipt, evidence, a balance proof, a failure proof or feed blocks, with no network.
 ///
-/// Exits 0 if the file is valid, 1 if it is not, and 2 if it or the genesis cannot be read.
+/// Several proofs are also compared. If they are from two sides of a fork, this makes the evidence, or
+/// says what else it needs.
+///
+/// Exits 0 if every file is valid, 1 if one is not, and 2 if one or the genesis cannot be read.
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The proof, as JSON.
-    file: PathBuf,
+    /// The proofs, as JSON.
+    #[arg(required = true, value_name = "FILE")]
+    files: Vec<PathBuf>,
     /// The chain's genesis.json. It is all that you trust, so get it from someone you do.
     #[arg(long, value_name = "FILE", env = "TESSEL_GENESIS")]
     genesis: PathBuf,
+    /// Save the evidence that several proofs make, for `tessel evidence --submit`.
+    #[arg(long, value_name = "FILE")]
+    evidence: Option<PathBuf>,
 }
 
-/// Verifies a file of one kind, and says what it proves in words and in JSON.
-type Check = fn(&[u8], &Chain) -> Result<(String, Value)>;
+/// What a file proves: in words, in JSON, and as it is compared with others.
+type Proved = (String, Value, Claims);
+/// Verifies a file of one kind.
+type Check = fn(&[u8], &Chain) -> Result<Proved>;
 
 /// A field that only one kind of file has, the kind's name, and its check.
 const KINDS: [(&str, &str, Check); 6] = [
@@ -50,61 +60,86 @@ impl Arguments {
 
     /// An error means that there was nothing to judge.
     fn judge(&self) -> Result<Printout> {
-        let (file, name) = (read(&self.file)?, self.file.display());
-        let fields: Value = serde_json::from_slice(&file).with_context(|| format!("{name} is not JSON"))?;
-        let Some(&(_, kind, check)) = KINDS.iter().find(|(field, ..)| fields.get(field).is_some()) else {
-            bail!("{name} is no receipt, evidence, balance proof, failure proof or feed block");
-        };
+        let files: Vec<_> = self.files.iter().map(|path| open(path)).collect::<Result<_>>()?;
         let genesis: Genesis = json::read(&read(&self.genesis)?)
             .with_context(|| format!("{} is not a genesis", self.genesis.display()))?;
-        let chain = Chain::new(genesis).context("the genesis is invalid");
-        Ok(match chain.and_then(|chain| check(&file, &chain)) {
-            Ok((text, mut json)) => {
-                (json["valid"], json["kind"]) = (true.into(), kind.into());
-                Printout::new(format!("Valid. {text}"), json)
+        let chain = match Chain::new(genesis).context("the genesis is invalid") {
+            Ok(chain) => chain,
+            Err(error) => return Ok(invalid(files[0].1, &error)),
+        };
+        let mut all = Vec::new();
+        for (path, (file, kind, check)) in self.files.iter().zip(&files) {
+            match check(file, &chain) {
+                Ok((text, mut json, _)) if files.len() == 1 => {
+                    (json["valid"], json["kind"]) = (true.into(), (*kind).into());
+                    return Ok(Printout::new(format!("Valid. {text}"), json));
+                }
+                Ok((.., claims)) => all.push((path.as_path(), claims)),
+                Err(error) if files.len() == 1 => return Ok(invalid(kind, &error)),
+                Err(error) => return Ok(invalid(kind, &error.context(path.display().to_string()))),
             }
-            Err(error) => {
-                let json = json!({ "valid": false, "kind": kind, "reason": format!("{error:#}") });
-                Printout::new(format!("NOT valid: {error:#}."), json).exit_with(1)
-            }
-        })
+        }
+        let (printout, evidence) = compare::compare(&all, &chain);
+        evidence.map_or(Ok(()), |evidence| save(self.evidence.as_deref(), &evidence))?;
+        Ok(printout)
     }
 }
 
-fn receipt(file: &[u8], chain: &Chain) -> Result<(String, Value)> {
+/// A file's bytes, its kind, and its check.
+fn open(path: &Path) -> Result<(Vec<u8>, &'static str, Check)> {
+    let (file, name) = (read(path)?, path.display());
+    let fields: Value = serde_json::from_slice(&file).with_context(|| format!("{name} is not JSON"))?;
+    let Some(&(_, kind, check)) = KINDS.iter().find(|(field, ..)| fields.get(field).is_some()) else {
+        bail!("{name} is no receipt, evidence, balance proof, failure proof or feed block");
+    };
+    Ok((file, kind, check))
+}
+
+fn invalid(kind: &str, error: &anyhow::Error) -> Printout {
+    let json = json!({ "valid": false, "kind": kind, "reason": format!("{error:#}") });
+    Printout::new(format!("NOT valid: {error:#}."), json).exit_with(1)
+}
+
+fn receipt(file: &[u8], chain: &Chain) -> Result<Proved> {
     let receipt: Receipt = json::read(file)?;
     receipt.verify(chain)?;
     let (transfer, header) = (receipt.transfer, &receipt.finality.header);
     let json =
         json!({ "id": transfer.id(), "transfer": transfer, "slot": header.slot, "height": header.height });
-    Ok((explain::receipt(&receipt, chain), json))
+    Ok((explain::receipt(&receipt, chain), json, Claims::of_receipt(&receipt)))
 }
 
-fn evidence(file: &[u8], chain: &Chain) -> Result<(String, Value)> {
+fn evidence(file: &[u8], chain: &Chain) -> Result<Proved> {
     let evidence: Evidence = json::read(file)?;
     let culprits: Vec<_> = evidence.verify(chain)?.iter().collect();
     Ok((
         explain::evidence(&evidence, chain),
         json!({ "culprits": culprits, "fork": evidence.proves_fork(chain) }),
+        Claims::of_evidence(&evidence),
     ))
 }
 
-fn account(file: &[u8], chain: &Chain) -> Result<(String, Value)> {
+fn account(file: &[u8], chain: &Chain) -> Result<Proved> {
     let proof: AccountProof = json::read(file)?;
     proof.verify(chain)?;
     Ok((
         explain::account(&proof, chain),
         json!({ "account": proof.account, "slot": proof.finality.header.slot }),
+        Claims::of_finality(&proof.finality),
     ))
 }
 
-fn failure(file: &[u8], chain: &Chain) -> Result<(String, Value)> {
+fn failure(file: &[u8], chain: &Chain) -> Result<Proved> {
     let proof: FailureProof = json::read(file)?;
     proof.verify(chain)?;
-    Ok((explain::failure(&proof, chain), json!({ "id": proof.id, "transfer": proof.transfer })))
+    Ok((
+        explain::failure(&proof, chain),
+        json!({ "id": proof.id, "transfer": proof.transfer }),
+        Claims::of_failure(&proof),
+    ))
 }
 
-fn feed(blocks: &[FeedBlock], chain: &Chain) -> Result<(String, Value)> {
+fn feed(blocks: &[FeedBlock], chain: &Chain) -> Result<Proved> {
     let first = &blocks.first().context("it holds no block")?.finality.header;
     let (start, earlier) = match first.height {
         Height(1) => (Cursor::genesis(chain), "Their certificates go back to the genesis (S6)."),
@@ -113,7 +148,7 @@ fn feed(blocks: &[FeedBlock], chain: &Chain) -> Result<(String, Value)> {
             "The certificates of earlier blocks are not in the file, and were not checked.",
         ),
     };
-    let end = blocks.iter().try_fold(start, |cursor, block| {
+    let end = blocks.iter().try_fold(start.clone(), |cursor, block| {
         block.verify(chain, &cursor).with_context(|| format!("after height {}", cursor.height))
     })?;
     let transfers: usize = blocks.iter().map(|block| block.transfers.len()).sum();
@@ -121,5 +156,5 @@ fn feed(blocks: &[FeedBlock], chain: &Chain) -> Result<(String, Value)> {
     let text = format!(
         "The blocks of heights {from} to {to} are final, and hold these {transfers} transfers only.\n{earlier}"
     );
-    Ok((text, json!({ "after": start, "cursor": end, "transfers": transfers })))
+    Ok((text, json!({ "after": start, "cursor": end, "transfers": transfers }), Claims::of_feed(blocks)))
 }

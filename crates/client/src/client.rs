@@ -9,9 +9,8 @@ use tessel_protocol::{AccountProof, Address, Chain, Cursor, Evidence, FailurePro
 use tessel_protocol::{SignedTransfer, Transfer, TransferId};
 
 use crate::endpoint::{PATIENCE, json};
-use crate::{
-    Batch, BatchStatus, Endpoint, Error, FailureRequest, Feed, Outcome, Pipeline, TransferStatus, Verifier,
-};
+use crate::{Batch, BatchStatus, Endpoint, Error, EvidenceStatus, FailureRequest, Feed, Outcome, Pipeline};
+use crate::{TransferStatus, Verifier};
 
 /// One node, whose receipts and proofs are checked before they are returned. Cheap to clone.
 ///
@@ -52,9 +51,9 @@ impl Client {
         Pipeline::new(self.clone())
     }
 
-    /// Follows the blocks after `cursor`.
+    /// Follows the blocks after `cursor` at this node alone. [`Nodes::feed`](crate::Nodes::feed) is safer.
     pub fn feed(&self, cursor: Cursor) -> Feed {
-        Feed::new(self.clone(), cursor)
+        Feed::new(vec![self.clone()], cursor)
     }
 
     /// Submits a transfer, and waits up to `wait` (at most a minute) for it to be settled. Any "no"
@@ -153,7 +152,20 @@ impl Client {
         Ok(Some(evidence))
     }
 
-    async fn find<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>, Error> {
+    /// Hands evidence to the node, which verifies it, keeps it, and passes it on to its peers.
+    pub async fn hand_in(&self, evidence: &Evidence) -> Result<EvidenceStatus, Error> {
+        json(self.endpoint.request(Method::POST, "/v1/evidence").timeout(PATIENCE).json(evidence)).await
+    }
+
+    /// The fork that the node can prove, if any. Its other charges are not checked, so this costs two
+    /// signature checks however many it lists.
+    pub async fn fork(&self) -> Option<Evidence> {
+        let evidence: Evidence = self.endpoint.get("/v1/evidence").await.ok()?;
+        let fork = evidence.fork(self.chain())?;
+        fork.clone().verify(self.chain()).is_ok().then(|| Evidence::of(fork.clone(), self.chain()))
+    }
+
+    pub(crate) async fn find<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>, Error> {
         found(self.endpoint.get(path).await)
     }
 

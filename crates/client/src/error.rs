@@ -1,6 +1,6 @@
 //! What can go wrong between a client and a node.
 
-use tessel_protocol::{EvidenceError, GenesisError, ProofError};
+use tessel_protocol::{Evidence, EvidenceError, GenesisError, ProofError};
 
 use crate::Problem;
 
@@ -21,6 +21,13 @@ pub enum Error {
     Evidence(#[from] EvidenceError),
     #[error("the node's genesis is invalid: {0}")]
     Genesis(#[from] GenesisError),
+    #[error("two quorums contradict each other; stop crediting and paying, and keep the evidence")]
+    Forked(Box<Evidence>),
+    #[error(
+        "two blocks of one height are final, and this node lacks the block that shows who signed both; \
+         stop crediting and paying, and ask again, an archive if need be"
+    )]
+    Diverged,
 }
 
 impl Error {

@@ -4,7 +4,9 @@
 //! - A [`Client`] adds a [`Verifier`], and returns no receipt or proof that it has not checked.
 //! - A [`Pipeline`] carries any number of transfers over one connection, on which a block's
 //!   certificate travels once for many receipts.
-//! - A [`Feed`] follows the final blocks, and checks that nothing is missing from them.
+//! - A [`Feed`] follows the final blocks, and checks that nothing is missing from them. All that it
+//!   decides is in a [`FeedReader`], which does no IO.
+//! - [`Nodes`] are several clients, of which any may be down, slow or lying.
 //! - An [`Upstream`] carries a follower's requests, within one budget of bytes for their answers.
 //!
 //! Submitting is idempotent. After any [`Error`], send the same transfer again, to any node.
@@ -13,7 +15,9 @@ mod client;
 mod endpoint;
 mod error;
 mod feed;
+mod nodes;
 mod pipeline;
+mod reader;
 mod types;
 mod upstream;
 mod verifier;
@@ -22,7 +26,9 @@ pub use client::Client;
 pub use endpoint::Endpoint;
 pub use error::Error;
 pub use feed::Feed;
+pub use nodes::Nodes;
 pub use pipeline::{Pipeline, Ticket};
+pub use reader::{FeedReader, Verdict};
 pub use types::*;
 pub use upstream::Upstream;
 pub use verifier::Verifier;

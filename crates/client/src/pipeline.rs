@@ -177,7 +177,7 @@ impl Reader {
         let block = self.client.verifier().finality(finality)?;
         for inclusion in included {
             let waiter = self.take(inclusion.line)?;
-            let receipt = Box::new(inclusion.into_receipt(waiter.transfer, finality.clone()));
+            let receipt = Box::new(inclusion.into_receipt(waiter.transfer, block.shared()));
             let verdict = receipt.verify_with(self.client.chain(), &block).map_err(Error::from);
             waiter.settle(verdict.map(|()| Outcome::Finalized { receipt }));
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use reqwest::{Method, Response, header::CONTENT_TYPE};
 use serde::Deserialize;
-use tessel_protocol::SignedTransfer;
+use tessel_protocol::{Evidence, SignedTransfer};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::endpoint::{MAX_ANSWER_BYTES, PATIENCE, problem};
@@ -75,6 +75,13 @@ impl Upstream {
             return Err(Error::nonsense("it answers for another number of transfers"));
         }
         Ok(!transfers.iter().any(|transfer| transfer.retry))
+    }
+
+    /// Hands evidence in. Whether the node has halted on it shows in its next status.
+    pub async fn hand_in(&self, evidence: &Evidence) -> Result<(), Error> {
+        let post = self.endpoint.request(Method::POST, "/v1/evidence").timeout(PATIENCE);
+        let response = post.json(evidence).send().await.map_err(Error::unreachable)?;
+        self.receive(response, MAX_PROBLEM_BYTES).await.map(drop)
     }
 
     /// An answer that does not fit is given up at once. If it waited for room, all might wait for ever.

@@ -69,7 +69,7 @@ impl Story {
     fn receipt(&self, block: usize, index: u32) -> Receipt {
         let transfers = &self.blocks[block].1.transfers;
         let (transfer, path) = (transfers.list()[index as usize], transfers.path(index));
-        Receipt { version: 1, transfer, index, path, finality: self.finality(block) }
+        Receipt { version: 1, transfer, index, path, finality: self.finality(block).into() }
     }
 
     fn account(&self, block: usize, number: u32) -> AccountProof {
@@ -128,7 +128,7 @@ impl Story {
 
     fn receipts(&self) -> Vec<Value> {
         let certified = |certificate| Receipt {
-            finality: FinalityProof { certificate, ..self.finality(0) },
+            finality: FinalityProof { certificate, ..self.finality(0) }.into(),
             ..self.receipt(0, 0)
         };
         let vote = self.finality(0).certificate.vote;

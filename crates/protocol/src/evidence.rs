@@ -127,6 +127,27 @@ impl Evidence {
         Self { version: Self::VERSION, chain: chain.id(), charges: Vec::new() }
     }
 
+    /// The file for one offence. No signature is checked.
+    pub fn of(offence: Offence, chain: &Chain) -> Self {
+        let culprits = offence.culprits(chain).iter().collect();
+        Self { charges: vec![Charge { culprits, offence }], ..Self::new(chain) }
+    }
+
+    /// Verified proof of a fork, if one of `ours` and one of `theirs` make it. Only certificates that
+    /// conflict cost a signature check.
+    pub fn between<'a>(
+        ours: &[&Certificate],
+        theirs: impl IntoIterator<Item = &'a Certificate>,
+        chain: &Chain,
+    ) -> Option<Self> {
+        let pairs = theirs.into_iter().flat_map(|second| ours.iter().map(move |&first| (first, second)));
+        pairs
+            .filter(|(first, second)| first.vote.conflict(&second.vote).is_some())
+            .map(|(first, second)| Offence::votes(first.clone(), second.clone()))
+            .find(|offence| offence.is_fork(chain) && offence.clone().verify(chain).is_ok())
+            .map(|offence| Self::of(offence, chain))
+    }
+
     pub fn culprits(&self, chain: &Chain) -> Signers {
         Signers::of(chain.size(), self.charges.iter().flat_map(|charge| charge.culprits.iter().copied()))
     }
@@ -159,23 +180,41 @@ impl Evidence {
         grows
     }
 
-    /// Builds the evidence again from its signatures, and returns the culprits if it comes out the same.
+    /// All that can be checked without a signature. A file that passes has at most one charge more than
+    /// there are validators.
+    pub fn check_form(&self, chain: &Chain) -> Result<(), EvidenceError> {
+        self.check(chain, |offence| offence.conflict().map(drop).ok_or(EvidenceError::NoConflict))
+    }
+
+    /// Returns the culprits, if the signatures convict exactly those listed.
     pub fn verify(&self, chain: &Chain) -> Result<Signers, EvidenceError> {
+        self.check(chain, |offence| offence.clone().verify(chain).map(drop))?;
+        Ok(self.culprits(chain))
+    }
+
+    fn check(
+        &self,
+        chain: &Chain,
+        check_offence: impl Fn(&Offence) -> Result<(), EvidenceError>,
+    ) -> Result<(), EvidenceError> {
         if self.version != Self::VERSION {
             return Err(EvidenceError::Version(self.version));
         }
         if self.chain != chain.id() {
             return Err(EvidenceError::WrongChain);
         }
-        let mut rebuilt = Self::new(chain);
-        for charge in &self.charges {
-            if !rebuilt.add(&charge.offence.clone().verify(chain)?, chain) {
+        let (mut known, mut has_fork) = (Signers::none(chain.size()), false);
+        for Charge { culprits, offence } in &self.charges {
+            check_offence(offence)?;
+            let newly: Vec<_> = offence.culprits(chain).iter().filter(|&it| known.insert(it)).collect();
+            let is_first_fork = offence.is_fork(chain) && !std::mem::replace(&mut has_fork, true);
+            if newly.is_empty() && !is_first_fork {
                 return Err(EvidenceError::Idle);
             }
+            if newly != *culprits {
+                return Err(EvidenceError::WrongCulprits);
+            }
         }
-        if self.charges.is_empty() {
-            return Err(EvidenceError::Idle);
-        }
-        (rebuilt == *self).then(|| self.culprits(chain)).ok_or(EvidenceError::WrongCulprits)
+        if self.charges.is_empty() { Err(EvidenceError::Idle) } else { Ok(()) }
     }
 }

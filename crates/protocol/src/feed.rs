@@ -11,25 +11,43 @@ use utoipa::ToSchema;
 use crate::{Certificate, Chain, Checkpoint, FinalityProof, Header, Height, ProofError, Transfer, merkle};
 
 /// The last block that a client has taken from the feed. It is all that the client must remember.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Cursor {
     pub height: Height,
     pub checkpoint: Checkpoint,
+    /// What made the block final. If the chain forked, the client may hold the only honest copy.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub finalized_by: Option<Finalization>,
+}
+
+/// The two certificates of a directly finalized block. Any branch that passes that block without
+/// holding it has a link that conflicts with one of them.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Finalization {
+    pub justify: Certificate,
+    pub finalize: Certificate,
+}
+
+impl Finalization {
+    pub fn target(&self) -> Checkpoint {
+        self.finalize.vote.target()
+    }
+
+    pub fn certificates(&self) -> [&Certificate; 2] {
+        [&self.justify, &self.finalize]
+    }
 }
 
 impl Cursor {
     pub fn genesis(chain: &Chain) -> Self {
-        Self { height: Height(0), checkpoint: chain.origin() }
-    }
-
-    pub fn after(header: &Header) -> Self {
-        Self { height: header.height, checkpoint: header.checkpoint() }
+        Self { height: Height(0), checkpoint: chain.origin(), finalized_by: None }
     }
 
     /// The cursor that a header claims to follow. Starting from it means trusting that claim.
     pub fn before(header: &Header) -> Self {
-        Self { height: header.height - 1, checkpoint: header.parent }
+        Self { height: header.height - 1, checkpoint: header.parent, finalized_by: None }
     }
 }
 
@@ -46,6 +64,15 @@ pub struct FeedBlock {
 
 impl FeedBlock {
     pub const VERSION: u32 = 1;
+
+    /// The links from the block's grandparent to the last header, and the certificate that finalizes that.
+    pub fn certificates(&self) -> impl Iterator<Item = &Certificate> {
+        self.finality.certificates().chain([&self.justification])
+    }
+
+    pub fn finalization(&self) -> Finalization {
+        Finalization { justify: self.justification.clone(), finalize: self.finality.certificate.clone() }
+    }
 
     /// Checks that this is the whole of the final block that follows `cursor`, and returns the next cursor.
     pub fn verify(&self, chain: &Chain, cursor: &Cursor) -> Result<Cursor, ProofError> {
@@ -73,6 +100,10 @@ impl FeedBlock {
         {
             return Err(ProofError::Incomplete);
         }
-        Ok(Cursor::after(header))
+        Ok(Cursor {
+            height: header.height,
+            checkpoint: header.checkpoint(),
+            finalized_by: Some(self.finalization()),
+        })
     }
 }

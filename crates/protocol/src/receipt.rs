@@ -3,6 +3,8 @@
 //! They rest on one finalize certificate, and cannot carry the chain of certificates that S6 asks
 //! of a node. So they assume that less than a quorum colludes.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -44,6 +46,15 @@ pub struct FinalityProof {
 }
 
 impl FinalityProof {
+    pub fn headers(&self) -> impl Iterator<Item = &Header> {
+        std::iter::once(&self.header).chain(&self.descendants)
+    }
+
+    /// Those in the headers, which [`Self::verify`] does not check, and then the one that finalizes.
+    pub fn certificates(&self) -> impl Iterator<Item = &Certificate> {
+        self.headers().filter_map(|header| header.parent_certificate.as_ref()).chain([&self.certificate])
+    }
+
     pub fn verify(self, chain: &Chain) -> Result<Verified<Self>, ProofError> {
         let mut last = &self.header;
         for header in &self.descendants {
@@ -70,14 +81,16 @@ pub struct Receipt {
     /// The transfer's position in its block.
     pub index: u32,
     pub path: Vec<Hash>,
-    pub finality: FinalityProof,
+    /// Shared among a block's receipts, since nothing bounds its length.
+    #[schema(value_type = FinalityProof)]
+    pub finality: Arc<FinalityProof>,
 }
 
 impl Receipt {
     pub const VERSION: u32 = 1;
 
     pub fn verify(&self, chain: &Chain) -> Result<(), ProofError> {
-        self.verify_with(chain, &self.finality.clone().verify(chain)?)
+        self.verify_with(chain, &FinalityProof::clone(&self.finality).verify(chain)?)
     }
 
     /// Verifies one of many receipts from a block whose finality was checked once.
@@ -88,7 +101,7 @@ impl Receipt {
         if self.transfer.chain != chain.id() {
             return Err(ProofError::WrongChain);
         }
-        if self.finality != **block {
+        if self.finality != block.shared() {
             return Err(ProofError::NotFinalized);
         }
         let leaf = merkle::leaf(&[&self.transfer.id().0]);

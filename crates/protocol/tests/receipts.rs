@@ -33,7 +33,7 @@ fn proofs(chain: &Chain, descendants: u32) -> (Receipt, AccountProof) {
     let finality = FinalityProof { header: headers.remove(0), descendants: headers, certificate };
     let (transfer, path) = (transfer(chain, 2), transfers.path(2));
     (
-        Receipt { version: 1, transfer, index: 2, path, finality: finality.clone() },
+        Receipt { version: 1, transfer, index: 2, path, finality: finality.clone().into() },
         AccountProof { version: 1, account: account(4), number: 4, path: accounts.path(4), finality },
     )
 }
@@ -53,7 +53,7 @@ fn only_a_quorum_of_finalize_votes_on_this_chain_will_do() {
     let (chain, other_chain) = (chain(7), chain(8));
     let (receipt, _) = proofs(&chain, 0);
     let with = |certificate| {
-        let finality = FinalityProof { certificate, ..receipt.finality.clone() };
+        let finality = FinalityProof { certificate, ..FinalityProof::clone(&receipt.finality) }.into();
         Receipt { finality, ..receipt.clone() }.verify(&chain)
     };
     let vote = receipt.finality.certificate.vote;
@@ -70,7 +70,7 @@ fn only_a_quorum_of_finalize_votes_on_this_chain_will_do() {
 #[test]
 fn a_receipt_cannot_borrow_the_finality_of_another_block() {
     let chain = chain(4);
-    let other_block = proofs(&chain, 1).0.finality.verify(&chain).unwrap();
+    let other_block = FinalityProof::clone(&proofs(&chain, 1).0.finality).verify(&chain).unwrap();
     assert_eq!(proofs(&chain, 0).0.verify_with(&chain, &other_block), Err(ProofError::NotFinalized));
 }
 

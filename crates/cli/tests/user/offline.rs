@@ -1,5 +1,5 @@
 use serde_json::Value;
-use tessel_protocol::Address;
+use tessel_protocol::{Address, fixture};
 
 use crate::shell::Shell;
 
@@ -95,4 +95,32 @@ fn a_proof_or_a_genesis_in_another_spelling_is_refused() {
     shell.write("genesis.json", genesis);
     shell.write("proof.json", receipt);
     shell.exits(2, "verify proof.json --genesis genesis.json");
+}
+
+#[test]
+fn two_sides_of_a_fork_make_evidence_or_say_what_to_fetch() {
+    let (shell, chain) = (Shell::new(), fixture::chain(4));
+    shell.write("genesis.json", serde_json::json!(chain.genesis()));
+    let (ours, theirs) = (fixture::branch(&chain, [1, 2, 3, 4, 5]), fixture::branch(&chain, [1, 3, 6, 7, 8]));
+    for (side, headers) in [("ours", ours), ("theirs", theirs)] {
+        for height in 1..=headers.len() {
+            let block = fixture::feed_block(&chain, &headers[height - 1..height]);
+            shell.write(&format!("{side}-{height}"), serde_json::json!(block));
+        }
+    }
+    let verify = |files: &str| shell.json(&format!("verify {files} --genesis genesis.json --evidence made"));
+    assert_eq!(verify("ours-2 ours-5 theirs-1")["fork"], false);
+
+    let lacking = verify("ours-5 theirs-5");
+    assert_eq!((&lacking["fork"], &lacking["evidence"]), (&Value::from(true), &Value::Null));
+    assert_eq!(lacking["fetch"][0]["side_of"], "theirs-5");
+    assert_eq!(lacking["fetch"][0]["first_block_from_slot"], 5);
+    assert!(!shell.path("made").exists());
+
+    for files in ["ours-5 theirs-5 theirs-3", "ours-2 theirs-2"] {
+        assert_eq!(verify(files)["evidence"], shell.read_json("made"));
+        assert_eq!(shell.json("verify made --genesis genesis.json")["fork"], true);
+    }
+    shell.write("forged", shell.read("theirs-2").replace(r#""signers":"07""#, r#""signers":"0e""#));
+    shell.fails("verify ours-2 forged --genesis genesis.json", "NOT valid: forged");
 }

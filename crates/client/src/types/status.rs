@@ -101,3 +101,12 @@ pub struct AccountStatus {
     pub height: Height,
     pub slot: Slot,
 }
+
+/// What a node holds on its disk, once it has taken the evidence that it was handed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct EvidenceStatus {
+    /// How many validators it holds evidence against.
+    pub culprits: usize,
+    /// Whether it holds proof of a fork.
+    pub halted: bool,
+}

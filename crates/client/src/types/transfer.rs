@@ -1,5 +1,7 @@
 //! Submitting transfers, and what becomes of them.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use tessel_protocol::{FinalityProof, Hash, Receipt, SignedTransfer, Transfer, TransferId};
 use utoipa::ToSchema;
@@ -91,7 +93,7 @@ pub struct Inclusion {
 }
 
 impl Inclusion {
-    pub fn into_receipt(self, transfer: Transfer, finality: FinalityProof) -> Receipt {
+    pub fn into_receipt(self, transfer: Transfer, finality: Arc<FinalityProof>) -> Receipt {
         Receipt { version: Receipt::VERSION, transfer, index: self.index, path: self.path, finality }
     }
 }

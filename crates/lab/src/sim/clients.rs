@@ -42,8 +42,8 @@ impl Clients {
         let Some(receipt) = receipt.filter(|receipt| receipt.transfer.id() == id) else {
             return Reply::FalseReceipt;
         };
-        if self.proved.as_deref() != Some(&receipt.finality) {
-            self.proved = receipt.finality.clone().verify(chain).ok();
+        if self.proved.as_deref() != Some(&*receipt.finality) {
+            self.proved = FinalityProof::clone(&receipt.finality).verify(chain).ok();
         }
         match self.proved.as_ref().map(|proved| receipt.verify_with(chain, proved)) {
             Some(Ok(())) => {

@@ -108,7 +108,7 @@ impl Proof {
 
     pub fn into_receipt(self) -> Receipt {
         let Self { finality, transfer, index, path, .. } = self;
-        Receipt { version: Receipt::VERSION, transfer, index, path, finality: finality.to_proof() }
+        Receipt { version: Receipt::VERSION, transfer, index, path, finality: finality.to_proof().into() }
     }
 }
 

@@ -9,8 +9,8 @@
 //!    [`judge`] asks the [`history`].
 //!
 //! Each stage answers into the request's [`mailbox`]. Routes that only read take the state that the
-//! core last published, or go to the store. So the one thing that a flood can make the core do is
-//! admit well-signed transfers.
+//! core last published, or go to the store. So all that a flood can make the core do is admit
+//! well-signed transfers, and record genuine offences.
 
 mod budget;
 mod callers;

@@ -99,9 +99,12 @@ impl Node {
             (Some(validator), None) => {
                 Link::Peers(Peers::start(validator, &chain, Arc::clone(&inbox), counters, wire)?)
             }
-            (None, Some(follower)) => {
-                Link::Upstreams(Upstreams::new(follower, Arc::clone(&inbox), server.runtime().clone())?)
-            }
+            (None, Some(follower)) => Link::Upstreams(Upstreams::new(
+                follower,
+                Arc::clone(&chain),
+                Arc::clone(&inbox),
+                server.runtime().clone(),
+            )?),
             _ => bail!("a node is either a validator or a follower"),
         };
         let cores = thread::available_parallelism().map_or(2, usize::from);

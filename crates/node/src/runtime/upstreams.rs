@@ -6,7 +6,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use tessel_client::Upstream;
 use tessel_network::{MAX_MESSAGE_BYTES, Priority};
-use tessel_protocol::{ValidatorId, encode};
+use tessel_protocol::{Chain, Evidence, ValidatorId, encode};
 use tessel_replica::{Message, Recipients};
 use tokio::{runtime::Handle, sync::Semaphore};
 
@@ -26,16 +26,27 @@ struct Calls {
 
 pub(super) struct Upstreams {
     upstreams: Vec<Calls>,
+    chain: Arc<Chain>,
     inbox: Arc<CoreInbox>,
     runtime: Handle,
 }
 
 impl Upstreams {
-    pub fn new(config: &FollowerConfig, inbox: Arc<CoreInbox>, runtime: Handle) -> Result<Self> {
+    pub fn new(
+        config: &FollowerConfig,
+        chain: Arc<Chain>,
+        inbox: Arc<CoreInbox>,
+        runtime: Handle,
+    ) -> Result<Self> {
         let calls = || Arc::new(Semaphore::new(MAX_CALLS));
         let upstream =
             |url: &String| Ok(Calls { client: Upstream::new(url)?, asks: calls(), submissions: calls() });
-        Ok(Self { upstreams: config.upstreams.iter().map(upstream).collect::<Result<_>>()?, inbox, runtime })
+        Ok(Self {
+            upstreams: config.upstreams.iter().map(upstream).collect::<Result<_>>()?,
+            chain,
+            inbox,
+            runtime,
+        })
     }
 
     pub fn send(&self, to: Recipients, message: &Arc<Message>) {
@@ -52,10 +63,10 @@ impl Upstreams {
         let Some(upstream) = self.upstreams.get(to.index()) else { return };
         let calls = if matches!(**message, Message::Ask(_)) { &upstream.asks } else { &upstream.submissions };
         let Ok(permit) = Arc::clone(calls).try_acquire_owned() else { return };
-        let (client, message, inbox) =
-            (upstream.client.clone(), Arc::clone(message), Arc::clone(&self.inbox));
+        let (client, message) = (upstream.client.clone(), Arc::clone(message));
+        let (chain, inbox) = (Arc::clone(&self.chain), Arc::clone(&self.inbox));
         self.runtime.spawn(async move {
-            match exchange(&client, &message).await {
+            match exchange(&client, &chain, &message).await {
                 Ok(answer) => drop(inbox.post(answer.map(|answer| mail(to, answer)))),
                 Err(error) => tracing::debug!(upstream = client.url(), %error, "no answer"),
             }
@@ -65,11 +76,18 @@ impl Upstreams {
 }
 
 /// Carries a message, and returns the encoded reply if there is one.
-async fn exchange(client: &Upstream, message: &Message) -> Result<Option<Bytes>, tessel_client::Error> {
+async fn exchange(
+    client: &Upstream,
+    chain: &Chain,
+    message: &Message,
+) -> Result<Option<Bytes>, tessel_client::Error> {
     match message {
         Message::Ask(request) => client.sync(encode(request), MAX_MESSAGE_BYTES).await,
         Message::Transfers { batch, transfers } => {
             Ok(client.forward(transfers).await?.then(|| encode(&Message::Received { batch: *batch }).into()))
+        }
+        Message::Offence(offence) => {
+            client.hand_in(&Evidence::of(offence.clone(), chain)).await.map(|()| None)
         }
         _ => Ok(None),
     }

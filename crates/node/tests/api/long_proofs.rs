@@ -1,5 +1,7 @@
 //! A receipt can carry any number of descendants, so it counts against the buffers like a block.
 
+use std::sync::Arc;
+
 use tessel_protocol::SignedTransfer;
 
 use crate::*;
@@ -55,4 +57,23 @@ fn no_route_writes_a_proof_that_the_buffers_have_no_room_for() {
     }
     let updates = stream(&stage, [signed].into_iter());
     assert_eq!(updates.last().unwrap()["problem"]["code"], "busy");
+}
+
+#[test]
+fn a_pipeline_holds_one_copy_of_a_proof_for_all_of_a_blocks_receipts() {
+    let stage = stage();
+    stage.run(async {
+        let pipeline = stage.client.pipeline();
+        let mut tickets = [0, 1].map(|from| pipeline.submit(stage.payment(from, 0)));
+        for ticket in &mut tickets {
+            assert!(ticket.accepted().await);
+        }
+        stage.core().finalize();
+        let mut proofs = Vec::new();
+        for ticket in tickets {
+            let Ok(Outcome::Finalized { receipt }) = ticket.settled().await else { panic!("no receipt") };
+            proofs.push(receipt.finality);
+        }
+        assert!(Arc::ptr_eq(&proofs[0], &proofs[1]));
+    });
 }

@@ -127,3 +127,31 @@ fn a_node_asks_for_the_fork_that_halted_a_peer_unless_it_has_one() {
     accuser().0.on_status(&mut cx, PEER, status);
     assert_eq!(Effects::take(&mut cx).asked(), [(PEER, Request::Fork)]);
 }
+
+#[test]
+fn a_follower_hands_the_fork_to_each_upstream_in_every_slot_until_that_one_has_halted() {
+    let ((mut follower, mut cx), blocks) = (accuser(), Bench::new().blocks);
+    let slot = |follower: &mut Accuser, cx: &mut Context| {
+        Effects::take(cx);
+        follower.enter(&blocks);
+        follower.hand_in(cx);
+        Effects::take(cx).sent().into_iter().map(|(to, _)| to.clone()).collect::<Vec<_>>()
+    };
+    let validators = std::mem::replace(&mut cx.peers, crate::peers::Peers::new(2, None));
+    assert_eq!(slot(&mut follower, &mut cx), []);
+
+    let fork = fork(&cx).verify(&cx.chain).unwrap();
+    follower.on_checked(&mut cx, None, Some(fork));
+    cx.distrust(ValidatorId(0));
+    for _ in 0..2 {
+        assert_eq!(slot(&mut follower, &mut cx), [ValidatorId(0), PEER].map(Recipients::One));
+    }
+    follower.tell_status(&mut cx, &blocks, PEER, 0, Time(0));
+    let effects = Effects::take(&mut cx);
+    let [(_, Message::Status(halted))] = effects.sent()[..] else { panic!("it did not answer") };
+    follower.on_status(&mut cx, PEER, halted);
+    assert_eq!(slot(&mut follower, &mut cx), [Recipients::One(ValidatorId(0))]);
+
+    cx.peers = validators;
+    assert_eq!(slot(&mut follower, &mut cx), [], "a validator's peers ask it");
+}

@@ -2,6 +2,7 @@
 
 mod accounts;
 mod blocks;
+mod evidence;
 mod failures;
 mod node;
 mod page;
@@ -80,7 +81,7 @@ pub fn router(api: Arc<Api>) -> Router {
         .routes(routes!(node::status))
         .routes(routes!(node::slots))
         .routes(routes!(node::genesis))
-        .routes(routes!(node::evidence))
+        .routes(routes!(node::evidence, evidence::hand_in))
         .routes(routes!(node::health))
         .routes(routes!(node::ready))
         .routes(routes!(node::metrics))

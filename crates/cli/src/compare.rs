@@ -1,0 +1,123 @@
+//! Whether valid proofs are from two sides of a fork, and the evidence if their certificates make it.
+
+use std::collections::HashMap;
+use std::path::Path;
+
+use serde_json::json;
+use tessel_protocol::{Certificate, Chain, Checkpoint, Evidence, FailureProof, FailureReason, FeedBlock};
+use tessel_protocol::{FinalityProof, Height, Receipt, Transfer};
+
+use crate::explain;
+use crate::printout::Printout;
+
+/// What a valid proof says is final, and the certificates in it, of which not all have been checked.
+#[derive(Default)]
+pub struct Claims {
+    certificates: Vec<Certificate>,
+    /// Oldest first. The last is directly finalized.
+    blocks: Vec<(Height, Checkpoint)>,
+    paid: Vec<Transfer>,
+    unpaid: Option<Transfer>,
+}
+
+impl Claims {
+    pub fn of_finality(proof: &FinalityProof) -> Self {
+        let parent = (proof.header.height - 1, proof.header.parent);
+        let blocks = proof.headers().map(|header| (header.height, header.checkpoint()));
+        let certificates = proof.certificates().cloned().collect();
+        Self { certificates, blocks: [parent].into_iter().chain(blocks).collect(), ..Self::default() }
+    }
+
+    pub fn of_receipt(receipt: &Receipt) -> Self {
+        Self { paid: vec![receipt.transfer], ..Self::of_finality(&receipt.finality) }
+    }
+
+    pub fn of_failure(proof: &FailureProof) -> Self {
+        let claims = match &proof.reason {
+            FailureReason::Expired { sender } => Self::of_finality(&sender.finality),
+            FailureReason::Replaced { rival } => Self::of_receipt(rival),
+        };
+        Self { unpaid: Some(proof.transfer), ..claims }
+    }
+
+    pub fn of_feed(blocks: &[FeedBlock]) -> Self {
+        let mut all = Self::default();
+        for block in blocks {
+            all.certificates.extend(block.certificates().cloned());
+            all.blocks.extend(Self::of_finality(&block.finality).blocks);
+            all.paid.extend(&block.transfers);
+        }
+        all.blocks.sort();
+        all.blocks.dedup();
+        all
+    }
+
+    pub fn of_evidence(evidence: &Evidence) -> Self {
+        let certificates = evidence.charges.iter().flat_map(|charge| charge.offence.certificates());
+        Self { certificates: certificates.cloned().collect(), ..Self::default() }
+    }
+
+    /// Why no one chain has both, if that shows.
+    fn contradiction(&self, other: &Self) -> Option<String> {
+        let mut pairs =
+            self.blocks.iter().flat_map(|ours| other.blocks.iter().map(move |theirs| (ours, theirs)));
+        // On one chain, heights and checkpoints rise together.
+        let blocks = pairs.find(|(a, b)| a != b && (a.0 == b.0 || a.0.cmp(&b.0) != a.1.slot.cmp(&b.1.slot)));
+        if let Some((ours, theirs)) = blocks {
+            return Some(format!(
+                "their blocks of heights {} and {} cannot be on one chain",
+                ours.0, theirs.0
+            ));
+        }
+        let paid: HashMap<_, _> = self.paid.iter().map(|it| ((it.from, it.nonce), it)).collect();
+        let rival = |transfer: &Transfer| paid.get(&(transfer.from, transfer.nonce)).copied();
+        if let Some(twice) = other.paid.iter().find(|&it| rival(it).is_some_and(|rival| rival != it)) {
+            return Some(format!("nonce {} of {} paid two transfers", twice.nonce, twice.from));
+        }
+        let both = other.unpaid.filter(|it| rival(it) == Some(it))?;
+        Some(format!("transfer {} is proved both paid and unpaid", both.id()))
+    }
+}
+
+/// Every proof is valid.
+pub fn compare(proofs: &[(&Path, Claims)], chain: &Chain) -> (Printout, Option<Evidence>) {
+    let certificates: Vec<_> = proofs.iter().flat_map(|(_, claims)| &claims.certificates).collect();
+    if let Some(evidence) = Evidence::between(&certificates, certificates.iter().copied(), chain) {
+        let text = format!(
+            "All are valid, and together they make evidence. Save it with --evidence FILE, and hand it to \
+             any honest node with `tessel evidence --submit FILE`.\n\n{}",
+            explain::evidence(&evidence, chain)
+        );
+        let json = json!({ "valid": true, "fork": true, "evidence": evidence });
+        return (Printout::new(text, json), Some(evidence));
+    }
+    let mut pairs = proofs.iter().flat_map(|one| proofs.iter().map(move |other| (one, other)));
+    let printout = pairs.find_map(|(one, other)| Some(lacking(one, other, &one.1.contradiction(&other.1)?)));
+    let text = "All are valid, and they do not contradict each other as far as they show.";
+    (printout.unwrap_or_else(|| Printout::new(text, json!({ "valid": true, "fork": false }))), None)
+}
+
+/// The later branch has one link that ends at the earlier one's finalized block or jumps over it. That
+/// link conflicts with one of the block's two certificates, and only a feed block carries both.
+fn lacking(one: &(&Path, Claims), other: &(&Path, Claims), why: &str) -> Printout {
+    let mut sides = [one, other].map(|(path, claims)| {
+        let &(height, checkpoint) =
+            claims.blocks.last().expect("only proofs of blocks contradict each other");
+        (checkpoint.slot, height, path.display().to_string())
+    });
+    sides.sort();
+    let [(slot, height, earlier), (_, top, later)] = sides;
+    let text = format!(
+        "All are valid, but {why}. The chain has FORKED: credit no more deposits.\n\
+         Their certificates do not name the culprits. Fetch these, and run this again with all the files:\n  \
+         from a node that has the block of {later}: its first block of slot {slot} or later, which is \
+         /v1/blocks/HEIGHT for a height of at most {top}\n  \
+         from a node that has the block of {earlier}: /v1/blocks/{height}, only if that first block is of \
+         slot {slot} exactly"
+    );
+    let fetch = json!([
+        { "side_of": later, "first_block_from_slot": slot, "most_height": top },
+        { "side_of": earlier, "height": height },
+    ]);
+    Printout::new(text, json!({ "valid": true, "fork": true, "evidence": null, "fetch": fetch }))
+}

@@ -1,0 +1,134 @@
+//! What a client of the feed makes of each block that it is shown. There is no IO here, so a
+//! simulator drives the same code as a [`Feed`](crate::Feed).
+//!
+//! Two final blocks of one height are a fork, but their own certificates need not conflict. A branch
+//! that has passed the other's [`Finalization`] has one link that ends there or jumps over it, and that
+//! link convicts. So the reader keeps both finalizations, and bisects a node's chain for the link at
+//! each in turn, since it cannot tell which branch the node is on. Only a quorum can start a search.
+
+use std::ops::RangeInclusive;
+
+use tessel_protocol::{Chain, Cursor, Evidence, FeedBlock, Finalization, Header, Height, ProofError};
+
+/// What to do after an answer.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Verdict {
+    /// The block follows the cursor, which has moved past it. Credit it.
+    Next,
+    /// Ask the same node for what is [`FeedReader::wanted`] now.
+    Ask,
+    /// There is a fork, and this node cannot show who caused it. Ask another.
+    AskAnother,
+    /// Hand this to every node, and stop.
+    Forked(Evidence),
+}
+
+pub struct FeedReader {
+    cursor: Cursor,
+    /// Once there is a search, no block is ever credited again.
+    search: Option<Search>,
+}
+
+struct Search {
+    /// The cursor's finalization, and the other branch's.
+    sides: [Finalization; 2],
+    /// The side whose link is sought at the node that is being asked, and the heights at which it can be.
+    side: usize,
+    heights: RangeInclusive<u32>,
+    wanted: Height,
+    /// The cursor's height, near which both links are.
+    first: Height,
+}
+
+impl FeedReader {
+    pub fn new(cursor: Cursor) -> Self {
+        Self { cursor, search: None }
+    }
+
+    /// The last block credited.
+    pub fn cursor(&self) -> &Cursor {
+        &self.cursor
+    }
+
+    /// Whether this reader has seen that the chain forked.
+    pub fn is_searching(&self) -> bool {
+        self.search.is_some()
+    }
+
+    /// The height of the block to ask a node for.
+    pub fn wanted(&self) -> Height {
+        self.search.as_ref().map_or(self.cursor.height + 1, |search| search.wanted)
+    }
+
+    /// Call this before turning to another node, which may be on the other branch.
+    pub fn change_node(&mut self) {
+        self.search.iter_mut().for_each(|search| search.seek(0));
+    }
+
+    /// A node has answered with the block that was wanted, or said that it has none that high. An error
+    /// is the node's fault, and changes nothing.
+    pub fn offer(&mut self, chain: &Chain, block: Option<&FeedBlock>) -> Result<Verdict, ProofError> {
+        let Some(block) = block else {
+            return Ok(self.search.as_mut().map_or(Verdict::Ask, |search| search.go_on(None)));
+        };
+        let header = &block.finality.header;
+        if header.height != self.wanted() {
+            return Err(ProofError::BrokenChain);
+        }
+        let after = block.verify(chain, &Cursor::before(header))?;
+        // Even a block that follows can leave the branch through which the cursor became final.
+        let sides = self.search.as_ref().map_or(self.cursor.finalized_by.as_slice(), |search| &search.sides);
+        let held: Vec<_> = sides.iter().flat_map(Finalization::certificates).collect();
+        let evidence = Evidence::between(&held, block.certificates(), chain);
+        if let Some(search) = &mut self.search {
+            return Ok(evidence.map_or_else(|| search.go_on(Some(header)), Verdict::Forked));
+        }
+        if evidence.is_none() && header.parent == self.cursor.checkpoint {
+            self.cursor = after;
+            return Ok(Verdict::Next);
+        }
+        // A cursor that holds no certificate may just be wrong, and there is nothing to compare.
+        let ours = self.cursor.finalized_by.clone().ok_or(ProofError::BrokenChain)?;
+        self.search = Some(Search::new([ours, block.finalization()], self.cursor.height));
+        Ok(evidence.map_or(Verdict::Ask, Verdict::Forked))
+    }
+}
+
+impl Search {
+    fn new(sides: [Finalization; 2], first: Height) -> Self {
+        Self { sides, side: 0, heights: 1..=u32::MAX, wanted: first, first }
+    }
+
+    fn seek(&mut self, side: usize) {
+        (self.side, self.heights, self.wanted) = (side, 1..=u32::MAX, self.first);
+    }
+
+    fn go_on(&mut self, header: Option<&Header>) -> Verdict {
+        match self.narrowed(header).filter(|heights| !heights.is_empty()) {
+            Some(heights) => {
+                (self.wanted, self.heights) = (Height(heights.start().midpoint(*heights.end())), heights)
+            }
+            None if self.side == 0 => self.seek(1),
+            None => return Verdict::AskAnother,
+        }
+        Verdict::Ask
+    }
+
+    /// Each block is later than its parent, so the link is no more blocks away than it is steps in time.
+    fn narrowed(&self, header: Option<&Header>) -> Option<RangeInclusive<u32>> {
+        let (low, high) = self.heights.clone().into_inner();
+        let (height, sought) = (self.wanted.0, self.sides[self.side].target().slot.0);
+        let below = height.checked_sub(1)?;
+        match header.map(|header| (header.parent.slot.0, header.checkpoint().slot.0)) {
+            None => Some(low..=below),
+            Some((source, _)) if sought <= source => {
+                Some(low.max(below.saturating_sub(source - sought))..=below)
+            }
+            Some((_, target)) if target < sought => {
+                Some(height.checked_add(1)?..=high.min(height.saturating_add(sought - target)))
+            }
+            // This is the link, and it convicts nobody. So the node is on that side itself.
+            Some(_) => None,
+        }
+    }
+}

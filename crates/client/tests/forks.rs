@@ -1,0 +1,91 @@
+//! A reader of the feed that has credited one branch, and is shown another.
+
+use tessel_client::{FeedReader, Verdict};
+use tessel_protocol::{Chain, Cursor, FeedBlock, Header, ProofError, fixture};
+
+/// A node's final blocks, of which only every `stride`th and the last has a finalize certificate.
+fn node(chain: &Chain, headers: &[Header], stride: usize) -> Vec<FeedBlock> {
+    let block = |at: usize| &headers[at..(at + 1).next_multiple_of(stride).min(headers.len())];
+    (0..headers.len()).map(|at| fixture::feed_block(chain, block(at))).collect()
+}
+
+fn reader_after(chain: &Chain, blocks: &[FeedBlock]) -> FeedReader {
+    let mut reader = FeedReader::new(Cursor::genesis(chain));
+    blocks.iter().for_each(|block| assert_eq!(reader.offer(chain, Some(block)), Ok(Verdict::Next)));
+    reader
+}
+
+/// Asks one node until it is of no more use. Returns the last verdict, and how many blocks that took.
+fn ask(chain: &Chain, reader: &mut FeedReader, node: &[FeedBlock]) -> (Verdict, usize) {
+    reader.change_node();
+    for asked in 1.. {
+        let verdict = reader.offer(chain, node.get(reader.wanted().0 as usize - 1)).unwrap();
+        if verdict != Verdict::Ask || !reader.is_searching() {
+            return (verdict, asked);
+        }
+    }
+    unreachable!()
+}
+
+/// Whichever is the private branch, its holders may fall silent. The other goes on growing.
+#[test]
+fn every_small_fork_is_proved_with_the_help_of_the_living_branch_alone() {
+    let chain = fixture::credulous_chain(4);
+    let slots = |set: u32| (1..=5).filter(move |slot| set >> (slot - 1) & 1 == 1);
+    let nodes = |later: std::ops::Range<u32>| -> Vec<_> {
+        let branches = (0..32).map(|set| fixture::branch(&chain, slots(set).chain(later.clone())));
+        branches.flat_map(|headers| [1, 2].map(|stride| node(&chain, &headers, stride))).collect()
+    };
+    let (livings, privates, mut searches) = (nodes(6..12), nodes(0..0), 0);
+    for (living, private) in livings.iter().flat_map(|living| privates.iter().map(move |it| (living, it))) {
+        let differs = |&at: &usize| living[at].finality.header != private[at].finality.header;
+        for at in (0..private.len()).filter(differs) {
+            let mut deceived = reader_after(&chain, &private[..=at]);
+            let (verdict, asked) = ask(&chain, &mut deceived, living);
+            let Verdict::Forked(evidence) = verdict else { panic!("{verdict:?}") };
+            assert!(evidence.verify(&chain).is_ok() && evidence.proves_fork(&chain));
+            searches += usize::from(asked > 1);
+
+            let Some(glimpse) = private.get(at + 1) else { continue };
+            let mut undeceived = reader_after(&chain, &living[..=at]);
+            if undeceived.offer(&chain, Some(glimpse)) == Ok(Verdict::Ask) {
+                assert!(matches!(ask(&chain, &mut undeceived, living).0, Verdict::Forked(_)));
+                searches += 1;
+            }
+        }
+    }
+    assert!(searches > 100, "only {searches} cases needed a search");
+}
+
+#[test]
+fn a_link_far_from_the_cursor_takes_few_blocks_to_find_and_nothing_is_credited_meanwhile() {
+    let chain = fixture::credulous_chain(4);
+    let ours = node(&chain, &fixture::branch(&chain, 1..=501), 1);
+    let theirs = node(&chain, &fixture::branch(&chain, (1..=501).map(|step| 7 * step)), 1);
+    let mut reader = reader_after(&chain, &ours[..500]);
+    assert_eq!(reader.offer(&chain, theirs.last()), Ok(Verdict::Ask));
+    assert_eq!(ask(&chain, &mut reader, &ours).0, Verdict::AskAnother);
+    let (verdict, asked) = ask(&chain, &mut reader, &theirs);
+    assert!(matches!(verdict, Verdict::Forked(_)) && asked <= 10, "{verdict:?} after {asked}");
+    assert_eq!(reader.cursor().height.0, 500);
+}
+
+#[test]
+fn a_block_that_follows_the_cursor_but_leaves_the_branch_that_finalized_it_is_a_fork() {
+    let chain = fixture::credulous_chain(4);
+    let (ours, theirs) = (fixture::branch(&chain, [1, 2]), fixture::branch(&chain, [1, 3]));
+    let mut reader = reader_after(&chain, &node(&chain, &ours, 2)[..1]);
+    assert!(matches!(ask(&chain, &mut reader, &node(&chain, &theirs, 1)).0, Verdict::Forked(_)));
+}
+
+#[test]
+fn less_than_a_quorum_cannot_stop_a_reader() {
+    let chain = fixture::chain(4);
+    let ours = node(&chain, &fixture::branch(&chain, [1, 2, 3]), 1);
+    let mut forged = node(&chain, &fixture::branch(&chain, [1, 3, 4]), 1).remove(2);
+    forged.finality.certificate = fixture::certificate(&chain, forged.finality.certificate.vote, [0, 1]);
+    let mut reader = reader_after(&chain, &ours[..2]);
+    assert!(matches!(reader.offer(&chain, Some(&forged)), Err(ProofError::Certificate(_))));
+    assert_eq!(reader.offer(&chain, ours.first()), Err(ProofError::BrokenChain));
+    assert_eq!(reader.offer(&chain, ours.last()), Ok(Verdict::Next));
+}

@@ -1,0 +1,79 @@
+//! Evidence from anyone. A private branch may be shown only to an exchange, which no validator asks.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, HttpBody};
+use axum::{Extension, Json, extract::State};
+use tessel_client::EvidenceStatus;
+use tessel_protocol::{Evidence, EvidenceError, Offence};
+
+use super::{Called, Shared};
+use crate::api::{Api, Rejection, extract};
+
+/// Room for a charge against each of 1,200 validators.
+const MAX_EVIDENCE_BYTES: usize = 4 << 20;
+const SYNC_TIME: Duration = Duration::from_secs(5);
+const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Hand this node an evidence file.
+///
+/// It verifies each offence that is news to it, at the caller's expense, and passes it on to its peers. It
+/// halts on proof of a fork. The answer comes once all that is on its disk. Given in every phase.
+#[utoipa::path(post, path = "/v1/evidence", tag = "node", request_body = Evidence,
+    responses((status = OK, body = EvidenceStatus, description = "The node holds all that the file proves.")))]
+pub async fn hand_in(
+    State(api): Shared,
+    Extension(caller): Called,
+    body: Body,
+) -> Result<Json<EvidenceStatus>, Rejection> {
+    let declared = body.size_hint().exact().and_then(|bytes| usize::try_from(bytes).ok());
+    let _room = api.budget.reserve(declared.unwrap_or(MAX_EVIDENCE_BYTES).min(MAX_EVIDENCE_BYTES))?;
+    let text = extract::bytes(body, MAX_EVIDENCE_BYTES).await?;
+    let news = api.read(&caller, move |api, _| news(api, extract::parse(&text)?)).await?;
+    // One turn for each, so that a long file waits for the readers and is cut short by the caller's rate.
+    for offence in news.iter().cloned() {
+        let verified = api.read(&caller, |api, _| Ok(offence.verify(api.node.chain())?)).await?;
+        if !api.node.accuse(verified) {
+            return Err(Rejection::Busy("its core has no room"));
+        }
+    }
+    let synced = tokio::time::timeout(SYNC_TIME, once_held(&api, &news)).await;
+    synced.map(Json).map_err(|_| Rejection::Busy("the evidence is not on its disk yet"))
+}
+
+fn held(api: &Api) -> Arc<Evidence> {
+    api.node.evidence().unwrap_or_else(|| Evidence::new(api.node.chain()).into())
+}
+
+/// The offences that this node lacks, if they are genuine. A fork comes first, since it matters most.
+fn news(api: &Api, evidence: Evidence) -> Result<Vec<Offence>, Rejection> {
+    let (chain, held) = (api.node.chain(), held(api));
+    evidence.check_form(chain)?;
+    let offences = evidence.charges.into_iter().map(|charge| charge.offence);
+    let mut news: Vec<_> = offences.filter(|offence| held.would_grow(offence, chain)).collect();
+    news.sort_by_key(|offence| !offence.is_fork(chain));
+    Ok(news)
+}
+
+async fn once_held(api: &Api, news: &[Offence]) -> EvidenceStatus {
+    let chain = api.node.chain();
+    loop {
+        let held = held(api);
+        let (culprits, halted) = (held.culprits(chain), held.proves_fork(chain));
+        let is_held = |offence: &Offence| {
+            let named = offence.culprits(chain);
+            named.intersection(&culprits) == named && (halted || !offence.is_fork(chain))
+        };
+        if news.iter().all(is_held) {
+            return EvidenceStatus { culprits: culprits.count(), halted };
+        }
+        tokio::time::sleep(SYNC_POLL_INTERVAL).await;
+    }
+}
+
+impl From<EvidenceError> for Rejection {
+    fn from(error: EvidenceError) -> Self {
+        Self::Malformed(format!("this evidence is false: {error}"))
+    }
+}
