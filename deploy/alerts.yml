@@ -59,7 +59,7 @@ groups:
       - alert: TesselApiOverloaded
         expr: >-
           rate(tessel_api_answers_total{outcome="busy"}[5m]) > 1
-          or rate(tessel_api_connections_refused_total[5m]) > 1
+          or sum without (quota) (rate(tessel_api_evictions_total[5m])) > 1
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -324,3 +324,13 @@ Awaiting a second reader.
 |---|---|
 | `a_skip_leaves_a_gap_and_keeps_what_came_before` requires the body of height 2, which it had required to be gone | The test was wrong: that block is final and was stored, so it pinned the loss |
 | `lost-bodies` and `lost-bodies-drill` expect their honest validators to vote at the end, where the audit's drafts expected them to take a snapshot | A node that holds every body now takes none. Their faults, load and seed are the audit's, and on the old store both break `blocks_kept` |
+
+## The API's quotas
+
+Awaiting a second reader. Both old tests required that a newcomer be refused by a full node, which is the fault that
+[entry 60](60-whoever-holds-most.md) mends.
+
+| Test | Was | Is |
+|---|---|---|
+| `large_bodies_share_a_budget`, in `node/tests/api/limits.rs` | A batch's headers alone took the whole budget, and the next batch was `busy` until the hog left | In `crowding.rs`. The hog sends its bytes. Its own address is then `busy`, another is served, the hog is told why it was closed, and the memory comes back. A second test requires that headers take nothing |
+| `a_client_cannot_take_more_than_its_share`, in `node/src/api/callers.rs` | A third connection from one /64 was refused, and so was anyone's at a full node | The same limits. The third is refused at its first request. At a full node the count stays at the limit, and the oldest connection of the largest client is the one evicted |

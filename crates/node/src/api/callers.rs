@@ -1,11 +1,18 @@
-//! Each client's share of the connections, the waiting room and the request rate.
+//! Who is asking: each client's rate, and its way to the [quotas](super::quota).
 
 use std::collections::HashMap;
-use std::net::{IpAddr, Ipv6Addr};
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::future::poll_fn;
+use std::net::IpAddr;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
+use axum::http::HeaderMap;
+use bytes::Bytes;
+
+use super::address::client_of;
+use super::quota::{Claim, Holder, Quota, Resource};
 use super::{Limits, Rejection, lock};
 use crate::cpu::cpu_time;
 
@@ -15,130 +22,142 @@ const BYTES_PER_POINT: usize = 4_000;
 const WORK_PER_POINT: Duration = Duration::from_micros(50);
 /// Beyond this limit, clients without a connection are forgotten, debts and all.
 const REMEMBERED_CLIENTS: usize = 16_384;
-
-/// A count with a ceiling.
-struct Quota {
-    used: AtomicUsize,
-    most: usize,
-}
-
-impl Quota {
-    fn new(most: usize) -> Self {
-        Self { used: AtomicUsize::new(0), most }
-    }
-
-    fn take(&self) -> bool {
-        self.used.try_update(Relaxed, Relaxed, |used| (used < self.most).then_some(used + 1)).is_ok()
-    }
-
-    fn give_back(&self) {
-        self.used.fetch_sub(1, Relaxed);
-    }
-}
-
-/// One client's quota, within everyone's.
-struct Share {
-    own: Quota,
-    all: Arc<Quota>,
-}
-
-impl Share {
-    fn take(&self) -> bool {
-        if !self.own.take() {
-            return false;
-        }
-        let taken = self.all.take();
-        if !taken {
-            self.own.give_back();
-        }
-        taken
-    }
-
-    fn give_back(&self) {
-        self.own.give_back();
-        self.all.give_back();
-    }
-}
+/// What a descendant in a proof is charged, in memory or as JSON.
+const HEADER_BYTES: usize = 1_000;
+/// A proof with no more descendants than this is small beside a connection's own buffers.
+const FREE_DESCENDANTS: usize = 16;
 
 pub struct Callers {
     limits: Limits,
-    known: Mutex<HashMap<IpAddr, Arc<Caller>>>,
-    connections: Arc<Quota>,
-    waiting: Arc<Quota>,
+    next_holder: AtomicU64,
+    /// When all that each client has spent will have been earned back.
+    solvent_at: Mutex<HashMap<IpAddr, Arc<Mutex<Instant>>>>,
+    pub connections: Arc<Quota>,
+    pub seats: Arc<Quota>,
+    pub bytes: Arc<Quota>,
 }
 
+/// One client on one connection.
 pub struct Caller {
-    connections: Share,
-    waiting: Share,
-    point: Duration,
-    /// When all that this client has spent will have been earned back.
-    solvent_at: Mutex<Instant>,
+    all: Arc<Callers>,
+    holder: Arc<Holder>,
+    solvent_at: Arc<Mutex<Instant>>,
 }
 
-/// An open connection, counted until it is dropped.
-pub struct Connection(Arc<Caller>);
+/// An open connection. It counts against the client of its latest request, and before that against its peer.
+pub struct Connection {
+    peer: IpAddr,
+    current: Mutex<(Arc<Caller>, Option<Claim>)>,
+}
 
 /// Room for one transfer, from its arrival until its answer has gone to the socket.
-pub struct Permit(Arc<Caller>);
+pub struct Permit {
+    pub caller: Arc<Caller>,
+    _seat: Claim,
+}
 
 impl Callers {
-    pub fn new(limits: &Limits) -> Self {
-        Self {
+    pub fn new(limits: &Limits) -> Arc<Self> {
+        Arc::new(Self {
             limits: limits.clone(),
-            known: Mutex::default(),
-            connections: Arc::new(Quota::new(limits.connections)),
-            waiting: Arc::new(Quota::new(limits.waiting)),
-        }
+            next_holder: AtomicU64::new(0),
+            solvent_at: Mutex::default(),
+            connections: Quota::new(Resource::Connections, limits.connections, limits.connections_per_client),
+            seats: Quota::new(Resource::Seats, limits.waiting, limits.waiting_per_client),
+            bytes: Quota::new(Resource::Bytes, 1_000_000 * usize::from(limits.buffer_megabytes), usize::MAX),
+        })
     }
 
-    /// `None` if there is no room for another connection from this address.
-    pub fn connect(&self, address: IpAddr) -> Option<Connection> {
-        let mut known = lock(&self.known);
+    /// There is always room, since this may be a health check.
+    pub fn connect(self: &Arc<Self>, peer: IpAddr) -> Connection {
+        let client = client_of(peer, &HeaderMap::new(), &[]);
+        let current = self.enter(Holder::new(self.next_holder.fetch_add(1, Relaxed), client));
+        Connection { peer, current: Mutex::new(current) }
+    }
+
+    fn enter(self: &Arc<Self>, holder: Holder) -> (Arc<Caller>, Option<Claim>) {
+        let mut known = lock(&self.solvent_at);
         if known.len() >= REMEMBERED_CLIENTS + self.limits.connections {
-            known.retain(|_, caller| caller.connections.own.used.load(Relaxed) > 0);
+            known.retain(|_, time| Arc::strong_count(time) > 1);
         }
-        let caller = known.entry(client_of(address)).or_insert_with(|| Arc::new(self.newcomer()));
-        caller.connections.take().then(|| Connection(Arc::clone(caller)))
-    }
-
-    pub fn connections(&self) -> usize {
-        self.connections.used.load(Relaxed)
-    }
-
-    pub fn waiting(&self) -> usize {
-        self.waiting.used.load(Relaxed)
-    }
-
-    fn newcomer(&self) -> Caller {
-        let share = |most, all| Share { own: Quota::new(most), all: Arc::clone(all) };
-        Caller {
-            connections: share(self.limits.connections_per_client, &self.connections),
-            waiting: share(self.limits.waiting_per_client, &self.waiting),
-            point: Duration::from_secs(1) / self.limits.points_per_second.get(),
-            solvent_at: Mutex::new(Instant::now()),
-        }
+        let solvent_at = known.entry(holder.client).or_insert_with(|| Mutex::new(Instant::now()).into());
+        let caller = Caller { all: Arc::clone(self), holder: holder.into(), solvent_at: solvent_at.clone() };
+        drop(known);
+        let place = self.connections.barge_in(&caller.holder);
+        (caller.into(), Some(place))
     }
 }
 
-/// One subscriber commonly holds a whole IPv6 /64.
-fn client_of(address: IpAddr) -> IpAddr {
-    match address.to_canonical() {
-        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
-        address => address,
+impl Connection {
+    /// The caller of a request with these headers.
+    pub fn caller(&self, headers: &HeaderMap) -> Arc<Caller> {
+        let mut current = lock(&self.current);
+        let Caller { all, holder, .. } = &*Arc::clone(&current.0);
+        let client = client_of(self.peer, headers, &all.limits.trusted_proxies);
+        if client != holder.client {
+            // Given back first, so that nobody is evicted for a connection that is open already.
+            current.1 = None;
+            *current = all.enter(holder.successor(all.next_holder.fetch_add(1, Relaxed), client));
+        }
+        Arc::clone(&current.0)
+    }
+
+    pub fn poll_evicted(&self, cx: &Context<'_>) -> Poll<Rejection> {
+        lock(&self.current).0.poll_evicted(cx)
     }
 }
 
 impl Caller {
+    pub fn client(&self) -> IpAddr {
+        self.holder.client
+    }
+
+    /// Fails if the client has more connections than one may.
+    pub fn check_connections(&self) -> Result<(), Rejection> {
+        self.all.connections.check(self.client())
+    }
+
+    /// Ends when the connection must close to make room for others. For the connection's own task.
+    pub async fn evicted(&self) -> Rejection {
+        poll_fn(|cx| self.poll_evicted(cx)).await
+    }
+
+    fn poll_evicted(&self, cx: &Context<'_>) -> Poll<Rejection> {
+        self.holder.wake_on_eviction(cx.waker());
+        self.holder.eviction().map_or(Poll::Pending, Poll::Ready)
+    }
+
+    pub fn permit(self: &Arc<Self>) -> Result<Permit, Rejection> {
+        Ok(Permit { _seat: self.all.seats.take(&self.holder, 1, None)?, caller: Arc::clone(self) })
+    }
+
+    pub fn reserve(&self, bytes: usize) -> Result<Claim, Rejection> {
+        self.all.bytes.take(&self.holder, bytes, None)
+    }
+
+    /// Room to write out a proof. Nothing bounds its descendants, since finalize votes can be withheld.
+    pub fn reserve_proof(&self, descendants: usize) -> Result<Claim, Rejection> {
+        self.reserve(descendants.saturating_sub(FREE_DESCENDANTS) * HEADER_BYTES)
+    }
+
+    /// Pays for a large answer, and takes room for it until it is written. Clones of the same bytes
+    /// take room once, however many clients they go to.
+    pub fn hold(&self, bytes: Bytes) -> Result<Bytes, Rejection> {
+        self.charge_bytes(bytes.len());
+        let room = self.all.bytes.take(&self.holder, bytes.len(), Some(bytes.as_ptr().addr()))?;
+        Ok(with_claim(bytes, room))
+    }
+
     /// Spends points, unless the client is already over its rate.
     pub fn spend(&self, points: u32) -> Result<(), Rejection> {
-        if !self.overdraft().is_zero() {
-            return Err(Rejection::RateLimited);
+        let overdraft = self.overdraft();
+        if !overdraft.is_zero() {
+            return Err(Rejection::RateLimited { seconds: overdraft.as_secs() + 1 });
         }
         self.charge(points);
         Ok(())
     }
 
-    /// Charges for a large answer, whose size was not known beforehand.
     pub fn charge_bytes(&self, bytes: usize) {
         self.charge((bytes / BYTES_PER_POINT).try_into().unwrap_or(u32::MAX));
     }
@@ -151,8 +170,9 @@ impl Caller {
     }
 
     pub fn charge(&self, points: u32) {
+        let point = Duration::from_secs(1) / self.all.limits.points_per_second.get();
         let mut solvent_at = lock(&self.solvent_at);
-        *solvent_at = Instant::now().max(*solvent_at) + self.point * points;
+        *solvent_at = Instant::now().max(*solvent_at) + point * points;
     }
 
     /// Slows a stream down to the client's rate. False if `most` was not long enough for that.
@@ -168,34 +188,22 @@ impl Caller {
     fn overdraft(&self) -> Duration {
         lock(&self.solvent_at).saturating_duration_since(Instant::now() + BURST_TIME)
     }
-
-    pub fn permit(self: &Arc<Self>) -> Result<Permit, Rejection> {
-        let permit = self.waiting.take().then(|| Permit(Arc::clone(self)));
-        permit.ok_or(Rejection::Busy("too many transfers are being waited on"))
-    }
 }
 
-impl Connection {
-    pub fn caller(&self) -> &Arc<Caller> {
-        &self.0
-    }
+/// Bytes that keep `claim` alive until the last socket has taken them.
+pub fn with_claim(bytes: impl AsRef<[u8]> + Send + 'static, claim: impl Send + 'static) -> Bytes {
+    Bytes::from_owner(Claimed { _claim: claim, bytes })
 }
 
-impl Drop for Connection {
-    fn drop(&mut self) {
-        self.0.connections.give_back();
-    }
+/// The claim is dropped first, since it may name the bytes by their address.
+struct Claimed<C, B> {
+    _claim: C,
+    bytes: B,
 }
 
-impl Permit {
-    pub fn caller(&self) -> &Arc<Caller> {
-        &self.0
-    }
-}
-
-impl Drop for Permit {
-    fn drop(&mut self) {
-        self.0.waiting.give_back();
+impl<C, B: AsRef<[u8]>> AsRef<[u8]> for Claimed<C, B> {
+    fn as_ref(&self) -> &[u8] {
+        self.bytes.as_ref()
     }
 }
 
@@ -203,28 +211,30 @@ impl Drop for Permit {
 mod tests {
     use super::*;
 
-    fn address(text: &str) -> IpAddr {
-        text.parse().unwrap()
+    fn connect(callers: &Arc<Callers>, address: &str) -> (Connection, Arc<Caller>) {
+        let connection = callers.connect(address.parse().unwrap());
+        let caller = connection.caller(&HeaderMap::new());
+        (connection, caller)
     }
 
     #[test]
     fn a_client_cannot_take_more_than_its_share() {
         let callers =
             Callers::new(&Limits { connections: 3, connections_per_client: 2, ..Limits::default() });
-        let first = callers.connect(address("2001:db8::1")).unwrap();
-        let _second = callers.connect(address("2001:db8::2")).unwrap();
-        assert!(callers.connect(address("2001:db8::3")).is_none(), "one /64 is one client");
-        let _third = callers.connect(address("192.0.2.1")).unwrap();
-        assert!(callers.connect(address("192.0.2.2")).is_none(), "the node is full");
-        drop(first);
-        assert!(callers.connect(address("192.0.2.2")).is_some());
+        let [first, second] = ["2001:db8::1", "2001:db8::2"].map(|address| connect(&callers, address));
+        assert!(second.1.check_connections().is_ok());
+        assert!(connect(&callers, "2001:db8::3").1.check_connections().is_err(), "one /64 is one client");
+        let others = ["192.0.2.1", "192.0.2.2"].map(|address| connect(&callers, address));
+        assert_eq!(callers.connections.used(), 3, "the node is full");
+        let evicted = [&first, &second, &others[0], &others[1]].map(|one| one.1.holder.eviction().is_some());
+        assert_eq!(evicted, [true, false, false, false]);
     }
 
     #[test]
     fn a_debt_outlives_its_connection() {
         let callers = Callers::new(&Limits::default());
-        callers.connect(address("192.0.2.1")).unwrap().caller().charge(u32::MAX);
-        assert!(callers.connect(address("::ffff:192.0.2.1")).unwrap().caller().spend(1).is_err());
-        assert!(callers.connect(address("192.0.2.2")).unwrap().caller().spend(1).is_ok());
+        connect(&callers, "192.0.2.1").1.charge(u32::MAX);
+        assert!(connect(&callers, "::ffff:192.0.2.1").1.spend(1).is_err());
+        assert!(connect(&callers, "192.0.2.2").1.spend(1).is_ok());
     }
 }

@@ -6,10 +6,12 @@ use axum::body::Body;
 use axum::extract::FromRequestParts;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use bytes::Bytes;
-use http_body_util::{BodyExt, LengthLimitError, Limited};
+use futures_util::StreamExt;
 use serde::{Serialize, de::DeserializeOwned};
+use tokio::time::{Instant, timeout_at};
 
 use super::Rejection;
+use super::callers::{Caller, with_claim};
 
 /// Several times what a signed transfer takes as JSON, so that white space does no harm.
 pub const MAX_TRANSFER_BYTES: usize = 2_000;
@@ -35,17 +37,35 @@ impl From<QueryRejection> for Rejection {
     }
 }
 
-pub async fn bytes(body: Body, limit: usize) -> Result<Bytes, Rejection> {
-    let collected = tokio::time::timeout(BODY_TIMEOUT, Limited::new(body, limit).collect()).await;
-    match collected.map_err(|_| Rejection::TooSlow)? {
-        Ok(body) => Ok(body.to_bytes()),
-        Err(error) if error.is::<LengthLimitError>() => Err(Rejection::TooLarge(limit, "bytes")),
-        Err(error) => Err(Rejection::Malformed(format!("the body could not be read: {error}"))),
+/// Reads a body. Its memory is charged as it arrives, and not as it is announced, and until it is dropped.
+pub async fn bytes(caller: &Caller, body: Body, limit: usize) -> Result<Bytes, Rejection> {
+    let (mut chunks, mut text, mut room) = (body.into_data_stream(), Vec::new(), caller.reserve(0)?);
+    let deadline = Instant::now() + BODY_TIMEOUT;
+    let too_slow =
+        |_| Rejection::TooSlow("the request's body did not arrive within 10 s; send less at a time");
+    while let Some(chunk) = timeout_at(deadline, chunks.next()).await.map_err(too_slow)? {
+        let chunk =
+            chunk.map_err(|error| Rejection::Malformed(format!("the body could not be read: {error}")))?;
+        let length = text.len() + chunk.len();
+        if length > limit {
+            return Err(Rejection::TooLarge(limit, "bytes"));
+        }
+        if length > text.capacity() {
+            let capacity = (2 * text.len()).clamp(length, limit);
+            room.grow(capacity - text.capacity())?;
+            text.reserve_exact(capacity - text.len());
+        }
+        text.extend_from_slice(&chunk);
     }
+    Ok(with_claim(text, room))
 }
 
-pub async fn json<T: DeserializeOwned + Serialize>(body: Body, limit: usize) -> Result<T, Rejection> {
-    parse(&bytes(body, limit).await?)
+pub async fn json<T: DeserializeOwned + Serialize>(
+    caller: &Caller,
+    body: Body,
+    limit: usize,
+) -> Result<T, Rejection> {
+    parse(&bytes(caller, body, limit).await?)
 }
 
 pub fn parse<T: DeserializeOwned + Serialize>(text: &[u8]) -> Result<T, Rejection> {

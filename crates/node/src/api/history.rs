@@ -10,7 +10,6 @@ use tessel_protocol::{AccountProof, Address, FeedBlock, Height, Transfer, Transf
 use tessel_replica::SharedProof;
 use tessel_store::Store;
 
-use super::budget::Budget;
 use super::mailbox::Proof;
 use super::{Rejection, lock};
 use crate::handle::Tip;
@@ -63,7 +62,9 @@ impl History {
 
     pub(super) fn block(&self, tip: &Tip, height: Height) -> Result<Arc<Block>, Rejection> {
         if height == Height(0) || height > tip.height {
-            return Err(Rejection::NotFound("this node has no final block at that height"));
+            return Err(Rejection::NotFound(
+                "this node has no final block at that height; /v1/status names its latest",
+            ));
         }
         let is_wanted = |block: &Arc<Block>| block.finality.header.height == height;
         let cached = lock(&self.recent).iter().find(|block| is_wanted(block)).cloned();
@@ -119,7 +120,7 @@ impl History {
 
 impl Block {
     /// The block as a [`FeedBlock`] in JSON.
-    pub fn json(&self, store: &Store, budget: &Budget) -> Result<Bytes, Rejection> {
+    pub fn json(&self, store: &Store) -> Result<Bytes, Rejection> {
         let mut json = lock(&self.json);
         if let Some(json) = &*json {
             return Ok(json.clone());
@@ -132,6 +133,6 @@ impl Block {
             transfers: self.transfers.list().to_vec(),
         };
         let text = serde_json::to_vec(&block).map_err(|error| Rejection::internal(&error))?;
-        Ok(json.insert(budget.hold(text)?).clone())
+        Ok(json.insert(text.into_boxed_slice().into()).clone())
     }
 }

@@ -4,9 +4,9 @@ use std::{sync::Arc, time::Duration};
 
 use tessel_ledger::Refusal;
 use tessel_protocol::SignedTransfer;
-use tokio::sync::mpsc;
 
 use super::mailbox::Waiter;
+use super::queue::FairQueue;
 use super::{Api, Rejection};
 
 /// About a second of work. More would only make "busy" come late.
@@ -20,26 +20,27 @@ const BAD_SIGNATURE_POINTS: u32 = 20;
 
 type Unchecked = (SignedTransfer, Waiter);
 
-pub struct Intake(mpsc::Sender<Unchecked>);
+pub struct Intake(FairQueue<Unchecked>);
 
 impl Intake {
-    pub fn new() -> (Self, mpsc::Receiver<Unchecked>) {
-        let (sender, queue) = mpsc::channel(QUEUED_TRANSFERS);
-        (Self(sender), queue)
+    pub fn new() -> Self {
+        Self(FairQueue::new(QUEUED_TRANSFERS))
     }
 
     pub fn push(&self, signed: SignedTransfer, waiter: Waiter) {
-        if let Err(full) = self.0.try_send((signed, waiter)) {
-            full.into_inner().1.reject(Rejection::Busy("it has too many signatures to check"));
+        if let Some((_, waiter)) = self.0.push(waiter.caller().client(), (signed, waiter)) {
+            waiter.reject(Rejection::Busy(
+                "it has too many signatures to check, and most are from this address",
+            ));
         }
     }
 }
 
-pub async fn run(api: Arc<Api>, mut queue: mpsc::Receiver<Unchecked>) {
-    let mut batch = Vec::new();
-    while queue.recv_many(&mut batch, BATCH_TRANSFERS).await > 0 {
+pub async fn run(api: Arc<Api>) {
+    loop {
+        let batch = api.intake.0.pop_mixed(BATCH_TRANSFERS).await;
         let full = batch.len() == BATCH_TRANSFERS;
-        let (api, batch) = (Arc::clone(&api), std::mem::take(&mut batch));
+        let api = Arc::clone(&api);
         if tokio::task::spawn_blocking(move || check(&api, batch)).await.is_ok() && !full {
             tokio::time::sleep(GATHER_PAUSE).await;
         }

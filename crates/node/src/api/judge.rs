@@ -3,77 +3,107 @@
 //! An exchange that hears "expired" or "nonce used" will pay again. So the pool's word is not passed
 //! on: the history derives both, from a final state and from blocks known to have no gap.
 
+use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tessel_protocol::Transfer;
-use tokio::sync::mpsc;
+use tessel_protocol::{Height, Transfer};
 
-use super::callers::Caller;
 use super::mailbox::{Proof, Waiter};
-use super::{Api, Rejection};
+use super::queue::FairQueue;
+use super::{Api, Rejection, lock};
 
 /// Room for a client that lost its connection at twice the peak load, and sends everything again.
 const QUEUED_TRANSFERS: usize = 50_000;
 const BATCH_TRANSFERS: usize = 4_096;
-/// After this long on one batch the rest is told "busy", since each old block takes a while to read.
-const BATCH_TIMEOUT: Duration = Duration::from_secs(2);
+/// After this long on one client's cases, the next client has its turn.
+const TURN_TIME: Duration = Duration::from_millis(20);
+/// A case that has waited this long is told "busy", since each old block takes a while to read.
+const QUEUE_TIME: Duration = Duration::from_secs(8);
+/// The judge's own lane at the readers. In a client's, all others would wait out that client's debts.
+const LANE: IpAddr = IpAddr::V4(Ipv4Addr::UNSPECIFIED);
 const BUSY: Rejection = Rejection::Busy("it has too many old transfers to look up");
 
-type Case = (Transfer, Waiter);
+struct Case {
+    transfer: Transfer,
+    waiter: Waiter,
+    since: Instant,
+    /// The block that may hold it, once the index was asked.
+    place: Option<Option<Height>>,
+}
 
-pub struct Judge(mpsc::Sender<Case>);
+pub struct Judge(FairQueue<Case>);
 
 impl Judge {
-    pub fn new() -> (Self, mpsc::Receiver<Case>) {
-        let (sender, queue) = mpsc::channel(QUEUED_TRANSFERS);
-        (Self(sender), queue)
+    pub fn new() -> Self {
+        Self(FairQueue::new(QUEUED_TRANSFERS))
     }
 
     pub fn refer(&self, transfer: Transfer, waiter: Waiter) {
-        if let Err(full) = self.0.try_send((transfer, waiter)) {
-            full.into_inner().1.reject(BUSY);
+        self.file(Case { transfer, waiter, since: Instant::now(), place: None });
+    }
+
+    fn file(&self, case: Case) {
+        if let Some(dropped) = self.0.push(case.waiter.caller().client(), case) {
+            dropped.waiter.reject(BUSY);
         }
     }
 }
 
-pub async fn run(api: Arc<Api>, mut queue: mpsc::Receiver<Case>) {
-    let mut cases = Vec::new();
-    while queue.recv_many(&mut cases, BATCH_TRANSFERS).await > 0 {
-        let claim = |(transfer, waiter): Case| ((transfer, Arc::clone(waiter.caller())), waiter);
-        let (claims, waiters): (Vec<_>, Vec<_>) = cases.drain(..).map(claim).unzip();
-        let court = Arc::clone(&api);
-        let verdicts = api.budget.read(move || Ok(sit(&court, &claims))).await;
-        match verdicts.and_then(|verdicts| api.check_not_halted().map(|()| verdicts)) {
-            Ok(verdicts) => {
-                waiters.into_iter().zip(verdicts).for_each(|(w, verdict)| w.settle(verdict.into()))
+pub async fn run(api: Arc<Api>) {
+    loop {
+        let (client, cases) = api.judge.0.pop(BATCH_TRANSFERS).await;
+        // Shared, so that the cases come back even if no reader does.
+        let docket = Arc::new(std::sync::Mutex::new(cases));
+        let (court, cases) = (Arc::clone(&api), Arc::clone(&docket));
+        let took = api.readers.run(LANE, move || Ok(sit(&court, &mut lock(&cases)))).await;
+        for case in std::mem::take(&mut *lock(&docket)) {
+            match &took {
+                Err(rejection) => case.waiter.reject(rejection.clone()),
+                Ok(_) if case.since.elapsed() > QUEUE_TIME => case.waiter.reject(BUSY),
+                Ok(_) if case.waiter.is_gone() => {}
+                Ok(_) => api.judge.file(case),
             }
-            Err(rejection) => waiters.into_iter().for_each(|waiter| waiter.reject(rejection.clone())),
         }
+        api.judge.0.charge(client, took.unwrap_or_default().as_micros() as u64);
     }
 }
 
-/// Takes the cases block by block, so that each block is read once.
-fn sit(api: &Api, claims: &[(Transfer, Arc<Caller>)]) -> Vec<Result<Proof, Rejection>> {
-    let (tip, start) = (api.node.tip(), Instant::now());
-    let place = |transfer: &Transfer| api.node.store().locate(&transfer.id()).ok()?.pop();
-    let mut order: Vec<_> = claims.iter().enumerate().collect();
-    order.sort_by_cached_key(|(_, (transfer, _))| std::cmp::Reverse(place(transfer)));
-    let mut verdicts = vec![Err(BUSY); claims.len()];
-    let mut previous = None;
-    for (case, (transfer, caller)) in order.into_iter().take_while(|_| start.elapsed() < BATCH_TIMEOUT) {
-        let verdict = caller.pay_for(|| api.history.fate(&tip, transfer));
-        verdicts[case] = verdict.and_then(|proof| with_room(api, proof, previous.as_ref()));
-        previous = verdicts[case].as_ref().ok().cloned().or(previous);
+/// Settles cases for one turn, block by block so that each block is read once. Says how long it took.
+fn sit(api: &Api, cases: &mut Vec<Case>) -> Duration {
+    let (tip, arrived) = (api.node.tip(), Instant::now());
+    for case in cases.iter_mut().filter(|case| case.place.is_none()) {
+        case.place = Some(api.node.store().locate(&case.transfer.id()).ok().and_then(|mut all| all.pop()));
     }
-    verdicts
+    cases.sort_by_key(|case| case.place);
+    let (start, mut settled) = (Instant::now(), Vec::new());
+    while start.elapsed() < TURN_TIME
+        && let Some(Case { transfer, waiter, .. }) = cases.pop()
+    {
+        let verdict = waiter.caller().pay_for(|| api.history.fate(&tip, &transfer));
+        let verdict = verdict.and_then(|proof| with_room(proof, &waiter, settled.last()));
+        settled.push((waiter, verdict));
+    }
+    // They are posted together, so that a stream finds many under one certificate.
+    let halted = api.check_not_halted();
+    settled.into_iter().for_each(|(waiter, verdict)| waiter.settle(halted.clone().and(verdict).into()));
+    arrived.elapsed()
 }
 
 /// Each block that is read brings its own copy of its descendants, which stays until the client takes it.
-fn with_room(api: &Api, mut proof: Proof, previous: Option<&Proof>) -> Result<Proof, Rejection> {
-    proof.room = match previous.filter(|previous| Arc::ptr_eq(&previous.finality, &proof.finality)) {
-        Some(previous) => previous.room.clone(),
-        None => Some(Arc::new(api.budget.reserve_proof(proof.finality.descendants().len())?)),
+fn with_room(
+    mut proof: Proof,
+    waiter: &Waiter,
+    previous: Option<&(Waiter, Result<Proof, Rejection>)>,
+) -> Result<Proof, Rejection> {
+    proof.room = match previous {
+        Some((other, Ok(previous)))
+            if Arc::ptr_eq(&previous.finality, &proof.finality)
+                && Arc::ptr_eq(other.caller(), waiter.caller()) =>
+        {
+            previous.room.clone()
+        }
+        _ => Some(Arc::new(waiter.caller().reserve_proof(proof.finality.descendants().len())?)),
     };
     Ok(proof)
 }

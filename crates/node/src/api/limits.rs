@@ -4,6 +4,8 @@ use std::num::{NonZeroU32, NonZeroUsize};
 
 use serde::{Deserialize, Serialize};
 
+use super::Proxy;
+
 /// The API's settings. A client is one IPv4 address, or one IPv6 /64.
 ///
 /// The defaults let one client send 6,000 transfers a second, and leave as much again for others.
@@ -23,6 +25,9 @@ pub struct Limits {
     pub points_per_second: NonZeroU32,
     /// Memory for batches on their way in, and for blocks on their way out.
     pub buffer_megabytes: u16,
+    /// Requests from these count against the client that they name in `X-Forwarded-For`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub trusted_proxies: Vec<Proxy>,
 }
 
 impl Default for Limits {
@@ -36,6 +41,7 @@ impl Default for Limits {
             waiting_per_client: 75_000,
             points_per_second: const { NonZeroU32::new(15_000).unwrap() },
             buffer_megabytes: 48,
+            trusted_proxies: Vec::new(),
         }
     }
 }

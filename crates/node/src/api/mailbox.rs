@@ -9,10 +9,11 @@ use tessel_client::{Inclusion, Outcome};
 use tessel_ledger::{Refusal, Transfers};
 use tessel_protocol::{Hash, Receipt, Transfer};
 use tessel_replica::SharedProof;
-use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::sync::mpsc;
 
 use super::Rejection;
 use super::callers::{Caller, Permit};
+use super::quota::Claim;
 
 pub type Mailbox = mpsc::UnboundedReceiver<Letter>;
 
@@ -28,7 +29,7 @@ pub enum Answer {
 pub struct Proof {
     pub finality: Arc<SharedProof>,
     /// The room that `finality` takes, if it was read from the store and may wait in a mailbox.
-    pub room: Option<Arc<OwnedSemaphorePermit>>,
+    pub room: Option<Arc<Claim>>,
     transfer: Transfer,
     index: u32,
     path: Vec<Hash>,
@@ -74,7 +75,7 @@ impl Sender {
 
 impl Waiter {
     pub fn caller(&self) -> &Arc<Caller> {
-        self.permit.caller()
+        &self.permit.caller
     }
 
     pub fn is_gone(&self) -> bool {

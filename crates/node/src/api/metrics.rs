@@ -22,7 +22,6 @@ pub struct Metrics {
     registry: Registry,
     requests: Family<[(&'static str, String); 2], Counter>,
     answers: Labelled<Counter>,
-    turned_away: Counter,
     transfers: Counter,
     finality: Histogram,
     votes: Counter,
@@ -40,7 +39,6 @@ impl Metrics {
         let mut registry = Registry::with_prefix("tessel");
         let mut counter = |name, help| add(&mut registry, name, help, Counter::default());
         Self {
-            turned_away: counter("api_connections_refused", "Connections beyond the limits"),
             transfers: counter("transfers_finalized", "Transfers in the blocks that this node finalized"),
             votes: counter("votes_signed", "Votes that this validator signed"),
             proposals: counter("blocks_proposed", "Blocks that this validator proposed"),
@@ -67,10 +65,6 @@ impl Metrics {
 
     pub fn count_answer(&self, answer: &Answer) {
         self.answers.get_or_create(&[("outcome", answer.label())]).inc();
-    }
-
-    pub fn count_turned_away(&self) {
-        self.turned_away.inc();
     }
 
     pub fn count_block(&self, summary: &SlotSummary) {
@@ -102,7 +96,7 @@ impl Metrics {
 
 fn readings(api: &Api) -> Result<Registry, Rejection> {
     let (status, mut registry) = (status::of(&api.node)?, Registry::with_prefix("tessel"));
-    let gauges: [(_, _, u64); 13] = [
+    let gauges: [(_, _, u64); _] = [
         ("slot", "The current slot, by this node's clock", status.slot.0.into()),
         ("justified_slot", "The latest slot seen justified", status.justified.slot.0.into()),
         ("finalized_slot", "The slot of the latest block reported final", status.finalized.slot.0.into()),
@@ -114,8 +108,9 @@ fn readings(api: &Api) -> Result<Registry, Rejection> {
         ("accounts", "Accounts in the final state", api.node.tip().state.summary().accounts.into()),
         ("pool_transfers", "Transfers in the pool, from clients and peers", api.node.status().pool as u64),
         ("pending_transfers", "Transfers in the pool from this node's clients", status.pending as u64),
-        ("api_connections", "Open HTTP connections", api.callers.connections() as u64),
-        ("api_waiting", "Transfers that requests are waiting on", api.callers.waiting() as u64),
+        ("api_connections", "Open HTTP connections", api.callers.connections.used() as u64),
+        ("api_waiting", "Transfers that requests are waiting on", api.callers.seats.used() as u64),
+        ("api_buffer_bytes", "Memory held for requests and large answers", api.callers.bytes.used() as u64),
     ];
     for (name, help, value) in gauges {
         registry.register(name, help, ConstGauge::new(value));
@@ -131,6 +126,12 @@ fn readings(api: &Api) -> Result<Registry, Rejection> {
         phases.get_or_create(&[("phase", name)]).set((phase == status.phase).into());
     }
     registry.register("phase", "1 for the phase that the node is in", phases);
+    let (evictions, all) = (Labelled::<Counter>::default(), &api.callers);
+    for (name, quota) in [("connections", &all.connections), ("waiting", &all.seats), ("buffers", &all.bytes)]
+    {
+        evictions.get_or_create(&[("quota", name)]).inc_by(quota.evictions());
+    }
+    registry.register("api_evictions", "Connections closed to make room for other clients", evictions);
     for counter in api.node.counters() {
         registry.register(counter.name, counter.help, ConstCounter::new(counter.value));
     }

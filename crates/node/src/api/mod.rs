@@ -11,8 +11,11 @@
 //! Each stage answers into the request's [`mailbox`]. Routes that only read take the state that the
 //! core last published, or go to the store. So all that a flood can make the core do is admit
 //! well-signed transfers, and record genuine offences.
+//!
+//! Clients are kept from harming each other in two ways. Whatever they hold is part of a [`quota`], and
+//! whatever they wait for is behind a fair [`queue`]. When either is full, whoever has most of it gives way.
 
-mod budget;
+mod address;
 mod callers;
 mod desk;
 mod extract;
@@ -22,6 +25,9 @@ mod judge;
 mod limits;
 mod mailbox;
 mod metrics;
+mod queue;
+mod quota;
+mod readers;
 mod rejection;
 mod routes;
 mod server;
@@ -32,6 +38,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use tessel_ledger::Refusal;
 
+pub use address::Proxy;
 pub use history::History;
 pub use limits::Limits;
 pub use mailbox::{Answer, Proof};
@@ -44,8 +51,8 @@ use callers::Caller;
 /// What the routes and the stages share.
 struct Api {
     node: Handle,
-    callers: callers::Callers,
-    budget: budget::Budget,
+    callers: Arc<callers::Callers>,
+    readers: readers::Readers,
     intake: intake::Intake,
     desk: desk::Desk,
     judge: judge::Judge,
@@ -58,22 +65,20 @@ impl Api {
     /// Starts the stages on the current runtime.
     fn start(node: Handle, limits: &Limits) -> Arc<Self> {
         let (notices, events) = (node.notices(), node.events());
-        let (intake, unchecked) = intake::Intake::new();
-        let (judge, cases) = judge::Judge::new();
         let api = Arc::new(Self {
             callers: callers::Callers::new(limits),
-            budget: budget::Budget::new(limits),
-            intake,
+            readers: readers::Readers::start(),
+            intake: intake::Intake::new(),
             desk: desk::Desk::new(node.tip().height),
-            judge,
+            judge: judge::Judge::new(),
             history: History::new(node.store().clone()),
             timeline: timeline::Timeline::default(),
             metrics: metrics::Metrics::new(),
             node,
         });
-        tokio::spawn(intake::run(Arc::clone(&api), unchecked));
+        tokio::spawn(intake::run(Arc::clone(&api)));
         tokio::spawn(desk::run(Arc::clone(&api), notices));
-        tokio::spawn(judge::run(Arc::clone(&api), cases));
+        tokio::spawn(judge::run(Arc::clone(&api)));
         tokio::spawn(timeline::run(Arc::clone(&api), events));
         api
     }
@@ -85,10 +90,9 @@ impl Api {
         caller: &Arc<Caller>,
         work: impl FnOnce(&Self, &Tip) -> Result<T, Rejection> + Send + 'static,
     ) -> Result<T, Rejection> {
-        let (api, caller) = (Arc::clone(self), Arc::clone(caller));
-        self.budget
-            .read(move || caller.spend(0).and_then(|()| caller.pay_for(|| work(&api, &api.node.tip()))))
-            .await
+        let (api, client, caller) = (Arc::clone(self), caller.client(), Arc::clone(caller));
+        let paid = move || caller.spend(0).and_then(|()| caller.pay_for(|| work(&api, &api.node.tip())));
+        self.readers.run(client, paid).await
     }
 
     /// The same for a proof. The node may halt while the work waits for its turn.

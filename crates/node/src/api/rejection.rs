@@ -1,11 +1,14 @@
 //! Every way in which the API says no, with its code and its HTTP status.
 
 use axum::Json;
-use axum::http::{HeaderValue, StatusCode, header::RETRY_AFTER};
+use axum::http::header::{CONNECTION, RETRY_AFTER};
+use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use tessel_client::Problem;
 use tessel_ledger::Refusal;
 use tessel_store::StoreError;
+
+use super::quota::Resource;
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Rejection {
@@ -19,19 +22,28 @@ pub enum Rejection {
     Method,
     #[error("the request holds more than {0} {1}; send less at a time")]
     TooLarge(usize, &'static str),
-    #[error("the request's body did not arrive in time")]
-    TooSlow,
-    #[error("this address has asked for too much; slow down, and try again")]
-    RateLimited,
+    #[error("{0}")]
+    TooSlow(&'static str),
+    #[error("this address has asked for more than its rate allows; try again in {seconds} s, and slow down")]
+    RateLimited { seconds: u64 },
+    #[error("the node is busy, as {0}, and this address has its share; {advice}, or use another node", advice = .0.advice())]
+    ShareUsed(Resource),
+    #[error(
+        "the node closed this connection, as {0} and this address held the largest share; ask again for \
+         what was unanswered, {advice}, or use another node", advice = .0.advice()
+    )]
+    Evicted(Resource),
     #[error("the node is busy, as {0}; try again shortly, or at another node")]
     Busy(&'static str),
-    #[error("this node has finalized nothing lately; it may be cut off, or the chain stalled")]
+    #[error(
+        "this node has finalized nothing lately; it may be cut off, or the chain stalled, so try another node"
+    )]
     NotFinalizing,
     #[error("{0}; ask again once another block is final")]
     Undecided(&'static str),
     #[error("{0}")]
     Unprovable(&'static str),
-    #[error("the transfer has not failed: it is final, and this node has its receipt")]
+    #[error("the transfer has not failed: it is final, so do not pay again, and look it up for its receipt")]
     Paid,
     #[error("the node failed, and its log says why; try another node")]
     Internal,
@@ -48,6 +60,8 @@ impl Rejection {
         match self {
             Self::Refused(Refusal::Busy | Refusal::CatchingUp | Refusal::Halted)
             | Self::Busy(_)
+            | Self::ShareUsed(_)
+            | Self::Evicted(_)
             | Self::NotFinalizing => StatusCode::SERVICE_UNAVAILABLE,
             Self::Refused(Refusal::HistoryUnavailable) => StatusCode::GONE,
             Self::Refused(_) | Self::Undecided(_) | Self::Unprovable(_) | Self::Paid => StatusCode::CONFLICT,
@@ -55,8 +69,8 @@ impl Rejection {
             Self::NotFound(_) => StatusCode::NOT_FOUND,
             Self::Method => StatusCode::METHOD_NOT_ALLOWED,
             Self::TooLarge(..) => StatusCode::PAYLOAD_TOO_LARGE,
-            Self::TooSlow => StatusCode::REQUEST_TIMEOUT,
-            Self::RateLimited => StatusCode::TOO_MANY_REQUESTS,
+            Self::TooSlow(_) => StatusCode::REQUEST_TIMEOUT,
+            Self::RateLimited { .. } => StatusCode::TOO_MANY_REQUESTS,
             Self::Internal => StatusCode::INTERNAL_SERVER_ERROR,
         }
     }
@@ -69,9 +83,9 @@ impl Rejection {
             Self::NotFound(_) => ("not_found", true),
             Self::Method => ("method_not_allowed", false),
             Self::TooLarge(..) => ("too_large", false),
-            Self::TooSlow => ("too_slow", true),
-            Self::RateLimited => ("rate_limited", true),
-            Self::Busy(_) => ("busy", true),
+            Self::TooSlow(_) => ("too_slow", true),
+            Self::RateLimited { .. } => ("rate_limited", true),
+            Self::Busy(_) | Self::ShareUsed(_) | Self::Evicted(_) => ("busy", true),
             Self::NotFinalizing => ("not_finalizing", true),
             Self::Undecided(_) => ("undecided", true),
             Self::Unprovable(_) => ("unprovable", false),
@@ -96,7 +110,11 @@ impl IntoResponse for Rejection {
     fn into_response(self) -> Response {
         let mut response = (self.status(), Json(self.problem())).into_response();
         if matches!(self.status(), StatusCode::SERVICE_UNAVAILABLE | StatusCode::TOO_MANY_REQUESTS) {
-            response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
+            let seconds = if let Self::RateLimited { seconds } = self { seconds } else { 1 };
+            response.headers_mut().insert(RETRY_AFTER, HeaderValue::from(seconds));
+        }
+        if matches!(self, Self::Evicted(_) | Self::ShareUsed(Resource::Connections)) {
+            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         response
     }

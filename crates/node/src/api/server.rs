@@ -1,11 +1,10 @@
 //! The API's threads and sockets.
 
-use std::convert::Infallible;
 use std::sync::Arc;
+use std::task::Poll;
 use std::{io, time::Duration};
 
 use axum::Router;
-use axum::response::IntoResponse;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -17,7 +16,7 @@ use tokio::sync::Semaphore;
 use tokio_io_timeout::TimeoutStream;
 
 use super::callers::Connection;
-use super::{Api, Limits, Rejection, budget, routes};
+use super::{Api, Limits, readers, routes};
 use crate::handle::Handle;
 
 /// How long a connection may sit between requests, or take over a request's head.
@@ -25,8 +24,10 @@ const HEAD_TIMEOUT: Duration = Duration::from_secs(15);
 /// A client that takes no byte for this long is cut off, which frees what was buffered for it.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(15);
 const BUFFER_BYTES: usize = 32 * 1024;
-/// Connections beyond the limit that are told "busy" at any one time. Further ones are just closed.
-const MOST_REFUSED_CONNECTIONS: usize = 64;
+/// Connections that were evicted and are not yet closed. Beyond these, new ones wait in the kernel.
+const CLOSING_CONNECTIONS: usize = 64;
+/// When the kernel's queue is full it drops a new connection, whose client tries again only after a second.
+const BACKLOG_CONNECTIONS: i32 = 4_096;
 /// Files that the API leaves for the store and the rest of the node.
 const SPARE_FILES: usize = 512;
 
@@ -42,13 +43,15 @@ impl Server {
         let runtime = runtime::Builder::new_multi_thread()
             .thread_name("api")
             .worker_threads(limits.threads.get())
-            .max_blocking_threads(budget::READERS + 1)
+            .max_blocking_threads(readers::READERS + 1)
             .on_thread_start(give_way(limits.nice))
             .enable_all()
             .build()?;
         let entered = runtime.enter();
         listener.set_nonblocking(true)?;
-        runtime.spawn(accept(TcpListener::from_std(listener)?, Api::start(node, &limits)));
+        rustix::net::listen(&listener, BACKLOG_CONNECTIONS)?;
+        let sockets = Arc::new(Semaphore::new(limits.connections + CLOSING_CONNECTIONS));
+        runtime.spawn(accept(TcpListener::from_std(listener)?, Api::start(node, &limits), sockets));
         drop(entered);
         Ok(Self { handle: runtime.handle().clone(), runtime: Some(runtime) })
     }
@@ -82,7 +85,7 @@ fn give_way(by: u8) -> impl Fn() {
 /// How many connections fit the process's limit on open files, once that is raised as far as needed.
 /// Otherwise a flood of them could keep the store from opening a file, and so stop the node.
 fn affordable(wanted: usize) -> io::Result<usize> {
-    let others = SPARE_FILES + MOST_REFUSED_CONNECTIONS;
+    let others = SPARE_FILES + CLOSING_CONNECTIONS;
     let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
     let needed = wanted.saturating_add(others) as u64;
     let files = current.unwrap_or(u64::MAX).max(needed.min(maximum.unwrap_or(u64::MAX)));
@@ -100,10 +103,9 @@ fn affordable(wanted: usize) -> io::Result<usize> {
     Ok(room.min(wanted))
 }
 
-async fn accept(listener: TcpListener, api: Arc<Api>) {
+async fn accept(listener: TcpListener, api: Arc<Api>, sockets: Arc<Semaphore>) {
     let router = routes::router(Arc::clone(&api));
-    let turned_away = Arc::new(Semaphore::new(MOST_REFUSED_CONNECTIONS));
-    loop {
+    while let Ok(file) = Arc::clone(&sockets).acquire_owned().await {
         let (socket, peer) = match listener.accept().await {
             Ok(accepted) => accepted,
             Err(error) => {
@@ -112,16 +114,8 @@ async fn accept(listener: TcpListener, api: Arc<Api>) {
                 continue;
             }
         };
-        if let Some(connection) = api.callers.connect(peer.ip()) {
-            tokio::spawn(serve(socket, connection, router.clone()));
-            continue;
-        }
-        api.metrics.count_turned_away();
-        if let Ok(turn) = Arc::clone(&turned_away).try_acquire_owned() {
-            tokio::spawn(async {
-                (tokio::time::timeout(Duration::from_secs(1), turn_away(socket)).await, turn).0
-            });
-        }
+        let served = serve(socket, api.callers.connect(peer.ip()), router.clone());
+        tokio::spawn(async { (served.await, file).0 });
     }
 }
 
@@ -132,19 +126,19 @@ async fn serve(socket: TcpStream, connection: Connection, router: Router) {
     socket.set_write_timeout(Some(WRITE_TIMEOUT));
     let router = TowerToHyperService::new(router);
     let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
-        request.extensions_mut().insert(Arc::clone(connection.caller()));
+        let caller = connection.caller(request.headers());
+        request.extensions_mut().insert(caller);
         router.call(request)
     });
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(HEAD_TIMEOUT).max_buf_size(BUFFER_BYTES);
-    // Whatever ended the connection is the client's affair, and logging it would let anyone fill the log.
-    let _ = http.serve_connection(TokioIo::new(Box::pin(socket)), service).await;
-}
-
-async fn turn_away(socket: TcpStream) {
-    let busy =
-        |_| async { Ok::<_, Infallible>(Rejection::Busy("it has too many connections").into_response()) };
-    let mut http = http1::Builder::new();
-    http.keep_alive(false).max_buf_size(BUFFER_BYTES);
-    let _ = http.serve_connection(TokioIo::new(socket), service_fn(busy)).await;
+    let mut served = std::pin::pin!(http.serve_connection(TokioIo::new(Box::pin(socket)), service));
+    // An evicted connection is polled once more, in which its route says why. It gets no longer, since a
+    // client that does not read would then keep what was taken from it.
+    std::future::poll_fn(|cx| {
+        let evicted = connection.poll_evicted(cx).is_ready();
+        // Whatever ended the connection is the client's affair, and logging it would let anyone fill the log.
+        if served.as_mut().poll(cx).is_ready() || evicted { Poll::Ready(()) } else { Poll::Pending }
+    })
+    .await
 }

@@ -77,19 +77,3 @@ fn a_connection_too_many_is_told_busy() {
     drop(first);
     stage.run(until(async || stage.client.endpoint().status().await.is_ok()));
 }
-
-#[test]
-fn large_bodies_share_a_budget() {
-    let stage = Stage::new(4, Limits { buffer_megabytes: 1, ..Limits::default() });
-    let mut hog = TcpStream::connect(stage.url.trim_start_matches("http://")).unwrap();
-    let head =
-        "POST /v1/transfers/batch HTTP/1.1\r\nhost: node\r\nexpect: 100-continue\r\ncontent-length: 1000000";
-    write!(hog, "{head}\r\n\r\n").unwrap();
-    hog.read_exact(&mut [0; 12]).unwrap();
-    let submit = async || {
-        word(stage.client.submit_batch(&[stage.payment(0, 0)], NOW).await.map(|mut all| all.remove(0)))
-    };
-    assert_eq!(stage.run(submit()), "busy");
-    drop(hog);
-    stage.run(until(async || submit().await == "pending"));
-}

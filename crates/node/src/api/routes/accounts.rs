@@ -36,6 +36,7 @@ pub async fn account_proof(
 ) -> Result<Response, Rejection> {
     api.check_serving()?;
     let proof = api.prove(&caller, move |api, tip| api.history.account(tip, &address)).await?;
-    let proof = proof.ok_or(Rejection::NotFound("no final block has paid this address"))?;
-    with_proof(&api, proof.finality.descendants.len(), &proof)
+    let proof =
+        proof.ok_or(Rejection::NotFound("no final block has paid this address; ask again once one has"))?;
+    with_proof(&caller, proof.finality.descendants.len(), &proof)
 }

@@ -14,7 +14,7 @@ use tessel_client::{BlockPage, FeedUpdate};
 use tessel_protocol::{FeedBlock, Height};
 use utoipa::IntoParams;
 
-use super::{Called, HEARTBEAT_INTERVAL, JSON, JSON_LINES, Shared, Wait, body_of, to_line};
+use super::{Called, HEARTBEAT_INTERVAL, JSON, JSON_LINES, Shared, Wait, body_of, to_line, unless_evicted};
 use crate::api::callers::Caller;
 use crate::api::extract::{Path, Query};
 use crate::api::{Api, Rejection};
@@ -103,7 +103,7 @@ pub async fn feed_stream(
         Follower { api, caller, after, patience: wait.or(Duration::MAX), last_block: Instant::now() };
     let lines = stream::unfold(Some(follower), |follower| async {
         let mut follower = follower?;
-        Some(match follower.next_line().await {
+        Some(match unless_evicted(&Arc::clone(&follower.caller), follower.next_line()).await {
             Ok(pieces) => (pieces?, Some(follower)),
             Err(rejection) => {
                 (vec![to_line(&FeedUpdate::Closed { problem: rejection.problem() }).into()], None)
@@ -134,7 +134,7 @@ impl Follower {
             return Ok((left > HEARTBEAT_INTERVAL).then(heartbeat));
         }
         let block = match read(&self.api, &self.caller, self.after + 1).await {
-            Err(Rejection::RateLimited) => return Ok(Some(heartbeat())),
+            Err(Rejection::RateLimited { .. }) => return Ok(Some(heartbeat())),
             block => block?,
         };
         (self.after, self.last_block) = (self.after + 1, Instant::now());
@@ -156,6 +156,7 @@ async fn wait_beyond(api: &Api, after: Height, wait: Duration) -> Result<Height,
 }
 
 async fn read(api: &Arc<Api>, caller: &Arc<Caller>, height: Height) -> Result<Bytes, Rejection> {
-    let read = move |api: &Api, tip: &_| api.history.block(tip, height)?.json(api.node.store(), &api.budget);
-    api.prove(caller, read).await.inspect(|json| caller.charge_bytes(json.len()))
+    let holder = Arc::clone(caller);
+    api.prove(caller, move |api, tip| holder.hold(api.history.block(tip, height)?.json(api.node.store())?))
+        .await
 }

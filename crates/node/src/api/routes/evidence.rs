@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::{Body, HttpBody};
+use axum::body::Body;
 use axum::{Extension, Json, extract::State};
 use tessel_client::EvidenceStatus;
 use tessel_protocol::{Evidence, EvidenceError, Offence};
@@ -27,9 +27,9 @@ pub async fn hand_in(
     Extension(caller): Called,
     body: Body,
 ) -> Result<Json<EvidenceStatus>, Rejection> {
-    let declared = body.size_hint().exact().and_then(|bytes| usize::try_from(bytes).ok());
-    let _room = api.budget.reserve(declared.unwrap_or(MAX_EVIDENCE_BYTES).min(MAX_EVIDENCE_BYTES))?;
-    let text = extract::bytes(body, MAX_EVIDENCE_BYTES).await?;
+    let text = extract::bytes(&caller, body, MAX_EVIDENCE_BYTES).await?;
+    // The text keeps its room to the end, for the offences that are read from it.
+    let _room = text.clone();
     let news = api.read(&caller, move |api, _| news(api, extract::parse(&text)?)).await?;
     // One turn for each, so that a long file waits for the readers and is cut short by the caller's rate.
     for offence in news.iter().cloned() {

@@ -1,12 +1,15 @@
 //! Proof that a transfer has failed for good, so that a withdrawal can be issued again.
 
+use std::sync::Arc;
+
 use axum::body::Body;
 use axum::{Extension, extract::State, response::Response};
 use tessel_client::FailureRequest;
 use tessel_ledger::Refusal;
-use tessel_protocol::{FailureProof, FailureReason, Height, Transfer};
+use tessel_protocol::{FailureProof, FailureReason, Height, Transfer, TransferId};
 
 use super::{Called, Shared, with_proof};
+use crate::api::callers::Caller;
 use crate::api::extract::{self, MAX_TRANSFER_BYTES};
 use crate::api::mailbox::Proof;
 use crate::api::{Api, Rejection};
@@ -28,48 +31,77 @@ pub async fn failure(
     Extension(caller): Called,
     body: Body,
 ) -> Result<Response, Rejection> {
-    let request: FailureRequest = extract::json(body, MAX_TRANSFER_BYTES).await?;
+    let request: FailureRequest = extract::json(&caller, body, MAX_TRANSFER_BYTES).await?;
     if request.transfer.chain != api.node.chain().id() {
         return Err(Refusal::WrongChain.into());
     }
     api.check_serving()?;
-    let proof = api.prove(&caller, move |api, tip| prove(api, tip, request)).await?;
+    let FailureRequest { transfer, rival } = request;
+    let reason = match api.prove(&caller, move |api, tip| find_reason(api, tip, &transfer, rival)).await? {
+        Finding::Reason(reason) => *reason,
+        Finding::NoRival(missing) if rival.is_some() => return Err(missing),
+        Finding::NoRival(missing) => FailureReason::Replaced {
+            rival: search(&api, &caller, transfer).await?.ok_or(missing)?.into_receipt(),
+        },
+    };
+    let wrong = Rejection::Unprovable("that rival has another sender or nonce; name the one with this nonce");
+    let proof = FailureProof::new(transfer, reason).ok_or(wrong)?;
     let finality = match &proof.reason {
         FailureReason::Expired { sender } => &sender.finality,
         FailureReason::Replaced { rival } => &rival.finality,
     };
-    with_proof(&api, finality.descendants.len(), &proof)
+    with_proof(&caller, finality.descendants.len(), &proof)
 }
 
-fn prove(api: &Api, tip: &Tip, request: FailureRequest) -> Result<FailureProof, Rejection> {
-    let FailureRequest { transfer, rival } = request;
-    let reason = match api.history.fate(tip, &transfer) {
+enum Finding {
+    Reason(Box<FailureReason>),
+    /// The nonce is used. This is the answer unless a search finds the rival.
+    NoRival(Rejection),
+}
+
+fn find_reason(
+    api: &Api,
+    tip: &Tip,
+    transfer: &Transfer,
+    rival: Option<TransferId>,
+) -> Result<Finding, Rejection> {
+    let reason = match api.history.fate(tip, transfer) {
         Ok(_) => return Err(Rejection::Paid),
         Err(Rejection::Refused(Refusal::Expired)) => {
-            let unpaid = Rejection::Unprovable("the sender has no account, and that has no proof");
+            let unpaid = Rejection::Unprovable(
+                "the sender has no account, and that has no proof; ask again once it has one",
+            );
             FailureReason::Expired { sender: api.history.account(tip, &transfer.from)?.ok_or(unpaid)? }
         }
         Err(Rejection::Refused(refusal @ (Refusal::NonceUsed | Refusal::HistoryUnavailable))) => {
-            let found = match rival {
-                Some(id) => api.history.find(tip, &id)?,
-                None => search(api, tip, &transfer)?,
-            };
-            // Behind a gap, the transfer that used the nonce may be this very one.
-            let missing = if refusal == Refusal::NonceUsed { UNNAMED } else { refusal.into() };
-            FailureReason::Replaced { rival: found.ok_or(missing)?.into_receipt() }
+            match rival.map(|id| api.history.find(tip, &id)).transpose()?.flatten() {
+                Some(found) => FailureReason::Replaced { rival: found.into_receipt() },
+                None if refusal == Refusal::NonceUsed => return Ok(Finding::NoRival(UNNAMED)),
+                // Behind a gap, the transfer that used the nonce may be this very one.
+                None => return Ok(Finding::NoRival(refusal.into())),
+            }
         }
         Err(rejection) => return Err(rejection),
     };
-    FailureProof::new(transfer, reason).ok_or(Rejection::Unprovable("that rival has another sender or nonce"))
+    Ok(Finding::Reason(reason.into()))
 }
 
-/// The recent transfer with the same sender and nonce.
-fn search(api: &Api, tip: &Tip, transfer: &Transfer) -> Result<Option<Proof>, Rejection> {
-    for height in (api.node.store().history_start()?.0..=tip.height.0).rev().take(SEARCHED_BLOCKS) {
-        let block = api.history.block(tip, Height(height))?;
-        let is_rival = |other: &Transfer| (other.from, other.nonce) == (transfer.from, transfer.nonce);
-        if let Some(index) = block.transfers.list().iter().position(is_rival) {
-            return Ok(Some(Proof::new(&block.finality, &block.transfers, index as u32)));
+/// The recent transfer with the same sender and nonce. Each block is a turn of its own at the readers.
+async fn search(
+    api: &Arc<Api>,
+    caller: &Arc<Caller>,
+    transfer: Transfer,
+) -> Result<Option<Proof>, Rejection> {
+    let heights = api.read(caller, |api, tip| Ok(api.node.store().history_start()?.0..=tip.height.0)).await?;
+    for height in heights.rev().take(SEARCHED_BLOCKS) {
+        let look = move |api: &Api, tip: &Tip| {
+            let block = api.history.block(tip, Height(height))?;
+            let is_rival = |other: &Transfer| (other.from, other.nonce) == (transfer.from, transfer.nonce);
+            let index = block.transfers.list().iter().position(is_rival);
+            Ok(index.map(|index| Proof::new(&block.finality, &block.transfers, index as u32)))
+        };
+        if let Some(proof) = api.prove(caller, look).await? {
+            return Ok(Some(proof));
         }
     }
     Ok(None)

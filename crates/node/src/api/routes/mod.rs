@@ -27,14 +27,15 @@ use utoipa::openapi::{Content, Ref, ResponseBuilder};
 use utoipa::{IntoParams, OpenApi};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use super::budget::with_claim;
-use super::callers::Caller;
+use super::callers::{Caller, with_claim};
 use super::{Api, Rejection};
 
 const JSON: &str = "application/json";
 const JSON_LINES: &str = "application/x-ndjson";
 /// How long a stream stays silent before it says that it is alive.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
+/// These are answered even for a client that is over its limits, since a flooder may share its address.
+const HEALTH_CHECKS: [&str; 3] = ["/health", "/ready", "/metrics"];
 
 type Shared = State<Arc<Api>>;
 type Called = Extension<Arc<Caller>>;
@@ -117,15 +118,23 @@ fn describe_problems(description: &mut utoipa::openapi::OpenApi) {
 /// Charges for each request, and counts it.
 async fn meter(State(api): Shared, Extension(caller): Called, request: Request, next: Next) -> Response {
     let route = request.extensions().get::<MatchedPath>().cloned();
-    let mut response = match caller.spend(1) {
-        Ok(()) => next.run(request).await,
-        Err(rejection) => {
+    let route = route.as_ref().map_or("other", MatchedPath::as_str);
+    let answer = async {
+        if let Err(rejection) = caller.spend(1).and_then(|()| caller.check_connections()) {
             // The pause keeps a client that ignores the answer from spinning the API's threads.
             tokio::time::sleep(Duration::from_millis(100)).await;
-            rejection.into_response()
+            if !HEALTH_CHECKS.contains(&route) {
+                return rejection.into_response();
+            }
         }
+        next.run(request).await
     };
-    api.metrics.count_request(route.as_ref().map_or("other", MatchedPath::as_str), response.status());
+    let mut response = tokio::select! {
+        biased;
+        response = answer => response,
+        rejection = caller.evicted() => rejection.into_response(),
+    };
+    api.metrics.count_request(route, response.status());
     // Nothing here is private or needs a cookie, so any page may read it.
     response.headers_mut().insert(ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*"));
     response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
@@ -136,9 +145,21 @@ fn body_of(pieces: impl Stream<Item = Bytes> + Send + 'static) -> Body {
     Body::from_stream(pieces.map(Ok::<_, Infallible>))
 }
 
+/// A stream's next step, unless its connection is evicted first.
+async fn unless_evicted<T>(
+    caller: &Caller,
+    step: impl Future<Output = Result<T, Rejection>>,
+) -> Result<T, Rejection> {
+    tokio::select! {
+        biased;
+        rejection = caller.evicted() => Err(rejection),
+        result = step => result,
+    }
+}
+
 /// An answer that holds a proof with this number of descendants.
-fn with_proof(api: &Api, descendants: usize, answer: &impl Serialize) -> Result<Response, Rejection> {
-    let room = api.budget.reserve_proof(descendants)?;
+fn with_proof(caller: &Caller, descendants: usize, answer: &impl Serialize) -> Result<Response, Rejection> {
+    let room = caller.reserve_proof(descendants)?;
     Ok(([(CONTENT_TYPE, JSON)], with_claim(to_json(answer), room)).into_response())
 }
 

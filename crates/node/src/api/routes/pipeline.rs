@@ -19,9 +19,8 @@ use tessel_ledger::Refusal;
 use tessel_protocol::{Height, SignedTransfer};
 use tokio::time::Instant;
 
-use super::{Called, HEARTBEAT_INTERVAL, JSON_LINES, Shared, body_of, to_line};
-use crate::api::budget::with_claim;
-use crate::api::callers::Caller;
+use super::{Called, HEARTBEAT_INTERVAL, JSON_LINES, Shared, body_of, to_line, unless_evicted};
+use crate::api::callers::{Caller, with_claim};
 use crate::api::extract::{self, MAX_TRANSFER_BYTES};
 use crate::api::mailbox::{self, Answer, Letter, Mailbox, Sender};
 use crate::api::{Api, Rejection};
@@ -40,13 +39,26 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
         description = "The stream is open. This says nothing of any transfer.")))]
 pub async fn submit_stream(State(api): Shared, Extension(caller): Called, body: Body) -> Response {
     let (sender, mailbox) = mailbox::open(Arc::clone(&caller));
-    let input = Input { body: body.into_data_stream(), sender, caller, partial: Vec::new(), next_line: 0 };
+    let input = Input {
+        body: body.into_data_stream(),
+        sender,
+        caller: caller.clone(),
+        partial: Vec::new(),
+        next_line: 0,
+    };
     let unwritten = VecDeque::new();
-    let stream =
-        Pipeline { api, input: Some(input), mailbox, unwritten, unsettled: 0, last_busy: Instant::now() };
+    let stream = Pipeline {
+        api,
+        caller,
+        input: Some(input),
+        mailbox,
+        unwritten,
+        unsettled: 0,
+        last_busy: Instant::now(),
+    };
     let chunks = futures_util::stream::unfold(Some(stream), |stream| async {
         let mut stream = stream?;
-        Some(match stream.next().await {
+        Some(match unless_evicted(&Arc::clone(&stream.caller), stream.next()).await {
             Ok(chunk) => (chunk?, Some(stream)),
             Err(rejection) => (to_line(&Update::Closed { problem: rejection.problem() }).into(), None),
         })
@@ -56,6 +68,7 @@ pub async fn submit_stream(State(api): Shared, Extension(caller): Called, body: 
 
 struct Pipeline {
     api: Arc<Api>,
+    caller: Arc<Caller>,
     /// `None` once the request has ended. The mailbox then closes with its last waiter.
     input: Option<Input>,
     mailbox: Mailbox,
@@ -95,13 +108,15 @@ impl Pipeline {
         }
         self.last_busy = Instant::now();
         self.unwritten.extend(group(letters));
-        Ok(self.unwritten.pop_front().map(|letters| write(&self.api, letters)))
+        Ok(self.unwritten.pop_front().map(|letters| write(&self.api, &self.caller, letters)))
     }
 
     fn heartbeat(&self) -> Result<Bytes, Rejection> {
         self.api.check_not_halted()?;
         if self.unsettled == 0 && self.last_busy.elapsed() > IDLE_TIMEOUT {
-            return Err(Rejection::TooSlow);
+            return Err(Rejection::TooSlow(
+                "the stream was idle for a minute; open another when you need it",
+            ));
         }
         Ok(to_line(&Update::Heartbeat).into())
     }
@@ -129,7 +144,9 @@ impl Pipeline {
             input.next_line += 1;
             // Each two bytes of garbage would otherwise earn a hundred bytes of explanation.
             if malformed > 100 {
-                return Err(Rejection::Malformed("too many lines are not signed transfers".into()));
+                return Err(Rejection::Malformed(
+                    "too many lines are not signed transfers; write one on each".into(),
+                ));
             }
         }
         self.input = chunk.map(|_| input);
@@ -180,8 +197,8 @@ enum Topic {
 }
 
 /// Writes out one group. Without room for its block's proof, each transfer in it is told "busy".
-fn write(api: &Api, mut letters: Vec<Letter>) -> Bytes {
-    let room = api.budget.reserve_proof(letters[0].answer.descendants());
+fn write(api: &Api, caller: &Caller, mut letters: Vec<Letter>) -> Bytes {
+    let room = caller.reserve_proof(letters[0].answer.descendants());
     let permits: Vec<_> = letters.iter_mut().filter_map(|letter| letter.permit.take()).collect();
     if let Err(busy) = &room {
         letters.iter_mut().for_each(|letter| letter.answer = Answer::Rejected(busy.clone()));

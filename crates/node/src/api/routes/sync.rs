@@ -1,5 +1,7 @@
 //! What followers catch up through: the validators' own requests and answers, carried over HTTP.
 
+use std::sync::Arc;
+
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
@@ -23,19 +25,19 @@ const MAX_REQUEST_BYTES: usize = 8_192;
         (status = OK, content_type = "application/octet-stream", description = "The answer."),
         (status = NO_CONTENT, description = "This node does not have what was asked for.")))]
 pub async fn sync(State(api): Shared, Extension(caller): Called, body: Body) -> Result<Response, Rejection> {
-    let request: Request = borsh::from_slice(&extract::bytes(body, MAX_REQUEST_BYTES).await?)
+    let request: Request = borsh::from_slice(&extract::bytes(&caller, body, MAX_REQUEST_BYTES).await?)
         .map_err(|error| Rejection::Malformed(format!("this is not a follower's request: {error}")))?;
     // A follower takes this answer to mean that the chain is no further, which only a current node knows.
     let behind = matches!(api.node.status().phase, Phase::Starting | Phase::CatchingUp);
     if behind && matches!(request, Request::Status { .. }) {
         return Ok(StatusCode::NO_CONTENT.into_response());
     }
+    let holder = Arc::clone(&caller);
     let answer = api.read(&caller, move |api, _| {
         let message =
             tessel_replica::serve(api.node.store(), api.node.chain(), &Limits::default(), &request)?;
-        message.map(|message| api.budget.hold(encode(&message))).transpose()
+        message.map(|message| holder.hold(encode(&message).into_boxed_slice().into())).transpose()
     });
     let Some(answer) = answer.await? else { return Ok(StatusCode::NO_CONTENT.into_response()) };
-    caller.charge_bytes(answer.len());
     Ok(([(CONTENT_TYPE, "application/octet-stream")], answer).into_response())
 }

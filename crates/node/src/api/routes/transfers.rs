@@ -3,7 +3,7 @@
 use std::{iter::once, sync::Arc, time::Duration};
 
 use axum::Extension;
-use axum::body::{Body, HttpBody};
+use axum::body::Body;
 use axum::extract::State;
 use axum::http::{StatusCode, header::CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
@@ -14,8 +14,7 @@ use tessel_protocol::{SignedTransfer, TransferId};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::{Called, JSON, Shared, Wait, body_of, to_json, with_proof};
-use crate::api::budget::with_claim;
-use crate::api::callers::Caller;
+use crate::api::callers::{Caller, with_claim};
 use crate::api::extract::{self, MAX_TRANSFER_BYTES, Path, Query};
 use crate::api::mailbox::{self, Answer, Letter};
 use crate::api::{Api, Rejection};
@@ -42,9 +41,9 @@ pub async fn submit(
     Query(wait): Query<Wait>,
     body: Body,
 ) -> Result<Response, Rejection> {
-    let signed: SignedTransfer = extract::json(body, MAX_TRANSFER_BYTES).await?;
-    let letter = submit_and_wait(&api, caller, vec![signed], wait.or(DEFAULT_WAIT)).await?.pop();
-    respond(&api, signed.transfer.id(), letter.ok_or(Rejection::Internal)?.answer)
+    let signed: SignedTransfer = extract::json(&caller, body, MAX_TRANSFER_BYTES).await?;
+    let letter = submit_and_wait(&api, &caller, vec![signed], wait.or(DEFAULT_WAIT)).await?.pop();
+    respond(&caller, signed.transfer.id(), letter.ok_or(Rejection::Internal)?.answer)
 }
 
 /// Submit up to 1,000 transfers, and wait until all are settled.
@@ -60,28 +59,24 @@ pub async fn submit_batch(
     Query(wait): Query<Wait>,
     body: Body,
 ) -> Result<Response, Rejection> {
-    let declared = body.size_hint().exact().and_then(|bytes| usize::try_from(bytes).ok());
-    let room = api.budget.reserve(declared.unwrap_or(MAX_BATCH_BYTES).min(MAX_BATCH_BYTES))?;
-    let Batch { transfers } = extract::json(body, MAX_BATCH_BYTES).await?;
+    let Batch { transfers } = extract::json(&caller, body, MAX_BATCH_BYTES).await?;
     if transfers.len() > MAX_BATCH_TRANSFERS {
         return Err(Rejection::TooLarge(MAX_BATCH_TRANSFERS, "transfers"));
     }
-    drop(room);
-    let room = api.budget.reserve(transfers.len() * size_of::<(TransferId, Letter)>())?;
+    let room = caller.reserve(transfers.len() * size_of::<(TransferId, Letter)>())?;
 
     let ids: Vec<_> = transfers.iter().map(|signed| signed.transfer.id()).collect();
-    let letters = submit_and_wait(&api, caller, transfers, wait.or(DEFAULT_WAIT)).await?;
+    let letters = submit_and_wait(&api, &caller, transfers, wait.or(DEFAULT_WAIT)).await?;
     let all_final = letters.iter().all(|letter| matches!(letter.answer, Answer::Final(_)));
     let status = if all_final { StatusCode::OK } else { StatusCode::MULTI_STATUS };
     // A thousand receipts are 3 MB, so each is written out only when the client is ready for it.
     let longest = letters.iter().map(|letter| letter.answer.descendants()).max().unwrap_or(0);
-    let room = [room, api.budget.reserve_proof(longest)?];
+    let room = [room, caller.reserve_proof(longest)?];
     let items = ids.into_iter().zip(letters).map(|(id, Letter { line, answer, permit })| {
         let comma: &[u8] = if line > 0 { b"," } else { b"" };
         with_claim([comma, &to_json(&TransferStatus { id, outcome: answer.into() })].concat(), permit)
     });
-    let pieces =
-        once(Bytes::from_static(br#"{"transfers":["#)).chain(items).chain([with_claim(b"]}".into(), room)]);
+    let pieces = once(Bytes::from_static(br#"{"transfers":["#)).chain(items).chain([with_claim(b"]}", room)]);
     Ok((status, [(CONTENT_TYPE, JSON)], body_of(stream::iter(pieces))).into_response())
 }
 
@@ -105,18 +100,18 @@ pub async fn transfer(
     let held = api.desk.watch(id, sender.waiter(0)?);
     if !held {
         if let Some(proof) = api.prove(&caller, move |api, tip| api.history.find(tip, &id)).await? {
-            return respond(&api, id, Answer::Final(proof.into()));
+            return respond(&caller, id, Answer::Final(proof.into()));
         }
         api.check_serving()?;
         if let Some(refusal) = api.desk.failure(&id) {
-            return respond(&api, id, Answer::Rejected(refusal.into()));
+            return respond(&caller, id, Answer::Rejected(refusal.into()));
         }
     }
     match timeout(wait.or(Duration::ZERO), mailbox.recv()).await {
-        Ok(Some(letter)) => respond(&api, id, letter.answer),
-        _ if held => respond(&api, id, Answer::Pending),
+        Ok(Some(letter)) => respond(&caller, id, letter.answer),
+        _ if held => respond(&caller, id, Answer::Pending),
         _ => Err(Rejection::NotFound(
-            "this node holds no such transfer, pending or in the blocks that it keeps",
+            "this node holds no such transfer, pending or in the blocks that it keeps; sending it again is safe",
         )),
     }
 }
@@ -124,13 +119,13 @@ pub async fn transfer(
 /// An answer for each transfer: at least the first, and the last if it comes within `wait`.
 async fn submit_and_wait(
     api: &Api,
-    caller: Arc<Caller>,
+    caller: &Arc<Caller>,
     transfers: Vec<SignedTransfer>,
     wait: Duration,
 ) -> Result<Vec<Letter>, Rejection> {
     api.check_not_halted()?;
     caller.spend(transfers.len() as u32)?;
-    let (start, (sender, mut mailbox)) = (Instant::now(), mailbox::open(caller));
+    let (start, (sender, mut mailbox)) = (Instant::now(), mailbox::open(Arc::clone(caller)));
     let submit = |(line, signed)| match sender.waiter(line) {
         Ok(waiter) => {
             api.intake.push(signed, waiter);
@@ -152,12 +147,12 @@ async fn submit_and_wait(
 }
 
 /// Only a receipt is ever a 200.
-fn respond(api: &Api, id: TransferId, answer: Answer) -> Result<Response, Rejection> {
+fn respond(caller: &Caller, id: TransferId, answer: Answer) -> Result<Response, Rejection> {
     let status = match &answer {
         Answer::Final(_) => StatusCode::OK,
         Answer::Pending => StatusCode::ACCEPTED,
         Answer::Rejected(rejection) => rejection.status(),
     };
-    let body = with_proof(api, answer.descendants(), &TransferStatus { id, outcome: answer.into() })?;
+    let body = with_proof(caller, answer.descendants(), &TransferStatus { id, outcome: answer.into() })?;
     Ok((status, body).into_response())
 }

@@ -1,0 +1,79 @@
+//! The threads that read the disk, which clients get in fair turns.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+
+use super::Rejection;
+use super::queue::FairQueue;
+
+/// Threads that may read the disk at once. The blocking pool has one more, for signatures.
+pub const READERS: usize = 2;
+/// Whoever has queued this long for a reader is told "busy".
+const QUEUE_TIME: Duration = Duration::from_secs(2);
+const QUEUED_READS: usize = 4_096;
+const BUSY: Rejection = Rejection::Busy("too many requests are reading its history");
+
+pub struct Readers(Arc<FairQueue<oneshot::Sender<OwnedSemaphorePermit>>>);
+
+impl Readers {
+    /// Starts handing out turns, on the current runtime.
+    pub fn start() -> Self {
+        let readers = Self(Arc::new(FairQueue::new(QUEUED_READS)));
+        let (queue, free) = (Arc::clone(&readers.0), Arc::new(Semaphore::new(READERS)));
+        tokio::spawn(async move {
+            while let Ok(turn) = Arc::clone(&free).acquire_owned().await {
+                // If the request has left, the turn is dropped and so comes back.
+                queue.pop(1).await.1.pop().map(|request| request.send(turn));
+            }
+        });
+        readers
+    }
+
+    /// Runs work off the threads that serve HTTP. Others wait for it, so it should read about one block.
+    pub async fn run<T: Send + 'static>(
+        &self,
+        client: IpAddr,
+        work: impl FnOnce() -> Result<T, Rejection> + Send + 'static,
+    ) -> Result<T, Rejection> {
+        let (request, turn) = oneshot::channel();
+        drop(self.0.push(client, request));
+        let turn = tokio::time::timeout(QUEUE_TIME, turn).await.map_err(|_| BUSY)?.map_err(|_| BUSY)?;
+        let queue = Arc::clone(&self.0);
+        // The turn and the bill move with the work, which goes on even if the client hangs up.
+        let done = tokio::task::spawn_blocking(move || {
+            let (start, result) = (Instant::now(), work());
+            queue.charge(client, start.elapsed().as_micros() as u64);
+            drop(turn);
+            result
+        });
+        done.await.map_err(|error| Rejection::internal(&error))?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Mutex;
+
+    use futures_util::future::join_all;
+
+    use super::*;
+    use crate::api::lock;
+
+    #[tokio::test]
+    async fn one_read_goes_ahead_of_the_backlog_of_eight_clients() {
+        let (readers, order) = (Readers::start(), Arc::new(Mutex::new(Vec::new())));
+        let read = |client: u8| {
+            let order = Arc::clone(&order);
+            readers.run([192, 0, 2, client].into(), move || {
+                lock(&order).push(client);
+                Ok(())
+            })
+        };
+        join_all((0..160).map(|number| number % 8).chain([8]).map(read)).await;
+        let place = lock(&order).iter().position(|&client| client == 8);
+        assert!(place.is_some_and(|place| place < 80), "{place:?}");
+    }
+}

@@ -1,0 +1,149 @@
+//! A client is served whatever the others hold. Here the hog is at 127.0.0.1, and the others elsewhere.
+
+use std::io::{Read, Write};
+use std::net::{IpAddr, TcpStream};
+use std::num::NonZeroU32;
+
+use reqwest::RequestBuilder;
+use tessel_client::Batch;
+
+use crate::*;
+
+const BATCH_HEAD: &str = "POST /v1/transfers/batch HTTP/1.1\r\nhost: node\r\ncontent-length: 1000000\r\n";
+const IDLE_STREAM: &str = "GET /v1/feed/stream?after=1000 HTTP/1.1\r\nhost: node\r\n";
+
+/// Ends the head of a request, and sends it with the body.
+fn hog(stage: &Stage, head: &str, body: &str) -> TcpStream {
+    let mut socket = TcpStream::connect(stage.url.trim_start_matches("http://")).unwrap();
+    socket.set_read_timeout(Some(LONG)).unwrap();
+    socket.write_all(format!("{head}\r\n{body}").as_bytes()).unwrap();
+    socket
+}
+
+/// The same, once the node has begun to answer.
+fn answered_hog(stage: &Stage, head: &str, body: &str) -> TcpStream {
+    let mut socket = hog(stage, head, body);
+    socket.read_exact(&mut [0; 12]).unwrap();
+    socket
+}
+
+/// All that the node says until it closes the connection.
+fn last_words(mut socket: TcpStream) -> String {
+    let mut words = Vec::new();
+    if let Err(error) = socket.read_to_end(&mut words) {
+        assert_eq!(error.kind(), std::io::ErrorKind::ConnectionReset);
+    }
+    String::from_utf8(words).unwrap()
+}
+
+fn at(number: u8) -> reqwest::Client {
+    reqwest::Client::builder().no_proxy().local_address(IpAddr::from([127, 0, 0, number])).build().unwrap()
+}
+
+fn status_of(stage: &Stage, request: RequestBuilder) -> u16 {
+    stage.run(async { request.send().await }).unwrap().status().as_u16()
+}
+
+fn get(stage: &Stage, number: u8, path: &str) -> u16 {
+    status_of(stage, at(number).get(format!("{}{path}", stage.url)))
+}
+
+/// The node's word on a batch of one, which is padded to `bytes`.
+fn pay(stage: &Stage, number: u8, bytes: usize) -> String {
+    let batch = serde_json::to_string(&Batch { transfers: vec![stage.payment(number.into(), 0)] }).unwrap();
+    let request = at(number).post(format!("{}/v1/transfers/batch?wait_ms=0", stage.url));
+    let request = request.body(" ".repeat(bytes.saturating_sub(batch.len())) + &batch);
+    let answer = json(&stage.run(async { request.send().await?.text().await }).unwrap());
+    answer["transfers"][0]["status"].as_str().map_or_else(|| answer.to_string(), str::to_owned)
+}
+
+fn until_buffered(stage: &Stage, is_enough: impl Fn(usize) -> bool) {
+    let gauge = |line: &str| line.strip_prefix("tessel_api_buffer_bytes ")?.parse().ok();
+    stage.run(until(async || {
+        is_enough(raw(stage, "/metrics", None).await.1.lines().find_map(gauge).unwrap())
+    }));
+}
+
+#[test]
+fn the_headers_of_a_batch_take_no_room() {
+    let stage = Stage::new(4, Limits { buffer_megabytes: 1, ..Limits::default() });
+    stage.core().finalize();
+    let head = format!("{BATCH_HEAD}expect: 100-continue\r\n");
+    let _hogs = Vec::from_iter((0..50).map(|_| answered_hog(&stage, &head, "")));
+    assert_eq!((get(&stage, 2, "/v1/feed?after=0"), pay(&stage, 1, 900_000)), (200, "pending".into()));
+    assert!(stage.run(raw(&stage, "/metrics", None)).1.contains(r#"evictions_total{quota="buffers"} 0"#));
+}
+
+#[test]
+fn large_bodies_share_a_budget_and_whoever_holds_most_gives_way() {
+    let stage = Stage::new(4, Limits { buffer_megabytes: 1, ..Limits::default() });
+    let hog = hog(&stage, BATCH_HEAD, &" ".repeat(999_999));
+    until_buffered(&stage, |bytes| bytes >= 999_999);
+    assert!(pay(&stage, 1, 0).contains("its buffers are full, and this address has its share"));
+    assert_eq!(pay(&stage, 2, 0), "pending");
+    assert!(last_words(hog).contains("its buffers are full and this address held the largest share"));
+    until_buffered(&stage, |bytes| bytes == 0);
+}
+
+#[test]
+fn idle_streams_give_way_to_payments_and_health_checks() {
+    let stage = Stage::new(4, Limits { connections: 16, ..Limits::default() });
+    let mut hogs = Vec::from_iter((0..16).map(|_| answered_hog(&stage, IDLE_STREAM, "")));
+    assert_eq!((pay(&stage, 2, 0), get(&stage, 1, "/health")), ("pending".into(), 200));
+    let words = last_words(hogs.remove(0));
+    assert!(words.contains(r#""event":"closed""#) && words.contains("close idle connections"), "{words}");
+}
+
+#[test]
+fn connections_that_say_nothing_keep_no_health_check_out() {
+    let stage = Stage::new(4, Limits { connections: 16, connections_per_client: 4, ..Limits::default() });
+    let _hogs = Vec::from_iter((0..100).map(|_| hog(&stage, "GET /health HTTP/1.1", "")));
+    assert_eq!([get(&stage, 1, "/health"), get(&stage, 2, "/v1/status")], [200, 200]);
+}
+
+#[test]
+fn a_full_waiting_room_is_cleared_of_whoever_has_most_seats() {
+    let stage = Stage::new(4, Limits { waiting: 10, ..Limits::default() });
+    let lines = (serde_json::to_string(&stage.payment(0, 1)).unwrap() + "\n").repeat(10);
+    let head =
+        format!("POST /v1/transfers/stream HTTP/1.1\r\nhost: node\r\ncontent-length: {}\r\n", lines.len());
+    let hog = answered_hog(&stage, &head, &lines);
+    stage.run(until_waiting(&stage, 10));
+    assert_eq!(pay(&stage, 2, 0), "pending");
+    assert!(last_words(hog).contains("let earlier transfers settle"));
+}
+
+/// Spends all that this client may, for some minutes.
+fn overspend(stage: &Stage, forwarded_for: &str) {
+    let batch = Batch { transfers: (0..500).map(|nonce| stage.payment(0, nonce)).collect() };
+    let request = at(1).post(format!("{}/v1/transfers/batch?wait_ms=0", stage.url)).json(&batch);
+    assert_eq!(status_of(stage, request.header("x-forwarded-for", forwarded_for)), 207);
+}
+
+#[test]
+fn health_checks_are_answered_for_an_address_that_is_over_its_rate() {
+    let stage = Stage::new(4, Limits { points_per_second: NonZeroU32::MIN, ..Limits::default() });
+    overspend(&stage, "192.0.2.1");
+    assert_eq!(["/health", "/ready", "/metrics"].map(|path| get(&stage, 1, path)), [200; 3]);
+    // No proxy is trusted, so it is no use to claim another address.
+    let request = at(1).get(format!("{}/v1/status", stage.url)).header("x-forwarded-for", "192.0.2.2");
+    let refusal = stage.run(async { request.send().await }).unwrap();
+    let seconds: u32 = refusal.headers()["retry-after"].to_str().unwrap().parse().unwrap();
+    assert!(refusal.status() == 429 && seconds > 300, "{refusal:?}");
+}
+
+#[test]
+fn behind_a_trusted_proxy_each_client_has_its_own_rate_and_connections() {
+    let limits = "trusted_proxies = ['127.0.0.1']\npoints_per_second = 1\nconnections_per_client = 2";
+    let stage = Stage::new(4, toml::from_str(limits).unwrap());
+    overspend(&stage, "192.0.2.1");
+    let head = format!("{IDLE_STREAM}x-forwarded-for: 192.0.2.2\r\n");
+    let _hogs = [(); 2].map(|()| answered_hog(&stage, &head, ""));
+    // One connection carries them in turn, as a proxy's does.
+    let proxy = at(1);
+    let ask = |chain| {
+        status_of(&stage, proxy.get(format!("{}/v1/status", stage.url)).header("x-forwarded-for", chain))
+    };
+    let chains = ["192.0.2.3", "192.0.2.1", "192.0.2.3", "192.0.2.4, 192.0.2.1", "192.0.2.2", "192.0.2.4"];
+    assert_eq!(chains.map(ask), [200, 429, 200, 429, 503, 200]);
+}
