@@ -12,7 +12,7 @@ use crate::printout::Printout;
 fn block(finality: &FinalityProof, chain: &Chain) -> String {
     let (header, signers) = (&finality.header, finality.certificate.signers.count());
     format!(
-        "slot {}, height {}, finalized by {signers} of {} validators",
+        "round {}, height {}, finalized by {signers} of {} validators",
         header.round,
         header.height,
         chain.size()
@@ -119,19 +119,21 @@ fn charge(Charge { culprits, offence }: &Charge) -> String {
     };
     let rule = match offence.conflict() {
         Some(Conflict::DoubleVote) => {
-            "A double vote (S5): two different votes of one kind for the same slot."
+            "A double vote (S5): two different votes of one kind for the same round."
         }
         Some(Conflict::SurroundVote) => {
             "A surround vote (S5): one vote jumps over the block that the other commits to."
         }
-        Some(Conflict::DoubleProposal) | None => "A double proposal: two different blocks for the same slot.",
+        Some(Conflict::DoubleProposal) | None => {
+            "A double proposal: two different blocks for the same round."
+        }
     };
     let newly = if culprits.is_empty() { "only validators named above".into() } else { ranges(culprits) };
     format!("{rule}\n   One is {first}.\n   The other is {second}.\n   Signed both: {newly}.")
 }
 
 fn named(Checkpoint { round, hash }: Checkpoint) -> String {
-    format!("block {hash:.12} of slot {slot}")
+    format!("block {hash:.12} of round {round}")
 }
 
 fn vote(certificate: &Certificate) -> String {

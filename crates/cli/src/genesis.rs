@@ -33,6 +33,9 @@ pub struct Arguments {
     /// The length of a slot.
     #[arg(long, default_value_t = 4_000, value_name = "MS")]
     slot_ms: u32,
+    /// How many blocks a slot may hold. They share its 2 MB.
+    #[arg(long, default_value_t = tessel_protocol::MAX_BLOCKS_PER_SLOT)]
+    blocks_per_slot: u8,
     /// The least that any transfer burns.
     #[arg(long, default_value_t = Fees::DEFAULT.least, value_name = "UNITS")]
     least_fee: u64,
@@ -52,7 +55,15 @@ impl Arguments {
         let start = self.start.map_or(now() + 300_000, |seconds| Time(seconds.saturating_mul(1_000)));
         let accounts = read_balances(&self.balances)?;
         let fees = Fees { least: self.least_fee, opening: self.opening_fee };
-        let founding = Founding { name: self.name, start, slot_ms: self.slot_ms, fees, validators, accounts };
+        let founding = Founding {
+            name: self.name,
+            start,
+            slot_ms: self.slot_ms,
+            blocks_per_slot: self.blocks_per_slot,
+            fees,
+            validators,
+            accounts,
+        };
         let chain = founding.chain()?;
         founding::write(&self.out, &chain, &founding.accounts, &peers)?;
         let (id, size, supply) = (chain.id(), chain.size(), chain.genesis().supply);

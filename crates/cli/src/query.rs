@@ -41,7 +41,7 @@ impl Balance {
         save(self.proof.as_deref(), &proof)?;
         let mut json = json!(proof.account);
         json["proved"] = true.into();
-        json["slot"] = json!(proof.finality.header.round);
+        json["round"] = json!(proof.finality.header.round);
         Ok(Printout::new(explain::account(&proof, client.chain()), json))
     }
 }
@@ -98,8 +98,9 @@ impl Status {
             format!("chain      {name} ({chain}), {validators} validators, quorum {quorum}"),
             format!("node       {role}, {phase}{detail}"),
             format!("slot       {slot}"),
-            format!("justified  slot {}", status.justified.round),
-            format!("finalized  slot {}, block {}", status.finalized.round, status.finalized.hash),
+            format!("round      {}", status.round),
+            format!("justified  round {}", status.justified.round),
+            format!("finalized  round {}, block {}", status.finalized.round, status.finalized.hash),
             format!("height     {height} of {known_height}"),
             format!("pending    {} transfers", status.pending),
             format!("culprits   {}", status.culprits),

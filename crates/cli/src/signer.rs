@@ -7,7 +7,7 @@ use clap::Subcommand;
 use serde_json::json;
 use tessel_node::now;
 use tessel_node::{Config, founding::read_chain};
-use tessel_protocol::{Marks, Slot};
+use tessel_protocol::Marks;
 use tessel_signer::{Interchange, Signer};
 
 use crate::printout::{Printout, read, save};
@@ -32,8 +32,8 @@ pub enum Command {
     /// Start a new record, when the old one is lost and the chain cannot go on without this validator.
     ///
     /// A validator with no record rejoins a live chain by itself, safely, and needs none of this. On a
-    /// stalled chain nobody can tell what it signed before. The new record allows nothing up to the next
-    /// slot, but a later vote may still surround a lost one, and that is a provable offence.
+    /// stalled chain nobody can tell what it signed before. It will sign nothing for a round that has
+    /// ended, but a new vote may still conflict with a lost one, and that is a provable offence.
     Init {
         #[command(flatten)]
         home: Home,
@@ -69,7 +69,7 @@ impl Command {
         let text = match signer.marks() {
             Some(Marks { source, target, proposal }) => format!(
                 "Validator {} signs only votes from source {source} or later to a target after {target} (as S5 numbers \
-                 them), and proposals after slot {proposal}.",
+                 them), and proposals after round {proposal}.",
                 signer.id()
             ),
             None if signer.record_is_behind() => {
@@ -91,7 +91,6 @@ fn init(signer: &mut Signer, accept_risk: bool) -> Result<()> {
         "a new record cannot rule out a conflict with a lost vote; read `tessel signer init --help`, then import \
          the old record or give --accept-risk"
     );
-    // Votes for a slot may be signed shortly before it starts. The node raises the source mark itself.
-    let last_possible = signer.chain().slot_at(now()) + 1;
-    Ok(signer.raise(Marks::floor(Slot(0), last_possible))?)
+    // The node itself keeps above its head and the rounds that have ended (L12).
+    Ok(signer.raise(Marks::default())?)
 }

@@ -31,7 +31,7 @@ pub struct Config {
     pub data: PathBuf,
     /// Where the HTTP API listens.
     pub http: SocketAddr,
-    /// How many of the latest blocks keep their bodies. If absent, 21,600: a day of 4 s slots.
+    /// How many of the latest blocks keep their bodies. If absent, 86,400: a day at a block a second.
     pub keep_bodies: Option<u32>,
     /// Keeps every body, and catches up by blocks for as long as any peer has them.
     #[serde(default)]

@@ -32,6 +32,7 @@ pub struct Plan {
     /// When slot 0 starts.
     pub start: Time,
     pub slot_ms: u32,
+    pub blocks_per_slot: u8,
 }
 
 impl Plan {
@@ -81,6 +82,7 @@ impl Devnet {
             name: "devnet".into(),
             start: plan.start,
             slot_ms: plan.slot_ms,
+            blocks_per_slot: plan.blocks_per_slot,
             fees,
             validators,
             accounts,

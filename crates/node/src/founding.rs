@@ -26,6 +26,7 @@ pub struct Founding {
     /// When slot 0 starts.
     pub start: Time,
     pub slot_ms: u32,
+    pub blocks_per_slot: u8,
     pub fees: Fees,
     pub validators: Vec<ValidatorEntry>,
     pub accounts: Vec<Account>,
@@ -40,6 +41,7 @@ impl Founding {
             name: self.name.clone(),
             start: self.start,
             slot_ms: self.slot_ms,
+            blocks_per_slot: self.blocks_per_slot,
             fees: self.fees,
             supply: self.accounts.iter().map(|account| account.balance).sum(),
             state: state.summary(),

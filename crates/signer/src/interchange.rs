@@ -106,7 +106,7 @@ impl KeyHistory {
         let votes = &self.signed_attestations;
         let source = votes.iter().map(|vote| vote.source_epoch).max().unwrap_or(0);
         let target = votes.iter().map(|vote| vote.target_epoch).max().unwrap_or(0);
-        let round = self.signed_blocks.iter().map(|block| block.round).max().unwrap_or(0);
+        let round = self.signed_blocks.iter().map(|signed| signed.slot).max().unwrap_or(0);
         let highest = source.max(target);
         u32::try_from(highest / 2).map_err(|_| InterchangeError::OutOfRange(highest))?;
         let proposal = Round(round.try_into().map_err(|_| InterchangeError::OutOfRange(round))?);

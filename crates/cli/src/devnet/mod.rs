@@ -40,6 +40,9 @@ pub struct Arguments {
     /// The length of a slot. [default: 4000]
     #[arg(long, value_name = "MS")]
     slot_ms: Option<u32>,
+    /// How many blocks a slot may hold. [default: 4]
+    #[arg(long)]
+    blocks_per_slot: Option<u8>,
     /// The least that any transfer burns. [default: 1]
     #[arg(long, value_name = "UNITS")]
     least_fee: Option<u64>,
@@ -95,7 +98,9 @@ impl Arguments {
                 "Founding a chain of {validators} validators and {wallets} wallets in {dir}."
             ));
             let (accounts, slot_ms) = (devnet::accounts(wallets), self.slot_ms.unwrap_or(4_000));
-            let plan = Plan { seed: rand::random(), validators, wallets, start: now(), slot_ms };
+            let blocks_per_slot = self.blocks_per_slot.unwrap_or(tessel_protocol::MAX_BLOCKS_PER_SLOT);
+            let plan =
+                Plan { seed: rand::random(), validators, wallets, start: now(), slot_ms, blocks_per_slot };
             Devnet::with_fees(plan, accounts, self.fees_or(Fees::DEFAULT))?.write_local(&self.dir)?;
         }
         let chain = read_chain(&genesis)?;
@@ -104,9 +109,11 @@ impl Arguments {
         ensure!(
             self.validators.is_none_or(|asked| usize::from(asked) == validators)
                 && self.wallets.is_none_or(|asked| asked == wallets)
-                && self.slot_ms.is_none_or(|asked| asked == slot_ms),
-            "{dir} holds a chain of {validators} validators, {wallets} wallets and {slot_ms} ms slots; leave the \
-             options out to resume it, or give another --dir"
+                && self.slot_ms.is_none_or(|asked| asked == slot_ms)
+                && self.blocks_per_slot.is_none_or(|asked| asked == chain.genesis().blocks_per_slot),
+            "{dir} holds a chain of {validators} validators, {wallets} wallets and {slot_ms} ms slots of {} blocks; \
+             leave the options out to resume it, or give another --dir",
+            chain.beats_per_slot()
         );
         let fees @ Fees { least, opening } = chain.fees();
         ensure!(
@@ -132,15 +139,12 @@ impl Arguments {
         processes: &mut Processes,
         format: Format,
     ) -> Result<()> {
-        format.progress(
-            "Starting the validators. Each first asks the others where the chain stands, for a few slots.",
-        );
+        format.progress("Starting the validators. Each first asks the others where the chain stands.");
         let launched = chain.slot_at(now());
         for url in urls {
             let node = Endpoint::new(url)?;
             while !status(&node).await.is_some_and(|status| {
-                status.phase == Phase::Halted
-                    || (status.phase.is_serving() && status.finalized.round > launched)
+                status.phase == Phase::Halted || (status.phase.is_serving() && status.final_slot > launched)
             }) {
                 if let Some(death) = processes.deaths().first() {
                     bail!("{death}");
@@ -193,6 +197,6 @@ async fn status(node: &Endpoint) -> Option<NodeStatus> {
 
 fn finalized(NodeStatus { finalized, height, .. }: &NodeStatus) -> Printout {
     let text =
-        format!("slot {:>6}  final  height {height:>6}  block {:.16}", finalized.round, finalized.hash);
+        format!("round {:>6}  final  height {height:>6}  block {:.16}", finalized.round, finalized.hash);
     Printout::new(text, json!({ "event": "finalized", "checkpoint": finalized, "height": height }))
 }

@@ -7,7 +7,7 @@ mod transfer;
 
 pub use feed::{BlockPage, FeedUpdate};
 pub use problem::Problem;
-pub use status::{AccountStatus, EvidenceStatus, NodeStatus, Phase, SlotSummary};
+pub use status::{AccountStatus, EvidenceStatus, NodeStatus, Phase, RoundSummary};
 pub use transfer::{
     Batch, BatchStatus, FailureRequest, Inclusion, MAX_BATCH_TRANSFERS, Outcome, TransferStatus, Update,
 };

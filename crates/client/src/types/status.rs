@@ -1,7 +1,9 @@
 //! Where a node and an account stand.
 
 use serde::{Deserialize, Serialize};
-use tessel_protocol::{Account, ChainId, Checkpoint, Fees, Height, Signers, Slot, Time, ValidatorId};
+use tessel_protocol::{
+    Account, Beat, ChainId, Checkpoint, Fees, Height, Round, Signers, Slot, Time, ValidatorId,
+};
 use utoipa::ToSchema;
 
 /// What a node is doing.
@@ -56,20 +58,25 @@ pub struct NodeStatus {
     /// When slot 0 started.
     pub start: Time,
     pub slot_ms: u64,
+    pub blocks_per_slot: u32,
     /// As in the genesis. A client that signs should read them from its own copy of that.
     pub fees: Fees,
     /// The node's clock.
     pub time: Time,
     /// The current slot by that clock.
     pub slot: Slot,
+    /// The first round that it has seen no certificate end.
+    pub round: Round,
     pub justified: Checkpoint,
     pub finalized: Checkpoint,
+    /// The slot of that final block.
+    pub final_slot: Slot,
     /// The height of the latest final block that this node has applied.
     pub height: Height,
     /// The height up to which it holds final headers. While it catches up, their blocks lag behind.
     pub known_height: Height,
-    /// The latest slot for which it has seen a finalize certificate, which is how far it has to go.
-    pub known_slot: Slot,
+    /// The latest round for which it has seen a finalize certificate, which is how far it has to go.
+    pub known_round: Round,
     /// It holds every final block from this height on. An archive says 1.
     pub history_start: Height,
     /// How many transfers from this node's clients await a block.
@@ -78,10 +85,12 @@ pub struct NodeStatus {
     pub culprits: usize,
 }
 
-/// What a node saw of one recent slot. Times are milliseconds from the slot's start, by its clock.
+/// What a node saw of one recent round. Times are milliseconds from the start of its block's beat, by its clock.
 #[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct SlotSummary {
-    pub slot: Slot,
+pub struct RoundSummary {
+    pub round: Round,
+    /// Null if no header was seen.
+    pub beat: Option<Beat>,
     pub proposer: Option<ValidatorId>,
     pub transfers: Option<u32>,
     /// Null until the block is final.
@@ -99,6 +108,7 @@ pub struct SlotSummary {
 pub struct AccountStatus {
     pub account: Account,
     pub height: Height,
+    /// No later block can be of this slot or an earlier one.
     pub slot: Slot,
 }
 

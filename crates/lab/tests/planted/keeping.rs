@@ -64,7 +64,8 @@ fn a_rival_of_the_same_height_is_no_copy() {
     let mut case = Case::good();
     let block = case.block(3);
     case.lose(1..2, 3);
-    case.stores(1..2).for_each(|bodies| bodies.others.push((block.height, made_up(block.checkpoint.round.0))));
+    case.stores(1..2)
+        .for_each(|bodies| bodies.others.push((block.height, made_up(block.checkpoint.round.0))));
     case.breaks(Promise::BlocksKept, "validator 1 had, and no longer holds");
     case.stores(1..2).for_each(|bodies| bodies.others.push((block.height, block.checkpoint)));
     assert!(case.keeps(Promise::BlocksKept));

@@ -47,7 +47,7 @@ impl History {
         let next_nonce = tip.state.find(&transfer.from).map_or(0, |(_, account)| account.nonce);
         if next_nonce <= transfer.nonce {
             // Had any block held it, its nonce would be used. That needs no history.
-            return Err(match tip.round >= transfer.last_valid_slot {
+            return Err(match tip.closed >= transfer.last_valid_slot {
                 true => Refusal::Expired.into(),
                 false => Rejection::Undecided("the transfer is not final, and has not yet failed for good"),
             });

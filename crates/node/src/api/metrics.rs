@@ -7,7 +7,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::{Metric, Registry};
-use tessel_client::{Phase, SlotSummary};
+use tessel_client::{Phase, RoundSummary};
 use tessel_replica::Event;
 
 use super::mailbox::Answer;
@@ -49,7 +49,7 @@ impl Metrics {
             finality: add(
                 &mut registry,
                 "block_finality_seconds",
-                "From the start of a block's slot until it was final here",
+                "From the start of a block's beat until it was final here",
                 Histogram::new(FINALITY_BUCKETS),
             ),
             registry,
@@ -67,7 +67,7 @@ impl Metrics {
         self.answers.get_or_create(&[("outcome", answer.label())]).inc();
     }
 
-    pub fn count_block(&self, summary: &SlotSummary) {
+    pub fn count_block(&self, summary: &RoundSummary) {
         self.transfers.inc_by(summary.transfers.unwrap_or(0).into());
         if let Some(ms) = summary.finalized_ms {
             self.finality.observe(ms as f64 / 1e3);
@@ -98,9 +98,11 @@ fn readings(api: &Api) -> Result<Registry, Rejection> {
     let (status, mut registry) = (status::of(&api.node)?, Registry::with_prefix("tessel"));
     let gauges: [(_, _, u64); _] = [
         ("slot", "The current slot, by this node's clock", status.slot.0.into()),
-        ("justified_round", "The latest slot seen justified", status.justified.round.0.into()),
-        ("finalized_round", "The slot of the latest block reported final", status.finalized.round.0.into()),
-        ("known_slot", "The latest slot with a finalize certificate", status.known_slot.0.into()),
+        ("justified_round", "The latest round seen justified", status.justified.round.0.into()),
+        ("finalized_round", "The round of the latest block reported final", status.finalized.round.0.into()),
+        ("finalized_slot", "The slot of that block", status.final_slot.0.into()),
+        ("round", "The first round that no certificate ends", status.round.0.into()),
+        ("known_round", "The latest round with a finalize certificate", status.known_round.0.into()),
         ("height", "The height of the latest block reported final", status.height.0.into()),
         ("history_start", "The first height from which all blocks are held", status.history_start.0.into()),
         ("is_validator", "1 for a validator, 0 for a follower", status.validator.is_some().into()),

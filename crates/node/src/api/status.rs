@@ -10,11 +10,11 @@ pub fn of(node: &Handle) -> Result<NodeStatus, Rejection> {
     let (status, chain, time) = (node.status(), node.chain(), node.now());
     let (height, finalized) = (status.height, status.finalized);
     let certified = status.best.finalized.as_ref().map(|certificate| certificate.vote.target().round);
-    let known_slot = certified.unwrap_or_default().max(finalized.round);
+    let known_round = certified.unwrap_or_default().max(finalized.round);
     let (phase, detail) = match if node.is_halted() { Core::Halted } else { status.phase } {
         Core::Starting => (Phase::Starting, Some("it has not yet heard from enough peers".to_owned())),
         Core::CatchingUp => {
-            let progress = format!("it has reached slot {} of {known_slot}", finalized.round);
+            let progress = format!("it has reached round {} of {known_round}", finalized.round);
             (Phase::CatchingUp, Some(progress))
         }
         Core::Waiting(reason) => (Phase::Waiting, Some(reason.to_string())),
@@ -35,14 +35,17 @@ pub fn of(node: &Handle) -> Result<NodeStatus, Rejection> {
         quorum: chain.quorum(),
         start: chain.genesis().start,
         slot_ms: chain.slot_ms(),
+        blocks_per_slot: chain.beats_per_slot(),
         fees: chain.fees(),
         time,
         slot: chain.slot_at(time),
+        round: status.round,
+        final_slot: chain.slot_of(status.final_beat),
         justified: status.justified.max(finalized),
         finalized,
         height,
         known_height: status.anchored.max(height),
-        known_slot,
+        known_round,
         history_start: node.store().history_start()?,
         pending: status.pending,
         culprits: node.evidence().map_or(0, |evidence| evidence.culprits(chain).count()),

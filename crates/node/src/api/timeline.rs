@@ -1,36 +1,41 @@
-//! The latest slots, pieced together from the core's events, for the status page and the metrics.
+//! The latest rounds, pieced together from the core's events, for the status page and the metrics.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
-use tessel_client::SlotSummary;
-use tessel_protocol::{Slot, Time};
+use tessel_client::RoundSummary;
+use tessel_protocol::{Round, Time};
 use tessel_replica::Event;
 use tokio::sync::broadcast::{Receiver, error::RecvError};
 
 use super::{Api, lock};
 
-const SHOWN_SLOTS: usize = 48;
+const SHOWN_ROUNDS: usize = 48;
 
 #[derive(Default)]
-pub struct Timeline(Mutex<BTreeMap<Slot, SlotSummary>>);
+pub struct Timeline(Mutex<BTreeMap<Round, RoundSummary>>);
 
 impl Timeline {
-    pub fn slots(&self) -> Vec<SlotSummary> {
+    pub fn rounds(&self) -> Vec<RoundSummary> {
         lock(&self.0).values().cloned().collect()
     }
 
     fn note(&self, api: &Api, time: Time, event: Event) {
-        let slot = match &event {
-            Event::Accepted { vote, .. } => vote.target().round,
-            Event::Seen { checkpoint, .. } | Event::Reported { checkpoint, .. } => checkpoint.round,
+        let (round, beat) = match &event {
+            Event::Accepted { vote, .. } => (vote.target().round, None),
+            Event::Seen { checkpoint, beat, .. } | Event::Reported { checkpoint, beat, .. } => {
+                (checkpoint.round, Some(*beat))
+            }
             _ => return,
         };
         // What is learnt while catching up says nothing about how fast the chain was.
         let live = api.check_serving().is_ok();
-        let ms = time.0.checked_signed_diff(api.node.chain().start_of(slot).0).filter(|_| live);
-        let mut slots = lock(&self.0);
-        let summary = slots.entry(slot).or_insert_with(|| SlotSummary { slot, ..SlotSummary::default() });
+        let mut rounds = lock(&self.0);
+        let summary =
+            rounds.entry(round).or_insert_with(|| RoundSummary { round, ..RoundSummary::default() });
+        summary.beat = beat.or(summary.beat);
+        let due = summary.beat.filter(|_| live).map(|beat| api.node.chain().time_of(beat));
+        let ms = due.and_then(|due| time.0.checked_signed_diff(due.0));
         match event {
             Event::Seen { proposer, transfers, .. } if summary.proposer.is_none() => {
                 (summary.proposer, summary.transfers, summary.proposed_ms) =
@@ -42,7 +47,7 @@ impl Timeline {
             }
             Event::Reported { height, .. } => {
                 (summary.height, summary.finalized_ms) = (Some(height), ms);
-                // Several stewards may have proposed, and the one seen first need not have won.
+                // The block may have been fetched, and a header seen before need not have been this one.
                 if let Ok(Some(header)) = api.node.store().final_header(height) {
                     (summary.proposer, summary.transfers) = (Some(header.proposer), Some(header.transfers));
                 }
@@ -50,8 +55,8 @@ impl Timeline {
             }
             _ => {}
         }
-        if slots.len() > SHOWN_SLOTS {
-            slots.pop_first();
+        if rounds.len() > SHOWN_ROUNDS {
+            rounds.pop_first();
         }
     }
 }

@@ -73,7 +73,7 @@ impl Node {
     pub fn start(config: Config, hooks: Hooks) -> Result<Self> {
         let (Hooks { clock, machine, wire }, setup) = (hooks, load(&config)?);
         let (chain, store) = (Arc::clone(&setup.chain), setup.store.clone());
-        let tip = Tip::at(store.applied()?.as_ref(), setup.state.clone());
+        let tip = Tip::at(&setup.chain, store.applied()?.as_ref(), setup.state.clone());
         let machine = machine(Box::new(Replica::new(setup, clock())?), &chain, &store);
 
         let listener = TcpListener::bind(config.http)

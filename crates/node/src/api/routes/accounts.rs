@@ -21,7 +21,7 @@ pub async fn account(
     let tip = api.node.tip();
     let unpaid = Account { address, balance: 0, nonce: 0 };
     let account = tip.state.find(&address).map_or(unpaid, |(_, account)| account);
-    Ok(Json(AccountStatus { account, height: tip.height, slot: tip.round }))
+    Ok(Json(AccountStatus { account, height: tip.height, slot: tip.closed }))
 }
 
 /// The same, with a proof that can be verified offline.

@@ -45,7 +45,7 @@ pub async fn failure(
         },
     };
     let wrong = Rejection::Unprovable("that rival has another sender or nonce; name the one with this nonce");
-    let proof = FailureProof::new(transfer, reason).ok_or(wrong)?;
+    let proof = FailureProof::new(api.node.chain(), transfer, reason).ok_or(wrong)?;
     let finality = match &proof.reason {
         FailureReason::Expired { sender } => &sender.finality,
         FailureReason::Replaced { rival } => &rival.finality,

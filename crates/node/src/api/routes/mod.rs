@@ -80,7 +80,7 @@ pub fn router(api: Arc<Api>) -> Router {
         .routes(routes!(blocks::feed_stream))
         .routes(routes!(blocks::block))
         .routes(routes!(node::status))
-        .routes(routes!(node::slots))
+        .routes(routes!(node::rounds))
         .routes(routes!(node::genesis))
         .routes(routes!(node::evidence, evidence::hand_in))
         .routes(routes!(node::health))
