@@ -62,7 +62,8 @@ impl Claims {
         let mut pairs =
             self.blocks.iter().flat_map(|ours| other.blocks.iter().map(move |theirs| (ours, theirs)));
         // On one chain, heights and checkpoints rise together.
-        let blocks = pairs.find(|(a, b)| a != b && (a.0 == b.0 || a.0.cmp(&b.0) != a.1.slot.cmp(&b.1.slot)));
+        let blocks =
+            pairs.find(|(a, b)| a != b && (a.0 == b.0 || a.0.cmp(&b.0) != a.1.round.cmp(&b.1.round)));
         if let Some((ours, theirs)) = blocks {
             return Some(format!(
                 "their blocks of heights {} and {} cannot be on one chain",
@@ -106,17 +107,17 @@ fn lacking(one: &(&Path, Claims), other: &(&Path, Claims), why: &str) -> Printou
         (checkpoint.round, height, path.display().to_string())
     });
     sides.sort();
-    let [(slot, height, earlier), (_, top, later)] = sides;
+    let [(round, height, earlier), (_, top, later)] = sides;
     let text = format!(
         "All are valid, but {why}. The chain has FORKED: credit no more deposits.\n\
          Their certificates do not name the culprits. Fetch these, and run this again with all the files:\n  \
-         from a node that has the block of {later}: its first block of slot {slot} or later, which is \
+         from a node that has the block of {later}: its first block of round {round} or later, which is \
          /v1/blocks/HEIGHT for a height of at most {top}\n  \
          from a node that has the block of {earlier}: /v1/blocks/{height}, only if that first block is of \
-         slot {slot} exactly"
+         round {round} exactly"
     );
     let fetch = json!([
-        { "side_of": later, "first_block_from_slot": slot, "most_height": top },
+        { "side_of": later, "first_block_from_round": round, "most_height": top },
         { "side_of": earlier, "height": height },
     ]);
     Printout::new(text, json!({ "valid": true, "fork": true, "evidence": null, "fetch": fetch }))

@@ -5,7 +5,6 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use clap::Subcommand;
 use serde_json::json;
-use tessel_node::now;
 use tessel_node::{Config, founding::read_chain};
 use tessel_protocol::Marks;
 use tessel_signer::{Interchange, Signer};
