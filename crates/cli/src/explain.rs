@@ -19,7 +19,7 @@ fn block(finality: &FinalityProof, chain: &Chain) -> String {
     )
 }
 
-fn transfer(transfer: &Transfer) -> String {
+pub fn transfer(transfer: &Transfer) -> String {
     let Transfer { from, to, amount, fee, nonce, tag, .. } = transfer;
     let tag = tag.map(|tag| format!(", tag {tag}")).unwrap_or_default();
     format!(

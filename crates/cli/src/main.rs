@@ -1,11 +1,13 @@
 //! The `tessel` program. Each command has a module, and ends in a [`Printout`].
 
 mod claims;
+mod cold;
 mod compare;
 mod devnet;
 mod explain;
 mod genesis;
 mod keys;
+mod mnemonic;
 mod node;
 mod printout;
 mod query;
@@ -48,6 +50,8 @@ struct Arguments {
 enum Command {
     Devnet(devnet::Arguments),
     Send(send::Arguments),
+    #[command(subcommand)]
+    Transfer(cold::Command),
     Verify(verify::Arguments),
     Balance(query::Balance),
     Receipt(query::Receipt),
@@ -69,6 +73,7 @@ impl Command {
         match self {
             Self::Devnet(arguments) => block_on(arguments.run(format)),
             Self::Send(arguments) => block_on(arguments.run(format)),
+            Self::Transfer(command) => block_on(command.run(format)),
             Self::Verify(arguments) => Ok(arguments.run()),
             Self::Balance(arguments) => block_on(arguments.run()),
             Self::Receipt(arguments) => block_on(arguments.run()),

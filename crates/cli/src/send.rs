@@ -51,6 +51,12 @@ pub struct Arguments {
     /// For how many slots the transfer stays valid.
     #[arg(long, default_value_t = 150, value_name = "SLOTS")]
     valid_for: u32,
+    #[command(flatten)]
+    delivery: Delivery,
+}
+
+#[derive(clap::Args)]
+pub struct Delivery {
     /// How long to wait for the receipt.
     #[arg(long, default_value_t = 120, value_name = "SECONDS")]
     timeout: u32,
@@ -70,55 +76,16 @@ impl Arguments {
             !to.is_weak(),
             "--to: {to} is a key of low order, for which anyone can sign; check the address"
         );
-        if let Some(folder) = self.receipt.as_ref().and_then(|file| file.parent()) {
-            ensure!(
-                folder.as_os_str().is_empty() || folder.is_dir(),
-                "--receipt: {} is no folder",
-                folder.display()
-            );
-        }
+        self.delivery.check()?;
         let client = self.remote.connect().await?;
-        let deadline = Instant::now() + Duration::from_secs(self.timeout.into());
+        let deadline = self.delivery.deadline();
         let _lock = match self.nonce {
             Some(_) => None,
             None => Some(WalletLock::take(&self.from, client.chain(), deadline).await?),
         };
         let transfer = self.transfer(&client, payer.address(), to, deadline).await?;
         let transfer = self.claim(transfer)?;
-        let id = transfer.id();
-        format.progress(&format!(
-            "Sending transfer {id} with nonce {}, and waiting for finality...",
-            transfer.nonce
-        ));
-        let sent = Instant::now();
-        let outcome = deliver(&client, &payer.sign(transfer), deadline).await;
-        let waited = sent.elapsed();
-        let mut json = json!({ "id": id, "transfer": transfer, "wait_ms": waited.as_millis() as u64 });
-        let outcome = outcome.with_context(|| explain::undecided(&transfer))?;
-        if let Some(proof) = failure(&client, transfer, &outcome).await {
-            save(self.failure.as_deref(), &proof)?;
-            json["failure"] = json!(proof);
-            let text = explain::failure(&proof, client.chain()) + &explain::after_failure(&proof);
-            return Ok(explain::outcome(text, json, &outcome));
-        }
-        let unproved = match &outcome {
-            Outcome::Finalized { receipt } => {
-                let saved = save(self.receipt.as_deref(), receipt);
-                saved.with_context(|| {
-                    format!("the transfer was PAID; get its receipt with `tessel receipt {id}`")
-                })?;
-                let paid = explain::receipt(receipt, client.chain());
-                let text = format!("Final after {:.1} s. {paid}", waited.as_secs_f64());
-                return Ok(explain::outcome(text, json, &outcome));
-            }
-            Outcome::Pending => "Not final in time".into(),
-            Outcome::Refused(problem) => format!("Refused, says the node: {problem}"),
-            Outcome::Expired => "Expired, says the node".into(),
-        };
-        let advice = explain::undecided(&transfer);
-        let text = format!("{unproved}.\nNothing is proved: {advice}.");
-        json["undecided"] = advice.into();
-        Ok(explain::outcome(text, json, &outcome))
+        self.delivery.run(&client, &payer.sign(transfer), deadline, format).await
     }
 
     /// With --nonce the caller keeps payments apart, so a key on a read-only disk can do without a claim.
@@ -159,6 +126,68 @@ impl Arguments {
             last_valid_slot: client.chain().slot_at(now()) + self.valid_for,
             tag: self.tag,
         })
+    }
+}
+
+impl Delivery {
+    /// Finds a mistake before the transfer is paid, and not after.
+    pub fn check(&self) -> Result<()> {
+        if let Some(folder) = self.receipt.as_ref().and_then(|file| file.parent()) {
+            ensure!(
+                folder.as_os_str().is_empty() || folder.is_dir(),
+                "--receipt: {} is no folder",
+                folder.display()
+            );
+        }
+        Ok(())
+    }
+
+    pub fn deadline(&self) -> Instant {
+        Instant::now() + Duration::from_secs(self.timeout.into())
+    }
+
+    pub async fn run(
+        &self,
+        client: &Client,
+        signed: &SignedTransfer,
+        deadline: Instant,
+        format: Format,
+    ) -> Result<Printout> {
+        let transfer = signed.transfer;
+        let id = transfer.id();
+        format.progress(&format!(
+            "Sending transfer {id} with nonce {}, and waiting for finality...",
+            transfer.nonce
+        ));
+        let sent = Instant::now();
+        let outcome = deliver(client, signed, deadline).await;
+        let waited = sent.elapsed();
+        let mut json = json!({ "id": id, "transfer": transfer, "wait_ms": waited.as_millis() as u64 });
+        let outcome = outcome.with_context(|| explain::undecided(&transfer))?;
+        if let Some(proof) = failure(client, transfer, &outcome).await {
+            save(self.failure.as_deref(), &proof)?;
+            json["failure"] = json!(proof);
+            let text = explain::failure(&proof, client.chain()) + &explain::after_failure(&proof);
+            return Ok(explain::outcome(text, json, &outcome));
+        }
+        let unproved = match &outcome {
+            Outcome::Finalized { receipt } => {
+                let saved = save(self.receipt.as_deref(), receipt);
+                saved.with_context(|| {
+                    format!("the transfer was PAID; get its receipt with `tessel receipt {id}`")
+                })?;
+                let paid = explain::receipt(receipt, client.chain());
+                let text = format!("Final after {:.1} s. {paid}", waited.as_secs_f64());
+                return Ok(explain::outcome(text, json, &outcome));
+            }
+            Outcome::Pending => "Not final in time".into(),
+            Outcome::Refused(problem) => format!("Refused, says the node: {problem}"),
+            Outcome::Expired => "Expired, says the node".into(),
+        };
+        let advice = explain::undecided(&transfer);
+        let text = format!("{unproved}.\nNothing is proved: {advice}.");
+        json["undecided"] = advice.into();
+        Ok(explain::outcome(text, json, &outcome))
     }
 }
 

@@ -1,5 +1,7 @@
 //! Wallets' key files, and the ways to name a wallet on the command line.
 
+use std::fs::File;
+use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -8,15 +10,37 @@ use serde_json::json;
 use tessel_node::seed;
 use tessel_protocol::{Address, Wallet};
 
+use crate::mnemonic::{self, Tree, WALLETS};
 use crate::printout::Printout;
 
-/// Make a wallet, or show its address.
+/// Make a wallet or many, or show an address.
 #[derive(Subcommand)]
 pub enum Command {
     /// Create a key file that only you can read, and print its address.
     New { file: PathBuf },
     /// Print the address of a key file, or of dev:K.
     Address { wallet: String },
+    /// Create a file of 24 words (BIP-39) from which any number of wallets follow, and print wallet 0's address.
+    Mnemonic { file: PathBuf },
+    /// List a mnemonic's wallets as lines of INDEX,ADDRESS. The list holds no secret.
+    Addresses {
+        #[command(flatten)]
+        words: mnemonic::Words,
+        #[arg(long, default_value_t = 0, value_name = "INDEX")]
+        first: u32,
+        #[arg(long)]
+        count: u32,
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+    /// Create the key file of one of a mnemonic's wallets, and print its address. It tells nothing of the others.
+    Derive {
+        #[command(flatten)]
+        words: mnemonic::Words,
+        #[arg(long)]
+        index: u32,
+        file: PathBuf,
+    },
 }
 
 impl Command {
@@ -28,9 +52,31 @@ impl Command {
                 Wallet::from_seed(&secret).address()
             }
             Self::Address { wallet } => address(&wallet)?,
+            Self::Mnemonic { file } => mnemonic::create(&file)?.wallet(0)?.address(),
+            Self::Addresses { words, first, count, out } => return list(&words.open()?, first, count, &out),
+            Self::Derive { words, index, file } => {
+                let secret = words.open()?.secret(index)?;
+                seed::write(&file, &secret)?;
+                Wallet::from_seed(&secret).address()
+            }
         };
         Ok(Printout::new(address.to_string(), json!({ "address": address })))
     }
+}
+
+/// It never replaces a file, which by a slip could be the mnemonic.
+fn list(tree: &Tree, first: u32, count: u32, out: &Path) -> Result<Printout> {
+    let end = first.checked_add(count).filter(|&end| end <= WALLETS);
+    let indices = first..end.with_context(|| format!("a mnemonic's last wallet is {}", WALLETS - 1))?;
+    let write = || {
+        let mut file = BufWriter::new(File::create_new(out)?);
+        for index in indices {
+            writeln!(file, "{index},{}", tree.wallet(index)?.address())?;
+        }
+        anyhow::Ok(file.into_inner()?.sync_all()?)
+    };
+    write().with_context(|| format!("cannot create {}", out.display()))?;
+    Ok(Printout::new(format!("Wrote {count} addresses to {}.", out.display()), json!({ "addresses": count })))
 }
 
 fn looks_like_address(name: &str) -> bool {

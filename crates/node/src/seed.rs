@@ -1,4 +1,4 @@
-//! Files that hold one secret seed in hex: a validator's, or a wallet's.
+//! Files that hold one secret, most often a seed in hex: a validator's, or a wallet's.
 
 use std::{os::unix::fs::PermissionsExt, path::Path};
 
@@ -13,12 +13,26 @@ pub fn read(path: &Path) -> Result<[u8; 32]> {
     // The decoder's own error would quote the secret.
     let decoded = hex::decode_to_slice(text.trim(), &mut seed).is_ok();
     ensure!(decoded, "{name} is not a key file; if it was one, restore it from a backup");
-    let private = path.metadata()?.permissions().mode() & 0o077 == 0;
-    ensure!(private, "other users can open {name}; run: chmod 600 {name}");
-    Ok(seed)
+    check_private(path).map(|()| seed)
 }
 
 /// Creates the file, for its owner alone. It never replaces one.
 pub fn write(path: &Path, seed: &[u8; 32]) -> Result<()> {
-    files::create(path, format!("{}\n", hex::encode(seed)).as_bytes(), files::PRIVATE)
+    write_text(path, &hex::encode(seed))
+}
+
+/// The same as [`read`], for a secret in another form.
+pub fn read_text(path: &Path) -> Result<String> {
+    let text = files::read_text(path)?;
+    check_private(path).map(|()| text)
+}
+
+pub fn write_text(path: &Path, line: &str) -> Result<()> {
+    files::create(path, format!("{line}\n").as_bytes(), files::PRIVATE)
+}
+
+fn check_private(path: &Path) -> Result<()> {
+    let (private, name) = (path.metadata()?.permissions().mode() & 0o077 == 0, path.display());
+    ensure!(private, "other users can open {name}; run: chmod 600 {name}");
+    Ok(())
 }

@@ -5,7 +5,7 @@ use serde_json::Value;
 
 use crate::shell::{Background, Shell, alterations, until};
 
-fn start(shell: &Shell, options: &str) -> (Background, Vec<String>) {
+pub fn start(shell: &Shell, options: &str) -> (Background, Vec<String>) {
     let mut devnet = shell.start(&format!("devnet --dir net {options}"));
     devnet.wait_until(|| shell.path("net/nodes.json").exists());
     (devnet, serde_json::from_value(shell.read_json("net/nodes.json")).unwrap())

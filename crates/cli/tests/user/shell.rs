@@ -1,5 +1,6 @@
 //! Running `tessel` in a folder of its own.
 
+use std::os::unix::fs::PermissionsExt;
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 use std::{fs, path::PathBuf, thread};
@@ -28,6 +29,18 @@ impl Shell {
 
     pub fn write(&self, name: &str, content: impl ToString) {
         fs::write(self.path(name), content.to_string()).unwrap();
+    }
+
+    pub fn write_secret(&self, name: &str, content: impl ToString) {
+        self.write(name, content);
+        fs::set_permissions(self.path(name), PermissionsExt::from_mode(0o600)).unwrap();
+    }
+
+    /// Whether the command succeeds when this is typed, and what it showed before that.
+    pub fn typing(&self, answer: &str, line: &str) -> (bool, String) {
+        self.write("typed", answer);
+        let output = self.command(line).stdin(fs::File::open(self.path("typed")).unwrap()).output().unwrap();
+        (output.status.success(), String::from_utf8_lossy(&output.stderr).into())
     }
 
     pub fn read(&self, name: &str) -> String {

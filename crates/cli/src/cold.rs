@@ -1,0 +1,219 @@
+//! Paying from a key that never touches a network: build online, sign offline, and submit online.
+//!
+//! The online machine is not trusted. So the signer checks the file against its own genesis and key, and
+//! shows a person every field that it is about to sign.
+
+use std::io::{Write, stderr, stdin};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Subcommand;
+use serde::{Serialize, de::DeserializeOwned};
+use serde_json::json;
+use tessel_node::{founding::read_chain, now, seed};
+use tessel_protocol::{Chain, SignedTransfer, Transfer, Wallet};
+
+use crate::mnemonic::Words;
+use crate::printout::{self, Format, Printout};
+use crate::remote::Remote;
+use crate::send::Delivery;
+use crate::{explain, wallet};
+
+/// Unless told otherwise, the signer burns at most this many times the fee for paying a new account.
+const MOST_FEES: u64 = 10;
+
+/// Pay in three steps, so that the key can stay on a machine with no network.
+#[derive(Subcommand)]
+pub enum Command {
+    Build(Build),
+    Sign(Sign),
+    Submit(Submit),
+}
+
+/// Online, with no key: write an unsigned transfer.
+#[derive(clap::Args)]
+pub struct Build {
+    #[command(flatten)]
+    remote: Remote,
+    /// The payer's address.
+    #[arg(long, value_name = "ADDRESS")]
+    from: String,
+    /// The payee's address.
+    #[arg(long, value_name = "ADDRESS")]
+    to: String,
+    /// What the payee gets.
+    #[arg(long)]
+    amount: u64,
+    /// One of its own for each payment, since no node knows what else you have built. `tessel balance`
+    /// shows the first that is unused.
+    #[arg(long)]
+    nonce: u64,
+    /// What is burned on top of the amount. [default: the chain's least fee, plus its opening fee unless
+    /// the node proves that the payee has an account]
+    #[arg(long)]
+    fee: Option<u64>,
+    /// A number for the payee, such as the one by which an exchange knows your account.
+    #[arg(long)]
+    tag: Option<u64>,
+    /// For how many slots the transfer stays valid. The default is an hour of 4 s slots.
+    #[arg(long, default_value_t = 900, value_name = "SLOTS")]
+    valid_for: u32,
+    /// A new file for the unsigned transfer.
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+}
+
+/// Offline: show an unsigned transfer, ask for a yes, and sign it.
+#[derive(clap::Args)]
+pub struct Sign {
+    /// What `tessel transfer build` wrote.
+    unsigned: PathBuf,
+    /// This machine's own copy of the genesis.
+    #[arg(long, value_name = "FILE", env = "TESSEL_GENESIS")]
+    genesis: PathBuf,
+    /// The payer's key file, or dev:K.
+    #[arg(long, value_name = "WALLET", required_unless_present = "mnemonic", conflicts_with = "mnemonic")]
+    key: Option<String>,
+    /// Or the mnemonic that the payer's wallet comes from.
+    #[arg(long, value_name = "FILE", requires = "index")]
+    mnemonic: Option<PathBuf>,
+    /// Which of the mnemonic's wallets it is.
+    #[arg(long, conflicts_with = "key")]
+    index: Option<u32>,
+    /// A file whose first line is the mnemonic's passphrase.
+    #[arg(long, value_name = "FILE", conflicts_with = "key")]
+    passphrase_file: Option<PathBuf>,
+    /// Refuse a higher fee. [default: ten times the chain's fee for paying a new account]
+    #[arg(long)]
+    max_fee: Option<u64>,
+    /// Do not ask. Whatever is in the file gets signed.
+    #[arg(long)]
+    yes: bool,
+    /// A new file for the signed transfer.
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+}
+
+/// Online, with no key: send a signed transfer, wait until it is final, and verify its receipt.
+///
+/// Exits 0 only with a verified receipt. Submitting the same file again is always safe.
+#[derive(clap::Args)]
+pub struct Submit {
+    /// What `tessel transfer sign` wrote.
+    signed: PathBuf,
+    #[command(flatten)]
+    remote: Remote,
+    #[command(flatten)]
+    delivery: Delivery,
+}
+
+impl Command {
+    pub async fn run(self, format: Format) -> Result<Printout> {
+        match self {
+            Self::Build(build) => build.run().await,
+            Self::Sign(sign) => sign.run(),
+            Self::Submit(submit) => submit.run(format).await,
+        }
+    }
+}
+
+impl Build {
+    async fn run(self) -> Result<Printout> {
+        let from = wallet::address(&self.from).context("--from")?;
+        let to = wallet::address(&self.to).context("--to")?;
+        let client = self.remote.connect().await?;
+        let (chain, &Self { amount, nonce, tag, .. }) = (client.chain(), &self);
+        let fee = match self.fee {
+            Some(fee) => fee,
+            None => client.fee_for(to).await?,
+        };
+        let last_valid_slot = chain.slot_at(now()) + self.valid_for;
+        let transfer = Transfer { chain: chain.id(), from, to, amount, fee, nonce, last_valid_slot, tag };
+        let cost = check(&transfer, chain)?;
+        // The node's word can only stop a file from being written, or add a warning.
+        let payer = client.endpoint().account(from).await?.account;
+        ensure!(
+            nonce >= payer.nonce,
+            "nonce {nonce} is used, says the node, and the payer's next is {}; make sure that it was not this payment",
+            payer.nonce
+        );
+        write(&self.out, &transfer)?;
+        let mut text = format!("Wrote {}, to be signed:\n{}", self.out.display(), describe(&transfer, chain));
+        if nonce > payer.nonce {
+            text += &format!("\nIt cannot be paid before the nonces from {} are.", payer.nonce);
+        }
+        if cost > payer.balance {
+            text += &format!("\nIt cannot be paid yet: the payer holds only {}.", payer.balance);
+        }
+        Ok(Printout::new(text, json!({ "id": transfer.id(), "transfer": transfer })))
+    }
+}
+
+impl Sign {
+    fn run(self) -> Result<Printout> {
+        let (chain, transfer) = (read_chain(&self.genesis)?, read(&self.unsigned, "an unsigned transfer")?);
+        let (payer, Transfer { from, fee, .. }) = (self.payer()?, transfer);
+        check(&transfer, &chain)?;
+        ensure!(payer.address() == from, "the transfer is from {from}, and this key is {}", payer.address());
+        let most = self.max_fee.unwrap_or(chain.fees().with_opening().saturating_mul(MOST_FEES));
+        ensure!(fee <= most, "the fee of {fee} is over {most}; if that is meant, give --max-fee {fee}");
+        let description = describe(&transfer, &chain);
+        if !self.yes {
+            write!(stderr(), "{description}\nCompare this with the order. Type yes to sign it: ")?;
+            let mut answer = String::new();
+            stdin().read_line(&mut answer)?;
+            ensure!(answer.trim() == "yes", "nothing was signed");
+        }
+        write(&self.out, &payer.sign(transfer))?;
+        let text = format!("Wrote {}, which anyone can submit:\n{description}", self.out.display());
+        Ok(Printout::new(text, json!({ "id": transfer.id(), "transfer": transfer })))
+    }
+
+    fn payer(&self) -> Result<Wallet> {
+        match (&self.key, self.mnemonic.clone(), self.index) {
+            (Some(key), ..) => wallet::open(key).context("--key"),
+            (None, Some(mnemonic), Some(index)) => {
+                Words { mnemonic, passphrase_file: self.passphrase_file.clone() }.open()?.wallet(index)
+            }
+            _ => bail!("give --key, or --mnemonic and --index"),
+        }
+    }
+}
+
+impl Submit {
+    async fn run(self, format: Format) -> Result<Printout> {
+        let signed: SignedTransfer = read(&self.signed, "a signed transfer")?;
+        self.delivery.check()?;
+        let client = self.remote.connect().await?;
+        signed.verify(client.chain()).context("nothing was sent")?;
+        self.delivery.run(&client, &signed, self.delivery.deadline(), format).await
+    }
+}
+
+/// Refuses what no block could hold, or anyone could take. Returns what the transfer costs its payer.
+fn check(transfer: &Transfer, chain: &Chain) -> Result<u64> {
+    let (Transfer { to, fee, .. }, least) = (*transfer, chain.fees().least);
+    ensure!(transfer.chain == chain.id(), "the transfer is for another chain than this genesis");
+    ensure!(!to.is_weak(), "{to} is a key of low order, for which anyone can sign; check the address");
+    ensure!(fee >= least, "the fee of {fee} is under this chain's least, {least}");
+    transfer.cost().context("the amount and the fee add up to 2^64 or more")
+}
+
+fn describe(transfer: &Transfer, chain: &Chain) -> String {
+    let last = transfer.last_valid_slot;
+    let left = match chain.start_of(last).since(now()) {
+        0 => "which has come".into(),
+        ms => format!("in about {} min", ms.div_ceil(60_000)),
+    };
+    format!("{}\n  valid   up to slot {last}, {left} by this machine's clock", explain::transfer(transfer))
+}
+
+fn read<T: DeserializeOwned + Serialize>(path: &Path, kind: &str) -> Result<T> {
+    let text = printout::read(path)?;
+    tessel_protocol::json::read(&text).with_context(|| format!("{} is not {kind}", path.display()))
+}
+
+/// Synced, and never over another file: that could be a key, or the only record of what was signed.
+fn write(path: &Path, value: &impl Serialize) -> Result<()> {
+    seed::write_text(path, &serde_json::to_string_pretty(value)?)
+}
