@@ -5,7 +5,7 @@ from record import outcomes
 from safety import where
 
 # A node may say these of any transfer that it can read.
-NO_VERDICT = {"catching_up", "busy", "rate_limited", "stalled"}
+NO_VERDICT = {"catching_up", "busy", "rate_limited", "stalled", "outbid"}
 
 
 def verdicts(call):

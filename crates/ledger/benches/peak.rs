@@ -43,12 +43,19 @@ fn full_pool(node: &mut Node) {
         let from_client = (wallet as usize) < limits.clients;
         let origin = if from_client { Origin::Client } else { Origin::Peer(ValidatorId(wallet as u16 % 16)) };
         let nonce = node.state.get(wallet).expect("the wallet exists").nonce;
+        node.now = node.now + u64::from(wallet % 8 == 0);
         node.admit(node.transfer(wallet, 0, 1, nonce), origin).expect("the pool has room");
     }
     let (grown, mut times) = (resident_mb() - before, Vec::new());
-    timed(&mut times, || node.pool.fill(&mut node.draft(), 1_000));
+    for bytes in [1_000, 250_000, MAX_BODY_BYTES] {
+        timed(&mut times, || node.pool.fill(&mut node.draft(), bytes));
+    }
     timed(&mut times, || node.settle(&node.draft().finish()));
-    println!("a full pool: {grown:.0} MB, {:.0} ms for a small part, {:.0} ms to settle", times[0], times[1]);
+    println!(
+        "a full pool: {grown:.0} MB, and in ms, {:.1?} to fill 1 kB, 250 kB and 2 MB, {:.0} to settle",
+        &times[..3],
+        times[3]
+    );
 }
 
 fn main() {

@@ -33,8 +33,6 @@ pub struct Draft {
     /// Over the ids up to the last [`Self::settle`].
     tree: merkle::Tree,
     bytes: usize,
-    /// Senders whose transfers all reached the pool before this arrival have nothing more to add here.
-    pub(crate) drained_before: u64,
 }
 
 /// A block's transfers, and the state that they lead to.
@@ -66,7 +64,6 @@ impl Draft {
             ids: Vec::new(),
             tree: merkle::Tree::new(Vec::new()),
             bytes: 0,
-            drained_before: 0,
         }
     }
 

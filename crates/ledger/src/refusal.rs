@@ -32,7 +32,12 @@ pub enum Refusal {
     #[error("this node has no room for the transfer now; send it again soon, or to another node")]
     Busy,
     #[error(
-        "the transfer waited long for an earlier nonce or for funds, and this node needs the room; send it again"
+        "transfers that pay more have this one's place at this node; send it again later or to another node, \
+         or sign it again with the same nonce and a fee of {needed} or more"
+    )]
+    Outbid { needed: u64 },
+    #[error(
+        "the transfer waits for an earlier nonce or for funds, and this node needs the room; send it again once it has them"
     )]
     Stalled,
     #[error("this node is catching up; send the transfer again soon, or to another node")]
@@ -57,6 +62,7 @@ impl Refusal {
             Self::NonceUsed => "nonce_used",
             Self::Expired => "expired",
             Self::Busy => "busy",
+            Self::Outbid { .. } => "outbid",
             Self::Stalled => "stalled",
             Self::CatchingUp => "catching_up",
             Self::Halted => "halted",
@@ -71,6 +77,7 @@ impl Refusal {
             Self::InsufficientFunds
                 | Self::OpeningFeeMissing { .. }
                 | Self::Busy
+                | Self::Outbid { .. }
                 | Self::Stalled
                 | Self::CatchingUp
                 | Self::HistoryUnavailable

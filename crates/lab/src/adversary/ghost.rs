@@ -123,7 +123,7 @@ impl Attempt {
         let stand_in = stewards.into_iter().find(|&steward| !hand.colludes(steward))?;
         let old = hand.last_final.clone()?;
         let transfers = hand.pay(&old.state, slot, DEPOSIT);
-        hand.send(vec![leader_before], Message::Transfers { batch: 0, transfers });
+        hand.send(vec![leader_before], Message::Transfers { batch: 0, transfers, waited_cs: Vec::new() });
         let body = [SECOND_SPEND, FILLER].map(|order| hand.part(&old.state, slot, order));
         let executed = purse::execute(&hand.chain, &old.state, slot, &body)?;
         let has_money = body.iter().all(|part| !part.is_empty());
@@ -182,7 +182,10 @@ impl Attempt {
     fn bait_the_stand_in(&mut self, hand: &mut Hand) {
         let Some(new) = hand.last_final.clone() else { return };
         for (batch, transfers) in (1..).zip(hand.pay(&new.state, self.slot, BAIT).chunks(BAIT_PER_MESSAGE)) {
-            hand.send(vec![self.stand_in], Message::Transfers { batch, transfers: transfers.to_vec() });
+            hand.send(
+                vec![self.stand_in],
+                Message::Transfers { batch, transfers: transfers.to_vec(), waited_cs: Vec::new() },
+            );
         }
     }
 

@@ -1,57 +1,88 @@
-//! Choosing a block's transfers.
+//! Choosing a block's transfers: of each sender's next, the highest fee, and then the longest wait.
 //!
-//! Senders take turns, one transfer each, in order of arrival. So a wallet with thousands waiting
-//! gets all the room that the others leave, and delays none of them.
+//! The pool is ranked by the final state, and a draft may be some blocks ahead of that. So the ranks
+//! only say when to look at a sender, and its next transfer is looked up in the draft.
 
-use std::collections::{HashSet, VecDeque};
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, HashSet};
 
 use bytes::Bytes;
 use tessel_protocol::{AccountNumber, MAX_BODY_BYTES};
 
+use super::rank::{Bid, Rank};
 use super::{Entry, Key, Pool};
 use crate::{Draft, compact};
 
-impl Pool {
-    /// Adds to `draft` the transfers that succeed there and fit in `max_bytes` more, and returns them
-    /// as its next part. The work grows with the senders that have something left for this draft, and
-    /// with the part, not with a sender's backlog. A draft must be filled from one pool only.
-    pub fn fill(&self, draft: &mut Draft, max_bytes: usize) -> Bytes {
-        let limit = max_bytes.min(MAX_BODY_BYTES - draft.bytes());
-        let open = self.senders.iter().filter(|(_, sender)| sender.last_arrival >= draft.drained_before);
-        let first = |sender| Some((self.next_of(sender, draft).next()?.0.arrival, sender));
-        let mut order: Vec<_> = open.filter_map(|(&sender, _)| first(sender)).collect();
-        order.sort_unstable();
-        let mut turns: VecDeque<_> = order.into_iter().map(|(_, sender)| sender).collect();
-        let (mut part, mut passed) = (Vec::new(), HashSet::new());
-        while part.len() + compact::MIN_BYTES <= limit
-            && let Some(sender) = turns.pop_front()
-        {
-            let mut rivals = self.next_of(sender, draft).peekable();
-            if rivals.peek().is_none() {
-                continue;
-            }
-            match rivals.find_map(|(_, entry)| draft.include(sender, &entry.signed, &mut part, limit)) {
-                Some(recipient) => {
-                    turns.push_back(sender);
-                    // Being paid may be just what a sender that had to pass was waiting for.
-                    turns.extend(passed.take(&recipient));
-                }
-                None => _ = passed.insert(sender),
-            }
+/// With less room than this, a transfer may fail only for its length.
+const LONGEST_TRANSFER_BYTES: usize = 160;
+/// How many such are tried. Without a limit, a block's last bytes would cost a walk over the whole pool.
+const MOST_MISFITS: usize = 64;
+
+/// The next transfer of each sender that is being looked at, by its bid. Equal ones take turns.
+struct Turns<'a> {
+    pool: &'a Pool,
+    line: BinaryHeap<Reverse<(Bid, usize)>>,
+    /// By the number of its turn.
+    transfers: Vec<(Key, &'a Entry)>,
+}
+
+impl Turns<'_> {
+    fn join(&mut self, draft: &Draft, sender: AccountNumber) {
+        if let Some(account) = draft.account(sender) {
+            self.join_after(sender, account.nonce, None);
         }
-        let left = passed.iter().chain(&turns).filter_map(|sender| self.senders.get(sender));
-        draft.drained_before = left.map(|sender| sender.last_arrival).min().unwrap_or(self.arrivals);
-        part.into()
     }
 
-    /// The transfers that have a sender's next nonce in `draft`, which may be ahead of the final state.
-    fn next_of<'a>(
-        &'a self,
-        sender: AccountNumber,
-        draft: &Draft,
-    ) -> impl Iterator<Item = (&'a Key, &'a Entry)> + use<'a> {
-        let rivals =
-            draft.account(sender).map(|account| self.entries.range(Key::rivals(sender, account.nonce)));
-        rivals.into_iter().flatten()
+    /// Lines up the best of some rivals that is worse than the one that `failed`, if there is one.
+    fn join_after(&mut self, sender: AccountNumber, nonce: u64, failed: Option<(Bid, Key)>) -> bool {
+        let rivals = self.pool.entries.range(Key::rivals(sender, nonce));
+        let untried =
+            rivals.map(|(&key, entry)| ((entry.bid(), key), entry)).filter(|(it, _)| Some(*it) > failed);
+        let Some(((bid, key), entry)) = untried.min_by_key(|&(place, _)| place) else { return false };
+        self.line.push(Reverse((bid, self.transfers.len())));
+        self.transfers.push((key, entry));
+        true
+    }
+
+    fn could_be_passed_by(&self, rank: Rank) -> bool {
+        self.line.peek().is_none_or(|Reverse((bid, ..))| rank <= Rank::Due(*bid))
+    }
+}
+
+impl Pool {
+    /// Adds to `draft` the transfers that succeed there and fit in `max_bytes` more, and returns them
+    /// as its next part. The work grows with the part, with what the draft holds beyond the final
+    /// state, and with the senders that wait for a nonce. It does not grow with a backlog.
+    pub fn fill(&self, draft: &mut Draft, max_bytes: usize) -> Bytes {
+        let limit = max_bytes.min(MAX_BODY_BYTES - draft.bytes());
+        let mut turns = Turns { pool: self, line: BinaryHeap::new(), transfers: Vec::new() };
+        let (mut seen, mut passed) = (HashSet::new(), HashSet::new());
+        // What these wait for may be in a block that is not final yet.
+        for (&number, _) in self.senders.iter().filter(|(_, sender)| sender.is_waiting || sender.is_stale) {
+            seen.insert(number);
+            turns.join(draft, number);
+        }
+        let (mut runnable, mut part, mut misfits) = (self.rooms.runnable().peekable(), Vec::new(), 0);
+        while part.len() + compact::MIN_BYTES <= limit && misfits < MOST_MISFITS {
+            while let Some((_, key)) = runnable.next_if(|&(rank, _)| turns.could_be_passed_by(rank)) {
+                if seen.insert(key.sender) {
+                    turns.join(draft, key.sender);
+                }
+            }
+            let Some(Reverse((bid, turn))) = turns.line.pop() else { break };
+            let (key, entry) = turns.transfers[turn];
+            if let Some(recipient) = draft.include(key.sender, &entry.signed, &mut part, limit) {
+                turns.join_after(key.sender, key.nonce + 1, None);
+                // Being paid may be just what a sender that had to pass was waiting for.
+                passed.take(&recipient).into_iter().for_each(|paid| turns.join(draft, paid));
+            } else {
+                misfits += usize::from(limit - part.len() < LONGEST_TRANSFER_BYTES);
+                // A rival waits for its own turn, or an overdraft could bid for it.
+                if !turns.join_after(key.sender, key.nonce, Some((bid, key))) {
+                    passed.insert(key.sender);
+                }
+            }
+        }
+        part.into()
     }
 }

@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use tessel_protocol::{Chain, Interval, SignedTransfer, Slot, Time, ValidatorId, Verified};
+use tessel_protocol::{Chain, Interval, SignedTransfer, Slot, Time, ValidatorId};
 
-use super::Pool;
+use super::unsent::{Outgoing, Unsent};
+use super::{Entry, Key, Pool};
 
 /// Transfers take up to 197 bytes each, so these fit one datagram.
 const TRANSFERS_PER_BATCH: usize = 7;
@@ -25,6 +26,8 @@ pub struct Forward {
     pub to: ValidatorId,
     pub batch: u32,
     pub transfers: Vec<SignedTransfer>,
+    /// When each was sent by its client.
+    pub since: Vec<Time>,
 }
 
 struct Unacknowledged {
@@ -65,7 +68,9 @@ impl Lane {
 #[derive(Default)]
 pub(super) struct Outbox {
     slot: Slot,
-    queue: BTreeMap<u64, Verified<SignedTransfer>>,
+    /// These get their places in the queue only as they are sent, so that a better one can pass them.
+    unsent: Unsent,
+    queue: BTreeMap<u64, Outgoing>,
     /// From a transfer's arrival to its place in the queue.
     places: BTreeMap<u64, u64>,
     next_place: u64,
@@ -85,26 +90,39 @@ impl Outbox {
     }
 
     pub fn contains(&self, arrival: u64) -> bool {
-        self.places.contains_key(&arrival)
+        self.places.contains_key(&arrival) || self.unsent.contains(arrival)
     }
 
     pub fn len(&self) -> usize {
-        self.queue.len()
+        self.queue.len() + self.unsent.len()
     }
 
     pub fn is_consistent(&self) -> bool {
         let agrees =
             |lane: &Lane| lane.by_due.len() == lane.unacknowledged.len() && lane.cursor <= self.next_place;
-        self.places.len() == self.queue.len() && self.lanes.values().all(agrees)
+        self.places.len() == self.queue.len()
+            && self.unsent.is_consistent()
+            && self.lanes.values().all(agrees)
     }
 
-    pub fn push(&mut self, arrival: u64, signed: &Verified<SignedTransfer>) {
-        self.places.insert(arrival, self.next_place);
-        self.queue.insert(self.next_place, signed.clone());
-        self.next_place += 1;
+    pub fn push(&mut self, key: Key, entry: &Entry) {
+        self.unsent.push(key, entry);
+    }
+
+    /// Moves the best unsent transfers to the queue, until it has a batch for `to`.
+    fn line_up(&mut self, to: ValidatorId) {
+        let Some(lane) = self.lanes.get(&to) else { return };
+        let queued = self.queue.range(lane.cursor..).take(TRANSFERS_PER_BATCH).count();
+        for (arrival, outgoing) in std::iter::from_fn(|| self.unsent.pop()).take(TRANSFERS_PER_BATCH - queued)
+        {
+            self.places.insert(arrival, self.next_place);
+            self.queue.insert(self.next_place, outgoing);
+            self.next_place += 1;
+        }
     }
 
     pub fn remove(&mut self, arrival: u64) {
+        self.unsent.remove(arrival);
         if let Some(place) = self.places.remove(&arrival) {
             self.queue.remove(&place);
         }
@@ -128,14 +146,15 @@ impl Outbox {
 
     fn next_burst(&self) -> Option<Time> {
         let due = |lane: &Lane| match self.queue.range(lane.cursor..).next() {
-            Some(_) => Some(Time(0)),
-            None => lane.by_due.first().map(|&(due, _)| due),
+            None if self.unsent.len() == 0 => lane.by_due.first().map(|&(due, _)| due),
+            _ => Some(Time(0)),
         };
         Some(self.lanes.values().filter_map(due).min()?.max(self.last_burst + BURST_PAUSE))
     }
 
     /// A proposer's next datagram. Repeats come first, since later nonces depend on them.
     fn next_for(&mut self, to: ValidatorId, now: Time) -> Option<Forward> {
+        self.line_up(to);
         let lane = self.lanes.get_mut(&to)?;
         loop {
             let (batch, places, repeats) = match lane.take_overdue(now) {
@@ -146,7 +165,8 @@ impl Outbox {
                     (self.next_batch, std::mem::replace(&mut lane.cursor, last + 1)..last + 1, 0)
                 }
             };
-            let transfers: Vec<_> = self.queue.range(places.clone()).map(|(_, signed)| **signed).collect();
+            let (transfers, since): (Vec<_>, _) =
+                self.queue.range(places.clone()).map(|(_, (signed, since))| (**signed, *since)).unzip();
             if transfers.is_empty() {
                 continue;
             }
@@ -156,7 +176,7 @@ impl Outbox {
                     Unacknowledged { places, repeats, due: now + self.first_wait * (1 << repeats) },
                 );
             }
-            return Some(Forward { to, batch, transfers });
+            return Some(Forward { to, batch, transfers, since });
         }
     }
 }

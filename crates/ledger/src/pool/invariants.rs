@@ -1,6 +1,7 @@
 //! What must be true of the pool between any two calls.
 
-use super::{Entry, Key, Means, Origin, Pool};
+use super::rank::{Means, Rank};
+use super::{Entry, Key, Origin, Pool};
 
 /// The most transfers that one check looks at singly. Which they are changes with each arrival and block.
 const CHECKED_TRANSFERS: usize = 32;
@@ -10,7 +11,7 @@ impl Pool {
     pub fn check(&self) -> Result<(), String> {
         self.check_counts().map_err(|broken| format!("the pool {broken}"))?;
         let accounts = u64::from(self.state.summary().accounts.max(1));
-        let sender = ((self.arrivals + u64::from(self.blocks)) % accounts) as u32;
+        let sender = ((self.arrivals + u64::from(self.slot.0)) % accounts) as u32;
         let first = Key { sender, nonce: 0, arrival: 0 };
         let mut sample =
             self.entries.range(first..).chain(self.entries.range(..first)).take(CHECKED_TRANSFERS);
@@ -21,13 +22,14 @@ impl Pool {
     }
 
     fn check_counts(&self) -> Result<(), &'static str> {
+        let (clients, peers) = (&self.rooms.clients, &self.rooms.peers);
         require(self.keys.len() == self.len(), "has more or fewer ids than transfers")?;
         require(self.senders.len() <= self.len(), "keeps a sender that has no transfer")?;
         require(
-            self.holdings.is_consistent() && self.holdings.len() <= self.len(),
-            "miscounts its peers' transfers",
+            clients.is_consistent() && peers.is_consistent() && clients.len() + peers.len() == self.len(),
+            "miscounts its clients' or its peers' transfers",
         )?;
-        require(self.holdings.len() <= self.limits.peers, "is over its limit for peers")?;
+        require(peers.len() <= self.limits.peers, "is over its limit for peers")?;
         require(self.client_len() <= self.limits.clients, "is over its limit for clients")?;
         require(self.outbox.is_consistent(), "has an outbox whose indices disagree")?;
         require(self.outbox.len() <= self.client_len(), "forwards more than its clients gave it")
@@ -49,12 +51,13 @@ impl Pool {
             !entry.runnable || transfer.nonce < sender.ahead.nonce,
             "is runnable, and not counted as paid",
         )?;
-        require(is_clients || self.holdings.files(key, entry), "is not charged to its peer")?;
+        require(self.rooms.of(entry.origin).files(key, entry), "is not filed by its origin and rank")?;
+        require(sender.valid_until <= transfer.last_valid_slot, "would outlive its last slot")?;
         require(is_clients || !self.outbox.contains(key.arrival), "is a peer's, and is being forwarded")?;
         let payable =
             transfer.nonce == account.nonce && transfer.cost().is_some_and(|cost| cost <= account.balance);
         require(
-            !(is_clients && payable) || self.is_renewed(sender, entry),
+            !(is_clients && payable && matches!(entry.rank, Rank::Resting { .. })),
             "can be paid, and will not be forwarded again",
         )
     }

@@ -2,13 +2,18 @@
 
 use tessel_protocol::{Slot, TransferId};
 
-use super::{Entry, Key, Means, Origin, Pool};
+use super::rank::Means;
+use super::{Key, Origin, Pool};
 use crate::{Executed, Refusal, State};
+
+/// A sender is idle once the chain has gone on for the time of this many slots, and not changed its account.
+const IDLE_SLOTS: u64 = 4;
 
 impl Pool {
     /// The next block is final. Drops what it paid and what it made impossible, and returns the
-    /// clients' transfers that left unpaid.
+    /// clients' transfers that left unpaid. Several blocks may have one `slot`.
     pub fn settle(&mut self, slot: Slot, block: &Executed) -> Vec<(TransferId, Refusal)> {
+        self.enter(slot);
         let before = self.client_len();
         for id in block.transfers.ids() {
             if let Some(&key) = self.keys.get(id) {
@@ -16,57 +21,56 @@ impl Pool {
             }
         }
         self.allowance.paid(before - self.client_len());
-        self.move_to(slot, block.state.clone(), Refusal::NonceUsed)
+        self.market.paid(block.transfers.list());
+        self.move_to(block.state.clone(), Refusal::NonceUsed)
     }
 
     /// The same for a snapshot, which does not tell which transfer used a nonce.
     pub fn skip_to(&mut self, slot: Slot, state: State) -> Vec<(TransferId, Refusal)> {
-        self.move_to(slot, state, Refusal::HistoryUnavailable)
+        self.enter(slot);
+        self.move_to(state, Refusal::HistoryUnavailable)
     }
 
-    fn move_to(&mut self, slot: Slot, state: State, nonce_used: Refusal) -> Vec<(TransferId, Refusal)> {
-        (self.slot, self.state, self.blocks) = (slot, state, self.blocks.saturating_add(1));
+    fn enter(&mut self, slot: Slot) {
+        if slot > self.slot {
+            self.progress_ms += self.slot_ms;
+            self.allowance.next_slot();
+            self.market.next_slot();
+        }
+        self.slot = slot;
+    }
+
+    fn move_to(&mut self, state: State, nonce_used: Refusal) -> Vec<(TransferId, Refusal)> {
+        self.state = state;
+        let mut dead = Vec::new();
         for (&number, sender) in &mut self.senders {
-            if let Some(account) =
-                self.state.get(number).map(Means::from).filter(|account| *account != sender.account)
-            {
-                (sender.account, sender.moved_at_block) = (account, self.blocks);
+            let account = self.state.get(number).map_or(sender.account, Means::from);
+            let slots = (self.progress_ms - sender.moved_ms) / self.slot_ms;
+            let has_moved = account != sender.account;
+            if has_moved {
+                let paid =
+                    u32::try_from(account.nonce.saturating_sub(sender.account.nonce)).unwrap_or(u32::MAX);
+                sender.pace = (sender.pace >> slots.min(31)).saturating_add(paid);
+                (sender.account, sender.moved_ms) = (account, self.progress_ms);
+            }
+            let is_idle = !has_moved && slots >= IDLE_SLOTS;
+            if has_moved || is_idle != sender.is_idle || sender.valid_until <= self.slot {
+                (sender.is_idle, sender.is_stale) = (is_idle, true);
+                dead.extend(self.entries.range(Key::all_of(number)).filter_map(|(&key, entry)| {
+                    let expired = entry.signed.transfer.last_valid_slot <= self.slot;
+                    let used = (key.nonce < account.nonce).then_some(nonce_used);
+                    Some((key, used.or(expired.then_some(Refusal::Expired))?))
+                }));
             }
         }
-        let mut failed = self.drop_where(|pool, key, entry| {
-            if key.nonce < pool.senders.get(&key.sender)?.account.nonce {
-                Some(nonce_used)
-            } else {
-                (entry.signed.transfer.last_valid_slot <= slot).then_some(Refusal::Expired)
-            }
-        });
+        let tell = |(key, refusal)| {
+            self.remove(key).filter(|entry| entry.origin == Origin::Client).map(|entry| (entry.id, refusal))
+        };
+        let failed = dead.into_iter().filter_map(tell).collect();
         self.rank_again();
-        // A transfer can be valid for ever and wait for a nonce that never comes. It may stay as
-        // long as it is in nobody's way.
-        if !self.has_client_room(false) {
-            failed.extend(self.drop_where(|pool, _, entry| {
-                let overdue = pool.blocks - entry.offered_at_block >= pool.limits.patience;
-                (overdue && !entry.runnable).then_some(Refusal::Stalled)
-            }));
-        }
         if self.keys.capacity() > 4 * self.keys.len() {
             self.keys.shrink_to(2 * self.keys.len());
         }
-        failed
-    }
-
-    fn drop_where(
-        &mut self,
-        verdict: impl Fn(&Self, Key, &Entry) -> Option<Refusal>,
-    ) -> Vec<(TransferId, Refusal)> {
-        let (mut keys, mut failed) = (Vec::new(), Vec::new());
-        for (&key, entry) in &self.entries {
-            if let Some(refusal) = verdict(self, key, entry) {
-                keys.push(key);
-                failed.extend((entry.origin == Origin::Client).then_some((entry.id, refusal)));
-            }
-        }
-        keys.into_iter().for_each(|key| self.remove(key));
         failed
     }
 }

@@ -1,6 +1,7 @@
 //! The ledger from outside: its commitments against plain models, and the pool against its abusers.
 
 mod blocks;
+mod crowding;
 mod fees;
 mod fixture;
 mod forwarding;

@@ -3,7 +3,7 @@ use tessel_protocol::{MAX_BODY_BYTES, Slot, Time, Transfer, ValidatorId};
 
 use crate::fixture::{Node, RICH_BALANCE, address};
 
-const SMALL: PoolLimits = PoolLimits { clients: 100, peers: 2_000, patience: 5 };
+const SMALL: PoolLimits = PoolLimits { clients: 100, peers: 2_000 };
 
 fn peer(number: u16) -> Origin {
     Origin::Peer(ValidatorId(number))
@@ -48,7 +48,7 @@ fn one_of_two_rivals_is_paid_and_the_other_is_told() {
     let mut node = Node::new(2, 100);
     let rivals: Vec<_> = (1..=5).map(|amount| node.transfer(0, 1, amount, 0)).collect();
     let admitted: Vec<_> = rivals.iter().map(|&rival| node.admit(rival, Origin::Client)).collect();
-    assert_eq!(admitted, [Ok(()), Ok(()), Ok(()), Ok(()), Err(Refusal::Busy)]);
+    assert_eq!(admitted, [Ok(()), Ok(()), Ok(()), Ok(()), Err(Refusal::Outbid { needed: 2 })]);
     assert_eq!((node.admit(rivals[0], Origin::Client), node.pool.len()), (Ok(()), 4));
     let (block, failed) = node.step();
     assert_eq!(block.transfers.list(), &rivals[..1]);
@@ -153,17 +153,18 @@ fn hostile_peers_displace_only_each_other() {
 #[test]
 fn stuck_transfers_leave_room_and_go_when_it_is_needed() {
     let mut node = Node::with_limits(4, RICH_BALANCE, SMALL);
-    node.submit(1, 1).unwrap();
+    [0, 1].into_iter().for_each(|wallet| node.submit(wallet, 1).unwrap());
     assert!((0..10).all(|_| node.step().1.is_empty()), "nothing goes while there is room");
-    assert_eq!((1..200).filter(|&nonce| node.submit(2, nonce).is_ok()).count(), 74);
-    assert_eq!(node.submit(3, 1), Err(Refusal::Busy));
+    assert_eq!((1..99).filter(|&nonce| node.submit(2, nonce).is_ok()).count(), 98);
     node.submit(1, 0).unwrap();
     assert_eq!(node.step().0.transfers.len(), 2);
-    node.submit(2, 500).unwrap();
-    let failed: Vec<_> = (0..SMALL.patience - 1).flat_map(|_| node.step().1).collect();
-    assert_eq!(failed.len(), 74);
-    assert!(failed.iter().all(|&(_, refusal)| refusal == Refusal::Stalled && refusal.retry()));
-    node.submit(3, 1).unwrap();
+    (1..3).for_each(|nonce| node.submit(3, nonce).unwrap());
+    assert_eq!(node.submit(2, 500), Err(Refusal::Busy));
+    (3..10).for_each(|nonce| node.submit(3, nonce).unwrap());
+    let gone = [(0, 1)].into_iter().chain((92..99).rev().map(|nonce| (2, nonce)));
+    let told: Vec<_> =
+        gone.map(|(from, nonce)| (node.transfer(from, 0, 1, nonce).id(), Refusal::Stalled)).collect();
+    assert!(node.pool.take_evicted() == told && Refusal::Stalled.retry());
 }
 
 #[test]
@@ -181,7 +182,7 @@ fn peers_transfers_are_forgotten_unless_offered_again() {
     let [old, offered, adopted] = [0, 1, 2].map(|wallet| node.transfer(wallet, 0, 1, 0));
     [old, offered, adopted].into_iter().for_each(|transfer| node.admit(transfer, peer(1)).unwrap());
     node.admit(adopted, Origin::Client).unwrap();
-    assert_eq!(node.pool.offer_again(&offered.id(), peer(2), node.now + 5), Some(Ok(())));
+    assert_eq!(node.pool.offer_again(&offered.id(), peer(2), node.now, node.now + 5), Some(Ok(())));
     node.pool.forget_peers_before(node.now + 1);
     assert_eq!(
         [old, offered, adopted].map(|transfer| node.pool.contains(&transfer.id())),

@@ -58,7 +58,7 @@ impl Rejection {
 
     pub fn status(&self) -> StatusCode {
         match self {
-            Self::Refused(Refusal::Busy | Refusal::CatchingUp | Refusal::Halted)
+            Self::Refused(Refusal::Busy | Refusal::Outbid { .. } | Refusal::CatchingUp | Refusal::Halted)
             | Self::Busy(_)
             | Self::ShareUsed(_)
             | Self::Evicted(_)

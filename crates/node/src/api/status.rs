@@ -36,6 +36,7 @@ pub fn of(node: &Handle) -> Result<NodeStatus, Rejection> {
         start: chain.genesis().start,
         slot_ms: chain.slot_ms(),
         fees: chain.fees(),
+        fee_now: status.fee_now,
         time,
         slot: chain.slot_at(time),
         justified: status.justified.max(finalized),

@@ -83,7 +83,7 @@ async fn exchange(
 ) -> Result<Option<Bytes>, tessel_client::Error> {
     match message {
         Message::Ask(request) => client.sync(encode(request), MAX_MESSAGE_BYTES).await,
-        Message::Transfers { batch, transfers } => {
+        Message::Transfers { batch, transfers, .. } => {
             Ok(client.forward(transfers).await?.then(|| encode(&Message::Received { batch: *batch }).into()))
         }
         Message::Offence(offence) => {

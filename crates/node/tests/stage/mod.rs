@@ -118,6 +118,7 @@ impl Core {
             best: Arc::default(),
             pool: 0,
             pending: 0,
+            fee_now: chain.fees().least,
         };
         Self {
             store: Store::new(Arc::new(MemoryEngine::default()), chain.id()).unwrap(),

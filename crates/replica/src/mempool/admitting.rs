@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use tessel_ledger::{Origin, Refusal};
 use tessel_protocol::{SignedTransfer, Time, Verified};
 
-use super::Mempool;
+use super::{Mempool, tell_of_failures};
 use crate::context::Context;
 use crate::interface::{Output, Phase};
 
@@ -46,6 +46,7 @@ impl Mempool {
         }
         // These verdicts come from an old state, so nobody hears them.
         transfers.iter().for_each(|transfer| _ = self.admit(cx, transfer.clone()));
+        tell_of_failures(cx, self.pool.take_evicted());
         self.unanswered.transfers += transfers.len();
         self.unanswered.submissions.push_back(Submission { ticket, transfers, came: cx.now });
     }
@@ -66,6 +67,7 @@ impl Mempool {
         let verdict = |transfer| phase.refusal().map_or_else(|| self.admit(cx, transfer), Err);
         let results = transfers.into_iter().map(verdict).collect();
         cx.output(Output::Admitted { ticket, results });
+        tell_of_failures(cx, self.pool.take_evicted());
     }
 
     fn admit(&mut self, cx: &Context, transfer: Verified<SignedTransfer>) -> Result<(), Refusal> {

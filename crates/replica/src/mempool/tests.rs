@@ -62,7 +62,7 @@ fn forward_in(mempool: &mut Mempool, bench: &mut Bench, slot: u32, next: Validat
 }
 
 fn receive(mempool: &mut Mempool, bench: &mut Bench, phase: Phase, signed: SignedTransfer) -> Effects {
-    mempool.on_transfers(&mut bench.cx, &bench.blocks, phase, PEER, 7, &[signed]);
+    mempool.on_transfers(&mut bench.cx, &bench.blocks, phase, PEER, 7, (&[signed], &[0]));
     mempool.check_next(&mut bench.cx);
     bench.effects()
 }
@@ -132,4 +132,21 @@ fn one_batch_is_checked_at_a_time_and_a_bad_signature_costs_its_peer_its_trust()
     assert!(receive(&mut mempool, &mut bench, Phase::Running, second).run_jobs().is_empty());
     mempool.on_checked(&mut bench.cx, vec![(PEER, None)]);
     assert!(mempool.pool().is_empty() && !bench.cx.peers.trusts(PEER));
+}
+
+#[test]
+fn a_transfer_is_forwarded_with_its_age_and_a_full_batch_fits_one_datagram() {
+    let (mut mempool, mut bench) = mempool();
+    let tagged = |nonce| Transfer { nonce, tag: Some(1), ..transfer(&bench, 0).transfer };
+    let batch =
+        (0..8).map(|nonce| Wallet::dev(0).sign(tagged(nonce)).verify(&bench.cx.chain).unwrap()).collect();
+    bench.at(0, 0);
+    mempool.submit(&mut bench.cx, Phase::Running, 1, batch);
+    bench.at(0, 300);
+    mempool.aim(&bench.cx, &bench.blocks, Some(PEER));
+    mempool.forward(&mut bench.cx, &bench.blocks);
+    let effects = bench.effects();
+    let (_, first) = effects.sent()[0];
+    assert!(matches!(first, Message::Transfers { waited_cs, .. } if *waited_cs == [30; 7]));
+    assert!(borsh::to_vec(first).unwrap().len() <= tessel_network::MAX_SHORT_MESSAGE_BYTES);
 }

@@ -8,14 +8,16 @@
 
 use std::collections::BTreeMap;
 
-use tessel_protocol::{SignedTransfer, ValidatorId};
+use tessel_protocol::{SignedTransfer, Time, ValidatorId};
 
 /// The most that wait, from one peer and in all.
 const MOST_TRANSFERS_PER_PEER: usize = 8_192;
 const MOST_TRANSFERS: usize = 65_536;
 
+/// A transfer, and since when it is said to have waited.
+type Offered = (SignedTransfer, Time);
 /// By nonce gap, and then by arrival.
-type Line = BTreeMap<(u64, u64), SignedTransfer>;
+type Line = BTreeMap<(u64, u64), Offered>;
 
 #[derive(Default)]
 pub struct Unchecked {
@@ -37,7 +39,7 @@ impl Unchecked {
         self.lines.get(&peer).map_or(0, Line::len) + count <= MOST_TRANSFERS_PER_PEER
     }
 
-    pub fn push(&mut self, peer: ValidatorId, gap: u64, transfer: SignedTransfer) {
+    pub fn push(&mut self, peer: ValidatorId, gap: u64, transfer: Offered) {
         self.lines.entry(peer).or_default().insert((gap, self.arrivals), transfer);
         (self.len, self.arrivals) = (self.len + 1, self.arrivals + 1);
         if self.len > MOST_TRANSFERS {
@@ -46,7 +48,7 @@ impl Unchecked {
     }
 
     /// About `count` transfers, drawn evenly from all peers, each with its peer.
-    pub fn take(&mut self, count: usize) -> (Vec<ValidatorId>, Vec<SignedTransfer>) {
+    pub fn take(&mut self, count: usize) -> (Vec<ValidatorId>, Vec<Offered>) {
         let share = count.div_ceil(self.lines.len().max(1));
         let (mut peers, mut transfers) = (Vec::new(), Vec::new());
         self.lines.retain(|&peer, line| {
@@ -82,13 +84,13 @@ mod tests {
             <SignedTransfer as borsh::BorshDeserialize>::deserialize(&mut &[0; 256][..]).unwrap();
         for gap in gaps {
             signed.transfer.nonce = gap;
-            unchecked.push(ValidatorId(peer), gap, signed);
+            unchecked.push(ValidatorId(peer), gap, (signed, Time(0)));
         }
     }
 
     fn take(unchecked: &mut Unchecked, count: usize) -> Vec<(u16, u64)> {
         let (peers, transfers) = unchecked.take(count);
-        peers.iter().zip(transfers).map(|(peer, signed)| (peer.0, signed.transfer.nonce)).collect()
+        peers.iter().zip(transfers).map(|(peer, (signed, _))| (peer.0, signed.transfer.nonce)).collect()
     }
 
     #[test]

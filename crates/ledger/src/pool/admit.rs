@@ -1,0 +1,184 @@
+//! Taking a transfer in, and making room for it.
+
+use std::cmp::Reverse;
+
+use tessel_protocol::{Account, AccountNumber, SignedTransfer, Time, Transfer, TransferId, Verified};
+
+use super::rank::{Bid, Rank, Sender};
+use super::{Entry, Key, Origin, Pool};
+use crate::Refusal;
+
+/// How many different transfers with one nonce are held. A further one takes the place of the
+/// cheapest if it pays a tenth more than any. One that can run, where none of them can, is taken all
+/// the same: it is how a sender gets past its overdrafts.
+const MAX_RIVALS: usize = 4;
+
+impl Pool {
+    /// Takes in a transfer that has only just been sent.
+    pub fn admit(
+        &mut self,
+        signed: Verified<SignedTransfer>,
+        origin: Origin,
+        now: Time,
+    ) -> Result<(), Refusal> {
+        self.admit_since(signed, origin, now, now)
+    }
+
+    /// Takes in a transfer that has waited `since` then. Ask [`Self::take_evicted`] afterwards.
+    pub fn admit_since(
+        &mut self,
+        signed: Verified<SignedTransfer>,
+        origin: Origin,
+        since: Time,
+        now: Time,
+    ) -> Result<(), Refusal> {
+        let (id, transfer) = (signed.transfer.id(), signed.transfer);
+        if let Some(outcome) = self.offer_again(&id, origin, since, now) {
+            return outcome;
+        }
+        let (number, account) = self.screen(&transfer)?;
+        let displaced = self.displaced_rival(number, &transfer)?;
+        let key = Key { sender: number, nonce: transfer.nonce, arrival: self.arrivals };
+        self.arrivals += 1;
+        let sender = self.senders.entry(number).or_insert(Sender::new(account.into(), self.progress_ms));
+        sender.valid_until = sender.valid_until.min(transfer.last_valid_slot);
+        // It may outbid one that runs.
+        sender.is_stale |= transfer.nonce < sender.ahead.nonce;
+        let rank = match sender.ahead.can_pay(&transfer) {
+            true => Rank::Far { gap: 0 },
+            false => sender.rank_waiting(&transfer, Bid { fee: Reverse(transfer.fee), since }),
+        };
+        self.insert(key, Entry { id, signed, origin, rank, runnable: false, since, offered: now });
+        self.run_ahead(number);
+        self.make_room(key).inspect_err(|_| _ = self.remove(key))?;
+        if let Some(rival) = displaced {
+            self.evict(rival, Refusal::Outbid { needed: replacing_fee(transfer.fee) });
+        }
+        self.begin_forwarding(key);
+        Ok(())
+    }
+
+    /// [`Self::admit_since`] for a transfer that is held already, whose signature needs no second check.
+    /// It keeps its rank, unless a peer knows it to be older. `None` if it is not held.
+    pub fn offer_again(
+        &mut self,
+        id: &TransferId,
+        origin: Origin,
+        since: Time,
+        now: Time,
+    ) -> Option<Result<(), Refusal>> {
+        let key = *self.keys.get(id)?;
+        let entry = self.entries.get_mut(&key)?;
+        let holder = entry.origin;
+        if holder == Origin::Client {
+            return Some(Ok(()));
+        }
+        self.senders.get_mut(&key.sender)?.is_stale |= since < entry.since;
+        (entry.since, entry.offered) = (entry.since.min(since), now);
+        if origin == Origin::Client {
+            self.hand_over(key, origin);
+            let outcome = self.make_room(key).inspect_err(|_| self.hand_over(key, holder));
+            return Some(outcome.map(|()| self.begin_forwarding(key)));
+        }
+        // Otherwise a flooding peer could claim another's transfer, and have it dropped with its own.
+        if self.rooms.peers.load(origin) < self.rooms.peers.load(holder) {
+            self.hand_over(key, origin);
+        }
+        Some(Ok(()))
+    }
+
+    /// The clients' transfers that have been dropped for better ones since this was last asked.
+    pub fn take_evicted(&mut self) -> Vec<(TransferId, Refusal)> {
+        let mut evicted = std::mem::take(&mut self.evicted);
+        let entry = |id| self.entries.get(self.keys.get(&id)?);
+        evicted.retain(|&(id, _)| entry(id).is_none_or(|entry| entry.origin != Origin::Client));
+        evicted
+    }
+
+    /// All that the final state says against a transfer. It needs no signature, so a peer's
+    /// transfer can be turned away before that is checked. Returns the sender's account.
+    pub fn screen(&self, transfer: &Transfer) -> Result<(AccountNumber, Account), Refusal> {
+        let cost = transfer.cost().ok_or(Refusal::Overflow)?;
+        let sender = self.state.find(&transfer.from);
+        if sender.is_some_and(|(_, account)| transfer.nonce < account.nonce) {
+            return Err(Refusal::NonceUsed);
+        }
+        if transfer.last_valid_slot <= self.slot {
+            return Err(Refusal::Expired);
+        }
+        if transfer.fee < self.fees.least {
+            return Err(Refusal::FeeTooLow { least: self.fees.least });
+        }
+        let sender =
+            sender.filter(|(_, account)| cost <= account.balance).ok_or(Refusal::InsufficientFunds)?;
+        // Accounts are never closed, so a fee that is enough in the final state is enough in every later
+        // block. The pool therefore holds nothing that waits for its recipient's account.
+        let needed = self.fees.with_opening();
+        if transfer.fee < needed && self.state.find(&transfer.to).is_none() {
+            return Err(Refusal::OpeningFeeMissing { needed });
+        }
+        Ok(sender)
+    }
+
+    /// The rival that must go if `transfer` is to be held.
+    fn displaced_rival(&self, number: AccountNumber, transfer: &Transfer) -> Result<Option<Key>, Refusal> {
+        let rivals = || self.entries.range(Key::rivals(number, transfer.nonce));
+        let Some((_, best)) = rivals().min_by_key(|(_, entry)| entry.bid()) else { return Ok(None) };
+        let runs = self.senders.get(&number).is_some_and(|sender| sender.ahead.can_pay(transfer));
+        if runs || rivals().count() < MAX_RIVALS {
+            return Ok(None);
+        }
+        let needed = replacing_fee(best.signed.transfer.fee);
+        if transfer.fee < needed {
+            return Err(Refusal::Outbid { needed });
+        }
+        // The one that runs stays, since the newcomer may turn out to be an overdraft.
+        Ok(rivals().max_by_key(|(_, entry)| (!entry.runnable, entry.bid())).map(|(&key, _)| key))
+    }
+
+    /// Drops a transfer if the one at `key` has overfilled its room. Fails if that one is the worst.
+    fn make_room(&mut self, key: Key) -> Result<(), Refusal> {
+        let newcomer = self.entries.get(&key).ok_or(Refusal::Busy)?;
+        let limit = if newcomer.origin == Origin::Client { self.limits.clients } else { self.limits.peers };
+        let room = self.rooms.of(newcomer.origin);
+        if room.len() <= limit {
+            return Ok(());
+        }
+        let victim = room.victim(key, newcomer, limit);
+        let refusal = match self.entries.get(&victim).filter(|entry| entry.runnable) {
+            Some(_) => Refusal::Outbid { needed: self.fee_for_room(room).max(self.fee_now()) },
+            None if victim == key => Refusal::Busy,
+            None => Refusal::Stalled,
+        };
+        if victim == key {
+            return Err(refusal);
+        }
+        self.evict(victim, refusal);
+        Ok(())
+    }
+
+    fn evict(&mut self, key: Key, refusal: Refusal) {
+        let evicted = self.remove(key).filter(|entry| entry.origin == Origin::Client);
+        self.evicted.extend(evicted.map(|entry| (entry.id, refusal)));
+    }
+
+    fn hand_over(&mut self, key: Key, origin: Origin) {
+        if let Some(entry) = self.entries.get_mut(&key) {
+            self.rooms.remove(key, entry);
+            entry.origin = origin;
+            self.rooms.insert(key, entry);
+        }
+    }
+
+    fn begin_forwarding(&mut self, key: Key) {
+        if let Some(entry) = self.entries.get(&key).filter(|entry| entry.origin == Origin::Client) {
+            self.outbox.push(key, entry);
+            self.allowance.admitted(entry.runnable.into());
+        }
+    }
+}
+
+/// A tenth more than `fee`, rounded up, and at least 1 more.
+fn replacing_fee(fee: u64) -> u64 {
+    fee.saturating_add(fee.div_ceil(10).max(1))
+}

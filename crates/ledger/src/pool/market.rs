@@ -1,0 +1,57 @@
+//! What fee would get a transfer in now.
+//!
+//! A node sees few of the transfers that wait, but all that are paid. So it goes by the final blocks,
+//! and by its own pool only when that is full. This is advice, and binds nobody.
+
+use tessel_protocol::{MAX_BODY_BYTES, Transfer};
+
+use super::Pool;
+use super::rank::Rank;
+use super::rooms::Room;
+use crate::compact;
+
+/// A slot with this many transfers is crowded. They take about three quarters of its room.
+const CROWDED_TRANSFERS: usize = MAX_BODY_BYTES / compact::MIN_BYTES * 2 / 3;
+
+/// The fees that were paid in the latest slot.
+#[derive(Default)]
+pub(super) struct Market {
+    fees: Vec<u64>,
+    /// What it took to get into that slot, and the one before, if they were crowded.
+    latest: Option<u64>,
+    previous: Option<u64>,
+}
+
+impl Market {
+    pub fn next_slot(&mut self) {
+        self.fees.clear();
+        self.previous = self.latest.take();
+    }
+
+    /// Outbids the cheapest tenth, so that a few which a proposer favoured do not set the price.
+    pub fn paid(&mut self, transfers: &[Transfer]) {
+        self.fees.extend(transfers.iter().map(|transfer| transfer.fee));
+        let count = self.fees.len();
+        if count >= CROWDED_TRANSFERS {
+            self.latest = Some(self.fees.select_nth_unstable(count / 10).1.saturating_add(1));
+        }
+    }
+}
+
+impl Pool {
+    /// The fee with which a transfer would go ahead of those that are waiting. It is the chain's
+    /// least unless blocks or this pool are full, and leaves out any fee for opening an account.
+    pub fn fee_now(&self) -> u64 {
+        let for_blocks = self.market.latest.max(self.market.previous).unwrap_or(0);
+        let is_full = self.rooms.clients.is_full_of_runnable(self.limits.clients);
+        let for_room = if is_full { self.fee_for_room(&self.rooms.clients) } else { 0 };
+        self.fees.least.max(for_blocks).max(for_room)
+    }
+
+    pub(super) fn fee_for_room(&self, room: &Room) -> u64 {
+        match room.worst_runnable() {
+            Some((Rank::Due(bid), _)) => bid.fee.0.saturating_add(1),
+            _ => self.fees.least,
+        }
+    }
+}

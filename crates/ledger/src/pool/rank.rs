@@ -1,0 +1,158 @@
+//! The one order by which blocks are filled, transfers are forwarded, and room is made.
+//!
+//! The higher fee comes first, and then the longer wait. But a fee is only a claim until it is paid.
+//! So a transfer ranks no higher than the nonces before it, and one that cannot run is taken at its
+//! word only as far as its sender has lately been paying.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use tessel_protocol::{Account, AccountNumber, Slot, Time, Transfer};
+
+use super::{Entry, Key, Pool};
+
+/// What a transfer offers. The lesser comes first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Bid {
+    pub fee: Reverse<u64>,
+    pub since: Time,
+}
+
+impl Bid {
+    const BEST: Self = Self { fee: Reverse(u64::MAX), since: Time(0) };
+}
+
+/// The lesser comes first. A gap is how many of the sender's nonces must be paid before this one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Rank {
+    /// It can run, or at its sender's pace soon will.
+    Due(Bid),
+    Far {
+        gap: u64,
+    },
+    /// It cannot run, and its sender's account has not changed for long. It is not forwarded again.
+    Resting {
+        gap: u64,
+    },
+}
+
+/// An account without its key, which would be two thirds of it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Means {
+    pub nonce: u64,
+    pub balance: u64,
+}
+
+impl From<Account> for Means {
+    fn from(Account { nonce, balance, .. }: Account) -> Self {
+        Self { nonce, balance }
+    }
+}
+
+impl Means {
+    pub fn can_pay(&self, transfer: &Transfer) -> bool {
+        transfer.nonce == self.nonce && self.covers(transfer)
+    }
+
+    fn covers(&self, transfer: &Transfer) -> bool {
+        transfer.cost().is_some_and(|cost| cost <= self.balance)
+    }
+}
+
+/// A sender that has transfers in the pool.
+pub(super) struct Sender {
+    /// Its account in the final state.
+    pub account: Means,
+    /// Its account once its runnable transfers are paid, and the worst bid among those.
+    pub ahead: Means,
+    floor: Bid,
+    /// [`Pool::progress_ms`] when its account last changed, or it joined the pool.
+    pub moved_ms: u64,
+    /// How many of its nonces were paid up to then, halved for each slot's time.
+    pub pace: u32,
+    /// None of its transfers has an earlier last valid slot.
+    pub valid_until: Slot,
+    pub is_idle: bool,
+    /// It may have a transfer that cannot run, and is not resting.
+    pub is_waiting: bool,
+    /// Its ranks are out of date. Working them out at once would let one cheap rival cost a walk
+    /// over 80,000 later nonces, so they wait for the next final block or renewal.
+    pub is_stale: bool,
+}
+
+impl Sender {
+    pub fn new(account: Means, moved_ms: u64) -> Self {
+        Self {
+            account,
+            ahead: account,
+            floor: Bid::BEST,
+            moved_ms,
+            pace: 0,
+            valid_until: Slot(u32::MAX),
+            is_idle: false,
+            is_waiting: false,
+            is_stale: false,
+        }
+    }
+
+    /// The rank of a transfer that is not runnable.
+    pub fn rank_waiting(&mut self, transfer: &Transfer, bid: Bid) -> Rank {
+        let gap = transfer.nonce.saturating_sub(self.account.nonce);
+        if self.is_idle && !self.account.can_pay(transfer) {
+            return Rank::Resting { gap };
+        }
+        self.is_waiting = true;
+        let is_near = transfer.nonce > self.ahead.nonce && gap <= 2 * u64::from(self.pace);
+        if is_near && self.ahead.covers(transfer) { Rank::Due(bid) } else { Rank::Far { gap } }
+    }
+
+    /// Counts as paid each transfer that can come next, the best of any rivals, and returns their ranks.
+    fn run(&mut self, number: AccountNumber, entries: &BTreeMap<Key, Entry>) -> Vec<(Key, Rank)> {
+        let next = || {
+            let rivals = entries.range(Key::rivals(number, self.ahead.nonce));
+            let payable = rivals.filter(|(_, entry)| self.ahead.can_pay(&entry.signed.transfer));
+            let (&key, entry) = payable.min_by_key(|(_, entry)| entry.bid().fee)?;
+            self.ahead.nonce = self.ahead.nonce.checked_add(1)?;
+            self.ahead.balance -= entry.signed.transfer.amount + entry.signed.transfer.fee;
+            self.floor = self.floor.max(entry.bid());
+            Some((key, Rank::Due(self.floor)))
+        };
+        std::iter::from_fn(next).collect()
+    }
+
+    /// One of its runnable transfers has left the pool.
+    pub fn lose(&mut self, transfer: &Transfer) {
+        self.is_stale = true;
+        if transfer.nonce + 1 == self.ahead.nonce {
+            self.ahead.nonce = transfer.nonce;
+            self.ahead.balance += transfer.amount + transfer.fee;
+        }
+    }
+}
+
+impl Pool {
+    /// Marks the transfers that a new arrival has made runnable.
+    pub(super) fn run_ahead(&mut self, number: AccountNumber) {
+        let Some(sender) = self.senders.get_mut(&number) else { return };
+        for (key, rank) in sender.run(number, &self.entries) {
+            if let Some(entry) = self.entries.get_mut(&key) {
+                self.rooms.refile(key, entry, rank, true);
+            }
+        }
+    }
+
+    /// Works out afresh the ranks of each stale sender's transfers.
+    pub(super) fn rank_again(&mut self) {
+        for (&number, sender) in self.senders.iter_mut().filter(|(_, sender)| sender.is_stale) {
+            let Sender { account, moved_ms, pace, is_idle, .. } = *sender;
+            *sender = Sender { pace, is_idle, ..Sender::new(account, moved_ms) };
+            let mut runnable = sender.run(number, &self.entries).into_iter().peekable();
+            for (&key, entry) in self.entries.range_mut(Key::all_of(number)) {
+                let (transfer, runs) = (&entry.signed.transfer, runnable.next_if(|&(next, _)| next == key));
+                let rank = runs.map_or_else(|| sender.rank_waiting(transfer, entry.bid()), |(_, rank)| rank);
+                sender.valid_until = sender.valid_until.min(transfer.last_valid_slot);
+                self.rooms.refile(key, entry, rank, runs.is_some());
+            }
+        }
+    }
+}

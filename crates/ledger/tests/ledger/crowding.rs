@@ -1,0 +1,181 @@
+//! Who comes first when blocks, datagrams or the pool's room are short.
+
+use tessel_ledger::{Draft, Executed, Origin, PoolLimits, Refusal};
+use tessel_protocol::{MAX_BODY_BYTES, Slot, Time, Transfer, ValidatorId};
+
+use crate::fixture::{Node, RICH_BALANCE, address};
+
+const SMALL: PoolLimits = PoolLimits { clients: 100, peers: 100 };
+const PEER: Origin = Origin::Peer(ValidatorId(1));
+/// Each of these tests' transfers takes 73 bytes.
+const TEN_TRANSFERS_BYTES: usize = 730;
+
+fn paying(node: &Node, from: u32, nonce: u64, fee: u64) -> Transfer {
+    Transfer { fee, ..node.transfer(from, 0, 1, nonce) }
+}
+
+/// Offers a transfer, a millisecond after the last.
+fn offer(node: &mut Node, origin: Origin, from: u32, nonce: u64, fee: u64) -> Result<(), Refusal> {
+    node.now = node.now + 1;
+    node.admit(paying(node, from, nonce, fee), origin)
+}
+
+fn wallets<'a>(transfers: impl IntoIterator<Item = &'a Transfer>) -> Vec<u32> {
+    let wallet = |transfer: &Transfer| (0..).find(|&wallet| address(wallet) == transfer.from).unwrap();
+    transfers.into_iter().map(wallet).collect()
+}
+
+fn senders(block: &Executed) -> Vec<u32> {
+    wallets(block.transfers.list())
+}
+
+/// What is forwarded for `slot`, in order.
+fn forwarded(node: &mut Node, slot: u32) -> Vec<Transfer> {
+    node.pool.aim(Slot(slot), &[ValidatorId(1)]);
+    node.pool.renew(&[]);
+    node.drain().into_iter().flat_map(|forward| forward.transfers).map(|signed| signed.transfer).collect()
+}
+
+#[test]
+fn a_block_takes_the_highest_fees_and_then_the_oldest_however_many_one_wallet_has() {
+    let mut node = Node::new(50, RICH_BALANCE);
+    (0..6).for_each(|nonce| offer(&mut node, PEER, 1, nonce, 1).unwrap());
+    (10..50).for_each(|wallet| offer(&mut node, PEER, wallet, 0, 1).unwrap());
+    (0..3).for_each(|nonce| offer(&mut node, Origin::Client, 2, nonce, 2).unwrap());
+    assert_eq!(senders(&node.build(TEN_TRANSFERS_BYTES)), [2, 2, 2, 1, 1, 1, 1, 1, 1, 10]);
+}
+
+#[test]
+fn a_peers_transfer_is_as_old_as_the_oldest_word_of_it() {
+    let mut node = Node::new(4, RICH_BALANCE);
+    let [first, second, third] = [1, 2, 3].map(|wallet| paying(&node, wallet, 0, 1));
+    for (transfer, since) in [(first, 900), (second, 800), (third, 950), (third, 700), (second, 1_000)] {
+        node.pool.admit_since(node.verified(transfer), PEER, Time(since), node.now).unwrap();
+    }
+    assert_eq!(senders(&node.build(MAX_BODY_BYTES)), [3, 2, 1]);
+}
+
+/// The leader was never sent the wallet's earlier nonces, so it holds only transfers that cannot run.
+#[test]
+fn a_busy_wallet_that_pays_more_is_first_on_a_parent_that_is_not_final() {
+    let (mut before, mut node) = (Node::new(500, RICH_BALANCE), Node::with_limits(500, RICH_BALANCE, SMALL));
+    (0..5).for_each(|nonce| offer(&mut before, PEER, 1, nonce, 2).unwrap());
+    (10..250).for_each(|wallet| _ = offer(&mut node, PEER, wallet, 0, 1));
+    (5..13).for_each(|nonce| offer(&mut node, PEER, 1, nonce, 2).unwrap());
+    (250..500).for_each(|wallet| _ = offer(&mut node, PEER, wallet, 0, 1));
+    let mut draft = Draft::new(&before.step().0.state, &node.chain, Slot(2));
+    node.pool.fill(&mut draft, TEN_TRANSFERS_BYTES);
+    assert_eq!(senders(&draft.finish()), [1, 1, 1, 1, 1, 1, 1, 1, 10, 11]);
+}
+
+#[test]
+fn a_fee_that_will_not_be_paid_buys_nothing() {
+    let mut node = Node::with_limits(200, 1_000, SMALL);
+    // High fees behind a low one, and a low one with a rival that is an overdraft.
+    (0..40).for_each(|nonce| offer(&mut node, Origin::Client, 1, nonce, 1 + 9 * nonce.min(1)).unwrap());
+    node.admit(Transfer { fee: 2, ..node.transfer(2, 0, 500, 0) }, Origin::Client).unwrap();
+    [900, 1].into_iter().for_each(|fee| offer(&mut node, Origin::Client, 2, 1, fee).unwrap());
+    (10..20).for_each(|wallet| offer(&mut node, Origin::Client, wallet, 0, 2).unwrap());
+    assert_eq!(senders(&node.build(TEN_TRANSFERS_BYTES + 1)), [2, 10, 11, 12, 13, 14, 15, 16, 17, 18]);
+    (20..108).for_each(|wallet| offer(&mut node, Origin::Client, wallet, 0, 2).unwrap());
+    assert!((0..40).all(|nonce| !node.pool.contains(&paying(&node, 1, nonce, 1 + 9 * nonce.min(1)).id())));
+}
+
+#[test]
+fn a_tenth_more_replaces_a_transfer_however_often_and_the_losers_hear_that_their_nonce_is_used() {
+    let mut node = Node::new(2, RICH_BALANCE);
+    (100..104).for_each(|fee| offer(&mut node, Origin::Client, 1, 0, fee).unwrap());
+    assert_eq!(offer(&mut node, Origin::Client, 1, 0, 113), Err(Refusal::Outbid { needed: 114 }));
+    [114, 126].into_iter().for_each(|fee| offer(&mut node, Origin::Client, 1, 0, fee).unwrap());
+    assert_eq!(node.pool.take_evicted().len(), 2);
+    let winner = paying(&node, 1, 0, 126);
+    forwarded(&mut node, 1);
+    assert_eq!(forwarded(&mut node, 2), [winner]);
+    let (block, failed) = node.step();
+    assert_eq!(block.transfers.list(), [winner]);
+    assert!(failed.iter().map(|&(_, why)| why).eq([Refusal::NonceUsed; 3]));
+}
+
+#[test]
+fn a_full_pool_gives_the_youngest_of_the_cheapest_back_and_names_the_fee() {
+    let mut node = Node::with_limits(200, RICH_BALANCE, SMALL);
+    (1..=100).rev().for_each(|wallet| offer(&mut node, Origin::Client, wallet, 0, 5).unwrap());
+    let outbid = Refusal::Outbid { needed: 6 };
+    assert_eq!((offer(&mut node, Origin::Client, 101, 0, 5), node.pool.fee_now()), (Err(outbid), 6));
+    assert_eq!(offer(&mut node, Origin::Client, 101, 0, 6), Ok(()));
+    assert_eq!(node.pool.take_evicted(), [(paying(&node, 1, 0, 5).id(), outbid)]);
+}
+
+#[test]
+fn parked_transfers_give_way_whatever_they_promise_and_however_often_they_are_offered() {
+    for origin in [Origin::Client, PEER] {
+        let mut node = Node::with_limits(200, RICH_BALANCE, SMALL);
+        let park = |node: &mut Node| (1..200).for_each(|nonce| _ = offer(node, origin, 1, nonce, 1_000));
+        park(&mut node);
+        // A wallet whose first nonce went elsewhere, and others that can run.
+        let mut honest: Vec<_> = (1..10).map(|nonce| (2, nonce)).collect();
+        honest.extend((10..70).map(|wallet| (wallet, 0)));
+        honest.iter().for_each(|&(from, nonce)| offer(&mut node, origin, from, nonce, 1).unwrap());
+        park(&mut node);
+        assert!(honest.iter().all(|&(from, nonce)| node.pool.contains(&paying(&node, from, nonce, 1).id())));
+    }
+}
+
+#[test]
+fn offering_a_parked_transfer_again_does_not_have_it_forwarded_again() {
+    let mut node = Node::new(2, RICH_BALANCE);
+    let mut sent = Vec::new();
+    for slot in 1..8 {
+        (1..=20).for_each(|nonce| offer(&mut node, Origin::Client, 1, nonce, 1).unwrap());
+        sent.push(forwarded(&mut node, slot).len());
+        // Four blocks a slot make nobody idle sooner.
+        (0..4).for_each(|_| assert_eq!(node.pool.settle(Slot(slot), &node.build(0)), []));
+    }
+    assert_eq!(sent, [20, 20, 20, 20, 0, 0, 0]);
+}
+
+#[test]
+fn a_wallet_that_empties_itself_loses_its_room() {
+    let (mut node, mut elsewhere) = (Node::with_limits(200, 10_000, SMALL), Node::new(200, 10_000));
+    (0..100).for_each(|nonce| offer(&mut node, Origin::Client, 1, nonce, 50).unwrap());
+    forwarded(&mut node, 1);
+    elsewhere.admit(elsewhere.transfer(1, 0, 9_999, 0), Origin::Client).unwrap();
+    node.settle(&elsewhere.step().0);
+    assert!((10..85).all(|wallet| offer(&mut node, Origin::Client, wallet, 0, 1).is_ok()));
+    assert_eq!(wallets(&forwarded(&mut node, 2)[..75]), Vec::from_iter(10..85));
+}
+
+#[test]
+fn forwarding_goes_by_fee_and_then_age_and_a_late_high_fee_passes_what_is_unsent() {
+    let mut node = Node::new(5, RICH_BALANCE);
+    (1..=500).for_each(|nonce| offer(&mut node, Origin::Client, 4, nonce, 99).unwrap());
+    (0..500).for_each(|nonce| offer(&mut node, Origin::Client, 2, nonce, 1).unwrap());
+    offer(&mut node, Origin::Client, 1, 0, 1).unwrap();
+    node.pool.aim(Slot(1), &[ValidatorId(1)]);
+    node.pool.forward(node.now).iter().for_each(|sent| node.pool.acknowledge(sent.to, sent.batch));
+    offer(&mut node, Origin::Client, 3, 0, 2).unwrap();
+    for slot in [1, 2] {
+        let mut order = wallets(&forwarded(&mut node, slot));
+        order.dedup();
+        assert_eq!(order, [3, 2, 1, 4], "for slot {slot}");
+    }
+}
+
+#[test]
+fn a_burst_whose_first_leader_fails_is_all_sent_to_the_next() {
+    let mut node = Node::new(2, RICH_BALANCE);
+    (0..8_000).for_each(|nonce| node.submit(1, nonce).unwrap());
+    assert_eq!([1, 2].map(|slot| forwarded(&mut node, slot).len()), [8_000; 2]);
+}
+
+#[test]
+fn the_fee_to_get_in_follows_the_last_two_slots() {
+    let (mut leader, mut node) = (Node::new(3, RICH_BALANCE), Node::new(3, RICH_BALANCE));
+    (0..100).for_each(|nonce| offer(&mut leader, PEER, 1, nonce, 1).unwrap());
+    (0..20_000).for_each(|nonce| offer(&mut leader, PEER, 2, nonce, 7).unwrap());
+    let fees = [(); 3].map(|()| {
+        node.settle(&leader.step().0);
+        node.pool.fee_now()
+    });
+    assert_eq!(fees, [8, 8, 1]);
+}
