@@ -26,6 +26,10 @@ impl Client {
         Ok(Self { endpoint: Endpoint::new(url)?, verifier })
     }
 
+    pub fn at(endpoint: Endpoint, verifier: Verifier) -> Self {
+        Self { endpoint, verifier }
+    }
+
     /// Takes the genesis from the node itself, and so trusts it to be on the right chain.
     pub async fn discover(url: &str) -> Result<Self, Error> {
         let endpoint = Endpoint::new(url)?;

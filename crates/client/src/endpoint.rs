@@ -33,10 +33,16 @@ pub struct Endpoint {
 
 impl Endpoint {
     pub fn new(url: &str) -> Result<Self, Error> {
+        Self::from_address(url, None)
+    }
+
+    /// Connects from one of this host's addresses, if one is given.
+    pub fn from_address(url: &str, local: Option<std::net::IpAddr>) -> Result<Self, Error> {
         if !Url::parse(url).is_ok_and(|url| url.scheme() == "http") {
             return Err(Error::Url(url.to_owned()));
         }
         let builder = reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none());
+        let builder = builder.local_address(local);
         let http = builder.connect_timeout(CONNECT_TIMEOUT).pool_idle_timeout(IDLE_TIMEOUT).build();
         Ok(Self { url: url.trim_end_matches('/').to_owned(), http: http.map_err(Error::unreachable)? })
     }

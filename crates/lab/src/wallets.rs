@@ -36,7 +36,7 @@ impl Wallets {
             from: self.address(row.from),
             to: self.address(row.to),
             amount: row.amount,
-            fee: row.fee(chain.genesis()),
+            fee: row.whole_fee(chain.genesis()),
             nonce: row.nonce,
             last_valid_slot,
             tag: None,

@@ -34,7 +34,7 @@ fn a_third_that_is_300_blocks_behind_on_slow_links_finalizes_within_five_slots()
 #[test]
 fn pieces_that_are_false_or_never_come_are_fetched_elsewhere() {
     let scenario = r#"{"validators": 22, "duration_s": 190, "slot_ms": 1000, "network": "world",
-        "load": {"per_second": 500, "wallets": 100000}, "expect": {"snapshot_taken": [21], "voting_at_end": [20, 21]},
+        "load": {"per_second": 500, "wallets": 100000, "traffic": "scattered"}, "expect": {"snapshot_taken": [21], "voting_at_end": [20, 21]},
         "byzantine": [{"validators": [1, 4, 7, 10], "behaviour": "false_history"}, {"validators": [13], "behaviour": "silent"}],
         "faults": [{"at_s": 1, "do": "kill", "validators": [20, 21]},
             {"at_s": 110, "do": "restart", "validators": [20]}, {"at_s": 175, "do": "restart", "validators": [21]}]}"#;
@@ -47,7 +47,7 @@ fn pieces_that_are_false_or_never_come_are_fetched_elsewhere() {
 #[test]
 fn a_node_that_returns_among_liars_catches_them_and_then_catches_up() {
     let scenario = r#"{"validators": 10, "duration_s": 100, "slot_ms": 1000, "network": "world",
-        "load": {"per_second": 200, "wallets": 1000}, "expect": {"voting_at_end": [9]},
+        "load": {"per_second": 200, "wallets": 1000, "traffic": "scattered"}, "expect": {"voting_at_end": [9]},
         "byzantine": [{"validators": [0, 1], "behaviour": "false_history"}],
         "faults": [{"at_s": 1, "do": "kill", "validators": [9]}, {"at_s": 50, "do": "partition", "sides": [["2-8"], [9]]},
             {"at_s": 50, "do": "restart", "validators": [9]}, {"at_s": 70, "do": "heal"}]}"#;
@@ -61,7 +61,7 @@ fn a_node_that_returns_among_liars_catches_them_and_then_catches_up() {
 #[test]
 fn validators_that_are_catching_up_hold_no_transfer_up() {
     let scenario = r#"{"validators": 10, "duration_s": 120, "network": "world", "slowdown": 40,
-        "load": {"per_second": 200, "wallets": 1000}, "phases": [{"name": "back", "at_s": 90}],
+        "load": {"per_second": 200, "wallets": 1000, "traffic": "scattered"}, "phases": [{"name": "back", "at_s": 90}],
         "faults": [{"at_s": 10, "do": "kill", "validators": ["0-2"]}, {"at_s": 90, "do": "restart", "validators": ["0-2"]}]}"#;
     let (report, _) = simulate(&serde_json::from_str(scenario).unwrap(), 1, &[]);
     let (rejoin_ms, wait_ms) = (report.rejoin_ms.p50, report.phases[0].figures.wait_ms.p99);
@@ -86,7 +86,7 @@ fn the_chain_goes_on_after_blocks_that_are_final_at_once_and_after_a_lost_snapsh
 fn a_snapshot_that_every_peer_passed_over_is_given_up() {
     let scenario = r#"{"validators": 4, "duration_s": 70, "drain_s": 64, "network": "world", "keep_bodies": 4,
         "limits": {"segment_headers": 3, "snapshot_interval_blocks": 3, "snapshot_gap_blocks": 1},
-        "load": {"per_second": 1, "wallets": 12}, "faults": [{"at_s": 0, "do": "kill", "validators": [0]},
+        "load": {"per_second": 1, "wallets": 12, "traffic": "scattered"}, "faults": [{"at_s": 0, "do": "kill", "validators": [0]},
             {"at_s": 27, "do": "mute", "validators": [1, 3], "kinds": ["finalize_vote"]},
             {"at_s": 62, "do": "mute", "validators": [1, 3], "kinds": []},
             {"at_s": 69, "do": "power_loss", "validators": [1, 2, 3]},

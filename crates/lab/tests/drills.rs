@@ -116,8 +116,8 @@ fn every_kind_of_row_gets_its_right_answer() {
 
 #[test]
 fn nothing_is_lost_through_every_kind_of_fault() {
-    let drill =
-        Drill::new(json!({"validators": 4, "duration_s": 42, "load": {"per_second": 20, "wallets": 100},
+    let drill = Drill::new(
+        json!({"validators": 4, "duration_s": 42, "load": {"per_second": 20, "wallets": 100, "traffic": "scattered"},
         "faults": [
             {"at_s": 0.2, "do": "snapshot_disk", "validators": [0]},
             {"at_s": 1.2, "do": "pause", "validators": [1]},
@@ -129,7 +129,8 @@ fn nothing_is_lost_through_every_kind_of_fault() {
             {"at_s": 17, "do": "heal"},
             {"at_s": 24, "do": "restore_disk", "validators": [0]},
             {"at_s": 31, "do": "wipe", "validators": [3]},
-            {"at_s": 37, "do": "delay", "one_way_ms": 30, "jitter_ms": 10, "loss_percent": 2}]}));
+            {"at_s": 37, "do": "delay", "one_way_ms": 30, "jitter_ms": 10, "loss_percent": 2}]}),
+    );
     let report = drill.run();
     assert_eq!(report["transfers"]["finalized"], 840);
     assert_eq!(report["recoveries_ms"].as_array().unwrap().len(), 2);
@@ -140,14 +141,15 @@ fn nothing_is_lost_through_every_kind_of_fault() {
 
 #[test]
 fn twins_fork_the_chain_and_are_convicted() {
-    let drill =
-        Drill::new(json!({"validators": 4, "duration_s": 20, "load": {"per_second": 5, "wallets": 100},
+    let drill = Drill::new(
+        json!({"validators": 4, "duration_s": 20, "load": {"per_second": 5, "wallets": 100, "traffic": "scattered"},
         "byzantine": [{"validators": [2, 3], "behaviour": "twins"}],
         "faults": [
             {"at_s": 0.5, "do": "partition", "sides": [[0], [1]]},
             {"at_s": 18, "do": "kill", "validators": [0, 1, 2, 3]},
             {"at_s": 18.5, "do": "restart", "validators": [0, 1]},
-            {"at_s": 20, "do": "heal"}]}));
+            {"at_s": 20, "do": "heal"}]}),
+    );
     let report = drill.run();
     assert_eq!((&report["forked"], &report["culprits"]), (&json!(true), &json!([2, 3])));
     assert!(drill.path("out/evidence/0.json").exists() && drill.path("out/evidence/1.json").exists());
@@ -168,11 +170,12 @@ fn a_drill_that_is_killed_leaves_nothing_running() {
 
 #[test]
 fn hosts_need_no_controller_and_one_can_lose_power() {
-    let drill =
-        Drill::new(json!({"validators": 4, "duration_s": 14, "load": {"per_second": 20, "wallets": 100},
+    let drill = Drill::new(
+        json!({"validators": 4, "duration_s": 14, "load": {"per_second": 20, "wallets": 100, "traffic": "scattered"},
         "faults": [
             {"at_s": 3, "do": "power_loss", "validators": [3], "outside": true},
-            {"at_s": 6, "do": "restart", "validators": [3], "outside": true}]}));
+            {"at_s": 6, "do": "restart", "validators": [3], "outside": true}]}),
+    );
     let [.., a, b] = std::process::id().to_be_bytes();
     let hosts: Vec<_> = (1..=4).map(|host| format!("127.{host}.{a}.{b}")).collect();
     let start = clock::now().0 / 1000 + 10;
@@ -218,7 +221,19 @@ fn load_carries_on_from_the_nonces_that_it_finds() {
         configs.into_iter().map(|config| Node::start(config, Hooks::default()).unwrap()).collect();
     for seed in ["1", "2"] {
         let mut load = Command::new(env!("CARGO_BIN_EXE_tessel-lab"));
-        load.args(["load", "--per-second", "50", "--duration-s", "2", "--json", "--seed", seed, "--nodes"]);
+        load.args([
+            "load",
+            "--traffic",
+            "scattered",
+            "--per-second",
+            "50",
+            "--duration-s",
+            "2",
+            "--json",
+            "--seed",
+            seed,
+            "--nodes",
+        ]);
         let output = load.arg(drill.path("nodes.json")).output().unwrap();
         assert!(output.status.success(), "{output:?}");
         assert_eq!(serde_json::from_slice::<Value>(&output.stdout).unwrap()["transfers"]["finalized"], 100);

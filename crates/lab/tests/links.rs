@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use tessel_lab::report::{Figures, Report};
-use tessel_lab::scenario::{Load, Scenario, SharedLinks};
+use tessel_lab::scenario::{Load, Scenario, SharedLinks, Traffic};
 use tessel_lab::sim::{self, Drops, Funds};
 
 const SLOT_MS: u64 = 4_000;
@@ -25,7 +25,7 @@ fn run(scenario: &Scenario) -> (Report, Drops) {
 /// Simulates a scenario under a load that is light, but too much for small blocks to carry.
 fn simulate(name: &str, change: impl FnOnce(&mut Scenario)) -> Figures {
     let mut scenario = read(name);
-    scenario.load = Some(Load { per_second: 20.0, wallets: 500 });
+    scenario.load = Some(Load { per_second: 20.0, wallets: 500, traffic: Traffic::Scattered });
     change(&mut scenario);
     run(&scenario).0.whole
 }

@@ -224,7 +224,7 @@ fn half_of_the_clocks_jumping_together_costs_only_as_long_as_it_lasts() {
 fn a_bridge_that_waited_for_a_cut_off_leader_votes_for_the_stand_in() {
     let (cut_off, bridge) = (ValidatorId(2), ValidatorId(3));
     let scenario = json!({"validators": 4, "duration_s": 200, "drain_s": 0, "wallets": explore::WALLETS,
-        "load": {"per_second": 3, "wallets": explore::WALLETS},
+        "load": {"per_second": 3, "wallets": explore::WALLETS, "traffic": "scattered"},
         "faults": [{"at_s": 0, "do": "partition", "sides": [[2], [0, 1]]}]});
     let (scenario, funds) =
         (serde_json::from_value(scenario).unwrap(), Funds::new(explore::WALLETS).unwrap());

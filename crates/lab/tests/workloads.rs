@@ -48,7 +48,7 @@ fn a_mistaken_scenario_is_refused_with_its_reason() {
 #[test]
 fn traffic_is_uneven_payable_and_fixed_by_its_seed() {
     let scenario = scenario(
-        json!({"validators": 16, "duration_s": 30, "load": {"per_second": 3000, "wallets": 400_000},
+        json!({"validators": 16, "duration_s": 30, "load": {"per_second": 3000, "wallets": 400_000, "traffic": "scattered"},
         "phases": [{"name": "quiet", "at_s": 10, "per_second": 10}, {"name": "peak", "at_s": 20}]}),
     );
     let rows: Vec<_> = scenario.rows(1).collect();
@@ -85,4 +85,47 @@ fn the_world_has_its_shares_and_a_delay_counts_once() {
     };
     assert_eq!([route(0, 0, 1), route(0, 0, 2), route(0, 0, 4)], [Some(0), None, Some(0)]);
     assert_eq!([route(2, 0, 5), route(5, 1, 2), route(5, 0, 2)], [Some(1), Some(0), None]);
+}
+
+#[test]
+fn by_default_wallets_keep_to_one_node_and_new_ones_are_swept_in_bursts() {
+    let scenario = scenario(json!({"validators": 16, "duration_s": 41, "load": {"per_second": 3000}}));
+    let rows: Vec<_> = scenario.rows(1).collect();
+    assert!(rows.len() == 123_000 && rows.is_sorted_by_key(|row| row.at_ms));
+    let (mut senders, mut deposits) = (HashMap::new(), HashMap::new());
+    for row in &rows {
+        let (home, nonce) = senders.entry(row.from).or_insert((row.node, 0));
+        assert_eq!((row.node, row.nonce), (*home, *nonce));
+        *nonce += 1;
+        assert!(row.from < 400_000 || deposits.remove(&row.from).is_some_and(|held| held > row.amount));
+        deposits.extend((row.to >= 400_000).then_some((row.to, row.amount)));
+    }
+    let burst = |at_ms| rows.iter().filter(move |row| row.at_ms == at_ms);
+    let payer = burst(30_000).next().unwrap().from;
+    assert_eq!(burst(30_000).filter(|row| row.from == payer).count(), 750);
+    assert_eq!(burst(40_000).filter(|row| row.from >= 400_000).count(), 750);
+}
+
+#[test]
+fn a_table_may_give_fees_and_clients_and_a_crowd_is_written_as_one() {
+    let folder = tempfile::tempdir().unwrap();
+    let crowded = scenario(json!({"validators": 4, "duration_s": 2, "wallets": 12,
+        "load": {"per_second": 0, "wallets": 10},
+        "crowds": [{"client": 3, "first_wallet": 10, "wallets": 2, "per_second": 2, "fee": 7, "first_nonce": 5}]}));
+    crowded.validate().unwrap();
+    let rows: Vec<_> = crowded.rows(1).collect();
+    let shown: Vec<_> =
+        rows.iter().map(|row| (row.at_ms, row.from, row.nonce, row.node.0, row.fee, row.client)).collect();
+    assert_eq!(
+        shown,
+        [(0, 10, 5, 2, 7, 3), (500, 11, 5, 3, 7, 3), (1_000, 10, 6, 2, 7, 3), (1_500, 11, 6, 3, 7, 3)]
+    );
+    Scenario { load: None, crowds: Vec::new(), transfers: rows.clone(), ..crowded }
+        .write(folder.path())
+        .unwrap();
+    assert_eq!(Scenario::read(folder.path()).unwrap().transfers, rows);
+    let table = "at_ms,from,to,amount,nonce,node,kind,fee\n0,1,2,3,0,0,ok,\n0,1,2,3,0,0,ok,2\n";
+    fs::write(folder.path().join("transfers.csv"), table).unwrap();
+    let rivals = Scenario::read(folder.path()).unwrap().transfers;
+    assert!(rivals[0].identity() != rivals[1].identity() && (rivals[0].fee, rivals[0].client) == (1, 0));
 }

@@ -9,7 +9,7 @@ use tessel_protocol::ValidatorId;
 
 use super::draw::{CALM_S, WALLETS};
 use crate::messages::Kind;
-use crate::scenario::{Action, Fault, Group, Load, Network, Scenario};
+use crate::scenario::{Action, Fault, Group, Load, Network, Scenario, Traffic};
 
 const SIZES: [usize; 8] = [4, 4, 4, 4, 5, 6, 7, 10];
 /// A disk is copied before this, so the copy lacks votes that every peer can show. A copy that lacks
@@ -31,7 +31,11 @@ pub fn draw(seed: u64) -> Scenario {
         drain_s: Some(CALM_S),
         network: if rng.random_ratio(1, 4) { Network::Lan } else { Network::World },
         wallets: Some(WALLETS),
-        load: Some(Load { per_second: rng.random_range(0.2..3.0), wallets: WALLETS }),
+        load: Some(Load {
+            per_second: rng.random_range(0.2..3.0),
+            wallets: WALLETS,
+            traffic: Traffic::Scattered,
+        }),
         ..Scenario::default()
     };
     let mut present: Vec<_> = scenario.ids().collect();

@@ -14,7 +14,7 @@ use crate::caller::Directory;
 use crate::check::Outcome;
 use crate::record::{Reason, Reply};
 use crate::report::{Counts, NEVER_MS, Spread};
-use crate::scenario::{Load, Scenario};
+use crate::scenario::{Load, Scenario, Traffic};
 use crate::{clock, wallets::Wallets};
 
 #[derive(clap::Args)]
@@ -32,6 +32,8 @@ pub struct Options {
     /// How many development wallets to use [default: all that the genesis funds]
     #[arg(long)]
     wallets: Option<u32>,
+    #[arg(long, value_enum, default_value_t)]
+    traffic: Traffic,
     /// The seed of the workload [default: random]
     #[arg(long)]
     seed: Option<u64>,
@@ -63,7 +65,11 @@ pub fn run(options: Options) -> Result<bool> {
     runtime.block_on(await_service(&client))?;
     let chain = Arc::clone(client.chain());
     let (funded, seed) = (chain.genesis().state.accounts, options.seed.unwrap_or_else(rand::random));
-    let load = Load { per_second: options.per_second, wallets: options.wallets.unwrap_or(funded) };
+    let load = Load {
+        per_second: options.per_second,
+        wallets: options.wallets.unwrap_or(funded),
+        traffic: options.traffic,
+    };
     ensure!(load.wallets <= funded, "this chain funds only {funded} wallets");
     let scenario = Scenario {
         validators: urls.len(),
@@ -74,11 +80,13 @@ pub fn run(options: Options) -> Result<bool> {
     };
     scenario.validate()?;
     let wallets = Arc::new(Wallets::derive(load.wallets));
-    let senders = scenario.rows(seed).map(|row| row.from).collect();
+    let senders = scenario.rows(seed).map(|row| row.from).filter(|&wallet| wallet < load.wallets).collect();
     let nonces = runtime
         .block_on(next_nonces(&client, &wallets, senders))
         .context("cannot read the wallets' nonces")?;
+    let least_fee = chain.fees().least;
     let rows = scenario.rows(seed).map(|mut row| {
+        row.fee = least_fee;
         row.nonce += nonces.get(&row.from).unwrap_or(&0);
         row
     });

@@ -7,13 +7,14 @@
 mod attempt;
 mod command;
 
+use std::net::{IpAddr, Ipv4Addr};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use anyhow::Result;
 use futures_util::{StreamExt, stream::SelectAll};
 use rayon::prelude::*;
-use tessel_client::{Client, Pipeline, Verifier};
+use tessel_client::{Client, Endpoint, Pipeline, Verifier};
 use tessel_protocol::{Chain, SignedTransfer, Slot, Time, ValidatorId};
 use tokio::{sync::mpsc, task::JoinSet, time::sleep};
 
@@ -56,12 +57,15 @@ struct Prepared {
     signed: SignedTransfer,
 }
 
-/// The clients, with a connection to each node that they have called.
+/// The clients, each with a connection to each node that it has called.
 struct Session {
     clients: Clients,
     verifier: Verifier,
-    nodes: Vec<OnceLock<Option<(Client, Pipeline)>>>,
+    /// By client, and then by node.
+    links: [OnceLock<Vec<Link>>; 256],
 }
+
+type Link = OnceLock<Option<(Client, Pipeline)>>;
 
 impl Clients {
     /// Sends the numbered rows, and hands each call to `finish` once it is over or given up.
@@ -70,9 +74,8 @@ impl Clients {
         rows: impl Iterator<Item = (u32, Row)> + Send,
         mut finish: impl FnMut(&Row, &Call) -> Result<()>,
     ) -> Result<()> {
-        let (verifier, nodes) =
-            (Verifier::new(Arc::clone(&self.chain)), self.urls.iter().map(|_| OnceLock::new()));
-        let session = Arc::new(Session { nodes: nodes.collect(), verifier, clients: self });
+        let verifier = Verifier::new(Arc::clone(&self.chain));
+        let session = Arc::new(Session { links: [const { OnceLock::new() }; 256], verifier, clients: self });
         let runtime = tokio::runtime::Runtime::new()?;
         let (prepare, prepared) = mpsc::channel(CHUNKS_AHEAD);
         std::thread::scope(|scope| {
@@ -155,10 +158,19 @@ impl Session {
     }
 
     fn send(&self, node: ValidatorId, item: &Prepared) -> Replies {
+        let (urls, number) = (&self.clients.urls, item.row.client);
+        let links = self.links[usize::from(number)].get_or_init(|| vec![Link::new(); urls.len()]);
         let connect = || {
-            let client = Client::new(&self.clients.urls[node.index()], self.verifier.clone()).ok()?;
+            let url = &urls[node.index()];
+            let endpoint = Endpoint::from_address(url, source_address(number, url)).ok()?;
+            let client = Client::at(endpoint, self.verifier.clone());
             Some((client.clone(), client.pipeline()))
         };
-        attempt::send(node, self.nodes[node.index()].get_or_init(connect).as_ref(), item)
+        attempt::send(node, links[node.index()].get_or_init(connect).as_ref(), item)
     }
+}
+
+/// A host has addresses to spare only on loopback. Elsewhere its clients share the one that it has.
+fn source_address(client: u8, url: &str) -> Option<IpAddr> {
+    (client > 0 && url.starts_with("http://127.")).then_some(Ipv4Addr::new(127, 1, client, 1).into())
 }

@@ -5,7 +5,9 @@ use rand::{Rng, RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::SliceRandom}
 use serde::Serialize;
 use tessel_protocol::ValidatorId;
 
-use crate::scenario::{Action, Behaviour, Byzantine, Fault, Group, Impairment, Load, Network, Scenario};
+use crate::scenario::{
+    Action, Behaviour, Byzantine, Fault, Group, Impairment, Load, Network, Scenario, Traffic,
+};
 
 /// How long a run goes on after the network has settled. One that never recovers counts as taking all of it.
 pub const GIVE_UP_MS: u64 = 120_000;
@@ -100,7 +102,11 @@ impl Row {
         Scenario {
             name: format!("{self}, seed {seed}"),
             duration_s: settles + GIVE_UP_MS as f64 / 1000.0,
-            load: Some(Load { per_second: setting.per_second, wallets: WALLETS }),
+            load: Some(Load {
+                per_second: setting.per_second,
+                wallets: WALLETS,
+                traffic: Traffic::Scattered,
+            }),
             ..scenario
         }
     }

@@ -31,7 +31,7 @@ struct Case {
 }
 
 fn row(at_ms: u32, from: u32, amount: u64, kind: Kind) -> Row {
-    Row { at_ms, from, to: 19, amount, nonce: 0, node: ValidatorId(0), kind }
+    Row { kind, ..Row::new(at_ms, from, 19, amount, 0, ValidatorId(0)) }
 }
 
 impl Case {
