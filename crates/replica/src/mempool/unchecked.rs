@@ -5,8 +5,12 @@
 //! in the order of their *nonce gaps*, a gap being how many of the sender's nonces must be paid first,
 //! and when room is short the widest gaps go. Nothing here is known to be genuine, so what one
 //! peer sends never displaces what a peer with less has sent.
+//!
+//! Most of each batch goes by fee and age, as the block will. But those are only claims, so the rest is
+//! drawn evenly from all peers, by gap.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_protocol::{SignedTransfer, Time, ValidatorId};
 
@@ -18,21 +22,27 @@ const MOST_TRANSFERS: usize = 65_536;
 type Offered = (SignedTransfer, Time);
 /// By nonce gap, and then by arrival.
 type Line = BTreeMap<(u64, u64), Offered>;
+/// By fee, age, and the place in some peer's line.
+type Bid = (Reverse<u64>, Time, (u64, u64), ValidatorId);
+
+fn bid(peer: ValidatorId, place: (u64, u64), (signed, since): &Offered) -> Bid {
+    (Reverse(signed.transfer.fee), *since, place, peer)
+}
 
 #[derive(Default)]
 pub struct Unchecked {
     lines: BTreeMap<ValidatorId, Line>,
-    len: usize,
+    bids: BTreeSet<Bid>,
     arrivals: u64,
 }
 
 impl Unchecked {
     pub fn len(&self) -> usize {
-        self.len
+        self.bids.len()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.len == 0
+        self.bids.is_empty()
     }
 
     pub fn has_room(&self, peer: ValidatorId, count: usize) -> bool {
@@ -40,34 +50,41 @@ impl Unchecked {
     }
 
     pub fn push(&mut self, peer: ValidatorId, gap: u64, transfer: Offered) {
+        self.bids.insert(bid(peer, (gap, self.arrivals), &transfer));
         self.lines.entry(peer).or_default().insert((gap, self.arrivals), transfer);
-        (self.len, self.arrivals) = (self.len + 1, self.arrivals + 1);
-        if self.len > MOST_TRANSFERS {
+        self.arrivals += 1;
+        if self.len() > MOST_TRANSFERS {
             self.shorten(MOST_TRANSFERS - MOST_TRANSFERS / 8);
         }
     }
 
-    /// About `count` transfers, drawn evenly from all peers, each with its peer.
+    /// About `count` transfers, each with its peer.
     pub fn take(&mut self, count: usize) -> (Vec<ValidatorId>, Vec<Offered>) {
-        let share = count.div_ceil(self.lines.len().max(1));
-        let (mut peers, mut transfers) = (Vec::new(), Vec::new());
-        self.lines.retain(|&peer, line| {
-            transfers.extend(std::iter::from_fn(|| line.pop_first()).take(share).map(|(_, first)| first));
-            peers.resize(transfers.len(), peer);
-            !line.is_empty()
-        });
-        self.len -= transfers.len();
-        (peers, transfers)
+        let (share, mut taken) = ((count / 4).div_ceil(self.lines.len().max(1)), Vec::new());
+        for (&peer, line) in &mut self.lines {
+            for (place, offered) in std::iter::from_fn(|| line.pop_first()).take(share) {
+                self.bids.remove(&bid(peer, place, &offered));
+                taken.push((peer, offered));
+            }
+        }
+        let by_bid = count.saturating_sub(taken.len()).max(count / 2);
+        for (_, _, place, peer) in std::iter::from_fn(|| self.bids.pop_first()).take(by_bid) {
+            taken.extend(self.lines.get_mut(&peer).and_then(|line| Some((peer, line.remove(&place)?))));
+        }
+        self.lines.retain(|_, line| !line.is_empty());
+        taken.sort_by_key(|&(peer, _)| peer);
+        taken.into_iter().unzip()
     }
 
     /// Cuts the longest lines to one length, so that at most `room` transfers are left.
     fn shorten(&mut self, mut room: usize) {
-        let mut lines: Vec<_> = self.lines.values_mut().collect();
-        lines.sort_by_key(|line| line.len());
-        for (left, line) in (1..=lines.len()).rev().zip(lines) {
-            while line.len() > room / left {
-                line.pop_last();
-                self.len -= 1;
+        let mut lines: Vec<_> = self.lines.iter_mut().collect();
+        lines.sort_by_key(|(_, line)| line.len());
+        for (left, (&peer, line)) in (1..=lines.len()).rev().zip(lines) {
+            while line.len() > room / left
+                && let Some((place, offered)) = line.pop_last()
+            {
+                self.bids.remove(&bid(peer, place, &offered));
             }
             room -= line.len();
         }
@@ -80,10 +97,14 @@ mod tests {
 
     /// Has a peer send transfers with these gaps, which are also their nonces.
     fn offer(unchecked: &mut Unchecked, peer: u16, gaps: impl Iterator<Item = u64>) {
+        offer_paying(unchecked, peer, gaps, 1);
+    }
+
+    fn offer_paying(unchecked: &mut Unchecked, peer: u16, gaps: impl Iterator<Item = u64>, fee: u64) {
         let mut signed =
             <SignedTransfer as borsh::BorshDeserialize>::deserialize(&mut &[0; 256][..]).unwrap();
         for gap in gaps {
-            signed.transfer.nonce = gap;
+            (signed.transfer.nonce, signed.transfer.fee) = (gap, fee);
             unchecked.push(ValidatorId(peer), gap, (signed, Time(0)));
         }
     }
@@ -100,6 +121,16 @@ mod tests {
         offer(&mut unchecked, 2, [902, 3, 1].into_iter());
         assert_eq!(take(&mut unchecked, 4), [(1, 0), (1, 2), (2, 1), (2, 3)]);
         assert_eq!(unchecked.len(), 3);
+    }
+
+    #[test]
+    fn a_busy_wallet_that_pays_more_gets_most_of_a_batch_and_every_peer_gets_some() {
+        let mut unchecked = Unchecked::default();
+        (0..16).for_each(|peer| offer(&mut unchecked, peer, std::iter::repeat_n(0, 1_000)));
+        offer_paying(&mut unchecked, 3, 1..2_000, 2);
+        let taken = take(&mut unchecked, 1_024);
+        assert!(taken.iter().map(|&(_, nonce)| nonce).filter(|&nonce| nonce > 0).eq(1..=768));
+        assert!((0..16).all(|peer| taken.iter().filter(|&&it| it == (peer, 0)).count() == 16));
     }
 
     #[test]
