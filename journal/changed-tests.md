@@ -334,3 +334,13 @@ Awaiting a second reader. Both old tests required that a newcomer be refused by 
 |---|---|---|
 | `large_bodies_share_a_budget`, in `node/tests/api/limits.rs` | A batch's headers alone took the whole budget, and the next batch was `busy` until the hog left | In `crowding.rs`. The hog sends its bytes. Its own address is then `busy`, another is served, the hog is told why it was closed, and the memory comes back. A second test requires that headers take nothing |
 | `a_client_cannot_take_more_than_its_share`, in `node/src/api/callers.rs` | A third connection from one /64 was refused, and so was anyone's at a full node | The same limits. The third is refused at its first request. At a full node the count stays at the limit, and the oldest connection of the largest client is the one evicted |
+
+## The pool by fee and age: awaiting a second reader
+
+| Change | Why |
+|---|---|
+| `stuck_transfers_leave_room_and_go_when_it_is_needed` is rewritten | It required that one wallet's parked transfers shut out another's, and go only after some blocks. Now they give way at once, and it checks which go, in what order, and that each is told |
+| `one_of_two_rivals_is_paid_and_the_other_is_told` expects `Outbid` for the fifth rival, not `Busy` | The refusal now names the fee that would do |
+| The planted bug "paying ten wallets only in every 25th slot" quotes another line | The old line is gone. The bug is the same |
+| Every older scenario and test with a `load` says `"traffic": "scattered"` | The default changed. This keeps their rows as they were |
+| `mutate` claims the greatest age for the first transfer of each batch that it invents | The message has a new field. It draws no new random numbers |
