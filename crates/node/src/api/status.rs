@@ -37,6 +37,7 @@ pub fn of(node: &Handle) -> Result<NodeStatus, Rejection> {
         slot_ms: chain.slot_ms(),
         blocks_per_slot: chain.beats_per_slot(),
         fees: chain.fees(),
+        fee_now: status.fee_now,
         time,
         slot: chain.slot_at(time),
         round: status.round,
