@@ -5,7 +5,7 @@
 //!
 //! | Quantity | Cap | A third can raise it | And lower it |
 //! |---|---|---|---|
-//! | The hop, as measured (L10) | 4 s | In one beat of 800, until the next probe | To what the nearest honest sixth take. Strikes make up for that |
+//! | The hop, as measured (L10) | 4 s | In one beat of 860, until the next probe | To what the nearest honest sixth take. Strikes make up for that |
 //! | The hop, by strikes | 2.2 s | To k strikes for a share 2⁻ᵏ of the time | Only in its own rounds, so it rises while honest ones fail |
 //! | Time for bodies | A usual block's, and a slot of executing | To the cap, in its own rounds and the next | Not at all |
 
