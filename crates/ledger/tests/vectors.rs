@@ -8,7 +8,8 @@ use tessel_ledger::{Draft, Executed, Origin, Pool, PoolLimits, State};
 use tessel_protocol::fixture::{self, certificate, finalize, justify, proposal, quorum};
 use tessel_protocol::*;
 
-/// Wallet 0 pays nonces 0 to 2 in slot 1, slot 2 is missed, and slot 3 is final only through slot 4.
+/// Wallet 0 pays nonces 0 to 2 in round 1, round 2 is skipped, and round 3 is final only through round 4.
+/// Round 3 has the third beat of slot 4, and round 4 has the last, which closes that slot.
 struct Story {
     chain: Chain,
     blocks: Vec<(Header, Executed)>,
@@ -29,29 +30,33 @@ impl Story {
         let pay = |from, to, amount, nonce| transfer(&chain, from, to, amount, nonce);
         let tagged =
             Transfer { tag: Some(u64::MAX), fee: chain.fees().with_opening(), ..pay(0, 2, (1 << 53) + 1, 1) };
-        let slots = [
-            (1, vec![(0, pay(0, 1, 5, 0)), (0, tagged), (0, pay(0, 0, 0, 2))]),
-            (3, vec![(2, pay(2, 1, 7, 0))]),
-            (4, vec![]),
+        let rounds = [
+            (1, Beat(7), vec![(0, pay(0, 1, 5, 0)), (0, tagged), (0, pay(0, 0, 0, 2))]),
+            (3, Beat(18), vec![(2, pay(2, 1, 7, 0))]),
+            (4, Beat(19), vec![]),
         ];
         let mut blocks: Vec<(Header, Executed)> = Vec::new();
-        for (slot, transfers) in slots {
+        for (round, beat, transfers) in rounds {
             let mut pool = Pool::new(&chain, PoolLimits::default(), state.clone(), Slot(0));
             for (wallet, transfer) in transfers {
                 let signed = Wallet::dev(wallet).sign(transfer).verify(&chain).unwrap();
                 pool.admit(signed, Origin::Client, Time(0)).unwrap();
             }
-            let mut draft = Draft::new(&state, &chain, Slot(slot));
-            let part = pool.fill(&mut draft, MAX_BODY_BYTES);
+            let mut draft = Draft::new(&state, &chain, chain.slot_of(beat));
+            let body = pool.fill(&mut draft, MAX_BODY_BYTES);
             let block = draft.finish();
-            // A client does not open a part's commitment, so any hash will do for it.
-            let part = BodyRef { root: merkle::leaf(&[&part]), bytes: part.len() as u32 };
+            // A client does not open a body's commitment, so any hash will do for it.
+            let body = match body.len() as u32 {
+                0 => BodyRef::EMPTY,
+                bytes => BodyRef { root: merkle::leaf(&[&body]), bytes },
+            };
             let header = Header {
-                parts: Vec::from_iter((part.bytes > 0).then_some(part)),
+                beat,
+                body,
                 transfers: block.transfers.len() as u32,
                 transfers_root: block.transfers.root(),
                 state: block.state.summary(),
-                ..fixture::header(&chain, blocks.last().map(|(header, _)| header), slot)
+                ..fixture::header(&chain, blocks.last().map(|(header, _)| header), round)
             };
             state = block.state.clone();
             blocks.push((header, block));
@@ -69,13 +74,13 @@ impl Story {
     fn receipt(&self, block: usize, index: u32) -> Receipt {
         let transfers = &self.blocks[block].1.transfers;
         let (transfer, path) = (transfers.list()[index as usize], transfers.path(index));
-        Receipt { version: 1, transfer, index, path, finality: self.finality(block).into() }
+        Receipt { version: Receipt::VERSION, transfer, index, path, finality: self.finality(block).into() }
     }
 
     fn account(&self, block: usize, number: u32) -> AccountProof {
         let state = &self.blocks[block].1.state;
         let (account, path) = (state.get(number).unwrap(), state.path(number));
-        AccountProof { version: 1, account, number, path, finality: self.finality(block) }
+        AccountProof { version: AccountProof::VERSION, account, number, path, finality: self.finality(block) }
     }
 
     fn feed(&self, block: usize) -> FeedBlock {
@@ -83,7 +88,7 @@ impl Story {
         let justification =
             quorum(&self.chain, finality.descendants.last().unwrap_or(&finality.header).link());
         FeedBlock {
-            version: 1,
+            version: FeedBlock::VERSION,
             finality,
             justification,
             transfers: self.blocks[block].1.transfers.list().to_vec(),
@@ -113,11 +118,12 @@ impl Story {
         let (link, target) = (self.blocks[0].0.link(), self.blocks[0].0.checkpoint());
         let vote = |vote| (json!({ "kind": "vote", "vote": vote }), Statement::Vote(vote));
         let proposed = (json!({ "kind": "proposal", "block": target }), Statement::Proposal(target));
+        let skip = (json!({ "kind": "skip", "round": 2 }), Statement::Skip(Round(2)));
         json!({
             "wallets": ([0u32, 1].map(wallet)),
             "transfers": Vec::from_iter(self.blocks[0].1.transfers.list().iter().map(transfer)),
             "headers": Vec::from_iter(self.blocks.iter().map(header)),
-            "statements": ([vote(link), vote(Vote::Finalize { target }), proposed].map(statement)),
+            "statements": ([vote(link), vote(Vote::Finalize { target }), proposed, skip].map(statement)),
         })
     }
 
@@ -132,12 +138,18 @@ impl Story {
             ..self.receipt(0, 0)
         };
         let vote = self.finality(0).certificate.vote;
+        let mut finality = self.finality(1);
+        finality.descendants[0].beat = finality.header.beat;
+        let target = finality.descendants[0].checkpoint();
+        finality.certificate = quorum(&self.chain, Vote::Finalize { target });
+        let at_one_beat = Receipt { finality: finality.into(), ..self.receipt(1, 0) };
         let cases = [
             ("a tagged transfer", true, self.receipt(0, 1)),
             ("a leaf with no partner", true, self.receipt(0, 2)),
             ("final through a descendant", true, self.receipt(1, 0)),
             ("less than a quorum", false, certified(certificate(&self.chain, vote, [0, 1]))),
             ("justified, not finalized", false, certified(self.feed(0).justification)),
+            ("a descendant at the same beat", false, at_one_beat),
             ("votes for another chain", false, certified(quorum(&fixture::chain(4), vote))),
         ];
         let case = |(about, valid, proof): (_, _, Receipt)| {
@@ -156,14 +168,14 @@ impl Story {
         let cases = [
             ("expired", true, pay(9, 3), expired(2, 0)),
             ("replaced", true, pay(9, 0), replaced()),
-            ("it can still be paid", false, pay(9, 3), expired(1, 0)),
+            ("a later beat of its last slot can still pay it", false, pay(9, 3), expired(1, 0)),
             ("its nonce is used, here by itself", false, pay(5, 0), expired(2, 0)),
             ("somebody else's account", false, pay(5, 0), expired(2, 1)),
             ("its own receipt", false, pay(5, 0), replaced()),
             ("a rival with another nonce", false, pay(9, 3), replaced()),
         ];
         let case = |(about, valid, transfer, reason): (_, _, Transfer, _)| {
-            let proof = FailureProof { version: 1, id: transfer.id(), transfer, reason };
+            let proof = FailureProof { version: FailureProof::VERSION, id: transfer.id(), transfer, reason };
             self.case("failure", about, valid, proof.verify(&self.chain).is_ok(), json!(proof))
         };
         cases.map(case).into()
@@ -231,12 +243,32 @@ impl Story {
     }
 }
 
+/// For a block at `beat` whose parent is at `parent_beat`: its slot, its room, and the last slot that it closes.
+fn calendar() -> Vec<Value> {
+    let cases = |blocks_per_slot: u8| {
+        let chain = Chain::new(Genesis { blocks_per_slot, ..fixture::genesis(1) }).unwrap();
+        [(3, 4), (4, 5), (4, 7), (5, 8), (3, 11)].map(|(parent, beat)| {
+            let (parent, beat) = (Beat(parent), Beat(beat));
+            json!({
+                "blocks_per_slot": blocks_per_slot,
+                "parent_beat": parent,
+                "beat": beat,
+                "slot": chain.slot_of(beat),
+                "room": chain.room(parent, beat),
+                "closes_slot": chain.slot_closed_by(beat),
+            })
+        })
+    };
+    (1..=MAX_BLOCKS_PER_SLOT).flat_map(cases).collect()
+}
+
 #[test]
 fn the_published_vectors_are_what_the_code_makes() {
     let story = Story::new();
     let mut vectors = story.encodings();
     vectors["genesis"] = json!(story.chain.genesis());
     vectors["genesis_bytes"] = hex::encode(encode(&("tessel/genesis", story.chain.genesis()))).into();
+    vectors["calendar"] = calendar().into();
     vectors["weak_addresses"] = json!(fixture::weak_addresses());
     vectors["chain"] = json!(story.chain.id());
     vectors["proofs"] = [story.receipts(), story.failures(), story.feeds(), story.evidence()].concat().into();

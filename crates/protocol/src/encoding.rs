@@ -109,7 +109,7 @@ hex_bytes!(
     Signature, 96
 );
 hex_bytes!(
-    /// One validator's BLS signature, uncompressed: a steward parses these fifty times faster.
+    /// One validator's BLS signature, uncompressed: a collector parses these fifty times faster.
     Share, 192
 );
 

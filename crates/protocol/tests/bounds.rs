@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tessel_protocol::fixture::{self, finalize};
-use tessel_protocol::{BodyRef, Certificate, Hash, Header, MAX_PARTS, MAX_VALIDATORS, Offence, Proposal};
+use tessel_protocol::{Certificate, Header, MAX_VALIDATORS, Offence, Proposal};
 use tessel_protocol::{Signature, Signers, encode};
 
 fn decodes<T: BorshSerialize + BorshDeserialize>(value: &T) -> bool {
@@ -10,7 +10,7 @@ fn decodes<T: BorshSerialize + BorshDeserialize>(value: &T) -> bool {
 }
 
 /// The largest thing that a peer sends in a type of this crate.
-fn two_proposals(validators: usize, parts: usize) -> Offence {
+fn two_proposals(validators: usize) -> Offence {
     let signature = Signature([0; 96]);
     let header = Header {
         parent_certificate: Some(Certificate {
@@ -18,7 +18,6 @@ fn two_proposals(validators: usize, parts: usize) -> Offence {
             signers: Signers::none(validators),
             signature,
         }),
-        parts: vec![BodyRef { root: Hash::ZERO, bytes: 1 }; parts],
         ..fixture::header(&fixture::credulous_chain(1), None, 2)
     };
     let proposal = Box::new(Proposal { header, signature });
@@ -27,10 +26,9 @@ fn two_proposals(validators: usize, parts: usize) -> Offence {
 
 #[test]
 fn nothing_larger_than_the_largest_chain_needs_decodes() {
-    let largest = two_proposals(MAX_VALIDATORS, MAX_PARTS);
+    let largest = two_proposals(MAX_VALIDATORS);
     assert!(decodes(&largest) && encode(&largest).len() < 2_000);
-    assert!(!decodes(&two_proposals(MAX_VALIDATORS + 1, MAX_PARTS)));
-    assert!(!decodes(&two_proposals(MAX_VALIDATORS, MAX_PARTS + 1)));
+    assert!(!decodes(&two_proposals(MAX_VALIDATORS + 1)));
     let parses = |validators| Signers::none(validators).to_string().parse::<Signers>().is_ok();
     assert!(parses(MAX_VALIDATORS) && !parses(MAX_VALIDATORS + 1));
 }

@@ -1,7 +1,9 @@
 //! Certificates that are verified together pass exactly when each would alone.
 
 use tessel_protocol::fixture::{self, certificate, finalize, justify, quorum};
-use tessel_protocol::{Certificate, Signature, SigningKey, Statement, ValidatorId};
+use tessel_protocol::{
+    Certificate, Round, Signature, Signers, SigningKey, SkipCertificate, Statement, ValidatorId,
+};
 
 #[test]
 fn one_bad_certificate_anywhere_fails_the_batch() {
@@ -53,4 +55,21 @@ fn errors_that_cancel_out_are_caught() {
         Certificate::verify_all(vec![forged(votes[0], votes[1]), forged(votes[1], votes[0])], &chain),
         None
     );
+}
+
+#[test]
+fn only_a_quorum_that_skipped_this_very_round_certifies_a_skip() {
+    let chain = fixture::chain(7);
+    let verifies = |claimed: &[u16], signed: &[u16], statement| {
+        let signers = Signers::of(7, claimed.iter().copied().map(ValidatorId));
+        let signature = fixture::signature(&chain, &statement, signed);
+        SkipCertificate { round: Round(3), signers, signature }.verify(&chain).is_some()
+    };
+    let (five, four, skip) = ([0, 1, 2, 3, 4], [0, 1, 2, 3], Statement::Skip(Round(3)));
+    assert!(verifies(&five, &five, skip));
+    assert!(!verifies(&four, &four, skip));
+    assert!(!verifies(&five, &four, skip));
+    assert!(!verifies(&[0, 1, 2, 3, 7], &four, skip));
+    assert!(!verifies(&five, &five, Statement::Skip(Round(4))));
+    assert!(!verifies(&five, &five, Statement::Vote(finalize(3, 0))));
 }

@@ -119,6 +119,7 @@ fn a_signature_for_another_chain_or_kind_is_no_vote() {
         signature(&chain, &Statement::Vote(justify(1, 2, 1)), &signers),
         signature(&chain, &Statement::Proposal(block), &signers),
         signature(&chain, &Statement::Probe, &signers),
+        signature(&chain, &Statement::Skip(block.round), &signers),
     ] {
         let offence = Offence::votes(first.clone(), Certificate { signature, ..second.clone() });
         assert_eq!(judge(&chain, offence), BAD_SIGNATURE);

@@ -126,6 +126,10 @@ fn the_shape_is_checked() {
     assert_eq!(error_after(|genesis| genesis.fees.opening = u64::MAX), Some(GenesisError::Fees));
     assert_eq!(error_after(|genesis| genesis.validators.clear()), Some(GenesisError::Size(0)));
     assert_eq!(error_after(|genesis| genesis.slot_ms = 0), Some(GenesisError::SlotLength(0)));
+    for blocks in [0, 5] {
+        let error = error_after(|genesis| genesis.blocks_per_slot = blocks);
+        assert_eq!(error, Some(GenesisError::BlocksPerSlot(blocks)));
+    }
 }
 
 #[test]

@@ -5,21 +5,12 @@ mod common;
 use common::assert_only_the_original_is_valid;
 use tessel_protocol::fixture::{certificate, chain, header, quorum};
 use tessel_protocol::{Account, AccountProof, Address, CertificateError, Chain, FinalityProof, Hash, Header};
-use tessel_protocol::{BodyRef, ProofError, Receipt, Round, SignedTransfer, StateSummary, Transfer};
+use tessel_protocol::{BodyRef, ProofError, Receipt, SignedTransfer, Slot, StateSummary, Transfer};
 use tessel_protocol::{TransferError, Vote, Wallet, merkle};
 
 fn transfer(chain: &Chain, nonce: u64) -> Transfer {
     let (from, to) = (Wallet::dev(0).address(), Wallet::dev(1).address());
-    Transfer {
-        chain: chain.id(),
-        from,
-        to,
-        amount: 5,
-        fee: 1,
-        nonce,
-        last_valid_slot: Round(9),
-        tag: Some(7),
-    }
+    Transfer { chain: chain.id(), from, to, amount: 5, fee: 1, nonce, last_valid_slot: Slot(9), tag: Some(7) }
 }
 
 /// Proofs from a block that is final through `descendants` later blocks.
@@ -29,7 +20,7 @@ fn proofs(chain: &Chain, descendants: u32) -> (Receipt, AccountProof) {
     let transfers =
         merkle::Tree::new((0..5).map(|nonce| merkle::leaf(&[&transfer(chain, nonce).id().0])).collect());
     let mut headers = vec![Header {
-        parts: vec![BodyRef { root: Hash::ZERO, bytes: 400 }],
+        body: BodyRef { root: Hash::ZERO, bytes: 400 },
         transfers: 5,
         transfers_root: transfers.root(),
         state: StateSummary { root: accounts.root(), accounts: 6, burned: 5 },
@@ -42,8 +33,14 @@ fn proofs(chain: &Chain, descendants: u32) -> (Receipt, AccountProof) {
     let finality = FinalityProof { header: headers.remove(0), descendants: headers, certificate };
     let (transfer, path) = (transfer(chain, 2), transfers.path(2));
     (
-        Receipt { version: 1, transfer, index: 2, path, finality: finality.clone().into() },
-        AccountProof { version: 1, account: account(4), number: 4, path: accounts.path(4), finality },
+        Receipt { version: Receipt::VERSION, transfer, index: 2, path, finality: finality.clone().into() },
+        AccountProof {
+            version: AccountProof::VERSION,
+            account: account(4),
+            number: 4,
+            path: accounts.path(4),
+            finality,
+        },
     )
 }
 

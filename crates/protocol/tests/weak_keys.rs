@@ -1,12 +1,12 @@
 //! Anyone can sign for a key of low order, so no transfer may name one.
 
 use tessel_protocol::fixture::{self, weak_addresses};
-use tessel_protocol::{Round, SignedTransfer, Transfer, TransferError, Wallet, WalletSignature};
+use tessel_protocol::{SignedTransfer, Slot, Transfer, TransferError, Wallet, WalletSignature};
 
 #[test]
 fn no_spelling_of_such_a_key_pays_or_is_paid_alone_or_in_a_batch() {
     let (chain, wallet) = (fixture::chain(1), Wallet::dev(0));
-    let (from, last_valid_slot) = (wallet.address(), Round(9));
+    let (from, last_valid_slot) = (wallet.address(), Slot(9));
     let good = Transfer {
         chain: chain.id(),
         from,
