@@ -6,8 +6,9 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use tessel_ledger::{Chunk, State};
-use tessel_protocol::{Body, Chain, Checkpoint, Header, Height, Slot, Time, encode};
+use tessel_protocol::{Chain, Checkpoint, Header, Height, Round, Time, encode};
 use tessel_replica::{Replica, Role, Settings, Setup};
 use tessel_signer::Signer;
 use tessel_store::{Store, StoreError};
@@ -20,7 +21,7 @@ use crate::record::Bodies;
 pub struct StoredBlock {
     pub header: Header,
     /// `None` if the node reported the block final, and its store could not give the body.
-    pub body: Option<Body>,
+    pub body: Option<Bytes>,
 }
 
 /// Hands `keep` a block that a node has reported final, and then its ancestors for as long as `keep`
@@ -50,7 +51,7 @@ pub fn take_stock(
     is_known: impl Fn(&Checkpoint) -> bool,
 ) -> Result<(Bodies, Vec<StoredBlock>)> {
     let (mut bodies, mut unknown) = (Bodies::default(), Vec::new());
-    for header in store.stored_after(Slot(0))? {
+    for header in store.stored_after(Round(0))? {
         let checkpoint = header.checkpoint();
         if store.final_header(header.height)?.as_ref() != Some(&header) {
             bodies.others.push((header.height, checkpoint));

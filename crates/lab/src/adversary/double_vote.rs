@@ -1,4 +1,4 @@
-//! Votes for every block that it sees, and sends half of the stewards a vote that conflicts with its own.
+//! Votes for every block that it sees, and sends half of the collectors a vote that conflicts with its own.
 
 use rand::RngExt;
 use tessel_consensus::Signal;
@@ -12,8 +12,8 @@ pub struct DoubleVote;
 impl Tactic for DoubleVote {
     fn hear(&mut self, hand: &mut Hand, _from: ValidatorId, message: &Message) {
         if let Message::Proposal { proposal, .. } = message {
-            let stewards = hand.stewards(proposal.header.round + 1);
-            hand.send(stewards, hand.vote(proposal.header.link(), false));
+            let collectors = hand.collectors(proposal.header.round);
+            hand.send(collectors, hand.vote(proposal.header.link(), false));
         }
     }
 
@@ -22,7 +22,7 @@ impl Tactic for DoubleVote {
             let target = hand.invent(vote.target().round);
             let conflicting = match *vote {
                 Vote::Finalize { .. } if hand.rng.random() => Vote::Finalize { target },
-                // S5: a link from the genesis that jumps over this slot surrounds the vote.
+                // S5: a link from the genesis that jumps over this round surrounds the vote.
                 Vote::Finalize { .. } => {
                     Vote::Justify { source: hand.chain.origin(), target: hand.invent(target.round + 1) }
                 }

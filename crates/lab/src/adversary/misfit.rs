@@ -10,7 +10,7 @@ use tessel_replica::{Message, Output};
 use super::{Hand, Tactic, instead};
 
 /// Enough for several different sets of shards to rebuild it.
-const PART_BYTES: usize = 4_000;
+const BODY_BYTES: usize = 4_000;
 
 #[derive(Default)]
 pub struct Misfit {
@@ -22,8 +22,8 @@ impl Tactic for Misfit {
         let Some(mut header) = hand.own_header(&output) else { return Some(output) };
         self.proposals += 1;
         match (self.proposals + hand.me.index()) % 3 {
-            0 => header.parts = vec![spread_noise(hand, &header, true)],
-            1 => header.parts = vec![spread_noise(hand, &header, false)],
+            0 => header.body = spread_noise(hand, &header, true),
+            1 => header.body = spread_noise(hand, &header, false),
             _ => header.state.burned += 1,
         }
         instead(output, hand.propose(header))
@@ -32,16 +32,16 @@ impl Tactic for Misfit {
 
 /// Sends everyone the shards of random bytes. Unless they `fit`, one is changed before they are committed to.
 fn spread_noise(hand: &mut Hand, header: &Header, fit: bool) -> BodyRef {
-    let noise: Vec<u8> = (0..PART_BYTES).map(|_| hand.rng.random()).collect();
-    let (mut part, mut shards) = shards::encode(&hand.chain, header.round, hand.me, &noise);
+    let noise: Vec<u8> = (0..BODY_BYTES).map(|_| hand.rng.random()).collect();
+    let (mut body, mut shards) = shards::encode(&hand.chain, header.round, hand.me, &noise);
     if let Some((_, first)) = shards.first_mut().filter(|_| !fit) {
         first.data = first.data.iter().map(|byte| !byte).collect();
     }
     let tree = merkle::Tree::new(shards.iter().map(|(_, shard)| merkle::leaf(&[&shard.data])).collect());
-    part.root = tree.root();
+    body.root = tree.root();
     for (_, shard) in shards {
         let path: Bytes = tree.path(shard.index.into()).iter().flat_map(|hash| hash.0).collect();
-        hand.send(hand.others(), Message::Shard(Shard { part, path, ..shard }));
+        hand.send(hand.others(), Message::Shard(Shard { body, path, ..shard }));
     }
-    part
+    body
 }

@@ -64,7 +64,7 @@ impl Purse {
     }
 }
 
-/// Transfers as one part of a body of `slot`. Nothing is checked, so the part need not be valid.
+/// Transfers as a body of `slot`. Nothing is checked, so it need not be valid.
 /// Those that have no spelling, between accounts that `state` lacks or past their last slot, are left out.
 pub fn spell(state: &State, slot: Slot, transfers: &[SignedTransfer]) -> Bytes {
     let numbers = |transfer: &Transfer| {
@@ -73,32 +73,32 @@ pub fn spell(state: &State, slot: Slot, transfers: &[SignedTransfer]) -> Bytes {
         let sender = 2 * u64::from(from) + u64::from(transfer.tag.is_some());
         Some([sender, u64::from(to) + 1, transfer.amount, transfer.fee, lifetime.into()])
     };
-    let mut part = Vec::new();
+    let mut body = Vec::new();
     for SignedTransfer { transfer, signature } in transfers {
         let Some(numbers) = numbers(transfer) else { continue };
         for mut number in numbers.into_iter().chain(transfer.tag) {
             while number >= 0x80 {
-                part.push(number as u8 | 0x80);
+                body.push(number as u8 | 0x80);
                 number >>= 7;
             }
-            part.push(number as u8);
+            body.push(number as u8);
         }
-        part.extend(signature.0);
+        body.extend(signature.0);
     }
-    part.into()
+    body.into()
 }
 
 /// What a body of `slot` leads to from `state`, if its transfers succeed. Signatures are not checked.
-pub fn execute(chain: &Chain, state: &State, slot: Slot, body: &[Bytes]) -> Option<Executed> {
+pub fn execute(chain: &Chain, state: &State, slot: Slot, body: &[u8]) -> Option<Executed> {
     let mut draft = Draft::new(state, chain, slot);
-    body.iter().try_for_each(|part| draft.replay(part)).ok()?;
+    draft.replay(body).ok()?;
     Some(draft.finish())
 }
 
 /// A header that names `body` and commits to `executed`, whether or not the one leads to the other.
-pub fn commit(header: Header, body: &[Bytes], executed: &Executed) -> Header {
+pub fn commit(header: Header, body: &[u8], executed: &Executed) -> Header {
     Header {
-        parts: body.iter().map(|part| shards::commit(part)).collect(),
+        body: shards::commit(body),
         transfers: executed.transfers.len() as u32,
         transfers_root: executed.transfers.root(),
         state: executed.state.summary(),
@@ -114,7 +114,7 @@ mod tests {
     use crate::wallets::{FIRST_BALANCE, Wallets};
 
     #[test]
-    fn a_purse_makes_a_valid_part_of_what_it_can_afford() {
+    fn a_purse_makes_a_valid_body_of_what_it_can_afford() {
         let state = State::new(Wallets::derive(300).accounts(), 0).unwrap();
         let chain = Chain::new(Genesis { state: state.summary(), ..fixture::genesis(1) }).unwrap();
         let order = Order { from: 0, to: 3, amount: FIRST_BALANCE / 4, count: 9 };

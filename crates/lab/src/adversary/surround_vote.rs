@@ -7,8 +7,8 @@ use tessel_replica::{Message, Output};
 
 use super::{Hand, Tactic, sent};
 
-/// The surrounding vote's target is so far ahead that no other vote of the run has its slot.
-const AHEAD_SLOTS: u32 = 1_000_000;
+/// The surrounding vote's target is so far ahead that no other vote of the run has its round.
+const AHEAD_ROUNDS: u32 = 1_000_000;
 
 pub struct SurroundVote;
 
@@ -17,7 +17,7 @@ impl Tactic for SurroundVote {
         if let Some(Message::Signal { signal: Signal::Vote { vote, again: false, .. }, .. }) = sent(&output)
             && vote.is_finalize()
         {
-            let target = hand.invent(vote.target().round + AHEAD_SLOTS);
+            let target = hand.invent(vote.target().round + AHEAD_ROUNDS);
             let surrounding = hand.vote(Vote::Justify { source: hand.chain.origin(), target }, false);
             hand.send(hand.recipients(&output), surrounding);
         }

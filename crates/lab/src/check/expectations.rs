@@ -15,10 +15,10 @@ const LAST_SLOTS: u64 = 5;
 pub(super) fn check(run: &Run, chain: &Chain, findings: &mut Findings) {
     let expect = &run.scenario.expect;
     let mut miss = |detail: String| findings.violate(Promise::Expectation, || detail);
-    let (heights, slots) =
+    let (heights, rounds) =
         (disputes(run, |block| block.height.0), disputes(run, |block| block.checkpoint.round.0));
-    let extent = format!("different blocks were final at {heights} heights, and in {slots} slots");
-    if Some(heights) < expect.forked_blocks || Some(slots) < expect.contested_slots {
+    let extent = format!("different blocks were final at {heights} heights, and in {rounds} rounds");
+    if Some(heights) < expect.forked_blocks || Some(rounds) < expect.contested_slots {
         miss(format!("the fork is too short: {extent}"));
     }
     if let Some(wanted) = expect.fork_by {

@@ -83,11 +83,12 @@ impl History {
         let mut own_reports = BTreeMap::new();
         for entry in run.honest_entries() {
             let Fact::Finalized(block) = &entry.fact else { continue };
-            let (who, slot, height) = (entry.validator, block.checkpoint.round, block.height);
+            let (who, round, height) = (entry.validator, block.checkpoint.round, block.height);
             if !signatures.could_be_final(block.checkpoint, entry.at) {
                 let when = run.when(entry.at);
-                let detail =
-                    || format!("validator {who} called slot {slot} final at {when}, with no quorum for that");
+                let detail = || {
+                    format!("validator {who} called round {round} final at {when}, with no quorum for that")
+                };
                 findings.violate(Promise::Finality, detail);
             }
             // Without a fork, no node can have reported two blocks of one height.

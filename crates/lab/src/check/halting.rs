@@ -20,8 +20,8 @@ pub(super) fn check(run: &Run, findings: &mut Findings) {
         match (&entry.fact, halted) {
             (Fact::Accused { fork: true, .. }, None) => _ = halts.insert(who, at..forgets(run, who, at)),
             (Fact::Finalized(block), Some(halt)) => findings.violate(Promise::Halting, || {
-                let (slot, since, at) = (block.checkpoint.round, run.when(halt.start), run.when(at));
-                format!("validator {who} halted at {since}, and called slot {slot} final at {at}")
+                let (round, since, at) = (block.checkpoint.round, run.when(halt.start), run.when(at));
+                format!("validator {who} halted at {since}, and called round {round} final at {at}")
             }),
             _ => {}
         }

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tessel_protocol::{Chain, Checkpoint, Fees, Slot, Transfer};
+use tessel_protocol::{Chain, Checkpoint, Fees, Round, Transfer};
 
 use super::ledger::Unpayable;
 use super::{Books, Fate, Findings, History, Promise, Run};
@@ -63,9 +63,9 @@ pub(super) fn check<'a>(
 
     let mut books = Books::new(chain, wallets, run.last_valid_slot(chain));
     known.iter().for_each(|contents| play(contents, &mut books, findings));
-    let played = known.last().map_or(Slot(0), |last| last.block.checkpoint.round);
+    let played = known.last().map_or(Round(0), |last| last.block.checkpoint.round);
     if known.last().is_some_and(|last| last.block.state.root != books.ledger().tree().root()) {
-        let detail = || format!("the balances of slot {played} are not what the receipts give");
+        let detail = || format!("the balances of round {played} are not what the receipts give");
         findings.violate(Promise::Conservation, detail);
     }
     check_fees(chain.fees(), &blocks, &books, findings);
@@ -95,12 +95,12 @@ fn final_blocks(
 }
 
 fn play(contents: &Contents, books: &mut Books, findings: &mut Findings) {
-    let slot = contents.block.checkpoint.round;
+    let round = contents.block.checkpoint.round;
     let mut payments: BTreeMap<_, _> =
         contents.unreceipted().map(|(index, it)| (index, (it, None))).collect();
-    books.unreceipted.extend(payments.values().map(|(transfer, _)| (transfer.id(), slot)));
+    books.unreceipted.extend(payments.values().map(|(transfer, _)| (transfer.id(), round)));
     let mut violate = |promise, row: u32, flaw: &str| {
-        findings.violate(promise, || format!("row {row} has a receipt for slot {slot}, but {flaw}"))
+        findings.violate(promise, || format!("row {row} has a receipt for round {round}, but {flaw}"))
     };
     for &Receipted { index, fate, .. } in contents.receipted {
         let transfer = books.transfer(&fate.row);
@@ -114,7 +114,7 @@ fn play(contents: &Contents, books: &mut Books, findings: &mut Findings) {
         payments.insert(index, (transfer, Some(fate.number)));
     }
     for (transfer, row) in payments.into_values() {
-        match (books.pay(&transfer, slot), row) {
+        match (books.pay(&transfer, round), row) {
             (Err(Unpayable::NonceUsed), Some(row)) => {
                 violate(Promise::AppliedOnce, row, "its nonce was used")
             }
@@ -132,23 +132,23 @@ fn check_fees(Fees { least, opening }: Fees, blocks: &[Contents], books: &Books,
         fees += contents.unreceipted().map(|(_, transfer)| transfer.fee).sum::<u64>();
         let unknown = contents.unknown() as u64;
         fees += least * unknown;
-        let (slot, burned) = (contents.block.checkpoint.round, contents.block.state.burned);
+        let (round, burned) = (contents.block.checkpoint.round, contents.block.state.burned);
         // A transfer that is not known is some row, and so burned the least fee, with or without the opening fee.
         fees = (0..=unknown)
             .map(|openings| fees + openings * opening)
             .find(|&sum| sum == burned)
             .unwrap_or(fees);
         if burned != fees {
-            let detail = || format!("slot {slot} counts {burned} as burned, not {fees}");
+            let detail = || format!("round {round} counts {burned} as burned, not {fees}");
             findings.violate(Promise::Conservation, detail);
         }
     }
 }
 
 /// Some blocks hold transfers of which the record has neither receipt nor bytes. They must be ones still awaited.
-fn check_gap(played: Slot, unexplained: usize, fates: &[Fate], history: &History, findings: &mut Findings) {
+fn check_gap(played: Round, unexplained: usize, fates: &[Fate], history: &History, findings: &mut Findings) {
     let awaited = fates.iter().filter(|fate| fate.receipt.is_none() && !fate.is_ruled_out()).count();
-    let gap = format!("after slot {played} the chain holds {unexplained} transfers with no receipt");
+    let gap = format!("after round {played} the chain holds {unexplained} transfers with no receipt");
     if unexplained > awaited && history.fork.is_none() {
         findings.violate(Promise::AppliedOnce, || format!("{gap}, and only {awaited} were awaited"));
     }

@@ -3,36 +3,36 @@
 //! With shrunk limits, nodes prune a block seconds after it is final. The lab's chain has no archive,
 //! so a client that comes later can only be told `history_unavailable`.
 
-use tessel_protocol::{Slot, Time, ValidatorId};
+use tessel_protocol::{Round, Time, ValidatorId};
 use tessel_replica::Limits;
 
 use super::{Fate, History, Run};
 use crate::record::{Answer, Block, Fact, Reason, Reply};
 
-/// Whether the node that last refused a transfer, which is in the block of `slot`, truly said that it
+/// Whether the node that last refused a transfer, which is in the block of `round`, truly said that it
 /// lacks that block. If a node held the transfer and stayed up, it must never have had the block either.
-pub(super) fn took_the_receipt(run: &Run, history: &History, fate: &Fate, slot: Slot) -> bool {
+pub(super) fn took_the_receipt(run: &Run, history: &History, fate: &Fate, round: Round) -> bool {
     let is_true = |refusal: &Answer| {
         refusal.reply == Reply::Refused(Reason::NoHistory)
-            && (has_pruned(run, history, refusal, slot) || skipped_at(run, refusal.node, slot).is_some())
+            && (has_pruned(run, history, refusal, round) || skipped_at(run, refusal.node, round).is_some())
     };
-    let is_blameless = |accepted: &Answer| run.forgets(accepted).is_some() || gave_up(run, accepted, slot);
+    let is_blameless = |accepted: &Answer| run.forgets(accepted).is_some() || gave_up(run, accepted, round);
     run.scenario.limits != Limits::default()
         && fate.refusal.is_some_and(is_true)
         && fate.pending.is_none_or(is_blameless)
 }
 
 /// Whether the node had reported as many later blocks as it keeps, by the time of its answer.
-fn has_pruned(run: &Run, history: &History, answer: &Answer, slot: Slot) -> bool {
+fn has_pruned(run: &Run, history: &History, answer: &Answer, round: Round) -> bool {
     let tip = reports(run, answer.node).take_while(|&(at, _)| at <= answer.at).last();
-    let later = slot + 1..=tip.map_or(Slot(0), |(_, block)| block.checkpoint.round);
+    let later = round + 1..=tip.map_or(Round(0), |(_, block)| block.checkpoint.round);
     let count = history.blocks.iter().filter(|(block, _)| later.contains(&block.checkpoint.round)).count();
     run.scenario.keep_bodies.is_some_and(|keep| count >= keep as usize)
 }
 
 /// Whether the node passed the block by a snapshot, and told the waiting client so then.
-fn gave_up(run: &Run, accepted: &Answer, slot: Slot) -> bool {
-    skipped_at(run, accepted.node, slot).is_some_and(|skipped| {
+fn gave_up(run: &Run, accepted: &Answer, round: Round) -> bool {
+    skipped_at(run, accepted.node, round).is_some_and(|skipped| {
         run.record.answers.iter().any(|answer| {
             (answer.row, answer.node) == (accepted.row, accepted.node)
                 && answer.reply == Reply::Refused(Reason::NoHistory)
@@ -41,9 +41,9 @@ fn gave_up(run: &Run, accepted: &Answer, slot: Slot) -> bool {
     })
 }
 
-/// When the node first got to the block of `slot` or past it, if that was at the height of a snapshot.
-fn skipped_at(run: &Run, node: ValidatorId, slot: Slot) -> Option<Time> {
-    let (at, block) = reports(run, node).find(|(_, block)| block.checkpoint.round >= slot)?;
+/// When the node first got to the block of `round` or past it, if that was at the height of a snapshot.
+fn skipped_at(run: &Run, node: ValidatorId, round: Round) -> Option<Time> {
+    let (at, block) = reports(run, node).find(|(_, block)| block.checkpoint.round >= round)?;
     block.height.0.is_multiple_of(run.scenario.limits.snapshot_interval_blocks).then_some(at)
 }
 

@@ -26,9 +26,9 @@ impl Signatures {
             match (&entry.fact, votes.get_mut(entry.validator.index())) {
                 (Fact::Voted(vote), Some(votes)) => votes.push((vote, entry.at)),
                 (Fact::Proposed(block), _) if run.is_honest(entry.validator) => {
-                    let (who, slot) = (entry.validator, block.round);
-                    if proposals.insert((who, slot), block).is_some_and(|other| other != block) {
-                        let detail = || format!("validator {who} proposed two blocks for slot {slot}");
+                    let (who, round) = (entry.validator, block.round);
+                    if proposals.insert((who, round), block).is_some_and(|other| other != block) {
+                        let detail = || format!("validator {who} proposed two blocks for round {round}");
                         findings.violate(Promise::HonestSigning, detail);
                     }
                 }
@@ -83,10 +83,10 @@ impl Signatures {
         self.offenders.iter().copied()
     }
 
-    /// S4: whether, by `at`, a quorum had voted to finalize this block or one of a later slot.
+    /// S4: whether, by `at`, a quorum had voted to finalize this block or one of a later round.
     pub fn could_be_final(&self, block: Checkpoint, at: Time) -> bool {
         let own = self.finalized.get(&block).map(|&(complete, _)| complete);
-        let later = self.finalized.range(block..).find(|(other, _)| other.slot > block.round);
+        let later = self.finalized.range(block..).find(|(other, _)| other.round > block.round);
         let later = later.map(|(_, &(complete, later))| complete.min(later));
         self.blind || own.into_iter().chain(later).any(|complete| complete <= at + self.clock_slack_ms)
     }

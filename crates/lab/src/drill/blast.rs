@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use tessel_network::transport::{Seals, UdpWire, cut};
 use tessel_network::{Datagram, Priority, Wire, shards};
 use tessel_node::{Config, founding};
-use tessel_protocol::{Chain, Height, Slot, Time, ValidatorId, encode};
+use tessel_protocol::{Chain, Height, Round, ValidatorId, encode};
 use tessel_replica::{ChainRequest, Message, Request};
 
 use super::site::Site;
@@ -46,7 +46,7 @@ fn frames(chain: &Chain, me: ValidatorId) -> Vec<bytes::Bytes> {
     let noise = |bytes| rand::random_iter().take(bytes).collect::<Vec<u8>>();
     let history = |after| {
         Request::Chain(ChainRequest {
-            anchored: Slot(0),
+            anchored: Round(0),
             bodies_after: Some(after),
             justified: Vec::new(),
             held: Vec::new(),
@@ -54,10 +54,12 @@ fn frames(chain: &Chain, me: ValidatorId) -> Vec<bytes::Bytes> {
         })
     };
     // Only one who is nearly level is sent full bodies with the headers, so it also guesses the height.
-    let recent = Height(chain.slot_at(clock::now()).0) - rand::random_range(3..8);
-    let status = Request::Status { nonce: rand::random(), asked: Time(0) };
+    // A healthy chain has a round and a block in each beat after slot 0.
+    let blocks = chain.beat_at(clock::now()).0.saturating_sub(chain.beats_per_slot());
+    let recent = Height(blocks) - rand::random_range(3..8);
+    let status = Request::Status { nonce: rand::random() };
     let requests = [history(recent), history(Height(0)), status];
-    let (_, invented) = shards::encode(chain, chain.slot_at(clock::now()), me, &noise(10_000));
+    let (_, invented) = shards::encode(chain, Round(blocks), me, &noise(10_000));
     let shards = invented.into_iter().take(16).map(|(_, shard)| Message::Shard(shard));
     let messages = requests.into_iter().map(Message::Ask).chain(shards);
     let mut frames: Vec<_> = messages.flat_map(|message| cut(Priority::Urgent, &encode(&message))).collect();

@@ -3,6 +3,7 @@
 mod figures;
 mod plot;
 
+use std::collections::HashMap;
 use std::{fmt, fs, path::Path};
 
 use anyhow::{Context, Result};
@@ -129,10 +130,18 @@ impl Subject<'_> {
         }
         let mut table = csv::WriterBuilder::new().has_headers(false).from_path(out.join("outcomes.csv"))?;
         table.write_record(["row", "due_ms", "answered_ms", "outcome", "slot"])?;
+        let reported = self.record.entries.iter().filter_map(|entry| match &entry.fact {
+            Fact::Finalized(block) => Some(block),
+            _ => None,
+        });
+        let stored = self.record.executions.iter().map(|execution| &execution.block);
+        let beats: HashMap<_, _> =
+            reported.chain(stored).map(|block| (block.checkpoint, block.beat)).collect();
         for fate in &self.verdict.fates {
             let (outcome, answer) = fate.outcome();
             let answered_ms = answer.map(|answer| answer.at.since(self.record.start));
-            let slot = fate.place().map(|(block, _)| block.round);
+            let slot =
+                fate.place().and_then(|(block, _)| beats.get(&block)).map(|&beat| self.chain.slot_of(beat));
             table.serialize(OutcomeLine {
                 row: fate.number,
                 due_ms: fate.row.at_ms,

@@ -147,7 +147,7 @@ impl Simulation<'_> {
         let Some(node) = self.nodes[at as usize].as_deref_mut() else { return };
         let (me, Some(process)) = (node.instance.validator, &mut node.process) else { return };
         let desk = &mut process.desk;
-        if let Some(tip) = Tip::after(&news) {
+        if let Some(tip) = Tip::after(&self.chain, &news) {
             desk.tip = tip;
         }
         match news {

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use tessel_protocol::{BodyRef, Checkpoint, Slot, ValidatorId};
+use tessel_protocol::{BodyRef, Checkpoint, Round, ValidatorId};
 use tessel_replica::{Description, Done, Inputs, Job};
 
 const REMEMBERED_JOBS: usize = 32;
@@ -11,9 +11,9 @@ const REMEMBERED_JOBS: usize = 32;
 pub fn cost_us(job: &Job) -> u64 {
     let work_us = match job.describe() {
         Description::Cut { bytes } => bytes / 40,
-        Description::Rebuild { part, .. } => part.bytes as usize / 100,
+        Description::Rebuild { body, .. } => body.size() / 100,
         Description::Commit { bytes } => bytes / 300,
-        Description::Execute { bytes, .. } => bytes / 4,
+        Description::Execute { inputs, .. } => inputs.body.size() / 4,
         Description::CheckTransfers { transfers } => 25 * transfers,
         Description::CheckSegment { certificates, body_bytes } => {
             600 * certificates.min(1) + 1_000 * certificates + body_bytes / 300
@@ -35,8 +35,8 @@ pub fn asker(job: &Job) -> Option<ValidatorId> {
 /// All that a job's result depends on.
 #[derive(PartialEq)]
 enum Subject {
-    Part { slot: Slot, part: BodyRef },
-    Body { inputs: Inputs, block: Option<Checkpoint> },
+    Body { round: Round, body: BodyRef },
+    Block { inputs: Inputs, block: Checkpoint },
 }
 
 /// Runs jobs for the replicas of one chain. The newest result is first.
@@ -46,13 +46,13 @@ pub struct SharedJobs(VecDeque<(Subject, Done)>);
 impl SharedJobs {
     pub fn run(&mut self, job: Job) -> Done {
         let subject = match job.describe() {
-            Description::Rebuild { slot, part } => Subject::Part { slot, part },
-            Description::Execute { inputs, block, .. } => Subject::Body { inputs, block },
+            Description::Rebuild { round, body } => Subject::Body { round, body },
+            Description::Execute { inputs, block } => Subject::Block { inputs, block },
             _ => return job.run(),
         };
         let known = self.0.iter().find(|(known, _)| *known == subject);
         if let Some(done) = known.and_then(|(_, done)| done.try_clone()) {
-            return job.finish_as(done);
+            return done;
         }
         let done = job.run();
         if let Some(copy) = done.try_clone() {

@@ -76,18 +76,19 @@ pub fn sign(transfer: Transfer, signer: &Address) -> SignedTransfer {
 
 /// What a simulated chain is founded on.
 pub struct Founding {
-    /// Goes into the chain's id, and so draws the stewards.
+    /// Goes into the chain's id, and so draws the leaders.
     pub seed: u64,
     pub validators: usize,
     pub start: Time,
     pub slot_ms: u32,
+    pub blocks_per_slot: u8,
     pub supply: u64,
     pub state: StateSummary,
 }
 
 impl Founding {
     pub fn chain(self) -> Result<Chain> {
-        let Self { seed, validators, start, slot_ms, supply, state } = self;
+        let Self { seed, validators, start, slot_ms, blocks_per_slot, supply, state } = self;
         let keys: Vec<_> = (0..=u16::MAX).take(validators).map(ValidatorId).map(Key::of).collect();
         let entry = |key: &Key| ValidatorEntry {
             name: String::new(),
@@ -100,6 +101,7 @@ impl Founding {
             name: format!("simulation {seed}"),
             start,
             slot_ms,
+            blocks_per_slot,
             fees: Fees::DEFAULT,
             supply,
             state,

@@ -27,7 +27,7 @@ impl Verdicts {
         if first.valid == valid {
             return Ok(());
         }
-        let (slot, word) = (block.round, if valid { "valid" } else { "invalid" });
-        Err(format!("it finds a block of slot {slot} {word}, and validator {} did not", first.judge))
+        let (round, word) = (block.round, if valid { "valid" } else { "invalid" });
+        Err(format!("it finds a block of round {round} {word}, and validator {} did not", first.judge))
     }
 }

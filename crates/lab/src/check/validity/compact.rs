@@ -5,10 +5,10 @@ use tessel_protocol::{Account, Address, ChainId, SignedTransfer, Slot, Transfer,
 
 use crate::check::ledger::Ledger;
 
-/// What is left of one part of a body.
-pub struct Part<'a>(pub &'a [u8]);
+/// What is left of a body.
+pub struct Rest<'a>(pub &'a [u8]);
 
-impl Part<'_> {
+impl Rest<'_> {
     /// The next transfer, with the addresses and the nonce that `ledger` gives it.
     pub fn transfer(&mut self, ledger: &Ledger, chain: ChainId, slot: Slot) -> Result<SignedTransfer> {
         let account = |number: u64| {
