@@ -344,3 +344,18 @@ Awaiting a second reader. Both old tests required that a newcomer be refused by 
 | The planted bug "paying ten wallets only in every 25th slot" quotes another line | The old line is gone. The bug is the same |
 | Every older scenario and test with a `load` says `"traffic": "scattered"` | The default changed. This keeps their rows as they were |
 | `mutate` claims the greatest age for the first transfer of each batch that it invents | The message has a new field. It draws no new random numbers |
+
+## The crates' own tests, when rounds replaced the timetable
+
+Awaiting a second reader. Tests that are not listed changed only in names and types.
+
+| Test | Change | Why |
+|---|---|---|
+| `nothing_larger_than_the_largest_chain_needs_decodes` | No case with too many parts | A header has one body |
+| `a_tree_that_grew_is_the_tree_of_all_its_leaves` | Deleted | `Tree::append` is gone. It served only to hash parts early |
+| The pinned vectors | Made anew, with a skip statement, the calendar, and a descendant at its parent's beat. "It can still be paid" now misses by one beat | The formats have new versions |
+| `blocks_follow_the_plain_rules` | One body of up to 2,700 bytes, for three parts of up to 900 | A body has one part |
+| `an_altered_part_is_refused_and_changes_nothing` | Is `an_altered_body_is_refused` | `apply` consumes its draft, so none is left that could have changed |
+| `a_proposer_gets_one_block_relayed` | One body, where it allowed several parts | Stricter |
+| `nothing_is_signed_more_than_two_slots_ahead_of_a_quorum` | Is `nothing_is_signed_in_a_round_until_a_certificate_ends_the_one_before` | S8 allows no lead now. A skip certificate's own checks are in the protocol's tests |
+| `raising_the_marks_at_a_start_does_not_hide_that_a_record_is_behind`, `a_record_that_is_moved_still_denies_what_its_last_start_passed_over` | Are `a_record_denies_every_vote_above_its_marks_after_a_restart_or_a_move` | A start that goes on from its record writes nothing, so `skip_to` is gone. The two tests of a record that was given up lost that call too |

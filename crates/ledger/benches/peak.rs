@@ -77,19 +77,22 @@ fn main() {
             offers.into_iter().try_for_each(|signed| node.pool.admit(signed, Origin::Client, node.now))
         })
         .expect("the pool has room");
-        let part = timed(fill, || node.pool.fill(&mut node.draft(), MAX_BODY_BYTES));
         let mut draft = node.draft();
-        timed(execute, || draft.replay(&part)).expect("the part was built on this state");
-        let executed = timed(hash, || draft.finish());
+        let body = timed(fill, || node.pool.fill(&mut draft, MAX_BODY_BYTES));
+        timed(hash, || draft.finish());
+        let executed =
+            timed(execute, || node.draft().replay(&body)).expect("the body was built on this state");
         timed(settle, || node.settle(&executed));
         kept.push(executed.state);
         if block == 0 {
-            println!("a transfer: {:.1} bytes", part.len() as f64 / f64::from(TRANSFERS));
+            println!("a transfer: {:.1} bytes", body.len() as f64 / f64::from(TRANSFERS));
             warm = resident_mb();
         }
     }
     println!("each further state that is kept: {:.1} MB", (resident_mb() - warm) / f64::from(BLOCKS - 1));
-    for (step, mut times) in ["load", "admit", "fill", "execute", "hash", "settle"].into_iter().zip(times) {
+    for (step, mut times) in
+        ["load", "admit", "fill", "execute and hash", "hash", "settle"].into_iter().zip(times)
+    {
         times.sort_by(f64::total_cmp);
         println!("{step}: {:.1} ms", times[times.len() / 2]);
     }

@@ -1,6 +1,6 @@
 //! A transfer as a block's body spells it, in about 76 bytes where its full form takes 189.
 //!
-//! A part of a body is a row of these, with nothing between them. Numbers are LEB128, in the
+//! A body is a row of these, with nothing between them. Numbers are LEB128, in the
 //! fewest bytes that hold them:
 //!
 //! | Field | Written as |
@@ -96,10 +96,10 @@ impl Compact {
         })
     }
 
-    /// Every transfer in a part of a block of `slot`. Stop at the first error.
-    pub fn read_all(slot: Slot, mut part: &[u8]) -> impl Iterator<Item = Result<Self, InvalidBlock>> {
+    /// Every transfer in the body of a block of `slot`. Stop at the first error.
+    pub fn read_all(slot: Slot, mut body: &[u8]) -> impl Iterator<Item = Result<Self, InvalidBlock>> {
         let next =
-            move || (!part.is_empty()).then(|| Self::read(slot, &mut part).ok_or(InvalidBlock::Malformed));
+            move || (!body.is_empty()).then(|| Self::read(slot, &mut body).ok_or(InvalidBlock::Malformed));
         std::iter::from_fn(next)
     }
 

@@ -3,16 +3,15 @@
 use std::{collections::HashMap, sync::Arc};
 
 use tessel_protocol::{Account, AccountNumber, Address, Chain, ChainId, Fees, Header, MAX_BODY_BYTES};
-use tessel_protocol::{SignedTransfer, Slot, Transfer, TransferId, WalletSignature, merkle};
+use tessel_protocol::{SignedTransfer, Slot, Transfer, TransferId, WalletSignature};
 
 use crate::compact::{Compact, Recipient};
-use crate::transfers::cover;
 use crate::{InvalidBlock, State, Transfers};
 
 /// Signatures checked in one go. Larger batches gain little, and the arithmetic needs kilobytes for each.
 const BATCH_SIGNATURES: usize = 2_048;
 
-/// What has changed since the state tree was last hashed.
+/// What a block has changed so far.
 #[derive(Clone, Default)]
 struct Changes {
     accounts: HashMap<AccountNumber, Account>,
@@ -30,8 +29,6 @@ pub struct Draft {
     changes: Changes,
     list: Vec<Transfer>,
     ids: Vec<TransferId>,
-    /// Over the ids up to the last [`Self::settle`].
-    tree: merkle::Tree,
     bytes: usize,
 }
 
@@ -62,19 +59,18 @@ impl Draft {
             changes,
             list: Vec::new(),
             ids: Vec::new(),
-            tree: merkle::Tree::new(Vec::new()),
             bytes: 0,
         }
     }
 
-    /// Executes the body's next part and checks its signatures. An invalid part changes nothing.
-    pub fn apply(&mut self, part: &[u8], chain: &Chain) -> Result<(), InvalidBlock> {
-        self.run(part, |batch| chain.scheme().verify_transfers(batch))
+    /// Executes a whole body and checks its signatures.
+    pub fn apply(self, body: &[u8], chain: &Chain) -> Result<Executed, InvalidBlock> {
+        self.run(body, |batch| chain.scheme().verify_transfers(batch))
     }
 
-    /// Executes a part that this node checked before it stored it. Never use it on what a peer sent.
-    pub fn replay(&mut self, part: &[u8]) -> Result<(), InvalidBlock> {
-        self.run(part, |_| true)
+    /// Executes a body that this node checked before it stored it. Never use it on what a peer sent.
+    pub fn replay(self, body: &[u8]) -> Result<Executed, InvalidBlock> {
+        self.run(body, |_| true)
     }
 
     pub fn slot(&self) -> Slot {
@@ -91,49 +87,29 @@ impl Draft {
         self.bytes
     }
 
-    /// Hashes what has changed so far, which leaves [`Self::finish`] less to do.
-    pub fn settle(&mut self) {
-        let Changes { accounts, burned, .. } = std::mem::take(&mut self.changes);
-        let mut changes: Vec<_> = accounts.into_iter().collect();
+    /// Hashes the transfers, and the state that they lead to.
+    pub fn finish(self) -> Executed {
+        let mut changes: Vec<_> = self.changes.accounts.into_iter().collect();
         changes.sort_unstable_by_key(|&(number, _)| number);
-        self.state = self.state.with(&changes, self.state.summary().burned + burned);
-        cover(&mut self.tree, &self.ids);
-    }
-
-    pub fn finish(mut self) -> Executed {
-        self.settle();
-        Executed {
-            state: self.state,
-            transfers: Arc::new(Transfers::new(self.slot, self.list, self.ids, self.tree)),
-        }
+        let state = self.state.with(&changes, self.state.summary().burned + self.changes.burned);
+        Executed { state, transfers: Arc::new(Transfers::new(self.slot, self.list, self.ids)) }
     }
 
     fn run(
-        &mut self,
-        part: &[u8],
+        mut self,
+        body: &[u8],
         signed: impl Fn(&[(Address, TransferId, WalletSignature)]) -> bool,
-    ) -> Result<(), InvalidBlock> {
-        if self.bytes + part.len() > MAX_BODY_BYTES {
+    ) -> Result<Executed, InvalidBlock> {
+        if body.len() > MAX_BODY_BYTES {
             return Err(InvalidBlock::TooLong);
         }
-        let (slot, changes, count) = (self.slot, self.changes.clone(), self.list.len());
-        let execute = |compact: Result<Compact, _>| {
+        let mut claims = Vec::new();
+        for compact in Compact::read_all(self.slot, body) {
             let compact = compact?;
             let (transfer, id) = self.execute(&compact)?;
-            Ok((transfer.from, id, compact.signature))
-        };
-        let claims: Result<Vec<_>, _> = Compact::read_all(slot, part).map(execute).collect();
-        let outcome = claims.and_then(|claims| {
-            claims.chunks(BATCH_SIGNATURES).all(signed).then_some(()).ok_or(InvalidBlock::BadSignature)
-        });
-        if outcome.is_ok() {
-            self.bytes += part.len();
-        } else {
-            self.changes = changes;
-            self.list.truncate(count);
-            self.ids.truncate(count);
+            claims.push((transfer.from, id, compact.signature));
         }
-        outcome
+        claims.chunks(BATCH_SIGNATURES).all(signed).then(|| self.finish()).ok_or(InvalidBlock::BadSignature)
     }
 
     pub(crate) fn account(&self, number: AccountNumber) -> Option<Account> {
@@ -186,13 +162,13 @@ impl Draft {
         Ok((transfer, id))
     }
 
-    /// Executes a verified transfer of account `from` and writes it to `part`, if it succeeds here
-    /// and leaves the part within `limit` bytes. Returns the number of the account that was paid.
+    /// Executes a verified transfer of account `from` and writes it to `body`, if it succeeds here
+    /// and leaves the body within `limit` bytes. Returns the number of the account that was paid.
     pub(crate) fn include(
         &mut self,
         from: AccountNumber,
         signed: &SignedTransfer,
-        part: &mut Vec<u8>,
+        body: &mut Vec<u8>,
         limit: usize,
     ) -> Option<AccountNumber> {
         let Transfer { to, amount, fee, last_valid_slot, tag, .. } = signed.transfer;
@@ -201,14 +177,14 @@ impl Draft {
             Compact { from, to: recipient, amount, fee, last_valid_slot, tag, signature: signed.signature };
         // What voters will read must be what was signed: the right chain, sender and nonce.
         let reads_back = compact.expand(self.chain, &self.account(from)?, to) == signed.transfer;
-        let start = part.len();
-        compact.write(self.slot, part);
-        if !reads_back || last_valid_slot < self.slot || part.len() > limit || self.execute(&compact).is_err()
+        let start = body.len();
+        compact.write(self.slot, body);
+        if !reads_back || last_valid_slot < self.slot || body.len() > limit || self.execute(&compact).is_err()
         {
-            part.truncate(start);
+            body.truncate(start);
             return None;
         }
-        self.bytes += part.len() - start;
+        self.bytes += body.len() - start;
         match recipient {
             Recipient::Known(number) => Some(number),
             Recipient::New(address) => self.number_of(&address),

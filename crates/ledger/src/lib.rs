@@ -1,11 +1,11 @@
 //! Who owns what, and how a block changes it. Nothing here does IO, reads a clock or starts a thread.
 //!
 //! A [`State`] holds every account and never changes. A [`Draft`] lays a block's transfers over one,
-//! part by part, and ends as an [`Executed`] block with a new state that shares all that the block
+//! and ends as an [`Executed`] block with a new state that shares all that the block
 //! left alone. A block is valid only if every transfer in it succeeds.
 //!
 //! Until then transfers wait in a [`Pool`], which also forwards those of this node's own clients to
-//! the coming proposers.
+//! the coming leaders.
 
 mod chunk;
 mod compact;

@@ -17,21 +17,10 @@ pub struct Transfers {
     by_id: OnceLock<Vec<u32>>,
 }
 
-/// Extends a tree over the first of `ids` to all of them.
-pub(crate) fn cover(tree: &mut merkle::Tree, ids: &[TransferId]) {
-    tree.append(ids[tree.leaves()..].iter().map(|id| merkle::leaf(&[&id.0])));
-}
-
 impl Transfers {
-    /// `tree` is over as many of the first `ids` as have been hashed already.
-    pub(crate) fn new(
-        slot: Slot,
-        mut list: Vec<Transfer>,
-        ids: Vec<TransferId>,
-        mut tree: merkle::Tree,
-    ) -> Self {
+    pub(crate) fn new(slot: Slot, mut list: Vec<Transfer>, ids: Vec<TransferId>) -> Self {
         list.shrink_to_fit();
-        cover(&mut tree, &ids);
+        let tree = merkle::Tree::new(ids.iter().map(|id| merkle::leaf(&[&id.0])).collect());
         Self { slot, list, ids, tree, by_id: OnceLock::new() }
     }
 
@@ -113,10 +102,7 @@ impl Transfers {
             sender.nonce = sender.nonce.checked_add(1).ok_or(InvalidBlock::Exhausted)?;
         }
         let ids = list.iter().map(Transfer::id).collect();
-        nonces
-            .is_empty()
-            .then(|| Self::new(slot, list, ids, merkle::Tree::new(Vec::new())))
-            .ok_or(InvalidBlock::Malformed)
+        nonces.is_empty().then(|| Self::new(slot, list, ids)).ok_or(InvalidBlock::Malformed)
     }
 }
 

@@ -9,9 +9,9 @@ use common::{chain, noise};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use tessel_network::MAX_SHORT_MESSAGE_BYTES;
 use tessel_network::shards::{self, Assembler, Misfit, Shard};
-use tessel_protocol::{BodyRef, Chain, MAX_BODY_BYTES, MAX_PARTS, Round, ValidatorId, encode, merkle};
+use tessel_protocol::{BodyRef, Chain, MAX_BODY_BYTES, Round, ValidatorId, encode, merkle};
 
-const SLOT: Round = Round(9);
+const ROUND: Round = Round(9);
 const PROPOSER: ValidatorId = ValidatorId(0);
 const ME: ValidatorId = ValidatorId(1);
 const SIZES: [usize; 9] = [1, 2, 1_236, 1_237, 5_001, 20_000, 125_000, 1_000_000, MAX_BODY_BYTES];
@@ -19,7 +19,7 @@ const SIZES: [usize; 9] = [1, 2, 1_236, 1_237, 5_001, 20_000, 125_000, 1_000_000
 type Spread = Vec<(ValidatorId, Shard)>;
 
 fn spread(chain: &Chain, bytes: usize, seed: u64) -> (BodyRef, Spread) {
-    shards::encode(chain, SLOT, PROPOSER, &noise(bytes, seed))
+    shards::encode(chain, ROUND, PROPOSER, &noise(bytes, seed))
 }
 
 fn rebuild(
@@ -28,7 +28,7 @@ fn rebuild(
     shards: &[(ValidatorId, Shard)],
 ) -> Option<Result<Bytes, Misfit>> {
     let mut assembler = Assembler::new(Arc::clone(chain), ME);
-    assert!(assembler.want(SLOT, body).is_none());
+    assert!(assembler.want(ROUND, body).is_none());
     let gathered: Vec<_> =
         shards.iter().filter_map(|(from, shard)| assembler.receive(*from, shard).gathered).collect();
     assert!(gathered.len() <= 1);
@@ -36,7 +36,7 @@ fn rebuild(
 }
 
 #[test]
-fn any_half_rebuilds_a_part_and_too_few_do_not() {
+fn any_half_rebuilds_a_body_and_too_few_do_not() {
     let (chain, mut rng) = (chain("a", 16), StdRng::seed_from_u64(1));
     for bytes in SIZES {
         let (body, mut shards) = spread(&chain, bytes, 0);
@@ -51,7 +51,7 @@ fn any_half_rebuilds_a_part_and_too_few_do_not() {
 }
 
 #[test]
-fn a_shard_fits_a_datagram_whatever_the_part() {
+fn a_shard_fits_a_datagram_whatever_the_body() {
     let chain = chain("a", 4);
     for bytes in SIZES.into_iter().chain((1..300_000).step_by(1_913)) {
         assert!(
@@ -61,7 +61,7 @@ fn a_shard_fits_a_datagram_whatever_the_part() {
 }
 
 #[test]
-fn relays_share_evenly_and_differ_by_part() {
+fn relays_share_evenly_and_differ_by_body() {
     for validators in [1, 2, 4, 7, 16, 1_200] {
         let chain = chain("a", validators);
         let relays =
@@ -76,7 +76,7 @@ fn relays_share_evenly_and_differ_by_part() {
 }
 
 #[test]
-fn parts_survive_a_third_of_the_relays_down_and_loss_on_both_hops() {
+fn bodies_survive_a_third_of_the_relays_down_and_loss_on_both_hops() {
     let (chain, mut rng) = (chain("a", 1_200), StdRng::seed_from_u64(2));
     for bytes in [100, 2_000, 10_000, 125_000] {
         let mut short = 0;
@@ -143,17 +143,17 @@ fn a_relay_passes_on_only_its_own_shards_from_the_proposer_and_only_once() {
 #[test]
 fn a_proposer_gets_one_block_relayed() {
     let chain = chain("a", 4);
-    for (bytes, allowed) in [(100, MAX_PARTS), (900_000, 2)] {
+    for bytes in [100, 900_000] {
         let mut assembler = Assembler::new(Arc::clone(&chain), ME);
         let is_relayed = |&seed: &u64| {
             spread(&chain, bytes, seed).1.iter().any(|(_, shard)| assembler.receive(PROPOSER, shard).relay)
         };
-        assert_eq!((0..10).filter(is_relayed).count(), allowed);
+        assert_eq!((0..10).filter(is_relayed).count(), 1);
     }
 }
 
 #[test]
-fn invented_parts_displace_only_their_inventors_shards() {
+fn invented_bodies_displace_only_their_inventors_shards() {
     let (chain, liar) = (chain("a", 1_200), ValidatorId(1_199));
     let mut assembler = Assembler::new(Arc::clone(&chain), ME);
     let (body, shards) = spread(&chain, 20_000, 0);
@@ -165,9 +165,12 @@ fn invented_parts_displace_only_their_inventors_shards() {
         .iter()
         .flat_map(|(_, shards)| shards)
         .for_each(|(_, shard)| drop(assembler.receive(liar, shard)));
-    assert!(inventions.iter().map(|(body, _)| assembler.held(SLOT, body)).sum::<usize>() <= 36);
-    assert_eq!(assembler.want(SLOT, body).unwrap().rebuild(), Ok(shards::Body::new(noise(20_000, 0).into())));
-    assert!(assembler.want(SLOT, body).is_none());
-    assembler.forget_before(SLOT + 1);
-    assert_eq!(assembler.held(SLOT, &body), 0);
+    assert!(inventions.iter().map(|(body, _)| assembler.held(ROUND, body)).sum::<usize>() <= 36);
+    assert_eq!(
+        assembler.want(ROUND, body).unwrap().rebuild(),
+        Ok(shards::Body::new(noise(20_000, 0).into()))
+    );
+    assert!(assembler.want(ROUND, body).is_none());
+    assembler.forget_before(ROUND + 1);
+    assert_eq!(assembler.held(ROUND, &body), 0);
 }

@@ -25,33 +25,9 @@ pub struct Tree {
 
 impl Tree {
     pub fn new(leaves: Vec<Hash>) -> Self {
-        let mut tree = Self { levels: vec![leaves] };
-        tree.hash_from(0);
-        tree
-    }
-
-    pub fn leaves(&self) -> usize {
-        self.levels[0].len()
-    }
-
-    /// Adds leaves at the end, and hashes only what lies above them.
-    pub fn append(&mut self, leaves: impl Iterator<Item = Hash>) {
-        let first = self.leaves();
-        self.levels[0].extend(leaves);
-        self.hash_from(first);
-    }
-
-    /// Makes every node above the leaves from `first` on.
-    fn hash_from(&mut self, first: usize) {
         let join = |pair: &[Hash]| pair.get(1).map_or(pair[0], |right| parent(&pair[0], right));
-        let height = self.leaves().next_power_of_two().ilog2() as usize;
-        self.levels.resize(height + 1, Vec::new());
-        for depth in 1..=height {
-            let (below, above) = self.levels.split_at_mut(depth);
-            let kept = first >> depth;
-            above[0].truncate(kept);
-            above[0].extend(below[depth - 1][2 * kept..].chunks(2).map(join));
-        }
+        let above = |level: &Vec<Hash>| (level.len() > 1).then(|| level.chunks(2).map(join).collect());
+        Self { levels: std::iter::successors(Some(leaves), above).collect() }
     }
 
     /// The root, which is all zeros for a tree with no leaves.

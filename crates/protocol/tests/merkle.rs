@@ -28,16 +28,6 @@ fn the_shape_is_that_of_rfc_6962() {
 }
 
 #[test]
-fn a_tree_that_grew_is_the_tree_of_all_its_leaves() {
-    for (first, count) in (0..=33).flat_map(|count| (0..=count).map(move |first| (first, count))) {
-        let (mut grown, whole) = (merkle::Tree::new(leaves(first)), merkle::Tree::new(leaves(count)));
-        grown.append(leaves(count).into_iter().skip(first as usize));
-        assert_eq!(grown.root(), whole.root());
-        assert!((0..count).all(|index| grown.path(index) == whole.path(index)));
-    }
-}
-
-#[test]
 fn a_path_proves_its_own_leaf_at_its_own_index_and_nothing_else() {
     for count in 1..=33 {
         let (leaves, tree) = (leaves(count), merkle::Tree::new(leaves(count)));

@@ -7,7 +7,7 @@ use serde_json::json;
 use tessel_protocol::fixture::{
     self, Credulous, chain, checkpoint, credulous_chain, finalize, justify, key, quorum,
 };
-use tessel_protocol::{Chain, Marks, Reached, Round, Signers, Statement, ValidatorId};
+use tessel_protocol::{Chain, Marks, Round, Signers, SkipCertificate, Statement, ValidatorId};
 use tessel_signer::{FileMedium, Interchange, InterchangeError, Medium, MemoryMedium, Signer, SignerError};
 
 fn open(chain: &Arc<Chain>, me: u16, medium: impl Medium + 'static) -> Result<Signer, SignerError> {
@@ -86,86 +86,89 @@ fn a_missing_record_is_not_a_clean_one() {
 }
 
 #[test]
-fn nothing_is_signed_more_than_two_slots_ahead_of_a_quorum() {
+fn nothing_is_signed_in_a_round_until_a_certificate_ends_the_one_before() {
     let chain = chain(3);
     let mut signer = veteran(&chain, MemoryMedium::default());
-    for vote in [justify(5, 8, 0), finalize(6, 0)] {
-        assert!(matches!(signer.sign_vote(vote), Err(SignerError::TooEarly { .. })), "{vote:?}");
-    }
-    assert!(matches!(signer.sign_proposal(checkpoint(8, 0)), Err(SignerError::TooEarly { .. })));
-    assert_eq!(signer.marks(), Some(VETERAN));
-
-    let reached = |round, said, members: &[u16]| {
-        let signature = fixture::signature(&chain, &Statement::Reached(Round(said)), members);
-        let signers = Signers::of(3, members.iter().copied().map(ValidatorId));
-        Reached { round: Round(round), signers, signature }.verify(&chain)
+    let assert_too_early = |signer: &mut Signer, round| {
+        for vote in [justify(5, round, 0), finalize(round - 1, 0)] {
+            assert!(matches!(signer.sign_vote(vote), Err(SignerError::TooEarly { .. })), "{vote:?}");
+        }
+        assert!(matches!(signer.sign_proposal(checkpoint(round, 0)), Err(SignerError::TooEarly { .. })));
+        assert_eq!(signer.marks(), Some(VETERAN));
     };
-    assert!(reached(6, 6, &[0]).is_none() && reached(6, 5, &[0, 1]).is_none());
-    signer.see_reached(&reached(6, 6, &[0, 1]).unwrap());
+    assert_too_early(&mut signer, 7);
+
+    let skip = Statement::Skip(Round(7));
+    let (signers, signature) =
+        (Signers::of(3, [0, 1].map(ValidatorId)), fixture::signature(&chain, &skip, &[0, 1]));
+    signer.see_skip(&SkipCertificate { round: Round(7), signers, signature }.verify(&chain).unwrap());
+    // An older certificate takes nothing back.
+    signer.see_certificate(&quorum(&chain, finalize(2, 0)).verify(&chain).unwrap());
+    assert_too_early(&mut signer, 9);
     signer.sign_vote(justify(5, 8, 0)).unwrap();
     signer.sign_proposal(checkpoint(8, 0)).unwrap();
     signer.check().unwrap();
 }
 
 #[test]
-fn raising_the_marks_at_a_start_does_not_hide_that_a_record_is_behind() {
+fn a_skip_vote_needs_no_record_and_bars_nothing() {
+    let chain = chain(1);
+    let share = open(&chain, 0, MemoryMedium::default()).unwrap().sign_skip(Round(6));
+    let signature = chain.scheme().aggregate(&[&share]).unwrap();
+    assert!(chain.is_signed_by(&chain.only(ValidatorId(0)), &Statement::Skip(Round(6)), &signature));
+
+    let mut signer = veteran(&chain, MemoryMedium::default());
+    signer.sign_skip(Round(6));
+    assert_eq!(signer.marks(), Some(VETERAN));
+    signer.sign_vote(justify(5, 6, 0)).unwrap();
+}
+
+#[test]
+fn a_record_denies_every_vote_above_its_marks_after_a_restart_or_a_move() {
     let (chain, medium) = (chain(1), MemoryMedium::default());
-    veteran(&chain, medium.clone()).skip_to(Marks::floor(Round(5), Round(9))).unwrap();
-    let mut signer = open(&chain, 0, medium.clone()).unwrap();
-    signer.skip_to(Marks::floor(Round(5), Round(11))).unwrap();
-    signer.see_certificate(&quorum(&chain, justify(5, 12, 0)).verify(&chain).unwrap());
-    signer.sign_vote(justify(5, 12, 0)).unwrap();
-    let signer = open(&chain, 0, medium).unwrap();
-    for signed in [justify(3, 5, 0), finalize(5, 0), justify(5, 12, 0)] {
-        assert!(!signer.denies(&signed), "{signed:?}");
-    }
-    for unknown in [justify(5, 6, 0), finalize(11, 0), finalize(12, 0)] {
-        assert!(signer.denies(&unknown), "{unknown:?}");
+    let history = veteran(&chain, medium.clone()).export().unwrap();
+    let mut moved = open(&chain, 0, MemoryMedium::default()).unwrap();
+    moved.import(&history).unwrap();
+    for signer in [open(&chain, 0, medium).unwrap(), moved] {
+        for signed in [justify(3, 5, 0), finalize(5, 0)] {
+            assert!(!signer.denies(&signed), "{signed:?}");
+        }
+        for unknown in [justify(5, 6, 0), justify(5, 7, 0), finalize(11, 0)] {
+            assert!(signer.denies(&unknown), "{unknown:?}");
+        }
     }
 }
 
 #[test]
 fn a_record_that_was_given_up_is_none_until_someone_vouches_for_new_marks() {
     let (chain, medium) = (chain(1), MemoryMedium::default());
-    let mut signer = veteran(&chain, medium.clone());
-    signer.skip_to(Marks::floor(Round(5), Round(9))).unwrap();
-    signer.give_up_record(&finalize(7, 0)).unwrap();
+    veteran(&chain, medium.clone()).give_up_record(&finalize(7, 0)).unwrap();
     let mut signer = open(&chain, 0, medium).unwrap();
     assert!(signer.marks().is_none() && signer.record_is_behind());
     assert!(matches!(signer.sign_vote(finalize(5, 0)), Err(SignerError::NoRecord)));
-    assert!(matches!(signer.skip_to(VETERAN), Err(SignerError::NoRecord)));
+    assert!(matches!(signer.sign_proposal(checkpoint(6, 0)), Err(SignerError::NoRecord)));
     assert!(matches!(signer.export(), Err(SignerError::NoRecord)));
 
-    // As by an import. It settles only the votes that it covers.
-    signer.raise(Marks::floor(Round(7), Round(7))).unwrap();
+    // As by an import. It settles only the votes that it covers, and lowers no mark that the old copy had.
+    let vouched = Marks::default().after(&finalize(7, 0));
+    signer.raise(vouched).unwrap();
     assert!(!signer.denies(&finalize(7, 0)) && signer.denies(&justify(7, 8, 0)));
-    assert_eq!(signer.marks(), Some(Marks::floor(Round(7), Round(9))));
+    assert_eq!(signer.marks(), Some(Marks { proposal: VETERAN.proposal, ..vouched }));
 }
 
 #[test]
 fn an_import_must_cover_the_vote_for_which_the_record_was_given_up() {
     let (chain, medium) = (chain(1), MemoryMedium::default());
     let mut signer = veteran(&chain, medium.clone());
-    signer.skip_to(Marks::floor(Round(5), Round(9))).unwrap();
     let stale = signer.export().unwrap();
-    signer.give_up_record(&justify(5, 7, 0)).unwrap();
+    signer.give_up_record(&justify(5, 6, 0)).unwrap();
 
     let mut signer = open(&chain, 0, medium).unwrap();
     assert!(matches!(signer.import(&stale), Err(InterchangeError::TooOld { .. })));
     assert!(signer.record_is_behind());
     let mut original = veteran(&chain, MemoryMedium::default());
-    original.sign_vote(justify(5, 7, 0)).unwrap();
-    assert_eq!(signer.import(&original.export().unwrap()).unwrap(), Marks::floor(Round(5), Round(9)));
-}
-
-#[test]
-fn a_record_that_is_moved_still_denies_what_its_last_start_passed_over() {
-    let chain = chain(1);
-    let mut signer = veteran(&chain, MemoryMedium::default());
-    signer.skip_to(Marks::floor(Round(5), Round(9))).unwrap();
-    let mut moved = open(&chain, 0, MemoryMedium::default()).unwrap();
-    moved.import(&signer.export().unwrap()).unwrap();
-    assert!(moved.denies(&justify(5, 7, 0)) && !moved.denies(&finalize(5, 0)));
+    original.sign_vote(justify(5, 6, 0)).unwrap();
+    assert_eq!(signer.import(&original.export().unwrap()).unwrap(), Marks { target: 12, ..VETERAN });
 }
 
 #[test]
@@ -211,7 +214,7 @@ fn a_validator_moves_with_its_history() {
         "metadata": {"interchange_format_version": "5", "genesis_validators_root": format!("0x{}", chain.id())},
         "data": [{
             "pubkey": format!("0x{}", key(0).public_key()),
-            "signed_blocks": [{"round": "5"}],
+            "signed_blocks": [{"slot": "5"}],
             "signed_attestations": [{"source_epoch": "10", "target_epoch": "11"}],
         }],
     });
@@ -235,7 +238,7 @@ fn an_import_takes_the_highest_numbers_for_this_key_and_lowers_nothing() {
     let entry = |owner: u16, round: u64, source: u64, target: u64| {
         json!({
             "pubkey": format!("0x{}", key(owner).public_key().to_string().to_uppercase()),
-            "signed_blocks": [{"round": round.to_string(), "signing_root": "0x00"}],
+            "signed_blocks": [{"slot": round.to_string(), "signing_root": "0x00"}],
             "signed_attestations": [{"source_epoch": source.to_string(), "target_epoch": target.to_string()}],
         })
     };

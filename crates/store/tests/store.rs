@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use common::{Block, World, write};
 use tessel_protocol::fixture::{finalize, justify};
-use tessel_protocol::{Certificate, ChainId, Evidence, Height, Round, Verified, Vote};
+use tessel_protocol::{Certificate, ChainId, Evidence, Height, Round, SkipCertificate, Verified, Vote};
 use tessel_store::{MemoryEngine, Store, StoreError};
 
 fn on_both_engines(test: impl Fn(&World, &Store, &[Block])) {
@@ -179,4 +179,18 @@ fn a_store_opens_again_but_not_twice_nor_for_another_chain() {
     assert_eq!(store.snapshot_heights().unwrap(), [Height(4), Height(8)]);
     assert!(store.snapshot_chunk(Height(8), 2).unwrap().unwrap().verify(&blocks[7].header.state));
     assert_eq!(store.evidence().unwrap(), Some(Evidence::new(&world.chain)));
+}
+
+#[test]
+fn the_last_skip_certificate_is_kept() {
+    on_both_engines(|world, store, blocks| {
+        assert_eq!(store.skip_certificate().unwrap(), None);
+        let Certificate { signers, signature, .. } = &*world.certificate(blocks[0].header.link());
+        for round in [Round(3), Round(9)] {
+            let skipped = SkipCertificate { round, signers: signers.clone(), signature: *signature };
+            let skipped = skipped.verify(&world.chain).unwrap();
+            write(store, |batch| batch.skip_certificate(skipped.clone())).unwrap();
+            assert_eq!(store.skip_certificate().unwrap(), Some(skipped));
+        }
+    });
 }

@@ -90,7 +90,7 @@ pub fn answer_seeds() -> Vec<Vec<u8>> {
     vec![
         to_json(&receipt),
         to_json(&sender),
-        to_json(&FailureProof::new(Transfer { amount: 0, ..receipt.transfer }, rival)),
+        to_json(&FailureProof::new(&SAMPLE.chain, Transfer { amount: 0, ..receipt.transfer }, rival)),
         to_json(&BlockPage { blocks: vec![fed] }),
         to_json(&BatchStatus { transfers: vec![status] }),
         to_json(&Update::Finalized { finality: block.proof.to_proof().into(), included }),

@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 use tessel_ledger::State;
 use tessel_node::{Config, founding};
 use tessel_protocol::fixture::{self, Credulous};
-use tessel_protocol::{Chain, Genesis, Height, Marks, Slot, Time, encode};
+use tessel_protocol::{Chain, Genesis, Height, Marks, Round, Slot, Time, encode};
 use tessel_replica::{Limits, Replica, Role, Settings, Setup, serve};
 use tessel_signer::{Interchange, MemoryMedium, Signer};
 use tessel_store::{Change, Engine, MemoryEngine, Order, Store, StoreError};
@@ -91,7 +91,11 @@ fn read(store: Store, reading: u8) -> Result<(), StoreError> {
             .try_for_each(|request| serve(&store, &SAMPLE.chain, &Limits::default(), request).map(drop)),
         3 => (0..4).try_for_each(|height| store.finality_proof(Height(height)).map(drop)),
         4 => store.transfers(block.proof.header.height, &block.state).map(drop),
-        _ => store.locate(&block.transfers.ids()[0]).and(store.stored_after(Slot(0))).map(drop),
+        _ => store
+            .locate(&block.transfers.ids()[0])
+            .and(store.stored_after(Round(0)))
+            .and(store.skip_certificate())
+            .map(drop),
     }
 }
 
@@ -106,8 +110,12 @@ pub fn store_seeds() -> Vec<Vec<u8>> {
 /// A config, a genesis, or a file of peers or accounts.
 pub fn files(input: &[u8]) -> bool {
     let text = std::str::from_utf8(input).unwrap_or_default();
-    let timed =
-        |chain: Chain| (chain.start_of(Slot(u32::MAX)), chain.slot_at(Time(u64::MAX)), chain.overlap());
+    let timed = |chain: Chain| {
+        let last = chain.beat_at(Time(u64::MAX));
+        let calendar =
+            (chain.time_of(last), chain.slot_closed_by(last), chain.room(chain.beat_of(None), last));
+        (chain.start_of(Slot(u32::MAX)), chain.slot_at(Time(u64::MAX)), calendar, chain.overlap())
+    };
     json(input).map(|genesis: Genesis| Chain::with_scheme(genesis, Box::new(Credulous)).map(timed)).is_some()
         || Config::parse(text).is_ok()
         || founding::parse_peers(text, 2).is_ok()

@@ -7,7 +7,7 @@ use tessel_ledger::{Draft, State, Transfers};
 use tessel_network::Priority;
 use tessel_network::shards::Assembler;
 use tessel_network::transport::{Intake, Seals, cut};
-use tessel_protocol::{Height, SignedTransfer, Slot, Time, ValidatorId, encode};
+use tessel_protocol::{Height, Round, SignedTransfer, Time, ValidatorId, encode};
 use tessel_replica::{ChainRequest, Input, Limits, Message, Request, serve};
 
 use super::{binary, sequence};
@@ -51,7 +51,7 @@ pub fn message(input: &[u8]) -> bool {
         Message::Shard(shard) => {
             let mut assembler = Assembler::new(Arc::clone(chain), ME);
             assembler.receive(shard.proposer, &shard);
-            assembler.want(shard.round, shard.part).map(|gathered| gathered.rebuild());
+            assembler.want(shard.round, shard.body).map(|gathered| gathered.rebuild());
         }
         Message::Proposal { proposal, .. } => drop(proposal.verify(chain)),
         Message::Transfers { transfers, .. } => drop(SignedTransfer::verify_all(&transfers, chain)),
@@ -61,7 +61,7 @@ pub fn message(input: &[u8]) -> bool {
         ),
         Message::Segment(segment) => {
             segment.headers.iter().for_each(|header| {
-                _ = header.is_well_formed(chain) && header.extends(segment.headers.first())
+                _ = header.is_well_formed(chain) && header.extends(chain, segment.headers.first())
             });
             drop(tessel_protocol::Certificate::verify_all(segment.certificates, chain));
         }
@@ -70,6 +70,7 @@ pub fn message(input: &[u8]) -> bool {
             let verified = chunk.verify(&summary);
             assert!(State::from_chunks(&summary, [chunk]).is_ok() || !verified);
         }
+        Message::Signal { best: Some(best), .. } => drop(best.skipped.clone().map(|it| it.verify(chain))),
         Message::Offence(offence) => drop(offence.verify(chain)),
         _ => {}
     }
@@ -78,7 +79,7 @@ pub fn message(input: &[u8]) -> bool {
 
 pub fn requests() -> [Request; 4] {
     let chain = ChainRequest {
-        anchored: Slot(0),
+        anchored: Round(0),
         bodies_after: Some(Height(0)),
         justified: Vec::new(),
         held: Vec::new(),
@@ -109,26 +110,21 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
     healthy.chain(catching_up().map(|message| encode(&message))).collect()
 }
 
-/// A part of a body, and the nonces that the store keeps beside it.
+/// A body, and the nonces that the store keeps beside it.
 pub fn body(input: &[u8]) -> bool {
     let Some((&nonce_bytes, rest)) = input.split_first() else { return false };
-    let Some((nonces, part)) = rest.split_at_checked(nonce_bytes.into()) else { return false };
-    let (chain, block, body) = (&SAMPLE.chain, SAMPLE.block(), vec![part.to_vec().into()]);
-    let slot = block.proof.header.round;
-    let _ = Transfers::expand(&body, nonces, slot, chain.id(), &block.state);
-    let mut draft = Draft::new(&SAMPLE.first_state, chain, slot);
-    let valid = draft.apply(part, chain).is_ok();
-    if valid {
-        let executed = draft.finish();
-        let state = executed.state.summary();
-        let balances = (0..state.accounts)
-            .filter_map(|number| executed.state.get(number))
-            .map(|account| account.balance);
-        assert_eq!(balances.sum::<u64>() + state.burned, chain.genesis().supply, "money was made or lost");
-        let again = Transfers::expand(&body, &executed.transfers.nonces(), slot, chain.id(), &executed.state);
-        assert_eq!(again.expect("a valid block expands").root(), executed.transfers.root());
-    }
-    valid
+    let Some((nonces, body)) = rest.split_at_checked(nonce_bytes.into()) else { return false };
+    let (chain, block) = (&SAMPLE.chain, SAMPLE.block());
+    let slot = chain.slot_of(block.proof.header.beat);
+    let _ = Transfers::expand(body, nonces, slot, chain.id(), &block.state);
+    let Ok(executed) = Draft::new(&SAMPLE.first_state, chain, slot).apply(body, chain) else { return false };
+    let state = executed.state.summary();
+    let balances =
+        (0..state.accounts).filter_map(|number| executed.state.get(number)).map(|account| account.balance);
+    assert_eq!(balances.sum::<u64>() + state.burned, chain.genesis().supply, "money was made or lost");
+    let again = Transfers::expand(body, &executed.transfers.nonces(), slot, chain.id(), &executed.state);
+    assert_eq!(again.expect("a valid block expands").root(), executed.transfers.root());
+    true
 }
 
 pub fn body_seeds() -> Vec<Vec<u8>> {
@@ -136,7 +132,7 @@ pub fn body_seeds() -> Vec<Vec<u8>> {
     let body =
         SAMPLE.store.body(&block.proof.header.checkpoint()).ok().flatten().expect("the body is stored");
     let nonces = block.transfers.nonces();
-    vec![[&[nonces.len() as u8][..], &nonces, &body[0]].concat()]
+    vec![[&[nonces.len() as u8][..], &nonces, &body].concat()]
 }
 
 /// All that a validator hears from its start: for each message the tenths of a second since the

@@ -90,9 +90,7 @@ pub fn spell(state: &State, slot: Slot, transfers: &[SignedTransfer]) -> Bytes {
 
 /// What a body of `slot` leads to from `state`, if its transfers succeed. Signatures are not checked.
 pub fn execute(chain: &Chain, state: &State, slot: Slot, body: &[u8]) -> Option<Executed> {
-    let mut draft = Draft::new(state, chain, slot);
-    draft.replay(body).ok()?;
-    Some(draft.finish())
+    Draft::new(state, chain, slot).replay(body).ok()
 }
 
 /// A header that names `body` and commits to `executed`, whether or not the one leads to the other.
@@ -119,9 +117,10 @@ mod tests {
         let chain = Chain::new(Genesis { state: state.summary(), ..fixture::genesis(1) }).unwrap();
         let order = Order { from: 0, to: 3, amount: FIRST_BALANCE / 4, count: 9 };
         let pay = |wallets| Purse { wallets, sign: Wallet::sign }.pay(&chain, &state, Slot(7), order);
-        let mut draft = Draft::new(&state, &chain, Slot(7));
-        draft.apply(&spell(&state, Slot(7), &pay(vec![299, 298])), &chain).unwrap();
-        assert_eq!(draft.finish().state.get(298).unwrap().balance, FIRST_BALANCE + 3 * order.amount);
+        let block = Draft::new(&state, &chain, Slot(7))
+            .apply(&spell(&state, Slot(7), &pay(vec![299, 298])), &chain)
+            .unwrap();
+        assert_eq!(block.state.get(298).unwrap().balance, FIRST_BALANCE + 3 * order.amount);
         assert!(pay(Vec::new()).is_empty());
     }
 }

@@ -21,7 +21,7 @@ proptest! {
     #[test]
     fn blocks_follow_the_plain_rules(
         offers in prop::collection::vec((0..6u32, 0..24u32, 0..40u64, 0..4u64, any::<Option<u64>>()), 0..120),
-        part_bytes in 69..900usize,
+        body_bytes in 69..2_700usize,
     ) {
         let mut node = Node::new(3, 100);
         let (mut model, mut old_blocks) = (accounts(3, 100), Vec::new());
@@ -31,18 +31,15 @@ proptest! {
                 _ = node.admit(Transfer { tag, ..node.transfer(from, to, amount, nonce) }, Origin::Client);
             }
             let (parent, parent_summary) = (node.state.clone(), node.state.summary());
-            let (mut proposer, mut voter) = (node.draft(), node.draft());
-            let body: Vec<_> = (0..3).map(|_| node.pool.fill(&mut proposer, part_bytes)).collect();
-            for part in &body {
-                voter.apply(part, &node.chain).unwrap();
-                voter.settle();
-            }
-            prop_assert_eq!(proposer.bytes(), voter.bytes());
+            let mut proposer = node.draft();
+            let body = node.pool.fill(&mut proposer, body_bytes);
+            let checked = node.draft().apply(&body, &node.chain).unwrap();
+            prop_assert_eq!(proposer.bytes(), body.len());
             let block = proposer.finish();
             block.transfers.list().iter().for_each(|transfer| pay(&mut model, transfer));
             let burned = 300 - model.iter().map(|account| account.balance).sum::<u64>();
             prop_assert_eq!(block.state.summary(), State::new(model.clone(), burned).unwrap().summary());
-            prop_assert_eq!(block.state.summary(), voter.finish().state.summary());
+            prop_assert_eq!(block.state.summary(), checked.state.summary());
             prop_assert_eq!(parent.summary(), parent_summary);
             node.settle(&block);
             old_blocks.push((node.slot, body, block.transfers));
@@ -59,36 +56,35 @@ proptest! {
     }
 
     #[test]
-    fn an_altered_part_is_refused_and_changes_nothing(place: prop::sample::Index, flip in 1..=255u8) {
+    fn an_altered_body_is_refused(place: prop::sample::Index, flip in 1..=255u8) {
         let mut node = Node::new(4, RICH_BALANCE);
         for wallet in 0..4 {
             let transfer = Transfer { tag: Some(7), ..node.transfer(wallet, wallet + 2, 300, 0) };
             node.admit(transfer, Origin::Client).unwrap();
         }
-        let part = node.pool.fill(&mut node.draft(), MAX_BODY_BYTES);
-        let mut altered = part.to_vec();
-        altered[place.index(part.len())] ^= flip;
-        let mut draft = node.draft();
-        prop_assert!(draft.apply(&altered, &node.chain).is_err());
-        draft.apply(&part, &node.chain).unwrap();
-        prop_assert_eq!(draft.finish().state.summary(), node.build(MAX_BODY_BYTES).state.summary());
+        let body = node.pool.fill(&mut node.draft(), MAX_BODY_BYTES);
+        let mut altered = body.to_vec();
+        altered[place.index(body.len())] ^= flip;
+        prop_assert!(node.fault(&altered).is_some());
+        let block = node.draft().apply(&body, &node.chain).unwrap();
+        prop_assert_eq!(block.state.summary(), node.build(MAX_BODY_BYTES).state.summary());
     }
 
     #[test]
-    fn garbage_crashes_nothing(part in prop::collection::vec(prop_oneof![0..4u8, any::<u8>()], 0..400)) {
+    fn garbage_crashes_nothing(body in prop::collection::vec(prop_oneof![0..4u8, any::<u8>()], 0..400)) {
         let node = Node::new(4, RICH_BALANCE);
-        _ = node.draft().replay(&part);
-        _ = Transfers::expand(&vec![part.clone().into()], &part, Slot(1), node.chain.id(), &node.state);
+        _ = node.draft().replay(&body);
+        _ = Transfers::expand(&body, &body, Slot(1), node.chain.id(), &node.state);
     }
 }
 
 #[test]
-fn each_kind_of_invalid_part_is_named() {
+fn each_kind_of_invalid_body_is_named() {
     let node = Node::new(2, 100);
     let good = Transfer { last_valid_slot: Slot(1), ..node.transfer(0, 1, 5, 0) };
     let valid = spell(&[&[0, 2, 5, 1, 0]], good);
     let most: &[u8] = &[0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 1];
-    assert_eq!(node.draft().apply(&valid, &node.chain), Ok(()));
+    assert_eq!(node.fault(&valid), None);
     let cases = [
         (valid[..68].to_vec(), InvalidBlock::Malformed),
         (spell(&[&[0, 2, 0x85, 0, 1, 0]], good), InvalidBlock::Malformed),
@@ -106,11 +102,11 @@ fn each_kind_of_invalid_part_is_named() {
         (valid.repeat(2), InvalidBlock::BadSignature),
         (vec![0; MAX_BODY_BYTES + 1], InvalidBlock::TooLong),
     ];
-    for (part, fault) in cases {
-        assert_eq!(node.draft().apply(&part, &node.chain), Err(fault));
+    for (body, fault) in cases {
+        assert_eq!(node.fault(&body), Some(fault));
     }
-    let mut too_late = Draft::new(&node.state, &node.chain, Slot(2));
-    assert_eq!(too_late.apply(&valid, &node.chain), Err(InvalidBlock::BadSignature));
+    let too_late = Draft::new(&node.state, &node.chain, Slot(2));
+    assert_eq!(too_late.apply(&valid, &node.chain).err(), Some(InvalidBlock::BadSignature));
 }
 
 #[test]
@@ -119,9 +115,7 @@ fn a_wallet_opened_in_a_block_can_spend_in_it() {
     let at_once = |transfer| Transfer { last_valid_slot: Slot(1), ..transfer };
     let opening = spell(&[&[0, 0], &address(9).0, &[50, 1, 0]], at_once(node.transfer(0, 9, 50, 0)));
     let spending = spell(&[&[2, 1, 49, 1, 0]], at_once(node.transfer(9, 0, 49, 0)));
-    let mut draft = node.draft();
-    draft.apply(&[opening, spending].concat(), &node.chain).unwrap();
-    let state = draft.finish().state;
+    let state = node.draft().apply(&[opening, spending].concat(), &node.chain).unwrap().state;
     assert_eq!(state.find(&address(9)), Some((1, Account { address: address(9), balance: 0, nonce: 1 })));
     assert_eq!((state.get(0).unwrap().balance, state.summary().burned), (98, 2));
 }

@@ -18,11 +18,11 @@ fn no_proposer_pays_less_than_the_genesis_asks() {
     let known = |fee| spell(&[&[0, 2, 0, fee, 0]], signed(1, fee, 0));
     let opening = |fee| spell(&[&[0, 0], &address(9).0, &[0, fee, 0]], signed(9, fee, 0));
     for cheap in [known(0), known(2), opening(0), opening(3), opening(22)] {
-        assert_eq!(node.draft().apply(&cheap, &node.chain), Err(InvalidBlock::FeeTooLow));
+        assert_eq!(node.fault(&cheap), Some(InvalidBlock::FeeTooLow));
     }
     let to_the_account_just_opened = spell(&[&[0, 3, 0, 3, 0]], signed(9, 3, 1));
     for enough in [known(3), known(23), opening(23), [opening(23), to_the_account_just_opened].concat()] {
-        assert_eq!(node.draft().apply(&enough, &node.chain), Ok(()));
+        assert_eq!(node.fault(&enough), None);
     }
 }
 

@@ -1,6 +1,6 @@
 //! A chain on which signatures cost nothing, and a node reduced to its pool.
 
-use tessel_ledger::{Draft, Executed, Forward, Origin, Pool, PoolLimits, Refusal, State};
+use tessel_ledger::{Draft, Executed, Forward, InvalidBlock, Origin, Pool, PoolLimits, Refusal, State};
 use tessel_protocol::{
     Account, Address, Chain, Fees, Genesis, Hash, MAX_BODY_BYTES, NetworkKey, Scheme, Share,
 };
@@ -79,6 +79,7 @@ impl Node {
             name: "ledger".into(),
             start: Time(0),
             slot_ms: 4_000,
+            blocks_per_slot: 1,
             fees,
             supply: u64::from(wallets) * balance,
             state: state.summary(),
@@ -114,13 +115,17 @@ impl Node {
         Draft::new(&self.state, &self.chain, self.slot + 1)
     }
 
+    /// What a voter finds wrong with this body for the next block.
+    pub fn fault(&self, body: &[u8]) -> Option<InvalidBlock> {
+        self.draft().apply(body, &self.chain).err()
+    }
+
     /// Builds the next block, and checks that a voter comes to the same result.
     pub fn build(&self, max_bytes: usize) -> Executed {
-        let (mut proposer, mut voter) = (self.draft(), self.draft());
-        let part = self.pool.fill(&mut proposer, max_bytes);
-        assert!(part.len() <= max_bytes);
-        voter.apply(&part, &self.chain).unwrap();
-        let (built, checked) = (proposer.finish(), voter.finish());
+        let mut proposer = self.draft();
+        let body = self.pool.fill(&mut proposer, max_bytes);
+        assert!(body.len() <= max_bytes);
+        let (built, checked) = (proposer.finish(), self.draft().apply(&body, &self.chain).unwrap());
         assert_eq!(built.state.summary(), checked.state.summary());
         assert_eq!(built.transfers.list(), checked.transfers.list());
         built

@@ -1,5 +1,5 @@
 use tessel_ledger::{Forward, Origin};
-use tessel_protocol::{MAX_BODY_BYTES, Slot, ValidatorId};
+use tessel_protocol::{MAX_BODY_BYTES, Round, ValidatorId};
 
 use crate::fixture::{Node, RICH_BALANCE};
 
@@ -12,7 +12,7 @@ fn count(sent: &[Forward], to: ValidatorId) -> usize {
 
 /// What a node forwards in the slot after its last final block.
 fn next_slot(node: &mut Node) -> Vec<Forward> {
-    node.pool.aim(node.slot + 1, &[FIRST]);
+    node.pool.aim(Round(node.slot.0 + 1), &[FIRST]);
     node.pool.renew(&[]);
     node.drain()
 }
@@ -24,7 +24,7 @@ fn a_proposer_added_for_a_slot_gets_all_that_was_sent_for_it() {
     node.admit(node.transfer(2, 0, 1, 0), Origin::Peer(SECOND)).unwrap();
     assert_eq!(node.pool.next_forward(), None);
     assert_eq!(count(&next_slot(&mut node), FIRST), 20);
-    node.pool.aim(Slot(1), &[FIRST, SECOND]);
+    node.pool.aim(Round(1), &[FIRST, SECOND]);
     node.pool.renew(&[]);
     let sent = node.drain();
     assert_eq!((count(&sent, FIRST), count(&sent, SECOND)), (0, 20));
@@ -35,7 +35,7 @@ fn renewing_skips_what_an_unfinalized_block_holds() {
     let mut node = Node::new(2, RICH_BALANCE);
     (0..10).for_each(|nonce| node.submit(1, nonce).unwrap());
     next_slot(&mut node);
-    node.pool.aim(Slot(2), &[SECOND]);
+    node.pool.aim(Round(2), &[SECOND]);
     assert_eq!(node.drain(), []);
     node.pool.renew(&[node.build(300).transfers]);
     assert_eq!(count(&node.drain(), SECOND), 6);
@@ -47,7 +47,7 @@ fn renewing_skips_what_an_unfinalized_block_holds() {
 fn a_burst_is_paced_and_repeated_with_back_off_until_its_proposer_answers() {
     let mut node = Node::new(2, RICH_BALANCE);
     (0..1_000).for_each(|nonce| node.submit(1, nonce).unwrap());
-    node.pool.aim(Slot(1), &[FIRST]);
+    node.pool.aim(Round(1), &[FIRST]);
     let start = node.now;
     let burst = node.pool.forward(start);
     assert_eq!((burst.len(), node.pool.forward(start).len()), (32, 0));
@@ -100,7 +100,7 @@ fn a_backlog_drains_in_nearly_full_blocks_without_swamping_a_proposer() {
         nonces[wallet as usize] += 1;
     }
     for node in &mut nodes {
-        node.pool.aim(Slot(0), &[SECOND]);
+        node.pool.aim(Round(0), &[SECOND]);
         node.drain();
     }
     let mut proposer = Node::new(WALLETS, RICH_BALANCE);

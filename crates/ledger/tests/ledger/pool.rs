@@ -88,7 +88,7 @@ fn a_block_on_an_unfinalized_parent_repeats_nothing() {
 }
 
 #[test]
-fn a_later_part_takes_what_an_earlier_one_could_not() {
+fn a_later_fill_takes_what_an_earlier_one_could_not() {
     let mut node = Node::new(3, RICH_BALANCE);
     let mut draft = node.draft();
     let mut fill = |node: &Node, max_bytes| {
@@ -101,7 +101,7 @@ fn a_later_part_takes_what_an_earlier_one_could_not() {
     assert_eq!([fill(&node, 0), fill(&node, MAX_BODY_BYTES)], [0, 1]);
     node.submit(1, 1).unwrap();
     assert_eq!(fill(&node, MAX_BODY_BYTES), 3);
-    // This one waits for money, which another sender brings two parts later.
+    // This one waits for money, which another sender brings two fills later.
     node.admit(node.transfer(1, 0, RICH_BALANCE - 1, 3), Origin::Client).unwrap();
     assert_eq!([fill(&node, MAX_BODY_BYTES), fill(&node, MAX_BODY_BYTES)], [3, 3]);
     node.admit(node.transfer(2, 1, RICH_BALANCE / 2, 0), Origin::Client).unwrap();

@@ -14,6 +14,6 @@ fn neither_a_genesis_nor_a_block_opens_one() {
 
     let node = Node::new(1, 100);
     let transfer = Transfer { to: ZERO, last_valid_slot: Slot(1), ..node.transfer(0, 0, 5, 0) };
-    let part = spell(&[&[0, 0], &ZERO.0, &[5, 1, 0]], transfer);
-    assert_eq!(node.draft().apply(&part, &node.chain), Err(InvalidBlock::WeakAddress));
+    let body = spell(&[&[0, 0], &ZERO.0, &[5, 1, 0]], transfer);
+    assert_eq!(node.fault(&body), Some(InvalidBlock::WeakAddress));
 }

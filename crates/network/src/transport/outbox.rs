@@ -128,7 +128,7 @@ impl<P: Parcel> Outbox<P> {
             (Purpose::Answer, _) | (_, Priority::Bulk) => {
                 to.into_iter().filter(|&peer| !self.answer(peer, priority, parcel.clone(), now)).count() == 0
             }
-            // When too many are being spread it is not held back, so hostile stewards cannot crowd it out.
+            // When too many are being spread it is not held back, so hostile leaders cannot crowd it out.
             (Purpose::Relay { proposer, over }, _) if over.is_zero() || self.spreading.is_full() => {
                 self.blocks.push(Some(proposer), Entry::new(to, parcel))
             }

@@ -41,6 +41,7 @@ pub fn chain(name: &str, validators: u16) -> Arc<Chain> {
         name: name.into(),
         start: Time(0),
         slot_ms: 4_000,
+        blocks_per_slot: 4,
         fees: Fees::DEFAULT,
         supply: 0,
         state: StateSummary { root: Hash::ZERO, accounts: 0, burned: 0 },

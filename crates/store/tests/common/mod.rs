@@ -4,17 +4,18 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use tessel_ledger::{Draft, Origin, Pool, PoolLimits, State, Transfers};
-use tessel_protocol::{Account, Address, Body, Certificate, Chain, Genesis, Hash, Header, MAX_BODY_BYTES};
+use tessel_protocol::{Account, Address, Certificate, Chain, Genesis, Hash, Header, MAX_BODY_BYTES};
 use tessel_protocol::{
-    BodyRef, Round, SignedTransfer, Time, Transfer, Verified, Vote, WalletSignature, fixture,
+    BodyRef, SignedTransfer, Slot, Time, Transfer, Verified, Vote, WalletSignature, fixture,
 };
 use tessel_store::{Batch, Store, StoreError};
 
 #[derive(Clone)]
 pub struct Block {
     pub header: Arc<Header>,
-    pub body: Body,
+    pub body: Bytes,
     pub transfers: Arc<Transfers>,
     pub state: State,
 }
@@ -33,10 +34,10 @@ impl World {
         Self { chain: Chain::with_scheme(genesis, Box::new(fixture::Credulous)).unwrap(), genesis: state }
     }
 
-    /// A block in two parts, whose transfers are between wallets drawn evenly.
+    /// A block in the slot with its round's number, whose transfers are between wallets drawn evenly.
     pub fn block(&self, parent: Option<&Block>, round: u32, transfers: u32) -> Block {
         let state = parent.map_or(&self.genesis, |parent| &parent.state);
-        let mut pool = Pool::new(&self.chain, PoolLimits::default(), state.clone(), Round(round - 1));
+        let mut pool = Pool::new(&self.chain, PoolLimits::default(), state.clone(), Slot(round - 1));
         let mut nonces = std::collections::HashMap::new();
         for i in 0..transfers {
             let noise = Hash::of("transfer", &(round, i)).0;
@@ -44,7 +45,7 @@ impl World {
             let [from, to] = [0, 3].map(|at| state.get(wallet(at) % state.summary().accounts).unwrap());
             let next = nonces.entry(from.address).or_insert(from.nonce);
             let (chain, nonce) = (self.chain.id(), std::mem::replace(next, *next + 1));
-            let (from, to, last_valid_slot) = (from.address, to.address, Round(round + 900));
+            let (from, to, last_valid_slot) = (from.address, to.address, Slot(round + 900));
             let transfer =
                 Transfer { chain, from, to, amount: 1_000, fee: 1, nonce, last_valid_slot, tag: None };
             let signature = WalletSignature(std::array::from_fn(|at| noise[at % 32]));
@@ -55,12 +56,11 @@ impl World {
             )
             .unwrap();
         }
-        let mut draft = Draft::new(state, &self.chain, Round(round));
-        let parts = [200, MAX_BODY_BYTES].map(|room| pool.fill(&mut draft, room));
-        let body: Body = parts.into_iter().filter(|part| !part.is_empty()).collect();
+        let mut draft = Draft::new(state, &self.chain, Slot(round));
+        let body = pool.fill(&mut draft, MAX_BODY_BYTES);
         let executed = draft.finish();
         let header = Header {
-            parts: body.iter().map(|part| BodyRef { root: Hash::ZERO, bytes: part.len() as u32 }).collect(),
+            body: BodyRef { root: Hash::ZERO, bytes: body.len() as u32 },
             transfers,
             transfers_root: executed.transfers.root(),
             state: executed.state.summary(),

@@ -233,7 +233,7 @@ fn shards_leave_while_the_urgent_lane_is_out_of_pace() {
 }
 
 #[test]
-fn a_hostile_stewards_shards_take_only_its_share_from_the_leaders() {
+fn a_hostile_leaders_shards_take_only_its_share_from_the_next() {
     let now = Instant::now();
     let mut outbox = Outbox::new(16, 200, now);
     for _ in 0..300 {
