@@ -98,6 +98,12 @@ impl Consensus {
         if self.strikes >= FREE_STRIKES { full } else { full.min(self.chain.duration_of(HASTY_WAIT)) }
     }
 
+    /// A leader's call comes with the certificate that starts its round, give or take. Until then an old probe
+    /// does not count against it (L9).
+    pub(crate) fn call_due(&self) -> Time {
+        self.present.entered + self.hop().min(self.chain.duration_of(HASTY_WAIT))
+    }
+
     /// When the head's beat is over. A clock that is behind holds nobody up for long, once the chain has begun.
     pub(crate) fn next_beat(&self, view: &View) -> Time {
         let by_clock = self.when(self.chain.time_of(view.head.beat + 1));
