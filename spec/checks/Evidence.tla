@@ -4,16 +4,16 @@
 (* order. Comparing a new one with its neighbours alone misses nothing.     *)
 EXTENDS Rules
 
-CONSTANT Slots  \* The last slot.
+CONSTANT Rounds  \* The last round.
 
 VARIABLES held,     \* The certificates that the node has.
           culprits  \* For each pair that it found, the validators that the pair convicts.
 
-Blocks == {Checkpoint(slot, hash) : slot \in 1 .. Slots, hash \in 1 .. 2}
+Blocks == {Checkpoint(round, hash) : round \in 1 .. Rounds, hash \in 1 .. 2}
 
 Votes == {FinalizeVote(block) : block \in Blocks}
          \cup {vote \in {JustifyVote(source, target) : source \in Blocks \cup {Genesis}, target \in Blocks}
-               : vote.source.slot < vote.target.slot}
+               : vote.source.round < vote.target.round}
 
 Certificates == {certificate \in [vote : Votes, signers : SUBSET Validators] : HasQuorum(certificate)}
 

@@ -4,7 +4,7 @@
 (* node runs the evidence procedure. README.md justifies the reductions.    *)
 EXTENDS Rules
 
-CONSTANT Slots  \* The last slot.
+CONSTANT Rounds  \* The last round.
 
 VARIABLES certificates,  \* All that were made.
           tips,          \* The last checkpoint of each branch.
@@ -21,8 +21,8 @@ Certify(vote) ==
         /\ evidence' = IF evidence # {} THEN evidence
                        ELSE {<<old, new>> : old \in {old \in certificates : old.vote \in contradicted}}
 
-Grow == \E slot \in tips[growing].slot + 1 .. Slots :
-    /\ tips' = [tips EXCEPT ![growing] = Checkpoint(slot, growing)]
+Grow == \E round \in tips[growing].round + 1 .. Rounds :
+    /\ tips' = [tips EXCEPT ![growing] = Checkpoint(round, growing)]
     /\ Certify(JustifyVote(tips[growing], tips'[growing]))
     /\ UNCHANGED growing
 

@@ -1,4 +1,4 @@
-(** Accountable safety, for any number of validators and slots.
+(** Accountable safety, for any number of validators and rounds.
 
     The definitions restate those of Rules.tla under the same names. Three things are proved: a fork
     leaves two conflicting certificates with at least [Third] common signers; comparing a new
@@ -7,16 +7,16 @@
 From Coq Require Import Arith Bool Lia List.
 
 (** S2, S3, S4. *)
-Record checkpoint := { slot : nat; hash : nat }.
-Definition Genesis := {| slot := 0; hash := 0 |}.
+Record checkpoint := { round : nat; hash : nat }.
+Definition Genesis := {| round := 0; hash := 0 |}.
 
 Inductive vote := JustifyVote (source target : checkpoint) | FinalizeVote (target : checkpoint).
 
 (** S5. *)
 Definition SourceNumber v :=
-  match v with JustifyVote s _ => 2 * slot s | FinalizeVote c => 2 * slot c end.
+  match v with JustifyVote s _ => 2 * round s | FinalizeVote c => 2 * round c end.
 Definition TargetNumber v :=
-  match v with JustifyVote _ t => 2 * slot t | FinalizeVote c => 2 * slot c + 1 end.
+  match v with JustifyVote _ t => 2 * round t | FinalizeVote c => 2 * round c + 1 end.
 
 Definition DoubleVote a b := a <> b /\ TargetNumber a = TargetNumber b.
 Definition Surrounds a b := SourceNumber a < SourceNumber b /\ TargetNumber b < TargetNumber a.
@@ -58,7 +58,7 @@ Section Fork.
   (** [Descends root c]: certified links lead from [root] to [c]. *)
   Inductive Descends (root : checkpoint) : checkpoint -> Prop :=
   | itself : Descends root root
-  | link s t : Descends root s -> slot s < slot t -> HasQuorum (JustifyVote s t) -> Descends root t.
+  | link s t : Descends root s -> round s < round t -> HasQuorum (JustifyVote s t) -> Descends root t.
 
   Definition Justified := Descends Genesis.
   Definition Finalized c := Justified c /\ HasQuorum (FinalizeVote c).
@@ -66,16 +66,16 @@ Section Fork.
 
   Definition Evidence := exists a b, HasQuorum a /\ HasQuorum b /\ Conflict a b.
 
-  (** Walk down the other branch. One of its links ends in the slot of [c], or jumps over it. *)
+  (** Walk down the other branch. One of its links ends in the round of [c], or jumps over it. *)
   Lemma later_checkpoints_descend c d :
-    Finalized c -> Justified d -> slot c <= slot d -> Descends c d \/ Evidence.
+    Finalized c -> Justified d -> round c <= round d -> Descends c d \/ Evidence.
   Proof.
     intros [c_justified c_final] d_justified.
     induction d_justified as [|s t s_justified IH forward certified]; intros not_earlier.
     - destruct c_justified; [left; constructor | simpl in *; lia].
-    - destruct (le_lt_dec (slot c) (slot s)) as [above | below].
+    - destruct (le_lt_dec (round c) (round s)) as [above | below].
       { destruct (IH above); [left; eapply link; eauto | now right]. }
-      destruct (Nat.eq_dec (slot c) (slot t)) as [same_slot | jumps].
+      destruct (Nat.eq_dec (round c) (round t)) as [same_round | jumps].
       + destruct (checkpoint_eq_dec c t) as [-> | different]; [left; constructor | right].
         destruct c_justified as [|parent c _ _ c_certified]; [simpl in *; lia|].
         exists (JustifyVote parent c), (JustifyVote s t). repeat split; auto.
@@ -90,7 +90,7 @@ Section Fork.
   Proof.
     intros (c_final & d_final & not_cd & not_dc).
     assert Evidence as (a & b & a_quorum & b_quorum & conflict).
-    { destruct (Nat.le_ge_cases (slot c) (slot d)) as [order | order].
+    { destruct (Nat.le_ge_cases (round c) (round d)) as [order | order].
       - destruct (later_checkpoints_descend c d c_final (proj1 d_final) order); tauto.
       - destruct (later_checkpoints_descend d c d_final (proj1 c_final) order); tauto. }
     pose proof (quorums_share_a_third a b a_quorum b_quorum). pose proof Third_is_a_third.

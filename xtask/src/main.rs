@@ -50,6 +50,8 @@ enum Task {
         /// Run only the checks whose name contains this.
         filter: Option<String>,
     },
+    /// Give the rules random inputs, and require the same outputs from spec/Validator.tla.
+    Compare(replay::random::Options),
     /// Replay the traces of a drill or a simulation against the spec.
     Replay {
         /// The run's --out folder.
@@ -91,15 +93,17 @@ fn main() -> Result<()> {
             shell::run(shell::cargo().args(["test", "--workspace"]))?;
             sdk::test_if_possible()?;
             spec::check(&checker, large, None)?;
+            replay::random::check(&checker, &replay::random::Options::USUAL)?;
             replay::fresh::check(&checker)
         }
         Task::Spec { large, filter } => spec::check(&checker()?, large, filter.as_deref()),
         Task::Fuzz { targets, inputs, seconds } => fuzz::run(&targets, inputs, seconds, threads),
         Task::Replay { out } => {
-            let verdicts = replay::replay(&checker()?, &out)?;
+            let verdicts = replay::replay(&checker()?, &replay::Run::read(&out)?)?;
             verdicts.iter().for_each(|verdict| println!("{verdict}"));
             shell::conclude("replay", verdicts.iter().map(|verdict| verdict.rejection.is_none()))
         }
+        Task::Compare(options) => replay::random::check(&checker()?, &options),
         Task::Traces => replay::fresh::check(&checker()?),
         Task::Planted { filter } => replay::planted::check(&checker()?, filter.as_deref()),
         Task::Refind(options) => refind::run(&options),

@@ -65,14 +65,15 @@ fn title(module: &Module, check: &Check) -> String {
 fn run(checker: &Checker, module: &Module, check: &Check) -> Result<bool> {
     let dropped: Vec<String> = check.drop.iter().map(|rule| format!("{rule:?}")).collect();
     let config = format!(
-        "INIT Init\nNEXT Next\n{}\nCONSTANTS {} Dropped = {{{}}}\nINVARIANTS {}\n",
+        "INIT Init\nNEXT Next\n{}\nCONSTANTS {} None = None Dropped = {{{}}}\nINVARIANTS {}\n",
         module.config,
         check.constants,
         dropped.join(", "),
         check.violates.as_ref().unwrap_or(&module.invariants),
     );
     let started = Instant::now();
-    let output = checker.run(&Model { module: &module.name, config: &config, generated: None })?;
+    let workers = if check.violates.is_some() { 2 } else { 8 };
+    let output = checker.run(&Model { module: &module.name, config: &config, generated: None, workers })?;
     let title = title(module, check);
     let log = checker::save_log(&title, &output)?;
     let seconds = started.elapsed().as_secs_f64();

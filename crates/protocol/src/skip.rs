@@ -1,11 +1,12 @@
 //! How a round ends without a block.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
 
 use crate::{Chain, Round, Signature, Signers, Statement, Verified};
 
 /// Every validator in `signers` has voted to skip `round`.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct SkipCertificate {
     pub round: Round,
     pub signers: Signers,

@@ -3,14 +3,13 @@
 //! Each runs twice. Real processes show that the program as shipped keeps to the spec. The simulator
 //! runs the same on any machine, so every action is exercised however slow this one is.
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 
-use super::{Verdict, replay};
+use super::{Run, Verdict, replay};
 use crate::checker::Checker;
 use crate::shell;
 
@@ -45,7 +44,7 @@ impl Lab {
     /// Runs a scenario, and replays its traces. Whether the promises held is for the lab's own tests to
     /// judge: with slots this short a busy machine may be late, which the spec allows.
     pub fn run(&self, checker: &Checker, runner: Runner, scenario: &Path) -> Result<Vec<Verdict>> {
-        replay(checker, &self.record(runner, scenario)?)
+        replay(checker, &Run::read(&self.record(runner, scenario)?)?)
     }
 
     /// Runs a scenario, and returns the folder with its report and traces.
@@ -82,24 +81,12 @@ pub fn check(checker: &Checker) -> Result<()> {
         let rejected: Vec<_> = verdicts.iter().filter(|verdict| verdict.rejection.is_some()).collect();
         rejected.iter().for_each(|verdict| println!("{verdict}"));
         if rejected.is_empty() {
-            let steps: usize = verdicts.iter().map(|verdict| verdict.actions.len()).sum();
+            let steps: usize = verdicts.iter().map(|verdict| verdict.lines).sum();
             println!("ok      {}: {} traces, {steps} steps", title(*runner, scenario), verdicts.len());
         }
         Ok(verdicts)
     })?;
     let verdicts: Vec<Verdict> = verdicts.into_iter().flatten().collect();
     let accepted = verdicts.iter().map(|verdict| verdict.rejection.is_none());
-    shell::conclude("traces", accepted.chain([covers_every_action(&verdicts)?]))
-}
-
-fn covers_every_action(verdicts: &[Verdict]) -> Result<bool> {
-    let module = fs::read_to_string(shell::root().join("spec/replay/Replay.tla"))?;
-    let actions = module.split("step.do = \"").skip(1).filter_map(|rest| rest.split('"').next());
-    let mut taken: BTreeMap<&str, usize> = actions.map(|action| (action, 0)).collect();
-    for action in verdicts.iter().flat_map(|verdict| &verdict.actions) {
-        *taken.entry(action).or_default() += 1;
-    }
-    let covered = taken.values().all(|&times| times > 0);
-    println!("{:<8}every action is exercised: {taken:?}", if covered { "ok" } else { "FAILED" });
-    Ok(covered)
+    shell::conclude("traces", accepted)
 }

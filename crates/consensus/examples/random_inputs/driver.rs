@@ -1,0 +1,217 @@
+//! The clock, the choice of what happens next, and the record of it.
+
+use std::sync::Arc;
+
+use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+use serde_json::json;
+use tessel_consensus::{Action, Consensus, Head, Highest, Input, Signal, View};
+use tessel_protocol::{Chain, Marks, Round, Time, ValidatorId, Vote};
+
+type Move = fn(&mut Driver);
+
+/// Each with how often it is usually made. A temper makes some far more often, and some never.
+const MOVES: [(Move, u32); 17] = [
+    (Driver::wait, 24),
+    (Driver::set_clock, 1),
+    (Driver::restart, 1),
+    (Driver::lose_record, 1),
+    (Driver::good_round, 8),
+    (Driver::offer, 8),
+    (Driver::execute, 6),
+    (Driver::certify, 6),
+    (Driver::skip, 6),
+    (Driver::skip_many, 1),
+    (Driver::fetch, 8),
+    (Driver::sync, 10),
+    (Driver::votes, 3),
+    (Driver::stray_signal, 5),
+    (Driver::pongs, 5),
+    (Driver::answers, 8),
+    (Driver::shift_marks, 1),
+];
+
+pub struct Driver {
+    pub chain: Arc<Chain>,
+    pub me: ValidatorId,
+    pub rng: SmallRng,
+    pub rules: Consensus,
+    pub clock: Time,
+    pub view: View,
+    pub highest: Highest,
+    /// The times of the last few pings.
+    pub pings: Vec<Time>,
+    /// Those who answer no ping, and those whose shares are bad.
+    pub dead: Vec<ValidatorId>,
+    pub forgers: Vec<ValidatorId>,
+    /// How often the disk is slow, in percent.
+    pub lag: u32,
+    temper: Vec<(Move, u32)>,
+    lines: Vec<String>,
+}
+
+impl Driver {
+    pub fn new(chain: Arc<Chain>, seed: u64) -> Self {
+        let mut rng = SmallRng::seed_from_u64(seed << 16 | chain.size() as u64);
+        let me = ValidatorId(rng.random_range(0..chain.size() as u16));
+        let clock = chain.genesis().start - chain.slot_ms() + rng.random_range(0..3 * chain.slot_ms());
+        let head = Head { checkpoint: chain.origin(), beat: chain.beat_of(None), bytes: 0, is_kept: true };
+        let view = View {
+            marks: Some(Marks::default()),
+            synced_round: Round(1),
+            head,
+            justified: Vec::new(),
+            proposed: None,
+            is_executing: false,
+        };
+        Self {
+            rules: Consensus::new(Arc::clone(&chain), me, clock, Highest::default()),
+            forgers: chain.validators().filter(|_| rng.random_ratio(1, 6)).collect(),
+            highest: Highest::default(),
+            pings: Vec::new(),
+            dead: Vec::new(),
+            lag: 0,
+            temper: Vec::new(),
+            lines: Vec::new(),
+            chain,
+            me,
+            rng,
+            clock,
+            view,
+        }
+    }
+
+    /// Returns the trace.
+    pub fn run(mut self, inputs: usize) -> String {
+        self.begin();
+        while self.lines.len() < inputs {
+            if self.temper.is_empty() || self.chance(1) {
+                self.change_temper();
+            }
+            let next = self.temper.choose_weighted(&mut self.rng, |it| it.1).expect("some move has weight").0;
+            next(&mut self);
+            if self.chance(85) {
+                self.poll();
+            }
+        }
+        self.lines.concat()
+    }
+
+    fn change_temper(&mut self) {
+        self.temper = MOVES.map(|(step, weight)| (step, weight * self.pick(&[0, 1, 1, 1, 2, 4]))).into();
+        self.temper[0].1 += MOVES[0].1;
+        self.lag = self.pick(&[0, 10, 50]);
+        let share = self.pick(&[0, 20, 35, 50]);
+        self.dead = self.chain.validators().filter(|_| self.chance(share)).collect();
+    }
+
+    pub fn chance(&mut self, percent: u32) -> bool {
+        self.rng.random_ratio(percent, 100)
+    }
+
+    pub fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+        choices[self.rng.random_range(0..choices.len())]
+    }
+
+    /// Usually `round` itself, and otherwise one of these distances to either side.
+    pub fn near(&mut self, round: Round, distances: &[u32]) -> Round {
+        let distance = if self.chance(60) { 0 } else { self.pick(distances) };
+        if self.chance(50) { round + distance } else { round - distance }
+    }
+
+    /// Up to so many milliseconds of a slot of 4 s.
+    pub fn pass(&mut self, most: u64) {
+        self.clock = self.clock + self.rng.random_range(0..=self.chain.scaled(most));
+    }
+
+    pub fn poll(&mut self) {
+        self.give(Input::Poll(self.view.clone()));
+    }
+
+    pub fn give(&mut self, input: Input) {
+        let handled = self.rules.handle_traced(self.clock, input);
+        let mut line = json!(handled);
+        (line["event"], line["at"]) = (json!("handled"), json!(self.clock));
+        line["forged"] = json!(self.forgers);
+        self.lines.push(format!("{line}\n"));
+        handled.actions.into_iter().for_each(|action| self.carry_out(action));
+    }
+
+    fn carry_out(&mut self, action: Action) {
+        match action {
+            Action::Vote { vote, .. } => self.view.marks = self.view.marks.map(|marks| marks.after(&vote)),
+            Action::Rejoin(floor) => self.view.marks = Some(self.view.marks.unwrap_or_default().join(floor)),
+            Action::Certify(certificate) if self.chance(80) => self.certified(certificate.vote),
+            Action::CertifySkip(certificate) if self.chance(80) => self.skipped(certificate.round),
+            Action::Tell { signal: Signal::Ping(sent), .. } => {
+                self.pings.insert(0, sent);
+                self.pings.truncate(10);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn certified(&mut self, vote: Vote) {
+        let Highest { justified, finalized, .. } = &mut self.highest;
+        let highest = if vote.is_finalize() { finalized } else { justified };
+        *highest = vote.target().round.max(*highest);
+        self.give(Input::Certified(vote));
+        self.follow_round();
+    }
+
+    pub fn skipped(&mut self, round: Round) {
+        self.highest.skipped = round.max(self.highest.skipped);
+        self.give(Input::Skipped(round));
+        self.follow_round();
+    }
+
+    fn wait(&mut self) {
+        for _ in 0..self.pick(&[1, 1, 1, 2, 4, 12]) {
+            let deadline = self.rules.deadline();
+            match self.pick(&[0, 0, 0, 0, 1, 2, 2, 3]) {
+                0 => self.clock = deadline,
+                1 => self.clock = self.clock.max(deadline - 1),
+                2 => self.pass(300),
+                _ => self.pass(3_000),
+            }
+            self.poll();
+        }
+    }
+
+    fn set_clock(&mut self) {
+        let by = self.pick(&[1, 400, 3_000, 20_000]);
+        let by = self.chain.scaled(by);
+        self.clock = if self.chance(60) { self.clock - by } else { self.clock + by };
+    }
+
+    fn begin(&mut self) {
+        self.rules = Consensus::new(Arc::clone(&self.chain), self.me, self.clock, self.highest);
+        let line = json!({ "event": "begun", "at": self.clock, "highest": self.highest });
+        self.lines.push(format!("{line}\n"));
+    }
+
+    fn restart(&mut self) {
+        self.view.marks = self.pick(&[self.view.marks, self.view.marks, Some(Marks::default()), None]);
+        self.begin();
+    }
+
+    fn lose_record(&mut self) {
+        if self.chance(40) {
+            self.view.marks = None;
+            self.give(Input::RecordLost);
+        }
+    }
+
+    /// As an import of a history does.
+    fn shift_marks(&mut self) {
+        let round = self.rules.round();
+        let mut number = |distances| 2 * u64::from(self.near(round - 1, distances).0);
+        let (source, target) = (number(&[1, 2]), number(&[1]) + 1);
+        let higher = match self.pick(&[0, 1, 2, 3]) {
+            0 => Marks { source, ..Marks::default() },
+            1 => Marks { target, ..Marks::default() },
+            2 => Marks { target: 2 * u64::from(round.0), ..Marks::default() },
+            _ => Marks { proposal: round, ..Marks::default() },
+        };
+        self.view.marks = self.view.marks.map(|marks| marks.join(higher));
+    }
+}

@@ -1,0 +1,46 @@
+//! One step of the rules, as `spec/Validator.tla` must reproduce it.
+
+use serde::Serialize;
+use tessel_protocol::{Round, Time};
+
+use crate::{Action, Consensus, Input, LONGEST_RUN, Standing};
+
+/// An input, and all that can be seen to follow from it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct Handled {
+    pub input: Input,
+    pub actions: Vec<Action>,
+    deadline: Time,
+    shown: Shown,
+}
+
+/// What the rules tell the other parts when asked.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+struct Shown {
+    round: Round,
+    hop_ms: u128,
+    standing: Standing,
+    may_sign: bool,
+    is_oriented: bool,
+    is_stalled: bool,
+    /// The coming rounds whose leaders are absent.
+    absent: Vec<Round>,
+}
+
+impl Consensus {
+    /// [`Self::handle`], for a trace.
+    pub fn handle_traced(&mut self, clock: Time, input: Input) -> Handled {
+        let actions = self.handle(clock, input.clone());
+        let coming = (0..LONGEST_RUN).map(|ahead| self.round() + ahead);
+        let shown = Shown {
+            round: self.round(),
+            hop_ms: self.hop().as_millis(),
+            standing: self.standing(),
+            may_sign: self.may_sign(),
+            is_oriented: self.is_oriented(),
+            is_stalled: self.is_stalled(),
+            absent: coming.filter(|&round| self.is_absent(round)).collect(),
+        };
+        Handled { input, actions, deadline: self.deadline(), shown }
+    }
+}

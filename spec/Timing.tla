@@ -1,0 +1,90 @@
+------------------------------- MODULE Timing -------------------------------
+(* Every length of time, and every size of block, that Validator.tla uses.  *)
+(* It follows crates/consensus/src/timing.rs. Safety needs none of it.      *)
+(* Times are in milliseconds, s is a validator's state, and view is what    *)
+(* it knows of the blocks.                                                  *)
+EXTENDS Rules, Sequences
+
+CONSTANTS Epoch, SlotLength, BeatsPerSlot  \* From the genesis.
+
+DivCeil(a, b)         == (a + b - 1) \div b
+Since(later, earlier) == Max(0, later - earlier)
+Scaled(ms)            == DivCeil(ms * SlotLength, 4000)
+
+LeastHop       == Scaled(150)
+SlowHop        == Scaled(500)
+MostHop        == Scaled(2200)
+HastyWait      == Scaled(500)
+EarlyInterval  == Scaled(500)
+RepeatInterval == Scaled(500)
+ProbeInterval  == Scaled(1000)
+AskInterval    == Scaled(1000)
+FreeStrikes    == 4
+MostStrikes    == 32
+WaitHops       == 3
+FetchHops      == 2
+RoundHops      == 5
+
+(* The calendar: crates/protocol/src/calendar.rs.                           *)
+BeatLength    == DivCeil(SlotLength, BeatsPerSlot)
+BeatAt(clock) == (Since(clock, Epoch) * BeatsPerSlot) \div SlotLength
+TimeOf(beat)  == Epoch + DivCeil(beat * SlotLength, BeatsPerSlot)
+EveOf(beat)   == Max(0, beat - (beat % BeatsPerSlot) - 1)
+
+SlotBytes   == 2000000
+HeaderBytes == 2000
+InlineBytes == 512
+UsualBytes  == Max(1000000, SlotBytes \div BeatsPerSlot)
+Room(parent, beat) == Max(0, (beat - Max(parent, EveOf(beat))) * (SlotBytes \div BeatsPerSlot) - HeaderBytes)
+
+(* The timers' time, s.now, goes on as the clock does, but never back.      *)
+When(s, clock) == clock + Since(s.now, s.clock)
+
+-----------------------------------------------------------------------------
+(* L10, L11. A hop is what probes measure, or what strikes make it.         *)
+HopOf(sent, now) == (Since(now, sent) * 11) \div 20
+MeasuredHop(s)   == IF s.open = <<>> THEN s.hop ELSE Max(s.hop, Min(HopOf(s.open[1].sent, s.now), MostHop))
+StruckHop(s)     == Min(Scaled(150 + 75 * Max(0, s.strikes - FreeStrikes)), MostHop)
+Hop(s)           == Max(MeasuredHop(s), StruckHop(s))
+StruckTime(s)    == (WaitHops + FetchHops + RoundHops) * (StruckHop(s) - LeastHop)
+
+FollowsSkip(s) == s.promise + 1 < s.round
+
+TimeToSend(bytes) == Scaled((Min(bytes, UsualBytes) * 400) \div 1000000)
+
+TimeToFetch(s, view) ==
+    FetchHops * Hop(s) + TimeToSend(IF view.head.checkpoint.round >= s.justified THEN view.head.bytes ELSE UsualBytes)
+
+(* L3. What a leader waits for, and how much its block may hold.            *)
+FetchPatience(s, view) == TimeToFetch(s, view) + RoundHops * Hop(s)
+
+LeadersWait(s) == IF s.strikes >= FreeStrikes THEN WaitHops * Hop(s) ELSE Min(WaitHops * Hop(s), HastyWait)
+
+NextBeat(s, view) ==
+    LET byClock == When(s, TimeOf(view.head.beat + 1))
+    IN  IF view.head.checkpoint = Genesis THEN byClock ELSE Min(byClock, s.entered + BeatLength + EarlyInterval)
+
+MostBytes(s) == IF Hop(s) <= SlowHop THEN UsualBytes ELSE IF FollowsSkip(s) THEN InlineBytes ELSE SlotBytes - HeaderBytes
+
+RoomAt(s, parent, beat) == Min(Room(parent, beat), MostBytes(s))
+
+RoomiestBeat(s, parent) ==
+    LET present == Max(BeatAt(s.clock), parent + 1)
+        eve     == EveOf(present)
+    IN  IF RoomAt(s, parent, eve) >= RoomAt(s, parent, present) /\ MostBytes(s) > InlineBytes THEN eve ELSE present
+
+(* L8. The round's end. Its timer stands still while a block is executed.   *)
+ProposedBy(s, view) ==
+    LET told == s.entered + (IF FollowsSkip(s) THEN WaitHops * Hop(s) ELSE 0)
+    IN  Max(Max(told, Min(s.justified_at, told) + TimeToFetch(s, view)), NextBeat(s, view))
+
+End(s, view) ==
+    ProposedBy(s, view) + RoundHops * Hop(s)
+    + TimeToSend(IF view.proposed = None THEN 0 ELSE view.proposed.bytes)
+    + (IF view.is_executing THEN SlotLength ELSE s.paused)
+
+CountPause(s, view) ==
+    [s EXCEPT !.executing_since = IF view.is_executing THEN s.now ELSE None,
+              !.paused = IF s.executing_since = None THEN @
+                         ELSE Min(@ + Since(s.now, Max(s.executing_since, NextBeat(s, view))), SlotLength)]
+=============================================================================

@@ -1,0 +1,333 @@
+------------------------------ MODULE Validator ------------------------------
+(* One validator's rules, L1 to L12, as a function. Handle takes a state,   *)
+(* the clock and an input, and gives the next state, whose field `actions`  *)
+(* is the output. crates/consensus must equal it, and uses the same names.  *)
+(* A variant of a Rust enum is written <<"Name", contents>>.                *)
+EXTENDS Timing, TLC
+
+(* L1. The draw is given: a round's leader, and a beat's sample in order.   *)
+CONSTANTS Leader(_), Sample(_)
+
+CollectorCount == 4
+LongestRun     == 8
+StalledRounds  == 16
+MostProbes     == 8
+
+Range(list)           == {list[i] : i \in DOMAIN list}
+Leaders(first, count) == {Leader(round) : round \in first .. first + count - 1}
+Collectors(round)     == Leaders(round + 1, CollectorCount)
+
+Act(s, action) == [s EXCEPT !.actions = Append(@, action)]
+Say(s, action) == [s EXCEPT !.actions = Append(@, action), !.repeat_at = s.now + RepeatInterval]
+Hear(s, from)  == [s EXCEPT !.heard[from] = s.now]
+PollAtOnce(s)  == [s EXCEPT !.wake = s.now]
+
+(* A rule whose time has not come asks to be polled when it does. Timers    *)
+(* have names so that a model can let an adversary say which have run out.  *)
+HasCome(s, timer, time)    == time <= s.now
+Await(s, time)             == IF time > s.now THEN [s EXCEPT !.wake = Min(@, time)] ELSE s
+Upon(s, timer, time, next) == IF HasCome(s, timer, time) THEN next ELSE Await(s, time)
+
+(* All that is forgotten when a round ends, and all that a start gathers.   *)
+Present(round, promise, now) ==
+    [round |-> round, entered |-> now, promise |-> promise,
+     has_told   |-> FALSE,     \* L2
+     lead       |-> "silent",  \* L3. Then "called", and for the leader itself "proposed".
+     justifying |-> None,      \* L4. The vote.
+     skipping   |-> None,      \* L8. The last round that it has voted to skip.
+     paused     |-> 0, executing_since |-> None]
+
+Asking(now) ==
+    [floor       |-> None,     \* Once it may sign: the marks that it keeps above.
+     answers     |-> [validator \in {} |-> None],
+     ask_at      |-> now,
+     last_signed |-> None,     \* The last round in which an earlier life can have signed.
+     skipped     |-> None,     \* The one round that it has voted to skip.
+     has_record  |-> FALSE]
+
+New(me, clock, highest) ==
+    LET justified == Max(highest.justified, highest.finalized)
+    IN  Present(Max(justified, highest.skipped) + 1, justified, clock) @@ Asking(clock) @@
+        [me |-> me, clock |-> clock, now |-> clock, wake |-> clock, actions |-> <<>>,
+         justified |-> justified, justified_at |-> clock, finalized |-> highest.finalized,
+         finalizing |-> None, repeat_at |-> clock, strikes |-> 0, shares |-> <<>>, has_news |-> FALSE,
+         open |-> <<>>, answered |-> None, hop |-> 0, last_sent |-> None, heard |-> [v \in Validators |-> 0],
+         is_stalled |-> TRUE, head |-> None]
+
+MaySign(s) == s.floor # None
+CanLead(s) == MaySign(s) /\ s.head # None /\ s.head + LongestRun >= s.justified
+
+-----------------------------------------------------------------------------
+(* L6. Upon a quorum of votes, make the certificate and tell everyone.      *)
+(* Answer a repeated vote that has one. `forged` says whose shares are bad. *)
+IsSettled(s, kind, round) ==
+    CASE kind = "justify"  -> round <= s.justified
+      [] kind = "finalize" -> round <= s.finalized
+      [] kind = "skip"     -> round < s.round
+
+IsOpen(s, kind, round) ==
+    ~IsSettled(s, kind, round) /\ (round \in s.round - LongestRun .. s.round + LongestRun \/ round = s.justified)
+
+Count(s, from, kind, round, vote, again, forged) ==
+    LET share   == [from |-> from, kind |-> kind, round |-> round, vote |-> vote, counts |-> TRUE]
+        shares  == Append(s.shares, share)
+        InPile(other) == other.counts /\ other.round = round /\ other.kind = kind /\ other.vote = vote
+        IsBad(other)  == InPile(other) /\ other.from \in forged
+        pile    == SelectSeq(shares, InPile)
+        bad     == SelectSeq(pile, IsBad)
+        signers == {other.from : other \in Range(pile)}
+    IN  IF IsSettled(s, kind, round) /\ again THEN Act(s, <<"Answer", <<from, <<"Certified">>>>>>)
+        ELSE IF ~IsOpen(s, kind, round) THEN s
+        ELSE IF \E other \in Range(s.shares) : other.from = from /\ other.round = round /\ other.kind = kind THEN s
+        ELSE IF Len(pile) # Quorum THEN [s EXCEPT !.shares = shares]
+        ELSE IF bad # <<>>
+             THEN [s EXCEPT !.shares = [i \in DOMAIN shares |-> [shares[i] EXCEPT !.counts = @ /\ ~IsBad(shares[i])]],
+                            !.actions = @ \o [i \in DOMAIN bad |-> <<"Distrust", bad[i].from>>]]
+        ELSE Act([s EXCEPT !.shares = shares, !.has_news = TRUE],
+                 IF kind = "skip" THEN <<"CertifySkip", [round |-> round, signers |-> signers]>>
+                 ELSE <<"Certify", [vote |-> vote, signers |-> signers]>>)
+
+IsWellFormed(vote) == SourceNumber(vote) < TargetNumber(vote)
+
+OnVote(s, from, vote, again, forged) ==
+    IF IsWellFormed(vote) THEN Count(Hear(s, from), from, vote.kind, vote.target.round, vote, again, forged) ELSE Hear(s, from)
+
+PassOn(s, round) == PollAtOnce([s EXCEPT !.has_news = @ \/ (round >= s.finalized /\ s.me \in Collectors(round))])
+
+Announce(s) == IF s.has_news THEN Act([s EXCEPT !.has_news = FALSE], <<"Announce", <<"Certified">>>>) ELSE s
+
+-----------------------------------------------------------------------------
+(* L2. Upon a certificate of the present round or a later one, enter the    *)
+(* next, and tell the coming leaders.                                       *)
+(* L11. A skipped round adds a strike, and a justified one takes one off.   *)
+Enter(s, round, strikes) ==
+    LET entered == Present(round, s.justified, s.now) @@ s
+    IN  [entered EXCEPT !.strikes = strikes, !.shares = SelectSeq(@, LAMBDA share : IsOpen(entered, share.kind, share.round))]
+
+OnCertified(s, vote) ==
+    LET round == vote.target.round
+        final == IF vote.kind = "justify" THEN s
+                 ELSE [s EXCEPT !.finalized = round, !.finalizing = IF @ # None /\ @.target.round <= round THEN None ELSE @]
+        known == IF round > s.justified THEN [final EXCEPT !.justified = round, !.justified_at = s.now] ELSE final
+    IN  IF IsSettled(s, vote.kind, round) THEN s
+        ELSE PassOn(IF round >= s.round THEN Enter(known, round + 1, Max(0, s.strikes - 1)) ELSE known, round)
+
+OnSkipped(s, round) == IF round < s.round THEN s ELSE PassOn(Enter(s, round + 1, Min(s.strikes + 1, MostStrikes)), round)
+
+TellLeaders(s) ==
+    IF s.has_told THEN s
+    ELSE Act([s EXCEPT !.has_told = TRUE], <<"Tell", [to |-> Collectors(s.round - 1) \ {s.me}, signal |-> <<"Certified">>]>>)
+
+-----------------------------------------------------------------------------
+(* L3. Upon leading, call. Propose on the head, once its beat is over and   *)
+(* no honest lock can be higher.                                            *)
+Propose(s, view) ==
+    LET head == view.head.checkpoint
+        beat == RoomiestBeat(s, view.head.beat)
+        cut  == Upon(s, "beat", NextBeat(s, view),
+                     Say([s EXCEPT !.lead = "proposed"],
+                         <<"Propose", [round |-> s.round, beat |-> beat, parent |-> head,
+                                       most_bytes |-> RoomAt(s, view.head.beat, beat)]>>))
+    IN  IF s.lead # "called" \/ head.round < s.finalized \/ s.round > view.synced_round THEN s
+        ELSE IF Rule("L3 only on the round before is there no wait", head.round + 1 = s.round) THEN cut
+        ELSE IF ~FollowsSkip(s) THEN s
+        ELSE Upon(s, "wait", s.entered + LeadersWait(s),
+                  IF Rule("L3 the leader waits for the highest justified block", head.round >= s.justified) THEN cut
+                  ELSE Upon(s, "fetch", s.justified_at + FetchPatience(s, view), IF view.is_executing THEN s ELSE cut))
+
+Lead(s, view, marks) ==
+    IF Leader(s.round) # s.me \/ marks.proposal >= s.round \/ marks.target >= 2 * s.round \/ ~CanLead(s) THEN s
+    ELSE IF s.lead # "silent" THEN Propose(s, view)
+    ELSE Propose(Act([s EXCEPT !.lead = "called", !.has_news = FALSE], <<"Announce", <<"Call", s.round>>>>), view)
+
+OnCall(s, from, round) ==
+    IF round = s.round /\ from = Leader(round) /\ s.lead = "silent" THEN [Hear(s, from) EXCEPT !.lead = "called"] ELSE Hear(s, from)
+
+-----------------------------------------------------------------------------
+(* L4. Upon the round's block being valid, vote to justify it.              *)
+(* L5. Upon keeping a justified block that the promise allows, vote to      *)
+(* finalize it. Votes are cast lowest first, since each forfeits the lower. *)
+Cast(s, vote) == Say(s, <<"Vote", [vote |-> vote, to |-> Collectors(vote.target.round), again |-> FALSE]>>)
+
+RECURSIVE CastAll(_, _, _, _)
+CastAll(s, marks, justified, link) ==
+    IF justified = <<>> THEN (IF link # None /\ Permits(marks, link) THEN Cast([s EXCEPT !.justifying = link], link) ELSE s)
+    ELSE LET vote  == FinalizeVote(Head(justified).checkpoint)
+             round == vote.target.round
+             isDue == /\ s.finalized < round /\ Permits(marks, vote)
+                      /\ Rule("L5 the promise", round <= s.promise \/ (link # None /\ round <= link.source.round))
+         IN  IF ~isDue THEN CastAll(s, marks, Tail(justified), link)
+             ELSE IF ~Head(justified).is_kept THEN s
+             ELSE CastAll(Cast([s EXCEPT !.finalizing = vote], vote), Higher(marks, MarksOf(vote)), Tail(justified), link)
+
+Votes(s, view, marks) ==
+    LET block == view.proposed
+        link  == JustifyVote(block.parent, block.checkpoint)
+        opens == When(s, TimeOf(block.beat)) - EarlyInterval
+        isFit == /\ block # None /\ block.is_valid /\ s.round <= view.synced_round
+                 /\ IsWellFormed(link) /\ Permits(marks, link)
+                 /\ IF FollowsSkip(s) THEN block.parent.round >= s.finalized
+                    ELSE Rule("L4 after a justified block, only its child", block.parent.round >= s.promise)
+    IN  IF isFit /\ HasCome(s, "beat", opens) THEN CastAll(s, marks, view.justified, link)
+        ELSE CastAll(IF isFit THEN Await(s, opens) ELSE s, marks, view.justified, None)
+
+-----------------------------------------------------------------------------
+(* L8. Upon the round's end, vote to skip it.                               *)
+(* L9. Upon its leader being absent, do so at once, and vote to skip the    *)
+(* absent leaders after it too.                                             *)
+IsSilent(s, round) ==
+    /\ s.answered # None /\ round \in s.answered.rounds
+    /\ IF Leader(round) = s.me THEN ~CanLead(s) ELSE s.heard[Leader(round)] < s.answered.sent
+
+AbsentFrom(s)          == s.answered.sent + 2 * Hop(s)
+IsAbsent(s, round)     == IsSilent(s, round) /\ HasCome(s, "absent", AbsentFrom(s))
+AwaitAbsence(s, round) == IF IsSilent(s, round) THEN Await(s, AbsentFrom(s)) ELSE s
+
+SkipVote(round, to, again) == <<"Skip", [round |-> round, to |-> to, again |-> again]>>
+
+SkipRun(s) ==
+    LET rounds == s.round .. s.round + LongestRun - 1
+        last   == CHOOSE round \in rounds : /\ \A ahead \in s.round + 1 .. round : IsAbsent(s, ahead)
+                                            /\ round + 1 \notin rounds \/ ~IsAbsent(s, round + 1)
+        marked == [AwaitAbsence(s, s.round + 1) EXCEPT !.skipping = last, !.skipped = s.round]
+        own    == IF s.skipping = None THEN Say(marked, SkipVote(s.round, Collectors(s.round), FALSE)) ELSE marked
+    IN  IF last > s.round /\ last # s.skipping THEN Say(own, SkipVote(last, Collectors(last), FALSE)) ELSE own
+
+Skip(s, view) ==
+    LET isOver  == s.skipping # None \/ HasCome(s, "end", End(s, view))
+        waiting == IF isOver THEN s ELSE AwaitAbsence(Await(s, End(s, view)), s.round)
+    IN  IF /\ Rule("L8 no skip vote before the round's end", isOver \/ IsAbsent(s, s.round))
+           /\ s.round <= view.synced_round
+           /\ Rule("L12 a starter skips one round only", MaySign(s) \/ s.skipped \in {None, s.round})
+        THEN SkipRun(waiting) ELSE waiting
+
+-----------------------------------------------------------------------------
+(* L7. Upon half a second with nothing new to say, repeat whatever is       *)
+(* unanswered, to more collectors.                                          *)
+MoreCollectors(s, round) ==
+    LET sample == Sample(BeatAt(s.clock)) IN Collectors(round) \cup {sample[i] : i \in 1 .. Min(CollectorCount, Len(sample))}
+
+Repeat(s) ==
+    LET Only(condition, action) == IF condition THEN <<action>> ELSE <<>>
+        Again(vote) == Only(vote # None, <<"Vote", [vote |-> vote, to |-> MoreCollectors(s, vote.target.round), again |-> TRUE]>>)
+        repeats == Only(s.lead = "proposed", <<"Remind", s.round>>) \o Again(s.finalizing) \o Again(s.justifying)
+                   \o Only(s.skipping # None, SkipVote(s.round, MoreCollectors(s, s.round), TRUE))
+                   \o Only(s.skipping \notin {None, s.round}, SkipVote(s.skipping, Collectors(s.skipping), TRUE))
+        next == s.now + RepeatInterval
+    IN  IF s.lead # "proposed" /\ s.finalizing = None /\ s.justifying = None /\ s.skipping = None THEN s
+        ELSE Upon(s, "repeat", s.repeat_at, Await([s EXCEPT !.actions = @ \o repeats, !.repeat_at = next], next))
+
+-----------------------------------------------------------------------------
+(* L10. Upon a round being late, ping the beat's sample and the coming      *)
+(* leaders, and time the answers.                                           *)
+Ping(s, pause) ==
+    LET silent == Range(Sample(BeatAt(s.clock))) \ {s.me}
+        probe  == [sent |-> s.now, rounds |-> s.round .. s.round + LongestRun - 1,
+                   silent |-> silent, wanted |-> DivCeil(9 * Cardinality(silent), 20)]
+        pinged == IF silent = {} THEN s
+                  ELSE Act([s EXCEPT !.open = Append(IF Len(@) = MostProbes THEN Tail(@) ELSE @, probe)],
+                           <<"Tell", [to |-> (silent \cup Leaders(s.round, LongestRun)) \ {s.me}, signal |-> <<"Ping", s.now>>]>>)
+    IN  Upon(s, "probe", IF s.last_sent = None THEN s.now ELSE s.last_sent + pause,
+             Await([pinged EXCEPT !.last_sent = s.now], s.now + pause))
+
+Probe(s, view) ==
+    LET uncalled   == s.entered + 2 * Hop(s)
+        nearEnd    == End(s, view) - 2 * Hop(s)
+        isUncalled == s.skipping # None \/ (s.lead = "silent" /\ HasCome(s, "late", uncalled))
+        waiting    == IF isUncalled THEN s ELSE Await(IF s.lead = "silent" THEN Await(s, uncalled) ELSE s, nearEnd)
+    IN  IF isUncalled \/ HasCome(s, "late", nearEnd) THEN Ping(waiting, Min(Max(s.hop, ProbeInterval), MostHop))
+        ELSE IF s.strikes > 0 \/ Hop(s) > LeastHop THEN Ping(waiting, SlotLength)
+        ELSE waiting
+
+OnPing(s, from, sent) == Act(s, <<"Answer", <<from, <<"Pong", [sent |-> sent, can_lead |-> CanLead(s)]>>>>>>)
+
+OnPong(s, from, pong) ==
+    LET heard  == IF pong.can_lead THEN Hear(s, from) ELSE s
+        places == {i \in DOMAIN s.open : s.open[i].sent = pong.sent /\ from \in s.open[i].silent}
+        place  == Least(places)
+    IN  IF places = {} THEN heard
+        ELSE IF s.open[place].wanted > 1 THEN [heard EXCEPT !.open[place].wanted = @ - 1, !.open[place].silent = @ \ {from}]
+        ELSE PollAtOnce([heard EXCEPT !.answered = s.open[place], !.open = SubSeq(@, place + 1, Len(@)),
+                                      !.hop = Min(HopOf(pong.sent, s.now), SlotLength)])
+
+-----------------------------------------------------------------------------
+(* L12. Upon starting, ask everyone. Sign only once their answers make that *)
+(* safe.                                                                    *)
+Standing(s) ==
+    IF s.head = None \/ ~s.has_record THEN <<"NoRecord">> ELSE IF s.is_stalled THEN <<"Stalled", s.head>> ELSE <<"Moving">>
+
+IsOriented(s) == MaySign(s) \/ Cardinality(DOMAIN s.answers) + 1 >= Quorum
+
+OnAnswer(s, from, standing) ==
+    LET isKept   == from \in DOMAIN s.answers /\ s.answers[from] # <<"NoRecord">> /\ standing[1] # "Stalled"
+        answered == IF isKept THEN s ELSE [s EXCEPT !.answers = (from :> standing) @@ @]
+    IN  IF MaySign(s) THEN s ELSE IF IsOriented(answered) THEN PollAtOnce(answered) ELSE answered
+
+StartOver(s) == PollAtOnce([Asking(s.now) @@ s EXCEPT !.finalizing = None, !.justifying = None])
+
+Began(s, view) == Max(s.entered, NextBeat(s, view))
+
+NoticeStall(s, view) ==
+    LET head   == view.head.checkpoint.round
+        stalls == Began(s, view) + SlotLength + StruckTime(s)
+    IN  [Await(s, stalls) EXCEPT
+            !.is_stalled = (@ /\ s.head \in {None, head}) \/ HasCome(s, "stall", stalls) \/ s.round > head + StalledRounds,
+            !.head = head, !.has_record = view.marks # None]
+
+(* Those who have answered from a record, and those stalled at this head.   *)
+Recorded(s) == {peer \in DOMAIN s.answers : Rule("L12 only those with a record count", s.answers[peer] # <<"NoRecord">>)}
+Stalled(s)  == {peer \in DOMAIN s.answers : /\ s.answers[peer][1] = "Stalled"
+                                            /\ Rule("L12 a stall counts once its head is held", s.answers[peer][2] <= s.head)}
+
+Ask(s, view) ==
+    LET isStuck == HasCome(s, "ask", Began(s, view) + AskInterval) \/ s.round > s.justified + StalledRounds
+        to   == IF isStuck /\ s.has_record THEN (Validators \ {s.me}) \ Stalled(s)
+                ELSE IF s.last_signed = None THEN (Validators \ {s.me}) \ Recorded(s) ELSE {}
+        next == Await([s EXCEPT !.ask_at = s.now + AskInterval], s.now + AskInterval)
+    IN  Upon(s, "ask", s.ask_at, IF to = {} THEN next ELSE Act(next, <<"Ask", to>>))
+
+Enough(s)     == IF s.has_record THEN Max(1, (2 * N) \div 3) ELSE Quorum
+LastSigned(s) == s.round + LongestRun
+Above(head, ended) == Marks(2 * head, 2 * ended, ended)
+
+GoOn(s, view) ==
+    LET bounded == IF s.last_signed = None /\ Cardinality(Recorded(s)) >= Enough(s)
+                   THEN [s EXCEPT !.last_signed = LastSigned(s)] ELSE s
+        Signing(how, floor) == Act([bounded EXCEPT !.floor = floor, !.has_record = TRUE], <<how, floor>>)
+    IN  IF ~view.head.is_kept THEN Ask(bounded, view)
+        ELSE IF bounded.last_signed # None /\ s.head >= bounded.last_signed THEN Signing("Rejoin", Above(s.head, s.head))
+        ELSE IF /\ Rule("L12 only a record is resumed from", s.has_record)
+                /\ Rule("L12 resuming needs a stalled quorum", s.is_stalled /\ Cardinality(Stalled(s)) + 1 >= Quorum)
+             THEN Signing("Resume", Above(s.head, s.round - 1))
+        ELSE Ask(bounded, view)
+
+Start(s, view) == IF MaySign(s) THEN NoticeStall(s, view) ELSE GoOn(NoticeStall(s, view), view)
+
+-----------------------------------------------------------------------------
+(* A poll applies every rule whose time has come, in this order.            *)
+Poll(s, view) ==
+    LET started == Start(CountPause([s EXCEPT !.wake = s.now + SlotLength], view), view)
+        marks   == IF view.marks = None THEN started.floor ELSE Higher(view.marks, started.floor)
+        signed  == IF MaySign(started) /\ started.has_record THEN Lead(Votes(started, view, marks), view, marks) ELSE started
+    IN  Probe(Repeat(Skip(TellLeaders(Announce(signed)), view)), view)
+
+OnSignal(s, from, signal, forged) ==
+    CASE signal[1] = "Call"      -> OnCall(s, from, signal[2])
+      [] signal[1] = "Vote"      -> OnVote(s, from, signal[2].vote, signal[2].again, forged)
+      [] signal[1] = "Skip"      -> Count(s, from, "skip", signal[2].round, None, signal[2].again, forged)
+      [] signal[1] = "Certified" -> s
+      [] signal[1] = "Ping"      -> OnPing(s, from, signal[2])
+      [] signal[1] = "Pong"      -> OnPong(s, from, signal[2])
+
+Handle(before, clock, input, forged) ==
+    LET s == [before EXCEPT !.now = @ + Since(clock, before.clock), !.clock = clock, !.actions = <<>>]
+    IN  CASE input[1] = "Poll"       -> Poll(s, input[2])
+          [] input[1] = "Certified"  -> OnCertified(s, input[2])
+          [] input[1] = "Skipped"    -> OnSkipped(s, input[2])
+          [] input[1] = "Signal"     -> OnSignal(s, input[2].from, input[2].signal, forged)
+          [] input[1] = "Answer"     -> OnAnswer(s, input[2].from, input[2].standing)
+          [] input[1] = "RecordLost" -> StartOver(s)
+
+(* When the clock shows this, the validator must be polled.                 *)
+Deadline(s) == s.clock + Since(s.wake, s.now)
+=============================================================================

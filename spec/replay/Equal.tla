@@ -1,0 +1,57 @@
+------------------------------- MODULE Equal -------------------------------
+(* The code's rules equal Validator.tla: given the same input, they give    *)
+(* the same output. `cargo xtask` writes the module Traces, and requires    *)
+(* each trace to be announced as accepted. One that stops early has failed. *)
+EXTENDS Validator, Traces
+
+VARIABLES trace,     \* Which of the traces.
+          position,  \* Its next line.
+          rules      \* The validator's state, by the spec.
+
+(* TLC would build the tables anew at each use, so registers hold them.     *)
+ASSUME TLCSet(2, Traces) /\ TLCSet(3, DrawnLeaders) /\ TLCSet(4, DrawnSamples)
+Lines == TLCGet(2)[trace].lines
+Me    == TLCGet(2)[trace].me
+DrawnLeader(round) == TLCGet(3)[round]
+DrawnSample(beat)  == (CHOOSE row \in TLCGet(4) : row[1] = beat)[2]
+
+(* Stands in for Rule outside the function, and says which one was broken.  *)
+Require(name, holds) ==
+    IF holds THEN TRUE
+    ELSE ~PrintT("rejected " \o ToString(TLCGet(1)[1]) \o " " \o ToString(TLCGet(1)[2]) \o " " \o name)
+
+Same(name, bySpec, byCode) ==
+    Require(name, IF bySpec = byCode THEN TRUE ELSE ~PrintT("expected " \o ToString(trace) \o " " \o ToString(bySpec)))
+
+(* A trace has no shares. Only the driver of random inputs knows which were *)
+(* bad, so a node is believed when it says so.                              *)
+Forged(line) ==
+    IF "forged" \in DOMAIN line THEN line.forged
+    ELSE {action[2] : action \in {action \in Range(line.actions) : action[1] = "Distrust"}}
+
+Begun(line) == rules' = New(Me, line.at, line.highest)
+
+Handled(line) ==
+    \E s \in {Handle(rules, line.at, line.input, Forged(line))} :
+        /\ Same("the actions are the spec's", s.actions, line.actions)
+        /\ Same("the deadline is the spec's", Deadline(s), line.deadline)
+        /\ Same("what the rules show is the spec's",
+                [round |-> s.round, hop_ms |-> Hop(s), standing |-> Standing(s), may_sign |-> MaySign(s),
+                 is_oriented |-> IsOriented(s), is_stalled |-> s.is_stalled,
+                 absent |-> {round \in s.round .. s.round + LongestRun - 1 : IsAbsent(s, round)}],
+                line.shown)
+        /\ rules' = s
+
+First == trace \in DOMAIN TLCGet(2) /\ position = 1 /\ rules = None
+
+Step(Take(_), finish) ==
+    /\ TLCSet(1, <<trace, position>>)
+    /\ IF position > Len(Lines)
+       THEN finish /\ PrintT("accepted " \o ToString(trace)) /\ FALSE
+       ELSE (\E line \in {Lines[position]} : Take(line)) /\ position' = position + 1 /\ UNCHANGED trace
+
+Compare == Step(LAMBDA line : IF line.event = "begun" THEN Begun(line) ELSE Handled(line), TRUE)
+
+(* Each line has one outcome, so this tells states apart at no cost.        *)
+View == <<trace, position>>
+=============================================================================

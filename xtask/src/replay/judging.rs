@@ -1,0 +1,194 @@
+//! Writes traces as the module `Traces`, runs TLC on it, and reads its verdicts.
+
+use std::collections::{BTreeSet, HashSet};
+use std::fmt;
+use std::path::PathBuf;
+
+use anyhow::{Result, bail};
+use serde_json::Value;
+use tessel_consensus::Roster;
+use tessel_protocol::{Chain, Genesis, Round, Time, fixture::Credulous};
+
+use super::run::{Run, Trace, name_of};
+use super::spelling::Speller;
+use crate::checker::{self, Checker, Model};
+
+/// Traces are checked together, to share the start of Java. This bounds a batch.
+const BATCH_LINES: usize = 15_000;
+/// The draw is given for this many rounds after a trace's last.
+const DRAWN_AHEAD: u32 = 64;
+/// What Together.tla looks at, besides what the rules were sent.
+const SHARED: [&str; 13] = [
+    "signalled",
+    "answered",
+    "sent",
+    "proposed",
+    "voted_to_skip",
+    "accepted",
+    "accepted_skip",
+    "executed",
+    "justified",
+    "reported",
+    "skipped",
+    "accused",
+    "distrusted",
+];
+
+/// The modules of spec/replay.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Judge {
+    /// Only the rules' inputs and outputs.
+    Equal,
+    /// All that one node did.
+    Node,
+    /// What the nodes of a run say of each other.
+    Together,
+}
+
+/// What the spec made of one node's trace.
+pub struct Verdict {
+    file: PathBuf,
+    pub lines: usize,
+    pub rejection: Option<Rejection>,
+}
+
+pub struct Rejection {
+    pub line: usize,
+    pub rule: String,
+    /// What the spec would have put out, if that is what differs.
+    expected: String,
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let file = self.file.display();
+        match &self.rejection {
+            None => write!(f, "ok      {file}: {} events", self.lines),
+            Some(Rejection { line, rule, expected }) => {
+                write!(f, "FAILED  {file}:{line} breaks \"{rule}\"{expected}")
+            }
+        }
+    }
+}
+
+impl Judge {
+    /// One verdict for each trace, in order.
+    pub fn judge(self, checker: &Checker, run: &Run) -> Result<Vec<Verdict>> {
+        if self == Self::Together {
+            return self.check(
+                checker,
+                &run.genesis,
+                &run.traces.iter().map(shared_part).collect::<Vec<_>>(),
+            );
+        }
+        let mut batches: Vec<Vec<&Trace>> = Vec::new();
+        for trace in &run.traces {
+            let lines = |batch: &[&Trace]| batch.iter().map(|trace| trace.lines.len()).sum::<usize>();
+            match batches.last_mut() {
+                Some(batch) if lines(batch) + trace.lines.len() <= BATCH_LINES => batch.push(trace),
+                _ => batches.push(vec![trace]),
+            }
+        }
+        let verdicts = checker.each(&batches, |batch| self.check(checker, &run.genesis, batch))?;
+        Ok(verdicts.into_iter().flatten().collect())
+    }
+
+    fn check(
+        self,
+        checker: &Checker,
+        genesis: &Genesis,
+        batch: &[impl AsRef<Trace>],
+    ) -> Result<Vec<Verdict>> {
+        let batch: Vec<&Trace> = batch.iter().map(AsRef::as_ref).collect();
+        let mut speller = Speller::new(genesis, batch.iter().flat_map(|trace| trace.events()))?;
+        let mut traces = Vec::new();
+        for trace in &batch {
+            let lines = trace.events().map(|event| speller.line(event)).collect::<Result<Vec<_>>>()?;
+            traces.push(format!("[me |-> {}, lines |-> <<{}>>]", trace.validator, lines.join(",\n")));
+        }
+        let module = format!(
+            "---- MODULE Traces ----\nEXTENDS Rules\n{}Traces == <<{}>>\n{}====\n",
+            speller.definitions,
+            traces.join(",\n"),
+            draw(genesis, &batch)?,
+        );
+        let (name, behaviour) = match self {
+            Self::Equal => ("Equal", "INIT First NEXT Compare"),
+            Self::Node => ("Replay", "INIT Init NEXT Next CONSTANT Must <- Require"),
+            Self::Together => ("Together", "INIT First NEXT Next"),
+        };
+        let config = format!(
+            "{behaviour} VIEW View CONSTANTS N = {} Epoch = {} SlotLength = {} BeatsPerSlot = {} \
+             None = None Dropped = {{}} Leader <- DrawnLeader Sample <- DrawnSample",
+            genesis.validators.len(),
+            speller.time(genesis.start.0),
+            genesis.slot_ms,
+            genesis.blocks_per_slot,
+        );
+        let model = Model { module: name, config: &config, generated: Some(("Traces", &module)), workers: 1 };
+        let output = checker.run(&model)?;
+        match batch.iter().zip(1..).map(|(trace, number)| verdict(trace, number, &output)).collect() {
+            Some(verdicts) if checker::completed(&output) => Ok(verdicts),
+            _ => bail!("TLC did not finish the replay; see {}", checker::save_log(name, &output)?.display()),
+        }
+    }
+}
+
+impl AsRef<Trace> for Trace {
+    fn as_ref(&self) -> &Self {
+        self
+    }
+}
+
+/// What concerns other nodes, each thing once.
+fn shared_part(trace: &Trace) -> Trace {
+    let (mut seen, mut lines) = (HashSet::new(), Vec::new());
+    for (number, event) in &trace.lines {
+        let input = &event["input"];
+        let event = match name_of(event) {
+            name if SHARED.contains(&name) => event.clone(),
+            _ if input["Signal"].is_null() && input["Answer"].is_null() => continue,
+            _ => serde_json::json!({ "event": "received", "input": input }),
+        };
+        if seen.insert(event.to_string()) {
+            lines.push((*number, event));
+        }
+    }
+    Trace { file: trace.file.clone(), validator: trace.validator, lines }
+}
+
+/// L1, as tables of the rounds and beats that these traces come to.
+fn draw(genesis: &Genesis, batch: &[&Trace]) -> Result<String> {
+    let chain = Chain::with_scheme(genesis.clone(), Box::new(Credulous))?;
+    let roster = Roster::new(&chain);
+    let events = || batch.iter().flat_map(|trace| trace.events());
+    let last = events().filter_map(|event| event["shown"]["round"].as_u64()).max().unwrap_or_default() as u32;
+    let leaders = (1..last + DRAWN_AHEAD).map(|round| roster.leader(Round(round)).to_string());
+    let beat = |event: &Value| Some(chain.beat_at(Time(event["at"].as_u64()?)));
+    let samples = BTreeSet::from_iter(events().filter_map(beat)).into_iter().map(|beat| {
+        let sample: Vec<_> = roster.sample(beat).iter().map(ToString::to_string).collect();
+        format!("<<{beat}, <<{}>>>>", sample.join(", "))
+    });
+    let [leaders, samples] = [leaders.collect::<Vec<_>>(), samples.collect()].map(|rows| rows.join(",\n"));
+    Ok(format!("DrawnLeaders == <<{leaders}>>\nDrawnSamples == {{{samples}}}\n"))
+}
+
+/// Reads what TLC printed about a trace. `None` if it neither accepted nor rejected it.
+fn verdict(trace: &Trace, number: usize, output: &str) -> Option<Verdict> {
+    let said = || output.lines().map(|line| line.trim().trim_matches('"'));
+    let last = |word: &str| {
+        let prefix = format!("{word} {number} ");
+        said().filter_map(|line| line.strip_prefix(&prefix)).next_back()
+    };
+    let rejection = if said().any(|line| line == format!("accepted {number}")) {
+        None
+    } else {
+        let (position, rule) = last("rejected")?.split_once(' ')?;
+        let position = position.parse::<usize>().ok()?.min(trace.lines.len());
+        let expected =
+            last("expected").map(|value| format!("\n        the spec has {}", value.replace('\\', "")));
+        let line = trace.lines.get(position.checked_sub(1)?)?.0;
+        Some(Rejection { line, rule: rule.to_owned(), expected: expected.unwrap_or_default() })
+    };
+    Some(Verdict { file: trace.file.clone(), lines: trace.lines.len(), rejection })
+}

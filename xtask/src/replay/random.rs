@@ -1,0 +1,61 @@
+//! `cargo xtask compare`: gives the rules random inputs, and requires the same outputs from spec/Validator.tla.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::Result;
+
+use super::judging::{Judge, Verdict};
+use super::run::Run;
+use crate::checker::Checker;
+use crate::shell;
+
+const INPUTS: usize = 1_500;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// How many seeds. Each gives 18,000 inputs, on chains of four shapes.
+    #[arg(long, default_value_t = Self::USUAL.seeds)]
+    seeds: u64,
+    #[arg(long, default_value_t = Self::USUAL.first_seed)]
+    first_seed: u64,
+}
+
+impl Options {
+    pub const USUAL: Self = Self { seeds: 2, first_seed: 0 };
+}
+
+/// Builds the driver, and returns where it is.
+pub fn build(source: &Path, target: &Path) -> Result<PathBuf> {
+    let mut cargo = shell::cargo();
+    cargo.current_dir(source).args(["build", "--quiet", "--package", "tessel-consensus"]);
+    shell::run(cargo.args(["--example", "random_inputs", "--target-dir"]).arg(target))?;
+    Ok(target.join("debug/examples/random_inputs"))
+}
+
+/// Runs the driver, and reads what it wrote.
+pub fn record(driver: &mut Command, out: &Path, options: &Options) -> Result<Vec<Run>> {
+    if out.exists() {
+        fs::remove_dir_all(out)?;
+    }
+    shell::run(
+        driver.arg(out).args([options.first_seed, options.seeds, INPUTS as u64].map(|it| it.to_string())),
+    )?;
+    let mut folders = fs::read_dir(out)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
+    folders.sort();
+    folders.iter().map(|folder| Run::read(folder)).collect()
+}
+
+pub fn judge(checker: &Checker, runs: &[Run]) -> Result<Vec<Verdict>> {
+    Ok(checker.each(runs, |run| Judge::Equal.judge(checker, run))?.into_iter().flatten().collect())
+}
+
+pub fn check(checker: &Checker, options: &Options) -> Result<()> {
+    let driver = build(&shell::root(), &shell::target())?;
+    let runs = record(&mut Command::new(driver), &shell::target().join("spec/random"), options)?;
+    let verdicts = judge(checker, &runs)?;
+    verdicts.iter().filter(|verdict| verdict.rejection.is_some()).for_each(|verdict| println!("{verdict}"));
+    println!("{} inputs", verdicts.iter().map(|verdict| verdict.lines).sum::<usize>());
+    shell::conclude("compare", verdicts.iter().map(|verdict| verdict.rejection.is_none()))
+}

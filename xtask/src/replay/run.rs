@@ -1,0 +1,91 @@
+//! Reads the folder that a drill, a simulation or the driver of random inputs wrote.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use serde_json::{Value, json};
+use tessel_protocol::{Genesis, Offence, Proposal, Signers};
+
+/// Events that are only for logs and the status page.
+const IGNORED: [&str; 2] = ["seen", "invalid"];
+
+pub struct Run {
+    pub genesis: Genesis,
+    pub traces: Vec<Trace>,
+}
+
+#[derive(Clone)]
+pub struct Trace {
+    pub file: PathBuf,
+    pub validator: u16,
+    /// Each event, with the number of its line.
+    pub lines: Vec<(usize, Value)>,
+}
+
+impl Run {
+    pub fn read(out: &Path) -> Result<Self> {
+        let path = out.join("genesis.json");
+        let genesis = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        let genesis: Genesis = serde_json::from_slice(&genesis).context("genesis.json is not a genesis")?;
+        let folder = out.join("traces");
+        let entries = fs::read_dir(&folder).with_context(|| format!("cannot read {}", folder.display()))?;
+        let mut files = entries.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
+        files.retain(|file| file.extension().is_some_and(|extension| extension == "jsonl"));
+        ensure!(!files.is_empty(), "{} holds no traces", folder.display());
+        files.sort_by_key(|file| (file.as_os_str().len(), file.clone()));
+        let traces = files.into_iter().map(|file| Trace::read(file, &genesis)).collect::<Result<_>>()?;
+        Ok(Self { genesis, traces })
+    }
+}
+
+impl Trace {
+    fn read(file: PathBuf, genesis: &Genesis) -> Result<Self> {
+        let text = fs::read_to_string(&file).with_context(|| format!("cannot read {}", file.display()))?;
+        let name = file.file_name().unwrap_or_default().to_string_lossy();
+        let validator = name.split('.').next().and_then(|number| number.parse().ok());
+        let validator =
+            validator.with_context(|| format!("{} is not named after a validator", file.display()))?;
+        let mut lines = Vec::new();
+        // A node that was killed while writing leaves its last line unfinished.
+        for (line, number) in text.split_inclusive('\n').filter(|line| line.ends_with('\n')).zip(1..) {
+            let event = parse(line, genesis)
+                .with_context(|| format!("{}:{number} is not an event", file.display()))?;
+            lines.extend(event.map(|event| (number, event)));
+        }
+        Ok(Self { file, validator, lines })
+    }
+
+    pub fn events(&self) -> impl Iterator<Item = &Value> + Clone {
+        self.lines.iter().map(|(_, event)| event)
+    }
+}
+
+pub fn name_of(event: &Value) -> &str {
+    event["event"].as_str().unwrap_or_default()
+}
+
+fn parse(line: &str, genesis: &Genesis) -> Result<Option<Value>> {
+    let mut event: Value = serde_json::from_str(line)?;
+    match name_of(&event) {
+        "begun" | "handled" => return Ok(Some(event)),
+        "accused" => event["offence"] = halves(serde_json::from_value(event["offence"].take())?, genesis),
+        name if IGNORED.contains(&name) => return Ok(None),
+        _ => {}
+    }
+    // Only the rules read the clock.
+    event.as_object_mut().context("it is not an object")?.remove("at");
+    Ok(Some(event))
+}
+
+/// The spec has a proposal as a vote with one signer, and cannot hash a header.
+fn halves(offence: Offence, genesis: &Genesis) -> Value {
+    let signed = |Proposal { header, .. }: &Proposal| {
+        let vote = json!({ "kind": "proposal", "source": header.parent, "target": header.checkpoint() });
+        json!({ "vote": vote, "signers": Signers::of(genesis.validators.len(), [header.proposer]) })
+    };
+    match offence {
+        Offence::Votes { first, second } => json!([first, second]),
+        Offence::Proposals { first, second } => json!([signed(&first), signed(&second)]),
+    }
+}
