@@ -6,52 +6,68 @@ use tessel_protocol::{Account, Hash, StateSummary, bounded_list, merkle};
 use crate::tree::tree_over;
 use crate::{State, StateError};
 
-/// A chunk is a whole subtree of this level, so one path proves all of it.
-const SUBTREE_LEVEL: u32 = 14;
-const ACCOUNTS: u32 = 1 << SUBTREE_LEVEL;
-/// There are fewer than 2^32 accounts.
-const MAX_PATH_HASHES: usize = (u32::BITS - SUBTREE_LEVEL) as usize;
+/// What the store keeps together, and one request asks for: 256 accounts.
+pub type Chunk = Subtree<CHUNK_LEVEL>;
+/// What fits one datagram with its path: 16 accounts.
+pub type Page = Subtree<PAGE_LEVEL>;
 
-/// 16,384 consecutive accounts (the last chunk may have fewer), and the path from their subtree to the root.
+const CHUNK_LEVEL: u32 = 8;
+const PAGE_LEVEL: u32 = 4;
+/// There are fewer than 2^32 accounts.
+const MAX_PATH_HASHES: usize = (u32::BITS - PAGE_LEVEL) as usize;
+
+/// 2^`LEVEL` consecutive accounts (the last may have fewer), and the path from their subtree to the root.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Chunk {
+pub struct Subtree<const LEVEL: u32> {
     pub index: u32,
-    #[borsh(deserialize_with = "bounded_list::<{ ACCOUNTS as usize }, _>")]
+    #[borsh(deserialize_with = "bounded_list::<{ 1 << CHUNK_LEVEL }, _>")]
     pub accounts: Vec<Account>,
     #[borsh(deserialize_with = "bounded_list::<MAX_PATH_HASHES, _>")]
     pub path: Vec<Hash>,
 }
 
-impl Chunk {
-    pub fn count(summary: &StateSummary) -> u32 {
-        summary.accounts.div_ceil(ACCOUNTS)
-    }
+impl<const LEVEL: u32> Subtree<LEVEL> {
+    const ACCOUNTS: u32 = 1 << LEVEL;
 
-    /// About how long the largest chunk of this state is.
-    pub fn most_bytes(summary: &StateSummary) -> u64 {
-        u64::from(summary.accounts.min(ACCOUNTS)) * size_of::<Account>() as u64
+    pub fn count(summary: &StateSummary) -> u32 {
+        summary.accounts.div_ceil(Self::ACCOUNTS)
     }
 
     pub fn verify(&self, summary: &StateSummary) -> bool {
         let count = Self::count(summary);
         self.index < count
-            && self.accounts.len() == ACCOUNTS.min(summary.accounts - self.index * ACCOUNTS) as usize
+            && self.accounts.len() == Self::ACCOUNTS.min(summary.accounts - (self.index << LEVEL)) as usize
             && merkle::climb(tree_over(&self.accounts).root(), self.index, count, &self.path)
                 == Some(summary.root)
     }
 }
 
+impl Chunk {
+    pub const PAGES: u32 = 1 << (CHUNK_LEVEL - PAGE_LEVEL);
+
+    pub fn pages(&self) -> Vec<Page> {
+        let pages = self.accounts.chunks(Page::ACCOUNTS as usize);
+        let above = merkle::Tree::new(pages.clone().map(|accounts| tree_over(accounts).root()).collect());
+        let page = |(place, accounts): (u32, &[Account])| Page {
+            index: self.index * Self::PAGES + place,
+            accounts: accounts.to_vec(),
+            path: [&above.path(place)[..], &self.path].concat(),
+        };
+        (0..).zip(pages).map(page).collect()
+    }
+}
+
 impl State {
     pub fn chunk(&self, index: u32) -> Option<Chunk> {
-        let first = index.checked_mul(ACCOUNTS).filter(|&first| first < self.tree.len())?;
-        let accounts = (first..=first + (ACCOUNTS - 1)).map_while(|number| self.get(number)).collect();
-        Some(Chunk { index, accounts, path: self.tree.path(first, SUBTREE_LEVEL) })
+        let first = index.checked_mul(Chunk::ACCOUNTS).filter(|&first| first < self.tree.len())?;
+        let accounts = (first..=first + (Chunk::ACCOUNTS - 1)).map_while(|number| self.get(number)).collect();
+        Some(Chunk { index, accounts, path: self.tree.path(first, CHUNK_LEVEL) })
     }
 
-    /// The state that `summary` commits to, from all its chunks in order. They need not have been verified.
-    pub fn from_chunks(
+    /// The state that `summary` commits to, from all its chunks or pages in order. They need not have been verified.
+    pub fn from_chunks<const LEVEL: u32>(
         summary: &StateSummary,
-        chunks: impl IntoIterator<Item = Chunk>,
+        chunks: impl IntoIterator<Item = Subtree<LEVEL>>,
     ) -> Result<Self, StateError> {
         let state = Self::load(chunks.into_iter().flat_map(|chunk| chunk.accounts), summary.burned)?;
         (state.summary() == *summary).then_some(state).ok_or(StateError::WrongChunks)

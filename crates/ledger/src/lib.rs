@@ -17,7 +17,7 @@ mod state;
 mod transfers;
 mod tree;
 
-pub use chunk::Chunk;
+pub use chunk::{Chunk, Page, Subtree};
 pub use draft::{Draft, Executed};
 pub use pool::{Forward, Origin, Pool, PoolLimits};
 pub use refusal::{InvalidBlock, Refusal};

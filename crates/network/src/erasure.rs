@@ -1,4 +1,4 @@
-//! Reed-Solomon coding, for the shards of a block and the fragments of a long message.
+//! Reed-Solomon coding, for the shards of a block.
 
 use std::collections::BTreeMap;
 
@@ -29,7 +29,7 @@ impl Code {
         if self.needed == 1 {
             return vec![all.into(); self.total];
         }
-        self.append_parity(&mut all).expect("the longest message has far fewer pieces than the field allows");
+        self.append_parity(&mut all).expect("the longest part has far fewer pieces than the field allows");
         let all = Bytes::from(all);
         (0..self.total).map(|index| all.slice(index * size..(index + 1) * size)).collect()
     }

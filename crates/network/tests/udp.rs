@@ -7,21 +7,11 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use common::{chain, noise, secret};
-use rand::{RngExt, SeedableRng, rngs::StdRng};
+use tessel_network::Priority;
 use tessel_network::transport::{Delivery, Purpose, Setup, Transport, UdpWire};
-use tessel_network::{Datagram, Priority, Wire};
 use tessel_protocol::ValidatorId;
 
 const PATIENCE: Duration = Duration::from_secs(60);
-
-struct Lossy(UdpWire, f64, StdRng);
-
-impl Wire for Lossy {
-    fn send(&mut self, mut batch: Vec<Datagram>) {
-        batch.retain(|_| !self.2.random_bool(self.1));
-        self.0.send(batch);
-    }
-}
 
 struct End {
     transport: Transport,
@@ -29,8 +19,9 @@ struct End {
     deliveries: mpsc::Receiver<Delivery>,
 }
 
-fn network(loss: f64) -> [End; 3] {
-    let chain = chain("a", 3);
+/// The first three of so many validators.
+fn network(validators: u16) -> [End; 3] {
+    let chain = chain("a", validators);
     let ends = [0, 1, 2].map(|me| {
         let (socket, (sender, deliveries)) =
             (Arc::new(UdpSocket::bind("127.0.0.1:0").unwrap()), mpsc::channel());
@@ -39,7 +30,7 @@ fn network(loss: f64) -> [End; 3] {
             me: ValidatorId(me),
             secret: &secret(me),
             socket: Arc::clone(&socket),
-            wire: Box::new(Lossy(UdpWire(Arc::clone(&socket)), loss, StdRng::seed_from_u64(me.into()))),
+            wire: Box::new(UdpWire(Arc::clone(&socket))),
             mbit_s: 200,
             counters: Arc::default(),
             deliver: Box::new(move |batch| batch.into_iter().for_each(|one| drop(sender.send(one)))),
@@ -54,9 +45,9 @@ fn network(loss: f64) -> [End; 3] {
 
 #[test]
 fn short_and_long_messages_reach_every_peer() {
-    let ends = network(0.0);
+    let ends = network(3);
     // Each fits the smallest socket buffer whole, so none is lost however busy the machine is.
-    for (priority, bytes) in [(Priority::Urgent, 300), (Priority::Block, 1_417), (Priority::Bulk, 50_000)] {
+    for (priority, bytes) in [(Priority::Urgent, 300), (Priority::Block, 1_417), (Priority::Bulk, 5_000)] {
         ends[0].socket.send_to(&noise(300, 1), ends[1].socket.local_addr().unwrap()).unwrap();
         ends[0].transport.send(
             vec![ValidatorId(1), ValidatorId(2)],
@@ -67,16 +58,28 @@ fn short_and_long_messages_reach_every_peer() {
         for end in &ends[1..] {
             let delivery = end.deliveries.recv_timeout(PATIENCE).unwrap();
             assert_eq!((delivery.from, delivery.priority), (ValidatorId(0), priority));
-            assert_eq!(delivery.into_message().unwrap(), noise(bytes, 0));
+            assert_eq!(delivery.message, noise(bytes, 0));
         }
     }
     assert_eq!(ends[1].transport.counters().invalid_datagrams.get(), 3);
 }
 
+/// Validator 1 hears at its address, and validator 2 has named a bystander's.
 #[test]
-fn an_answer_is_completed_through_more_loss_than_its_parity_covers() {
-    let [asker, asked, _] = network(0.4);
-    asker.transport.invite(ValidatorId(1));
-    asked.transport.send(vec![ValidatorId(0)], Priority::Bulk, Purpose::Answer, noise(2_000_000, 0).into());
-    assert_eq!(asker.deliveries.recv_timeout(PATIENCE).unwrap().into_message().unwrap(), noise(2_000_000, 0));
+fn answers_go_on_only_to_an_address_that_shows_that_it_hears() {
+    let ([asked, asker, _], bystander) = (network(1_200), UdpSocket::bind("127.0.0.1:0").unwrap());
+    asked.transport.set_address(ValidatorId(2), bystander.local_addr().unwrap());
+    let send = |to, purpose, priority, bytes| {
+        asked.transport.send(vec![ValidatorId(to)], priority, purpose, noise(bytes, 0).into())
+    };
+    let (began, mut answers) = (std::time::Instant::now(), 0);
+    while answers < 1_000 {
+        [2, 1].into_iter().for_each(|to| send(to, Purpose::Answer, Priority::Bulk, 1_400));
+        answers += usize::from(asker.deliveries.recv_timeout(Duration::from_millis(100)).is_ok());
+        assert!(began.elapsed() < PATIENCE, "only {answers} answers came");
+    }
+    send(2, Purpose::Own, Priority::Urgent, 300);
+    bystander.set_read_timeout(Some(PATIENCE)).unwrap();
+    let lengths = std::iter::repeat_with(|| bystander.recv(&mut [0; 1_500]).unwrap());
+    assert!(lengths.take_while(|&length| length != 335).all(|length| length < 50), "more than probes came");
 }

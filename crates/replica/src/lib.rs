@@ -59,9 +59,9 @@ pub use event::{Durable, Event, TraceLine};
 pub use interface::{Fault, FinalBlock, Input, Machine, Output, Phase, Recipients, Role};
 pub use interface::{Settings, Setup, Status, Wait};
 pub use limits::Limits;
-pub use message::{Best, ChainRequest, Message, PeerStatus, Request, Segment};
+pub use message::{Best, JustifiedBlock, MAX_PIECES, Message, PeerStatus, Piece, Request, Source};
 pub use proof::SharedProof;
 pub use replica::Replica;
 #[cfg(feature = "simulation")]
 pub use work::{Description, Inputs};
-pub use work::{Done, Job, serve};
+pub use work::{Done, Job, MAX_ANSWER_BYTES, serve};

@@ -6,7 +6,7 @@ use tessel_network::transport::Purpose;
 use tessel_protocol::{Chain, ValidatorId};
 
 use crate::interface::{Input, Recipients};
-use crate::message::{Message, Request};
+use crate::message::Message;
 
 impl Input {
     /// The peer that this came from, if it is a message.
@@ -31,16 +31,6 @@ impl Message {
                 Purpose::Relay { proposer: shard.proposer, over }
             }
             _ => Purpose::Own,
-        }
-    }
-
-    /// Whether the replica should see this. A request of a few bytes can take megabytes from the
-    /// disk, so one that is not answered from memory is dropped unless the outbox `may_answer` its sender.
-    pub fn is_heeded(&self, may_answer: impl FnOnce() -> bool) -> bool {
-        match self {
-            Self::Ask(Request::Status { .. } | Request::Proposal { .. } | Request::Shards { .. }) => true,
-            Self::Ask(_) => may_answer(),
-            _ => true,
         }
     }
 }

@@ -1,10 +1,13 @@
 //! An empty item takes a few bytes in a message and far more in memory, so every list has a bound.
 
 use bytes::Bytes;
+use tessel_ledger::Page;
+use tessel_network::{MAX_SHORT_MESSAGE_BYTES, shards::Coded};
 use tessel_protocol::fixture::{self, finalize};
+use tessel_protocol::{Account, Height, MAX_BODY_BYTES};
 use tessel_protocol::{Address, Body, BodyRef, Certificate, Hash, Header, MAX_PARTS, Proposal, Signature};
 use tessel_protocol::{SignedTransfer, Signers, Slot, Transfer, WalletSignature, encode};
-use tessel_replica::{ChainRequest, Limits, Message, Request, Segment};
+use tessel_replica::{JustifiedBlock, MAX_PIECES, Message, Piece, Request, Source};
 
 const PART: BodyRef = BodyRef { root: Hash::ZERO, bytes: 1 };
 const SLOT: Slot = Slot(1);
@@ -62,35 +65,44 @@ fn a_batch_of_transfers_is_bounded() {
 }
 
 #[test]
-fn a_request_is_bounded_by_the_real_limits() {
-    let (limits, block) = (Limits::default(), header().checkpoint());
-    let poll = |justified, held| {
-        let (justified, held) = (vec![block; justified], vec![block; held]);
-        let request = ChainRequest { anchored: SLOT, bodies_after: None, justified, held, toward: None };
-        Message::Ask(Request::Chain(request))
-    };
-    holds_at_most(limits.listed_blocks, |count| poll(count, 0));
-    holds_at_most(limits.listed_blocks, |count| poll(0, count));
-    holds_at_most(limits.segment_bodies, |count| Message::Ask(Request::Bodies(vec![block; count])));
-    holds_at_most(MAX_PARTS, |count| {
-        Message::Ask(Request::Proposal { slot: SLOT, parts: vec![PART; count] })
+fn a_request_is_bounded() {
+    holds_at_most(MAX_PIECES, |count| {
+        Message::Ask(Request::Pieces { source: Source::Bodies, indices: vec![0; count] })
     });
     holds_at_most(512, |count| {
         Message::Ask(Request::Shards { slot: SLOT, part: PART, indices: vec![0; count] })
     });
 }
 
-/// An answer holds a run of final headers, each with its finalize certificate, and a run of unfinalized ones.
 #[test]
-fn a_segment_is_bounded_by_the_real_limits() {
-    let (limits, block) = (Limits::default(), header().checkpoint());
-    holds_at_most(2 * limits.segment_headers, |count| {
-        Message::Segment(Segment { headers: vec![header(); count], ..Segment::default() })
+fn an_answer_is_bounded() {
+    holds_at_most(MAX_PIECES, |count| Message::Pieces(vec![Piece::Pruned(SLOT); count]));
+    holds_at_most(MAX_PARTS, |count| {
+        let block = JustifiedBlock {
+            header: header(),
+            justified: certificate(),
+            finalized: None,
+            body: Some(body(count)),
+        };
+        Message::Pieces(vec![Piece::Block(block.into())])
     });
-    holds_at_most(limits.segment_headers + 2, |count| {
-        Message::Segment(Segment { certificates: vec![certificate(); count], ..Segment::default() })
-    });
-    let with_bodies = |bodies| Message::Segment(Segment { bodies, ..Segment::default() });
-    holds_at_most(limits.segment_bodies, |count| with_bodies(vec![(block, body(0)); count]));
-    holds_at_most(MAX_PARTS, |count| with_bodies(vec![(block, body(count))]));
+}
+
+/// Of 1,200 validators and 400,000 accounts.
+#[test]
+fn each_piece_of_history_fits_one_datagram() {
+    let certificate =
+        Certificate { signers: Signers::none(1_200), vote: fixture::justify(1, 2, 0), ..certificate() };
+    let header = Header { parent_certificate: Some(certificate.clone()), parts: vec![PART], ..header() };
+    let block =
+        JustifiedBlock { header, justified: certificate.clone(), finalized: Some(certificate), body: None };
+    let account = Account { address: Address([1; 32]), balance: 0, nonce: 0 };
+    let page = Page { index: 0, accounts: vec![account; 16], path: vec![Hash::ZERO; 15] };
+    let shards = [1_236, 50_000, MAX_BODY_BYTES]
+        .map(|bytes| Piece::Shard(Coded::new(&vec![7; bytes]).shard(0).unwrap()));
+    for piece in
+        [Piece::Block(block.into()), Piece::Page { height: Height(0), page }].into_iter().chain(shards)
+    {
+        assert!(encode(&Message::Pieces(vec![piece])).len() <= MAX_SHORT_MESSAGE_BYTES);
+    }
 }

@@ -5,7 +5,7 @@ use tessel_client::{NodeStatus, Outcome, Problem, TransferStatus, Update};
 use tessel_ledger::{Origin, Pool, PoolLimits};
 use tessel_protocol::{AccountProof, Address, Cursor, Evidence, FailureProof, FailureReason, FeedBlock};
 use tessel_protocol::{Receipt, SignedTransfer, Slot, Time, Transfer, TransferId, encode};
-use tessel_replica::{Limits, Request, serve};
+use tessel_replica::{Request, serve};
 
 use super::{binary, json, peers, strict_json, to_json};
 use crate::sample::SAMPLE;
@@ -21,10 +21,7 @@ pub fn request(input: &[u8]) -> bool {
         || text.parse::<Address>().is_ok_and(|address| SAMPLE.first_state.find(&address).is_some())
         || text.parse::<TransferId>().is_ok_and(|id| SAMPLE.store.locate(&id).is_ok())
         || binary::<Request>(input)
-            .map(|asked| {
-                serve(&SAMPLE.store, &SAMPLE.chain, &Limits::default(), &asked)
-                    .expect("no request is an error")
-            })
+            .map(|asked| serve(&SAMPLE.store, &SAMPLE.chain, &asked).expect("no request is an error"))
             .is_some()
 }
 

@@ -6,7 +6,7 @@ use tessel_ledger::State;
 use tessel_node::{Config, founding};
 use tessel_protocol::fixture::{self, Credulous};
 use tessel_protocol::{Chain, Genesis, Height, Marks, Round, Slot, Time, encode};
-use tessel_replica::{Limits, Replica, Role, Settings, Setup, serve};
+use tessel_replica::{Replica, Role, Settings, Setup, serve};
 use tessel_signer::{Interchange, MemoryMedium, Signer};
 use tessel_store::{Change, Engine, MemoryEngine, Order, Store, StoreError};
 
@@ -86,9 +86,7 @@ fn read(store: Store, reading: u8) -> Result<(), StoreError> {
             let setup = Setup { chain, role, store, state, seed: 0, settings: Settings::default() };
             Replica::new(setup, Time(0)).map(drop).map_err(StoreError::damaged)
         }
-        2 => peers::requests()
-            .iter()
-            .try_for_each(|request| serve(&store, &SAMPLE.chain, &Limits::default(), request).map(drop)),
+        2 => peers::requests().iter().try_for_each(|request| serve(&store, &SAMPLE.chain, request).map(drop)),
         3 => (0..4).try_for_each(|height| store.finality_proof(Height(height)).map(drop)),
         4 => store.transfers(block.proof.header.height, &block.state).map(drop),
         _ => store

@@ -1,14 +1,14 @@
 //! What another validator can send.
 
 use std::sync::{Arc, LazyLock};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use tessel_ledger::{Draft, State, Transfers};
-use tessel_network::Priority;
-use tessel_network::shards::Assembler;
+use tessel_ledger::{Draft, Page, State, Transfers};
+use tessel_network::shards::{Assembler, Gathered};
 use tessel_network::transport::{Intake, Seals, cut};
+use tessel_network::{MAX_MESSAGE_BYTES, Priority};
 use tessel_protocol::{Height, Round, SignedTransfer, Time, ValidatorId, encode};
-use tessel_replica::{ChainRequest, Input, Limits, Message, Request, serve};
+use tessel_replica::{Input, Message, Piece, Request, Source, serve};
 
 use super::{binary, sequence};
 use crate::host::Host;
@@ -23,17 +23,14 @@ pub fn datagram(input: &[u8]) -> bool {
     });
     let (now, mut delivered) = (Instant::now(), false);
     let mut intake = Intake::new(Arc::clone(&SEALS[0]), Arc::default(), now);
-    intake.invite(PEER, now);
     for mut frame in sequence::<Vec<u8>>(input).take(8) {
         let mut sealed = SEALS[1].seal(ME, &frame).expect("the two are peers");
         assert!(intake.receive(&mut frame, now).is_none(), "a forgery was delivered");
         if let Some(delivery) = intake.receive(&mut sealed, now) {
-            let bytes = delivery.bytes();
-            assert_eq!(delivery.into_message().map(|message| message.len()), Some(bytes));
+            assert!(delivery.message.len() <= MAX_MESSAGE_BYTES);
             delivered = true;
         }
     }
-    intake.take_notices(now + Duration::from_secs(1));
     delivered
 }
 
@@ -55,21 +52,10 @@ pub fn message(input: &[u8]) -> bool {
         }
         Message::Proposal { proposal, .. } => drop(proposal.verify(chain)),
         Message::Transfers { transfers, .. } => drop(SignedTransfer::verify_all(&transfers, chain)),
-        Message::Ask(request) => drop(
-            serve(&SAMPLE.store, &SAMPLE.chain, &Limits::default(), &request)
-                .expect("no request is a store error"),
-        ),
-        Message::Segment(segment) => {
-            segment.headers.iter().for_each(|header| {
-                _ = header.is_well_formed(chain) && header.extends(chain, segment.headers.first())
-            });
-            drop(tessel_protocol::Certificate::verify_all(segment.certificates, chain));
+        Message::Ask(request) => {
+            drop(serve(&SAMPLE.store, &SAMPLE.chain, &request).expect("no request is a store error"))
         }
-        Message::Chunk { chunk, .. } => {
-            let summary = SAMPLE.blocks[0].state.summary();
-            let verified = chunk.verify(&summary);
-            assert!(State::from_chunks(&summary, [chunk]).is_ok() || !verified);
-        }
+        Message::Pieces(pieces) => pieces.into_iter().for_each(piece),
         Message::Signal { best: Some(best), .. } => drop(best.skipped.clone().map(|it| it.verify(chain))),
         Message::Offence(offence) => drop(offence.verify(chain)),
         _ => {}
@@ -77,30 +63,41 @@ pub fn message(input: &[u8]) -> bool {
     true
 }
 
-pub fn requests() -> [Request; 4] {
-    let chain = ChainRequest {
-        anchored: Round(0),
-        bodies_after: Some(Height(0)),
-        justified: Vec::new(),
-        held: Vec::new(),
-        toward: None,
-    };
-    let bodies = Request::Bodies(SAMPLE.blocks.iter().map(|block| block.proof.header.checkpoint()).collect());
+fn piece(piece: Piece) {
+    let chain = &SAMPLE.chain;
+    match piece {
+        Piece::Block(block) => {
+            _ = block.header.is_well_formed(chain)
+                && block.header.extends(chain, Some(&SAMPLE.blocks[0].proof.header));
+            let certificates = [block.justified].into_iter().chain(block.finalized).collect();
+            drop(tessel_protocol::Certificate::verify_all(certificates, chain));
+        }
+        Piece::Shard(shard) => _ = Gathered::none_of(shard.body).add(&shard),
+        Piece::Page { page, .. } => {
+            let summary = SAMPLE.blocks[0].state.summary();
+            let is_all = page.verify(&summary) && Page::count(&summary) == 1;
+            assert!(State::from_chunks(&summary, [page]).is_ok() || !is_all);
+        }
+        Piece::Best(_) | Piece::Pruned(_) => {}
+    }
+}
+
+pub fn requests() -> [Request; 5] {
+    let header = &SAMPLE.block().proof.header;
+    let pieces = |source, first: u32| Request::Pieces { source, indices: vec![first, first + 1] };
     [
-        Request::Chain(chain),
-        Request::Chunk { height: Height(1), index: 0 },
+        Request::Poll { after: Round(0), bodies_after: Some(Round(0)) },
+        pieces(Source::Pages { height: Height(1) }, 0),
         Request::Offence { charge: 1 },
-        bodies,
+        pieces(Source::Bodies, header.round.0),
+        pieces(Source::Shards { block: header.checkpoint(), body: header.body }, 0),
     ]
 }
 
 /// What a healthy run never sends.
 fn catching_up() -> impl Iterator<Item = Message> {
     let answer = |request| {
-        serve(&SAMPLE.store, &SAMPLE.chain, &Limits::default(), &request)
-            .ok()
-            .flatten()
-            .expect("the sample has an answer")
+        serve(&SAMPLE.store, &SAMPLE.chain, &request).ok().flatten().expect("the sample has an answer")
     };
     requests().map(answer).into_iter().chain(requests().map(Message::Ask))
 }

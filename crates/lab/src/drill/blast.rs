@@ -9,10 +9,10 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use tessel_network::transport::{Seals, UdpWire, cut};
-use tessel_network::{Datagram, Priority, Wire, shards};
+use tessel_network::{Datagram, MAX_MESSAGE_BYTES, Priority, Wire, shards};
 use tessel_node::{Config, founding};
 use tessel_protocol::{Chain, Height, Round, ValidatorId, encode};
-use tessel_replica::{ChainRequest, Message, Request};
+use tessel_replica::{Limits, MAX_PIECES, Message, Request, Source};
 
 use super::site::Site;
 use crate::clock;
@@ -44,26 +44,19 @@ pub fn start(site: &Site, config: &Config, me: ValidatorId) -> Result<()> {
 
 fn frames(chain: &Chain, me: ValidatorId) -> Vec<bytes::Bytes> {
     let noise = |bytes| rand::random_iter().take(bytes).collect::<Vec<u8>>();
-    let history = |after| {
-        Request::Chain(ChainRequest {
-            anchored: Round(0),
-            bodies_after: Some(after),
-            justified: Vec::new(),
-            held: Vec::new(),
-            toward: None,
-        })
-    };
-    // Only one who is nearly level is sent full bodies with the headers, so it also guesses the height.
     // A healthy chain has a round and a block in each beat after slot 0.
     let blocks = chain.beat_at(clock::now()).0.saturating_sub(chain.beats_per_slot());
-    let recent = Height(blocks) - rand::random_range(3..8);
-    let status = Request::Status { nonce: rand::random() };
-    let requests = [history(recent), history(Height(0)), status];
+    let source = Source::Pages { height: Limits::default().snapshot_before(Height(blocks)) };
+    let requests = [
+        Request::Poll { after: Round(0), bodies_after: Some(Round(0)) },
+        Request::Pieces { source, indices: (0..MAX_PIECES as u32).collect() },
+        Request::Status { nonce: rand::random() },
+    ];
     let (_, invented) = shards::encode(chain, Round(blocks), me, &noise(10_000));
     let shards = invented.into_iter().take(16).map(|(_, shard)| Message::Shard(shard));
     let messages = requests.into_iter().map(Message::Ask).chain(shards);
     let mut frames: Vec<_> = messages.flat_map(|message| cut(Priority::Urgent, &encode(&message))).collect();
-    frames.extend(cut(Priority::Urgent, &noise(100_000)).into_iter().take(20));
+    frames.extend((0..7).flat_map(|_| cut(Priority::Urgent, &noise(MAX_MESSAGE_BYTES)).into_iter().take(3)));
     for _ in 0..8 {
         frames.extend(cut(Priority::Urgent, &noise(2_000)).into_iter().rev().take(2));
         frames.extend(cut(Priority::Urgent, &noise(1_400)));

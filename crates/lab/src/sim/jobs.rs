@@ -1,7 +1,9 @@
 //! How long a replica's jobs take, and running only once those that every replica would repeat.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Weak};
 
+use tessel_network::shards::Coded;
 use tessel_protocol::{BodyRef, Checkpoint, Round, ValidatorId};
 use tessel_replica::{Description, Done, Inputs, Job};
 
@@ -12,13 +14,14 @@ pub fn cost_us(job: &Job) -> u64 {
     let work_us = match job.describe() {
         Description::Cut { bytes } => bytes / 40,
         Description::Rebuild { body, .. } => body.size() / 100,
-        Description::Commit { bytes } => bytes / 300,
         Description::Execute { inputs, .. } => inputs.body.size() / 4,
         Description::CheckTransfers { transfers } => 25 * transfers,
         Description::CheckSegment { certificates, body_bytes } => {
             600 * certificates.min(1) + 1_000 * certificates + body_bytes / 300
         }
-        Description::CheckChunk | Description::Serve { .. } => 2_000,
+        Description::Serve { pieces, cuts, .. } => {
+            15 * pieces + cuts.map_or(0, |body| body.bytes as usize / 100)
+        }
         Description::Restore { accounts } => accounts as usize / 2,
     };
     50 + work_us as u64
@@ -27,7 +30,7 @@ pub fn cost_us(job: &Job) -> u64 {
 /// The peer whose request a job answers from the store, if that is what it does.
 pub fn asker(job: &Job) -> Option<ValidatorId> {
     match job.describe() {
-        Description::Serve { asker } => Some(asker),
+        Description::Serve { asker, .. } => Some(asker),
         _ => None,
     }
 }
@@ -41,24 +44,39 @@ enum Subject {
 
 /// Runs jobs for the replicas of one chain. The newest result is first.
 #[derive(Default)]
-pub struct SharedJobs(VecDeque<(Subject, Done)>);
+pub struct SharedJobs {
+    done: VecDeque<(Subject, Done)>,
+    /// The shards that any replica keeps ready.
+    coded: BTreeMap<BodyRef, Weak<Coded>>,
+}
 
 impl SharedJobs {
     pub fn run(&mut self, job: Job) -> Done {
         let subject = match job.describe() {
             Description::Rebuild { round, body } => Subject::Body { round, body },
             Description::Execute { inputs, block } => Subject::Block { inputs, block },
+            Description::Serve { cuts: Some(body), .. } => return self.serve(job, body),
             _ => return job.run(),
         };
-        let known = self.0.iter().find(|(known, _)| *known == subject);
+        let known = self.done.iter().find(|(known, _)| *known == subject);
         if let Some(done) = known.and_then(|(_, done)| done.try_clone()) {
             return done;
         }
         let done = job.run();
         if let Some(copy) = done.try_clone() {
-            self.0.truncate(REMEMBERED_JOBS - 1);
-            self.0.push_front((subject, copy));
+            self.done.truncate(REMEMBERED_JOBS - 1);
+            self.done.push_front((subject, copy));
         }
+        done
+    }
+
+    fn serve(&mut self, job: Job, body: BodyRef) -> Done {
+        if let Some(coded) = self.coded.get(&body).and_then(Weak::upgrade) {
+            return job.run_with(&coded);
+        }
+        let done = job.run();
+        self.coded.retain(|_, coded| coded.strong_count() > 0);
+        self.coded.extend(done.coded().map(|coded| (body, Arc::downgrade(&coded))));
         done
     }
 }

@@ -108,21 +108,12 @@ impl Uplink {
         self.epoch + Duration::from_millis(ms)
     }
 
-    pub fn heeds(&mut self, from: ValidatorId, message: &Message, now_ms: u64) -> bool {
-        message.is_heeded(|| self.outbox.may_answer(from, self.instant(now_ms)))
-    }
-
     /// Whether the recipient's quota has room for a datagram.
     fn is_admitted(&mut self, to: ValidatorId, frame: &Frame, now: Instant) -> bool {
         let Some(quota) = self.quotas.as_mut().and_then(|quotas| quotas.get_mut(to.index())) else {
             return true;
         };
-        let is_fragment = frame.letter.datagrams.total > 1;
-        let admitted = quota.admit(is_fragment, now);
-        if admitted && is_fragment && frame.is_last {
-            quota.decode(now);
-        }
-        admitted
+        quota.admit(frame.letter.message.priority(), now)
     }
 }
 

@@ -1,4 +1,4 @@
-use tessel_ledger::{Chunk, State, StateError};
+use tessel_ledger::{Chunk, Page, State, StateError};
 use tessel_protocol::{Account, Hash, encode, merkle};
 
 use crate::fixture::{accounts, address};
@@ -31,19 +31,23 @@ fn impossible_states_are_refused() {
 
 #[test]
 fn chunks_verify_alone_and_rebuild_the_state() {
-    for count in [0, 1, 5, 16_384, 16_385, 70_000] {
+    for count in [0, 1, 5, 17, 256, 257, 16_384, 16_385, 70_000] {
         let state = State::new(accounts(count, 3), 9).unwrap();
         let summary = state.summary();
         let chunks: Vec<_> = (0..).map_while(|index| state.chunk(index)).collect();
         assert_eq!(chunks.len(), Chunk::count(&summary) as usize);
         assert!(chunks.iter().all(|chunk| chunk.verify(&summary)));
+        let pages: Vec<_> = chunks.iter().flat_map(Chunk::pages).collect();
+        assert_eq!(pages.len(), Page::count(&summary) as usize);
+        assert!(pages.iter().all(|page| page.verify(&summary)));
+        assert_eq!(State::from_chunks(&summary, pages).unwrap().summary(), summary);
         assert_eq!(State::from_chunks(&summary, chunks).unwrap().summary(), summary);
     }
 }
 
 #[test]
 fn false_chunks_are_refused() {
-    let state = State::new(accounts(33_000, 3), 0).unwrap();
+    let state = State::new(accounts(520, 3), 0).unwrap();
     let summary = state.summary();
     let edits: [fn(&mut Chunk); 6] = [
         |chunk| chunk.accounts[7].balance += 1,
@@ -71,5 +75,5 @@ fn a_padded_chunk_does_not_decode() {
         let chunk = Chunk { index: 0, accounts: accounts(count, 1), path: vec![Hash::ZERO; path] };
         borsh::from_slice::<Chunk>(&encode(&chunk)).is_ok()
     };
-    assert!(decodes(16_384, 18) && !decodes(16_385, 18) && !decodes(16_384, 19));
+    assert!(decodes(256, 28) && !decodes(257, 28) && !decodes(256, 29));
 }

@@ -1,62 +1,70 @@
 //! What a datagram holds: one byte for its kind and priority, and then its content.
 //!
-//! A message too long for one datagram is cut into erasure-coded fragments. That costs a seventh
-//! more bytes for a long one, and saves the round trips that resending would take on slow links.
+//! A message too long for one datagram is cut into at most four fragments. Their XOR is sent too, so any
+//! one may be lost. Whatever is longer is for the replica to fetch in pieces, each a message of its own.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tessel_protocol::encode;
 
 use super::{MAX_MESSAGE_BYTES, MAX_SHORT_MESSAGE_BYTES, Priority};
-use crate::erasure::Code;
 
 const WHOLE: u8 = 0x00;
 const FRAGMENT: u8 = 0x10;
-const STALE: u8 = 0x20;
-const HOLDING: u8 = 0x30;
-const LABEL_AND_INDEX_BYTES: usize = 10;
-/// What is left of a datagram after a [`Label`] and an index, rounded down to an even length.
-const MAX_PIECE_BYTES: usize = (MAX_SHORT_MESSAGE_BYTES - LABEL_AND_INDEX_BYTES) / 2 * 2;
+const NOTICE: u8 = 0x20;
+const LABEL_AND_INDEX_BYTES: usize = 7;
+pub(super) const MAX_PIECE_BYTES: usize = MAX_SHORT_MESSAGE_BYTES - LABEL_AND_INDEX_BYTES;
 
 /// Tells one sender's long messages apart.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Label {
-    pub id: u32,
-    pub bytes: u32,
+    id: u32,
+    pub bytes: u16,
+}
+
+impl Label {
+    /// `None` unless a message of this length goes in fragments.
+    fn new(id: u32, bytes: usize) -> Option<Self> {
+        (MAX_SHORT_MESSAGE_BYTES + 1..=MAX_MESSAGE_BYTES)
+            .contains(&bytes)
+            .then_some(Self { id, bytes: bytes as u16 })
+    }
+
+    pub fn needed(self) -> usize {
+        usize::from(self.bytes).div_ceil(MAX_PIECE_BYTES)
+    }
+
+    fn piece_bytes(self) -> usize {
+        usize::from(self.bytes).div_ceil(self.needed())
+    }
 }
 
 pub(super) struct Fragment<'a> {
     pub label: Label,
-    pub code: Code,
-    pub index: u16,
+    pub index: u8,
     pub piece: &'a [u8],
 }
 
-/// "Of this message I hold only these fragments, and no more are coming."
-#[derive(Debug, BorshSerialize, BorshDeserialize)]
-pub(super) struct Holding {
-    pub label: Label,
-    bitmap: Vec<u8>,
+/// What two transports say to each other.
+#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(super) enum Notice {
+    /// "Your datagrams look like replays, since I have already seen this sequence number from you."
+    Stale(u64),
+    /// "If you hear me at the address that I have for you, send this back."
+    Probe(u64),
+    Echo(u64),
 }
 
-impl Holding {
-    pub fn frame(label: Label, code: &Code, held: impl Iterator<Item = u16>) -> Bytes {
-        let mut bitmap = vec![0; code.total.div_ceil(8)];
-        held.for_each(|index| bitmap[usize::from(index / 8)] |= 1 << (index % 8));
-        encode(&(HOLDING, Self { label, bitmap })).into()
-    }
-
-    pub fn has(&self, index: u16) -> bool {
-        self.bitmap.get(usize::from(index / 8)).is_some_and(|byte| byte >> (index % 8) & 1 == 1)
+impl Notice {
+    pub fn frame(self) -> Bytes {
+        encode(&(NOTICE, self)).into()
     }
 }
 
 pub(super) enum Frame<'a> {
     Whole(Priority, &'a [u8]),
     Fragment(Priority, Fragment<'a>),
-    /// "Your datagrams look like replays, since I have already seen this sequence number from you."
-    Stale(u64),
-    Holding(Holding),
+    Notice(Notice),
 }
 
 impl<'a> Frame<'a> {
@@ -66,20 +74,26 @@ impl<'a> Frame<'a> {
         match first & 0xf0 {
             WHOLE => Some(Self::Whole(priority, content)),
             FRAGMENT => {
-                let (label, index) = <(Label, u16)>::deserialize(&mut content).ok()?;
-                let code = code(label.bytes as usize)?;
-                let fits = usize::from(index) < code.total && content.len() == code.piece_bytes();
-                fits.then_some(Self::Fragment(priority, Fragment { label, code, index, piece: content }))
+                let (id, bytes, index) = <(u32, u16, u8)>::deserialize(&mut content).ok()?;
+                let label = Label::new(id, bytes.into())?;
+                let fits = usize::from(index) <= label.needed() && content.len() == label.piece_bytes();
+                fits.then_some(Self::Fragment(priority, Fragment { label, index, piece: content }))
             }
-            STALE => borsh::from_slice(content).ok().map(Self::Stale),
-            HOLDING => borsh::from_slice(content).ok().map(Self::Holding),
+            NOTICE => borsh::from_slice(content).ok().map(Self::Notice),
             _ => None,
+        }
+    }
+
+    pub fn priority(&self) -> Priority {
+        match self {
+            Self::Whole(priority, _) | Self::Fragment(priority, _) => *priority,
+            Self::Notice(_) => Priority::Urgent,
         }
     }
 }
 
-pub(super) fn stale(highest: u64) -> Bytes {
-    encode(&(STALE, highest)).into()
+pub(super) fn is_notice(frame: &[u8]) -> bool {
+    frame.first() == Some(&NOTICE)
 }
 
 /// The frames that carry a message. There are none if it is too long.
@@ -87,12 +101,20 @@ pub fn cut(priority: Priority, message: &[u8]) -> Vec<Bytes> {
     if message.len() <= MAX_SHORT_MESSAGE_BYTES {
         return vec![[&[WHOLE | priority as u8], message].concat().into()];
     }
-    let Some(code) = code(message.len()) else { return Vec::new() };
-    let label = Label { id: rand::random(), bytes: message.len() as u32 };
-    let frame = |(index, piece): (u16, Bytes)| {
-        [&encode(&(FRAGMENT | priority as u8, label, index))[..], &piece].concat().into()
+    let Some(label) = Label::new(rand::random(), message.len()) else { return Vec::new() };
+    let (size, mut data) = (label.piece_bytes(), message.to_vec());
+    data.resize(label.needed() * size, 0);
+    data.extend(xor(data.chunks(size), size));
+    let frame = |(index, piece): (u8, &[u8])| {
+        [&encode(&(FRAGMENT | priority as u8, label, index))[..], piece].concat().into()
     };
-    (0..).zip(code.encode(message)).map(frame).collect()
+    (0..).zip(data.chunks(size)).map(frame).collect()
+}
+
+pub(super) fn xor<'a>(pieces: impl Iterator<Item = &'a [u8]>, size: usize) -> Vec<u8> {
+    let mut sum = vec![0; size];
+    pieces.for_each(|piece| sum.iter_mut().zip(piece).for_each(|(sum, byte)| *sum ^= byte));
+    sum
 }
 
 /// How a message travels.
@@ -117,20 +139,7 @@ pub fn datagrams(bytes: usize) -> Option<Datagrams> {
     if bytes <= MAX_SHORT_MESSAGE_BYTES {
         return Some(Datagrams { needed: 1, total: 1, frame_bytes: 1 + bytes });
     }
-    let code = code(bytes)?;
-    let frame_bytes = 1 + LABEL_AND_INDEX_BYTES + code.piece_bytes();
-    Some(Datagrams { needed: code.needed, total: code.total, frame_bytes })
-}
-
-/// At 10% loss, `0.9 m` of `m` fragments arrive, give or take `0.3 √m`. The total is the least that
-/// leaves four such deviations to spare: `0.9 m - 1.2 √m ≥ needed`.
-fn code(bytes: usize) -> Option<Code> {
-    (MAX_SHORT_MESSAGE_BYTES + 1..=MAX_MESSAGE_BYTES).contains(&bytes).then(|| {
-        let needed = bytes.div_ceil(MAX_PIECE_BYTES);
-        let mut total = (10 * needed).div_ceil(9) + needed.isqrt();
-        while (9 * total - 10 * needed).pow(2) < 144 * total {
-            total += 1;
-        }
-        Code { bytes, needed, total }
-    })
+    let label = Label::new(0, bytes)?;
+    let frame_bytes = 1 + LABEL_AND_INDEX_BYTES + label.piece_bytes();
+    Some(Datagrams { needed: label.needed(), total: label.needed() + 1, frame_bytes })
 }

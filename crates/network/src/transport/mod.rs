@@ -1,11 +1,10 @@
 //! Opaque messages between validators, as UDP datagrams.
 //!
 //! A message is delivered whole or not at all, in any order, and now and then twice. Nothing is
-//! acknowledged: whoever needs an answer asks again. Only an answer of many fragments that has come
-//! in part is completed here.
+//! acknowledged or sent again: whoever needs an answer asks again. No message is longer than four datagrams.
 //!
 //! ```text
-//! send -> outbox (lanes, rations, pace) -> frames -> seal -> wire
+//! send -> outbox (lanes, rations, pace) -> frames -> the path's credit -> seal -> wire
 //! socket -> open -> replay window -> the peer's quota -> reassembly -> deliver
 //! ```
 //!
@@ -17,12 +16,11 @@ mod counters;
 mod frame;
 mod intake;
 mod outbox;
+mod paths;
 mod quota;
 mod reassembly;
 mod replay;
-mod resend;
 mod seal;
-mod sending;
 mod socket;
 mod threads;
 
@@ -45,7 +43,7 @@ pub const MAX_DATAGRAM_BYTES: usize = 1_452;
 /// The longest message that travels in one datagram.
 pub const MAX_SHORT_MESSAGE_BYTES: usize = MAX_DATAGRAM_BYTES - seal::OVERHEAD_BYTES - 1;
 /// The longest message of all.
-pub const MAX_MESSAGE_BYTES: usize = 4_500_000;
+pub const MAX_MESSAGE_BYTES: usize = 4 * frame::MAX_PIECE_BYTES;
 /// What a frame takes on a link besides itself: the seal, UDP and IPv6.
 pub const PACKET_OVERHEAD_BYTES: usize = 82;
 /// The pace of shards, unless the operator sets another.

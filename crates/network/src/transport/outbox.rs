@@ -3,9 +3,9 @@
 //!
 //! There are four lanes, each with its own pace and its own memory. Two carry what the node sends of
 //! its own accord, and two carry answers. Nothing that a peer asks for enters the first two, and
-//! they never wait for the others. Each answer is charged to its asker's ration.
+//! they never wait for the others. A reply is charged to its asker's ration. History is
+//! rationed by the replica, before it reads the store.
 
-mod history;
 mod lane;
 mod rations;
 mod spreading;
@@ -14,27 +14,13 @@ use std::time::{Duration, Instant};
 
 use tessel_protocol::ValidatorId;
 
-use self::history::History;
 use self::lane::{BURST, Entry, Lane};
 use self::rations::Rations;
 use self::spreading::Spreading;
 use super::Priority;
 
-/// A peer's quota of fragments allows a little more than this.
+/// A peer's quota allows a little more than this.
 const MAX_HISTORY_MBIT_S: u64 = 100;
-/// In the long run a peer gets a megabyte of history a second, four times what the chain adds at
-/// its peak. A snapshot and the blocks since fit in the burst.
-const HISTORY_BYTES_S: u64 = 1_000_000;
-const HISTORY_BURST: Duration = Duration::from_secs(64);
-/// The answers that are being read when the ration runs out are still sent.
-const HISTORY_GRACE: Duration = Duration::from_secs(8);
-/// A peer with this much history still on its way has no reason to ask for more.
-const HISTORY_BACKLOG_BYTES: usize = 2 << 20;
-/// A request that finds nothing costs no bytes, so reads of the store have a ration of their own.
-const READS_S: u64 = 50;
-const READS_BURST: Duration = Duration::from_secs(4);
-/// A longer answer goes as history, whatever its priority.
-const MAX_REPLY_BYTES: usize = 16_000;
 /// A peer's ration of replies is the first of these, and an even share of the second. The share is
 /// for lost shards, of which each relay has more in a smaller chain.
 const REPLY_BYTES_S: u64 = 16_000;
@@ -68,18 +54,15 @@ pub enum Purpose {
 pub struct Departure<F> {
     pub to: ValidatorId,
     pub frame: F,
-    /// With the last frame of an answer, all its frames. Otherwise empty.
-    pub answer: Vec<F>,
+    pub is_answer: bool,
 }
 
 pub struct Outbox<P: Parcel> {
     urgent: Lane<P>,
     blocks: Lane<P>,
     replies: Lane<P>,
-    history: History<P>,
+    history: Lane<P>,
     reply_bytes: Rations,
-    history_bytes: Rations,
-    reads: Rations,
     spreading: Spreading<P>,
 }
 
@@ -87,32 +70,15 @@ impl<P: Parcel> Outbox<P> {
     /// Shards leave at `mbit_s`. Urgent messages, which are few and small, leave four times as fast.
     pub fn new(validators: usize, mbit_s: u32, now: Instant) -> Self {
         let (lane, mbit_s) = (|mbit_s| Lane::new(validators, mbit_s, now), u64::from(mbit_s));
-        let rations = |per_second, burst| Rations::new(validators, per_second, burst, now);
         let reply_bytes_s = REPLY_BYTES_S + SHARED_REPLY_BYTES_S / validators as u64;
         Self {
             urgent: lane(4 * mbit_s),
             blocks: lane(mbit_s),
             replies: lane(mbit_s / 2),
-            history: History::new(validators, MAX_HISTORY_MBIT_S.min(mbit_s / 2), now),
-            reply_bytes: rations(reply_bytes_s, REPLY_BURST),
-            history_bytes: rations(HISTORY_BYTES_S, HISTORY_BURST),
-            reads: rations(READS_S, READS_BURST),
+            history: lane(MAX_HISTORY_MBIT_S.min(mbit_s / 2)),
+            reply_bytes: Rations::new(validators, reply_bytes_s, REPLY_BURST, now),
             spreading: Spreading::default(),
         }
-    }
-
-    /// Whether a request of `peer`'s is worth reading the store for. If so, the read is charged to it.
-    pub fn may_answer(&mut self, peer: ValidatorId, now: Instant) -> bool {
-        let may = self.history_waiting(peer) < HISTORY_BACKLOG_BYTES
-            && self.history_bytes.has_some(peer, now)
-            && self.reads.has_some(peer, now);
-        self.reads.take(peer, may.into(), now);
-        may
-    }
-
-    /// The bytes of history that have yet to leave for `peer`.
-    pub(super) fn history_waiting(&self, peer: ValidatorId) -> usize {
-        self.history.waiting_for(peer)
     }
 
     /// Queues a message, and says whether there was room for it, and ration if it is an answer.
@@ -141,21 +107,13 @@ impl<P: Parcel> Outbox<P> {
         }
     }
 
-    /// An answer that finds its lane full uses up ration all the same, since it has been read and made.
+    /// A reply that finds its lane full uses up ration all the same, since it has been made.
     fn answer(&mut self, peer: ValidatorId, priority: Priority, parcel: P, now: Instant) -> bool {
-        let is_history = priority == Priority::Bulk || parcel.bytes() > MAX_REPLY_BYTES;
-        let (rations, grace) = match is_history {
-            true => (&mut self.history_bytes, HISTORY_GRACE),
-            false => (&mut self.reply_bytes, Duration::ZERO),
-        };
-        if !rations.has_some(peer, now + grace) {
-            return false;
+        if priority == Priority::Bulk {
+            return self.history.push(None, Entry::new(vec![peer], parcel));
         }
-        rations.take(peer, parcel.bytes(), now);
-        match is_history {
-            true => self.history.push(peer, parcel, now),
-            false => self.replies.push(None, Entry::new(vec![peer], parcel)),
-        }
+        self.reply_bytes.try_take(peer, parcel.bytes(), now)
+            && self.replies.push(None, Entry::new(vec![peer], parcel))
     }
 
     /// The next frame that is due, if there is one.
@@ -163,11 +121,12 @@ impl<P: Parcel> Outbox<P> {
         while let Some(slice) = self.spreading.pop(now) {
             self.blocks.push(Some(slice.proposer), slice.entry);
         }
-        if let Some(own) = self.urgent.pop(now).or_else(|| self.blocks.pop(now)) {
-            return Some(Departure { answer: Vec::new(), ..own });
+        if let Some((to, frame)) = self.urgent.pop(now).or_else(|| self.blocks.pop(now)) {
+            return Some(Departure { to, frame, is_answer: false });
         }
         let history = self.is_quiet().then_some(&mut self.history);
-        self.replies.pop(now).or_else(|| history?.pop(now))
+        let (to, frame) = self.replies.pop(now).or_else(|| history?.pop(now))?;
+        Some(Departure { to, frame, is_answer: true })
     }
 
     /// How long to sleep when nothing is due: until half a burst is, so that batches are full.

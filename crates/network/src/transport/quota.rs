@@ -2,38 +2,31 @@
 
 use std::time::{Duration, Instant};
 
-use super::Budget;
+use super::{Budget, Priority};
 
 /// 2,500 a second, or 10,000 at once: two validators' halves of every full block, with room to spare.
-const WHOLE_COST: Duration = Duration::from_micros(400);
-/// 12,500 a second, which is above the fastest that a node sends to one that is catching up.
-const FRAGMENT_COST: Duration = Duration::from_micros(80);
-/// Decoding takes half a millisecond however short the message, so a peer gets 50 a second.
-const DECODING_COST: Duration = Duration::from_millis(20);
+const COST: Duration = Duration::from_micros(400);
+/// 12,500 a second, which is above the fastest that a node asks for history. That has a budget of
+/// its own, so that a peer's answers cannot use up what its votes need.
+const BULK_COST: Duration = Duration::from_micros(80);
 const BURST: Duration = Duration::from_secs(4);
 
 #[derive(Debug, Clone, Copy)]
 pub struct Quota {
-    wholes: Budget,
-    fragments: Budget,
+    usual: Budget,
+    bulk: Budget,
 }
 
 impl Quota {
     pub fn new(now: Instant) -> Self {
-        Self { wholes: Budget::new(BURST, now), fragments: Budget::new(BURST, now) }
+        Self { usual: Budget::new(BURST, now), bulk: Budget::new(BURST, now) }
     }
 
     /// Pays for one datagram, and says whether there was enough left to.
-    pub fn admit(&mut self, is_fragment: bool, now: Instant) -> bool {
-        if is_fragment {
-            self.fragments.try_spend(FRAGMENT_COST, now)
-        } else {
-            self.wholes.try_spend(WHOLE_COST, now)
+    pub fn admit(&mut self, priority: Priority, now: Instant) -> bool {
+        match priority {
+            Priority::Urgent | Priority::Block => self.usual.try_spend(COST, now),
+            Priority::Bulk => self.bulk.try_spend(BULK_COST, now),
         }
-    }
-
-    /// Pays for putting a message together from its fragments.
-    pub fn decode(&mut self, now: Instant) {
-        self.fragments.spend(DECODING_COST, now);
     }
 }

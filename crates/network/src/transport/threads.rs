@@ -7,13 +7,14 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
-use parking_lot::{Condvar, Mutex, RwLock};
+use parking_lot::{Condvar, Mutex};
 use rand::seq::SliceRandom;
 use tessel_protocol::{Chain, ValidatorId};
 
-use super::sending::Sending;
+use super::frame::{cut, is_notice};
+use super::paths::Paths;
 use super::{Counters, Datagram, Delivery, Intake, MAX_DATAGRAM_BYTES, Priority, Purpose, Seals};
-use super::{Wire, socket};
+use super::{Departure, Outbox, Parcel, Wire, socket};
 use crate::NetworkSecret;
 
 /// How soon an idle thread notices that it should stop.
@@ -34,13 +35,29 @@ pub struct Setup<'a> {
     pub deliver: Box<dyn FnMut(Vec<Delivery>) + Send>,
 }
 
+/// A message's frames.
+impl Parcel for Vec<Bytes> {
+    type Frame = Bytes;
+
+    fn bytes(&self) -> usize {
+        self.iter().map(Bytes::len).sum()
+    }
+
+    fn cut(self) -> Self {
+        self
+    }
+
+    fn frame_bytes(frame: &Bytes) -> usize {
+        frame.len()
+    }
+}
+
 struct Shared {
     seals: Arc<Seals>,
     counters: Arc<Counters>,
-    addresses: RwLock<Vec<Option<SocketAddr>>>,
-    outbox: Mutex<Sending>,
+    paths: Mutex<Paths>,
+    outbox: Mutex<Outbox<Vec<Bytes>>>,
     queued: Condvar,
-    intake: Mutex<Intake>,
     stopping: AtomicBool,
 }
 
@@ -58,10 +75,9 @@ impl Transport {
         let clock_us = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_micros() as u64);
         let seals = Arc::new(Seals::new(chain, me, secret, clock_us));
         let shared = Arc::new(Shared {
-            addresses: RwLock::new(vec![None; chain.size()]),
-            outbox: Mutex::new(Sending::new(chain.size(), mbit_s, Instant::now())),
+            paths: Mutex::new(Paths::new(chain.size())),
+            outbox: Mutex::new(Outbox::new(chain.size(), mbit_s, Instant::now())),
             queued: Condvar::new(),
-            intake: Mutex::new(Intake::new(Arc::clone(&seals), Arc::clone(&counters), Instant::now())),
             stopping: AtomicBool::new(false),
             seals,
             counters,
@@ -76,29 +92,18 @@ impl Transport {
 
     /// Nothing is sent to a peer until it has an address.
     pub fn set_address(&self, peer: ValidatorId, address: SocketAddr) {
-        if let Some(known) = self.shared.addresses.write().get_mut(peer.index()) {
-            *known = Some(address);
-        }
+        self.shared.paths.lock().set_address(peer, address, Instant::now());
     }
 
-    /// Queues a message, or drops it if too much is waiting or its asker has had its ration.
+    /// Queues a message, or drops it if it is too long, too much is waiting, or its asker has had its ration.
     pub fn send(&self, mut to: Vec<ValidatorId>, priority: Priority, purpose: Purpose, message: Bytes) {
         // In a fixed order the same peers would always hear last, and from everyone at once.
         to.shuffle(&mut rand::rng());
-        let queued = self.shared.outbox.lock().push(to, priority, purpose, message, Instant::now());
+        let frames = cut(priority, &message);
+        let queued = !frames.is_empty()
+            && self.shared.outbox.lock().push(to, priority, purpose, frames, Instant::now());
         self.shared.counters.unsent_messages.add((!queued).into());
         self.shared.queued.notify_one();
-    }
-
-    /// Whether a request for history from `peer` is worth reading the disk for. If not, drop it: the
-    /// peer has had its share for now, and will ask another.
-    pub fn may_answer(&self, peer: ValidatorId) -> bool {
-        self.shared.outbox.lock().may_answer(peer, Instant::now())
-    }
-
-    /// See [`Intake::invite`].
-    pub fn invite(&self, peer: ValidatorId) {
-        self.shared.intake.lock().invite(peer, Instant::now());
     }
 
     pub fn counters(&self) -> &Arc<Counters> {
@@ -117,17 +122,10 @@ impl Drop for Transport {
 impl Shared {
     fn send_all(&self, mut wire: Box<dyn Wire>) {
         while !self.stopping.load(Relaxed) {
-            let frames = self.due_frames();
-            let addresses = self.addresses.read();
-            let seal = |(to, frame): (ValidatorId, Bytes)| {
-                Some(Datagram {
-                    to,
-                    address: (*addresses.get(to.index())?)?,
-                    bytes: self.seals.seal(to, &frame)?,
-                })
+            let seal = |(to, address, frame): (_, _, Bytes)| {
+                Some(Datagram { to, address, bytes: self.seals.seal(to, &frame)? })
             };
-            let batch: Vec<_> = frames.into_iter().filter_map(seal).collect();
-            drop(addresses);
+            let batch: Vec<_> = self.address(self.due_frames()).into_iter().filter_map(seal).collect();
             if !batch.is_empty() {
                 self.counters.sent_datagrams.add(batch.len());
                 self.counters.sent_bytes.add(batch.iter().map(|datagram| datagram.bytes.len()).sum());
@@ -136,8 +134,25 @@ impl Shared {
         }
     }
 
+    /// Leaves out the answers that their path has no credit for, and adds the probes that renew it.
+    /// A notice needs no credit: it is no longer than what called it forth.
+    fn address(&self, due: Vec<Departure<Bytes>>) -> Vec<(ValidatorId, SocketAddr, Bytes)> {
+        let (mut paths, now, mut frames) = (self.paths.lock(), Instant::now(), Vec::new());
+        for Departure { to, frame, is_answer } in due {
+            let Some(address) = paths.address(to) else { continue };
+            if is_answer && !is_notice(&frame) {
+                frames.extend(paths.probe(to, now).map(|probe| (to, address, probe.frame())));
+                if !paths.spend(to, frame.len()) {
+                    continue;
+                }
+            }
+            frames.push((to, address, frame));
+        }
+        frames
+    }
+
     /// A batch of frames, or none after waiting for some.
-    fn due_frames(&self) -> Vec<(ValidatorId, Bytes)> {
+    fn due_frames(&self) -> Vec<Departure<Bytes>> {
         let (mut outbox, now) = (self.outbox.lock(), Instant::now());
         let frames: Vec<_> = std::iter::from_fn(|| outbox.pop(now)).take(socket::BATCH_DATAGRAMS).collect();
         if frames.is_empty() {
@@ -148,19 +163,17 @@ impl Shared {
     }
 
     fn receive_all(&self, socket: &UdpSocket, mut deliver: Box<dyn FnMut(Vec<Delivery>) + Send>) {
+        let mut intake = Intake::new(Arc::clone(&self.seals), Arc::clone(&self.counters), Instant::now());
         let mut buffers = vec![[0; MAX_DATAGRAM_BYTES + 1]; socket::BATCH_DATAGRAMS];
         while !self.stopping.load(Relaxed) {
             // On a socket that is not connected, an error is a time-out or a signal.
             let lengths = socket::receive(socket, &mut buffers).unwrap_or_default();
-            let (mut intake, now) = (self.intake.lock(), Instant::now());
+            let now = Instant::now();
             let datagrams = buffers.iter_mut().zip(lengths).map(|(buffer, length)| &mut buffer[..length]);
             let deliveries: Vec<_> = datagrams.filter_map(|datagram| intake.receive(datagram, now)).collect();
-            let (notices, holdings) = (intake.take_notices(now), intake.take_holdings());
-            drop(intake);
-            if !notices.is_empty() || !holdings.is_empty() {
-                let mut outbox = self.outbox.lock();
-                notices.into_iter().for_each(|(to, frame)| outbox.push_notice(to, frame, now));
-                holdings.iter().for_each(|(peer, holding)| outbox.complete(*peer, holding, now));
+            intake.take_echoes().into_iter().for_each(|(peer, token)| self.paths.lock().on_echo(peer, token));
+            for (to, notice) in intake.take_notices() {
+                self.outbox.lock().push(vec![to], Priority::Urgent, Purpose::Answer, vec![notice], now);
                 self.queued.notify_one();
             }
             if !deliveries.is_empty() {

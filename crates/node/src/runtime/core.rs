@@ -12,7 +12,7 @@ use super::inbox::{Mail, Next};
 use super::log::Log;
 use super::trace::Trace;
 use super::workers::Workers;
-use super::{Clock, CoreInbox, Encoded, Link};
+use super::{Clock, CoreInbox, Link};
 use crate::cpu::cpu_time;
 use crate::handle::Publisher;
 
@@ -56,16 +56,11 @@ impl Core {
         }
     }
 
-    fn read(&mut self, Mail { from, content, .. }: Mail<Encoded>) -> Result<()> {
+    fn read(&mut self, Mail { from, content, .. }: Mail<bytes::Bytes>) -> Result<()> {
         let began = cpu_time();
-        let bytes = match content {
-            Encoded::Datagrams(delivery) => delivery.into_message(),
-            Encoded::Http(bytes) => Some(bytes),
-        };
-        match bytes.and_then(|bytes| borsh::from_slice::<Message>(&bytes).ok()) {
-            Some(message) if matches!(&self.link, Link::Peers(peers) if !peers.heeds(from, &message)) => {}
-            Some(message) => self.step(Input::Message { from, message: message.into() })?,
-            None => tracing::debug!(%from, "a peer sent something that is not a message"),
+        match borsh::from_slice::<Message>(&content) {
+            Ok(message) => self.step(Input::Message { from, message: message.into() })?,
+            Err(_) => tracing::debug!(%from, "a peer sent something that is not a message"),
         }
         self.inbox.charge(from, cpu_time().saturating_sub(began));
         Ok(())

@@ -12,10 +12,10 @@ use parking_lot::{Condvar, Mutex};
 use tessel_network::Priority;
 use tessel_protocol::ValidatorId;
 
-/// Shared out evenly, as what each peer may have waiting at each priority.
+/// Shared out evenly, as what each peer may have waiting at each priority. One message may overshoot that.
 const SHARED_BYTES: usize = 16 << 20;
-/// One message may overshoot a peer's share, unless this much is waiting in all.
-const OVERSHOOT_BYTES: usize = 32 << 20;
+/// However many peers there are, each has room for two answers of history.
+const LEAST_SHARE_BYTES: usize = 50_000;
 /// Roughly what a message takes in a queue besides its content.
 const ENTRY_BYTES: usize = 128;
 const MAX_CLIENT_ENTRIES: usize = 1_024;
@@ -62,7 +62,6 @@ struct Queues<I, M> {
     clients: VecDeque<I>,
     peers: Vec<Peer<M>>,
     line: BTreeSet<Place>,
-    bytes: usize,
     closed: bool,
 }
 
@@ -85,13 +84,13 @@ impl<I, M> Queues<I, M> {
     }
 
     fn post(&mut self, mail: Mail<M>, now: Instant) -> bool {
-        let (from, weight, share) = (mail.from, mail.bytes + ENTRY_BYTES, SHARED_BYTES / self.peers.len());
+        let (from, weight, share) =
+            (mail.from, mail.bytes + ENTRY_BYTES, LEAST_SHARE_BYTES.max(SHARED_BYTES / self.peers.len()));
         let Some(peer) = self.peers.get_mut(from.index()) else { return false };
         let (queue, bytes) = &mut peer.queues[mail.priority as usize];
-        let fits = *bytes + weight <= share || (*bytes < share && self.bytes < OVERSHOOT_BYTES);
+        let fits = *bytes < share;
         if fits {
             *bytes += weight;
-            self.bytes += weight;
             queue.push_back(mail);
             self.line_up(from, now);
         }
@@ -104,7 +103,6 @@ impl<I, M> Queues<I, M> {
             self.peers[from.index()].queues.iter_mut().find(|(queue, _)| !queue.is_empty())?;
         let mail = queue.pop_front()?;
         *bytes -= mail.bytes + ENTRY_BYTES;
-        self.bytes -= mail.bytes + ENTRY_BYTES;
         self.line_up(from, Instant::now());
         Some(mail)
     }
@@ -129,7 +127,7 @@ impl<I, M> Inbox<I, M> {
         let clear_at = Instant::now();
         let peers = (0..peers).map(|_| Peer { queues: Default::default(), clear_at, place: None }).collect();
         let (own, clients) = Default::default();
-        let queues = Queues { own, clients, peers, line: BTreeSet::new(), bytes: 0, closed: false };
+        let queues = Queues { own, clients, peers, line: BTreeSet::new(), closed: false };
         Self { queues: Mutex::new(queues), arrived: Condvar::new() }
     }
 

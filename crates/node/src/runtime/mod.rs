@@ -27,7 +27,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, bail};
 use tessel_ledger::State;
-use tessel_network::transport::{Counters, Delivery};
+use tessel_network::transport::Counters;
 use tessel_protocol::Chain;
 use tessel_replica::{Input, Replica, Role, Settings, Setup};
 use tessel_store::{Store, StoreError};
@@ -39,13 +39,8 @@ use crate::handle::{self, Counter, Handle, Tip, Wiring};
 use crate::{Config, api, founding};
 pub use hooks::{Clock, Hooks, WrapMachine, WrapWire, now};
 
-type CoreInbox = Inbox<Input, Encoded>;
-
 /// A message is decoded on the core thread, where its sender is charged for the time.
-enum Encoded {
-    Datagrams(Delivery),
-    Http(bytes::Bytes),
-}
+type CoreInbox = Inbox<Input, bytes::Bytes>;
 
 enum Link {
     Peers(Peers),

@@ -6,14 +6,15 @@ use std::sync::{Arc, Weak};
 use std::{ops::ControlFlow, thread};
 
 use anyhow::{Context, Result};
+use bytes::Bytes;
 use tessel_network::transport::{Counters, Delivery, Setup, Transport, UdpWire};
 use tessel_protocol::{Chain, ValidatorId, encode};
-use tessel_replica::{Message, Recipients, Request};
+use tessel_replica::{Message, Recipients};
 
+use super::CoreInbox;
 use super::hooks::WrapWire;
 use super::inbox::Mail;
 use super::names::keep_resolving;
-use super::{CoreInbox, Encoded};
 use crate::Keys;
 use crate::config::ValidatorConfig;
 use crate::founding::{self, PeerAddress};
@@ -62,10 +63,6 @@ impl Peers {
         Ok(Self { transport, chain: Arc::clone(chain), others })
     }
 
-    pub fn heeds(&self, from: ValidatorId, message: &Message) -> bool {
-        message.is_heeded(|| self.transport.may_answer(from))
-    }
-
     /// `heard` is the peer whose message the replica was handling, if any.
     pub fn send(&self, to: Recipients, message: &Message, heard: Option<ValidatorId>) {
         let purpose = message.purpose(&self.chain, &to, heard);
@@ -74,25 +71,12 @@ impl Peers {
             Recipients::One(peer) => vec![peer],
             Recipients::Some(peers) => peers,
         };
-        if let (Message::Ask(request), [peer]) = (message, &to[..])
-            && matches!(
-                request,
-                Request::Chain(_) | Request::Bodies(_) | Request::Chunk { .. } | Request::Proposal { .. }
-            )
-        {
-            self.transport.invite(*peer);
-        }
         self.transport.send(to, message.priority(), purpose, encode(message).into());
     }
 }
 
-fn mail(delivery: Delivery) -> Mail<Encoded> {
-    Mail {
-        from: delivery.from,
-        priority: delivery.priority,
-        bytes: delivery.bytes(),
-        content: Encoded::Datagrams(delivery),
-    }
+fn mail(Delivery { from, priority, message }: Delivery) -> Mail<Bytes> {
+    Mail { from, priority, bytes: message.len(), content: message }
 }
 
 /// The address in the form that a socket bound to `local` can send to, if it has one.

@@ -1,27 +1,34 @@
 //! A follower's link to the nodes that it follows, over their public API.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::Result;
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tessel_client::Upstream;
-use tessel_network::{MAX_MESSAGE_BYTES, Priority};
+use tessel_network::Priority;
 use tessel_protocol::{Chain, Evidence, ValidatorId, encode};
-use tessel_replica::{Message, Recipients};
-use tokio::{runtime::Handle, sync::Semaphore};
+use tessel_replica::{MAX_ANSWER_BYTES, Message, Recipients, Request};
+use tokio::runtime::Handle;
 
+use super::CoreInbox;
 use super::inbox::Mail;
-use super::{CoreInbox, Encoded};
 use crate::config::FollowerConfig;
 
-/// Calls under way to one upstream, of each of the two kinds. Beyond that a message is lost, as a
+/// Calls under way to one upstream, of each of the three kinds. Beyond that a message is lost, as a
 /// datagram might be, and the replica sends it again.
 const MAX_CALLS: usize = 16;
 
+/// The encoded messages whose calls are under way. The replica repeats a request without waiting for its
+/// answer, which on a stream is of no use.
+type UnderWay = Arc<Mutex<BTreeSet<Vec<u8>>>>;
+
 struct Calls {
     client: Upstream,
-    asks: Arc<Semaphore>,
-    submissions: Arc<Semaphore>,
+    pieces: UnderWay,
+    asks: UnderWay,
+    submissions: UnderWay,
 }
 
 pub(super) struct Upstreams {
@@ -38,9 +45,10 @@ impl Upstreams {
         inbox: Arc<CoreInbox>,
         runtime: Handle,
     ) -> Result<Self> {
-        let calls = || Arc::new(Semaphore::new(MAX_CALLS));
-        let upstream =
-            |url: &String| Ok(Calls { client: Upstream::new(url)?, asks: calls(), submissions: calls() });
+        let upstream = |url: &String| {
+            let (pieces, asks, submissions) = Default::default();
+            Ok(Calls { client: Upstream::new(url)?, pieces, asks, submissions })
+        };
         Ok(Self {
             upstreams: config.upstreams.iter().map(upstream).collect::<Result<_>>()?,
             chain,
@@ -61,8 +69,15 @@ impl Upstreams {
 
     fn call(&self, to: ValidatorId, message: &Arc<Message>) {
         let Some(upstream) = self.upstreams.get(to.index()) else { return };
-        let calls = if matches!(**message, Message::Ask(_)) { &upstream.asks } else { &upstream.submissions };
-        let Ok(permit) = Arc::clone(calls).try_acquire_owned() else { return };
+        let calls = Arc::clone(match **message {
+            Message::Ask(Request::Pieces { .. }) => &upstream.pieces,
+            Message::Ask(_) => &upstream.asks,
+            _ => &upstream.submissions,
+        });
+        let encoded = encode(&**message);
+        if calls.lock().len() >= MAX_CALLS || !calls.lock().insert(encoded.clone()) {
+            return;
+        }
         let (client, message) = (upstream.client.clone(), Arc::clone(message));
         let (chain, inbox) = (Arc::clone(&self.chain), Arc::clone(&self.inbox));
         self.runtime.spawn(async move {
@@ -70,7 +85,7 @@ impl Upstreams {
                 Ok(answer) => drop(inbox.post(answer.map(|answer| mail(to, answer)))),
                 Err(error) => tracing::debug!(upstream = client.url(), %error, "no answer"),
             }
-            drop(permit);
+            calls.lock().remove(&encoded);
         });
     }
 }
@@ -82,7 +97,7 @@ async fn exchange(
     message: &Message,
 ) -> Result<Option<Bytes>, tessel_client::Error> {
     match message {
-        Message::Ask(request) => client.sync(encode(request), MAX_MESSAGE_BYTES).await,
+        Message::Ask(request) => client.sync(encode(request), MAX_ANSWER_BYTES).await,
         Message::Transfers { batch, transfers, .. } => {
             Ok(client.forward(transfers).await?.then(|| encode(&Message::Received { batch: *batch }).into()))
         }
@@ -93,6 +108,6 @@ async fn exchange(
     }
 }
 
-fn mail(from: ValidatorId, answer: Bytes) -> Mail<Encoded> {
-    Mail { from, priority: Priority::Block, bytes: answer.len(), content: Encoded::Http(answer) }
+fn mail(from: ValidatorId, answer: Bytes) -> Mail<Bytes> {
+    Mail { from, priority: Priority::Block, bytes: answer.len(), content: answer }
 }

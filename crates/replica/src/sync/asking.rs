@@ -1,219 +1,201 @@
-//! Whom to ask, which answers are welcome, and how long to wait for one.
+//! Whom to ask for what is wanted, how fast, and which answers are welcome.
 //!
-//! Colluders can make themselves preferred, so no progress rests on a preference: some polls, and
-//! every piece that is asked for again, also go to a peer drawn at random.
+//! Nothing here waits for an answer, or times one. Whatever is still wanted is asked for again, of other
+//! peers, a fixed time later. So a silent peer costs that time and not a round trip, and there is no
+//! timer that colluders could stretch. On slow links the price is duplicates, which the pace bounds.
 
-use std::collections::{BTreeSet, VecDeque};
-use std::time::Duration;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use tessel_protocol::{Interval, Time, ValidatorId};
+use tessel_protocol::{Interval, Signers, Time, ValidatorId};
 
 use crate::chain::Blocks;
 use crate::context::Context;
-use crate::message::Request;
+use crate::message::{MAX_PIECES, Piece, Request, Source};
 
-/// Answers are taken only to this number of the latest requests. Quick colluders can shrink the wait
-/// for a piece to the slack, so it is what is then asked during the longest wait.
-const REMEMBERED_REQUESTS: usize = 512;
-/// How long a request, or a peer's help, counts.
-const REMEMBERED_SLOTS: u32 = 8;
-/// While this many answers to polls, or to requests for pieces, wait to be checked, more are dropped.
-const MOST_UNCHECKED_ANSWERS: usize = 16;
-/// A peer that has denied a body is not asked for another within this time.
-const DENIED_INTERVAL: Interval = Interval::from_millis(500);
-/// The wait for a piece is half as long again as the median of the latest useful answers took, plus
-/// some slack, up to a limit. A median, so that a few peers cannot stretch it by dawdling.
-const TIMED_ANSWERS: usize = 7;
-const SLACK: Interval = Interval::from_millis(500);
-const LONGEST_WAIT: Interval = Interval::from_millis(8_000);
-/// A piece goes to the best of the peers that have helped lately, and of some drawn at random.
-const REMEMBERED_HELPERS: usize = 32;
-const DRAWN_STRANGERS: usize = 16;
+/// From the last request for something until it is asked for again: the longest round trip on Earth.
+const RETRY_INTERVAL: Interval = Interval::from_millis(400);
+/// How long a request can be answered, and a peer's help counts.
+const REMEMBERED_SLOTS: u32 = 4;
+/// Requests are spaced so that all the answers come at 100 Mbit/s, in bursts of this length.
+const BYTES_PER_MS: u64 = 12_500;
+const BURST_MS: u64 = 8;
+/// For each request, the best is chosen of this many peers drawn at random.
+const DRAWN_PEERS: usize = 8;
 
-struct Asked {
-    peer: ValidatorId,
-    request: Request,
-    at: Time,
-    answer: Answer,
+/// Some pieces that are missing.
+pub(super) struct Want {
+    pub source: Source,
+    /// Tells it apart from others of its source, for as long as it is wanted.
+    pub number: u32,
+    pub indices: Vec<u32>,
+    /// How many requests make one try, and how many indices each names. They go round `indices`.
+    pub requests: usize,
+    pub width: usize,
+    /// What one request is expected to bring.
+    pub bytes: u64,
+    /// Who should have it, if not those who signed the highest certificate.
+    pub holders: Option<Signers>,
+    pub avoided: BTreeSet<ValidatorId>,
 }
 
-#[derive(PartialEq)]
-enum Answer {
-    Awaited,
-    /// How long it took, for as long as the peer can still earn credit by it.
-    Checking(Option<Duration>),
-    /// The peer said at this time that it has pruned these bodies.
-    Denied(Time),
-}
-
-impl Asked {
-    fn is_poll(&self) -> bool {
-        matches!(self.request, Request::Chain(_))
-    }
-
-    fn is_checking(&self) -> bool {
-        matches!(self.answer, Answer::Checking(_))
-    }
-
-    fn overlaps(&self, request: &Request) -> bool {
-        match (&self.request, request) {
-            (Request::Bodies(earlier), Request::Bodies(now)) => {
-                now.first().is_some_and(|it| earlier.contains(it))
-            }
-            (earlier, now) => earlier == now,
+impl Want {
+    /// All of at most [`MAX_PIECES`] indices, from each of `copies` peers.
+    pub fn all(source: Source, number: u32, indices: Vec<u32>, copies: usize) -> Self {
+        let (width, bytes) = (indices.len(), indices.len() as u64 * Piece::BYTES);
+        Self {
+            source,
+            number,
+            indices,
+            requests: copies,
+            width,
+            bytes,
+            holders: None,
+            avoided: BTreeSet::new(),
         }
     }
+
+    fn key(&self) -> Key {
+        (self.source, self.number)
+    }
 }
 
-/// A peer whose answer was complete, passed its checks and held something new.
-struct Helper {
-    peer: ValidatorId,
+type Key = (Source, u32);
+
+#[derive(Default)]
+struct Tried {
+    times: usize,
+    last_at: Time,
+}
+
+struct Asked {
+    request: Request,
     at: Time,
-    answer_time: Duration,
+    /// How many more pieces it may bring.
+    room: usize,
 }
 
 #[derive(Default)]
 pub(super) struct Asking {
-    /// All three are newest first.
-    asked: VecDeque<Asked>,
-    answer_times: VecDeque<Duration>,
-    helpers: VecDeque<Helper>,
+    /// Whether a certificate's signers are among the peers.
+    asks_validators: bool,
+    tried: BTreeMap<Key, Tried>,
+    /// The rest of the try that is under way, each request with its expected bytes.
+    queue: VecDeque<(Key, ValidatorId, Request, u64)>,
+    /// When all that was asked for will have come at the pace, counted in bytes since time began.
+    paced_until: u64,
+    /// Oldest first.
+    asked: BTreeMap<ValidatorId, VecDeque<Asked>>,
+    /// When each peer last sent a piece of history.
+    helpers: BTreeMap<ValidatorId, Time>,
 }
 
 impl Asking {
-    /// The request that a peer's message answers, if `fits` accepts any. [`Self::finish`] or
-    /// [`Self::deny`] must follow.
-    pub fn answered(
-        &mut self,
-        peer: ValidatorId,
-        now: Time,
-        fits: impl Fn(&Request) -> bool,
-    ) -> Option<Request> {
-        let position = self
-            .asked
-            .iter()
-            .position(|it| it.peer == peer && it.answer == Answer::Awaited && fits(&it.request))?;
-        let answer_time = now.duration_since(self.asked[position].at);
-        let is_poll = self.asked[position].is_poll();
-        let checking = self.asked.iter().filter(|it| it.is_checking() && it.is_poll() == is_poll);
-        if checking.count() >= MOST_UNCHECKED_ANSWERS {
-            self.asked.remove(position);
-            return None;
+    pub fn new(asks_validators: bool) -> Self {
+        Self { asks_validators, ..Self::default() }
+    }
+
+    /// Sends the requests that are due, first for what has been tried least. Returns when more may be.
+    pub fn ask_for(&mut self, cx: &mut Context, blocks: &Blocks, wants: &[Want]) -> Option<Time> {
+        self.forget(cx);
+        if self.queue.front().is_some_and(|(key, ..)| wants.iter().all(|want| want.key() != *key)) {
+            self.queue.clear();
         }
-        self.asked[position].answer = Answer::Checking(Some(answer_time));
-        Some(self.asked[position].request.clone())
+        let (now, retry) = (cx.now, cx.chain.duration_of(RETRY_INTERVAL));
+        let is_due =
+            |want: &&Want| self.tried.get(&want.key()).is_none_or(|it| now.distance_to(it.last_at) >= retry);
+        let mut due: Vec<_> = wants.iter().filter(is_due).collect();
+        due.sort_by_cached_key(|want| self.tried.get(&want.key()).map(|tried| tried.times));
+        let mut due = due.into_iter();
+        // A clock that went back leaves a pause of a second at most.
+        self.paced_until = self.paced_until.clamp(now.0 * BYTES_PER_MS, (now.0 + 1_000) * BYTES_PER_MS);
+        while self.paced_until < (now.0 + BURST_MS) * BYTES_PER_MS {
+            if let Some((key, peer, request, bytes)) = self.queue.pop_front() {
+                self.tried.entry(key).or_default().last_at = now;
+                self.paced_until += bytes;
+                self.ask(cx, peer, request);
+            } else if let Some(want) = due.next() {
+                self.queue_try(cx, blocks, want);
+            } else {
+                return wants
+                    .iter()
+                    .filter_map(|want| Some(self.tried.get(&want.key())?.last_at + retry))
+                    .min();
+            }
+        }
+        Some(Time(self.paced_until / BYTES_PER_MS))
     }
 
-    /// The answer that is being checked has brought something new.
-    pub fn credit(&mut self, peer: ValidatorId, now: Time) {
-        if let Some(checked) = self.asked.iter_mut().rfind(|it| it.peer == peer && it.is_checking())
-            && let Answer::Checking(answer_time) = &mut checked.answer
-            && let Some(answer_time) = answer_time.take()
-        {
-            self.answer_times.truncate(TIMED_ANSWERS - 1);
-            self.answer_times.push_front(answer_time);
-            self.helpers.retain(|helper| helper.peer != peer);
-            self.helpers.truncate(REMEMBERED_HELPERS - 1);
-            self.helpers.push_front(Helper { peer, at: now, answer_time });
+    fn queue_try(&mut self, cx: &mut Context, blocks: &Blocks, want: &Want) {
+        let tried = self.tried.entry(want.key()).or_default();
+        let earlier = std::mem::replace(tried, Tried { times: tried.times + 1, last_at: cx.now }).times;
+        let peers = self.suppliers(cx, blocks, want, earlier);
+        // Where peers are few, each is asked many times, but never twice for the same.
+        let count = want.requests.min(peers.len() * want.indices.len().div_ceil(want.width));
+        let mut indices =
+            want.indices.iter().copied().cycle().skip(earlier * count * want.width % want.indices.len());
+        for peer in peers.into_iter().cycle().take(count) {
+            let request =
+                Request::Pieces { source: want.source, indices: indices.by_ref().take(want.width).collect() };
+            self.queue.push_back((want.key(), peer, request, want.bytes));
         }
     }
 
-    /// The peer has less than was asked for, so it is no helper, whatever its answer brings.
-    pub fn discredit(&mut self, peer: ValidatorId) {
-        self.helpers.retain(|helper| helper.peer != peer);
-        let checking = self.asked.iter_mut().filter(|it| it.peer == peer && it.is_checking());
-        checking.for_each(|it| it.answer = Answer::Checking(None));
-    }
-
-    /// A peer's answer has been checked.
-    pub fn finish(&mut self, peer: ValidatorId) {
-        let position = self.asked.iter().rposition(|it| it.peer == peer && it.is_checking());
-        position.and_then(|position| self.asked.remove(position));
-    }
-
-    /// Instead of [`Self::finish`], for a piece that a peer has pruned. It counts against the peer as
-    /// silence would, or else one that only ever denies would outrank an archive that missed a request.
-    pub fn deny(&mut self, peer: ValidatorId, now: Time) {
-        let piece = self.asked.iter_mut().find(|it| it.peer == peer && it.is_checking() && !it.is_poll());
-        piece.into_iter().for_each(|it| it.answer = Answer::Denied(now));
-    }
-
-    pub fn recent_deniers(&self, Context { chain, now, .. }: &Context) -> BTreeSet<ValidatorId> {
-        let is_recent = |at: Time| now.distance_to(at) < chain.duration_of(DENIED_INTERVAL);
-        let denied = self.asked.iter().filter(|it| matches!(it.answer, Answer::Denied(at) if is_recent(at)));
-        denied.map(|it| it.peer).collect()
-    }
-
-    pub fn is_checking_a_poll(&self) -> bool {
-        self.asked.iter().any(|it| it.is_checking() && it.is_poll())
-    }
-
-    /// The pieces that are being checked, or are not yet overdue, and who was asked for each.
-    pub fn under_way(&self, Context { chain, now, .. }: &Context) -> Vec<(ValidatorId, Request)> {
-        let mut times = Vec::from(self.answer_times.clone());
-        times.sort_unstable();
-        let median = times.get(times.len() / 2).copied().unwrap_or_default();
-        let wait = (median * 3 / 2 + chain.duration_of(SLACK)).min(chain.duration_of(LONGEST_WAIT));
-        let is_under_way = |it: &Asked| match it.answer {
-            Answer::Awaited => now.distance_to(it.at).as_millis() < wait.as_millis(),
-            Answer::Checking(_) => true,
-            Answer::Denied(_) => false,
-        };
-        let pieces = self.asked.iter().filter(|it| !it.is_poll() && is_under_way(it));
-        pieces.map(|it| (it.peer, it.request.clone())).collect()
-    }
-
-    pub fn ask(&mut self, cx: &mut Context, peer: ValidatorId, request: Request) {
-        let mut places = 1..REMEMBERED_REQUESTS;
-        self.asked.retain(|it| it.is_checking() || (is_recent(cx, it.at) && places.next().is_some()));
-        self.asked.push_front(Asked { peer, request: request.clone(), at: cx.now, answer: Answer::Awaited });
-        cx.ask(peer, request);
-    }
-
-    /// If a piece has been asked for before, in vain, a peer drawn at random to ask for it as well.
-    pub fn second_supplier(
-        &self,
-        cx: &mut Context,
-        request: &Request,
-        excluded: &BTreeSet<ValidatorId>,
-    ) -> Option<ValidatorId> {
-        self.asked.iter().find(|it| it.overlaps(request))?;
-        cx.some_peers(excluded.len() + 1).into_iter().find(|peer| !excluded.contains(peer))
-    }
-
-    /// The best peer to ask for a piece, since a wrong choice costs more than a round trip. Those who
-    /// have helped come first, the quickest before the rest, and those who left one unanswered last.
-    pub fn supplier(
+    /// Signers come first, and among them those who have helped, and then those who were not asked in vain.
+    ///
+    /// Colluders can make themselves preferred, so no progress rests on that. Every other try is blind to who
+    /// has helped, and every fourth to who signed: a block can outlive its signers' copies.
+    fn suppliers(
         &self,
         cx: &mut Context,
         blocks: &Blocks,
-        excluded: &BTreeSet<ValidatorId>,
-    ) -> Option<ValidatorId> {
-        let mut strangers = cx.some_peers(excluded.len() + DRAWN_STRANGERS);
-        strangers.sort_by_key(|&peer| !signed_best(blocks, peer));
-        let mut helpers: Vec<_> = self.helpers.iter().filter(|helper| is_recent(cx, helper.at)).collect();
-        helpers.sort_by_key(|helper| helper.answer_time);
-        let peers = helpers.into_iter().map(|helper| helper.peer).chain(strangers);
-        let eligible = peers.filter(|peer| !excluded.contains(peer) && cx.peers.trusts(*peer));
-        eligible.min_by_key(|&peer| self.pieces_owed_by(peer))
+        want: &Want,
+        earlier_tries: usize,
+    ) -> Vec<ValidatorId> {
+        let mut peers = cx.some_peers(DRAWN_PEERS * want.requests + want.avoided.len());
+        peers.retain(|peer| !want.avoided.contains(peer));
+        if earlier_tries.is_multiple_of(2) {
+            peers
+                .sort_by_cached_key(|peer| (!self.helpers.contains_key(peer), self.asked.contains_key(peer)));
+        }
+        if earlier_tries % 4 != 3 {
+            self.put_signers_first(&mut peers, blocks, want.holders.as_ref());
+        }
+        peers.truncate(want.requests);
+        peers
     }
 
-    fn pieces_owed_by(&self, peer: ValidatorId) -> usize {
-        self.asked.iter().filter(|it| it.peer == peer && !it.is_poll()).count()
+    pub fn put_signers_first(&self, peers: &mut [ValidatorId], blocks: &Blocks, holders: Option<&Signers>) {
+        let best = blocks.certificates().best().justified.as_ref().map(|best| &best.signers);
+        if let Some(signers) = holders.or(best).filter(|_| self.asks_validators) {
+            peers.sort_by_key(|&peer| !signers.contains(peer));
+        }
     }
-}
 
-/// Of two peers, one that signed the highest certificate, and so is likely to be up and ahead.
-pub(super) fn peer_to_poll(cx: &mut Context, blocks: &Blocks) -> Option<ValidatorId> {
-    // Not always, since a block can outlive its signers' copies on a node that fetched it.
-    let (peers, takes_any) = (cx.some_peers(2), cx.random_below(4) == 0);
-    peers.into_iter().min_by_key(|&peer| !takes_any && !signed_best(blocks, peer))
-}
+    /// Sends a request at once, whatever the pace.
+    pub fn ask(&mut self, cx: &mut Context, peer: ValidatorId, request: Request) {
+        let room = if let Request::Pieces { indices, .. } = &request { indices.len() } else { MAX_PIECES };
+        self.asked.entry(peer).or_default().push_back(Asked { request: request.clone(), at: cx.now, room });
+        cx.ask(peer, request);
+    }
 
-fn signed_best(blocks: &Blocks, peer: ValidatorId) -> bool {
-    blocks.certificates().best().justified.as_ref().is_some_and(|best| best.signers.contains(peer))
-}
+    /// The request that a peer's piece answers, if there is one that has not had all its pieces.
+    pub fn take(&mut self, peer: ValidatorId, now: Time, piece: &Piece) -> Option<&Request> {
+        let asked =
+            self.asked.get_mut(&peer)?.iter_mut().rfind(|it| it.room > 0 && piece.answers(&it.request))?;
+        asked.room -= 1;
+        if !matches!(piece, Piece::Best(_) | Piece::Pruned(_)) {
+            self.helpers.insert(peer, now);
+        }
+        Some(&asked.request)
+    }
 
-fn is_recent(cx: &Context, at: Time) -> bool {
-    cx.now.distance_to(at) < REMEMBERED_SLOTS * cx.chain.slot_duration()
+    fn forget(&mut self, cx: &Context) {
+        let is_recent = |at: Time| cx.now.distance_to(at) < REMEMBERED_SLOTS * cx.chain.slot_duration();
+        self.tried.retain(|_, tried| is_recent(tried.last_at));
+        self.helpers.retain(|_, at| is_recent(*at));
+        self.asked.retain(|_, asked| {
+            while asked.pop_front_if(|oldest| !is_recent(oldest.at)).is_some() {}
+            !asked.is_empty()
+        });
+    }
 }

@@ -44,9 +44,10 @@ impl CatchUp {
         self.denials = None;
     }
 
-    /// Those not worth asking for the next body. Once all have denied it, any may be asked again.
-    pub(super) fn deniers(&self, cx: &Context, blocks: &Blocks) -> BTreeSet<ValidatorId> {
-        let denials = self.denials(blocks).filter(|denials| !denials.is_unanimous(cx));
+    /// Those not worth asking for the body at this height. Once all have denied it, any may be asked again.
+    pub(super) fn deniers(&self, cx: &Context, blocks: &Blocks, height: Height) -> BTreeSet<ValidatorId> {
+        let denials =
+            self.denials(blocks).filter(|denials| denials.height == height && !denials.is_unanimous(cx));
         denials.map(|denials| denials.peers.clone()).unwrap_or_default()
     }
 

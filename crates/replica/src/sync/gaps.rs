@@ -1,30 +1,28 @@
 //! Asking again for the finalize certificates of final blocks that have none nearby.
 //!
-//! A block is final through any descendant's certificate (S4), so a peer can leave certificates out of a
-//! segment unnoticed, and this node's receipts would then carry every header up to the next one. Nothing
+//! A block is final through any descendant's certificate (S4), so a peer can leave certificates out of its
+//! answers unnoticed, and this node's receipts would then carry every header up to the next one. Nothing
 //! shows whether a certificate ever existed, since votes can be withheld. So each gap is asked for again
 //! after a wait that doubles. The gaps are found by reading the store, so a restart loses none.
 
-use std::collections::VecDeque;
 use std::ops::{Range, RangeInclusive};
 
-use tessel_protocol::{Header, Height, Round, Slot, Vote};
+use tessel_protocol::{Header, Height, Slot, Vote};
 use tessel_store::{Store, StoreError};
 
 use super::CatchUp;
 use crate::chain::Blocks;
 use crate::context::Context;
 use crate::interface::Step;
-use crate::message::{ChainRequest, Request};
+use crate::message::{MAX_PIECES, Request, Source};
 
 /// A block whose proof needs more descendants than this is in a gap.
 pub(super) const TOLERATED_DESCENDANTS: u32 = 16;
 /// Drawn at random each time. Two, so that a follower with one liar among its upstreams needs no luck.
 const ASKED_PEERS: usize = 2;
-/// Certificates are taken for this number of the latest requests, since an answer may take several slots.
-const REMEMBERED_REQUESTS: usize = 8;
+const STRETCH_BLOCKS: usize = 128;
 
-/// Heights that fit one segment, of which some were in a gap when last read.
+/// Heights of which some were in a gap when last read.
 struct Stretch {
     heights: Range<u32>,
     due_turn: u64,
@@ -39,19 +37,14 @@ pub(super) struct Gaps {
     /// Every gap up to this height is in one of the stretches.
     searched: u32,
     stretches: Vec<Stretch>,
-    asked: VecDeque<RangeInclusive<Round>>,
 }
 
 impl Gaps {
-    /// Whether the finalize certificate of this round's block has been asked for lately.
-    pub fn wants(&self, round: Round) -> bool {
-        self.asked.iter().any(|rounds| rounds.contains(&round))
-    }
-
     fn search_next_stretch(&mut self, cx: &Context, store: &Store) -> Step {
         let anchored = store.anchored()?.map_or(0, |tip| tip.height.0);
         let last = anchored.saturating_sub(TOLERATED_DESCENDANTS);
-        let heights = self.searched + 1..last.min(self.searched + cx.limits.segment_headers as u32) + 1;
+        let heights = self.searched + 1
+            ..last.min(self.searched + cx.limits.segment_headers.min(STRETCH_BLOCKS) as u32) + 1;
         self.searched = heights.end - 1;
         if first_in_gap(store, heights.clone())?.is_some() {
             self.stretches.push(Stretch { heights, due_turn: self.turn, wait_turns: 1 });
@@ -59,27 +52,20 @@ impl Gaps {
         Ok(())
     }
 
-    /// A poll for the stretch that has been due the longest, unless its gaps have been filled.
-    fn next_request(&mut self, store: &Store) -> Result<Option<ChainRequest>, StoreError> {
+    /// The rounds of the stretch that has been due the longest, from its first gap on.
+    fn next_rounds(&mut self, store: &Store) -> Result<Vec<u32>, StoreError> {
         let due = self.stretches.iter_mut().enumerate().filter(|(_, it)| it.due_turn <= self.turn);
-        let Some((place, stretch)) = due.min_by_key(|(_, it)| it.due_turn) else { return Ok(None) };
-        let first = first_in_gap(store, stretch.heights.clone())?;
-        let Some((first, last)) = first.zip(store.final_header(Height(stretch.heights.end - 1))?) else {
+        let Some((place, stretch)) = due.min_by_key(|(_, it)| it.due_turn) else { return Ok(Vec::new()) };
+        let Some(first) = first_in_gap(store, stretch.heights.clone())? else {
             self.stretches.swap_remove(place);
-            return Ok(None);
+            return Ok(Vec::new());
         };
         stretch.due_turn = self.turn + stretch.wait_turns;
         stretch.wait_turns *= 2;
-        self.asked.truncate(REMEMBERED_REQUESTS - 1);
-        self.asked.push_front(first.round..=last.round);
-        let (justified, held) = (Vec::new(), Vec::new());
-        Ok(Some(ChainRequest {
-            anchored: first.parent.round,
-            bodies_after: None,
-            justified,
-            held,
-            toward: None,
-        }))
+        // The certificate that closes a gap may be that of a descendant beyond the stretch.
+        let heights = first.height.0..stretch.heights.end + TOLERATED_DESCENDANTS;
+        let headers = heights.filter_map(|height| store.final_header(Height(height)).transpose());
+        headers.map(|header| Ok(header?.round.0)).collect()
     }
 }
 
@@ -87,15 +73,19 @@ impl CatchUp {
     /// Takes this slot's turn at the gaps, unless the node has bodies to catch up on first.
     pub fn fill_gaps(&mut self, cx: &mut Context, blocks: &Blocks) -> Step {
         let gaps = &mut self.gaps;
-        if gaps.last_slot == cx.slot() || super::lacks_many_bodies(cx, blocks) {
+        if gaps.last_slot == cx.slot()
+            || blocks.anchor().height() > blocks.root().height() + cx.limits.near_blocks
+        {
             return Ok(());
         }
         (gaps.last_slot, gaps.turn) = (cx.slot(), gaps.turn + 1);
         gaps.search_next_stretch(cx, blocks.store())?;
-        if let Some(request) = gaps.next_request(blocks.store())? {
-            for peer in cx.some_peers(ASKED_PEERS) {
-                self.asking.ask(cx, peer, Request::Chain(request.clone()));
-            }
+        for rounds in gaps.next_rounds(blocks.store())?.chunks(MAX_PIECES) {
+            let request =
+                Request::Pieces { source: Source::Headers { with_bodies: false }, indices: rounds.to_vec() };
+            cx.some_peers(ASKED_PEERS)
+                .into_iter()
+                .for_each(|peer| self.asking.ask(cx, peer, request.clone()));
         }
         Ok(())
     }

@@ -3,49 +3,52 @@
 //! Invariant: nothing fetched is believed before it is checked against certificates (S6), and only
 //! what was asked for is taken. No single peer, and nothing uncertified, can hold the fetching up.
 //!
-//! Each step costs a round trip, which may be most of a slot, so there are only two:
+//! Everything comes in **pieces** of about a datagram, each of which can be checked by itself. A request
+//! names at most 16, so no peer is relied on for much, and a node that lacks much asks hundreds at once.
+//! From any distance it takes three round trips:
 //!
-//! 1. A **poll** asks a peer for whatever is newer. The answer holds the headers and certificates,
-//!    and the bodies too unless they are many. Polls are repeated at a steady pace, without waiting
-//!    for an answer, since a third of the peers may have none.
-//! 2. If that leaves the node far behind, it knows by then exactly what it lacks. It asks many peers
-//!    at once, each for a different **piece**: some bodies, or a chunk of a snapshot.
+//! 1. A **poll** brings a peer's highest certificates, and the next few blocks. See `polls`.
+//! 2. Those show which rounds' `headers` are missing.
+//! 3. The headers name the shards of the `bodies`, and the pages of a `snapshot`.
 //!
-//! `polls` and `pieces` are the two steps, `asking` chooses the peers and times them, `segments` takes
-//! the answers in, and `denials` says when to give up on a body. `gaps` asks again for finalize
+//! Those three modules only say what is wanted now, and check what comes. `asking` chooses the peers and
+//! keeps the pace, and `denials` says when to give up on a body. `gaps` asks again for finalize
 //! certificates that were left out. `freshness` says whether the node is fit to answer clients, and
 //! `serving` is the other end.
 
 mod asking;
+mod bodies;
 mod denials;
 mod freshness;
 mod gaps;
-mod pieces;
+mod headers;
 mod polls;
-mod segments;
 mod serving;
-
-use std::collections::VecDeque;
+mod snapshot;
 
 use tessel_protocol::{Height, Interval, Round, Time, ValidatorId};
 
 use self::asking::Asking;
+use self::bodies::Bodies;
 use self::denials::Denials;
 pub use self::freshness::Freshness;
 use self::gaps::Gaps;
-use self::pieces::Pieces;
+use self::headers::Headers;
 use self::polls::Polls;
-use self::segments::PollAnswer;
 pub use self::serving::Serving;
+use self::snapshot::Download;
 use crate::chain::{Block, Blocks};
 use crate::context::Context;
+use crate::interface::Step;
+use crate::message::{Piece, Request, Source};
 
 /// How a node goes about catching up, which depends on what it is for.
 #[derive(Clone, Copy)]
 pub struct Policy {
     poll_pause: Interval,
-    /// Whether to poll with no sign that anything is missing.
-    polls_unprompted: bool,
+    /// A follower hears of nothing unless it polls. Its upstreams are not validators, and its link to
+    /// them is a stream, over which a body can come whole.
+    is_follower: bool,
     /// An archive takes up a snapshot only in place of bodies that it has given up on.
     is_archive: bool,
     /// How long after the first denial of a body to give up on it, unless all peers deny it sooner.
@@ -60,18 +63,18 @@ impl Policy {
     pub fn validator(is_archive: bool) -> Self {
         Self {
             poll_pause: Interval::from_millis(500),
-            polls_unprompted: false,
+            is_follower: false,
             is_archive,
             slots_after_one_denial: (!is_archive).then_some(2),
             slots_after_a_third: Some(if is_archive { 150 } else { 0 }),
         }
     }
 
-    /// A follower hears of nothing unless it asks, and gives up only on the word of all its upstreams.
+    /// A follower gives up only on the word of all its upstreams.
     pub fn follower(is_archive: bool) -> Self {
         Self {
             poll_pause: Interval::from_millis(200),
-            polls_unprompted: true,
+            is_follower: true,
             is_archive,
             slots_after_one_denial: None,
             slots_after_a_third: None,
@@ -100,44 +103,65 @@ pub struct CatchUp {
     policy: Policy,
     asking: Asking,
     polls: Polls,
-    pieces: Pieces,
+    headers: Headers,
+    bodies: Bodies,
     gaps: Gaps,
+    download: Option<Download>,
     denials: Option<Denials>,
-    /// The first is being checked. They are mostly alike, so the others will have little news by their turn.
-    poll_answers: VecDeque<PollAnswer>,
 }
 
 impl CatchUp {
     pub fn new(policy: Policy) -> Self {
-        let (asking, polls, pieces, gaps, poll_answers) = Default::default();
-        Self { policy, asking, polls, pieces, gaps, denials: None, poll_answers }
+        let (polls, headers, bodies, gaps) = Default::default();
+        let asking = Asking::new(!policy.is_follower);
+        Self { policy, asking, polls, headers, bodies, gaps, download: None, denials: None }
     }
 
     /// Asks for whatever is missing, and returns when to look again. `snapshot` is from [`Self::snapshot_wanted`].
     pub fn fetch(&mut self, cx: &mut Context, holdings: Holdings, snapshot: Option<Height>) -> Time {
         let blocks = holdings.blocks;
-        let is_far = snapshot.is_some() || lacks_many_bodies(cx, blocks);
-        let next_poll = self.poll(cx, holdings, !is_far);
-        self.pieces.aim_at_snapshot(blocks, snapshot);
-        let next_piece = if is_far { self.fetch_pieces(cx, holdings, snapshot) } else { None };
-        next_piece.map_or(next_poll, |due| due.min(next_poll))
+        self.aim_at_snapshot(cx, blocks, snapshot);
+        let mut wants = self.headers.wants(cx, blocks);
+        let next_poll = self.poll(cx, blocks, !wants.is_empty());
+        wants.extend(self.download.iter().flat_map(Download::wants));
+        let bases = self.bases(cx, blocks, snapshot);
+        wants.extend(self.bodies_wanted(cx, holdings, &bases));
+        self.asking.ask_for(cx, blocks, &wants).map_or(next_poll, |due| due.min(next_poll))
     }
 
-    /// Sends the next poll to a peer that holds a missing block, at once if that block `is_news`.
-    pub fn on_holder(&mut self, peer: ValidatorId, is_news: bool) {
-        self.polls.informant = Some(peer);
-        self.polls.is_eager |= is_news;
-    }
-
-    /// A peer's answer has brought something, so there may be more.
-    pub fn on_gained(&mut self, cx: &Context, from: ValidatorId) {
-        self.asking.credit(from, cx.now);
-        self.polls.is_eager = true;
+    /// Takes a piece, if this peer was asked for it.
+    pub fn on_piece(&mut self, cx: &mut Context, blocks: &Blocks, from: ValidatorId, piece: &Piece) -> Step {
+        let Some(request) = self.asking.take(from, cx.now, piece) else { return Ok(()) };
+        match (piece, request) {
+            (Piece::Best(best), _) => blocks.check_best(cx, from, best)?,
+            (Piece::Block(block), request) => {
+                let (with_body, is_skipped) =
+                    (wants_body(request, block.header.round), self.is_skipped(cx, blocks, &block.header));
+                self.headers.on_block(cx, blocks, from, block, with_body, is_skipped)?;
+            }
+            (Piece::Shard(shard), &Request::Pieces { source: Source::Shards { block, .. }, .. }) => {
+                self.bodies.on_shard(cx, from, block, shard)
+            }
+            (Piece::Shard(_), _) => {}
+            (Piece::Page { height, page }, _) => self.on_page(cx, from, *height, page),
+            (Piece::Pruned(round), _) => {
+                if let Some(block) = blocks.of_round(*round).next() {
+                    self.on_denied(cx, blocks, from, block.header.height);
+                }
+            }
+        }
+        Ok(())
     }
 }
 
-fn lacks_many_bodies(cx: &Context, blocks: &Blocks) -> bool {
-    blocks.anchor().height() > blocks.root().height() + cx.limits.near_blocks
+fn wants_body(request: &Request, round: Round) -> bool {
+    match *request {
+        Request::Poll { bodies_after, .. } => bodies_after.is_some_and(|after| round > after),
+        Request::Pieces { source, .. } => {
+            matches!(source, Source::Bodies | Source::Headers { with_bodies: true })
+        }
+        _ => false,
+    }
 }
 
 #[cfg(test)]

@@ -1,11 +1,12 @@
 use std::collections::BTreeSet;
 
-use tessel_protocol::{Body, Header, Height, Slot, ValidatorId, fixture};
+use tessel_network::shards::{Coded, Part};
+use tessel_protocol::{Header, Height, MAX_BODY_BYTES, Slot, ValidatorId, fixture};
 
 use super::{CatchUp, Freshness, Holdings, Policy, Serving};
-use crate::interface::Phase;
+use crate::interface::{Phase, Recipients};
 use crate::limits::Limits;
-use crate::message::{Request, Segment};
+use crate::message::{JustifiedBlock, Message, Piece, Request, Source};
 use crate::notice::Notice;
 use crate::peers::Peers;
 use crate::testing::{Bench, Ledger};
@@ -52,51 +53,49 @@ impl Behind {
 
     fn polled(&mut self, after_ms: u64) -> Vec<ValidatorId> {
         let asked = self.fetch(after_ms).into_iter();
-        asked.filter_map(|(peer, request)| matches!(request, Request::Chain(_)).then_some(peer)).collect()
+        asked.filter_map(|(peer, request)| matches!(request, Request::Poll { .. }).then_some(peer)).collect()
     }
 
-    fn asked_for_bodies(&mut self, after_ms: u64) -> Vec<ValidatorId> {
-        let asked = self.fetch(after_ms).into_iter();
-        asked.filter_map(|(peer, request)| matches!(request, Request::Bodies(_)).then_some(peer)).collect()
+    fn asked_for_pieces(&mut self, after_ms: u64) -> Vec<(ValidatorId, Vec<u32>)> {
+        let pieces = |(peer, request)| {
+            if let Request::Pieces { indices, .. } = request { Some((peer, indices)) } else { None }
+        };
+        self.fetch(after_ms).into_iter().filter_map(pieces).collect()
     }
 
-    /// Does with a segment what the router does.
-    fn receive(&mut self, from: ValidatorId, segment: &Segment) {
-        self.catch_up.on_segment(&mut self.bench.cx, &self.bench.blocks, from, segment).unwrap();
-        for outcome in self.bench.effects().run_jobs() {
-            let Outcome::Segment { from, segment } = outcome else { panic!("it checks something else") };
-            self.catch_up.on_checked_segment(&mut self.bench.cx, from, segment);
-            self.route();
-            self.catch_up.check_next(&mut self.bench.cx, &self.bench.blocks, from).unwrap();
+    /// Does with some pieces what the router does, and says how many jobs that took.
+    fn receive(&mut self, from: ValidatorId, pieces: impl IntoIterator<Item = Piece>) -> usize {
+        let Bench { cx, blocks, .. } = &mut self.bench;
+        pieces.into_iter().for_each(|piece| self.catch_up.on_piece(cx, blocks, from, &piece).unwrap());
+        let outcomes = self.bench.effects().run_jobs();
+        let jobs = outcomes.len();
+        for outcome in outcomes {
+            match outcome {
+                Outcome::Parts { slot, parts } => {
+                    parts.iter().for_each(|part| self.bench.blocks.add_part(slot, part))
+                }
+                Outcome::Segment { from, segment } => {
+                    self.catch_up.on_checked(&mut self.bench.cx, from, segment)
+                }
+                _ => panic!("it checks something else"),
+            }
         }
-    }
-
-    fn route(&mut self) {
         for notice in self.bench.effects().notices {
             match notice {
+                Notice::Verified(certificate) => {
+                    self.bench.blocks.accept(&mut self.bench.cx, certificate).unwrap()
+                }
                 Notice::Fetched { from, fetched } => {
                     self.bench.blocks.add_fetched(&mut self.bench.cx, from, fetched)
                 }
-                Notice::Gained { from } => self.catch_up.on_gained(&self.bench.cx, from),
                 _ => {}
             }
-            self.route();
         }
-    }
-
-    fn first_body(&self, fee: u8) -> Segment {
-        let body: Body = vec![Ledger::payment(fee).bytes().clone()];
-        Segment { bodies: vec![(self.headers[0].checkpoint(), body)], ..Segment::default() }
+        jobs
     }
 
     fn has_first_body(&self) -> bool {
         self.bench.blocks.final_at(Height(1)).unwrap().is_whole()
-    }
-
-    /// Executes the first block, so that the second body is wanted.
-    fn execute_first(&mut self) {
-        self.bench.execute(&self.headers[0]);
-        self.bench.sync();
     }
 
     fn deny(&mut self, peer: u16, height: u32) {
@@ -110,59 +109,95 @@ impl Behind {
     }
 }
 
+fn shards(part: &Part, indices: &[u32]) -> Vec<Piece> {
+    let coded = Coded::new(part.bytes());
+    indices.iter().map(|&index| Piece::Shard(coded.shard(index).unwrap())).collect()
+}
+
 #[test]
 fn a_body_is_taken_only_from_a_peer_that_was_asked_and_only_if_it_is_true() {
-    let mut node = Behind::among_many();
-    let liar = node.asked_for_bodies(0)[0];
-    node.receive(ValidatorId(liar.0 % 99 + 1), &node.first_body(1));
-    node.receive(liar, &node.first_body(2));
-    assert!(!node.has_first_body() && !node.bench.cx.peers.trusts(liar));
-    let next = node.asked_for_bodies(0)[0];
-    node.receive(next, &node.first_body(1));
+    let (mut node, part) = (Behind::among_many(), Ledger::payment(1));
+    let [(liar, of_liar), (honest, of_honest)] = &node.asked_for_pieces(0)[..] else { panic!("it asks two") };
+    let stranger = (1..).map(ValidatorId).find(|peer| ![liar, honest].contains(&peer)).unwrap();
+    node.receive(stranger, shards(&part, of_liar));
+    node.receive(*liar, shards(&part, of_honest));
+    let mut forged = shards(&part, of_liar);
+    forged.iter_mut().for_each(|it| {
+        if let Piece::Shard(it) = it {
+            it.data = vec![7; it.data.len()].into()
+        }
+    });
+    node.receive(*liar, forged);
+    assert!(!node.has_first_body() && !node.bench.cx.peers.trusts(*liar));
+    node.receive(*honest, shards(&part, of_honest));
     assert!(node.has_first_body());
 }
 
+/// Every other peer is silent, as half of a certificate's signers may be.
 #[test]
-fn a_peer_that_gave_a_body_is_asked_first_for_the_next_and_is_waited_for_as_long_as_it_took() {
-    let mut node = Behind::among_many();
-    let helper = node.asked_for_bodies(0)[0];
-    node.fetch(2_000);
-    node.receive(helper, &node.first_body(1));
-    node.execute_first();
-    assert_eq!(node.asked_for_bodies(0), [helper]);
-    assert_eq!(node.asked_for_bodies(3_499), []);
-    assert_ne!(node.asked_for_bodies(1), []);
+fn one_try_brings_a_withheld_body_of_2_mb_and_no_peer_is_asked_for_more_than_16_shards() {
+    let mut node =
+        Behind { bench: Bench::new(), catch_up: CatchUp::new(Policy::validator(false)), headers: Vec::new() };
+    node.bench.cx.peers = Peers::new(1_200, Some(ValidatorId(0)));
+    let part = Part::new((0..MAX_BODY_BYTES).map(|at| (at % 251) as u8).collect());
+    let header = Header { parts: vec![part.name()], ..fixture::header(&node.bench.cx.chain, None, 1) };
+    node.bench.offer(&header, &[]);
+    node.bench.certify(header.link());
+    let asked: Vec<_> = (0..50).flat_map(|_| node.asked_for_pieces(8)).collect();
+    assert_eq!(asked.iter().map(|(peer, _)| peer).collect::<BTreeSet<_>>().len(), asked.len());
+    assert!(asked.len() < 400 && asked.iter().all(|(_, indices)| indices.len() == 16));
+    let coded = Coded::new(part.bytes());
+    let answers = asked.iter().filter(|(peer, _)| peer.0 % 2 == 0);
+    let answer = |(peer, indices): &(_, Vec<_>)| {
+        node.receive(*peer, indices.iter().map(|&it| Piece::Shard(coded.shard(it).unwrap())))
+    };
+    assert_eq!(answers.map(answer).sum::<usize>(), 1, "it is rebuilt once");
+    assert!(node.bench.blocks.get(&header.checkpoint()).unwrap().is_whole());
 }
 
-/// From the second round of audits.
 #[test]
-fn an_answer_with_no_news_earns_neither_preference_nor_patience() {
-    let mut node = Behind::among_many();
-    let decoy = node.polled(6_000)[0];
-    node.bench.cx.now = node.bench.cx.now + 5_500;
-    node.receive(decoy, &Segment { headers: vec![node.headers[0].clone()], ..Segment::default() });
-    assert!(!node.asked_for_bodies(0).contains(&decoy));
-    assert_ne!(node.asked_for_bodies(500), []);
+fn the_headers_of_1200_slots_are_asked_for_in_one_try_and_link_up_in_any_order() {
+    let (mut node, mut headers) = (Behind::among_many(), Vec::<Header>::new());
+    let chain = node.bench.cx.chain.clone();
+    (11..=1_210)
+        .for_each(|slot| headers.push(fixture::header(&chain, headers.last().or(node.headers.last()), slot)));
+    node.bench.certify(headers[1_199].link());
+    let mut asked: Vec<_> =
+        (0..50).flat_map(|_| node.asked_for_pieces(8)).filter(|it| it.1.len() > 2).collect();
+    asked.sort_by_key(|(peer, _)| *peer);
+    let block = |slot: u32| {
+        let header = headers[slot as usize - 11].clone();
+        let justified = fixture::certificate(&chain, header.link(), 0..3);
+        Piece::Block(JustifiedBlock { header, justified, finalized: None, body: None }.into())
+    };
+    for (peer, slots) in asked {
+        node.bench.blocks.enter(Slot(1_211));
+        slots.into_iter().for_each(|slot| _ = node.receive(peer, [block(slot)]));
+    }
+    node.bench.advance();
+    assert_eq!(node.bench.blocks.frontier(), Slot(1_210));
 }
 
-/// From the second round of audits. Here the peers that are preferred are those that signed the last block.
+/// From the second round of audits. Peers can earn a preference, by signing or by answering.
 #[test]
-fn a_piece_that_is_overdue_also_goes_to_a_peer_drawn_at_random() {
-    let mut node = Behind::among_many();
-    assert_eq!(node.asked_for_bodies(0).len(), 1);
-    let retries: Vec<_> = (0..300).map(|_| node.asked_for_bodies(500)).collect();
-    assert!(retries.iter().all(|peers| matches!(peers[..], [first, second] if first != second)));
-    assert!(retries.iter().map(|peers| peers[1]).collect::<BTreeSet<_>>().len() > 85);
+fn what_does_not_come_is_asked_for_again_at_a_fixed_pace_and_in_time_of_every_peer() {
+    let (mut node, mut peers) = (Behind::among_many(), BTreeSet::new());
+    for _ in 0..600 {
+        let asked = node.asked_for_pieces(1);
+        assert!(asked.len() == 2 && node.asked_for_pieces(399).is_empty());
+        peers.extend(asked.into_iter().map(|(peer, _)| peer));
+    }
+    assert!(peers.len() > 95);
 }
 
 #[test]
 fn a_slow_answer_is_still_taken_after_many_pieces_have_been_asked_for_again() {
     let mut node = Behind::among_many();
-    node.bench.cx.limits = Limits { segment_bodies: 1, ..Limits::default() };
+    node.bench.cx.limits = Limits::default();
     node.bench.cx.peers = Peers::new(10_000, Some(ValidatorId(0)));
-    let slow = node.asked_for_bodies(0)[0];
-    assert!((0..8).map(|_| node.asked_for_bodies(500).len()).sum::<usize>() > 100);
-    node.receive(slow, &node.first_body(1));
+    let (slow, indices) = node.asked_for_pieces(0).swap_remove(0);
+    assert!((0..16).map(|_| node.asked_for_pieces(500).len()).sum::<usize>() > 300);
+    node.receive(slow, shards(&Ledger::payment(1), &indices));
     assert!(node.has_first_body());
 }
 
@@ -182,11 +217,11 @@ fn an_informant_is_polled_once_and_never_in_place_of_a_peer_drawn_at_random() {
 }
 
 #[test]
-fn a_poll_heads_for_a_certified_block_that_is_missing() {
-    let (mut node, missing) = (Behind::among_many(), fixture::justify(10, 11, 1));
-    node.bench.certify(missing);
-    let asked = node.fetch(0);
-    assert!(matches!(&asked[0].1, Request::Chain(poll) if poll.toward == Some(missing.target())));
+fn a_certified_block_that_is_missing_is_asked_for_at_once() {
+    let mut node = Behind::among_many();
+    node.bench.certify(fixture::justify(10, 11, 1));
+    let request = Request::Pieces { source: Source::Headers { with_bodies: true }, indices: vec![11] };
+    assert_eq!(node.fetch(0).iter().filter(|(_, asked)| *asked == request).count(), 3);
 }
 
 #[test]
@@ -246,19 +281,71 @@ fn a_node_is_fresh_only_once_it_is_oriented_and_level_and_until_its_clock_jumps(
     assert_eq!(shortfall(&mut freshness, &level), Some(Phase::Starting));
 }
 
+/// Runs jobs until there are no more. Returns whom each was for, and how many had to cut a part into shards.
+fn serve_all(bench: &mut Bench, serving: &mut Serving) -> (Vec<u16>, usize) {
+    let (mut askers, mut cuts) = (Vec::new(), 0);
+    loop {
+        let effects = bench.effects();
+        let is_one_piece =
+            |sent: &(&Recipients, &Message)| matches!(sent.1, Message::Pieces(it) if it.len() == 1);
+        assert!(effects.sent().iter().all(is_one_piece));
+        let outcomes = effects.run_jobs();
+        if outcomes.is_empty() {
+            return (askers, cuts);
+        }
+        for outcome in outcomes {
+            let Outcome::Served { to, served: Ok(served) } = outcome else {
+                panic!("it does something else")
+            };
+            askers.push(to.0);
+            cuts += usize::from(served.coded.is_some());
+            serving.on_served(&mut bench.cx, &bench.blocks, to, served);
+        }
+    }
+}
+
 #[test]
 fn a_peer_that_asks_once_is_served_before_those_that_ask_without_pause() {
     let (mut bench, mut serving) = (Bench::new(), Serving::default());
-    let (request, mut served) = (Request::Bodies(Vec::new()), Vec::new());
     for askers in [1..=3, 1..=3, 1..=3, 4..=4] {
-        askers.for_each(|peer| serving.on_request(&mut bench.cx, &bench.blocks, ValidatorId(peer), &request));
+        askers.for_each(|peer| {
+            serving.on_request(&mut bench.cx, &bench.blocks, ValidatorId(peer), &Request::Fork)
+        });
     }
-    for _ in 0..3 {
-        for outcome in bench.effects().run_jobs() {
-            let Outcome::Served { to, answer } = outcome else { panic!("it does something else") };
-            served.push(to.0);
-            serving.on_served(&mut bench.cx, &bench.blocks, to, answer.unwrap());
-        }
-    }
-    assert_eq!(served, [1, 2, 3, 1, 4, 2, 3, 1], "four are read at once, and one more of each peer's waits");
+    assert_eq!(serve_all(&mut bench, &mut serving).0, [1, 2, 3, 4, 1, 2, 3, 1, 2, 3]);
+}
+
+#[test]
+fn a_peer_that_asks_without_end_is_rationed_even_if_it_finds_nothing() {
+    let (mut bench, mut serving) = (Bench::new(), Serving::default());
+    let request = Request::Pieces { source: Source::Bodies, indices: (0..16).collect() };
+    let mut served = |peer, ms| {
+        bench.at(0, ms);
+        let ask = |_| {
+            serving.on_request(&mut bench.cx, &bench.blocks, ValidatorId(peer), &request);
+            serve_all(&mut bench, &mut serving).0.len()
+        };
+        (0..3_000).map(ask).sum::<usize>()
+    };
+    assert_eq!([served(1, 0), served(1, 1_000), served(2, 1_000)], [2_407, 37, 2_407]);
+}
+
+#[test]
+fn a_body_that_many_ask_for_is_cut_into_shards_once() {
+    let (mut bench, mut serving, part) = (Bench::new(), Serving::default(), Ledger::large_part(1));
+    let source = Source::Shards {
+        block: bench.grow(None, 1, std::slice::from_ref(&part)).checkpoint(),
+        part: part.name(),
+    };
+    bench.sync();
+    let cuts = [1, 2, 3].map(|peer| {
+        serving.on_request(
+            &mut bench.cx,
+            &bench.blocks,
+            ValidatorId(peer),
+            &Request::Pieces { source, indices: vec![0, 1] },
+        );
+        serve_all(&mut bench, &mut serving).1
+    });
+    assert_eq!(cuts, [1, 0, 0]);
 }

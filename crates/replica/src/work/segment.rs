@@ -1,4 +1,4 @@
-//! All that can be checked of a peer's segment of the chain by itself.
+//! All that can be checked of some blocks from one peer by themselves.
 
 use std::sync::Arc;
 
@@ -6,10 +6,13 @@ use bytes::Bytes;
 use tessel_network::shards::Body;
 use tessel_protocol::{Certificate, Chain, Checkpoint, Header, MAX_BODY_BYTES, Verified};
 
-use crate::message::Segment;
-
-/// Verifying more together would gain little, and a forger could waste them all.
-const BATCH_CERTIFICATES: usize = 32;
+#[derive(Default)]
+pub struct Segment {
+    pub headers: Vec<Header>,
+    /// Those that no header here carries.
+    pub certificates: Vec<Certificate>,
+    pub bodies: Vec<(Checkpoint, Bytes)>,
+}
 
 pub struct CheckedSegment {
     /// Those that the headers carry, too.
@@ -17,21 +20,15 @@ pub struct CheckedSegment {
     pub fetched: FetchedBlocks,
 }
 
-/// Well-formed headers, oldest first, and bodies that have yet to be compared with theirs.
+/// Well-formed headers, and bodies that have yet to be compared with theirs.
 pub struct FetchedBlocks {
     pub headers: Vec<Arc<Header>>,
     pub bodies: Vec<(Checkpoint, Body)>,
 }
 
-pub fn check(
-    chain: &Chain,
-    Segment { headers, certificates, bodies, .. }: Segment,
-) -> Option<CheckedSegment> {
+pub fn check(chain: &Chain, Segment { headers, certificates, bodies }: Segment) -> Option<CheckedSegment> {
     let carried = headers.iter().filter_map(|header| header.parent_certificate.clone());
-    let certificates: Vec<_> = carried.chain(certificates).collect();
-    let batches =
-        certificates.chunks(BATCH_CERTIFICATES).map(|batch| Certificate::verify_all(batch.to_vec(), chain));
-    let certificates = batches.collect::<Option<Vec<_>>>()?.concat();
+    let certificates = Certificate::verify_all(carried.chain(certificates).collect(), chain)?;
     let header = |header: Header| header.is_well_formed(chain).then(|| header.into());
     let body = |(block, bytes): (Checkpoint, Bytes)| {
         (bytes.len() <= MAX_BODY_BYTES).then(|| (block, Body::new(bytes)))

@@ -184,7 +184,7 @@ fn cost_ms(job: &Job) -> u64 {
             600 * certificates.min(1) + 1_000 * certificates + body_bytes / 300
         }
         Description::Restore { accounts } => accounts as usize / 2,
-        Description::CheckChunk | Description::Serve { .. } => 2_000,
+        Description::Serve { .. } => 2_000,
         _ => unreachable!("a follower with no clients has no other jobs"),
     };
     (50 + work_us as u64) / 1_000

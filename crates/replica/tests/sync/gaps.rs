@@ -13,12 +13,10 @@ fn finalize_certificates_that_an_upstream_left_out_are_fetched_from_another() {
     let upstream = history.store();
     for restarts in [false, true] {
         let mut archive = Follower::new(&history, 2, ARCHIVE);
-        let answer = |peer, request: &Request| match history.answer(&upstream, request)? {
-            Message::Segment(mut segment) if peer == 0 => {
-                segment.certificates.retain(|it| !it.vote.is_finalize() || it.vote.target().round.0 == 100);
-                Some(Message::Segment(segment))
-            }
-            honest => Some(honest),
+        let answer = |peer, request: &Request| {
+            let strip =
+                |it: &mut JustifiedBlock| _ = it.finalized.take_if(|_| peer == 0 && it.header.round.0 < 100);
+            Some(with_blocks(history.answer(&upstream, request)?, strip))
         };
         archive.run(2 * MINUTE_MS, |peer, request| answer(peer, request).filter(|_| peer == 0));
         assert_eq!((archive.height(), longest_proof(&archive)), (100, 99));
@@ -38,10 +36,8 @@ fn certificates_that_nobody_has_are_asked_for_ever_more_rarely_and_a_short_run_n
         let asked = expected.map(|_| {
             let mut asked = 0;
             archive.run(50 * history.chain.slot_ms(), |_, request| {
-                let is_for_run = |it: &ChainRequest| it.anchored == Slot(9) && it.justified.is_empty();
-                asked += u32::from(
-                    matches!(request, Request::Chain(it) if is_for_run(it) && it.bodies_after.is_none()),
-                );
+                let source = Source::Headers { with_bodies: false };
+                asked += u32::from(*request == Request::Pieces { source, indices: (10..26).collect() });
                 history.answer(&upstream, request)
             });
             asked

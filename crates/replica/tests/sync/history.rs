@@ -101,7 +101,7 @@ impl History {
 
     /// An honest node's answer.
     pub fn answer(&self, store: &Store, request: &Request) -> Option<Message> {
-        serve(store, &self.chain, &self.limits, request).unwrap()
+        serve(store, &self.chain, request).unwrap()
     }
 }
 

@@ -7,9 +7,9 @@ use tessel_protocol::{Height, Slot};
 use tessel_replica::{Limits, Message, Request};
 use tessel_store::Store;
 
-use crate::denial;
 use crate::follower::{ARCHIVE, Follower, PRUNING};
 use crate::history::{History, prune};
+use crate::{denial, with_blocks};
 
 const SEEDS: u64 = 100;
 /// How long a follower gets once the chain has stopped and its honest upstream stays.
@@ -46,16 +46,16 @@ impl Upstream {
 }
 
 fn spoil(mut answer: Message, rng: &mut SmallRng) -> Message {
-    if let Message::Segment(segment) = &mut answer {
-        match rng.random_range(0..40) {
-            0 => segment.bodies.iter_mut().for_each(|(_, body)| *body = vec![vec![7; 80].into()]),
-            1..10 => segment.bodies.truncate(1),
-            10..20 => segment.certificates.clear(),
-            20..30 => drop(segment.headers.drain(..segment.headers.len() / 2)),
-            _ => {}
-        }
+    let (lie, mut bodies) = (rng.random_range(0..40), 0..1);
+    if let (Message::Pieces(pieces), 20..30) = (&mut answer, lie) {
+        pieces.drain(..pieces.len() / 2);
     }
-    answer
+    with_blocks(answer, |block| match lie {
+        0 => block.body.iter_mut().for_each(|body| *body = vec![vec![7; 80].into()]),
+        1..10 => _ = block.body.take_if(|_| bodies.next().is_none()),
+        10..20 => block.finalized = None,
+        _ => {}
+    })
 }
 
 /// Up to 80 blocks, in runs with and without finalize certificates. The last has one.

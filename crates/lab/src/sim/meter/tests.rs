@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use tessel_consensus::Signal;
 use tessel_protocol::{Certificate, Signature, Signers, Time, Vote};
-use tessel_replica::{Best, Segment};
+use tessel_replica::{Best, Source};
 
 use super::*;
 use crate::sim::{Funds, scheme::Founding};
@@ -61,9 +61,9 @@ fn everyone_telling_everyone_is_reported() {
 #[test]
 fn a_request_excuses_one_answer() {
     let mut meter = Meter::default();
-    let request = Arc::new(Message::Ask(Request::Bodies(Vec::new())));
+    let request = Arc::new(Message::Ask(Request::Pieces { source: Source::Bodies, indices: vec![1] }));
     meter.note_request(&Output::Send { to: Recipients::One(PEER), message: request });
-    let answer = Input::Message { from: PEER, message: Arc::new(Message::Segment(Segment::default())) };
+    let answer = Input::Message { from: PEER, message: Arc::new(Message::Pieces(Vec::new())) };
     assert!(meter.payer_of(&answer).is_none());
     assert!(meter.payer_of(&answer).is_some());
 }

@@ -10,15 +10,15 @@ use std::time::{Duration, Instant};
 
 use tessel_protocol::ValidatorId;
 
-use super::{Departure, Parcel};
+use super::Parcel;
 use crate::transport::{Budget, PACKET_OVERHEAD_BYTES};
 
 pub const MAX_LANE_BYTES: usize = 24 << 20;
 const MAX_FLOW_BYTES: usize = 12 << 20;
-/// Shared out evenly, as what may wait for each peer even when its lane is full.
-pub const RESERVED_BYTES: usize = 24 << 20;
+/// Shared out evenly, as what may wait for each peer even when its lane is full. Among 1,200 that is one answer of history.
+pub const RESERVED_BYTES: usize = 32 << 20;
 /// Roughly what a message takes in a queue besides its content.
-pub const ENTRY_BYTES: usize = 128;
+const ENTRY_BYTES: usize = 128;
 /// How far ahead of its pace a lane may run.
 pub const BURST: Duration = Duration::from_millis(4);
 
@@ -76,7 +76,7 @@ impl<P: Parcel> Turns<P> {
         flow.entries.push_back(entry);
     }
 
-    fn pop(&mut self) -> Option<Departure<P::Frame>> {
+    fn pop(&mut self) -> Option<(ValidatorId, P::Frame)> {
         let (&account, flow) = match self.flows.range_mut((Excluded(self.last), Unbounded)).next() {
             Some(next) => next,
             None => self.flows.iter_mut().next()?,
@@ -88,12 +88,12 @@ impl<P: Parcel> Turns<P> {
         }
         // Each frame goes to everyone before the next goes to anyone, so no peer gets a burst.
         let (to, frame) = (entry.to[entry.sent % entry.to.len()], &entry.frames[entry.sent / entry.to.len()]);
-        let mut departure = Departure { to, frame: frame.clone(), answer: Vec::new() };
+        let departure = (to, frame.clone());
         entry.sent += 1;
         if entry.sent == entry.to.len() * entry.frames.len() {
             flow.bytes -= entry.weight;
             self.bytes -= entry.weight;
-            departure.answer = flow.entries.pop_front()?.frames;
+            flow.entries.pop_front();
             if flow.entries.is_empty() {
                 self.flows.remove(&account);
             }
@@ -127,11 +127,6 @@ impl<P: Parcel> Lane<P> {
         self.to_one.flows.is_empty() && self.to_many.flows.is_empty()
     }
 
-    /// The bytes that wait for this peer alone.
-    pub fn waiting_for(&self, peer: ValidatorId) -> usize {
-        self.to_one.waiting(Some(peer))
-    }
-
     /// Queues an entry, which may be relayed for a `proposer`. Says whether there was room.
     pub fn push(&mut self, proposer: Option<ValidatorId>, entry: Entry<P>) -> bool {
         let crowded = self.to_one.bytes + self.to_many.bytes + entry.weight > MAX_LANE_BYTES;
@@ -148,17 +143,17 @@ impl<P: Parcel> Lane<P> {
         fits
     }
 
-    /// The next frame, if the pace allows one. The last of a message comes with all its frames.
-    pub fn pop(&mut self, now: Instant) -> Option<Departure<P::Frame>> {
+    /// The next frame and its recipient, if the pace allows one.
+    pub fn pop(&mut self, now: Instant) -> Option<(ValidatorId, P::Frame)> {
         if self.is_empty() || self.pace.is_spent(now) {
             return None;
         }
         self.many_went_last =
             !self.to_many.flows.is_empty() && (!self.many_went_last || self.to_one.flows.is_empty());
-        let departure = if self.many_went_last { self.to_many.pop() } else { self.to_one.pop() }?;
-        let bits = 8 * (P::frame_bytes(&departure.frame) + PACKET_OVERHEAD_BYTES) as u64;
+        let (to, frame) = if self.many_went_last { self.to_many.pop() } else { self.to_one.pop() }?;
+        let bits = 8 * (P::frame_bytes(&frame) + PACKET_OVERHEAD_BYTES) as u64;
         self.pace.spend(Duration::from_nanos(1_000 * bits / self.mbit_s), now);
-        Some(departure)
+        Some((to, frame))
     }
 
     /// How long until the pace allows the next frame. `None` if there is none.

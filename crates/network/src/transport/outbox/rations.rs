@@ -18,19 +18,10 @@ impl Rations {
         Self { per_second, burst_ns: burst.as_nanos() as u64, epoch: now, whole_at_ns: vec![0; validators] }
     }
 
-    pub fn has_some(&self, peer: ValidatorId, now: Instant) -> bool {
-        self.whole_at_ns.get(peer.index()).is_some_and(|&whole_at| whole_at <= self.ns(now) + self.burst_ns)
-    }
-
-    /// This may overdraw the ration.
-    pub fn take(&mut self, peer: ValidatorId, amount: usize, now: Instant) {
-        let now_ns = self.ns(now);
-        if let Some(whole_at) = self.whole_at_ns.get_mut(peer.index()) {
-            *whole_at = now_ns.max(*whole_at) + 1_000_000_000 * amount as u64 / self.per_second;
-        }
-    }
-
-    fn ns(&self, now: Instant) -> u64 {
-        now.saturating_duration_since(self.epoch).as_nanos() as u64
+    /// Takes `amount` unless the ration is already spent, and says whether it did. This may overdraw it.
+    pub fn try_take(&mut self, peer: ValidatorId, amount: usize, now: Instant) -> bool {
+        let now_ns = now.saturating_duration_since(self.epoch).as_nanos() as u64;
+        let whole_at = self.whole_at_ns.get_mut(peer.index()).filter(|it| **it <= now_ns + self.burst_ns);
+        whole_at.map(|it| *it = now_ns.max(*it) + 1_000_000_000 * amount as u64 / self.per_second).is_some()
     }
 }

@@ -8,7 +8,7 @@ use axum::extract::State;
 use axum::http::{StatusCode, header::CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use tessel_protocol::encode;
-use tessel_replica::{Limits, Phase, Request};
+use tessel_replica::{Phase, Request};
 
 use super::{Called, Shared};
 use crate::api::{Rejection, extract};
@@ -34,8 +34,7 @@ pub async fn sync(State(api): Shared, Extension(caller): Called, body: Body) -> 
     }
     let holder = Arc::clone(&caller);
     let answer = api.read(&caller, move |api, _| {
-        let message =
-            tessel_replica::serve(api.node.store(), api.node.chain(), &Limits::default(), &request)?;
+        let message = tessel_replica::serve(api.node.store(), api.node.chain(), &request)?;
         message.map(|message| holder.hold(encode(&message).into_boxed_slice().into())).transpose()
     });
     let Some(answer) = answer.await? else { return Ok(StatusCode::NO_CONTENT.into_response()) };

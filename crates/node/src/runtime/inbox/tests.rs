@@ -1,3 +1,5 @@
+use tessel_network::MAX_MESSAGE_BYTES;
+
 use super::*;
 
 type Names = Inbox<&'static str, &'static str>;
@@ -46,11 +48,14 @@ fn a_flood_fills_only_its_senders_queue() {
 }
 
 #[test]
-fn long_messages_from_a_third_of_the_validators_take_bounded_memory() {
-    let inbox = Names::new(1_200);
-    let dropped =
-        inbox.post((0..399).map(|from| Mail { bytes: 4_000_000, ..mail(from, Priority::Bulk, "long") }));
-    assert_eq!(399 - dropped, OVERSHOOT_BYTES.div_ceil(4_000_000));
+fn what_a_third_of_the_validators_park_takes_bounded_memory_and_none_of_an_answers_room() {
+    let (inbox, mut parked) = (Names::new(1_200), 0);
+    for priority in [Priority::Urgent, Priority::Block, Priority::Bulk] {
+        let long = |from| Mail { bytes: MAX_MESSAGE_BYTES, ..mail(from, priority, "long") };
+        parked += 399 * 100 - inbox.post((0..399).cycle().take(399 * 100).map(long));
+    }
+    assert!(parked * MAX_MESSAGE_BYTES < 64 << 20, "{parked} wait");
+    assert_eq!(inbox.post((0..32).map(|_| Mail { bytes: 1_417, ..mail(500, Priority::Bulk, "piece") })), 0);
     assert_eq!(inbox.post([mail(500, Priority::Urgent, "vote")]), 0);
 }
 

@@ -7,7 +7,7 @@ use tessel_store::{Batch, MemoryEngine, Store};
 
 use super::*;
 use crate::chain::Blocks;
-use crate::message::{Best, Segment};
+use crate::message::{Best, JustifiedBlock, Piece};
 use crate::validator::Validator;
 
 const PEER: ValidatorId = ValidatorId(1);
@@ -74,8 +74,8 @@ fn messages_with(chain: &Chain, proof: &Certificate) -> Vec<Message> {
         Message::Status(PeerStatus { best, ..empty.clone() }),
         Message::Status(PeerStatus { askers_vote: Some(proof.clone().into()), ..empty }),
         Message::Passed { certificate: proof.clone().into(), blocks: Vec::new() },
-        Message::Segment(Segment { certificates: vec![proof.clone()], ..Segment::default() }),
-        Message::Segment(Segment { headers: vec![header.clone()], ..Segment::default() }),
+        piece(fixture::header(&fixture::credulous_chain(4), None, 1), proof.clone()),
+        piece(header.clone(), fixture::certificate(&fixture::credulous_chain(4), header.link(), 1..4)),
         Message::Proposal {
             proposal: fixture::proposal(chain, header).into(),
             parts: Vec::new(),
@@ -127,4 +127,10 @@ fn a_forgery_inside_a_double_proposal_costs_neither_the_record_nor_whoever_passe
     validator.compare_with_record(&mut cx, PEER, &Message::Offence(offence.clone())).unwrap();
     validator.on_accused(&mut cx, &evidence(&chain, offence)).unwrap();
     assert!(cx.peers.trusts(PEER) && !validator.signer.record_is_behind());
+}
+
+fn piece(header: Header, justified: tessel_protocol::Certificate) -> Message {
+    Message::Pieces(vec![Piece::Block(
+        JustifiedBlock { header, justified, finalized: None, body: None }.into(),
+    )])
 }

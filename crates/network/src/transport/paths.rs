@@ -1,0 +1,110 @@
+//! Where each peer is, and how much may be sent there in answer to it.
+//!
+//! A validator chooses its own address, and can ask from anywhere. So answers draw on a credit, which
+//! is renewed only when a sealed token that was sent to that address comes back. What the node sends
+//! of its own accord needs none, since no peer can make it more.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use tessel_protocol::ValidatorId;
+
+use super::Budget;
+use super::frame::Notice;
+
+/// Shared out evenly, as the credit of an address at the start. A first answer then needs no round trip.
+const FIRST_CREDIT_BYTES: usize = 32 << 20;
+/// The same, for an address that has sent its token back.
+const RENEWED_CREDIT_BYTES: usize = 1 << 30;
+const PROBE_GAP: Duration = Duration::from_millis(250);
+
+struct Path {
+    address: SocketAddr,
+    credit: usize,
+    token: u64,
+    probes: Budget,
+}
+
+pub(super) struct Paths(Vec<Option<Path>>);
+
+impl Paths {
+    pub fn new(validators: usize) -> Self {
+        Self((0..validators).map(|_| None).collect())
+    }
+
+    /// A peer that moves starts with no credit, or else it could aim one first answer after another.
+    pub fn set_address(&mut self, peer: ValidatorId, address: SocketAddr, now: Instant) {
+        let first_credit = FIRST_CREDIT_BYTES / self.0.len();
+        if let Some(path) = self.0.get_mut(peer.index())
+            && path.as_ref().is_none_or(|path| path.address != address)
+        {
+            let credit = if path.is_none() { first_credit } else { 0 };
+            *path = Some(Path {
+                address,
+                credit,
+                token: rand::random(),
+                probes: Budget::new(Duration::ZERO, now),
+            });
+        }
+    }
+
+    pub fn address(&self, peer: ValidatorId) -> Option<SocketAddr> {
+        Some(self.0.get(peer.index())?.as_ref()?.address)
+    }
+
+    /// Pays for a frame of an answer, and says whether there was enough left to.
+    pub fn spend(&mut self, peer: ValidatorId, bytes: usize) -> bool {
+        self.path(peer)
+            .and_then(|path| path.credit.checked_sub(bytes).map(|left| path.credit = left))
+            .is_some()
+    }
+
+    /// A probe to send with an answer, if half the credit is gone and none has just been sent.
+    pub fn probe(&mut self, peer: ValidatorId, now: Instant) -> Option<Notice> {
+        let (half, path) = (RENEWED_CREDIT_BYTES / self.0.len() / 2, self.path(peer)?);
+        (path.credit < half && path.probes.try_spend(PROBE_GAP, now)).then_some(Notice::Probe(path.token))
+    }
+
+    pub fn on_echo(&mut self, peer: ValidatorId, token: u64) {
+        let credit = RENEWED_CREDIT_BYTES / self.0.len();
+        if let Some(path) = self.path(peer).filter(|path| path.token == token) {
+            (path.credit, path.token) = (credit, rand::random());
+        }
+    }
+
+    fn path(&mut self, peer: ValidatorId) -> Option<&mut Path> {
+        self.0.get_mut(peer.index())?.as_mut()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PEER: ValidatorId = ValidatorId(1);
+
+    fn spend_all(paths: &mut Paths) -> usize {
+        (0..1_000_000).take_while(|_| paths.spend(PEER, 1_400)).count()
+    }
+
+    #[test]
+    fn only_a_fresh_token_from_the_present_address_renews_the_credit() {
+        let (mut paths, now) = (Paths::new(1_200), Instant::now());
+        let [own, bystander] = [1, 2].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
+        paths.set_address(PEER, own, now);
+        assert_eq!(spend_all(&mut paths), 19);
+        let Some(Notice::Probe(token)) = paths.probe(PEER, now) else { panic!("it does not probe") };
+        assert!(paths.probe(PEER, now).is_none());
+        for (echo, frames) in [(token ^ 1, 0), (token, 639), (token, 0)] {
+            paths.on_echo(PEER, echo);
+            paths.set_address(PEER, own, now);
+            assert_eq!(spend_all(&mut paths), frames);
+        }
+        let Some(Notice::Probe(kept)) = paths.probe(PEER, now + PROBE_GAP) else {
+            panic!("it does not probe")
+        };
+        paths.set_address(PEER, bystander, now);
+        paths.on_echo(PEER, kept);
+        assert_eq!(spend_all(&mut paths), 0);
+    }
+}

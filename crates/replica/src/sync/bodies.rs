@@ -1,0 +1,124 @@
+//! Which bodies are missing, and putting them together from shards.
+//!
+//! Any half of a body's shards rebuilds it, so more are asked for than it needs, each few from another peer.
+//! A follower asks for a body whole, and gets it as it gets headers.
+
+use std::collections::BTreeMap;
+
+use tessel_network::shards::{Gathered, StoredShard};
+use tessel_protocol::{Checkpoint, Height, Time, ValidatorId};
+
+use super::asking::Want;
+use super::{CatchUp, Holdings};
+use crate::chain::{Block, Blocks, Place};
+use crate::context::Context;
+use crate::message::{MAX_PIECES, Piece, Source};
+use crate::work::Task;
+
+/// Nobody may have a block that is not certified. Until one shard has come, no more peers than this are asked.
+const HOPEFUL_REQUESTS: usize = 16;
+
+#[derive(Default)]
+pub(super) struct Bodies {
+    /// The bodies that are wanted. One that has gone to a worker has no shards here.
+    gathering: BTreeMap<Checkpoint, Option<Gathered>>,
+    /// Proposals whose shards have stopped coming, and when that was last said.
+    stalled: BTreeMap<Checkpoint, Time>,
+}
+
+impl Bodies {
+    pub fn on_shard(&mut self, cx: &mut Context, from: ValidatorId, block: Checkpoint, shard: &StoredShard) {
+        let Some(gathering) = self.gathering.get_mut(&block) else { return };
+        if gathering.as_mut().is_some_and(|gathered| !gathered.add(shard)) {
+            return cx.distrust(from);
+        }
+        if let Some(gathered) = gathering.take_if(|gathered| gathered.short() == 0) {
+            cx.work(Task::Rebuild { round: block.round, gathered });
+        }
+    }
+}
+
+impl CatchUp {
+    /// A proposal's body will not come by its relays.
+    pub fn on_stalled(&mut self, cx: &Context, block: Checkpoint) {
+        self.bodies.stalled.insert(block, cx.now);
+    }
+
+    /// What is missing of the next bodies after each of these heights, and of the proposals that have stalled.
+    pub(super) fn bodies_wanted(&mut self, cx: &Context, holdings: Holdings, bases: &[Height]) -> Vec<Want> {
+        let blocks = holdings.blocks;
+        self.bodies.stalled.retain(|_, at| cx.now.distance_to(*at) < cx.chain.slot_duration() / 2);
+        let stalled = self.bodies.stalled.keys().filter_map(|block| blocks.get(block));
+        let next = bases
+            .iter()
+            .flat_map(|&base| next_blocks(cx, blocks, base))
+            .filter(|it| !holdings.is_arriving(it));
+        let lacking = next.chain(stalled).filter(|block| !block.is_whole());
+        let lacking: BTreeMap<_, _> = lacking.map(|block| (block.checkpoint, block)).collect();
+
+        let (mut gathering, mut wants) = (std::mem::take(&mut self.bodies.gathering), Vec::new());
+        for block in lacking.into_values() {
+            let avoided = self.deniers(cx, blocks, block.header.height);
+            if self.policy.is_follower {
+                let (round, bytes) = (block.header.round.0, Piece::BYTES + block.header.body.size() as u64);
+                wants.push(Want { bytes, avoided, ..Want::all(Source::Bodies, round, vec![round], 1) });
+                continue;
+            }
+            let gathered = gathering.remove(&block.checkpoint);
+            let gathered = gathered.unwrap_or_else(|| Some(Gathered::none_of(block.header.body)));
+            wants.extend(gathered.as_ref().map(|it| Want { avoided, ..shards_of(blocks, block, it) }));
+            self.bodies.gathering.insert(block.checkpoint, gathered);
+        }
+        wants
+    }
+}
+
+fn shards_of(blocks: &Blocks, block: &Block, gathered: &Gathered) -> Want {
+    let (short, certificate) = (gathered.short(), blocks.certificates().get(&block.link()));
+    let (width, enough) = (short.min(MAX_PIECES), short.div_ceil(MAX_PIECES));
+    let (bytes, with_spares) = (width as u64 * Piece::BYTES, enough + enough / 4 + 1);
+    let (requests, bytes) = match certificate {
+        // The next vote waits for it, and half of its signers may be withholding it.
+        Some(_) if block.header.round >= blocks.certificates().finalized_round() => {
+            (3 * enough + 2, bytes / 2)
+        }
+        None if block.place < Place::Final && gathered.is_empty() => {
+            (with_spares.min(HOPEFUL_REQUESTS), bytes)
+        }
+        _ => (with_spares, bytes),
+    };
+    let source = Source::Shards { block: block.checkpoint, body: block.header.body };
+    let holders = certificate.map(|certificate| certificate.signers.clone());
+    Want { requests, width, bytes, holders, ..Want::all(source, 0, gathered.lacking().collect(), 1) }
+}
+
+/// The certified blocks after `base` that are to be executed next, on each branch that may go on.
+///
+/// Each branch has its own allowance of bytes, since a body on one of them may be lost for good.
+fn next_blocks<'a>(cx: &Context, blocks: &'a Blocks, base: Height) -> Vec<&'a Block> {
+    let highest = [
+        blocks.iter().rfind(|it| blocks.is_certified(it)),
+        blocks.iter().rfind(|it| it.place >= Place::Justified),
+    ];
+    let undecided = blocks.iter().filter(|block| block.proposed && block.place < Place::Justified);
+    let mut tips: Vec<_> = undecided.map(|block| block.header.parent).collect();
+    tips.extend(highest.into_iter().flatten().map(|block| block.checkpoint));
+    tips.sort_unstable();
+    tips.dedup();
+    let executed = blocks.get(&blocks.head()).map_or(base, |head| head.header.height);
+    let on_branch = |tip| {
+        let unfinalized: Vec<_> =
+            blocks.ancestry(tip).take_while(|block| block.place < Place::Final).collect();
+        let branch =
+            blocks.iter().filter(|block| block.place == Place::Final).chain(unfinalized.into_iter().rev());
+        let (window, mut bytes) = (base + 1..=base.max(executed) + cx.limits.window_blocks, 0);
+        let unexecuted =
+            branch.filter(move |block| block.executed().is_none() && window.contains(&block.header.height));
+        unexecuted.take_while(move |block| {
+            let ahead = bytes;
+            bytes += block.header.body.size() as u64;
+            ahead < cx.limits.prefetch_bytes
+        })
+    };
+    tips.into_iter().flat_map(on_branch).collect()
+}

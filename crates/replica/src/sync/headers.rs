@@ -1,0 +1,153 @@
+//! Which headers are missing, and checking those that come.
+//!
+//! Headers are asked for by round, since at most one block of a round is justified. Each comes with the
+//! certificate that justified it, so they can come in any order and from anyone. The chain links them up.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tessel_protocol::{Certificate, Round, ValidatorId, Vote};
+
+use super::CatchUp;
+use super::asking::Want;
+use crate::chain::{Blocks, Place};
+use crate::context::Context;
+use crate::interface::Step;
+use crate::message::{JustifiedBlock, MAX_PIECES, Source};
+use crate::notice::Notice;
+use crate::work::{CheckedSegment, Segment, Task};
+
+/// They are small, and all else waits for the last of them, so each is asked of several peers at once.
+const COPIES: usize = 3;
+const CHECKS_AT_ONCE: usize = 3;
+
+#[derive(Default)]
+pub(super) struct Headers {
+    /// Blocks that wait for a worker. One for each round: if it is false, it is asked for again.
+    waiting: BTreeMap<Round, (ValidatorId, JustifiedBlock)>,
+    /// A worker checks one peer's blocks together, so that a forger wastes only its own.
+    checking: BTreeMap<ValidatorId, Vec<Round>>,
+}
+
+impl Headers {
+    /// For each certified block that is missing, the rounds between it and the one below it that is here.
+    pub fn wants(&self, cx: &Context, blocks: &Blocks) -> Vec<Want> {
+        let (anchored, best) = (blocks.anchor().checkpoint.round, blocks.certificates().best());
+        let highest = best.justified.iter().chain(&best.finalized).map(|best| best.vote.target());
+        let parents =
+            blocks.iter().filter(|block| block.place == Place::Loose).map(|block| block.header.parent);
+        let missing =
+            highest.chain(parents).filter(|block| block.round > anchored && blocks.get(block).is_none());
+        let missing: BTreeSet<_> = missing.map(|block| block.round).collect();
+        if missing.is_empty() || blocks.queued_writes() > cx.limits.queued_writes {
+            return Vec::new();
+        }
+        let certified = blocks.iter().filter(|block| blocks.is_certified(block));
+        let (here, reach): (BTreeSet<_>, _) =
+            (certified.map(|block| block.header.round).collect(), reach(cx, blocks));
+        let between = |&round: &Round| {
+            here.range(anchored..round).last().unwrap_or(&anchored).0 + 1..=round.min(reach).0
+        };
+        let rounds: BTreeSet<_> = missing.iter().flat_map(between).collect();
+        let rounds: Vec<_> = rounds.into_iter().filter(|&round| !self.is_unchecked(Round(round))).collect();
+        let (source, stripe) =
+            (Source::Headers { with_bodies: is_near(cx, blocks) }, |round| round / MAX_PIECES as u32);
+        let stripes = rounds.chunk_by(|&one, &next| stripe(one) == stripe(next));
+        stripes.map(|rounds| Want::all(source, stripe(rounds[0]), rounds.to_vec(), COPIES)).collect()
+    }
+
+    fn is_unchecked(&self, round: Round) -> bool {
+        self.waiting.contains_key(&round) || self.checking.values().any(|rounds| rounds.contains(&round))
+    }
+
+    /// Queues what is new in a block. `is_skipped` says that its finalize certificate is not worth checking.
+    pub fn on_block(
+        &mut self,
+        cx: &mut Context,
+        blocks: &Blocks,
+        from: ValidatorId,
+        block: &JustifiedBlock,
+        with_body: bool,
+        is_skipped: bool,
+    ) -> Step {
+        let JustifiedBlock { header, justified, finalized, body } = block;
+        let (link, certificates) = (header.link(), blocks.certificates());
+        let finalize = Vote::Finalize { target: link.target() };
+        if justified.vote != link || finalized.as_ref().is_some_and(|it| it.vote != finalize) {
+            cx.distrust(from);
+            return Ok(());
+        }
+        // The first block after a long stall is in reach, however late its own round.
+        if header.parent.round > reach(cx, blocks) || self.is_unchecked(header.round) {
+            return Ok(());
+        }
+        let held = blocks.get(&link.target());
+        let lacks_header = held.is_none() && header.round > blocks.anchor().checkpoint.round;
+        let lacks_body = lacks_header || held.is_some_and(|held| !held.is_whole());
+        let body = body.clone().filter(|_| with_body && lacks_body);
+        let finalized = if is_skipped || certificates.knows(&finalize)? { None } else { finalized.clone() };
+        if lacks_header || body.is_some() || finalized.is_some() || !certificates.knows(&link)? {
+            let news =
+                JustifiedBlock { header: header.clone(), justified: justified.clone(), finalized, body };
+            self.waiting.insert(header.round, (from, news));
+        }
+        self.check_next(cx, blocks)
+    }
+
+    /// The newest go first, since they name the snapshot, which can then be fetched while the rest are checked.
+    fn check_next(&mut self, cx: &mut Context, blocks: &Blocks) -> Step {
+        let recent = blocks.certificates().finalized_round() - cx.limits.snapshot_interval_blocks;
+        while self.checking.len() < CHECKS_AT_ONCE {
+            let mut senders = self.waiting.range(recent..).chain(&self.waiting).map(|(_, (from, _))| *from);
+            let Some(from) = senders.find(|from| !self.checking.contains_key(from)) else { break };
+            let mut batch: Vec<_> =
+                self.waiting.extract_if(recent.., |_, it| it.0 == from).take(MAX_PIECES).collect();
+            batch.extend(self.waiting.extract_if(.., |_, it| it.0 == from).take(MAX_PIECES - batch.len()));
+            self.checking.insert(from, batch.iter().map(|(round, _)| *round).collect());
+            let segment = news_in(blocks, batch.into_iter().map(|(_, (_, block))| block).collect())?;
+            cx.work(Task::CheckSegment { from, segment });
+        }
+        Ok(())
+    }
+}
+
+impl CatchUp {
+    pub fn on_checked(&mut self, cx: &mut Context, from: ValidatorId, segment: Option<CheckedSegment>) {
+        self.headers.checking.remove(&from);
+        let Some(CheckedSegment { certificates, fetched }) = segment else {
+            self.headers.waiting.retain(|_, (sender, _)| *sender != from);
+            return cx.distrust(from);
+        };
+        certificates.into_iter().for_each(|certificate| cx.notify(Notice::Verified(certificate)));
+        cx.notify(Notice::Fetched { from, fetched });
+    }
+
+    /// Call it once the chain has taken in what was checked, since the next blocks may repeat some of that.
+    pub fn check_next(&mut self, cx: &mut Context, blocks: &Blocks) -> Step {
+        self.headers.check_next(cx, blocks)
+    }
+}
+
+/// Leaves out each certificate that is known, or that a child in the batch carries.
+fn news_in(blocks: &Blocks, batch: Vec<JustifiedBlock>) -> Result<Segment, tessel_store::StoreError> {
+    let carried = batch.iter().filter_map(|block| block.header.parent_certificate.as_ref());
+    let (carried, mut segment): (Vec<_>, _) = (carried.map(|it| it.vote).collect(), Segment::default());
+    for JustifiedBlock { header, justified, finalized, body } in batch {
+        let Certificate { vote, .. } = justified;
+        let is_news = !carried.contains(&vote) && !blocks.certificates().knows(&vote)?;
+        segment.certificates.extend(is_news.then_some(justified).into_iter().chain(finalized));
+        segment.bodies.extend(body.map(|body| (vote.target(), body)));
+        segment.headers.push(header);
+    }
+    Ok(segment)
+}
+
+/// No header is fetched whose parent is beyond this round, which bounds those that wait to be linked.
+pub(super) fn reach(cx: &Context, blocks: &Blocks) -> Round {
+    blocks.frontier() + cx.limits.segment_headers as u32
+}
+
+/// Whether so little is missing that bodies may come with their headers, which saves a round trip.
+pub(super) fn is_near(cx: &Context, blocks: &Blocks) -> bool {
+    blocks.certificates().justified_round() < blocks.head().round + MAX_PIECES as u32
+        && blocks.backlog_bytes() < cx.limits.prefetch_bytes
+}

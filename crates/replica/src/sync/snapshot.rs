@@ -1,0 +1,164 @@
+//! When to pass over bodies by a snapshot, and fetching it page by page.
+
+use std::sync::Arc;
+
+use tessel_ledger::{Chunk, Page, State};
+use tessel_protocol::{Header, Height, Time, ValidatorId, Vote};
+
+use super::CatchUp;
+use super::asking::Want;
+use super::gaps::TOLERATED_DESCENDANTS;
+use super::headers::reach;
+use crate::chain::{Block, Blocks};
+use crate::context::Context;
+use crate::message::Source;
+use crate::notice::Notice;
+use crate::work::Task;
+
+/// When a sixteenth of the pages takes longer than this, bodies are fetched from the root as well. Nobody
+/// may have the snapshot but colluders, who give a page now and then.
+const PATIENCE_SLOTS: u32 = 2;
+const STAGES: usize = 16;
+
+/// A snapshot on its way.
+pub(super) struct Download {
+    header: Arc<Header>,
+    /// By index. Empty once they have gone to a worker.
+    pages: Vec<Option<Page>>,
+    lacking: usize,
+    /// When the last sixteenth was complete.
+    stage_at: Time,
+    /// It waits here until its block is anchored (S6).
+    state: Option<State>,
+}
+
+impl Download {
+    pub fn wants(&self) -> impl Iterator<Item = Want> {
+        let source = Source::Pages { height: self.header.height };
+        (0..).zip(self.pages.chunks(Chunk::PAGES as usize)).filter_map(move |(chunk, pages)| {
+            let lacking = (chunk * Chunk::PAGES..).zip(pages).filter(|(_, page)| page.is_none());
+            let indices: Vec<_> = lacking.map(|(index, _)| index).collect();
+            (!indices.is_empty()).then(|| Want::all(source, chunk, indices, 1))
+        })
+    }
+
+    fn is_stalled(&self, cx: &Context) -> bool {
+        self.lacking > 0 && cx.now.distance_to(self.stage_at) > PATIENCE_SLOTS * cx.chain.slot_duration()
+    }
+
+    fn restore_if_whole(&mut self, cx: &mut Context) {
+        if self.lacking == 0 {
+            let pages = std::mem::take(&mut self.pages).into_iter().flatten().collect();
+            cx.work(Task::Restore { header: Arc::clone(&self.header), pages });
+        }
+    }
+}
+
+impl CatchUp {
+    /// The height of the snapshot to go on from, if that is better than going on from the root.
+    pub fn snapshot_wanted(&self, cx: &Context, blocks: &Blocks) -> Option<Height> {
+        let root = blocks.root().height();
+        let last = last_finalized(cx, blocks).map_or(blocks.anchor().height(), |block| block.header.height);
+        let is_far = !self.policy.is_archive && last > root + cx.limits.snapshot_gap_blocks;
+        let is_wanted = is_far || self.gives_up_on_next_body(cx, blocks);
+        // Peers keep two, so one that was begun can be finished after the next appears. But they may
+        // have passed over this one, and a chain that waits for this node brings no other.
+        let begun = self.download.as_ref().filter(|download| !download.is_stalled(cx));
+        let is_kept = |it: &&Download| {
+            it.lacking == 0 || last < it.header.height + 2 * cx.limits.snapshot_interval_blocks
+        };
+        let height = begun.filter(is_kept).map_or(cx.limits.snapshot_before(last), |it| it.header.height);
+        Some(height).filter(|&height| is_wanted && height > root && !holds_all_up_to(blocks, height))
+    }
+
+    /// Begins, keeps, finishes or abandons the download.
+    pub(super) fn aim_at_snapshot(&mut self, cx: &mut Context, blocks: &Blocks, height: Option<Height>) {
+        let stalled_at = self.download.as_ref().filter(|it| it.is_stalled(cx)).map(|it| it.stage_at);
+        self.download.take_if(|download| Some(download.header.height) != height);
+        let Some(height) = height else { return };
+        if let Some(Download { header, state, .. }) = &mut self.download {
+            let is_anchored = blocks.final_at(height).is_some_and(|block| block.header == *header);
+            if let Some(state) = state.take_if(|_| is_anchored) {
+                cx.notify(Notice::Restored { header: Arc::clone(header), state });
+            }
+        } else if !self.awaits_many_headers(cx, blocks) {
+            let ancestors =
+                last_finalized(cx, blocks).into_iter().flat_map(|last| blocks.ancestry(last.checkpoint));
+            let found = ancestors.chain(blocks.final_at(height)).find(|block| block.header.height == height);
+            let Some(Block { header, .. }) = found else { return };
+            let (lacking, stage_at) = (Page::count(&header.state) as usize, stalled_at.unwrap_or(cx.now));
+            let download = Download {
+                header: Arc::clone(header),
+                pages: vec![None; lacking],
+                lacking,
+                stage_at,
+                state: None,
+            };
+            self.download.insert(download).restore_if_whole(cx);
+        }
+    }
+
+    /// The heights after which bodies are worth fetching.
+    pub(super) fn bases(&self, cx: &Context, blocks: &Blocks, snapshot: Option<Height>) -> Vec<Height> {
+        let root = blocks.root().height();
+        match &self.download {
+            Some(download) if download.is_stalled(cx) => vec![root, download.header.height],
+            Some(download) => vec![download.header.height],
+            None if snapshot.is_some() || self.awaits_many_headers(cx, blocks) => Vec::new(),
+            None => vec![root],
+        }
+    }
+
+    /// If so, a snapshot will cover the blocks that are known so far, and peers have replaced any among them.
+    fn awaits_many_headers(&self, cx: &Context, blocks: &Blocks) -> bool {
+        let known = last_finalized(cx, blocks).map_or(blocks.anchor().checkpoint, |block| block.checkpoint);
+        !self.policy.is_archive
+            && blocks.certificates().finalized_round() > known.round + cx.limits.snapshot_gap_blocks
+    }
+
+    /// Of the blocks that a snapshot will cover, few need their own finalize certificate. This node will
+    /// give no receipts from them, and they are final through their descendants (S4).
+    pub(super) fn is_skipped(&self, cx: &Context, blocks: &Blocks, header: &Header) -> bool {
+        let finalized = blocks.certificates().finalized_round();
+        let covered = blocks.anchor().checkpoint.round + 1..finalized - cx.limits.snapshot_interval_blocks;
+        !self.policy.is_archive
+            && finalized > blocks.root().checkpoint.round + cx.limits.snapshot_gap_blocks
+            && covered.contains(&header.round)
+            && !header.height.0.is_multiple_of(TOLERATED_DESCENDANTS)
+    }
+
+    pub(super) fn on_page(&mut self, cx: &mut Context, from: ValidatorId, height: Height, page: &Page) {
+        let Some(download) = self.download.as_mut().filter(|it| it.header.height == height) else { return };
+        let stage = download.pages.len().div_ceil(STAGES);
+        let Some(place @ None) = download.pages.get_mut(page.index as usize) else { return };
+        if !page.verify(&download.header.state) {
+            return cx.distrust(from);
+        }
+        *place = Some(Page { path: Vec::new(), accounts: page.accounts.clone(), ..*page });
+        download.lacking -= 1;
+        if download.lacking.is_multiple_of(stage) {
+            download.stage_at = cx.now;
+        }
+        download.restore_if_whole(cx);
+    }
+
+    pub fn on_restored(&mut self, header: &Header, state: Option<State>) {
+        // The download is abandoned if the bodies turn up meanwhile.
+        if let Some(download) = self.download.as_mut().filter(|download| *download.header == *header) {
+            download.state = state;
+        }
+    }
+}
+
+/// The highest block that has a finalize certificate, though the headers before it may still be on their way.
+fn last_finalized<'a>(cx: &Context, blocks: &'a Blocks) -> Option<&'a Block> {
+    let (anchored, reach) = (blocks.anchor().checkpoint.round, reach(cx, blocks));
+    let has_certificate =
+        |block: &&Block| blocks.certificates().get(&Vote::Finalize { target: block.checkpoint }).is_some();
+    blocks.iter().filter(|block| (anchored..=reach).contains(&block.header.round)).rfind(has_certificate)
+}
+
+/// Whether every final block up to a height only waits to be executed. A snapshot would leave them unreported.
+fn holds_all_up_to(blocks: &Blocks, height: Height) -> bool {
+    blocks.final_at(height).is_some_and(|block| blocks.whole().contains_key(&block.checkpoint))
+}
