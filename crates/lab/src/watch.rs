@@ -10,7 +10,7 @@ use tessel_replica::{Event, Message, Output};
 use crate::record::{Fact, Stage};
 
 /// The latest signatures are remembered, which keeps their repeats out of the record.
-const REMEMBERED_SIGNATURES: usize = 4;
+const REMEMBERED_SIGNATURES: usize = 8;
 
 /// Watches one process.
 #[derive(Default)]
@@ -26,6 +26,9 @@ impl Watch {
         match output {
             Output::Send { message, .. } => match &**message {
                 Message::Signal { signal: Signal::Vote { vote, .. }, .. } => self.once(Fact::Voted(*vote)),
+                Message::Signal { signal: Signal::Skip { round, .. }, .. } => {
+                    self.once(Fact::VotedToSkip(*round))
+                }
                 Message::Proposal { proposal, .. } if proposal.header.proposer == me => {
                     self.once(Fact::Proposed(proposal.header.checkpoint()))
                 }
@@ -39,6 +42,9 @@ impl Watch {
                 Some(Fact::Accused { culprits, fork: evidence.proves_fork(chain) })
             }
             Output::Event(Event::Skipped { height, .. }) => Some(Fact::Skipped(*height)),
+            &Output::Event(Event::Resumed { marks, from_record, .. }) => {
+                Some(Fact::Resumed { marks, from_record })
+            }
             Output::Event(Event::RecordLost { .. }) => Some(Fact::LostRecord),
             Output::Event(Event::Seen { checkpoint, .. }) => {
                 Some(Fact::Reached(checkpoint.round, Stage::ProposalSeen))

@@ -1,70 +1,54 @@
-//! Proposals that are well formed and well signed, and that never come to anything.
+//! Proposals that are well formed and well signed, and that never come to anything: findings 2 and 13 of the first audits.
+//!
+//! For each of its rounds that is near enough to be heard of, it sends a header with the largest body that there
+//! is, all junk. The height is wrong, so the block never links, and is never executed and found invalid. A node that
+//! gathers or fetches no body while too many bytes wait then loses honest blocks too.
 
 use bytes::Bytes;
-use tessel_consensus::STEWARDS;
-use tessel_network::shards;
-use tessel_protocol::{Hash, Header, Height, MAX_BODY_BYTES, MAX_PARTS, BodyRef, Slot, ValidatorId};
+use tessel_network::shards::Body;
+use tessel_protocol::{Header, MAX_BODY_BYTES, Round, Time};
+use tessel_replica::Output;
 
-use super::Hand;
+use super::{Hand, NEVER, Tactic, sent};
 
-/// When the worst-ranked steward's junk first arrives, which is before any honest steward stands.
-const EARLY_MOMENT: i64 = -3_300;
-/// When it arrives again, for nodes that hear a stand-in only just before honest ones stand.
-const LATE_MOMENT: i64 = -2_240;
-/// Better stewards follow in turn, since a proposal makes those of worse stewards unwelcome.
-const TURN_MS: i64 = 10;
-/// When to call [`Junk::feed`].
-pub const FEED_MOMENT: i64 = EARLY_MOMENT - 100;
+/// How far ahead a node takes shards.
+const AHEAD_ROUNDS: u32 = 2;
 
-/// A body that names one part eight times, and so counts for eight times what it costs to send.
+#[derive(Default)]
 pub struct Junk {
-    pub part: Bytes,
-    name: BodyRef,
+    /// It goes to everyone in place of a real block, or else only to the victims.
+    is_for_all: bool,
+    /// Made when first needed, since naming it is slow.
+    body: Option<Body>,
+    fed: Round,
 }
 
 impl Junk {
-    pub fn of_part_bytes(bytes: usize) -> Self {
-        let part = Bytes::from(vec![0xff; bytes]);
-        Self { name: shards::commit(&part), part }
+    pub fn for_all() -> Self {
+        Self { is_for_all: true, ..Self::default() }
+    }
+}
+
+impl Tactic for Junk {
+    fn alter(&mut self, hand: &mut Hand, output: Output) -> Option<Output> {
+        (!(self.is_for_all && sent(&output).is_some_and(|message| hand.is_own_block(message))))
+            .then_some(output)
     }
 
-    pub fn full_block() -> Self {
-        Self::of_part_bytes(MAX_BODY_BYTES / MAX_PARTS)
-    }
-
-    /// If this validator is a steward of `slot`, proposes a sibling of `model` whose height is wrong.
-    /// It never links, so it is never executed and found invalid.
-    pub fn feed(&self, hand: &mut Hand, model: &Header, slot: Slot, victims: &[ValidatorId]) {
-        let Some(turn) = hand.stewards(slot).into_iter().rev().position(|steward| steward == hand.me) else {
-            return;
-        };
-        let parts = vec![self.name; MAX_PARTS];
-        let header = Header { slot, height: model.height + 1, proposer: hand.me, parts, ..model.clone() };
-        let bare = hand.propose(header.clone());
-        let filled = hand.propose_with(header, vec![self.part.clone()]);
-        let send = |hand: &mut Hand, moment, message| {
-            hand.send_to_arrive(hand.moment(slot, moment), victims.to_vec(), message);
-        };
-        send(hand, EARLY_MOMENT + TURN_MS * turn as i64, bare);
-        if hand.worst_ally(slot) == Some(hand.me) {
-            // Once all the headers are in, one copy of the part fills them all.
-            send(hand, EARLY_MOMENT + 2 * TURN_MS * STEWARDS as i64, filled.clone());
+    fn tick(&mut self, hand: &mut Hand) -> Time {
+        let coming = self.fed.0.max(hand.round().0.saturating_sub(1)) + 1..=hand.round().0 + AHEAD_ROUNDS;
+        for round in coming.map(Round) {
+            if hand.leader(round) == hand.me
+                && let Some(model) = hand.empty_child(hand.replica.status().justified, round)
+            {
+                let body =
+                    self.body.get_or_insert_with(|| Body::new(Bytes::from(vec![0xff; MAX_BODY_BYTES])));
+                let header = Header { height: model.height + 1, body: body.name(), ..model };
+                let to = if self.is_for_all { hand.honest() } else { hand.victims() };
+                hand.send(to, hand.propose_with(header, body.bytes().clone()));
+                self.fed = round;
+            }
         }
-        send(hand, LATE_MOMENT + TURN_MS * turn as i64, filled);
-    }
-
-    /// A child of the genesis, whose state nobody has any more.
-    pub fn on_genesis(&self, hand: &Hand, slot: Slot) -> Header {
-        Header {
-            slot,
-            height: Height(1),
-            proposer: hand.me,
-            parent: hand.chain.origin(),
-            parent_certificate: None,
-            parts: vec![self.name; MAX_PARTS],
-            transfers: 0,
-            transfers_root: Hash::ZERO,
-            state: hand.chain.genesis().state,
-        }
+        NEVER
     }
 }

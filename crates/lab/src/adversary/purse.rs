@@ -9,8 +9,6 @@ use tessel_ledger::{Draft, Executed, State};
 use tessel_network::shards;
 use tessel_protocol::{Chain, Header, SignedTransfer, Slot, Transfer, Wallet};
 
-/// Nearly as many transfers of no amount as a body can hold, whatever their accounts' numbers.
-pub const FULL_BODY_TRANSFERS: usize = 27_000;
 /// How many slots a transfer stays valid after the one that it is made for. It is spelt in one byte.
 const LIFETIME_SLOTS: u32 = 100;
 

@@ -1,5 +1,6 @@
 //! Says nothing.
 
+use tessel_consensus::Signal;
 use tessel_replica::{Message, Output};
 
 use super::{Hand, Tactic, sent};
@@ -10,12 +11,16 @@ pub struct Silent {
 
 impl Silent {
     pub const WHOLLY: Self = Self { asks: false };
-    /// Helps nobody, but still asks for what it needs in order to follow the chain.
+    /// Helps nobody, but still asks for what it needs in order to follow the chain, and to guess the honest timers.
     pub const BUT_ASKING: Self = Self { asks: true };
 }
 
 impl Tactic for Silent {
     fn alter(&mut self, _hand: &mut Hand, output: Output) -> Option<Output> {
-        sent(&output).is_none_or(|message| self.asks && matches!(message, Message::Ask(_))).then_some(output)
+        sent(&output).is_none_or(|message| self.asks && is_question(message)).then_some(output)
     }
+}
+
+fn is_question(message: &Message) -> bool {
+    matches!(message, Message::Ask(_) | Message::Signal { signal: Signal::Ping(_), .. })
 }

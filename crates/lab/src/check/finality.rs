@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_protocol::{Chain, Checkpoint, Height, Time, ValidatorId};
 
-use super::{Findings, Promise, Run, Signatures};
+use super::{Findings, Promise, Run, Signatures, validity::Room};
 use crate::record::{Block, Fact};
 use crate::scenario::Action;
 
@@ -55,6 +55,13 @@ impl History {
     pub(super) fn block(&self, checkpoint: Checkpoint) -> Option<&Block> {
         let place = self.blocks.binary_search_by_key(&checkpoint, |(block, _)| block.checkpoint).ok()?;
         Some(&self.blocks[place].0)
+    }
+
+    /// Whether a block's body took three quarters of the room that its leader would fill. If its parent was
+    /// never reported, it is taken to have had all that its beat allows.
+    pub(super) fn is_full(&self, chain: &Chain, block: &Block) -> bool {
+        let room = Room::after(chain, self.block(block.parent).map(|parent| parent.beat));
+        4 * block.body_bytes as usize >= 3 * room.usual(block.beat)
     }
 
     /// Whether a block with a finalize certificate is at odds with all that honest nodes reported.

@@ -66,7 +66,7 @@ pub(super) fn epochs(run: &Run) -> Vec<Epoch> {
             let sides = (0..conditions.sides().max(1)).map(|side| members(run, &conditions, side, timely));
             let voters = sides.map(|mut side| {
                 side.retain(|who| voteless_until.get(who).is_none_or(|&until| until <= from));
-                side.retain(|&who| !away.contains(&who) && clock_agrees(run, &conditions, who));
+                side.retain(|who| !away.contains(who));
                 side
             });
             voters.max_by_key(BTreeSet::len).filter(|side| side.len() >= run.scenario.quorum())
@@ -115,11 +115,4 @@ pub(super) fn members(run: &Run, conditions: &Conditions, side: u8, timely: bool
             && (prompt || !timely)
     };
     run.scenario.ids().filter(takes_part).collect()
-}
-
-/// A validator signs only while a majority of all clocks are within three quarters of a slot of its own.
-fn clock_agrees(run: &Run, conditions: &Conditions, who: ValidatorId) -> bool {
-    let (own_ms, tolerance_ms) = (conditions.of(who).skew_ms, run.slots_ms(3) / 4);
-    let agrees = |&other: &ValidatorId| conditions.of(other).skew_ms.abs_diff(own_ms) <= tolerance_ms;
-    run.scenario.ids().filter(agrees).nth(run.scenario.validators / 2).is_some()
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tessel_protocol::{Chain, Checkpoint, Time, ValidatorId, Vote};
+use tessel_protocol::{Chain, Checkpoint, Round, Time, ValidatorId, Vote};
 
 use super::{Findings, Promise, Run};
 use crate::record::Fact;
@@ -13,7 +13,9 @@ pub(super) struct Signatures {
     /// For each checkpoint that a quorum voted to finalize: when that quorum was complete, and the
     /// earliest such time of any checkpoint that sorts after it.
     finalized: BTreeMap<Checkpoint, (Time, Time)>,
-    /// The validators whose signatures are unknown are enough to finalize anything.
+    /// For each round that a quorum voted to end: when one had first ended it or a later one.
+    ended: BTreeMap<Round, Time>,
+    /// The validators whose signatures are unknown are enough to certify anything.
     blind: bool,
     clock_slack_ms: u64,
 }
@@ -76,11 +78,18 @@ impl Signatures {
                 later = later.min(complete);
             }
         }
-        Self { offenders, finalized, blind: needed == 0, clock_slack_ms: run.record.clock_slack_ms }
+        let ended = endings(run, &seen, votes, needed);
+        Self { offenders, finalized, ended, blind: needed == 0, clock_slack_ms: run.record.clock_slack_ms }
     }
 
     pub fn offenders(&self) -> impl Iterator<Item = ValidatorId> {
         self.offenders.iter().copied()
+    }
+
+    /// S8: whether, by `at`, a certificate of this round or a later one could exist.
+    pub fn could_have_ended(&self, round: Round, at: Time) -> bool {
+        self.blind
+            || self.ended.range(round..).next().is_some_and(|(_, &ended)| ended <= at + self.clock_slack_ms)
     }
 
     /// S4: whether, by `at`, a quorum had voted to finalize this block or one of a later round.
@@ -90,6 +99,33 @@ impl Signatures {
         let later = later.map(|(_, &(complete, later))| complete.min(later));
         self.blind || own.into_iter().chain(later).any(|complete| complete <= at + self.clock_slack_ms)
     }
+}
+
+/// When `needed` of the `seen` had first cast one vote in each round, or in a later one. `None` stands for a skip.
+fn endings(
+    run: &Run,
+    seen: &BTreeSet<ValidatorId>,
+    votes: &[Vec<(&Vote, Time)>],
+    needed: usize,
+) -> BTreeMap<Round, Time> {
+    let mut skips = BTreeMap::new();
+    for entry in &run.record.entries {
+        if let (Fact::VotedToSkip(round), true) = (&entry.fact, seen.contains(&entry.validator)) {
+            skips.entry((*round, entry.validator)).or_insert(entry.at);
+        }
+    }
+    let mut times: BTreeMap<(Round, Option<&Vote>), Vec<Time>> = BTreeMap::new();
+    skips.into_iter().for_each(|((round, _), at)| times.entry((round, None)).or_default().push(at));
+    for &(vote, at) in seen.iter().flat_map(|id| &votes[id.index()]) {
+        times.entry((vote.target().round, Some(vote))).or_default().push(at);
+    }
+    let (mut ended, mut earliest) = (BTreeMap::new(), Time(u64::MAX));
+    for ((round, _), mut times) in times.into_iter().rev() {
+        times.sort();
+        earliest = times.get(needed.saturating_sub(1)).map_or(earliest, |&complete| complete.min(earliest));
+        ended.insert(round, earliest);
+    }
+    ended
 }
 
 /// S5, among different votes in order of their target numbers. If any two conflict, then some vote

@@ -1,7 +1,7 @@
 //! Adds a clock that creeps, in steps too small to count as jumps, to a drawn scenario.
 //!
 //! If the scenario can spare them, the clock's owner then loses its disk, and another validator
-//! lies: as `lure`, it offers blocks for the slots that the clock shows. Every other creep is a long one, of up
+//! lies: as `lure`, it offers blocks for the beats that the clock shows. Every other creep is a long one, of up
 //! to four minutes, which may begin with a jump or go on while its owner is cut off.
 
 use std::ops::RangeInclusive;

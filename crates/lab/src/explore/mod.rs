@@ -18,7 +18,7 @@ pub use self::draw::{WALLETS, draw, draw_scripted, draw_unscripted};
 pub use self::shrink::shrink;
 use self::shrink::shrink_limits;
 use crate::check::{Promise, Violation, recovery_after};
-use crate::scenario::{Network, Scenario};
+use crate::scenario::{Behaviour, Network, Scenario};
 use crate::sim::{Funds, Simulation, Tally};
 
 /// How much longer a chain with Byzantine validators gets to show that it has not stopped for good.
@@ -78,6 +78,12 @@ pub fn scenario(seed: u64, unscripted: bool) -> Scenario {
         true => shrink(draw_unscripted(seed), seed, false),
         false => shrink(draw(seed), seed, true),
     };
+    // The fixed mixes are in the tests. A search gains more from a new one in every seed.
+    let is_a_mix =
+        |it: Behaviour| matches!(it, Behaviour::Stall | Behaviour::HideCertificates | Behaviour::Sabotage);
+    for group in scenario.byzantine.iter_mut().filter(|group| is_a_mix(group.behaviour)) {
+        group.behaviour = Behaviour::Snare;
+    }
     scenario.expect.valid_within_ms =
         Some(if scenario.network == Network::Lan { PROMPT_ON_LAN_MS } else { PROMPT_ON_WORLD_MS });
     scenario

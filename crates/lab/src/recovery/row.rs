@@ -6,13 +6,13 @@ use serde::Serialize;
 use tessel_protocol::ValidatorId;
 
 use crate::scenario::{
-    Action, Behaviour, Byzantine, Fault, Group, Impairment, Load, Network, Scenario, Traffic,
+    Action, Behaviour, Byzantine, Fault, Group, Impairment, Load, Network, Scenario, Tactics, Traffic,
 };
 
 /// How long a run goes on after the network has settled. One that never recovers counts as taking all of it.
 pub const GIVE_UP_MS: u64 = 120_000;
 pub const WALLETS: u32 = 64;
-/// The trouble lasts for this long, give or take a pair of slots.
+/// The trouble lasts for this long, give or take two slots.
 const TROUBLE_S: f64 = 18.0;
 
 /// What the network did before it settled.
@@ -72,6 +72,9 @@ pub struct Setting {
     /// What the Byzantine validators do
     #[arg(long, value_enum, default_value = "sabotage")]
     pub adversary: Behaviour,
+    /// What `snare` does, as the JSON of a scenario's `tactics` [default: drawn from each seed]
+    #[arg(long)]
+    pub tactics: Option<Tactics>,
 }
 
 impl Row {
@@ -87,7 +90,7 @@ impl Row {
 
         let begins = rng.random_range(0..4_000) as f64 / 1000.0;
         let calm = if self.before == Before::Healthy { 0.0 } else { TROUBLE_S };
-        // Anywhere in a pair of slots, since the rules do not treat the two alike.
+        // Anywhere in two slots.
         let settles = calm + rng.random_range(1..8_000) as f64 / 1000.0;
         scenario.faults = self.trouble(&mut order, begins..settles, rng);
         let settling = self.settling(setting, &scenario, &faulty);
@@ -107,6 +110,7 @@ impl Row {
                 wallets: WALLETS,
                 traffic: Traffic::Scattered,
             }),
+            tactics: setting.tactics,
             ..scenario
         }
     }

@@ -70,15 +70,15 @@ impl Simulation<'_> {
 
 #[cfg(test)]
 mod tests {
-    use tessel_protocol::Slot;
+    use tessel_protocol::Round;
     use tessel_replica::Request;
 
     use super::*;
 
     #[test]
     fn only_what_is_still_held_counts() {
-        let part = tessel_network::shards::commit(&[0; 8]);
-        let long = Message::Ask(Request::Shards { slot: Slot(1), part, indices: vec![0; 20_000] });
+        let body = tessel_network::shards::commit(&[0; 8]);
+        let long = Message::Ask(Request::Shards { round: Round(1), body, indices: vec![0; 20_000] });
         let reports = |keeps: bool| {
             let (mut retention, mut kept) = (Retention::default(), Vec::new());
             let is_reported = |_: &u8| {

@@ -4,11 +4,11 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use bytes::Bytes;
 use tessel_consensus::Signal;
 use tessel_ledger::State;
+use tessel_network::shards::Body;
 use tessel_protocol::{
-    BodyRef, Certificate, Checkpoint, Hash, Header, Proposal, Share, SignedTransfer, Slot,
+    Certificate, Checkpoint, Hash, Header, Proposal, Round, Share, SignedTransfer, SkipCertificate,
 };
 use tessel_protocol::{StateSummary, ValidatorId, Vote};
 use tessel_replica::{Best, Message};
@@ -18,16 +18,10 @@ use crate::messages::Kind;
 
 const REMEMBERED_OF_EACH_KIND: usize = 16;
 
-#[derive(Clone, PartialEq)]
-pub struct Part {
-    pub name: BodyRef,
-    pub bytes: Bytes,
-}
-
-/// A body, and the slot that it was made for.
+/// A body, and the round that it was made for.
 pub struct Made {
-    pub slot: Slot,
-    pub parts: Vec<Part>,
+    pub round: Round,
+    pub body: Body,
 }
 
 /// What a header says that its body leads to.
@@ -51,6 +45,7 @@ pub struct Memory {
     /// A quorum's certificates, the latest target first.
     pub justified: VecDeque<Certificate>,
     pub finalized: VecDeque<Certificate>,
+    pub skipped: VecDeque<SkipCertificate>,
     pub states: VecDeque<(Checkpoint, State)>,
     pub transfers: VecDeque<SignedTransfer>,
     /// The bodies that it has made, and what they led to on the states that they were made for.
@@ -58,6 +53,7 @@ pub struct Memory {
     pub outcomes: VecDeque<Outcome>,
     headers: BTreeMap<Checkpoint, Header>,
     shares: BTreeMap<Vote, BTreeMap<ValidatorId, Share>>,
+    skips: BTreeMap<Round, BTreeMap<ValidatorId, Share>>,
 }
 
 pub fn note<T>(list: &mut VecDeque<T>, newest: T) {
@@ -71,6 +67,12 @@ impl Memory {
         match &**message {
             Message::Signal { signal: Signal::Vote { vote, share, .. }, .. } if !hand.colludes(from) => {
                 self.count(hand, *vote, from, *share)
+            }
+            Message::Signal { signal: Signal::Skip { round, share, .. }, .. } if !hand.colludes(from) => {
+                let shares = self.skips.entry(*round).or_default();
+                if shares.insert(from, *share).is_none() && hand.just_completes(shares.len()) {
+                    note(&mut self.skipped, hand.certify_skip(*round, shares));
+                }
             }
             Message::Proposal { proposal, .. } if !self.proposals.contains(proposal) => {
                 note(&mut self.proposals, Proposal::clone(proposal));
@@ -87,9 +89,7 @@ impl Memory {
     /// Makes the certificate as soon as the colluders' keys complete it, which is before anyone else can.
     fn count(&mut self, hand: &Hand, vote: Vote, voter: ValidatorId, share: Share) {
         let shares = self.shares.entry(vote).or_default();
-        let was_short = !hand.completes_a_quorum(shares.len());
-        shares.insert(voter, share);
-        if was_short && hand.completes_a_quorum(shares.len()) {
+        if shares.insert(voter, share).is_none() && hand.just_completes(shares.len()) {
             let certificate = hand.certify(vote, shares);
             self.keep(&certificate);
         }
@@ -97,6 +97,11 @@ impl Memory {
 
     pub fn keep_best(&mut self, best: &Best) {
         best.justified.iter().chain(&best.finalized).for_each(|certificate| self.keep(certificate));
+        if let Some(skipped) =
+            best.skipped.as_ref().filter(|it| self.skipped.iter().all(|kept| kept.round < it.round))
+        {
+            note(&mut self.skipped, skipped.clone());
+        }
     }
 
     fn keep(&mut self, certificate: &Certificate) {
@@ -109,14 +114,15 @@ impl Memory {
     }
 
     /// Forgets older votes, and older headers unless they were justified.
-    pub fn forget_before(&mut self, slot: Slot) {
-        self.shares.retain(|vote, _| vote.target().round >= slot);
+    pub fn forget_before(&mut self, round: Round) {
+        self.shares.retain(|vote, _| vote.target().round >= round);
+        self.skips.retain(|&skipped, _| skipped >= round);
         let is_justified = |block| self.justified.iter().any(|it| it.vote.target() == block);
-        self.headers.retain(|&block, _| block.round >= slot || is_justified(block));
+        self.headers.retain(|&block, _| block.round >= round || is_justified(block));
     }
 
-    pub fn parts(&self) -> impl Iterator<Item = &Part> {
-        self.bodies.iter().flat_map(|made| &made.parts)
+    pub fn bodies(&self) -> impl Iterator<Item = &Body> {
+        self.bodies.iter().map(|made| &made.body)
     }
 
     pub fn header(&self, block: Checkpoint) -> Option<&Header> {
@@ -125,6 +131,6 @@ impl Memory {
 
     /// The state after a block, or failing that the last one known before it.
     pub fn state(&self, block: Checkpoint) -> Option<&State> {
-        self.states.iter().find(|(known, _)| known.slot <= block.round).map(|(_, state)| state)
+        self.states.iter().find(|(known, _)| known.round <= block.round).map(|(_, state)| state)
     }
 }

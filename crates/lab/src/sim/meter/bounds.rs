@@ -65,7 +65,7 @@ pub struct Bound {
 }
 
 impl Bound {
-    /// The deliveries of signals that honest validators send to more than the stewards, all together.
+    /// The deliveries of signals that honest validators send to more than a few peers, all together.
     pub fn of_deliveries(chain: &Chain) -> Self {
         let per_slot = 200 * chain.size() as u64;
         Self { per_slot, at_once: 2 * per_slot }

@@ -1,0 +1,153 @@
+//! A colluder's own round: it calls, so that nobody takes it for absent, and gives its block to whom and when it likes.
+//!
+//! A body goes through its allies and never through the relays, who would pass it on to everyone.
+
+use bytes::Bytes;
+use tessel_consensus::Signal;
+use tessel_ledger::State;
+use tessel_network::shards;
+use tessel_protocol::{BodyRef, Checkpoint, Hash, Header, Round, Time, ValidatorId};
+use tessel_replica::Message;
+
+use super::{MARGIN_MS, helping, holders, tactics};
+use crate::adversary::purse::{self, Order};
+use crate::adversary::{Hand, NEVER, Tactic};
+use crate::scenario::tactics::{Block, Tactics};
+
+/// How often it looks at the honest timers.
+const LOOK_MS: u64 = 10;
+/// How long before its beat a block can get votes (L4).
+const EARLY_MS: u64 = 500;
+/// The most that a transfer of no amount takes in a body.
+const TRANSFER_BYTES: usize = 74;
+const SMALL_BYTES: usize = 10 * TRANSFER_BYTES;
+/// Honest timers allow no more time for a larger body, unless a slot has one block.
+const FULL_BYTES: usize = 1_000_000;
+/// One shard more than it takes is sent for every ten, in case some are lost.
+const SHARDS_PER_SPARE: usize = 10;
+
+#[derive(Default)]
+pub struct Lead {
+    round: Round,
+    tactics: Tactics,
+    /// Those who have yet to get the call, and the header.
+    uncalled: Vec<ValidatorId>,
+    waiting: Vec<ValidatorId>,
+    proposal: Option<Message>,
+}
+
+impl Tactic for Lead {
+    fn tick(&mut self, hand: &mut Hand) -> Time {
+        let round = hand.round();
+        if hand.leader(round) == hand.me && self.round != round {
+            let tactics = tactics(hand, round);
+            let waiting = match tactics.block {
+                Block::None => Vec::new(),
+                Block::Small | Block::Full if tactics.tease => hand.honest(),
+                _ => holders(hand, round),
+            };
+            *self = Self { round, tactics, uncalled: hand.honest(), waiting, proposal: None };
+        }
+        if self.round + 1 < round || (self.uncalled.is_empty() && self.waiting.is_empty()) {
+            return NEVER;
+        }
+        // The call carries no certificate, which would only help the slowest into the round.
+        let entered = self
+            .uncalled
+            .extract_if(.., |&mut it| hand.timers_of(it).is_some_and(|it| it.round >= self.round));
+        let entered = entered.collect();
+        hand.send(entered, Message::Signal { signal: Signal::Call(self.round), best: None });
+        self.propose(hand);
+        hand.now + LOOK_MS
+    }
+}
+
+impl Lead {
+    fn propose(&mut self, hand: &mut Hand) {
+        let is_last_moment = |&to: &ValidatorId| {
+            let arrival = hand.now + hand.link_ms(to) + hand.estimate_error_ms() + MARGIN_MS;
+            hand.timers_of(to).is_some_and(|timers| timers.round == self.round && timers.end <= arrival)
+        };
+        let is_ready = !self.tactics.drag && (self.proposal.is_some() || self.is_ready(hand));
+        let (due, later): (Vec<_>, _) =
+            self.waiting.iter().copied().partition(|to| is_ready || is_last_moment(to));
+        if !due.is_empty() && self.proposal.is_none() {
+            self.proposal = self.make(hand).map(|(header, body)| spread(hand, header, body));
+        }
+        if let Some(proposal) = &self.proposal {
+            hand.send(due, proposal.clone());
+            self.waiting = later;
+        }
+    }
+
+    fn parent(&self, hand: &Hand) -> Checkpoint {
+        let status = hand.replica.status();
+        if self.tactics.sidetrack { status.finalized } else { status.justified }
+    }
+
+    fn lead_ms(&self, hand: &Hand) -> u64 {
+        if self.tactics.ahead { hand.chain.scaled(EARLY_MS) } else { 0 }
+    }
+
+    /// Whether the parent's beat is over, and the state after it is known if that matters.
+    fn is_ready(&self, hand: &Hand) -> bool {
+        let parent = self.parent(hand);
+        hand.header(parent).is_some_and(|it| hand.chain.time_of(it.beat + 1) <= hand.now + self.lead_ms(hand))
+            && (state_after(hand, parent).is_some()
+                || matches!(self.tactics.block, Block::Phantom | Block::Empty))
+    }
+
+    /// Without the parent's state, it can make only an empty block.
+    fn make(&self, hand: &Hand) -> Option<(Header, Bytes)> {
+        let parent = self.parent(hand);
+        let mut header = hand.empty_child(parent, self.round)?;
+        header.beat = header.beat.max(hand.chain.beat_at(hand.now + self.lead_ms(hand)));
+        let (room, slot) =
+            (hand.chain.room(hand.header(parent)?.beat, header.beat), hand.chain.slot_of(header.beat));
+        let bytes = match self.tactics.block {
+            Block::Phantom => {
+                header.body = BodyRef { root: Hash::ZERO, bytes: room as u32 };
+                0
+            }
+            Block::None | Block::Empty => 0,
+            Block::Small => SMALL_BYTES,
+            Block::Full if hand.chain.beats_per_slot() == 1 => room,
+            Block::Full => room.min(FULL_BYTES),
+        };
+        let Some(state) = state_after(hand, parent).filter(|_| bytes > 0) else {
+            return Some((header, Bytes::new()));
+        };
+        let body = hand.body(state, slot, Order { from: 0, to: 1, amount: 0, count: bytes / TRANSFER_BYTES });
+        let executed = purse::execute(&hand.chain, state, slot, &body)?;
+        Some((purse::commit(header, &body, &executed), body))
+    }
+}
+
+/// An empty block leaves the state as it was.
+fn state_after(hand: &Hand, block: Checkpoint) -> Option<&State> {
+    let state = &hand.last_final.as_ref()?.state;
+    (hand.header(block)?.state == state.summary()).then_some(state)
+}
+
+/// Gives the allies the header, and each its share of the shards to pass on. Returns the proposal.
+fn spread(hand: &mut Hand, header: Header, body: Bytes) -> Message {
+    let (round, mut allies) = (header.round, hand.allies());
+    helping::vote(hand, &header);
+    let proposal = hand.propose(header);
+    hand.send(allies.clone(), proposal.clone());
+    if body.is_empty() {
+        return proposal;
+    }
+    allies.retain(|&ally| ally != hand.me);
+    let (name, shards) = shards::encode(&hand.chain, round, hand.me, &body);
+    let (needed, holders) = (shards::needed(&name), holders(hand, round));
+    let count = if allies.is_empty() { shards.len() } else { needed + needed.div_ceil(SHARDS_PER_SPARE) };
+    for (place, (relay, shard)) in shards.into_iter().take(count).enumerate() {
+        let to = match place.checked_rem(allies.len()) {
+            Some(turn) => vec![allies[turn]],
+            None => holders.iter().copied().filter(|&holder| holder != relay).collect(),
+        };
+        hand.send(to, Message::Shard(shard));
+    }
+    proposal
+}

@@ -1,0 +1,56 @@
+//! L12: a validator that has started votes only once it has resumed, and the marks that it resumes from cover
+//! all that its earlier lives signed. Promise 4 shows a start that breaks this only if two votes then happen to conflict.
+
+use tessel_protocol::{Marks, Time, ValidatorId};
+
+use super::{Findings, Promise, Run};
+use crate::record::{Entry, Fact};
+use crate::scenario::Action;
+
+#[derive(Default, Clone, Copy)]
+struct Signed {
+    marks: Marks,
+    has_resumed: bool,
+}
+
+pub(super) fn check(run: &Run, findings: &mut Findings) {
+    let mut all = vec![Signed::default(); run.scenario.validators];
+    for &Entry { at, validator, ref fact } in run.honest_entries() {
+        let signed = &mut all[validator.index()];
+        let mut violate = |what: String| {
+            findings.violate(Promise::HonestSigning, || {
+                format!("validator {validator} at {} {what}", run.when(at))
+            })
+        };
+        match *fact {
+            Fact::Started | Fact::LostRecord => signed.has_resumed = false,
+            Fact::Voted(vote) if !signed.has_resumed => {
+                violate(format!("voted before it had resumed: {vote:?}"))
+            }
+            Fact::Voted(vote) => signed.marks = signed.marks.after(&vote),
+            Fact::Proposed(block) => signed.marks.proposal = signed.marks.proposal.max(block.round),
+            Fact::Resumed { marks, from_record } => {
+                signed.has_resumed = true;
+                if marks.join(signed.marks) != marks && is_promised(run, validator, from_record, at) {
+                    violate(format!("resumed from {marks:?}, and had signed up to {:?}", signed.marks));
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+/// A record bounds nothing if it is an old copy. Peers' answers do not if the old copies and the liars are a third.
+fn is_promised(run: &Run, who: ValidatorId, from_record: bool, at: Time) -> bool {
+    let has_old_disk = |validator| {
+        let past = run
+            .scenario
+            .faults
+            .iter()
+            .filter(|fault| run.record.start + fault.at_ms() <= at + run.record.clock_slack_ms);
+        past.map(|fault| &fault.action)
+            .any(|it| matches!(it, Action::RestoreDisk { .. }) && it.names(validator))
+    };
+    let faulty = || run.scenario.ids().filter(|&other| !run.is_honest(other) || has_old_disk(other)).count();
+    if from_record { !has_old_disk(who) } else { faulty() < run.overlap() }
+}

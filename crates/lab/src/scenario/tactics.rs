@@ -1,0 +1,171 @@
+//! What colluders do in their own rounds, as collectors, and when pinged. `docs/lab.md` lists the choices.
+
+use rand::{Rng, RngExt, seq::IndexedRandom};
+use serde::{Deserialize, Serialize};
+
+/// The default is a leader that calls and proposes nothing.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Tactics {
+    pub block: Block,
+    pub holders: Holders,
+    /// The others get the header of a block whose body is kept from them.
+    pub tease: bool,
+    /// Each validator gets the header just before it would vote to skip.
+    pub drag: bool,
+    /// The block passes over the head, and builds on the last final one.
+    pub sidetrack: bool,
+    /// The block takes the latest beat that can get votes, and with it the next leader's room.
+    pub ahead: bool,
+    pub reveal: Reveal,
+    /// The colluders vote to finalize their own blocks.
+    pub finalize: bool,
+    pub rush: Rush,
+    pub pongs: Pongs,
+}
+
+/// What a colluder proposes.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Block {
+    #[default]
+    None,
+    /// A header that names the largest body, which never comes.
+    Phantom,
+    Empty,
+    /// Just too many of its own transfers to travel with the header.
+    Small,
+    /// As many as honest timers allow time for.
+    Full,
+}
+
+/// The honest validators that get a colluder's block. Those who lead soonest go without first.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Holders {
+    #[default]
+    All,
+    /// Too few to be a quorum by themselves, and at least two go without.
+    Most,
+    /// The fewest that make a quorum with the colluders.
+    Fewest,
+    /// All but the same few each time, without whom the honest rest are no quorum.
+    NotVictims,
+}
+
+/// When the certificate of a colluder's block is shown, and to whom.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reveal {
+    #[default]
+    Never,
+    /// The colluders vote like anyone else.
+    AtOnce,
+    /// To all but the next leader, just before the round would be skipped.
+    LastMoment,
+    /// To the next honest leader just before it proposes, so that it must fetch the block.
+    Bait,
+    /// To a few voters just before they enter an honest round, whose leader has been given a head start.
+    Lock,
+    /// To a few voters once an honest leader has proposed. The promise (L5) is against this.
+    Bounce,
+    /// One of the last three, drawn for each round.
+    Any,
+}
+
+/// What the colluders hurry along in honest leaders' rounds.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Rush {
+    #[default]
+    Nothing,
+    /// They vote at once to skip, so that the most impatient third of the rest decides.
+    Skips,
+    /// They also complete justify certificates early, for all but the coming leaders.
+    Both,
+}
+
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Pongs {
+    /// At once, which shortens honest timers and makes slow honest leaders look absent.
+    #[default]
+    Prompt,
+    /// With a wrong time, which lengthens them and still shows that the colluder is up.
+    Useless,
+    /// Useless in their own rounds and the one before, and prompt in the rest.
+    Shifty,
+}
+
+impl Tactics {
+    pub const STALL: Self = Self {
+        block: Block::Phantom,
+        holders: Holders::All,
+        tease: false,
+        drag: true,
+        sidetrack: false,
+        ahead: false,
+        reveal: Reveal::Never,
+        finalize: false,
+        rush: Rush::Nothing,
+        pongs: Pongs::Useless,
+    };
+    pub const HIDE: Self = Self {
+        block: Block::Empty,
+        holders: Holders::Most,
+        reveal: Reveal::Any,
+        sidetrack: true,
+        ..Self::STALL
+    };
+    pub const WITHHOLD: Self = Self { rush: Rush::Both, pongs: Pongs::Shifty, ..Self::HIDE };
+    pub const CAPTURE: Self = Self {
+        block: Block::Full,
+        holders: Holders::Fewest,
+        tease: true,
+        reveal: Reveal::LastMoment,
+        finalize: true,
+        rush: Rush::Skips,
+        pongs: Pongs::Prompt,
+        ..Self::STALL
+    };
+    pub const STARVE: Self = Self {
+        block: Block::Small,
+        holders: Holders::NotVictims,
+        tease: false,
+        drag: false,
+        reveal: Reveal::AtOnce,
+        ..Self::CAPTURE
+    };
+    /// The worst that a search found for the wait on `world`, and for recovery on slow links (journal 64).
+    pub const SABOTAGE: Self = Self { reveal: Reveal::Bait, finalize: false, ..Self::CAPTURE };
+    pub const SABOTAGE_SLOW_LINKS: Self =
+        Self { block: Block::Empty, holders: Holders::Most, reveal: Reveal::Lock, ..Self::SABOTAGE };
+
+    /// Any mix in which the colluders' blocks can be justified.
+    pub fn draw(rng: &mut impl Rng) -> Self {
+        fn pick<T: Copy + Default>(rng: &mut impl Rng, choices: &[T]) -> T {
+            choices.choose(rng).copied().unwrap_or_default()
+        }
+        use Reveal::*;
+        Self {
+            block: pick(rng, &[Block::Empty, Block::Small, Block::Full]),
+            holders: pick(rng, &[Holders::Most, Holders::Fewest]),
+            tease: rng.random(),
+            drag: rng.random_ratio(3, 4),
+            sidetrack: rng.random_ratio(1, 8),
+            ahead: rng.random(),
+            reveal: pick(rng, &[Never, AtOnce, LastMoment, Bait, Lock, Bounce, Any]),
+            finalize: rng.random(),
+            rush: pick(rng, &[Rush::Nothing, Rush::Skips, Rush::Skips, Rush::Both]),
+            pongs: pick(rng, &[Pongs::Prompt, Pongs::Useless, Pongs::Shifty]),
+        }
+    }
+}
+
+impl std::str::FromStr for Tactics {
+    type Err = serde_json::Error;
+
+    fn from_str(json: &str) -> Result<Self, Self::Err> {
+        serde_json::from_str(json)
+    }
+}
