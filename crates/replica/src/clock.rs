@@ -2,9 +2,8 @@
 
 use tessel_protocol::{Chain, Time};
 
-/// Clocks further apart than this disagree. It is under a slot, because a vote may be signed just
-/// before its slot, and must still fall within the silence that follows a start. The floor, which
-/// only the short slots of tests reach, keeps a busy machine from seeming wrong.
+/// A clock that moves further than this between two inputs has jumped. The floor, which only the short
+/// slots of tests reach, keeps a busy machine from seeming wrong.
 pub fn clock_tolerance_ms(chain: &Chain) -> u64 {
     chain.scaled(3_000).max(1_000)
 }

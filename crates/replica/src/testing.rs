@@ -4,9 +4,12 @@
 use std::sync::Arc;
 
 use tessel_ledger::State;
-use tessel_network::shards::Part;
+use tessel_network::shards::Body;
 use tessel_protocol::fixture::{self, Credulous};
-use tessel_protocol::{Account, Chain, Genesis, Header, Slot, Time, ValidatorId, Vote, Wallet};
+use tessel_protocol::{
+    Account, Beat, Certificate, Chain, Genesis, Header, Round, SkipCertificate, Slot, Time,
+};
+use tessel_protocol::{ValidatorId, Vote, Wallet};
 use tessel_store::{Batch, MemoryEngine, Store};
 
 use crate::chain::Blocks;
@@ -117,27 +120,27 @@ impl Bench {
     }
 
     /// The header of a valid child of an executed block, or of the genesis. The chain is not told of it.
-    pub fn child(&self, parent: Option<&Header>, slot: u32, parts: &[Part]) -> Header {
-        let header = fixture::header(&self.cx.chain, parent, slot);
-        commit_to(&self.finish(&header, parts), header)
+    pub fn child(&self, parent: Option<&Header>, round: u32, payments: &[Body]) -> Header {
+        let header = fixture::header(&self.cx.chain, parent, round);
+        commit_to(&self.finish(&header, payments), header)
     }
 
-    fn finish(&self, header: &Header, parts: &[Part]) -> Finished {
-        let execution = self.blocks.start_child(&self.cx.chain, header.parent, header.round).unwrap();
-        execution.apply(&self.cx.chain, parts.to_vec()).unwrap().finish()
+    fn finish(&self, header: &Header, payments: &[Body]) -> Finished {
+        let execution = self.blocks.start_child(&self.cx.chain, header.parent, header.beat).unwrap();
+        execution.apply(&self.cx.chain, body_of(payments)).unwrap()
     }
 
-    /// A proposal and these of its parts have arrived.
-    pub fn offer(&mut self, header: &Header, parts: &[Part]) {
+    /// A proposal has arrived, and so has a body of these payments.
+    pub fn offer(&mut self, header: &Header, payments: &[Body]) {
         self.blocks.add_candidate(Arc::new(header.clone()));
-        parts.iter().for_each(|part| self.blocks.add_part(header.round, part));
+        self.blocks.add_body(header.round, &body_of(payments));
         self.advance();
     }
 
     /// A whole block has been found valid.
     pub fn execute(&mut self, header: &Header) {
-        let parts = self.blocks.get(&header.checkpoint()).unwrap().parts().unwrap();
-        let valid = self.finish(header, &parts).validate(header).unwrap();
+        let body = self.blocks.get(&header.checkpoint()).unwrap().body.clone().unwrap();
+        let valid = self.finish(header, &[body]).validate(header).unwrap();
         self.blocks.on_valid(&mut self.cx, valid);
         self.advance();
     }
@@ -149,10 +152,17 @@ impl Bench {
         self.advance();
     }
 
+    /// A quorum has voted to skip a round.
+    pub fn skip(&mut self, round: u32) {
+        let Certificate { signers, signature, .. } = fixture::quorum(&self.cx.chain, fixture::finalize(1, 0));
+        let skipped = SkipCertificate { round: Round(round), signers, signature }.verify(&self.cx.chain);
+        self.blocks.accept_skip(&mut self.cx, skipped.unwrap());
+    }
+
     /// Adds a valid, justified child of an executed block, or of the genesis.
-    pub fn grow(&mut self, parent: Option<&Header>, slot: u32, parts: &[Part]) -> Header {
-        let header = self.child(parent, slot, parts);
-        self.offer(&header, parts);
+    pub fn grow(&mut self, parent: Option<&Header>, round: u32, payments: &[Body]) -> Header {
+        let header = self.child(parent, round, payments);
+        self.offer(&header, payments);
         self.execute(&header);
         self.certify(header.link());
         header
@@ -189,9 +199,14 @@ impl Bench {
     }
 }
 
+/// The body that holds these payments, in order.
+pub fn body_of(payments: &[Body]) -> Body {
+    Body::new(payments.iter().flat_map(|payment| payment.bytes().iter().copied()).collect())
+}
+
 fn commit_to(finished: &Finished, header: Header) -> Header {
     Header {
-        parts: finished.inputs().parts.clone(),
+        body: finished.inputs().body,
         transfers: finished.executed().transfers.len() as u32,
         transfers_root: finished.executed().transfers.root(),
         state: finished.executed().state.summary(),
@@ -215,14 +230,14 @@ impl Ledger {
         Self { chain, blocks: vec![(None, state)] }
     }
 
-    /// A part in which the only account pays itself, and burns `fee`.
-    pub fn payment(fee: u8) -> Part {
-        Part::new([&[0, 1, 0, fee, 0][..], &[0; 64]].concat().into())
+    /// A body in which the only account pays itself, and burns `fee`.
+    pub fn payment(fee: u8) -> Body {
+        Body::new([&[0, 1, 0, fee, 0][..], &[0; 64]].concat().into())
     }
 
     /// Eight payments, which are too long to travel with a header.
-    pub fn large_part(fee: u8) -> Part {
-        Part::new(Self::payment(fee).bytes().repeat(8).into())
+    pub fn large_body(fee: u8) -> Body {
+        Body::new(Self::payment(fee).bytes().repeat(8).into())
     }
 
     pub fn header(&self, height: usize) -> Option<&Header> {
@@ -233,22 +248,23 @@ impl Ledger {
         &self.blocks[height].1
     }
 
-    pub fn start(&self, parent: usize, slot: u32) -> Execution {
-        Execution::start(&self.chain, self.header(parent), self.state(parent), Slot(slot)).unwrap()
+    /// Executes a body on the block at height `parent`.
+    pub fn finish(&self, parent: usize, beat: Beat, payments: &[Body]) -> Finished {
+        let execution = Execution::start(&self.chain, self.header(parent), self.state(parent), beat).unwrap();
+        execution.apply(&self.chain, body_of(payments)).unwrap()
     }
 
     /// The header of a valid child of the block at height `parent`.
-    pub fn child(&self, parent: usize, slot: u32, parts: &[Part]) -> Header {
-        let finished = self.start(parent, slot).apply(&self.chain, parts.to_vec()).unwrap().finish();
-        commit_to(&finished, fixture::header(&self.chain, self.header(parent), slot))
+    pub fn child(&self, parent: usize, round: u32, payments: &[Body]) -> Header {
+        let header = fixture::header(&self.chain, self.header(parent), round);
+        commit_to(&self.finish(parent, header.beat, payments), header)
     }
 
     /// Adds a block.
-    pub fn grow(&mut self, slot: u32, parts: &[Part]) -> (Header, Valid) {
+    pub fn grow(&mut self, round: u32, payments: &[Body]) -> (Header, Valid) {
         let parent = self.blocks.len() - 1;
-        let header = self.child(parent, slot, parts);
-        let execution = self.start(parent, slot).apply(&self.chain, parts.to_vec()).unwrap();
-        let valid = execution.finish().validate(&header).unwrap();
+        let header = self.child(parent, round, payments);
+        let valid = self.finish(parent, header.beat, payments).validate(&header).unwrap();
         self.blocks.push((Some(header.clone()), valid.executed().state.clone()));
         (header, valid)
     }

@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-use tessel_protocol::{Evidence, Time, ValidatorId, Vote, fixture};
+use tessel_protocol::{BodyRef, Evidence, Time, ValidatorId, Vote, fixture};
 
 use super::advancing::PATIENCE_ROUNDS;
 use super::*;
@@ -139,17 +139,47 @@ fn a_branch_that_the_anchor_leaves_behind_is_dropped_and_cannot_come_back() {
 }
 
 #[test]
-fn only_a_block_that_is_not_justified_is_passed_over_or_given_up() {
-    let give_up = |blocks: &mut Blocks, header: &Header| blocks.enter(header.round + PATIENCE_ROUNDS + 1);
-    for drop in [give_up, |blocks: &mut Blocks, header: &Header| blocks.pass_over(header.checkpoint())] {
-        let mut bench = Bench::new();
-        let justified = bench.grow(None, 1, &[]);
-        let proposed = bench.child(Some(&justified), 2, &[]);
-        bench.offer(&proposed, &[]);
-        drop(&mut bench.blocks, &justified);
-        drop(&mut bench.blocks, &proposed);
-        assert_eq!((place(&bench, &justified), place(&bench, &proposed)), (Some(Place::Justified), None));
+fn only_a_block_that_is_not_justified_is_given_up() {
+    let mut bench = Bench::new();
+    let justified = bench.grow(None, 1, &[]);
+    let proposed = bench.child(Some(&justified), 2, &[]);
+    bench.offer(&proposed, &[]);
+    bench.blocks.enter(proposed.round + PATIENCE_ROUNDS + 1);
+    assert_eq!((place(&bench, &justified), place(&bench, &proposed)), (Some(Place::Justified), None));
+}
+
+#[test]
+fn s2_a_block_that_is_no_later_than_its_parent_or_too_large_for_its_beat_is_never_linked() {
+    let mut bench = Bench::new();
+    let first = bench.grow(None, 1, &[]);
+    let good = Header { beat: first.beat + 1, ..bench.child(Some(&first), 2, &[]) };
+    let sized = |bytes| Header { body: BodyRef { bytes, ..good.body }, ..good.clone() };
+    let early = Header { beat: first.beat, ..good.clone() };
+    for (header, expected) in
+        [(sized(498_000), Place::Linked), (sized(498_001), Place::Loose), (early, Place::Loose)]
+    {
+        bench.offer(&header, &[]);
+        assert_eq!(place(&bench, &header), Some(expected));
     }
+}
+
+#[test]
+fn s8_a_round_is_over_for_signing_once_its_certificate_is_synced_and_stays_so_after_a_restart() {
+    let rounds = |bench: &Bench| (bench.blocks.round().0, bench.blocks.certificates().synced_round().0);
+    let mut bench = Bench::new();
+    bench.skip(5);
+    assert_eq!(rounds(&bench), (6, 1));
+    bench.sync();
+    bench.skip(3);
+    bench.sync();
+    assert_eq!(rounds(&bench), (6, 6));
+    bench.skip(7);
+    let mut bench = bench.restart();
+    assert_eq!(rounds(&bench), (6, 6));
+    bench.certify(fixture::justify(0, 8, 0));
+    assert_eq!(rounds(&bench), (9, 6));
+    bench.sync();
+    assert_eq!((rounds(&bench), rounds(&bench.restart())), ((9, 9), (9, 9)));
 }
 
 #[test]

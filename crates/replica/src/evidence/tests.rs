@@ -1,4 +1,4 @@
-use tessel_consensus::Signal;
+use tessel_consensus::{Signal, Standing};
 use tessel_protocol::{SigningKey, Statement, fixture};
 
 use super::*;
@@ -75,8 +75,8 @@ fn a_forged_vote_that_surrounds_every_certificate_is_checked_once_and_by_a_worke
     let ((mut accuser, mut cx), blocks) = (accuser(), Bench::new().blocks);
     let share = fixture::key(PEER.0).sign(b"something else");
     accuser.on_vote(&mut cx, &blocks, PEER, fixture::justify(0, u32::MAX, 0), share);
-    for slot in 1..20 {
-        let certificate = fixture::quorum(&cx.chain, fixture::justify(slot, slot + 1, 0));
+    for round in 1..20 {
+        let certificate = fixture::quorum(&cx.chain, fixture::justify(round, round + 1, 0));
         accuser.on_certified(&mut cx, &certificate);
     }
     assert!(cx.peers.trusts(PEER), "nothing has been checked yet");
@@ -120,7 +120,7 @@ fn a_node_asks_for_the_fork_that_halted_a_peer_unless_it_has_one() {
     let ((mut halted, mut cx), blocks) = (accuser(), Bench::new().blocks);
     let fork = fork(&cx);
     halted.accuse(&mut cx, None, fork);
-    halted.tell_status(&mut cx, &blocks, PEER, 0, Time(0));
+    halted.tell_status(&mut cx, &blocks, PEER, 0, Standing::Moving);
     let effects = Effects::take(&mut cx);
     let [.., (_, Message::Status(status))] = effects.sent()[..] else { panic!("it did not answer") };
     halted.on_status(&mut cx, PEER, status);
@@ -146,7 +146,7 @@ fn a_follower_hands_the_fork_to_each_upstream_in_every_slot_until_that_one_has_h
     for _ in 0..2 {
         assert_eq!(slot(&mut follower, &mut cx), [ValidatorId(0), PEER].map(Recipients::One));
     }
-    follower.tell_status(&mut cx, &blocks, PEER, 0, Time(0));
+    follower.tell_status(&mut cx, &blocks, PEER, 0, Standing::Moving);
     let effects = Effects::take(&mut cx);
     let [(_, Message::Status(halted))] = effects.sent()[..] else { panic!("it did not answer") };
     follower.on_status(&mut cx, PEER, halted);

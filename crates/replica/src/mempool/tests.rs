@@ -1,5 +1,5 @@
 use tessel_ledger::PoolLimits;
-use tessel_protocol::{SignedTransfer, Transfer, ValidatorId, Wallet};
+use tessel_protocol::{Round, SignedTransfer, Transfer, ValidatorId, Wallet};
 
 use super::*;
 use crate::interface::{Phase, Recipients};
@@ -45,12 +45,12 @@ fn answers(bench: &mut Bench) -> Vec<(u64, Result<(), Refusal>)> {
     answers.collect()
 }
 
-/// Runs through a slot, in which each batch is acknowledged. Returns who was sent transfers.
+/// Runs through a round that lasts a slot, in which each batch is acknowledged. Returns who was sent transfers.
 fn forward_in(mempool: &mut Mempool, bench: &mut Bench, slot: u32, next: ValidatorId) -> Vec<ValidatorId> {
     let mut recipients = Vec::new();
     for ms in (0..bench.cx.chain.slot_ms()).step_by(100) {
         bench.at(slot, ms);
-        mempool.aim(&bench.cx, &bench.blocks, Some(next));
+        mempool.aim(&bench.cx, &bench.blocks, Round(slot + 1), &[next]);
         mempool.forward(&mut bench.cx, &bench.blocks);
         for sent in bench.effects().sent() {
             let (&Recipients::One(to), &Message::Transfers { batch, .. }) = sent else { panic!("{sent:?}") };
@@ -93,7 +93,7 @@ fn a_node_that_is_behind_forwards_at_once_and_answers_once_when_it_has_caught_up
 }
 
 #[test]
-fn an_accepted_transfer_goes_to_each_coming_proposer_until_its_client_is_told_that_it_failed() {
+fn an_accepted_transfer_goes_to_each_coming_leader_until_its_client_is_told_that_it_failed() {
     let (mut mempool, mut bench) = mempool();
     submit(&mut mempool, &mut bench, Phase::Running, 1);
     bench.effects();
@@ -143,7 +143,7 @@ fn a_transfer_is_forwarded_with_its_age_and_a_full_batch_fits_one_datagram() {
     bench.at(0, 0);
     mempool.submit(&mut bench.cx, Phase::Running, 1, batch);
     bench.at(0, 300);
-    mempool.aim(&bench.cx, &bench.blocks, Some(PEER));
+    mempool.aim(&bench.cx, &bench.blocks, Round(1), &[PEER]);
     mempool.forward(&mut bench.cx, &bench.blocks);
     let effects = bench.effects();
     let (_, first) = effects.sent()[0];

@@ -7,12 +7,13 @@ use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 use tessel_ledger::{Draft, Executed, Origin, Pool, PoolLimits, State};
 use tessel_network::shards;
 use tessel_protocol::{
-    Certificate, Chain, Hash, Header, Height, Signature, Signers, Slot, ValidatorId, Vote,
+    Beat, BodyRef, Certificate, Chain, Hash, Header, Height, Round, Signature, Signers, Slot, ValidatorId,
+    Vote,
 };
 use tessel_protocol::{SignedTransfer, Time, Transfer, WalletSignature};
 use tessel_store::{Batch, MemoryEngine, Store};
 
-/// S5 in slots, written without the numbering that the nodes use.
+/// S5 in rounds, written without the numbering that the nodes use.
 pub fn conflict(a: &Vote, b: &Vote) -> bool {
     let jumps_over = |outer: &Vote, inner: &Vote| {
         !outer.is_finalize()
@@ -30,8 +31,8 @@ pub struct Branch {
     pub certificates: Vec<Certificate>,
     /// How many of the headers are final.
     finals: usize,
-    /// The last slot in which anything was justified.
-    pub slot: Slot,
+    /// The last round in which anything was justified.
+    pub round: Round,
 }
 
 pub struct Author {
@@ -78,7 +79,7 @@ impl Author {
         let eagerness = self.rng.random_range(0.0..=1.0);
         for left in (0..blocks).rev() {
             let gap = [1, 1, 1, 1, 2, 3, 40][self.rng.random_range(0..7)];
-            branch.slot = branch.slot + gap;
+            branch.round = branch.round + gap;
             let header = self.child(branch);
             branch.certificates.push(self.certify(header.link()));
             if left == 0 || self.rng.random_bool(eagerness) {
@@ -96,12 +97,13 @@ impl Author {
         let justifying =
             |parent: &Header| branch.certificates.iter().find(|it| it.vote == parent.link()).cloned();
         Header {
-            slot: branch.slot,
+            round: branch.round,
+            beat: Beat(branch.round.0 * self.chain.beats_per_slot()),
             height: Height(branch.headers.len() as u32 + 1),
             proposer: ValidatorId(self.rng.random_range(0..self.chain.size() as u16)),
             parent: parent.map_or(self.chain.origin(), Header::checkpoint),
             parent_certificate: parent.and_then(justifying),
-            parts: Vec::new(),
+            body: BodyRef::EMPTY,
             transfers: 0,
             transfers_root: Hash::ZERO,
             state: self.state.summary(),
@@ -109,28 +111,29 @@ impl Author {
     }
 
     pub fn store_block(&self, header: Arc<Header>, batch: &mut Batch) {
-        let nothing = Draft::new(&self.state, &self.chain, header.round).finish().transfers;
-        batch.block(header, Vec::new(), nothing);
+        let nothing =
+            Draft::new(&self.state, &self.chain, self.chain.slot_of(header.beat)).finish().transfers;
+        batch.block(header, Default::default(), nothing);
     }
 
     /// Stores the next block, in which the only account pays itself nothing.
     pub fn store_child_with_body(&mut self, branch: &Branch, batch: &mut Batch) -> Arc<Header> {
         let (chain, from) = (self.chain.id(), self.state.get(0).unwrap().address);
-        let (amount, fee, nonce, last_valid_slot, tag) = (0, 0, 0, branch.slot, None);
+        let (amount, fee, nonce, last_valid_slot, tag) = (0, 0, 0, branch.slot(), None);
         let transfer = Transfer { chain, from, to: from, amount, fee, nonce, last_valid_slot, tag };
         let signed = SignedTransfer { transfer, signature: WalletSignature([0; 64]) };
         let mut pool = Pool::new(&self.chain, PoolLimits::default(), self.state.clone(), Slot(0));
         pool.admit(signed.verify(&self.chain).unwrap(), Origin::Client, Time(0)).unwrap();
-        let mut draft = Draft::new(&self.state, &self.chain, branch.slot);
-        let (part, Executed { state, transfers }) = (pool.fill(&mut draft, 1_000), draft.finish());
+        let mut draft = Draft::new(&self.state, &self.chain, branch.slot());
+        let (body, Executed { state, transfers }) = (pool.fill(&mut draft, 1_000), draft.finish());
         let header = Arc::new(Header {
-            parts: vec![shards::commit(&part)],
+            body: shards::commit(&body),
             transfers: 1,
             transfers_root: transfers.root(),
             state: state.summary(),
             ..self.child(branch)
         });
-        batch.block(header.clone(), vec![part], transfers);
+        batch.block(header.clone(), body, transfers);
         header
     }
 
@@ -162,6 +165,11 @@ impl Author {
 }
 
 impl Branch {
+    /// Each block is in the slot with its round's number.
+    pub fn slot(&self) -> Slot {
+        Slot(self.round.0)
+    }
+
     /// Whether one's final blocks begin with the other's.
     pub fn agrees_with(&self, other: &Self) -> bool {
         self.headers[..self.finals].iter().zip(&other.headers[..other.finals]).all(|(a, b)| a == b)

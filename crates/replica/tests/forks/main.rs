@@ -31,23 +31,26 @@ fn author(validators: u16, seed: u64) -> Author {
     Author::new(Arc::new(Chain::with_scheme(genesis, Box::new(Credulous)).unwrap()), state, seed)
 }
 
-/// Validator `me`, started from `store`. Its record, if it has one, is from the chain's first day.
-fn start(author: &mut Author, me: u16, store: &Store, has_record: bool, now: Time) -> Replica {
+/// Validator `me`, started from `store` and with this signing record.
+fn start(author: &mut Author, me: u16, store: &Store, record: Option<Marks>, now: Time) -> Replica {
     let chain = author.chain.clone();
     let (key, medium) = (Box::new(Credulous), Box::new(MemoryMedium::default()));
     let mut signer = Signer::open(chain.clone(), ValidatorId(me), key, medium).unwrap();
-    if has_record {
-        signer.raise(Marks::default()).unwrap();
-    }
+    record.into_iter().for_each(|marks| signer.raise(marks).unwrap());
     let state = store.load_state(&chain, || Ok(author.state.clone())).unwrap();
     let (role, seed) = (Role::Validator(signer), author.rng.random());
     Replica::new(Setup { chain, role, store: store.clone(), state, seed, settings: Default::default() }, now)
         .unwrap()
 }
 
+/// Validator 0's record is from the chain's first day. Validator 1's is good, or its answers would not count.
+fn record_of(me: u16, branch: &Branch) -> Option<Marks> {
+    Some(if me == 0 { Marks::default() } else { Marks::floor(branch.round, branch.round) })
+}
+
 /// Runs validators 0 and 1 for five slots, with no records.
 fn meet(author: &mut Author, stores: &[Store; 2], now: Time) {
-    let mut replicas = [0, 1].map(|me| start(author, me, &stores[usize::from(me)], false, now));
+    let mut replicas = [0, 1].map(|me| start(author, me, &stores[usize::from(me)], None, now));
     run(&mut replicas, stores, now, 5, |_| ());
 }
 
@@ -126,18 +129,18 @@ fn an_old_disk_that_is_slow_to_catch_up_on_a_stalled_chain_waits_for_the_last_ju
     let old = author.disk(&branch);
     author.grow(&mut branch, 9);
     let stores = [old, author.disk(&branch)];
-    branch.slot = branch.slot + 1;
+    branch.round = branch.round + 1;
     let (justified, mut batch) = (author.child(&branch), Batch::default());
     batch.certificate(author.certify(justified.link()).verify(&author.chain).unwrap());
     author.store_block(justified.into(), &mut batch);
     stores[1].write(batch).unwrap();
 
-    let now = author.chain.start_of(branch.slot + 10);
-    let mut replicas = [0, 1].map(|me| start(&mut author, me, &stores[usize::from(me)], me == 0, now));
+    let now = author.chain.start_of(branch.slot() + 10);
+    let mut replicas = [0, 1].map(|me| start(&mut author, me, &stores[usize::from(me)], record_of(me, &branch), now));
     let mut events = run(&mut replicas, &stores, now, 5, |segment| *segment = Segment::default());
     let only_final = |segment: &mut Segment| {
-        segment.headers.retain(|header| header.round < branch.slot);
-        segment.certificates.retain(|certificate| certificate.vote.target().round < branch.slot);
+        segment.headers.retain(|header| header.round < branch.round);
+        segment.certificates.retain(|certificate| certificate.vote.target().round < branch.round);
     };
     events.extend(run(&mut replicas, &stores, now + 5 * SLOT_MS, 2, only_final));
     events.extend(run(&mut replicas, &stores, now + 7 * SLOT_MS, 3, |_| ()));
@@ -145,7 +148,7 @@ fn an_old_disk_that_is_slow_to_catch_up_on_a_stalled_chain_waits_for_the_last_ju
         Event::Resumed { marks, .. } => Some(marks.source),
         _ => None,
     });
-    assert_eq!(resumed, Some(2 * u64::from(branch.slot.0)));
+    assert_eq!(resumed, Some(2 * u64::from(branch.round.0)));
 }
 
 /// Only the oldest certificates name it, so it learns of them by catching up, or else from its own store.
@@ -159,8 +162,8 @@ fn a_record_is_lost_once_any_certificate_shows_it_to_be_behind() {
         author.unheard = Some(ValidatorId(0));
         author.grow(&mut branch, 20);
         let stores = [if has_the_chain { author.disk(&branch) } else { empty }, author.disk(&branch)];
-        let now = author.chain.start_of(branch.slot + 10);
-        let mut replicas = [0, 1].map(|me| start(&mut author, me, &stores[usize::from(me)], me == 0, now));
+        let now = author.chain.start_of(branch.slot() + 10);
+        let mut replicas = [0, 1].map(|me| start(&mut author, me, &stores[usize::from(me)], record_of(me, &branch), now));
         let events = run(&mut replicas, &stores, now, 10, |_| ());
         assert!(!events.iter().any(|event| matches!(event, Event::Resumed { .. })));
         assert_eq!(replicas[0].status().phase, Phase::Waiting(Wait::RecordBehind));
@@ -172,14 +175,14 @@ fn a_record_is_lost_once_any_certificate_shows_it_to_be_behind() {
 #[test]
 fn an_empty_disk_whose_clock_creeps_right_waits_on_a_stalled_chain() {
     let (mut author, mut branch) = (author(3, 0), Branch::default());
-    branch.slot = branch.slot + 20;
+    branch.round = branch.round + 20;
     let empty = author.disk(&branch);
     author.grow(&mut branch, 9);
     let stores = [empty, author.disk(&branch)];
-    let (mut now, mut behind) = (author.chain.start_of(branch.slot + 2), 10 * SLOT_MS);
+    let (mut now, mut behind) = (author.chain.start_of(branch.slot() + 2), 10 * SLOT_MS);
     let mut replicas = [
-        start(&mut author, 0, &stores[0], false, now - behind),
-        start(&mut author, 1, &stores[1], false, now),
+        start(&mut author, 0, &stores[0], None, now - behind),
+        start(&mut author, 1, &stores[1], record_of(1, &branch), now),
     ];
     for _ in 0..50 {
         for event in run_by(&mut replicas, &stores, [now - behind, now], 1, |_| ()) {
@@ -196,7 +199,7 @@ fn fetches_a_late_block(voters: [u16; 2], holder_knows_it_is_justified: bool) ->
     let (mut author, mut branch) = (author(3, 0), Branch::default());
     author.grow(&mut branch, 3);
     let stores = [(); 2].map(|()| author.disk(&branch));
-    branch.slot = branch.slot + 1;
+    branch.round = branch.round + 1;
     let [mut lacking, mut holding] = [(); 2].map(|()| Batch::default());
     let block = author.store_child_with_body(&branch, &mut holding);
     let signers = Signers::of(3, voters.map(ValidatorId));
@@ -207,8 +210,8 @@ fn fetches_a_late_block(voters: [u16; 2], holder_knows_it_is_justified: bool) ->
     }
     stores.iter().zip([lacking, holding]).for_each(|(store, batch)| store.write(batch).unwrap());
 
-    let now = author.chain.start_of(branch.slot + 20);
-    let mut replicas = [0, 1].map(|me| start(&mut author, me, &stores[usize::from(me)], false, now));
+    let now = author.chain.start_of(branch.slot() + 20);
+    let mut replicas = [0, 1].map(|me| start(&mut author, me, &stores[usize::from(me)], None, now));
     // A peer that has just told of a block is asked for it anyway. So at first only the header gets through.
     run(&mut replicas, &stores, now, 2, |segment| segment.bodies.clear());
     run(&mut replicas, &stores, now + 2 * SLOT_MS, 10, |_| ());
@@ -238,7 +241,7 @@ proptest! {
         prop_assume!(!branches[0].agrees_with(&branches[1]));
 
         let (chain, stores) = (author.chain.clone(), branches.each_ref().map(|branch| author.disk(branch)));
-        let now = chain.start_of(branches[0].slot.max(branches[1].slot) + 1);
+        let now = chain.start_of(branches[0].slot().max(branches[1].slot()) + 1);
         meet(&mut author, &stores, now);
         for (me, store) in (0..).zip(&stores) {
             let evidence = store.evidence().unwrap();
@@ -246,7 +249,7 @@ proptest! {
             let culprits = evidence.unwrap().verify(&chain).unwrap();
             prop_assert!(3 * culprits.count() >= chain.size());
             prop_assert!(culprits.iter().all(|culprit| author.offenders.contains(&culprit)));
-            prop_assert_eq!(start(&mut author, me, store, false, now).status().phase, Phase::Halted);
+            prop_assert_eq!(start(&mut author, me, store, None, now).status().phase, Phase::Halted);
         }
     }
 
@@ -258,7 +261,7 @@ proptest! {
             author.disk(&branch)
         });
         prop_assert!(author.offenders.is_empty());
-        let now = author.chain.start_of(branch.slot + 1);
+        let now = author.chain.start_of(branch.slot() + 1);
         meet(&mut author, &stores, now);
         prop_assert!(stores.iter().all(|store| store.evidence().unwrap().is_none()));
     }
@@ -272,12 +275,12 @@ proptest! {
         let store = Store::new(Arc::new(MemoryEngine::default()), author.chain.id()).unwrap();
         let mut index = Certificates::load(store.clone(), Default::default()).unwrap();
         let (mut kept, mut unsynced) = (Vec::new(), Batch::default());
-        for (slot, jump, branch, restart_at) in votes {
+        for (round, jump, branch, restart_at) in votes {
             if let Some(anchored) = restart_at {
                 store.write(std::mem::take(&mut unsynced)).unwrap();
-                index = Certificates::load(store.clone(), tessel_protocol::Slot(anchored)).unwrap();
+                index = Certificates::load(store.clone(), tessel_protocol::Round(anchored)).unwrap();
             }
-            let vote = if jump == 0 { fixture::finalize(slot, branch) } else { fixture::justify(slot, slot + jump * jump, branch) };
+            let vote = if jump == 0 { fixture::finalize(round, branch) } else { fixture::justify(round, round + jump * jump, branch) };
             let certificate = author.certify(vote).verify(&author.chain).unwrap();
             let expected: std::collections::BTreeSet<_> = kept.iter().copied().filter(|other| conflict(other, &vote)).collect();
             match index.observe(&certificate).unwrap() {

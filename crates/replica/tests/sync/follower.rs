@@ -69,7 +69,7 @@ pub struct Follower<'a> {
 impl<'a> Follower<'a> {
     /// Starts on an empty disk, just after the history's last slot.
     pub fn new(history: &'a History, upstreams: u16, keep_bodies: Option<u32>) -> Self {
-        let last = history.blocks.last().unwrap().header.round;
+        let last = history.chain.slot_of(history.blocks.last().unwrap().header.beat);
         Self::starting_at(history.chain.start_of(last + 1), history, upstreams, keep_bodies)
     }
 
@@ -179,7 +179,7 @@ fn start(history: &History, store: &Store, upstreams: u16, keep_bodies: Option<u
 /// Roughly how long a follower's job takes on one core.
 fn cost_ms(job: &Job) -> u64 {
     let work_us = match job.describe() {
-        Description::Execute { bytes, .. } => bytes / 4,
+        Description::Execute { inputs, .. } => inputs.body.size() / 4,
         Description::CheckSegment { certificates, body_bytes } => {
             600 * certificates.min(1) + 1_000 * certificates + body_bytes / 300
         }

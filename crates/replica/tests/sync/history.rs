@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use tessel_ledger::{Draft, Executed, Origin, Pool, PoolLimits, State};
 use tessel_network::shards;
 use tessel_protocol::fixture::{self, Credulous};
-use tessel_protocol::{Account, Address, Body, Chain, Genesis, Header, Height, SignedTransfer, Slot, Time};
+use tessel_protocol::{Account, Address, Chain, Genesis, Header, Height, SignedTransfer, Slot, Time};
 use tessel_protocol::{Transfer, Vote, WalletSignature};
 use tessel_replica::{Limits, Message, Request, serve};
 use tessel_store::{Batch, MemoryEngine, Store};
@@ -13,7 +14,7 @@ use tessel_store::{Batch, MemoryEngine, Store};
 #[derive(Clone)]
 pub struct Block {
     pub header: Arc<Header>,
-    body: Body,
+    body: Bytes,
     executed: Executed,
     /// It has a finalize certificate of its own. Every block has a justify certificate.
     finalized: bool,
@@ -51,15 +52,15 @@ impl History {
         let mut pool = Pool::new(chain, PoolLimits::default(), state.clone(), Slot(0));
         pool.admit(signed.verify(chain).unwrap(), Origin::Client, Time(0)).unwrap();
         let mut draft = Draft::new(state, chain, Slot(slot));
-        let (part, executed) = (pool.fill(&mut draft, 1_000), draft.finish());
+        let (body, executed) = (pool.fill(&mut draft, 1_000), draft.finish());
         let header = Header {
-            parts: vec![shards::commit(&part)],
+            body: shards::commit(&body),
             transfers: 1,
             transfers_root: executed.transfers.root(),
             state: executed.state.summary(),
             ..fixture::header(chain, parent.map(|parent| &*parent.header), slot)
         };
-        self.blocks.push(Block { header: header.into(), body: vec![part], executed, finalized });
+        self.blocks.push(Block { header: header.into(), body, executed, finalized });
     }
 
     /// The store of an archive that has every block.
@@ -79,7 +80,8 @@ impl History {
     /// Brings a store up to a slot.
     pub fn publish(&self, store: &Store, last: Slot) {
         let applied = store.applied().unwrap().map_or(0, |tip| tip.height.0 as usize);
-        let new = &self.blocks[applied..self.blocks.partition_point(|block| block.header.round <= last)];
+        let new = &self.blocks
+            [applied..self.blocks.partition_point(|block| self.chain.slot_of(block.header.beat) <= last)];
         let finals = new.iter().rposition(|block| block.finalized).map_or(0, |last| last + 1);
         for (place, Block { header, body, executed, finalized }) in new.iter().enumerate() {
             let mut batch = Batch::default();

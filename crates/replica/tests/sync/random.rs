@@ -51,7 +51,7 @@ fn spoil(mut answer: Message, rng: &mut SmallRng) -> Message {
         pieces.drain(..pieces.len() / 2);
     }
     with_blocks(answer, |block| match lie {
-        0 => block.body.iter_mut().for_each(|body| *body = vec![vec![7; 80].into()]),
+        0 => block.body.iter_mut().for_each(|body| *body = vec![7; 80].into()),
         1..10 => _ = block.body.take_if(|_| bodies.next().is_none()),
         10..20 => block.finalized = None,
         _ => {}

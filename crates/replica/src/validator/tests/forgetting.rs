@@ -2,13 +2,14 @@
 
 use tessel_ledger::State;
 use tessel_protocol::fixture::{self, certificate, finalize, justify};
-use tessel_protocol::{Account, Certificate, Evidence, Genesis, Header, Offence, Wallet};
+use tessel_protocol::{Account, Certificate, Chain, Evidence, Genesis, Header, Offence, Wallet};
 use tessel_store::{Batch, MemoryEngine, Store};
 
 use super::*;
 use crate::chain::Blocks;
+use crate::context::Context;
 use crate::message::{Best, JustifiedBlock, Piece};
-use crate::validator::Validator;
+use crate::testing::context;
 
 const PEER: ValidatorId = ValidatorId(1);
 
@@ -20,15 +21,15 @@ fn chain() -> Arc<Chain> {
     Arc::new(Chain::new(Genesis { state: state().summary(), ..fixture::genesis(4) }).unwrap())
 }
 
-/// Its record ends at slot 10, and its store holds `stored`.
+/// Its record ends at round 10, and its store holds `stored`.
 fn start(chain: &Arc<Chain>, stored: Batch) -> (Validator, Context) {
-    let mut cx = context(chain, chain.start_of(Slot(START)));
+    let mut cx = context(chain);
     let store = Store::new(Arc::new(MemoryEngine::default()), chain.id()).unwrap();
     store.write(stored).unwrap();
     let blocks = Blocks::open(&cx, store, state(), None, false).unwrap();
     let (key, medium) = (Box::new(fixture::key(0)), Box::<MemoryMedium>::default());
     let mut signer = Signer::open(Arc::clone(chain), ME, key, medium).unwrap();
-    signer.raise(Marks::floor(Slot(10), Slot(10))).unwrap();
+    signer.raise(Marks::floor(Round(10), Round(10))).unwrap();
     (Validator::start(&mut cx, &blocks, signer).unwrap(), cx)
 }
 
@@ -67,20 +68,25 @@ fn evidence(chain: &Chain, offence: Offence) -> Arc<Evidence> {
 }
 
 fn messages_with(chain: &Chain, proof: &Certificate) -> Vec<Message> {
-    let (header, empty) = (carrying(chain, proof.clone()), status(0, Time(0), Time(0)));
-    let best = Arc::new(Best { justified: Some(proof.clone()), finalized: None });
+    let (header, empty) = (carrying(chain, proof.clone()), status(0, Standing::Moving));
+    let best = Arc::new(Best { justified: Some(proof.clone()), ..Best::default() });
     vec![
         Message::Signal { signal: tessel_consensus::Signal::Certified, best: Some(Arc::clone(&best)) },
         Message::Status(PeerStatus { best, ..empty.clone() }),
         Message::Status(PeerStatus { askers_vote: Some(proof.clone().into()), ..empty }),
-        Message::Passed { certificate: proof.clone().into(), blocks: Vec::new() },
+        Message::Justified {
+            certificate: proof.clone().into(),
+            header: fixture::header(chain, None, 16).into(),
+            body: None,
+        },
+        Message::Justified {
+            certificate: certificate(chain, header.link(), 1..=3).into(),
+            header: header.clone().into(),
+            body: None,
+        },
         piece(fixture::header(&fixture::credulous_chain(4), None, 1), proof.clone()),
         piece(header.clone(), fixture::certificate(&fixture::credulous_chain(4), header.link(), 1..4)),
-        Message::Proposal {
-            proposal: fixture::proposal(chain, header).into(),
-            parts: Vec::new(),
-            reached: None,
-        },
+        Message::Proposal { proposal: fixture::proposal(chain, header).into(), body: None },
         Message::Offence(Offence::votes(certificate(chain, justify(0, 16, 1), [3]), proof.clone())),
     ]
 }

@@ -1,147 +1,143 @@
-//! A validator that has just started, with a clock that the test moves and no replica around it.
+//! One of four validators that has just started, with its chain and no other part around it.
 
-mod any_clock;
 mod forgetting;
-mod joining;
-mod survey;
+mod starting;
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
-use tessel_protocol::fixture::{Credulous, checkpoint, credulous_chain};
-use tessel_protocol::{Chain, Marks, Slot, Time, ValidatorId};
+use tessel_consensus::Standing;
+use tessel_ledger::{Pool, PoolLimits};
+use tessel_protocol::fixture::{self, Credulous};
+use tessel_protocol::{Header, Marks, Round, Slot, ValidatorId, Vote};
 use tessel_signer::{MemoryMedium, Signer};
 
-use super::joining::{Joining, Progress};
-use crate::context::{Context, Effect};
+use super::Validator;
 use crate::event::Event;
-use crate::interface::{Output, Recipients, Wait};
+use crate::interface::{Recipients, Wait};
 use crate::message::{Message, PeerStatus, Request};
-use crate::peers::Peers;
+use crate::notice::Notice;
+use crate::testing::{Bench, Ledger};
 
 const ME: ValidatorId = ValidatorId(0);
-/// The validator starts in the middle of this slot. Any sooner, and the slot before would do as its start slot.
-const START: u32 = 100;
+/// The round of the only block on the validator's disk.
+const START: u32 = 50;
 const SLOT_MS: u64 = 4_000;
 
-/// Chains of 1 to 13 validators. Making their keys is slow.
-static CHAINS: LazyLock<Vec<Arc<Chain>>> = LazyLock::new(|| (1..=13).map(credulous_chain).collect());
-
-fn context(chain: &Arc<Chain>, now: Time) -> Context {
-    Context::new(Arc::clone(chain), Default::default(), Peers::new(chain.size(), Some(ME)), 0, now)
-}
-
-fn status(nonce: u64, asked: Time, clock: Time) -> PeerStatus {
-    let best = Arc::default();
-    PeerStatus { nonce, asked, clock, best, askers_vote: None, charges: 0, culprits: 0, halted: false }
-}
-
-#[derive(Clone, Copy)]
-struct Question {
-    nonce: u64,
-    asked: Time,
+fn status(nonce: u64, standing: Standing) -> PeerStatus {
+    PeerStatus {
+        nonce,
+        standing,
+        best: Arc::default(),
+        askers_vote: None,
+        charges: 0,
+        culprits: 0,
+        halted: false,
+    }
 }
 
 struct Starter {
-    cx: Context,
-    joining: Joining,
-    signer: Signer,
-    progress: Progress,
-    /// The right time, and how far the validator's clock is ahead of it.
-    time: Time,
-    skew_ms: i64,
-    /// The last question, and whom it went to.
-    question: Question,
+    bench: Bench,
+    pool: Pool,
+    validator: Validator,
+    tip: Header,
+    /// The nonce of the last question, and whom it went to.
+    nonce: u64,
     asked: Vec<u16>,
-    start_slot: Option<Slot>,
+    events: Vec<Event>,
 }
 
 impl Starter {
-    fn new(validators: u16, record: Option<Marks>, skew_ms: i64) -> Self {
-        let chain = Arc::clone(&CHAINS[usize::from(validators) - 1]);
-        let time = chain.start_of(Slot(START)) + SLOT_MS / 2;
-        let mut cx = context(&chain, Time(time.0.saturating_add_signed(skew_ms)));
-        let mut signer =
-            Signer::open(chain, ME, Box::new(Credulous), Box::<MemoryMedium>::default()).unwrap();
+    fn new(record: Option<Marks>) -> Self {
+        let ledger = Ledger::new();
+        let mut bench = Bench::on(&ledger);
+        bench.at(1_000, 0);
+        let tip = bench.child(None, START, &[]);
+        bench.offer(&tip, &[]);
+        // If these named the validator, they would show its record to be an old copy.
+        for vote in [tip.link(), Vote::Finalize { target: tip.checkpoint() }] {
+            let certificate = fixture::certificate(&ledger.chain, vote, 1..=3).verify(&ledger.chain).unwrap();
+            bench.blocks.accept(&mut bench.cx, certificate).unwrap();
+        }
+        bench.execute(&tip);
+        bench.sync();
+        bench.effects();
+        let medium = Box::<MemoryMedium>::default();
+        let mut signer = Signer::open(Arc::clone(&ledger.chain), ME, Box::new(Credulous), medium).unwrap();
         record.into_iter().for_each(|marks| signer.raise(marks).unwrap());
-        let mut starter = Self {
-            joining: Joining::new(&mut cx, ME),
-            progress: all_final(0),
-            question: Question { nonce: 0, asked: cx.now },
-            asked: Vec::new(),
-            start_slot: None,
-            cx,
-            signer,
-            time,
-            skew_ms,
-        };
+        let validator = Validator::start(&mut bench.cx, &bench.blocks, signer).unwrap();
+        let pool = Pool::new(&ledger.chain, PoolLimits::default(), ledger.state(0).clone(), Slot(0));
+        let mut starter =
+            Self { bench, pool, validator, tip, nonce: 0, asked: Vec::new(), events: Vec::new() };
         starter.advance();
         starter
     }
 
     fn advance(&mut self) {
-        self.cx.now = Time(self.time.0.saturating_add_signed(self.skew_ms));
-        self.joining.advance(&mut self.cx, &mut self.signer, self.progress).unwrap();
-        for output in self.cx.effects().filter_map(Effect::into_output) {
-            match output {
-                Output::Event(Event::Surveyed { start_slot }) => self.start_slot = Some(start_slot),
-                Output::Send { to: Recipients::Some(to), message } => {
-                    let Message::Ask(Request::Status { nonce, asked }) = *message else {
-                        panic!("{message:?}")
-                    };
-                    self.question = Question { nonce, asked };
-                    self.asked = to.iter().map(|peer| peer.0).collect();
-                }
+        self.route();
+        self.validator.poll(&mut self.bench.cx, &self.bench.blocks);
+        self.route();
+        self.validator.check().unwrap();
+    }
+
+    /// Does with the effects what the router does.
+    fn route(&mut self) {
+        let effects = self.bench.effects();
+        self.events.extend(effects.events());
+        for sent in effects.sent() {
+            if let (Recipients::Some(to), Message::Ask(Request::Status { nonce })) = sent {
+                (self.nonce, self.asked) = (*nonce, to.iter().map(|peer| peer.0).collect());
+            }
+        }
+        for notice in effects.notices {
+            let Bench { cx, blocks, .. } = &mut self.bench;
+            match notice {
+                Notice::Decided(action) => self.validator.act(cx, blocks, &self.pool, action).unwrap(),
+                Notice::Certified(certificate) => self.validator.on_certified(cx, &certificate),
+                Notice::CertifiedSkip(certificate) => self.validator.on_skipped(cx, &certificate),
                 _ => {}
             }
+            self.route();
         }
     }
 
+    /// Moves the clock, which is all that the validator knows of time.
     fn pass(&mut self, ms: u64) {
-        self.time = self.time + ms;
+        self.bench.cx.now = self.bench.cx.now + ms;
         self.advance();
     }
 
-    /// The clock moves in steps that nobody notices.
-    fn creep_to(&mut self, skew_ms: i64) {
-        self.skew_ms = skew_ms;
+    /// A block of this round is justified, and the validator has it in memory.
+    fn see(&mut self, round: u32) {
+        self.tip = self.bench.grow(Some(&self.tip), round, &[]);
         self.advance();
     }
 
-    fn jump_to(&mut self, skew_ms: i64) {
-        self.creep_to(skew_ms);
-        self.joining.on_clock_jump(&mut self.cx);
+    fn keep(&mut self, round: u32) {
+        self.see(round);
+        self.sync();
+    }
+
+    fn sync(&mut self) {
+        self.bench.sync();
         self.advance();
     }
 
-    fn see(&mut self, progress: Progress) {
-        self.progress = progress;
-        self.advance();
+    /// These peers answer the last question.
+    fn hear(&mut self, peers: impl IntoIterator<Item = u16>, standing: Standing) {
+        for peer in peers {
+            self.validator.on_status(&mut self.bench.cx, ValidatorId(peer), &status(self.nonce, standing));
+            self.advance();
+        }
     }
 
-    fn hear(&mut self, peer: u16, status: &PeerStatus) {
-        self.joining.on_status(&mut self.cx, ValidatorId(peer), status);
-        self.advance();
+    fn marks(&self) -> Option<Marks> {
+        self.validator.signer.marks()
     }
 
-    /// These peers answer the last question with the right time.
-    fn hear_truth(&mut self, peers: impl IntoIterator<Item = u16>) {
-        let Question { nonce, asked } = self.question;
-        peers.into_iter().for_each(|peer| self.hear(peer, &status(nonce, asked, self.time)));
+    fn may_sign(&self) -> bool {
+        let has_signed = self.events.iter().any(|event| matches!(event, Event::Voted { .. }));
+        let may_sign = self.validator.wait().is_none();
+        assert!(may_sign || !has_signed || self.validator.signer.record_is_behind());
+        may_sign
     }
-
-    /// These say that it is `clock`, and that the question said so too.
-    fn hear_lie(&mut self, peers: impl IntoIterator<Item = u16>, clock: Time) {
-        peers.into_iter().for_each(|peer| self.hear(peer, &status(self.question.nonce, clock, clock)));
-    }
-
-    fn wait(&self) -> Option<Wait> {
-        let wait = self.joining.wait(&self.cx, &self.signer, self.progress.justified);
-        assert!(wait.is_none() || !self.joining.may_sign());
-        wait
-    }
-}
-
-/// The block of `slot` is the highest, and is final and kept.
-fn all_final(slot: u32) -> Progress {
-    Progress { head: checkpoint(slot, 0), head_is_kept: true, justified: Slot(slot), finalized: Slot(slot) }
 }

@@ -1,40 +1,39 @@
+use tessel_protocol::Hash;
+
 use super::*;
 use crate::testing::Ledger;
 
-fn finished(ledger: &Ledger, parent: usize, slot: u32, parts: &[Part]) -> Finished {
-    ledger.start(parent, slot).apply(&ledger.chain, parts.to_vec()).unwrap().finish()
-}
-
 #[test]
-fn a_header_is_valid_with_its_own_parent_slot_and_parts_and_no_others() {
+fn a_header_is_valid_with_its_own_parent_beat_and_body_and_no_others() {
     let mut ledger = Ledger::new();
-    let parts = [Ledger::payment(1), Ledger::payment(2)];
+    let payments = [Ledger::payment(1), Ledger::payment(2)];
     ledger.grow(1, &[]);
-    let header = ledger.child(1, 2, &parts);
-    assert!(finished(&ledger, 1, 2, &parts).validate(&header).is_some());
+    let header = ledger.child(1, 2, &payments);
+    assert!(ledger.finish(1, header.beat, &payments).validate(&header).is_some());
 
     // The empty first block changed no account, so all of these come to the header's very state.
-    assert!(finished(&ledger, 0, 2, &parts).validate(&header).is_none());
-    let joined = Part::new([&parts[0].bytes()[..], parts[1].bytes()].concat().into());
-    assert!(finished(&ledger, 1, 2, &[joined]).validate(&header).is_none());
-    assert!(
-        finished(&ledger, 1, 2, &parts).validate(&Header { parts: Vec::new(), ..header.clone() }).is_none()
-    );
+    assert!(ledger.finish(0, header.beat, &payments).validate(&header).is_none());
+    assert!(ledger.finish(1, header.beat - 1, &payments).validate(&header).is_none());
+    for body in [BodyRef::EMPTY, Ledger::payment(3).name(), BodyRef { root: Hash::ZERO, ..header.body }] {
+        assert!(
+            ledger.finish(1, header.beat, &payments).validate(&Header { body, ..header.clone() }).is_none()
+        );
+    }
     let empty = ledger.child(1, 2, &[]);
-    assert!(finished(&ledger, 1, 3, &[]).validate(&empty).is_none());
+    assert!(ledger.finish(1, empty.beat + 4, &[]).validate(&empty).is_none());
 }
 
 #[test]
 fn a_header_must_commit_to_what_came_of_its_body() {
     let ledger = Ledger::new();
-    let (parts, other) = ([Ledger::payment(1)], ledger.child(0, 1, &[Ledger::payment(2)]));
-    let header = ledger.child(0, 1, &parts);
+    let (payments, other) = ([Ledger::payment(1)], ledger.child(0, 1, &[Ledger::payment(2)]));
+    let header = ledger.child(0, 1, &payments);
     let altered = [
         Header { state: other.state, ..header.clone() },
         Header { transfers_root: other.transfers_root, ..header.clone() },
         Header { transfers: 2, ..header },
     ];
-    assert!(altered.iter().all(|header| finished(&ledger, 0, 1, &parts).validate(header).is_none()));
+    assert!(altered.iter().all(|header| ledger.finish(0, header.beat, &payments).validate(header).is_none()));
 }
 
 #[test]
@@ -42,7 +41,7 @@ fn an_execution_starts_only_from_the_state_that_its_parent_commits_to() {
     let mut ledger = Ledger::new();
     ledger.grow(1, &[Ledger::payment(1)]);
     let start =
-        |header, state| Execution::start(&ledger.chain, ledger.header(header), ledger.state(state), Slot(2));
+        |header, state| Execution::start(&ledger.chain, ledger.header(header), ledger.state(state), Beat(8));
     assert!(start(1, 1).is_some() && start(0, 0).is_some());
     assert!(start(1, 0).is_none() && start(0, 1).is_none());
 }
