@@ -359,3 +359,18 @@ Awaiting a second reader. Tests that are not listed changed only in names and ty
 | `a_proposer_gets_one_block_relayed` | One body, where it allowed several parts | Stricter |
 | `nothing_is_signed_more_than_two_slots_ahead_of_a_quorum` | Is `nothing_is_signed_in_a_round_until_a_certificate_ends_the_one_before` | S8 allows no lead now. A skip certificate's own checks are in the protocol's tests |
 | `raising_the_marks_at_a_start_does_not_hide_that_a_record_is_behind`, `a_record_that_is_moved_still_denies_what_its_last_start_passed_over` | Are `a_record_denies_every_vote_above_its_marks_after_a_restart_or_a_move` | A start that goes on from its record writes nothing, so `skip_to` is gone. The two tests of a record that was given up lost that call too |
+| `a_header_is_valid_with_its_own_parent_slot_and_parts_and_no_others` | Tries another beat and three other bodies, and no other split into parts | A body has one part |
+| `what_spreads_a_block_is_bounded`, and the lists of parts in the other tests of bounds | Deleted | No message has a list of parts, or of shown blocks |
+| `a_block_goes_on_from_its_previewed_parts`, `a_job_that_outlives_its_preview_is_not_taken_for_another_body`, `a_preview_that_replaces_another_starts_again_from_the_parent`, `a_header_gets_the_parts_that_came_for_its_preview` | Deleted | Previews and early execution are gone. A result still validates only the header that names its inputs |
+| `an_invalid_part_is_executed_once`, `parts_are_gathered_for_one_preview_of_the_best_steward_that_is_present` | Are `an_invalid_block_is_executed_once` and `only_the_body_that_the_first_header_names_is_gathered_even_if_its_shards_came_first` | The same, for a header |
+| `full_blocks_that_nothing_vouches_for_are_executed_one_at_a_time_and_the_newest_first` | Is two tests: one at a time, and only the present round's | An older round's block can get no vote |
+| `a_better_steward_has_a_worse_ones_block_passed_over_unless_it_is_valid_or_certified`, and passing over in `only_a_block_that_is_not_justified_is_given_up` | Deleted | A round has one leader |
+| `nothing_is_taken_or_relayed_for_a_slot_that_is_not_current_or_from_a_stand_in_too_early` | Tries both edges of the near rounds, and a proposer that does not lead | No clock and no stand-in is involved |
+| `a_stewards_second_header_is_an_offence_and_is_not_held` | No case after a jump of the clock | A jump no longer makes dissemination forget anything |
+| `a_whole_part_is_taken_once_from_its_proposer_and_once_from_a_peer_that_was_asked`, `each_peer_is_sent_a_slots_body_once`, `missing_parts_are_asked_for_after_each_silence_until_they_are_here` | No large body is taken or sent whole, and the first repair waits a hop longer | Large bodies are fetched in shards, which take a hop more than their header |
+| `a_node_is_fresh_only_once_it_is_oriented_and_level_and_until_its_clock_jumps` | No jump, and 9 blocks behind for 3 | Freshness reads no clock, and allows a lag of 8 rounds |
+| `an_informant_is_polled_once_and_never_in_place_of_a_peer_drawn_at_random` | Waits 2,001 ms for 2,000 | A block is now overdue after 2 s, where it was after 1.5 |
+| The three tests of old and empty disks in `tests/forks` | The peer has a record. In all of that file's meetings, blocks shown unasked are lost | An answer from a validator with no record no longer counts. Losing more is stricter |
+| `validator/tests/survey.rs`, all but its first and last tests. In `joining.rs`: `one_reading_of_a_peers_fast_clock_shows_no_later_stall`, `no_wait_counts_from_a_slot_that_a_fast_clock_showed`, `after_a_jump_it_signs_nothing_until_a_majority_agrees_with_its_clock`, `eight_polls_that_disagree_call_for_a_survey_and_a_repeated_answer_counts_once` | Deleted. The rest of both files is in `starting.rs`, with L12's numbers | An answer holds no time, and there is no start slot. That liars and clocks cannot lower the bound is tested in `tests/restarts` |
+| `a_higher_certificate_outdates_the_word_of_a_stall` | Deleted | By design that word now stays good, since it names its head and the validator signs nothing below its own |
+| `validator/tests/any_clock.rs` | Is `tests/restarts`, on a whole replica, with crashes and old disks too | It compares with what earlier lives really signed. Its upper bound is the nine rounds in `starting.rs` |

@@ -5,7 +5,7 @@ use tessel_protocol::{Header, fixture};
 use super::repairing::SILENCE_INTERVAL;
 use super::*;
 use crate::context::Context;
-use crate::interface::{Output, Recipients};
+use crate::interface::Recipients;
 use crate::message::{Message, Request};
 use crate::notice::Notice;
 use crate::testing::{Bench, Effects, Ledger};
@@ -93,15 +93,9 @@ impl Rig {
         })
     }
 
-    /// Whether a whole body from this peer goes to a worker.
-    fn takes_whole(&mut self, from: ValidatorId, header: &Header, body: &Body) -> bool {
-        let effects = self.call(|it, cx, seen| it.on_whole_body(cx, seen, from, header, body.bytes()));
-        matches!(effects.outputs[..], [Output::Work(_)])
-    }
-
-    fn repair_after(&mut self, ms: u64) -> Vec<(ValidatorId, Request)> {
+    fn repair_after(&mut self, ms: u64) -> Effects {
         self.bench.at(self.round.0, ms);
-        self.call(|it, cx, outlook| it.repair(cx, outlook)).asked()
+        self.call(|it, cx, outlook| it.repair(cx, outlook))
     }
 }
 
@@ -147,41 +141,53 @@ fn a_leaders_second_header_is_an_offence_and_is_not_held() {
 }
 
 #[test]
-fn a_whole_body_is_taken_once_from_its_proposer_and_once_from_a_peer_that_was_asked() {
-    let (mut rig, body) = (Rig::new(), Ledger::large_body(1));
-    let header = rig.header(rig.leader, &body);
-    rig.propose(&header);
-    assert!(!rig.takes_whole(rig.other, &header, &body));
-    assert!(rig.takes_whole(rig.leader, &header, &body) && !rig.takes_whole(rig.leader, &header, &body));
-    assert!(rig.repair_after(2 * SILENCE_MS).iter().any(|(peer, _)| *peer == rig.other));
-    assert!(rig.takes_whole(rig.other, &header, &body) && !rig.takes_whole(rig.other, &header, &body));
-}
-
-#[test]
-fn a_missing_body_is_asked_for_after_each_silence_until_it_is_here() {
-    let (mut rig, body) = (Rig::new(), Ledger::large_body(1));
-    let round = rig.round;
-    rig.propose(&rig.header(rig.leader, &body));
-    let first_ms = rig.rules.hop().as_millis() as u64 + SILENCE_MS;
-    for due_ms in [first_ms, first_ms + SILENCE_MS] {
-        assert_eq!(rig.repair_after(due_ms - 1), []);
-        assert_eq!(rig.repair_after(due_ms)[0].1, Request::Proposal { round, with_body: true });
+fn a_body_is_taken_beside_its_header_only_if_it_is_small_and_true() {
+    let (small, large) = (Ledger::payment(1), Ledger::large_body(1));
+    for (named, sent, is_taken) in
+        [(&small, &small, true), (&small, &Ledger::payment(2), false), (&large, &large, false)]
+    {
+        let mut rig = Rig::new();
+        let header = rig.header(rig.leader, named);
+        rig.propose(&header);
+        assert!(rig.call(|it, cx, outlook| it.on_inline_body(cx, outlook, &header, sent.bytes())).is_empty());
+        assert_eq!(rig.bench.blocks.get(&header.checkpoint()).unwrap().is_whole(), is_taken);
     }
-    rig.call(|it, cx, _| it.on_body(cx, round, body));
-    assert_eq!((rig.repair_after(first_ms + 2 * SILENCE_MS), rig.part.deadline()), (vec![], None));
 }
 
 #[test]
-fn each_peer_is_sent_a_rounds_body_once() {
+fn a_missing_body_is_sought_after_each_silence_until_it_is_here() {
+    for body in [Ledger::payment(1), Ledger::large_body(1)] {
+        let mut rig = Rig::new();
+        let (round, header) = (rig.round, rig.header(rig.leader, &body));
+        rig.propose(&header);
+        let first_ms = rig.rules.hop().as_millis() as u64 + SILENCE_MS;
+        for due_ms in [first_ms, first_ms + SILENCE_MS] {
+            assert!(rig.repair_after(due_ms - 1).is_empty());
+            let effects = rig.repair_after(due_ms);
+            if header.body.is_inline() {
+                assert_eq!(effects.asked()[0].1, Request::Proposal { round });
+            } else {
+                assert!(
+                    matches!(effects.notices[..], [Notice::Stalled(block)] if block == header.checkpoint())
+                );
+            }
+        }
+        rig.call(|it, cx, _| it.on_body(cx, round, body));
+        assert!(rig.repair_after(first_ms + 2 * SILENCE_MS).is_empty() && rig.part.deadline().is_none());
+    }
+}
+
+#[test]
+fn a_peer_that_asks_for_a_proposal_gets_no_large_body_and_only_so_many_answers() {
     let (mut rig, body) = (Rig::new(), Ledger::large_body(1));
     let round = rig.round;
     rig.propose(&rig.header(rig.leader, &body));
     rig.call(|it, cx, _| it.on_body(cx, round, body));
-    let answers = [rig.other, rig.other, rig.leader].map(|peer| {
-        let effects = rig.call(|it, cx, seen| it.tell_proposal(cx, seen, peer, round, true));
-        matches!(effects.sent()[..], [(_, Message::Proposal { body: Some(_), .. })])
-    });
-    assert_eq!(answers, [true, false, true]);
+    for peer in [rig.other, rig.leader] {
+        let effects = rig.call(|it, cx, seen| (0..100).for_each(|_| it.tell_proposal(cx, seen, peer, round)));
+        assert_eq!(effects.sent().len(), 8);
+        assert!(effects.sent().iter().all(|sent| matches!(sent.1, Message::Proposal { body: None, .. })));
+    }
 }
 
 #[test]

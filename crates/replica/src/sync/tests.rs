@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 
-use tessel_network::shards::{Coded, Part};
-use tessel_protocol::{Header, Height, MAX_BODY_BYTES, Slot, ValidatorId, fixture};
+use tessel_network::shards::{Body, Coded};
+use tessel_protocol::{Header, Height, MAX_BODY_BYTES, Round, ValidatorId, fixture};
 
 use super::{CatchUp, Freshness, Holdings, Policy, Serving};
 use crate::interface::{Phase, Recipients};
@@ -22,7 +22,7 @@ struct Behind {
 impl Behind {
     fn new(blocks: u32, policy: Policy) -> Self {
         let mut ledger = Ledger::new();
-        let headers: Vec<_> = (1..=blocks).map(|slot| ledger.grow(slot, &[Ledger::payment(1)]).0).collect();
+        let headers: Vec<_> = (1..=blocks).map(|round| ledger.grow(round, &[Ledger::payment(1)]).0).collect();
         let mut bench = Bench::on(&ledger);
         bench.cx.limits = Limits { prefetch_bytes: 1, ..Limits::default() };
         bench.at(blocks + 1, 0);
@@ -71,8 +71,8 @@ impl Behind {
         let jobs = outcomes.len();
         for outcome in outcomes {
             match outcome {
-                Outcome::Parts { slot, parts } => {
-                    parts.iter().for_each(|part| self.bench.blocks.add_part(slot, part))
+                Outcome::Body { round, body } => {
+                    body.iter().for_each(|body| self.bench.blocks.add_body(round, body))
                 }
                 Outcome::Segment { from, segment } => {
                     self.catch_up.on_checked(&mut self.bench.cx, from, segment)
@@ -109,19 +109,19 @@ impl Behind {
     }
 }
 
-fn shards(part: &Part, indices: &[u32]) -> Vec<Piece> {
-    let coded = Coded::new(part.bytes());
+fn shards(body: &Body, indices: &[u32]) -> Vec<Piece> {
+    let coded = Coded::new(body.bytes());
     indices.iter().map(|&index| Piece::Shard(coded.shard(index).unwrap())).collect()
 }
 
 #[test]
 fn a_body_is_taken_only_from_a_peer_that_was_asked_and_only_if_it_is_true() {
-    let (mut node, part) = (Behind::among_many(), Ledger::payment(1));
+    let (mut node, body) = (Behind::among_many(), Ledger::payment(1));
     let [(liar, of_liar), (honest, of_honest)] = &node.asked_for_pieces(0)[..] else { panic!("it asks two") };
     let stranger = (1..).map(ValidatorId).find(|peer| ![liar, honest].contains(&peer)).unwrap();
-    node.receive(stranger, shards(&part, of_liar));
-    node.receive(*liar, shards(&part, of_honest));
-    let mut forged = shards(&part, of_liar);
+    node.receive(stranger, shards(&body, of_liar));
+    node.receive(*liar, shards(&body, of_honest));
+    let mut forged = shards(&body, of_liar);
     forged.iter_mut().for_each(|it| {
         if let Piece::Shard(it) = it {
             it.data = vec![7; it.data.len()].into()
@@ -129,7 +129,7 @@ fn a_body_is_taken_only_from_a_peer_that_was_asked_and_only_if_it_is_true() {
     });
     node.receive(*liar, forged);
     assert!(!node.has_first_body() && !node.bench.cx.peers.trusts(*liar));
-    node.receive(*honest, shards(&part, of_honest));
+    node.receive(*honest, shards(&body, of_honest));
     assert!(node.has_first_body());
 }
 
@@ -139,14 +139,14 @@ fn one_try_brings_a_withheld_body_of_2_mb_and_no_peer_is_asked_for_more_than_16_
     let mut node =
         Behind { bench: Bench::new(), catch_up: CatchUp::new(Policy::validator(false)), headers: Vec::new() };
     node.bench.cx.peers = Peers::new(1_200, Some(ValidatorId(0)));
-    let part = Part::new((0..MAX_BODY_BYTES).map(|at| (at % 251) as u8).collect());
-    let header = Header { parts: vec![part.name()], ..fixture::header(&node.bench.cx.chain, None, 1) };
+    let body = Body::new((0..MAX_BODY_BYTES).map(|at| (at % 251) as u8).collect());
+    let header = Header { body: body.name(), ..fixture::header(&node.bench.cx.chain, None, 1) };
     node.bench.offer(&header, &[]);
     node.bench.certify(header.link());
     let asked: Vec<_> = (0..50).flat_map(|_| node.asked_for_pieces(8)).collect();
     assert_eq!(asked.iter().map(|(peer, _)| peer).collect::<BTreeSet<_>>().len(), asked.len());
     assert!(asked.len() < 400 && asked.iter().all(|(_, indices)| indices.len() == 16));
-    let coded = Coded::new(part.bytes());
+    let coded = Coded::new(body.bytes());
     let answers = asked.iter().filter(|(peer, _)| peer.0 % 2 == 0);
     let answer = |(peer, indices): &(_, Vec<_>)| {
         node.receive(*peer, indices.iter().map(|&it| Piece::Shard(coded.shard(it).unwrap())))
@@ -156,26 +156,27 @@ fn one_try_brings_a_withheld_body_of_2_mb_and_no_peer_is_asked_for_more_than_16_
 }
 
 #[test]
-fn the_headers_of_1200_slots_are_asked_for_in_one_try_and_link_up_in_any_order() {
+fn the_headers_of_1200_rounds_are_asked_for_in_one_try_and_link_up_in_any_order() {
     let (mut node, mut headers) = (Behind::among_many(), Vec::<Header>::new());
     let chain = node.bench.cx.chain.clone();
-    (11..=1_210)
-        .for_each(|slot| headers.push(fixture::header(&chain, headers.last().or(node.headers.last()), slot)));
+    (11..=1_210).for_each(|round| {
+        headers.push(fixture::header(&chain, headers.last().or(node.headers.last()), round))
+    });
     node.bench.certify(headers[1_199].link());
     let mut asked: Vec<_> =
         (0..50).flat_map(|_| node.asked_for_pieces(8)).filter(|it| it.1.len() > 2).collect();
     asked.sort_by_key(|(peer, _)| *peer);
-    let block = |slot: u32| {
-        let header = headers[slot as usize - 11].clone();
+    let block = |round: u32| {
+        let header = headers[round as usize - 11].clone();
         let justified = fixture::certificate(&chain, header.link(), 0..3);
         Piece::Block(JustifiedBlock { header, justified, finalized: None, body: None }.into())
     };
-    for (peer, slots) in asked {
-        node.bench.blocks.enter(Slot(1_211));
-        slots.into_iter().for_each(|slot| _ = node.receive(peer, [block(slot)]));
+    for (peer, rounds) in asked {
+        node.bench.blocks.enter(Round(1_211));
+        rounds.into_iter().for_each(|round| _ = node.receive(peer, [block(round)]));
     }
     node.bench.advance();
-    assert_eq!(node.bench.blocks.frontier(), Slot(1_210));
+    assert_eq!(node.bench.blocks.frontier(), Round(1_210));
 }
 
 /// From the second round of audits. Peers can earn a preference, by signing or by answering.
@@ -207,7 +208,7 @@ fn an_informant_is_polled_once_and_never_in_place_of_a_peer_drawn_at_random() {
     let mut polled = BTreeSet::new();
     for _ in 0..300 {
         node.catch_up.on_holder(informant, false);
-        let peers = node.polled(2_000);
+        let peers = node.polled(2_001);
         assert!(peers.contains(&informant));
         polled.extend(peers);
     }
@@ -265,8 +266,8 @@ fn a_follower_gives_up_on_a_body_only_when_every_upstream_has_denied_it() {
 }
 
 #[test]
-fn a_node_is_fresh_only_once_it_is_oriented_and_level_and_until_its_clock_jumps() {
-    let (level, behind) = (Bench::new(), Behind::new(3, Policy::validator(false)).bench);
+fn a_node_is_fresh_only_once_it_is_oriented_and_level() {
+    let (level, behind) = (Bench::new(), Behind::new(9, Policy::validator(false)).bench);
     let mut freshness = Freshness::default();
     let shortfall = |freshness: &mut Freshness, bench: &Bench| {
         freshness.review(&bench.blocks);
@@ -275,13 +276,11 @@ fn a_node_is_fresh_only_once_it_is_oriented_and_level_and_until_its_clock_jumps(
     assert_eq!(shortfall(&mut freshness, &level), Some(Phase::Starting));
     freshness.on_oriented();
     assert_eq!(shortfall(&mut freshness, &level), None);
-    assert_eq!(behind.blocks.anchor().checkpoint.round, Slot(3));
+    assert_eq!(behind.blocks.anchor().checkpoint.round, Round(9));
     assert_eq!(shortfall(&mut freshness, &behind), Some(Phase::CatchingUp));
-    freshness.on_clock_jump();
-    assert_eq!(shortfall(&mut freshness, &level), Some(Phase::Starting));
 }
 
-/// Runs jobs until there are no more. Returns whom each was for, and how many had to cut a part into shards.
+/// Runs jobs until there are no more. Returns whom each was for, and how many had to cut a body into shards.
 fn serve_all(bench: &mut Bench, serving: &mut Serving) -> (Vec<u16>, usize) {
     let (mut askers, mut cuts) = (Vec::new(), 0);
     loop {
@@ -332,10 +331,10 @@ fn a_peer_that_asks_without_end_is_rationed_even_if_it_finds_nothing() {
 
 #[test]
 fn a_body_that_many_ask_for_is_cut_into_shards_once() {
-    let (mut bench, mut serving, part) = (Bench::new(), Serving::default(), Ledger::large_part(1));
+    let (mut bench, mut serving, body) = (Bench::new(), Serving::default(), Ledger::large_body(1));
     let source = Source::Shards {
-        block: bench.grow(None, 1, std::slice::from_ref(&part)).checkpoint(),
-        part: part.name(),
+        block: bench.grow(None, 1, std::slice::from_ref(&body)).checkpoint(),
+        body: body.name(),
     };
     bench.sync();
     let cuts = [1, 2, 3].map(|peer| {

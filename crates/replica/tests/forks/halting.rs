@@ -16,7 +16,8 @@ fn catch_up(shown_during_write: usize) -> (Height, bool) {
     let [ours, theirs] = [0, 1].map(|side| author.certify(fixture::finalize(branch.round.0, side)));
     let message = Arc::new(Message::Offence(Offence::votes(ours, theirs)));
     let mut now = author.chain.start_of(branch.slot() + 1);
-    let mut replicas = [0, 1].map(|me| start(&mut author, me, &stores[usize::from(me)], Some(Marks::default()), now));
+    let mut replicas =
+        [0, 1].map(|me| start(&mut author, me, &stores[usize::from(me)], Some(Marks::default()), now));
     let (mut writes, mut halted_at) = (0, None);
     for _ in 0..50 {
         let mut inputs = VecDeque::from([(0, Input::Tick), (1, Input::Tick)]);

@@ -15,8 +15,8 @@ use tessel_protocol::{
     Account, Address, Certificate, Chain, Fees, Genesis, Marks, Signers, Time, ValidatorId,
 };
 use tessel_replica::{
-    Certificates, Event, Input, Machine, Message, Observed, Output, Phase, Recipients, Replica, Role,
-    Segment, Setup, Wait,
+    Certificates, Event, Input, Machine, Message, Observed, Output, Phase, Piece, Recipients, Replica, Role,
+    Setup, Wait,
 };
 use tessel_signer::{MemoryMedium, Signer};
 use tessel_store::{Batch, MemoryEngine, Store};
@@ -55,13 +55,13 @@ fn meet(author: &mut Author, stores: &[Store; 2], now: Time) {
 }
 
 /// Runs two replicas for `slots` slots, and returns their events. Each message takes a tenth of a
-/// slot, and `trim` may take things out of a segment on its way.
+/// slot, and `trim` may take things out of an answer on its way. Blocks that are shown unasked are lost.
 fn run(
     replicas: &mut [Replica; 2],
     stores: &[Store; 2],
     now: Time,
     slots: u64,
-    trim: impl Fn(&mut Segment),
+    trim: impl Fn(&mut Vec<Piece>),
 ) -> Vec<Event> {
     run_by(replicas, stores, [now; 2], slots, trim)
 }
@@ -72,7 +72,7 @@ fn run_by(
     stores: &[Store; 2],
     mut clocks: [Time; 2],
     slots: u64,
-    trim: impl Fn(&mut Segment),
+    trim: impl Fn(&mut Vec<Piece>),
 ) -> Vec<Event> {
     let mut events = Vec::new();
     let mut mail = VecDeque::new();
@@ -88,9 +88,10 @@ fn run_by(
                     Output::Write(batch) => {
                         inputs.push_back((me, stores[me].write(batch).map(|()| Input::Written).unwrap()))
                     }
+                    Output::Send { message, .. } if matches!(*message, Message::Justified { .. }) => {}
                     Output::Send { to, mut message } if reaches(&to, other) => {
-                        if let Message::Segment(segment) = Arc::make_mut(&mut message) {
-                            trim(segment);
+                        if let Message::Pieces(pieces) = Arc::make_mut(&mut message) {
+                            trim(pieces);
                         }
                         mail.push_back((
                             other.index(),
@@ -136,11 +137,11 @@ fn an_old_disk_that_is_slow_to_catch_up_on_a_stalled_chain_waits_for_the_last_ju
     stores[1].write(batch).unwrap();
 
     let now = author.chain.start_of(branch.slot() + 10);
-    let mut replicas = [0, 1].map(|me| start(&mut author, me, &stores[usize::from(me)], record_of(me, &branch), now));
-    let mut events = run(&mut replicas, &stores, now, 5, |segment| *segment = Segment::default());
-    let only_final = |segment: &mut Segment| {
-        segment.headers.retain(|header| header.round < branch.round);
-        segment.certificates.retain(|certificate| certificate.vote.target().round < branch.round);
+    let mut replicas =
+        [0, 1].map(|me| start(&mut author, me, &stores[usize::from(me)], record_of(me, &branch), now));
+    let mut events = run(&mut replicas, &stores, now, 5, Vec::clear);
+    let only_final = |pieces: &mut Vec<Piece>| {
+        pieces.retain(|piece| !matches!(piece, Piece::Block(block) if block.header.round >= branch.round));
     };
     events.extend(run(&mut replicas, &stores, now + 5 * SLOT_MS, 2, only_final));
     events.extend(run(&mut replicas, &stores, now + 7 * SLOT_MS, 3, |_| ()));
@@ -163,7 +164,8 @@ fn a_record_is_lost_once_any_certificate_shows_it_to_be_behind() {
         author.grow(&mut branch, 20);
         let stores = [if has_the_chain { author.disk(&branch) } else { empty }, author.disk(&branch)];
         let now = author.chain.start_of(branch.slot() + 10);
-        let mut replicas = [0, 1].map(|me| start(&mut author, me, &stores[usize::from(me)], record_of(me, &branch), now));
+        let mut replicas =
+            [0, 1].map(|me| start(&mut author, me, &stores[usize::from(me)], record_of(me, &branch), now));
         let events = run(&mut replicas, &stores, now, 10, |_| ());
         assert!(!events.iter().any(|event| matches!(event, Event::Resumed { .. })));
         assert_eq!(replicas[0].status().phase, Phase::Waiting(Wait::RecordBehind));
@@ -212,8 +214,16 @@ fn fetches_a_late_block(voters: [u16; 2], holder_knows_it_is_justified: bool) ->
 
     let now = author.chain.start_of(branch.slot() + 20);
     let mut replicas = [0, 1].map(|me| start(&mut author, me, &stores[usize::from(me)], None, now));
+    let only_headers = |pieces: &mut Vec<Piece>| {
+        pieces.retain_mut(|piece| {
+            if let Piece::Block(block) = piece {
+                block.body = None;
+            }
+            !matches!(piece, Piece::Shard(_))
+        })
+    };
     // A peer that has just told of a block is asked for it anyway. So at first only the header gets through.
-    run(&mut replicas, &stores, now, 2, |segment| segment.bodies.clear());
+    run(&mut replicas, &stores, now, 2, only_headers);
     run(&mut replicas, &stores, now + 2 * SLOT_MS, 10, |_| ());
     stores[0].body(&block.checkpoint()).unwrap().is_some()
 }

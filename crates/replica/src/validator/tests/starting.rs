@@ -147,7 +147,10 @@ fn a_record_that_is_given_up_means_a_new_start_in_which_no_earlier_answer_counts
     node.hear(1..=3, STALLED);
     let (old_nonce, forgotten) =
         (node.nonce, fixture::quorum(&node.bench.cx.chain, fixture::finalize(40, 0)));
-    let proof = Message::Status(PeerStatus { best: Best { finalized: Some(forgotten), ..Best::default() }.into(), ..status(0, Moving) });
+    let proof = Message::Status(PeerStatus {
+        best: Best { finalized: Some(forgotten), ..Best::default() }.into(),
+        ..status(0, Moving)
+    });
     node.validator.compare_with_record(&mut node.bench.cx, ValidatorId(1), &proof).unwrap();
     node.advance();
     for peer in (1..=3).map(ValidatorId) {
