@@ -370,7 +370,7 @@ Awaiting a second reader. Tests that are not listed changed only in names and ty
 | `a_whole_part_is_taken_once_from_its_proposer_and_once_from_a_peer_that_was_asked`, `each_peer_is_sent_a_slots_body_once`, `missing_parts_are_asked_for_after_each_silence_until_they_are_here` | No large body is taken or sent whole, and the first repair waits a hop longer | Large bodies are fetched in shards, which take a hop more than their header |
 | `a_node_is_fresh_only_once_it_is_oriented_and_level_and_until_its_clock_jumps` | No jump, and 9 blocks behind for 3 | Freshness reads no clock, and allows a lag of 8 rounds |
 | `an_informant_is_polled_once_and_never_in_place_of_a_peer_drawn_at_random` | Waits 2,001 ms for 2,000 | A block is now overdue after 2 s, where it was after 1.5 |
-| The three tests of old and empty disks in `tests/forks` | The peer has a record. In all of that file's meetings, blocks shown unasked are lost | An answer from a validator with no record no longer counts. Losing more is stricter |
+| The three tests of old and empty disks in `tests/forks` | The peer has a record, so it may resume, and only the other's events are read. In all of that file's meetings, blocks shown unasked are lost | An answer from a validator with no record no longer counts. Losing more is stricter |
 | `validator/tests/survey.rs`, all but its first and last tests. In `joining.rs`: `one_reading_of_a_peers_fast_clock_shows_no_later_stall`, `no_wait_counts_from_a_slot_that_a_fast_clock_showed`, `after_a_jump_it_signs_nothing_until_a_majority_agrees_with_its_clock`, `eight_polls_that_disagree_call_for_a_survey_and_a_repeated_answer_counts_once` | Deleted. The rest of both files is in `starting.rs`, with L12's numbers | An answer holds no time, and there is no start slot. That liars and clocks cannot lower the bound is tested in `tests/restarts` |
 | `a_higher_certificate_outdates_the_word_of_a_stall` | Deleted | By design that word now stays good, since it names its head and the validator signs nothing below its own |
 | `validator/tests/any_clock.rs` | Is `tests/restarts`, on a whole replica, with crashes and old disks too | It compares with what earlier lives really signed. Its upper bound is the nine rounds in `starting.rs` |

@@ -54,7 +54,7 @@ fn meet(author: &mut Author, stores: &[Store; 2], now: Time) {
     run(&mut replicas, stores, now, 5, |_| ());
 }
 
-/// Runs two replicas for `slots` slots, and returns their events. Each message takes a tenth of a
+/// Runs two replicas for `slots` slots, and returns the first one's events. Each message takes a tenth of a
 /// slot, and `trim` may take things out of an answer on its way. Blocks that are shown unasked are lost.
 fn run(
     replicas: &mut [Replica; 2],
@@ -98,7 +98,7 @@ fn run_by(
                             Input::Message { from: ValidatorId(me as u16), message },
                         ));
                     }
-                    Output::Event(event) => events.push(event),
+                    Output::Event(event) if me == 0 => events.push(event),
                     _ => {}
                 }
             }
