@@ -36,11 +36,12 @@ class Stage:
         self.probes.append(asyncio.create_task(job(self.clients, *arguments)))
         self.clients.watchers.append(self.probes[-1])
 
-    async def wait_with_old_record(self, name, seconds):
+    async def wait_with_old_records(self, names, seconds):
         start = time.time()
-        self.net.start(name)
+        self.net.start(*names)
         await self.stall(seconds)
-        self.note("forgetful", node=name, since=start)
+        for name in names:
+            self.note("forgetful", node=name, since=start)
 
     def import_histories(self, *names):
         """Step 4 of "A stall" in docs/operators.md."""

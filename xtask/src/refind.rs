@@ -39,6 +39,7 @@ struct List {
 struct Finding {
     number: u32,
     name: String,
+    guard: Option<String>,
     edit: Vec<Edit>,
 }
 
@@ -73,8 +74,15 @@ pub fn run(options: &Options) -> Result<()> {
     let mended = build(&scratch, &[], "mended")?;
     let is_chosen =
         |finding: &Finding| options.findings.is_empty() || options.findings.contains(&finding.number);
-    for Finding { number, name, edit } in findings()?.into_iter().filter(is_chosen) {
+    for Finding { number, name, guard, edit } in findings()?.into_iter().filter(is_chosen) {
         let broken = build(&scratch, &edit, "broken")?;
+        if let Some(test) = guard {
+            ensure!(
+                fails(&scratch, &test)?,
+                "{test} does not fail with the fix of finding {number} taken out"
+            );
+            println!("guarded {number} by {test}");
+        }
         match search(&broken, &mended, options)? {
             Some(Failure { seed, violations }) => {
                 let count = seed - options.first_seed + 1;
@@ -103,6 +111,15 @@ impl Edit {
         );
         Ok(source.replace(&self.replace, &self.with))
     }
+}
+
+/// Whether one of the replica's unit tests runs, and fails, in the source that was last built.
+fn fails(scratch: &Path, test: &str) -> Result<bool> {
+    let mut cargo = shell::cargo();
+    cargo.current_dir(scratch.join("source"));
+    cargo.args(["test", "--release", "--package", "tessel-replica", "--lib", test, "--target-dir"]);
+    let run = cargo.arg(scratch.join("target")).output().context("could not start cargo")?;
+    Ok(String::from_utf8_lossy(&run.stdout).contains(&format!("{test} ... FAILED")))
 }
 
 /// Builds the lab with these edits, and returns a copy of the program under this name.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rayon::prelude::*;
 use tessel_protocol::{Chain, Time, ValidatorId, encode};
 
-use super::{Findings, History, Promise, Run, finality::disk_replaced, quorums};
+use super::{FAULT_SLACK_MS, Findings, History, Promise, Run, finality::disk_replaced, quorums};
 use crate::conditions::Conditions;
 use crate::record::Fact;
 
@@ -57,13 +57,20 @@ pub(super) fn check(
     if history.halted && convincing.is_empty() {
         findings.violate(Promise::Evidence, || "a node stopped for a fork that no evidence proves".into());
     }
-    if history.fork.is_some() {
+    for (who, &halt) in halts.iter().filter(|(who, _)| !convincing.contains(who) && run.is_recorded(**who)) {
+        if disk_replaced(run, *who) + FAULT_SLACK_MS < halt {
+            let detail = || format!("validator {who} had proof of a fork at {}, and lost it", run.when(halt));
+            findings.violate(Promise::Evidence, detail);
+        }
+    }
+    if history.fork.is_some() || history.halted {
         check_spread(run, &convincing, &halts, findings);
     }
     culprits.into_iter().collect()
 }
 
-/// Once the faults are over, nodes of both branches that can reach each other have five slots.
+/// Once the faults are over, nodes that can reach each other have five slots, from when they are on both
+/// branches or one of them has the evidence.
 fn check_spread(
     run: &Run,
     convincing: &BTreeSet<ValidatorId>,
@@ -80,7 +87,8 @@ fn check_spread(
     let mut judged = false;
     for side in 0..conditions.sides().max(1) {
         let members = quorums::members(run, &conditions, side, true);
-        let Some(forked) = first_disagreement(run, &members) else { continue };
+        let proved = members.intersection(convincing).filter_map(|who| halts.get(who).copied());
+        let Some(forked) = proved.chain(first_disagreement(run, &members)).min() else { continue };
         let deadline = settled.max(forked) + run.slots_ms(5);
         if let Some(last) = members.iter().filter_map(|who| halts.get(who)).max() {
             let (count, ms) = (members.intersection(convincing).count(), last.since(settled.max(forked)));

@@ -23,7 +23,11 @@ pub(super) fn check(run: &Run, history: &History, findings: &mut Findings) {
         // The process that a wipe ends may still be heard from just after the wipe was due.
         let on_this_disk =
             entries.iter().skip_while(|entry| entry.at < replaced || entry.fact != Fact::Started);
-        let lost = lost_by_one(run, history, on_this_disk.map(|entry| &entry.fact), bodies);
+        let facts = on_this_disk.map(|entry| &entry.fact);
+        if let Some(height) = reported_again(facts.clone()) {
+            findings.violate(Promise::BlocksKept, || format!("validator {who} went back to height {height}"));
+        }
+        let lost = lost_by_one(run, history, facts, bodies);
         if let Some(lost) = describe(&lost) {
             findings
                 .violate(Promise::BlocksKept, || format!("validator {who} had, and no longer holds, {lost}"));
@@ -31,13 +35,21 @@ pub(super) fn check(run: &Run, history: &History, findings: &mut Findings) {
         stores.push(bodies);
         lifelong += usize::from(replaced < run.record.start);
     }
-    let Some(lost) = describe(&lost_by_all(run, history, &stores)) else { return };
     // Every quorum that voted to finalize a block had stored it. So only if the others make one can it be gone.
-    if run.scenario.validators - lifelong < run.scenario.quorum() {
-        findings.violate(Promise::BlocksKept, || format!("no honest store holds {lost}"));
-    } else {
-        let why = "a quorum was Byzantine, had its disks replaced or left no record";
-        findings.notes.push(format!("no honest store holds {lost}, but {why}"));
+    let is_excused = run.scenario.validators - lifelong >= run.scenario.quorum();
+    let losses = [
+        describe(&lost_by_all(run, history, &stores)).map(|lost| format!("no honest store holds {lost}")),
+        never_seen(run, history, &stores)
+            .map(|height| format!("no honest store was seen to hold height {height}")),
+    ];
+    for loss in losses.into_iter().flatten() {
+        if is_excused {
+            findings
+                .notes
+                .push(format!("{loss}, but a quorum was Byzantine, lost its disks or left no record"));
+        } else {
+            findings.violate(Promise::BlocksKept, || loss);
+        }
     }
 }
 
@@ -49,6 +61,13 @@ fn held(entry: &Entry) -> Option<&Bodies> {
 fn oldest_kept(run: &Run, tip: Height) -> Height {
     let keep = run.scenario.keep_bodies.or(Settings::default().keep_bodies);
     keep.map_or(Height(1), |keep| (tip + 1 - keep).max(Height(1)))
+}
+
+/// A node that lost what it had synced would fetch it again, and its store would then show nothing.
+fn reported_again<'a>(facts: impl Iterator<Item = &'a Fact>) -> Option<Height> {
+    let heights =
+        facts.filter_map(|it| if let Fact::Finalized(block) = it { Some(block.height) } else { None });
+    heights.collect::<Vec<_>>().windows(2).find(|pair| pair[1] <= pair[0]).map(|pair| pair[1])
 }
 
 /// The final blocks that a node reported or voted to finalize, other than by a snapshot, and has dropped too soon.
@@ -86,6 +105,17 @@ fn lost_by_all(run: &Run, history: &History, stores: &[&Bodies]) -> Vec<Height> 
     let reported: BTreeMap<_, _> = reported.collect();
     let is_held = |height| stores.iter().any(|bodies| bodies.has(height, reported.get(&height).copied()));
     (oldest_kept(run, tip).0..=tip.0).map(Height).filter(|&height| !is_held(height)).collect()
+}
+
+/// The height at which executing the chain again stopped for want of a body, if that is too old to be
+/// missed at the end. Each of many hosts executes only what its own nodes stored, so there it shows nothing.
+fn never_seen(run: &Run, history: &History, stores: &[&Bodies]) -> Option<Height> {
+    let (executions, tip) = (&run.record.executions, history.blocks.last()?.0.height);
+    let next = executions.iter().map(|it| it.block.height).max().unwrap_or(Height(0)) + 1;
+    let is_explained = run.record.is_of_many_hosts()
+        || executions.iter().any(|it| it.flaw.is_some())
+        || stores.iter().any(|bodies| bodies.has(next, None));
+    (next < oldest_kept(run, tip) && !is_explained).then_some(next)
 }
 
 fn describe(heights: &[Height]) -> Option<String> {

@@ -7,7 +7,7 @@ use tessel_protocol::{Slot, Time, ValidatorId};
 use tessel_replica::Limits;
 
 use super::{Fate, History, Run};
-use crate::record::{Answer, Block, Fact, Reason, Reply};
+use crate::record::{Answer, Entry, Fact, Reason, Reply};
 
 /// Whether the node that last refused a transfer, which is in the block of `slot`, truly said that it
 /// lacks that block. If a node held the transfer and stayed up, it must never have had the block either.
@@ -24,7 +24,7 @@ pub(super) fn took_the_receipt(run: &Run, history: &History, fate: &Fate, slot: 
 
 /// Whether the node had reported as many later blocks as it keeps, by the time of its answer.
 fn has_pruned(run: &Run, history: &History, answer: &Answer, slot: Slot) -> bool {
-    let tip = reports(run, answer.node).take_while(|&(at, _)| at <= answer.at).last();
+    let tip = run.reports(answer.node).take_while(|&(at, _)| at <= answer.at).last();
     let later = slot + 1..=tip.map_or(Slot(0), |(_, block)| block.checkpoint.slot);
     let count = history.blocks.iter().filter(|(block, _)| later.contains(&block.checkpoint.slot)).count();
     run.scenario.keep_bodies.is_some_and(|keep| count >= keep as usize)
@@ -41,15 +41,9 @@ fn gave_up(run: &Run, accepted: &Answer, slot: Slot) -> bool {
     })
 }
 
-/// When the node first got to the block of `slot` or past it, if that was at the height of a snapshot.
+/// When the node first got to the block of `slot` or past it, if that was by a snapshot.
 fn skipped_at(run: &Run, node: ValidatorId, slot: Slot) -> Option<Time> {
-    let (at, block) = reports(run, node).find(|(_, block)| block.checkpoint.slot >= slot)?;
-    block.height.0.is_multiple_of(run.scenario.limits.snapshot_interval_blocks).then_some(at)
-}
-
-fn reports<'r>(run: &Run<'_, 'r>, node: ValidatorId) -> impl Iterator<Item = (Time, &'r Block)> {
-    run.record.entries.iter().filter_map(move |entry| match &entry.fact {
-        Fact::Finalized(block) if entry.validator == node => Some((entry.at, block)),
-        _ => None,
-    })
+    let (at, block) = run.reports(node).find(|(_, block)| block.checkpoint.slot >= slot)?;
+    let skip = Entry { at, validator: node, fact: Fact::Skipped(block.height) };
+    run.record.entries.contains(&skip).then_some(at)
 }

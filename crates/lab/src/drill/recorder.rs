@@ -8,8 +8,8 @@ use std::{fs, io, path::PathBuf};
 use anyhow::Result;
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
-use tessel_protocol::{Chain, Header, Time, ValidatorId, encode};
-use tessel_replica::{Fault, Input, Machine, Output, Status};
+use tessel_protocol::{Chain, Header, Slot, Time, ValidatorId, encode};
+use tessel_replica::{Event, Fault, Input, Machine, Output, Status};
 use tessel_store::Store;
 
 use super::log::{Line, Log};
@@ -30,6 +30,9 @@ pub struct Recorder {
     /// Blocks that were reported in the last step. They are copied before the next, which is the first
     /// that could prune them, so that no receipt waits for the copy.
     uncopied: Vec<Header>,
+    /// The last block that was reported, and whether a snapshot has passed over others since.
+    reported: Slot,
+    has_skipped: bool,
 }
 
 struct Recorded {
@@ -59,6 +62,8 @@ impl Recorder {
             meter,
             shelf,
             uncopied: Vec::new(),
+            reported: Slot(0),
+            has_skipped: false,
         })
     }
 
@@ -74,14 +79,21 @@ impl Recorder {
     fn copy_final_blocks(&mut self, store: &Store) -> Result<()> {
         let headers = std::mem::take(&mut self.uncopied);
         let Some(shelf) = &self.shelf else { return Ok(()) };
+        if std::mem::take(&mut self.has_skipped) {
+            shelf.copy_skipped(store, self.reported)?;
+        }
+        self.reported = headers.last().map_or(self.reported, |header| header.slot);
         headers.iter().try_for_each(|header| shelf.copy(store, header))
     }
 
     fn record(&mut self, chain: &Chain, outputs: &[Output]) -> Result<()> {
         let at = clock::now();
         for output in outputs {
-            if let Output::Reported(block) = output {
-                self.uncopied.push(block.proof.header.clone());
+            match output {
+                Output::Reported(block) => self.uncopied.push(block.proof.header.clone()),
+                Output::Skipped { .. } => self.has_skipped = true,
+                Output::Event(Event::Started { reported, .. }) => self.reported = reported.slot,
+                _ => {}
             }
         }
         let facts = outputs.iter().filter_map(|output| self.watch.see(chain, self.me, output));

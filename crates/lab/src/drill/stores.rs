@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use rayon::prelude::*;
 use tessel_ledger::State;
-use tessel_protocol::{Checkpoint, Header, Time, encode};
+use tessel_protocol::{Checkpoint, Header, Slot, Time, encode};
 use tessel_store::Store;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -30,17 +30,26 @@ impl Shelf {
     }
 
     pub fn copy(&self, store: &Store, header: &Header) -> Result<()> {
-        read_final(store, header, |block| {
-            let bytes = encode(&block);
-            let path = self.path(&bytes);
-            let is_new = !path.exists();
-            if is_new {
-                let draft = self.0.join(format!("draft-{}", std::process::id()));
-                fs::write(&draft, bytes)?;
-                fs::rename(draft, path)?;
-            }
-            Ok(is_new)
-        })
+        read_final(store, header, |block| self.keep(&block))
+    }
+
+    /// Copies what the store holds of the final blocks after `reported`, which a snapshot has passed over.
+    pub fn copy_skipped(&self, store: &Store, reported: Slot) -> Result<()> {
+        let (_, skipped) = take_stock(store, |block| block.slot <= reported)?;
+        skipped.iter().try_for_each(|block| self.keep(block).map(drop))
+    }
+
+    /// Returns whether the copy is new.
+    fn keep(&self, block: &StoredBlock) -> Result<bool> {
+        let bytes = encode(block);
+        let path = self.path(&bytes);
+        let is_new = !path.exists();
+        if is_new {
+            let draft = self.0.join(format!("draft-{}", std::process::id()));
+            fs::write(&draft, bytes)?;
+            fs::rename(draft, path)?;
+        }
+        Ok(is_new)
     }
 
     fn path(&self, bytes: &[u8]) -> PathBuf {

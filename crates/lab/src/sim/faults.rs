@@ -91,7 +91,6 @@ impl Simulation<'_> {
             _ => {}
         }
         if matches!(action, Action::Wipe { .. } | Action::RestoreDisk { .. }) {
-            node.watch.evidence = None;
             self.traces.iter_mut().for_each(|traces| traces.event(validator, Time(0), &Event::DiskReplaced));
         }
         if action.ends_process() && !self.conditions.of(validator).down {

@@ -3,6 +3,7 @@
 
 mod inclusion;
 mod keeping;
+mod losses;
 mod pruning;
 mod validity;
 

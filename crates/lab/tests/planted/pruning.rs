@@ -13,6 +13,24 @@ fn unanswered() -> Case {
     case
 }
 
+impl Case {
+    /// When validator 0 reported the block of a height.
+    fn first_report(&mut self, height: u32) -> Time {
+        *self.reports().find(|(_, who, block)| who.0 == 0 && block.height == Height(height)).unwrap().0
+    }
+}
+
+#[test]
+fn a_block_that_was_executed_at_a_snapshots_height_was_not_skipped() {
+    let mut case = unanswered();
+    let height = case.reports().find(|(.., block)| block.transfers > 0).unwrap().2.height.0;
+    case.scenario.limits.snapshot_interval_blocks = height;
+    case.say(PAID, 0, Reply::Pending);
+    let executed = case.first_report(height);
+    case.say(PAID, executed.since(case.record.start) / 1000 + 1, NO_HISTORY);
+    case.breaks(Promise::NotLost, "lost row 0");
+}
+
 #[test]
 fn only_a_true_word_that_the_block_is_gone_excuses_a_refusal() {
     let refused = |keep_bodies, reply| {
@@ -39,7 +57,14 @@ fn a_node_that_held_the_transfer_owes_the_receipt_unless_it_skipped_the_block_an
             skipped && is_early && entry.validator == ValidatorId(0)
         });
         case.say(PAID, 0, Reply::Pending);
-        let passed = *case.reports().find(|(.., block)| block.height == Height(4)).unwrap().0;
+        let passed = case.first_report(4);
+        if skipped {
+            case.record.entries.push(Entry {
+                at: passed,
+                validator: ValidatorId(0),
+                fact: Fact::Skipped(Height(4)),
+            });
+        }
         case.say(PAID, passed.since(case.record.start) / 1000 + 1 + silent_s, NO_HISTORY);
         case
     };

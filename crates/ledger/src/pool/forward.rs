@@ -30,6 +30,10 @@ pub struct Forward {
     pub since: Vec<Time>,
 }
 
+impl Forward {
+    pub const MOST_TRANSFERS: usize = TRANSFERS_PER_BATCH;
+}
+
 struct Unacknowledged {
     places: Range<u64>,
     repeats: u32,

@@ -14,11 +14,8 @@ use super::intake::verify;
 use super::{Block, Blocks, Place};
 use crate::context::Context;
 use crate::interface::{Fault, Step};
-use crate::message::{INLINE_BYTES, Message, size_of};
+use crate::message::{INLINE_BYTES, MAX_PASSED_BLOCKS, Message, size_of};
 use crate::notice::Notice;
-
-/// Only the last pair of slots can be hidden for long, since nodes that are behind ask around.
-const PASSED_BLOCKS: usize = 2;
 
 impl Blocks {
     /// A justified block and its parent, unless they are final. A full block goes without its body.
@@ -26,7 +23,7 @@ impl Blocks {
         let unfinalized = self.ancestry(tip).take_while(|block| block.place == Place::Justified);
         let small_body = |block: &Block| block.body().filter(|_| size_of(&block.header) == Size::Small);
         let pack = |block: &Block| (Header::clone(&block.header), small_body(block));
-        let blocks: Vec<_> = unfinalized.take(PASSED_BLOCKS).map(pack).collect();
+        let blocks: Vec<_> = unfinalized.take(MAX_PASSED_BLOCKS).map(pack).collect();
         let certificate = self.certificates.get(&blocks.first()?.0.link())?;
         Some(Message::Passed { certificate: Certificate::clone(certificate).into(), blocks })
     }
@@ -45,7 +42,7 @@ impl Blocks {
         {
             return Ok(());
         }
-        for (header, body) in blocks.iter().take(PASSED_BLOCKS) {
+        for (header, body) in blocks.iter().take(MAX_PASSED_BLOCKS) {
             let link = header.link();
             if header.slot <= anchored || self.certificates.get(&link).is_none() {
                 break;

@@ -46,3 +46,30 @@ fn an_execution_starts_only_from_the_state_that_its_parent_commits_to() {
     assert!(start(1, 1).is_some() && start(0, 0).is_some());
     assert!(start(1, 0).is_none() && start(0, 1).is_none());
 }
+
+/// Finding 1 of the first audits, wherever the work came from. Each header commits to exactly what came of
+/// some execution, as a forger's would, so only the inputs that it names can give it away.
+#[test]
+fn a_block_is_valid_only_when_executed_from_exactly_the_inputs_that_its_header_names() {
+    let mut ledger = Ledger::new();
+    ledger.grow(1, &[Ledger::payment(1)]);
+    let bodies = [vec![], vec![2], vec![3], vec![2, 3], vec![3, 2]];
+    let mut inputs = Vec::new();
+    for (parent, slot) in [(0, 2), (0, 3), (1, 2), (1, 3)] {
+        inputs.extend(bodies.iter().map(|body| (parent, slot, body)));
+    }
+    let parts = |body: &[_]| body.iter().map(|&payer| Ledger::payment(payer)).collect::<Vec<_>>();
+    for executed @ &(parent, slot, body) in &inputs {
+        let Header { state, transfers, transfers_root, .. } = ledger.child(parent, slot, &parts(body));
+        for named in &inputs {
+            let header = Header {
+                state,
+                transfers,
+                transfers_root,
+                ..ledger.child(named.0, named.1, &parts(named.2))
+            };
+            let valid = finished(&ledger, parent, slot, &parts(body)).validate(&header);
+            assert_eq!(valid.is_some(), named == executed, "{named:?} named, and {executed:?} executed");
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! Losses that an excuse of the checker's once covered.
+
+use super::*;
+
+const NEW_ROW: u32 = 4;
+
+fn with_a_new_row() -> Case {
+    let mut case = Case::good();
+    case.scenario.transfers.push(row(21_000, 7, 5, Kind::Ok));
+    case
+}
+
+#[test]
+fn a_transfer_that_nobody_ever_answers() {
+    with_a_new_row().breaks(Promise::NotLost, "validator 0 never answered row 4");
+}
+
+#[test]
+fn a_transfer_that_is_refused_for_ever_once_its_first_node_has_been_restarted() {
+    let mut case = with_a_new_row();
+    let restart = json!({"at_s": 61, "do": "restart", "validators": [0]});
+    case.scenario.faults.push(serde_json::from_value(restart).unwrap());
+    case.say(NEW_ROW, 21, Reply::Pending);
+    assert!(case.keeps(Promise::NotLost));
+    case.say(NEW_ROW, 130, Reply::Refused(Reason::NoHistory));
+    case.breaks(Promise::NotLost, "still refused row 4");
+}
+
+#[test]
+fn a_transfer_that_is_refused_for_want_of_funds_that_it_has() {
+    let refused = |amount| {
+        let mut case = with_a_new_row();
+        case.scenario.transfers[NEW_ROW as usize].amount = amount;
+        case.say(NEW_ROW, 21, Reply::Refused(Reason::InsufficientFunds));
+        case
+    };
+    refused(999_999_999).breaks(Promise::Acknowledgment, "for want of funds that it had");
+    assert!(refused(1_000_000_000).keeps(Promise::Acknowledgment));
+}
+
+#[test]
+fn a_node_that_reports_a_height_again() {
+    let mut case = Case::good();
+    let block = case.block(3);
+    case.add(1, Fact::Finalized(block));
+    case.breaks(Promise::BlocksKept, "validator 1 went back to height 3");
+}
+
+#[test]
+fn a_block_that_was_in_no_store_even_before_it_could_be_pruned() {
+    let mut case = Case::simulate(json!({"validators": 4, "duration_s": 600, "keep_bodies": 2}), vec![]);
+    case.record.executions.retain(|execution| execution.block.height < Height(3));
+    case.breaks(Promise::BlocksKept, "no honest store was seen to hold height 3");
+}
+
+/// A third can sign two justifications, which halts the chain with no block final on either side.
+#[test]
+fn evidence_that_is_lost_or_not_passed_on_although_the_reports_do_not_conflict() {
+    let mut case = Case::forked();
+    case.drop_reports(|_| true);
+    assert!(case.keeps(Promise::Evidence));
+    case.record.evidence.retain(|(holder, _)| holder.0 != 1);
+    case.breaks(Promise::Evidence, "validator 1 had proof of a fork");
+    case.record.entries.retain(|entry| entry.validator.0 != 1 || !matches!(entry.fact, Fact::Accused { .. }));
+    case.breaks(Promise::Evidence, "validator 1 has no evidence");
+}
