@@ -344,3 +344,16 @@ Awaiting a second reader. Both old tests required that a newcomer be refused by 
 | The planted bug "paying ten wallets only in every 25th slot" quotes another line | The old line is gone. The bug is the same |
 | Every older scenario and test with a `load` says `"traffic": "scattered"` | The default changed. This keeps their rows as they were |
 | `mutate` claims the greatest age for the first transfer of each batch that it invents | The message has a new field. It draws no new random numbers |
+
+## Three that had grown weaker, and the checker's excuses
+
+Awaiting a second reader. No test was failing, and each change is meant to be stricter.
+
+| Change | Why |
+|---|---|
+| `not_lost` excuses a block as skipped only if the record says that it came by a snapshot. The planted record of a skip gets that entry | Any block at a snapshot's height passed for skipped |
+| `backups` gives the four old disks the `forgetful` mark, and requires the stall. Their wait is that of the single one: 20 s and up to 4 more, where it was 20 s | Nothing was required of them before the import. Run once, and passed |
+| Finding 1 has a test of `validate` over every pair of named and executed inputs, and `cargo xtask refind` requires it to fail with the fix taken out | `ghost` was never shown to catch it after its head changed, and it needs previews |
+| The simulator takes each node's evidence from its store at the end, and not from what it last gave out | Evidence that a restart had lost still counted |
+| The new violations of [48](48-no-block-lost.md). Messages of `not_lost` end in "as of", not "of which it last spoke at" | Each could hide a loss |
+| One seed of `explore` in 16 has a private branch in place of its adversaries, and a quarter of the rest have exchanges ([49](49-exchanges-in-the-simulator.md)) | No test draws by that function, so every pinned seed keeps its scenario |

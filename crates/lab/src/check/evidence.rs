@@ -6,14 +6,15 @@ use rayon::prelude::*;
 use tessel_protocol::{Chain, Time, ValidatorId, encode};
 
 use super::{FAULT_SLACK_MS, Findings, History, Promise, Run, finality::disk_replaced, quorums};
-use crate::conditions::Conditions;
 use crate::record::Fact;
 
-/// Returns everyone whom an honest node's evidence convicts.
+/// Returns everyone whom an honest node's evidence convicts. `informed` are the nodes that an exchange could
+/// hand a fork's evidence to, and from when.
 pub(super) fn check(
     run: &Run,
     chain: &Chain,
     history: &History,
+    informed: &[(ValidatorId, Time)],
     findings: &mut Findings,
 ) -> Vec<ValidatorId> {
     let (mut culprits, mut convincing) = (BTreeSet::new(), BTreeSet::new());
@@ -63,32 +64,30 @@ pub(super) fn check(
             findings.violate(Promise::Evidence, detail);
         }
     }
-    if history.fork.is_some() || history.halted {
-        check_spread(run, &convincing, &halts, findings);
+    if history.fork.is_some() || history.halted || !informed.is_empty() {
+        check_spread(run, &convincing, &halts, informed, findings);
     }
     culprits.into_iter().collect()
 }
 
 /// Once the faults are over, nodes that can reach each other have five slots, from when they are on both
-/// branches or one of them has the evidence.
+/// branches or one of them has the evidence, or can be handed it.
 fn check_spread(
     run: &Run,
     convincing: &BTreeSet<ValidatorId>,
     halts: &BTreeMap<ValidatorId, Time>,
+    informed: &[(ValidatorId, Time)],
     findings: &mut Findings,
 ) {
-    let mut conditions = Conditions::new(run.scenario);
-    let past = run.scenario.faults.iter().filter(|fault| run.record.start + fault.at_ms() <= run.record.end);
-    let mut settled = run.record.start;
-    for fault in past {
-        conditions.apply(&fault.action);
-        settled = run.record.start + fault.at_ms();
-    }
+    let (conditions, settled) = quorums::at_the_end(run);
     let mut judged = false;
     for side in 0..conditions.sides().max(1) {
         let members = quorums::members(run, &conditions, side, true);
         let proved = members.intersection(convincing).filter_map(|who| halts.get(who).copied());
-        let Some(forked) = proved.chain(first_disagreement(run, &members)).min() else { continue };
+        let told = informed.iter().filter(|(who, _)| members.contains(who)).map(|&(_, at)| at);
+        let Some(forked) = proved.chain(told).chain(first_disagreement(run, &members)).min() else {
+            continue;
+        };
         let deadline = settled.max(forked) + run.slots_ms(5);
         if let Some(last) = members.iter().filter_map(|who| halts.get(who)).max() {
             let (count, ms) = (members.intersection(convincing).count(), last.since(settled.max(forked)));

@@ -105,7 +105,7 @@ impl History {
 }
 
 /// Whether `block` could be an ancestor of `later`.
-fn precedes(block: &Block, later: &Block) -> bool {
+pub(super) fn precedes(block: &Block, later: &Block) -> bool {
     match later.height.0 - block.height.0 {
         0 => false,
         1 => later.parent == block.checkpoint,

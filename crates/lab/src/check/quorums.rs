@@ -81,6 +81,18 @@ pub(super) fn epochs(run: &Run) -> Vec<Epoch> {
     times.windows(2).map(epoch).collect()
 }
 
+/// What the faults have left when the run ends, and when the last of them came.
+pub(super) fn at_the_end(run: &Run) -> (Conditions, Time) {
+    let mut conditions = Conditions::new(run.scenario);
+    let past = run.scenario.faults.iter().filter(|fault| run.record.start + fault.at_ms() <= run.record.end);
+    let mut settled = run.record.start;
+    for fault in past {
+        conditions.apply(&fault.action);
+        settled = run.record.start + fault.at_ms();
+    }
+    (conditions, settled)
+}
+
 fn farthest_ms(network: Network) -> f64 {
     let pairs = (0..REGIONS.len()).flat_map(|a| (0..REGIONS.len()).map(move |b| (a, b)));
     pairs.map(|(a, b)| network.one_way_ms(a, b)).fold(0.0, f64::max)

@@ -144,6 +144,7 @@ fn note_method(scenario: &Scenario, real_network: bool, record: &mut Record) {
         faults().any(|fault| fault.outside),
         "the faults marked `outside` were done by others, and their times are as declared",
     );
+    note(!scenario.exchanges.is_empty(), "a drill runs no `exchanges`. A simulation does");
     note(real_network, "the delays between regions were those of the machines' own network");
     let live = |entry: &Entry| entry.at <= record.start && matches!(entry.fact, Fact::Finalized(_));
     note(

@@ -3,6 +3,7 @@
 mod brink;
 mod creep;
 mod draw;
+mod exchanges;
 mod shrink;
 
 use std::fs;
@@ -15,6 +16,8 @@ use serde::Serialize;
 use tessel_replica::Limits;
 
 pub use self::draw::{WALLETS, draw, draw_scripted, draw_unscripted};
+use self::exchanges::add_exchanges;
+pub use self::exchanges::with_private_branch;
 pub use self::shrink::shrink;
 use self::shrink::shrink_limits;
 use crate::check::{Promise, Violation, recovery_after};
@@ -80,7 +83,7 @@ pub fn scenario(seed: u64, unscripted: bool) -> Scenario {
     };
     scenario.expect.valid_within_ms =
         Some(if scenario.network == Network::Lan { PROMPT_ON_LAN_MS } else { PROMPT_ON_WORLD_MS });
-    scenario
+    add_exchanges(scenario, seed, !unscripted)
 }
 
 /// Returns whether every promise held in every scenario.

@@ -165,7 +165,7 @@ impl fmt::Display for Report {
             writeln!(f, "From restart to first vote: {}", self.rejoin_ms)?;
         }
         if self.forked || !self.culprits.is_empty() {
-            let fork = if self.forked { "The chain forked" } else { "No fork" };
+            let fork = if self.forked { "The chain forked" } else { "No fork among honest validators" };
             writeln!(f, "{fork}, and the evidence convicts {} validators", self.culprits.len())?;
         }
         self.notes.iter().try_for_each(|note| writeln!(f, "Note: {note}"))?;

@@ -9,7 +9,8 @@ use tessel_client::Outcome;
 use tessel_ledger::Refusal;
 use tessel_node::api::{self, History};
 use tessel_node::handle::Tip;
-use tessel_protocol::{Chain, FinalityProof, Receipt, Time, Transfer, TransferId, ValidatorId, Verified};
+use tessel_protocol::{Chain, FeedBlock, FinalityProof, Height, Receipt, Time, Transfer, TransferId};
+use tessel_protocol::{ValidatorId, Verified};
 use tessel_replica::{Input, Output};
 use tessel_store::Store;
 
@@ -66,6 +67,10 @@ pub struct Desk {
 impl Desk {
     pub fn new(tip: Tip, store: Store) -> Self {
         Self { tip, history: History::new(store), submitted: BTreeSet::new(), waiting: BTreeMap::new() }
+    }
+
+    pub fn feed_block(&self, height: Height) -> Result<FeedBlock, api::Rejection> {
+        self.history.feed_block(&self.tip, height)
     }
 }
 

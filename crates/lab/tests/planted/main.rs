@@ -1,6 +1,7 @@
 //! Every check must be able to fail. Each test takes the record of a good simulated run, plants in
 //! it what one bug would have left there, and expects the checker to name the broken promise.
 
+mod exchanges;
 mod inclusion;
 mod keeping;
 mod losses;

@@ -60,6 +60,10 @@ impl History {
         Err(if whole { Refusal::NonceUsed } else { Refusal::HistoryUnavailable }.into())
     }
 
+    pub fn feed_block(&self, tip: &Tip, height: Height) -> Result<FeedBlock, Rejection> {
+        self.block(tip, height)?.for_feed(&self.store)
+    }
+
     pub(super) fn block(&self, tip: &Tip, height: Height) -> Result<Arc<Block>, Rejection> {
         if height == Height(0) || height > tip.height {
             return Err(Rejection::NotFound(
@@ -125,14 +129,17 @@ impl Block {
         if let Some(json) = &*json {
             return Ok(json.clone());
         }
+        let text = serde_json::to_vec(&self.for_feed(store)?).map_err(|error| Rejection::internal(&error))?;
+        Ok(json.insert(text.into_boxed_slice().into()).clone())
+    }
+
+    fn for_feed(&self, store: &Store) -> Result<FeedBlock, Rejection> {
         let link = self.finality.descendants().last().unwrap_or(&self.finality.header).link();
-        let block = FeedBlock {
+        Ok(FeedBlock {
             justification: store.certificate_for(link)?.ok_or(UNCERTIFIED)?,
             version: FeedBlock::VERSION,
             finality: self.finality.to_proof(),
             transfers: self.transfers.list().to_vec(),
-        };
-        let text = serde_json::to_vec(&block).map_err(|error| Rejection::internal(&error))?;
-        Ok(json.insert(text.into_boxed_slice().into()).clone())
+        })
     }
 }

@@ -43,6 +43,7 @@ pub use history::History;
 pub use limits::Limits;
 pub use mailbox::{Answer, Proof};
 pub use rejection::Rejection;
+pub use routes::sync::withholds_answer;
 pub use server::Server;
 
 use crate::handle::{Handle, Tip};

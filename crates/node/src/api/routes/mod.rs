@@ -7,7 +7,7 @@ mod failures;
 mod node;
 mod page;
 mod pipeline;
-mod sync;
+pub(super) mod sync;
 mod transfers;
 
 use std::{convert::Infallible, sync::Arc, time::Duration};

@@ -27,9 +27,7 @@ const MAX_REQUEST_BYTES: usize = 8_192;
 pub async fn sync(State(api): Shared, Extension(caller): Called, body: Body) -> Result<Response, Rejection> {
     let request: Request = borsh::from_slice(&extract::bytes(&caller, body, MAX_REQUEST_BYTES).await?)
         .map_err(|error| Rejection::Malformed(format!("this is not a follower's request: {error}")))?;
-    // A follower takes this answer to mean that the chain is no further, which only a current node knows.
-    let behind = matches!(api.node.status().phase, Phase::Starting | Phase::CatchingUp);
-    if behind && matches!(request, Request::Status { .. }) {
+    if withholds_answer(api.node.status().phase, &request) {
         return Ok(StatusCode::NO_CONTENT.into_response());
     }
     let holder = Arc::clone(&caller);
@@ -40,4 +38,9 @@ pub async fn sync(State(api): Shared, Extension(caller): Called, body: Body) -> 
     });
     let Some(answer) = answer.await? else { return Ok(StatusCode::NO_CONTENT.into_response()) };
     Ok(([(CONTENT_TYPE, "application/octet-stream")], answer).into_response())
+}
+
+/// A follower takes a status to mean that the chain is no further, which only a current node knows.
+pub fn withholds_answer(phase: Phase, request: &Request) -> bool {
+    matches!(phase, Phase::Starting | Phase::CatchingUp) && matches!(request, Request::Status { .. })
 }
