@@ -58,5 +58,6 @@ order in which they were first committed, and each gives its date. They describe
 | [48](48-no-block-lost.md) | How could every honest node lose final blocks, with the checker content? | A snapshot deleted them, and the checker only made a note. Now only pruning drops a final body, and eight such excuses are violations | Yes |
 | [49](49-exchanges-in-the-simulator.md) | How does the simulator show a branch only to followers and feeds? | A quorum of keys rewrites the public chain's final headers, so no liveness rule is involved | Yes |
 | [60](60-whoever-holds-most.md) | How does the API serve each client whatever the others do? | Whoever holds most of a full quota gives way, and work takes turns by client | Yes. Many addresses still get many shares |
+| [61](61-keys-at-rest.md) | How are keys kept off a networked machine, or off its disk? | Three commands and one mnemonic for wallets; one EIP-2335 keystore for a validator | Yes |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.

@@ -6,7 +6,7 @@ use anyhow::Result;
 use clap::Subcommand;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use tessel_node::{Keys, config::KEY_FILE, founding::parse_peers};
+use tessel_node::{Keys, PASSWORD_FILE_VARIABLE, config::KEY_FILE, founding::parse_peers};
 use tessel_protocol::ValidatorEntry;
 
 use crate::printout::{Printout, save};
@@ -26,9 +26,20 @@ pub struct Entry {
 #[derive(Subcommand)]
 pub enum Command {
     /// Create HOME/validator.key, which is secret, and HOME/entry.json, which is for the genesis.
+    ///
+    /// The key is in an EIP-2335 keystore, under the password in the file that TESSEL_KEY_PASSWORD_FILE names,
+    /// if that is set. Every command that needs the key reads the password from there.
     New(Identity),
     /// Write HOME/entry.json again, for the keys that are there.
     Entry(Identity),
+    /// Put HOME/validator.key under a new password. If it has one, name its file in TESSEL_KEY_PASSWORD_FILE.
+    Password {
+        /// The validator's folder.
+        #[arg(long)]
+        home: PathBuf,
+        /// A file that holds the new password.
+        file: PathBuf,
+    },
 }
 
 #[derive(clap::Args)]
@@ -46,7 +57,18 @@ pub struct Identity {
 
 impl Command {
     pub fn run(self) -> Result<Printout> {
-        let (Self::New(identity) | Self::Entry(identity)) = &self;
+        let identity = match &self {
+            Self::New(identity) | Self::Entry(identity) => identity,
+            Self::Password { home, file } => {
+                let key_file = home.join(KEY_FILE);
+                Keys::change_password(&key_file, file)?;
+                let text = format!(
+                    "Done. Name the new password's file in {PASSWORD_FILE_VARIABLE} before the node next starts, \
+                     and replace your backups of the key."
+                );
+                return Ok(Printout::new(text, json!({ "key": key_file })));
+            }
+        };
         parse_peers(&identity.address, 1)?;
         let (key_file, entry_file) = (identity.home.join(KEY_FILE), identity.home.join(ENTRY_FILE));
         if let Self::New(_) = self {
@@ -56,8 +78,11 @@ impl Command {
         let entry = Entry { validator, address: identity.address.clone() };
         save(Some(&entry_file), &entry)?;
         let (secret, public) = (key_file.display(), entry_file.display());
-        let text =
+        let mut text =
             format!("Keep {secret} secret, and back it up.\nSend {public} to whoever assembles the genesis.");
+        if std::env::var_os(PASSWORD_FILE_VARIABLE).is_none() {
+            text += "\nThe key has no password. `tessel keys password` gives it one.";
+        }
         Ok(Printout::new(text, json!(entry)))
     }
 }

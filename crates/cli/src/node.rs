@@ -46,8 +46,8 @@ impl Init {
             Config::follower(&network, self.follow, self.http).write(&self.home)?;
             return Ok(Printout::new(text, json!({ "config": file, "validator": null })));
         }
-        let keys =
-            Keys::read(&self.home.join(KEY_FILE)).context("a validator needs `tessel keys new` first")?;
+        let keys = Keys::read(&self.home.join(KEY_FILE))
+            .context("a validator needs the key from `tessel keys new`")?;
         let me = keys.validator(&chain)?;
         let peers = founding::read_peers(&network.join(PEERS_FILE), &chain)?;
         let port = peers[me.index()].port();

@@ -32,3 +32,12 @@ pub(crate) fn create(path: &Path, content: &[u8], mode: u32) -> Result<()> {
     };
     write().with_context(|| format!("cannot create {}", path.display()))
 }
+
+/// Puts a synced file in the place of another in the same folder, in one step that survives a power cut.
+pub(crate) fn replace(draft: &Path, path: &Path) -> Result<()> {
+    let replace = || {
+        fs::rename(draft, path)?;
+        path.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
+    };
+    replace().with_context(|| format!("cannot replace {}", path.display()))
+}

@@ -1,42 +1,96 @@
 //! A validator's key file.
 
-use std::path::Path;
+use std::os::unix::fs::{MetadataExt, chown};
+use std::{env, fs, path::Path};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
 use tessel_network::NetworkSecret;
 use tessel_protocol::{Chain, Hash, ValidatorEntry, ValidatorId, bls};
 
-use crate::seed;
+use crate::keystore::{Keystore, Password};
+use crate::{files, seed};
 
-/// The seed of a validator's vote key and network key. It has no `Debug` or `Display`, so it cannot
-/// reach a log. Its file holds the seed in hex.
-pub struct Keys([u8; 32]);
+/// Names the file that holds the keystore's password. Without it, the password is the empty one.
+pub const PASSWORD_FILE_VARIABLE: &str = "TESSEL_KEY_PASSWORD_FILE";
+
+/// A validator's vote key and network key. It has no `Debug` or `Display`, so it cannot reach a log.
+pub struct Keys(Root);
+
+/// What both keys follow from.
+enum Root {
+    /// In a [`Keystore`]. That holds one BLS key, so the network key is derived from it.
+    VoteKey(bls::SecretKey),
+    /// In hex, for networks whose every key follows from one number.
+    Seed([u8; 32]),
+}
 
 impl Keys {
     pub fn generate() -> Self {
-        Self(rand::random())
+        Self(Root::VoteKey(bls::SecretKey::from_seed(&rand::random())))
     }
 
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        Self(seed)
+        Self(Root::Seed(seed))
     }
 
     /// Refuses a file that anyone but its owner can open.
     pub fn read(path: &Path) -> Result<Self> {
-        seed::read(path).map(Self)
+        let (text, name) = (seed::read_text(path)?, path.display());
+        if !text.trim_start().starts_with('{') {
+            return seed::read(path).map(Self::from_seed);
+        }
+        let password = given_password()?;
+        let open = || serde_json::from_str::<Keystore>(&text)?.open(&password);
+        match open()
+            .with_context(|| format!("{name} is not a keystore; if it was one, restore it from a backup"))?
+        {
+            Some(key) => Ok(Self(Root::VoteKey(key))),
+            None if password.is_empty() => {
+                bail!("{name} has a password; put it in a file, and name that in {PASSWORD_FILE_VARIABLE}")
+            }
+            None => {
+                bail!("the password does not open {name}; if it has none, unset {PASSWORD_FILE_VARIABLE}")
+            }
+        }
     }
 
     /// Creates the file, for its owner alone. It never replaces one.
     pub fn write(&self, path: &Path) -> Result<()> {
-        seed::write(path, &self.0)
+        match &self.0 {
+            Root::VoteKey(key) => write_keystore(path, key, &given_password()?),
+            Root::Seed(seed) => seed::write(path, seed),
+        }
+    }
+
+    /// Puts the keystore under the password in another file. A crash leaves it under one or the other.
+    pub fn change_password(path: &Path, password_file: &Path) -> Result<()> {
+        let password = read_password(password_file)?;
+        let Root::VoteKey(key) = Self::read(path)?.0 else {
+            bail!("{} holds a seed and not a keystore, so it cannot have a password", path.display())
+        };
+        // Through any link, or else the old file would stay behind under its old password.
+        let path = fs::canonicalize(path)?;
+        let (draft, old) = (path.with_added_extension("new"), path.metadata()?);
+        _ = fs::remove_file(&draft);
+        write_keystore(&draft, &key, &password)?;
+        // The node's user must still be able to read it when root has done this.
+        chown(&draft, Some(old.uid()), Some(old.gid()))?;
+        files::replace(&draft, &path)
     }
 
     pub fn vote_key(&self) -> bls::SecretKey {
-        bls::SecretKey::from_seed(&Hash::of("tessel/vote-key", &self.0).0)
+        match &self.0 {
+            Root::VoteKey(key) => key.clone(),
+            Root::Seed(seed) => bls::SecretKey::from_seed(&Hash::of("tessel/vote-key", seed).0),
+        }
     }
 
     pub fn network_secret(&self) -> NetworkSecret {
-        NetworkSecret::from_seed(&Hash::of("tessel/network-key", &self.0).0)
+        let seed = match &self.0 {
+            Root::VoteKey(key) => Hash::of("tessel/network-key-of-vote-key", &key.to_bytes()),
+            Root::Seed(seed) => Hash::of("tessel/network-key", seed),
+        };
+        NetworkSecret::from_seed(&seed.0)
     }
 
     /// What to publish in order to be included in a genesis.
@@ -59,4 +113,20 @@ impl Keys {
             .map(|(id, _)| id)
             .context("the genesis lists no validator with these keys; is it the right genesis?")
     }
+}
+
+fn write_keystore(path: &Path, key: &bls::SecretKey, password: &Password) -> Result<()> {
+    seed::write_text(path, &serde_json::to_string_pretty(&Keystore::seal(key, password)?)?)
+}
+
+fn given_password() -> Result<Password> {
+    let file = env::var_os(PASSWORD_FILE_VARIABLE);
+    file.map_or(Ok(Password::default()), |file| read_password(file.as_ref()).context(PASSWORD_FILE_VARIABLE))
+}
+
+/// Its permissions are not checked, since those of a credential from systemd are not the operator's to set.
+fn read_password(file: &Path) -> Result<Password> {
+    let password = Password::new(&files::read_text(file)?);
+    ensure!(!password.is_empty(), "{} holds no password", file.display());
+    Ok(password)
 }

@@ -59,11 +59,21 @@ fn verify_together(domain: &[u8], claims: &[(&min_pk::PublicKey, &[u8], &Signatu
 }
 
 /// A validator's voting key. It has no `Debug` or `Display`, so it cannot reach a log.
+#[derive(Clone)]
 pub struct SecretKey(min_pk::SecretKey);
 
 impl SecretKey {
     pub fn from_seed(seed: &[u8; 32]) -> Self {
         Self(min_pk::SecretKey::key_gen(seed, &[]).expect("32 bytes of seed are enough"))
+    }
+
+    /// From a scalar of 32 bytes, big-endian. `None` if it is zero, or not under the group's order.
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        min_pk::SecretKey::from_bytes(bytes).ok().map(Self)
+    }
+
+    pub fn to_bytes(&self) -> [u8; 32] {
+        self.0.to_bytes()
     }
 
     pub fn public_key(&self) -> PublicKey {

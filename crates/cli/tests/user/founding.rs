@@ -152,3 +152,29 @@ fn a_node_names_the_file_that_is_damaged() {
     shell.fails("node --home v0", "colour");
     shell.fails("node --home nowhere", "cannot read nowhere");
 }
+
+#[test]
+fn a_key_under_a_password_votes_only_with_it() {
+    let (shell, addresses) = (Shell::new(), free_addresses(1).unwrap());
+    found(&shell, &addresses, -5);
+    shell.ok("signer init --home v0 --accept-risk");
+    for (file, password) in [("right", "correct horse\n"), ("wrong", "correct house\n"), ("empty", "\n")] {
+        shell.write(file, password);
+    }
+    shell.fails("keys password --home v0 empty", "holds no password");
+    shell.ok("keys password --home v0 right");
+    let keystore = shell.read_json("v0/validator.key");
+    assert_eq!(keystore["pubkey"], shell.read_json("v0/entry.json")["validator"]["vote_key"]);
+    assert_eq!(keystore["crypto"]["kdf"]["params"]["n"], 1 << 18);
+
+    shell.fails("node --home v0", "has a password");
+    shell.fails("TESSEL_KEY_PASSWORD_FILE=wrong keys password --home v0 wrong", "does not open");
+    assert_eq!(shell.read_json("v0/validator.key"), keystore);
+    let (mut node, url) =
+        (shell.start("TESSEL_KEY_PASSWORD_FILE=right node --home v0"), format!("http://{}", addresses[0]));
+    node.wait_until(|| shell.answers(&url));
+    shell.ok(&format!("send --node {url} --from treasury.key --to dev:0 --amount 1"));
+
+    shell.ok("TESSEL_KEY_PASSWORD_FILE=right keys new --home v1 --name v1 --address host:1");
+    shell.fails("keys entry --home v1 --name v1 --address host:1", "has a password");
+}

@@ -51,9 +51,12 @@ impl Shell {
         serde_json::from_str(&self.read(name)).unwrap()
     }
 
+    /// A line may start with variables, as `NAME=value`.
     fn command(&self, line: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_tessel"));
-        command.args(line.split_whitespace()).current_dir(&self.0).env_clear();
+        let words = line.split_whitespace();
+        let variables = words.clone().map_while(|word| word.split_once('='));
+        command.args(words.skip(variables.clone().count())).current_dir(&self.0).env_clear().envs(variables);
         command
     }
 
