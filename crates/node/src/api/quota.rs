@@ -164,7 +164,9 @@ impl Quota {
             return Err(Rejection::ShareUsed(self.resource));
         }
         while book.used + adds(&book) > self.most {
-            if !book.evict_if_over(2 * held, self.resource) {
+            // One large request could otherwise clear the quota of clients who hold next to nothing.
+            let sure_share = self.most / (2 * book.accounts.len());
+            if !book.evict_if_over(sure_share.max(2 * held), self.resource) {
                 return Err(Rejection::ShareUsed(self.resource));
             }
         }

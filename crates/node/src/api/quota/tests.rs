@@ -29,6 +29,14 @@ fn clients_of_about_one_size_do_not_evict_each_other() {
 }
 
 #[test]
+fn one_large_request_evicts_nobody_who_is_within_its_share() {
+    let (quota, small) = (quota(100), holder(0, 1));
+    let _claim = quota.take(&small, 25, None).unwrap();
+    assert_eq!(quota.take(&holder(1, 2), 90, None).err(), Some(Rejection::ShareUsed(Resource::Bytes)));
+    assert_eq!(small.eviction(), None);
+}
+
+#[test]
 fn a_lot_takes_room_once_and_until_its_last_holder_is_gone() {
     let (quota, holders) = (quota(100), [holder(0, 1), holder(1, 2), holder(2, 3)]);
     let _claims = holders.each_ref().map(|holder| quota.take(holder, 80, Some(7)).unwrap());
