@@ -101,6 +101,7 @@ impl Feed {
             Ok(block) => Ok(Some(Some(block))),
             Err(Rejection::NotFound(_)) => Ok(api.phase.refusal().is_none().then_some(None)),
             Err(Rejection::Refused(Refusal::HistoryUnavailable)) => Ok(None),
+            Err(_) if !sim.plan.is_honest(node) => Ok(None),
             Err(other) => anyhow::bail!("validator {node} could not serve its feed: {other}"),
         }
     }
