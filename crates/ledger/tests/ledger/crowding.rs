@@ -1,5 +1,7 @@
 //! Who comes first when blocks, datagrams or the pool's room are short.
 
+use std::collections::HashMap;
+
 use tessel_ledger::{Draft, Executed, Origin, PoolLimits, Refusal};
 use tessel_protocol::{MAX_BODY_BYTES, Slot, Time, Transfer, ValidatorId};
 
@@ -178,4 +180,51 @@ fn the_fee_to_get_in_follows_the_last_two_slots() {
         node.pool.fee_now()
     });
     assert_eq!(fees, [8, 8, 1]);
+}
+
+/// Rivals, gaps, overdrafts and expiries in a tiny pool. The fixture checks the invariants after every step.
+#[test]
+fn no_accepted_transfer_leaves_without_a_word_or_stays_unpaid_for_no_reason() {
+    for mut seed in 0..200_u64 {
+        let mut draw = |below: u64| {
+            seed = seed.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            (seed >> 33) % below
+        };
+        let mut node = Node::with_limits(5, 200, PoolLimits { clients: 12, peers: 8 });
+        let mut owed = HashMap::new();
+        for _ in 0..400 {
+            let from = draw(5) as u32;
+            let nonce = node.state.get(from).unwrap().nonce + draw(4);
+            let transfer = node.transfer(from, draw(5) as u32, 40 * draw(3), nonce);
+            let transfer = Transfer {
+                fee: 1 + draw(3),
+                last_valid_slot: node.slot + 1 + 20 * draw(2) as u32,
+                ..transfer
+            };
+            let origin = [Origin::Client, PEER, Origin::Peer(ValidatorId(2))][draw(3) as usize];
+            node.now = node.now + draw(2);
+            if node.admit(transfer, origin).is_ok() && origin == Origin::Client {
+                owed.insert(transfer.id(), transfer);
+            }
+            let mut told = node.pool.take_evicted();
+            if draw(25) == 0 {
+                forwarded(&mut node, u32::MAX - draw(99) as u32);
+                let is_roomy = draw(2) == 0;
+                let block = node.build(if is_roomy { MAX_BODY_BYTES } else { 150 });
+                let was_payable = |transfer: &Transfer| {
+                    let [before, after] =
+                        [&node.state, &block.state].map(|it| it.find(&transfer.from).unwrap().1);
+                    after.nonce == transfer.nonce
+                        && before.nonce == transfer.nonce
+                        && transfer.cost() <= Some(before.balance)
+                };
+                let held = owed.values().filter(|transfer| node.pool.contains(&transfer.id()));
+                assert!(!(is_roomy && held.into_iter().any(was_payable)));
+                owed.retain(|id, _| block.transfers.position(id).is_none());
+                told.extend(node.settle(&block));
+            }
+            assert!(told.iter().all(|(id, _)| owed.remove(id).is_some()));
+            assert!(owed.len() == node.pool.client_len() && owed.keys().all(|id| node.pool.contains(id)));
+        }
+    }
 }
