@@ -12,7 +12,7 @@ order in which they were first committed, and each gives its date. They describe
 | [02](02-finding-forks.md) | How is a fork found after 300 slots apart? | Compare each certificate with its neighbours, and let catching up bring the other branch's | Yes. Followers were not told of a fork until [35](35-getting-unstuck.md) |
 | [03](03-one-core-for-node-and-simulator.md) | How does the simulator run the production code? | One state machine with no IO, and slow work as jobs | Yes. The simulator still had its own outbox until [38](38-answers-and-their-cost.md) |
 | [04](04-body-format.md) | How do 12,000 transfers fit in a block? | Account numbers and short integers, at 75 bytes each | Yes |
-| [05](05-pool.md) | What does a pool keep when nonces come in any order? | Everything, and it prefers what can run only when room is short | Yes. Its invariants later found a lost renewal |
+| [05](05-pool.md) | What does a pool keep when nonces come in any order? | Everything, and it prefers what can run only when room is short | Its invariants later found a lost renewal. [Entry 57](57-by-fee-and-age.md) replaces its turns and its time limit |
 | [06](06-state-tree.md) | How are many versions of the state held at once? | A persistent tree, keyed by account number | Yes. Accounts were free to open until [34](34-fees.md) |
 | [07](07-signing-record.md) | How does the signing record survive a torn write? | Two pairs of stamped cells, and no record when in doubt | The format does. That the survey covers an old copy does not: see [40](40-forgetting-and-clocks.md) |
 | [08](08-allocator.md) | Which allocator keeps memory flat? | jemalloc, from one rough comparison | Yes |
@@ -57,6 +57,8 @@ order in which they were first committed, and each gives its date. They describe
 | [47](47-old-news.md) | Can colluders keep the lead by showing their blocks later still? | They could. Now a certificate counts against a steward only once it has been known for a slot | No. [Entry 46](46-audits.md) has a third way to keep the lead |
 | [48](48-no-block-lost.md) | How could every honest node lose final blocks, with the checker content? | A snapshot deleted them, and the checker only made a note. Now only pruning drops a final body, and eight such excuses are violations | Yes |
 | [49](49-exchanges-in-the-simulator.md) | How does the simulator show a branch only to followers and feeds? | A quorum of keys rewrites the public chain's final headers, so no liveness rule is involved | Yes |
+| [57](57-by-fee-and-age.md) | Who goes first when blocks or pools are full? | The higher fee, if it will be paid, and then the longer wait | Yes. Paying more still waits 6 s, not 4.3 |
+| [58](58-a-busy-wallet-among-1200.md) | Why did a busy wallet fall behind among 1,200? | The proposer's inbox takes only ten of a peer's datagrams at once | Reproduced with seven. The inbox has yet to lend room |
 | [60](60-whoever-holds-most.md) | How does the API serve each client whatever the others do? | Whoever holds most of a full quota gives way, and work takes turns by client | Yes. Many addresses still get many shares |
 | [61](61-keys-at-rest.md) | How are keys kept off a networked machine, or off its disk? | Three commands and one mnemonic for wallets; one EIP-2335 keystore for a validator | Yes |
 
