@@ -20,7 +20,7 @@ use crate::send::Delivery;
 use crate::{explain, wallet};
 
 /// Unless told otherwise, the signer burns at most this many times the fee for paying a new account.
-const MOST_FEES: u64 = 10;
+pub const MOST_FEES: u64 = 10;
 
 /// Pay in three steps, so that the key can stay on a machine with no network.
 #[derive(Subcommand)]

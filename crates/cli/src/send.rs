@@ -9,6 +9,7 @@ use tessel_client::{Client, Error, Outcome};
 use tessel_node::now;
 use tessel_protocol::{Address, FailureProof, SignedTransfer, Transfer};
 
+use crate::cold::MOST_FEES;
 use crate::printout::{Format, Printout, save};
 use crate::remote::Remote;
 use crate::wallet_lock::WalletLock;
@@ -39,9 +40,13 @@ pub struct Arguments {
     #[arg(long)]
     amount: u64,
     /// What is burned on top of that: exactly this, whatever the node says. [default: the chain's least
-    /// fee, plus its opening fee unless the node proves that the payee has an account]
+    /// fee, plus its opening fee unless the node proves that the payee has an account; or what the
+    /// node says would get in, if blocks are full]
     #[arg(long)]
     fee: Option<u64>,
+    /// Without --fee, the most to burn. [default: ten times the fee for paying a new account]
+    #[arg(long, conflicts_with = "fee")]
+    max_fee: Option<u64>,
     /// A number for the payee, such as the one by which an exchange knows your account.
     #[arg(long)]
     tag: Option<u64>,
@@ -105,15 +110,21 @@ impl Arguments {
         to: Address,
         deadline: Instant,
     ) -> Result<Transfer> {
+        let most = self.max_fee.unwrap_or(client.chain().fees().with_opening().saturating_mul(MOST_FEES));
+        let fee = match self.fee {
+            Some(fee) => fee,
+            None => once_serving(deadline, async || client.fee_within(to, most).await).await?,
+        };
+        ensure!(
+            self.fee.is_some() || fee <= most,
+            "nothing was sent: this transfer needs a fee of {fee}, over --max-fee"
+        );
         Ok(Transfer {
             chain: client.chain().id(),
             from,
             to,
             amount: self.amount,
-            fee: match self.fee {
-                Some(fee) => fee,
-                None => once_serving(deadline, async || client.fee_for(to).await).await?,
-            },
+            fee,
             nonce: match self.nonce {
                 Some(nonce) => nonce,
                 None => {

@@ -122,6 +122,13 @@ impl Client {
         Ok(if self.account_proof(payee).await?.is_some() { fees.least } else { fees.with_opening() })
     }
 
+    /// [`Self::fee_for`], raised to what the node says would get in now. Its word raises it no higher than `most`.
+    pub async fn fee_within(&self, payee: Address, most: u64) -> Result<u64, Error> {
+        let least = self.fee_for(payee).await?;
+        // Transfers are ranked by their whole fee, so an opening fee counts towards it.
+        Ok(self.endpoint.status().await.map_or(least, |status| status.fee_now.min(most).max(least)))
+    }
+
     /// Proof that a transfer can never be paid. `rival` is the transfer that used its nonce, if known.
     /// If there is no such proof, the node's [`Problem`](crate::Problem) says why.
     pub async fn failure(

@@ -78,6 +78,7 @@ fn the_opening_fee_is_added_only_for_a_payee_with_no_account() {
     assert_eq!((&fees["least"], &fees["opening"]), (&"3".into(), &"40".into()));
     let send = format!("send --node {} --from dev:0 --to dev:7 --amount 5", nodes[0]);
     shell.fails(&format!("{send} --fee 42"), "a fee of 43");
+    shell.fails(&format!("{send} --max-fee 42"), "needs a fee of 43");
     assert_eq!(shell.json(&send)["transfer"]["fee"], "43");
     assert_eq!(shell.json(&send)["transfer"]["fee"], "3");
     assert!(devnet.stop(Signal::SIGTERM).success());

@@ -58,7 +58,7 @@ pub struct NodeStatus {
     pub slot_ms: u64,
     /// As in the genesis. A client that signs should read them from its own copy of that.
     pub fees: Fees,
-    /// The fee that would get a transfer in now, leaving out any fee for opening an account. It is the
+    /// The fee that would get a transfer in now, of which any fee for opening an account is a part. It is the
     /// least unless blocks are full. It is only this node's word, so set a limit on what you will pay.
     #[serde(with = "tessel_protocol::decimal")]
     #[schema(value_type = tessel_protocol::decimal::Decimal)]

@@ -40,7 +40,7 @@ impl Market {
 
 impl Pool {
     /// The fee with which a transfer would go ahead of those that are waiting. It is the chain's
-    /// least unless blocks or this pool are full, and leaves out any fee for opening an account.
+    /// least unless blocks or this pool are full. A fee for opening an account counts towards it.
     pub fn fee_now(&self) -> u64 {
         let for_blocks = self.market.latest.max(self.market.previous).unwrap_or(0);
         let is_full = self.rooms.clients.is_full_of_runnable(self.limits.clients);

@@ -263,3 +263,17 @@ fn a_block_that_is_reported_as_the_node_halts_yields_no_receipt() {
         assert_eq!(word(ticket.settled().await), "halted");
     });
 }
+
+#[test]
+fn a_client_pays_what_would_get_in_but_no_more_than_its_limit() {
+    let stage = stage();
+    let (client, payee) = (&stage.client, stage.payment(1, 0).transfer.from);
+    stage.core().finalize();
+    stage.run(async {
+        assert_eq!(client.fee_within(payee, 50).await.unwrap(), stage.chain.fees().least);
+        for (quoted, paid) in [(20, 20), (u64::MAX, 50)] {
+            stage.core().quote(quoted);
+            assert_eq!(client.fee_within(payee, 50).await.unwrap(), paid);
+        }
+    });
+}

@@ -301,6 +301,11 @@ impl Core {
         self.publish(Vec::new());
     }
 
+    pub fn quote(&mut self, fee: u64) {
+        self.status.fee_now = fee;
+        self.publish(Vec::new());
+    }
+
     pub fn set_clock(&mut self, time: Time) {
         self.clock.store(time.0, Ordering::Relaxed);
     }
