@@ -358,3 +358,10 @@ Awaiting a second reader. No test was failing, and each change is meant to be st
 | The new violations of [48](48-no-block-lost.md). Messages of `not_lost` end in "as of", not "of which it last spoke at" | Each could hide a loss |
 | The simulated feed takes any refusal by a Byzantine node as a refusal. It was changed after 8 of seeds 7,300,000 to 7,303,999 failed | The check was wrong: in all eight a node with `false_receipts` could not prove a block that it had made up. An honest node that cannot serve its feed still fails the run |
 | One seed of `explore` in 16 has a private branch in place of its adversaries, and a quarter of the rest have exchanges ([49](49-exchanges-in-the-simulator.md)) | No test draws by that function, so every pinned seed keeps its scenario |
+
+## Clients that ask every node first: awaiting a second reader
+
+| Change | Why |
+|---|---|
+| The SDK's "a feed stops on a fork that another node proves": the evidence now appears after the first block, the test moves `Date.now` and not `slotNow`, and the hanging node's timeout is 3 s | It required that a feed yield two blocks while a listed node held the proof, which was the finding. The assertions are the same, and `forks.test.ts` requires that nothing is yielded when the proof is there from the start |
+| Every drill and simulation: clients leave a disturbed node that says "pending" after 4.75 s and not 6 s, and choose the next by the real clients' rule and not at random | They now run the real clients' code. Undisturbed nodes are held to their word as before. `"second_node": "late"` gives the old wait |

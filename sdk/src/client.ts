@@ -9,8 +9,8 @@ import { type Ask, Nodes, Problem } from "./nodes.js";
 import { verifyAccount, verifyFailure, verifyReceipt } from "./proofs.js";
 import type { Wallet } from "./wallet.js";
 
-/** How long a node has to come up with something, before the next is asked. */
-const PATIENCE_SLOTS = 3;
+/** How long a node is asked to hold a request open while it has no news. */
+const WAIT_SLOTS = 3;
 
 export interface ClientOptions {
   /** Told of every refusal, error and false proof. The client then moves on to the next node. */
@@ -44,10 +44,12 @@ export class Client {
   readonly chain: Chain;
   readonly #nodes: Nodes;
   readonly #waitMs: number;
+  readonly #timeoutMs: number;
 
   constructor(chain: Chain, urls: string[], { onTrouble, timeoutMs = 10_000 }: ClientOptions = {}) {
     this.chain = chain;
-    this.#waitMs = Math.min(PATIENCE_SLOTS * chain.genesis.slot_ms, 60_000);
+    this.#waitMs = Math.min(WAIT_SLOTS * chain.genesis.slot_ms, 60_000);
+    this.#timeoutMs = timeoutMs;
     this.#nodes = new Nodes(chain, urls, this.#waitMs + timeoutMs, onTrouble);
   }
 
@@ -83,9 +85,9 @@ export class Client {
   ): Promise<Settlement> {
     const id = transferId(signed.transfer);
     ensure(signed.transfer.chain === this.chain.id, "the transfer is for another chain");
-    const attempt = async (ask: Ask): Promise<Settlement | undefined> => {
+    const attempt = async (ask: Ask, pending: () => void): Promise<Settlement | undefined> => {
       try {
-        const answer = await ask(`/v1/transfers?wait_ms=${this.#waitMs}`, signed);
+        const answer = await this.#outcome((query) => ask(`/v1/transfers${query}`, signed), pending);
         if (answer.status === "pending") return undefined;
         if (answer.status !== "expired") return { paid: true, receipt: this.#receiptOf(id, answer) };
       } catch (trouble) {
@@ -98,8 +100,11 @@ export class Client {
 
   /** The receipt of a transfer that is, or will be, final. */
   async receipt(id: string, { signal }: Abortable = {}): Promise<Receipt> {
-    return this.#nodes.until(signal, async (ask) => {
-      const answer = await ask(`/v1/transfers/${encodeURIComponent(id)}?wait_ms=${this.#waitMs}`);
+    return this.#nodes.until(signal, async (ask, pending) => {
+      const answer = await this.#outcome(
+        (query) => ask(`/v1/transfers/${encodeURIComponent(id)}${query}`),
+        pending,
+      );
       return answer.status === "pending" ? undefined : this.#receiptOf(id, answer);
     });
   }
@@ -116,13 +121,13 @@ export class Client {
     });
   }
 
-  /** Every final block after `cursor`, whole, in order and once. */
+  /** Every final block after `cursor`, whole, in order and once. On a fork it hands in the evidence, and throws. */
   async *blocks(
     cursor: Cursor,
     { signal }: Abortable = {},
   ): AsyncGenerator<{ block: FeedBlock; cursor: Cursor }> {
     parse(Cursor, cursor);
-    yield* new Feed(this.#nodes, this.#waitMs, signal).follow(cursor);
+    yield* new Feed(this.#nodes, this.#waitMs, this.#timeoutMs, signal).follow(cursor);
   }
 
   /** For every final block after `cursor`, what others paid to `address` in it. */
@@ -138,6 +143,16 @@ export class Client {
       }));
       yield { deposits, cursor: step.cursor };
     }
+  }
+
+  /** Asks for an answer at once, which tells a frozen node from one that is at work, and then for news. */
+  async #outcome(ask: (query: string) => ReturnType<Ask>, pending: () => void): ReturnType<Ask> {
+    if (this.#nodes.urls.length > 1) {
+      const first = await ask("?wait_ms=0");
+      if (first.status !== "pending") return first;
+    }
+    pending();
+    return ask(`?wait_ms=${this.#waitMs}`);
   }
 
   async #accountOf(address: string, ask: Ask): Promise<AccountProof> {

@@ -59,6 +59,25 @@ export function provesFork(chain: Chain, json: unknown): boolean {
   return false;
 }
 
+/** The evidence that two of these quorum certificates make, one from each list, if any do. */
+export function evidenceBetween(
+  chain: Chain,
+  ours: Certificate[],
+  theirs: Certificate[],
+): Evidence | undefined {
+  for (const second of theirs) {
+    const first = ours.find(({ vote }) => conflict(vote, second.vote));
+    if (!first) continue;
+    const { culprits } = judgeVotes(chain, first, second);
+    return {
+      version: 1,
+      chain: chain.id,
+      charges: [{ culprits, offence: { kind: "votes", first, second } }],
+    };
+  }
+  return undefined;
+}
+
 export function verifyEvidence(chain: Chain, json: unknown): Verdict {
   const evidence = parse(Evidence, json);
   ensure(evidence.chain === chain.id, "the evidence is for another chain");

@@ -2,11 +2,12 @@
 
 import type { Chain } from "./chain.js";
 import { ensure } from "./encoding.js";
-import type { Cursor } from "./formats.js";
+import { Inquest, checkNoConflict } from "./fork.js";
+import type { Cursor, Finalization } from "./formats.js";
 import { Lookout } from "./lookout.js";
-import type { Ask, Nodes } from "./nodes.js";
+import { type Ask, Forked, type Nodes, Problem } from "./nodes.js";
 import { Pacer } from "./pacer.js";
-import { type FeedStep, checkFeedBlock } from "./proofs.js";
+import { type FeedStep, checkFeedBlock, follows } from "./proofs.js";
 
 /** Checking a block takes a while here, so pages are kept short. */
 const PAGE_BLOCKS = 20;
@@ -17,33 +18,59 @@ export class Feed {
   readonly #chain: Chain;
   readonly #nodes: Nodes;
   readonly #waitMs: number;
+  readonly #timeoutMs: number;
   readonly #signal: AbortSignal | undefined;
   readonly #pacer: Pacer;
   readonly #checkedHeaders = new Set<string>();
+  /** Set once two blocks of one height are final. No block is yielded after that. */
+  #inquest: Inquest | undefined;
 
-  constructor(nodes: Nodes, waitMs: number, signal: AbortSignal | undefined) {
+  constructor(nodes: Nodes, waitMs: number, timeoutMs: number, signal: AbortSignal | undefined) {
     this.#chain = nodes.chain;
     this.#nodes = nodes;
     this.#waitMs = waitMs;
+    this.#timeoutMs = timeoutMs;
     this.#signal = signal;
     this.#pacer = new Pacer(nodes.urls.length);
   }
 
-  /** Every final block after `cursor`, until any node proves a fork. */
+  /** Every final block after `cursor`, until there is proof of a fork. That is then handed to every node. */
   async *follow(cursor: Cursor): AsyncGenerator<FeedStep> {
-    const lookout = new Lookout(this.#nodes);
+    const lookout = new Lookout(this.#nodes, this.#timeoutMs, this.#signal);
     try {
       for (;;) {
-        lookout.check(this.#pacer.node);
-        for (const step of await this.#page(cursor)) {
+        const serving = this.#pacer.node;
+        lookout.check();
+        const steps = await this.#page(cursor);
+        if (this.#inquest) await this.#inquire(this.#inquest, lookout);
+        for (const step of steps) {
+          await lookout.clear(serving);
           this.#signal?.throwIfAborted();
-          lookout.check(this.#pacer.node);
           cursor = step.cursor;
           yield step;
         }
       }
+    } catch (error) {
+      if (error instanceof Forked) await this.#nodes.handIn(error, this.#signal, this.#timeoutMs);
+      throw error;
     } finally {
       lookout.close();
+    }
+  }
+
+  /** Searches one node after another, the one that showed the other branch first. It ends only by throwing. */
+  async #inquire(inquest: Inquest, lookout: Lookout): Promise<never> {
+    const blockAt = async (ask: Ask, height: number) => {
+      try {
+        return (await this.#verify(height, await ask(`/v1/blocks/${height}`))).block;
+      } catch (trouble) {
+        if (trouble instanceof Problem && trouble.code === "not_found") return undefined;
+        throw trouble;
+      }
+    };
+    for (let node = inquest.witness; ; node = (node + 1) % this.#nodes.urls.length) {
+      lookout.check();
+      await this.#nodes.once(node, this.#signal, (ask) => inquest.search((height) => blockAt(ask, height)));
     }
   }
 
@@ -68,13 +95,27 @@ export class Feed {
     );
     ensure(Array.isArray(blocks), "the answer is no page of blocks");
     const steps: FeedStep[] = [];
-    for (const json of blocks) steps.push(await this.#verify(steps.at(-1)?.cursor ?? cursor, json));
+    for (const json of blocks) {
+      const step = await this.#verify(cursor.height + 1, json);
+      const ours = cursor.finalized_by;
+      // Even a block that follows can leave the branch through which the cursor became final.
+      if (ours) checkNoConflict(this.#chain, [ours], step.block);
+      if (!follows(step.block, cursor)) {
+        // A cursor that holds no certificate may just be wrong, and there is nothing to compare.
+        ensure(ours, "the block does not follow the cursor");
+        const theirs = step.cursor.finalized_by as Finalization;
+        this.#inquest = new Inquest(this.#chain, [ours, theirs], cursor.height, this.#pacer.node);
+        return [];
+      }
+      steps.push(step);
+      cursor = step.cursor;
+    }
     return steps;
   }
 
   /** A true proof may hold any number of headers, so timers and the signal get a turn before each. */
-  async #verify(cursor: Cursor, json: unknown): Promise<FeedStep> {
-    const checks = checkFeedBlock(this.#chain, cursor, json, this.#checkedHeaders);
+  async #verify(height: number, json: unknown): Promise<FeedStep> {
+    const checks = checkFeedBlock(this.#chain, height, json, this.#checkedHeaders);
     for (;;) {
       const check = checks.next();
       if (check.done) return check.value;

@@ -113,7 +113,11 @@ export const FeedBlock = struct({
 });
 export type FeedBlock = Json<typeof FeedBlock>;
 
-export const Cursor = struct({ height: u32, checkpoint: Checkpoint });
+const Finalization = struct({ justify: Certificate, finalize: Certificate });
+export type Finalization = Json<typeof Finalization>;
+
+/** Save it whole. After a fork, `finalized_by` may be the only proof that an honest party holds. */
+export const Cursor = struct({ height: u32, checkpoint: Checkpoint, finalized_by: optional(Finalization) });
 export type Cursor = Json<typeof Cursor>;
 
 const Proposal = struct({ header: Header, signature: Signature });

@@ -14,14 +14,25 @@ const MIN_CHARS_PER_COMMA = 12;
 /** Allowed beyond the averages: for short texts, and for evidence that lists every validator. */
 const SPARE_CONTAINERS = 256;
 const SPARE_COMMAS = 4096;
+/** All the formats together have about 60 field names. The engine takes seconds over many, or over long ones. */
+const MAX_NAMES = 256;
+const MAX_NAME_CHARS = 128;
 
 /** Two characters can cost `JSON.parse` a hundred bytes, and running out of memory cannot be caught. */
 function checkShape(text: string): void {
-  let [depth, containers, commas] = [0, 0, 0];
+  let [depth, containers, commas, stringStart, stringEnd] = [0, 0, 0, 0, 0];
+  const names = new Set<string>();
   for (let at = 0; at < text.length; at++) {
     const char = text[at];
     if (char === '"') {
-      for (at++; at < text.length && text[at] !== '"'; at++) if (text[at] === "\\") at++;
+      for (stringStart = at++; at < text.length && text[at] !== '"'; at++) if (text[at] === "\\") at++;
+      stringEnd = at;
+    } else if (char === ":") {
+      ensure(stringEnd - stringStart <= MAX_NAME_CHARS, "a field's name is too long");
+      ensure(
+        names.add(text.slice(stringStart, stringEnd)).size <= MAX_NAMES,
+        "the JSON has too many field names",
+      );
     } else if (char === "{" || char === "[") {
       containers++;
       ensure(++depth <= MAX_DEPTH, "the JSON is nested too deeply");

@@ -3,12 +3,15 @@
 import type { Chain } from "./chain.js";
 import { Invalid, ensure } from "./encoding.js";
 import { type Verdict, provesFork, verifyEvidence } from "./evidence.js";
+import { Roster, patienceMs } from "./failover.js";
 import { parseJson } from "./json.js";
 
 /** Room for a page of the feed that ends with a full block, or a receipt with a long run of headers. */
 const MAX_ANSWER_BYTES = 32 << 20;
 /** An account is proved in a node's latest final block, which needs few headers. */
 const MAX_ACCOUNT_BYTES = 1 << 20;
+/** Room for a charge against each of 1,200 validators. */
+const MAX_EVIDENCE_BYTES = 4 << 20;
 const PAUSE_MS = 250;
 
 /** A node said no. That is its word, and settles nothing. */
@@ -25,7 +28,7 @@ export class Problem extends Error {
   }
 }
 
-/** A node holds verified proof of a fork. Stop crediting and paying, and keep `evidence`. */
+/** There is verified proof of a fork. Stop crediting and paying, and keep `evidence`. */
 export class Forked extends Error {
   override name = "Forked";
 
@@ -40,7 +43,19 @@ export class Forked extends Error {
 /** Sends a GET, or with a body a POST, to one node, and returns the JSON object that it answers with. */
 export type Ask = (path: string, body?: unknown) => Promise<Record<string, unknown>>;
 
-type Attempt<T> = (ask: Ask) => Promise<T | undefined>;
+/** One node's turn. Call `pending` when the node says that it holds the transfer, which earns it more time. */
+type Attempt<T> = (ask: Ask, pending: () => void) => Promise<T | undefined>;
+
+interface Turn {
+  node: number;
+  /** Runs out with the client's patience. */
+  timer?: ReturnType<typeof setTimeout>;
+}
+
+function maxBytesAt(path: string): number {
+  if (path === "/v1/evidence") return MAX_EVIDENCE_BYTES;
+  return path.startsWith("/v1/accounts/") ? MAX_ACCOUNT_BYTES : MAX_ANSWER_BYTES;
+}
 
 async function readObject(response: Response, maxBytes: number): Promise<Record<string, unknown>> {
   const [reader, decoder] = [response.body?.getReader(), new TextDecoder()];
@@ -66,44 +81,97 @@ async function request(url: string, path: string, body: unknown, signal: AbortSi
   };
   const options = { ...(body === undefined ? {} : post), redirect: "error" as const, signal };
   const response = await fetch(url.replace(/\/+$/, "") + path, options);
-  const maxBytes = path.startsWith("/v1/accounts/") ? MAX_ACCOUNT_BYTES : MAX_ANSWER_BYTES;
-  const json = await readObject(response, maxBytes);
+  const json = await readObject(response, maxBytesAt(path));
   if (typeof json.code === "string") throw new Problem(json.code, String(json.message), json.retry === true);
   return json;
 }
 
 export class Nodes {
-  #turn = 0;
+  readonly #roster: Roster;
 
   constructor(
     readonly chain: Chain,
     readonly urls: string[],
+    /** For a whole turn. */
     readonly timeoutMs: number,
     readonly onTrouble?: (url: string, trouble: unknown) => void,
   ) {
     if (urls.length === 0) throw new RangeError("give the URL of at least one node");
     for (const url of urls) new URL(url);
+    this.#roster = new Roster(urls.length);
   }
 
   /**
-   * Tries `attempt` on one node after another until it returns something. It ends otherwise only when
-   * `signal` aborts, when every node has begun and ended a turn since `lastRound` aborted, or with `Forked`.
+   * Tries `attempt` on one node, and on the next as well whenever the last fails or is slow, until one returns
+   * something. It ends otherwise only when `signal` aborts, when every node has begun and ended a turn since
+   * `lastRound` aborted, or with `Forked`.
    */
   async until<T>(signal: AbortSignal | undefined, attempt: Attempt<T>, lastRound?: AbortSignal): Promise<T> {
-    let lastTurns = 0;
-    for (let turn = this.#turn; ; this.#turn = ++turn) {
-      if (lastRound?.aborted && ++lastTurns > this.urls.length) throw lastRound.reason;
-      const result = await this.once(turn % this.urls.length, signal, attempt);
-      if (result !== undefined) return result;
+    signal?.throwIfAborted();
+    const over = new AbortController();
+    const abort = () => over.abort(signal?.reason);
+    signal?.addEventListener("abort", abort);
+    try {
+      return await new Promise<T>((resolve, reject) =>
+        this.#race(over.signal, attempt, lastRound, resolve, reject),
+      );
+    } finally {
+      signal?.removeEventListener("abort", abort);
+      over.abort();
     }
   }
 
+  #race<T>(
+    over: AbortSignal,
+    attempt: Attempt<T>,
+    lastRound: AbortSignal | undefined,
+    resolve: (result: T) => void,
+    reject: (reason: unknown) => void,
+  ): void {
+    const idle = this.#roster.order();
+    let [turns, lastTurns] = [0, 0];
+    /** The turn that is being waited for. There is none while every node has one open. */
+    let latest: Turn | undefined;
+    over.addEventListener("abort", () => clearTimeout(latest?.timer));
+
+    const callAnother = () => {
+      clearTimeout(latest?.timer);
+      if (latest) this.#roster.letDown(latest.node);
+      latest = undefined;
+      const node = idle.shift();
+      if (node === undefined || over.aborted) return;
+      const [earlier, isLast, startMs] = [turns++, lastRound?.aborted, Date.now()];
+      const turn: Turn = (latest = { node });
+      const wait = (heard: "nothing" | "pending") => {
+        if (latest !== turn || over.aborted) return;
+        clearTimeout(turn.timer);
+        turn.timer = setTimeout(callAnother, startMs + patienceMs(this.chain, heard, earlier) - Date.now());
+      };
+      wait("nothing");
+      this.once(node, over, (ask) => attempt(ask, () => wait("pending"))).then((result) => {
+        if (result !== undefined) {
+          if (latest === turn) this.#roster.served(node);
+          return resolve(result);
+        }
+        if (!isLast) idle.push(node);
+        else if (++lastTurns === this.urls.length) return reject(lastRound?.reason);
+        if (latest === turn || !latest) callAnother();
+      }, reject);
+    };
+    callAnother();
+  }
+
   /** Tries `attempt` on one node. If nothing comes of it, this pauses, so that no caller spins. */
-  async once<T>(node: number, signal: AbortSignal | undefined, attempt: Attempt<T>): Promise<T | undefined> {
-    const result = await this.#withDeadline(node, signal, async (ask) => {
+  async once<T>(
+    node: number,
+    signal: AbortSignal | undefined,
+    attempt: (ask: Ask) => Promise<T | undefined>,
+  ): Promise<T | undefined> {
+    const result = await this.#withDeadline(node, signal, this.timeoutMs, async (ask) => {
       try {
         return await attempt(ask);
       } catch (trouble) {
+        if (trouble instanceof Forked) throw trouble;
         signal?.throwIfAborted();
         this.onTrouble?.(this.urls[node] as string, trouble);
         const halted = trouble instanceof Problem && trouble.code === "halted";
@@ -113,12 +181,22 @@ export class Nodes {
       }
     });
     if (result === undefined) await new Promise((resume) => setTimeout(resume, PAUSE_MS));
+    signal?.throwIfAborted();
     return result;
   }
 
   /** The fork that a node can prove, if any. This never throws. */
-  forkAt(node: number, signal: AbortSignal): Promise<Forked | undefined> {
-    return this.#withDeadline(node, signal, (ask) => this.#provedFork(ask)).catch(() => undefined);
+  forkAt(node: number, signal: AbortSignal, timeoutMs: number): Promise<Forked | undefined> {
+    return this.#withDeadline(node, signal, timeoutMs, (ask) => this.#provedFork(ask)).catch(() => undefined);
+  }
+
+  /** Hands the evidence to every node at once. One honest node is enough, since it tells its peers. */
+  async handIn({ evidence }: Forked, signal: AbortSignal | undefined, timeoutMs: number): Promise<void> {
+    const post = (url: string, node: number) =>
+      this.#withDeadline(node, signal, timeoutMs, (ask) => ask("/v1/evidence", evidence)).catch((trouble) =>
+        this.onTrouble?.(url, trouble),
+      );
+    await Promise.all(this.urls.map(post));
   }
 
   /** One node must not be able to stop a client by merely saying that there is a fork. */
@@ -136,12 +214,13 @@ export class Nodes {
   async #withDeadline<T>(
     node: number,
     signal: AbortSignal | undefined,
-    turn: Attempt<T>,
-  ): Promise<T | undefined> {
+    timeoutMs: number,
+    turn: (ask: Ask) => Promise<T>,
+  ): Promise<T> {
     signal?.throwIfAborted();
     const controller = new AbortController();
-    const abort = () => controller.abort(new Error(`no answer within ${this.timeoutMs} ms`));
-    const timer = setTimeout(abort, this.timeoutMs);
+    const abort = () => controller.abort(new Error(`no answer within ${timeoutMs} ms`));
+    const timer = setTimeout(abort, timeoutMs);
     signal?.addEventListener("abort", abort);
     try {
       return await turn((path, body) => request(this.urls[node] as string, path, body, controller.signal));

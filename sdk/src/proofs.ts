@@ -74,28 +74,34 @@ export interface FeedStep {
 
 /** This is the whole of the final block after `cursor`, with its certificates whole (S6). Also returns the next cursor. */
 export function verifyFeedBlock(chain: Chain, cursor: Cursor, json: unknown): FeedStep {
-  const checks = checkFeedBlock(chain, cursor, json, new Set());
+  const checks = checkFeedBlock(chain, cursor.height + 1, json, new Set());
   for (;;) {
     const check = checks.next();
-    if (check.done) return check.value;
+    if (!check.done) continue;
+    ensure(follows(check.value.block, cursor), "the block does not follow the cursor");
+    return check.value;
   }
 }
 
+export function follows(block: FeedBlock, cursor: Cursor): boolean {
+  return same(Checkpoint, block.finality.header.parent, cursor.checkpoint);
+}
+
 /**
- * `verifyFeedBlock`, with a pause before each header. `checkedHeaders` holds the hashes of final headers
- * after the cursor that have passed already, since each may be in the proof of every block before it.
+ * This is the whole of a final block of `height`, on some branch. There is a pause before each header.
+ * `checkedHeaders` holds the hashes of later final headers that have passed already, since each may be in
+ * the proof of every block before it.
  */
 export function* checkFeedBlock(
   chain: Chain,
-  cursor: Cursor,
+  height: number,
   json: unknown,
   checkedHeaders: Set<string>,
 ): Generator<void, FeedStep> {
   const block = parse(FeedBlock, json);
   const { finality, justification, transfers } = block;
   const { header, descendants } = finality;
-  const follows = header.height === cursor.height + 1 && same(Checkpoint, header.parent, cursor.checkpoint);
-  ensure(follows, "the block does not follow the cursor");
+  ensure(header.height === height, "the block is of another height");
   const last = checkFinality(chain, finality);
   for (const each of [header, ...descendants]) {
     const { hash } = checkpointOf(each);
@@ -114,5 +120,6 @@ export function* checkFeedBlock(
   );
   const checkpoint = checkpointOf(header);
   checkedHeaders.delete(checkpoint.hash);
-  return { block, cursor: { height: header.height, checkpoint } };
+  const finalized_by = { justify: justification, finalize: finality.certificate };
+  return { block, cursor: { height, checkpoint, finalized_by } };
 }

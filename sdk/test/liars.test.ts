@@ -1,27 +1,14 @@
 // The client against nodes that lie, with genuine proofs of the wrong things.
 
 import assert from "node:assert/strict";
-import { once } from "node:events";
-import { createServer } from "node:http";
-import type { AddressInfo } from "node:net";
 import { type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { isDeepStrictEqual } from "node:util";
 
 import { Client, type FeedBlock, Forked, Invalid, Wallet, parseJson } from "../src/index.js";
 import { Nodes } from "../src/nodes.js";
+import { node } from "./node.js";
 import { chain, pinned } from "./pinned.js";
-
-/** A node that answers by the start of the path, and otherwise never. */
-async function node(t: TestContext, answers: Record<string, unknown>): Promise<string> {
-  const server = createServer((request, response) => {
-    const route = Object.keys(answers).find((start) => request.url?.startsWith(start));
-    if (route) response.end(JSON.stringify(answers[route]));
-  });
-  await once(server.listen(0, "127.0.0.1"), "listening");
-  t.after(() => server.close().closeAllConnections());
-  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
-}
 
 test("a paid transfer is reported paid, whatever the first nodes say", async (t) => {
   const receipt = pinned("a tagged transfer");
@@ -183,22 +170,32 @@ test("JSON that would swell in memory is refused before it is parsed", (t) => {
 });
 
 test("a feed stops on a fork that another node proves, though its own node keeps up", async (t) => {
-  let slot = 0;
-  t.mock.method(chain, "slotNow", () => slot++);
+  let nowMs = Date.now();
+  t.mock.method(Date, "now", () => nowMs);
+  const finder = { "/v1/evidence": { charges: [] } };
   const urls = await Promise.all([
     node(t, { "/v1/feed": pinned("three blocks") }),
     node(t, {}),
     node(t, { "/v1/evidence": { charges: [] } }),
-    node(t, { "/v1/evidence": pinned("a fork by double vote") }),
+    node(t, finder),
   ]);
   const checks = t.mock.method(chain, "checkSigned").mock;
   const proof = pinned("a fork by double vote").charges.at(-1).offence.second;
   const heard = () => checks.calls.some((call) => isDeepStrictEqual(call.arguments[0], proof));
-  const feed = new Client(chain, urls).blocks(chain.firstCursor);
+  const feed = new Client(chain, urls, { timeoutMs: 3000 }).blocks(chain.firstCursor);
   t.after(() => feed.return(undefined));
   await feed.next();
+  finder["/v1/evidence"] = pinned("a fork by double vote");
+  nowMs += chain.genesis.slot_ms;
   await feed.next();
   // The bound is only so that a feed that never asks fails the test instead of hanging it.
   for (let wait = 0; wait < 1000 && !heard(); wait++) await sleep(10);
   await assert.rejects(feed.next(), Forked);
+});
+
+test("JSON with long field names, or with many, is refused before it is parsed", (t) => {
+  const parses = t.mock.method(JSON, "parse").mock;
+  const many = Array.from({ length: 300 }, (_, at) => `"a field's name ${at}":0`);
+  for (const text of [`{"${"a".repeat(200)}":0}`, `{${many}}`]) assert.throws(() => parseJson(text), Invalid);
+  assert.equal(parses.callCount(), 0);
 });

@@ -27,7 +27,16 @@ pub fn test() -> Result<()> {
     ensure!(has_npm(), "the SDK's tests cannot run: {NEEDS_NODE}");
     shell::run(shell::cargo().args(["build", "--workspace", "--bin", "tessel"]))?;
     shell::run(npm().args(["ci", "--no-audit", "--no-fund"]))?;
-    shell::run(npm().arg("test").env("TESSEL", shell::target().join("debug/tessel")))
+    shell::run(npm().arg("test").env("TESSEL", shell::target().join("debug/tessel")))?;
+    shell::run(shell::cargo().args([
+        "test",
+        "--quiet",
+        "--workspace",
+        "--test",
+        "private_fork",
+        "--",
+        "--ignored",
+    ]))
 }
 
 fn has_npm() -> bool {

@@ -121,7 +121,7 @@ impl Build {
     async fn run(self) -> Result<Printout> {
         let from = wallet::address(&self.from).context("--from")?;
         let to = wallet::address(&self.to).context("--to")?;
-        let client = self.remote.connect().await?;
+        let client = self.remote.connect_to_first().await?;
         let (chain, &Self { amount, nonce, tag, .. }) = (client.chain(), &self);
         let fee = match self.fee {
             Some(fee) => fee,
@@ -184,9 +184,9 @@ impl Submit {
     async fn run(self, format: Format) -> Result<Printout> {
         let signed: SignedTransfer = read(&self.signed, "a signed transfer")?;
         self.delivery.check()?;
-        let client = self.remote.connect().await?;
-        signed.verify(client.chain()).context("nothing was sent")?;
-        self.delivery.run(&client, &signed, self.delivery.deadline(), format).await
+        let nodes = self.remote.connect().await?;
+        signed.verify(nodes.chain()).context("nothing was sent")?;
+        self.delivery.run(&nodes, &signed, self.delivery.deadline(), format).await
     }
 }
 

@@ -1,10 +1,12 @@
 //! Questions to a node. Every answer but its status is verified.
 
-use std::{path::PathBuf, time::Duration};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures_util::future::join_all;
 use serde_json::json;
-use tessel_client::{NodeStatus, Outcome};
+use tessel_client::{NodeStatus, Nodes, Outcome};
 use tessel_protocol::TransferId;
 
 use crate::printout::{Printout, read, save};
@@ -26,7 +28,7 @@ pub struct Balance {
 impl Balance {
     pub async fn run(self) -> Result<Printout> {
         let address = wallet::address(&self.wallet)?;
-        let client = self.remote.connect().await?;
+        let client = self.remote.connect_to_first().await?;
         let Some(proof) = client.account_proof(address).await? else {
             ensure!(
                 self.proof.is_none(),
@@ -60,7 +62,7 @@ pub struct Receipt {
 
 impl Receipt {
     pub async fn run(self) -> Result<Printout> {
-        let client = self.remote.connect().await?;
+        let client = self.remote.connect_to_first().await?;
         let outcome = client.transfer(self.id, Duration::ZERO).await?;
         let outcome = outcome
             .context("the node knows nothing of this transfer, which does not prove that it failed")?;
@@ -88,7 +90,7 @@ pub struct Status {
 
 impl Status {
     pub async fn run(self) -> Result<Printout> {
-        let client = self.remote.connect().await?;
+        let client = self.remote.connect_to_first().await?;
         let status = client.endpoint().status().await?;
         ensure!(status.chain == client.chain().id(), "the node is on another chain, {}", status.chain);
         let NodeStatus { name, chain, phase, validators, quorum, slot, height, known_height, .. } = &status;
@@ -116,25 +118,17 @@ pub struct Evidence {
     /// Save the evidence, for `tessel verify`.
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
-    /// Hand this evidence to the node, which passes it on to its peers. Proof of a fork halts them all.
+    /// Hand this evidence to each node, which passes it on to its peers. Proof of a fork halts them all.
     #[arg(long, value_name = "FILE", conflicts_with = "out")]
     submit: Option<PathBuf>,
 }
 
 impl Evidence {
     pub async fn run(self) -> Result<Printout> {
-        let client = self.remote.connect().await?;
         if let Some(path) = &self.submit {
-            let evidence = tessel_protocol::json::read(&read(path)?)
-                .with_context(|| format!("{} is not evidence", path.display()))?;
-            let status = client.hand_in(&evidence).await?;
-            let state = if status.halted { "has halted" } else { "goes on, since there is no fork" };
-            let text = format!(
-                "The node says that it holds evidence against {} validators, and {state}.",
-                status.culprits
-            );
-            return Ok(Printout::new(text, json!(status)));
+            return hand_in(&self.remote.connect().await?, path).await;
         }
+        let client = self.remote.connect_to_first().await?;
         let Some(evidence) = client.evidence().await? else {
             return Ok(Printout::new("The node holds no evidence against anyone.", json!(null)));
         };
@@ -145,4 +139,27 @@ impl Evidence {
         }
         Ok(Printout::new(explain::evidence(&evidence, client.chain()), json!(evidence)))
     }
+}
+
+/// To all at once, since any may drop it and say otherwise. It fails only if none takes it.
+async fn hand_in(nodes: &Nodes, path: &Path) -> Result<Printout> {
+    let evidence = tessel_protocol::json::read(&read(path)?)
+        .with_context(|| format!("{} is not evidence", path.display()))?;
+    let answers = join_all(nodes.clients().iter().map(|client| client.hand_in(&evidence))).await;
+    let (mut lines, mut json) = (Vec::new(), json!({}));
+    for (url, answer) in nodes.clients().iter().map(|client| client.endpoint().url()).zip(&answers) {
+        lines.push(match answer {
+            Ok(status) => {
+                let state = if status.halted { "has halted" } else { "knows of no fork" };
+                format!(
+                    "{url} says that it holds evidence against {} validators, and {state}.",
+                    status.culprits
+                )
+            }
+            Err(error) => format!("{url} did NOT take it: {error}."),
+        });
+        json[url] =
+            answer.as_ref().map_or_else(|error| json!({ "error": error.to_string() }), |it| json!(it));
+    }
+    Ok(Printout::new(lines.join("\n"), json).exit_with(answers.iter().all(Result::is_err).into()))
 }

@@ -5,9 +5,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use tessel_client::{Client, Error, Outcome};
+use tessel_client::{Nodes, Outcome, Settlement};
 use tessel_node::now;
-use tessel_protocol::{Address, FailureProof, SignedTransfer, Transfer};
+use tessel_protocol::{Address, SignedTransfer, Transfer};
 
 use crate::cold::MOST_FEES;
 use crate::printout::{Format, Printout, save};
@@ -15,10 +15,9 @@ use crate::remote::Remote;
 use crate::wallet_lock::WalletLock;
 use crate::{claims, explain, wallet};
 
-const RETRY_PAUSE: Duration = Duration::from_millis(500);
-const LONGEST_WAIT: Duration = Duration::from_secs(20);
-
 /// Pay someone, wait until the transfer is final, and verify its receipt.
+///
+/// Give several nodes, and it also calls the next as soon as one is down, silent, or slow to get it paid.
 ///
 /// Exits 0 only with a verified receipt. Unless it is proved to have failed, the transfer may still be
 /// paid, even if the node refused it: to try again with no risk of paying twice, give the same --nonce.
@@ -82,15 +81,15 @@ impl Arguments {
             "--to: {to} is a key of low order, for which anyone can sign; check the address"
         );
         self.delivery.check()?;
-        let client = self.remote.connect().await?;
+        let nodes = self.remote.connect().await?;
         let deadline = self.delivery.deadline();
         let _lock = match self.nonce {
             Some(_) => None,
-            None => Some(WalletLock::take(&self.from, client.chain(), deadline).await?),
+            None => Some(WalletLock::take(&self.from, nodes.chain(), deadline).await?),
         };
-        let transfer = self.transfer(&client, payer.address(), to, deadline).await?;
+        let transfer = self.transfer(&nodes, payer.address(), to, deadline).await?;
         let transfer = self.claim(transfer)?;
-        self.delivery.run(&client, &payer.sign(transfer), deadline, format).await
+        self.delivery.run(&nodes, &payer.sign(transfer), deadline, format).await
     }
 
     /// With --nonce the caller keeps payments apart, so a key on a read-only disk can do without a claim.
@@ -105,36 +104,31 @@ impl Arguments {
 
     async fn transfer(
         &self,
-        client: &Client,
+        nodes: &Nodes,
         from: Address,
         to: Address,
         deadline: Instant,
     ) -> Result<Transfer> {
-        let most = self.max_fee.unwrap_or(client.chain().fees().with_opening().saturating_mul(MOST_FEES));
+        let most = self.max_fee.unwrap_or(nodes.chain().fees().with_opening().saturating_mul(MOST_FEES));
         let fee = match self.fee {
             Some(fee) => fee,
-            None => once_serving(deadline, async || client.fee_within(to, most).await).await?,
+            None => nodes.ask(deadline, |client| client.fee_within(to, most)).await?,
         };
         ensure!(
             self.fee.is_some() || fee <= most,
             "nothing was sent: this transfer needs a fee of {fee}, over --max-fee"
         );
         Ok(Transfer {
-            chain: client.chain().id(),
+            chain: nodes.chain().id(),
             from,
             to,
             amount: self.amount,
             fee,
             nonce: match self.nonce {
                 Some(nonce) => nonce,
-                None => {
-                    once_serving(deadline, async || client.endpoint().account(from).await)
-                        .await?
-                        .account
-                        .nonce
-                }
+                None => nodes.ask(deadline, |client| client.endpoint().account(from)).await?.account.nonce,
             },
-            last_valid_slot: client.chain().slot_at(now()) + self.valid_for,
+            last_valid_slot: nodes.chain().slot_at(now()) + self.valid_for,
             tag: self.tag,
         })
     }
@@ -159,7 +153,7 @@ impl Delivery {
 
     pub async fn run(
         &self,
-        client: &Client,
+        nodes: &Nodes,
         signed: &SignedTransfer,
         deadline: Instant,
         format: Format,
@@ -171,14 +165,14 @@ impl Delivery {
             transfer.nonce
         ));
         let sent = Instant::now();
-        let outcome = deliver(client, signed, deadline).await;
+        let outcome = nodes.send(signed, deadline).await;
         let waited = sent.elapsed();
         let mut json = json!({ "id": id, "transfer": transfer, "wait_ms": waited.as_millis() as u64 });
-        let outcome = outcome.with_context(|| explain::undecided(&transfer))?;
-        if let Some(proof) = failure(client, transfer, &outcome).await {
+        let Settlement { outcome, failure } = outcome.with_context(|| explain::undecided(&transfer))?;
+        if let Some(proof) = failure {
             save(self.failure.as_deref(), &proof)?;
             json["failure"] = json!(proof);
-            let text = explain::failure(&proof, client.chain()) + &explain::after_failure(&proof);
+            let text = explain::failure(&proof, nodes.chain()) + &explain::after_failure(&proof);
             return Ok(explain::outcome(text, json, &outcome));
         }
         let unproved = match &outcome {
@@ -187,7 +181,7 @@ impl Delivery {
                 saved.with_context(|| {
                     format!("the transfer was PAID; get its receipt with `tessel receipt {id}`")
                 })?;
-                let paid = explain::receipt(receipt, client.chain());
+                let paid = explain::receipt(receipt, nodes.chain());
                 let text = format!("Final after {:.1} s. {paid}", waited.as_secs_f64());
                 return Ok(explain::outcome(text, json, &outcome));
             }
@@ -199,47 +193,5 @@ impl Delivery {
         let text = format!("{unproved}.\nNothing is proved: {advice}.");
         json["undecided"] = advice.into();
         Ok(explain::outcome(text, json, &outcome))
-    }
-}
-
-/// Waits for a node that is still catching up, since its answer would be stale.
-async fn once_serving<T>(deadline: Instant, ask: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
-    loop {
-        match ask().await {
-            Err(Error::Node(problem)) if problem.retry && Instant::now() < deadline => {
-                tokio::time::sleep(RETRY_PAUSE).await;
-            }
-            answer => return answer,
-        }
-    }
-}
-
-/// Asks a node that calls a transfer lost to prove it.
-async fn failure(client: &Client, transfer: Transfer, outcome: &Outcome) -> Option<FailureProof> {
-    match outcome {
-        Outcome::Pending | Outcome::Finalized { .. } => None,
-        Outcome::Refused(problem) if problem.code != "nonce_used" => None,
-        Outcome::Refused(_) | Outcome::Expired => client.failure(transfer, None).await.ok(),
-    }
-}
-
-/// Submits again and again, which is harmless, until there is a lasting answer or no time is left.
-async fn deliver(client: &Client, signed: &SignedTransfer, deadline: Instant) -> Result<Outcome, Error> {
-    loop {
-        let wait = deadline.saturating_duration_since(Instant::now()).min(LONGEST_WAIT);
-        let answer = client.submit(signed, wait).await;
-        let passing = match &answer {
-            Ok(Outcome::Pending) => true,
-            // Funds may come, and so may the payee's account, but not by waiting here.
-            Ok(Outcome::Refused(problem)) => {
-                problem.retry && !matches!(&*problem.code, "insufficient_funds" | "opening_fee_missing")
-            }
-            Ok(Outcome::Finalized { .. } | Outcome::Expired) => false,
-            Err(error) => error.is_passing(),
-        };
-        if !passing || Instant::now() >= deadline {
-            return answer;
-        }
-        tokio::time::sleep(RETRY_PAUSE).await;
     }
 }

@@ -6,7 +6,8 @@
 //!   certificate travels once for many receipts.
 //! - A [`Feed`] follows the final blocks, and checks that nothing is missing from them. All that it
 //!   decides is in a [`FeedReader`], which does no IO.
-//! - [`Nodes`] are several clients, of which any may be down, slow or lying.
+//! - [`Nodes`] are several clients, of which any may be down, slow or lying. A [`Failover`], which
+//!   does no IO either, decides when to call another.
 //! - An [`Upstream`] carries a follower's requests, within one budget of bytes for their answers.
 //!
 //! Submitting is idempotent. After any [`Error`], send the same transfer again, to any node.
@@ -14,6 +15,7 @@
 mod client;
 mod endpoint;
 mod error;
+mod failover;
 mod feed;
 mod nodes;
 mod pipeline;
@@ -25,8 +27,9 @@ mod verifier;
 pub use client::Client;
 pub use endpoint::Endpoint;
 pub use error::Error;
+pub use failover::{Failover, Heard, Patience, Roster};
 pub use feed::Feed;
-pub use nodes::Nodes;
+pub use nodes::{Nodes, Settlement};
 pub use pipeline::{Pipeline, Ticket};
 pub use reader::{FeedReader, Verdict};
 pub use types::*;

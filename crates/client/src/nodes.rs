@@ -1,29 +1,202 @@
-//! Several nodes, of which any may be down, slow or lying.
+//! Several nodes, of which any may be down, slow or lying. [`Failover`] says which to call, and when.
 
-use tessel_protocol::Cursor;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
 
-use crate::{Client, Error, Feed, Verifier};
+use futures_util::stream::{self, SelectAll, Stream, StreamExt};
+use tessel_protocol::{Chain, Cursor, FailureProof, SignedTransfer, Time};
+use tokio::time::{sleep, sleep_until};
 
-/// The nodes that one wallet or exchange knows. Cheap to clone.
+use crate::{Client, Error, Failover, Feed, Heard, Outcome, Patience, Roster, Verifier};
+
+/// How long a node is asked to hold a request open, and the least time between two such requests.
+const WAIT: Duration = Duration::from_secs(20);
+const PAUSE: Duration = Duration::from_millis(500);
+/// How long a silent node has to contradict a refusal. One that is catching up holds its answer for a slot.
+const LAST_WORD_SLOTS: u32 = 2;
+
+/// The nodes that one wallet or exchange knows. Clones share what they learn of them.
 #[derive(Clone)]
 pub struct Nodes {
     clients: Vec<Client>,
+    roster: Arc<Mutex<Roster>>,
 }
 
+/// What came of sending a transfer. Only a receipt in `outcome`, or a `failure`, proves anything.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Settlement {
+    pub outcome: Outcome,
+    pub failure: Option<FailureProof>,
+}
+
+/// What a node's latest answer is worth, from the least to the most.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Worth {
+    /// The node is called again, as it is after [`Self::NotYet`].
+    Unreachable,
+    Refusal,
+    NotYet,
+    /// More will follow from this node.
+    Pending,
+    Conclusive,
+}
+
+type Word<T> = (Worth, Result<T, Error>);
+
 impl Nodes {
-    /// The first is asked first.
+    /// The first is called first.
     pub fn new(urls: &[impl AsRef<str>], verifier: &Verifier) -> Result<Self, Error> {
         let connect = |url| Client::new(AsRef::as_ref(url), verifier.clone());
         let clients: Vec<_> = urls.iter().map(connect).collect::<Result<_, _>>()?;
-        if clients.is_empty() { Err(Error::Url(String::new())) } else { Ok(Self { clients }) }
+        let roster = Arc::new(Mutex::new(Roster::new(clients.len())));
+        if clients.is_empty() { Err(Error::Url(String::new())) } else { Ok(Self { clients, roster }) }
     }
 
     pub fn clients(&self) -> &[Client] {
         &self.clients
     }
 
+    pub fn chain(&self) -> &Arc<Chain> {
+        self.clients[0].chain()
+    }
+
+    /// The node that will be called first.
+    pub fn home(&self) -> &Client {
+        &self.clients[self.roster().home()]
+    }
+
     /// Follows the blocks after `cursor` at one node after another, and watches all of them for a fork.
     pub fn feed(&self, cursor: Cursor) -> Feed {
         Feed::new(self.clients.clone(), cursor)
     }
+
+    /// The first answer to a question. A node that says "not yet" is asked again until `deadline`.
+    pub async fn ask<'a, T, F>(
+        &'a self,
+        deadline: Instant,
+        question: impl Fn(&'a Client) -> F,
+    ) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        let worth = |answer: Result<T, Error>| match &answer {
+            Ok(_) => (Worth::Conclusive, answer),
+            Err(Error::Node(problem)) if problem.retry => (Worth::NotYet, answer),
+            Err(_) => (Worth::Refusal, answer),
+        };
+        self.race(deadline, |client| stream::once(question(client)).map(worth)).await
+    }
+
+    /// Submits a transfer until it is proved paid or failed, until every node that answers has refused it,
+    /// or until `deadline`. It is safe to call this again for the same transfer, at any time.
+    pub async fn send(&self, signed: &SignedTransfer, deadline: Instant) -> Result<Settlement, Error> {
+        // The first request is answered at once, which tells a frozen node from one that is at work.
+        let turn = |client| {
+            stream::unfold(0, move |asked: u32| async move {
+                if asked > 1 {
+                    sleep(PAUSE).await;
+                }
+                let wait = if asked == 0 { Duration::ZERO } else { WAIT };
+                Some((submit(client, signed, wait).await, asked.saturating_add(1)))
+            })
+        };
+        self.race(deadline, turn).await
+    }
+
+    /// Gives turns to nodes until one is conclusive, and otherwise returns the word that is worth most. A
+    /// turn lasts until its first word that is not "pending". The deadline holds once any node has spoken.
+    async fn race<'a, T, S>(&'a self, deadline: Instant, turn: impl Fn(&'a Client) -> S) -> Result<T, Error>
+    where
+        S: Stream<Item = Word<T>>,
+    {
+        let (began, patience) = (Instant::now(), Patience::of(self.chain()));
+        let now = || Time(began.elapsed().as_millis() as u64);
+        let open = |node: usize| {
+            let words = Some(Box::pin(turn(&self.clients[node])));
+            Box::pin(stream::unfold(words, move |words| async move {
+                let mut words = words?;
+                let word = words.next().await?;
+                let rest = (word.0 == Worth::Pending).then_some(words);
+                Some(((node, word), rest))
+            }))
+        };
+        let mut failover = Failover::new(self.roster().home(), now(), &patience);
+        let mut turns = SelectAll::from_iter([open(failover.node())]);
+        let mut words: Vec<Option<Word<T>>> = self.clients.iter().map(|_| None).collect();
+        let mut is_free: Vec<_> = (0..words.len()).map(|node| node != failover.node()).collect();
+        let mut last_newcomer = began;
+        // Whether it is time for another call, and no node is free for it.
+        let mut is_stuck = false;
+        loop {
+            let best = words.iter().flatten().map(|(worth, _)| *worth).max();
+            let wake = began + Duration::from_millis(failover.wake().0);
+            // A refusal is one node's word, so it stands only once the others have had their say.
+            let mut unheard = (0..words.len()).filter(|&node| words[node].is_none()).peekable();
+            let end = match (best, unheard.peek().is_some()) {
+                (Some(Worth::Refusal), false) => break,
+                (Some(Worth::Refusal), true) if unheard.all(|node| !is_free[node]) => {
+                    deadline.min(last_newcomer + LAST_WORD_SLOTS * self.chain().slot_duration())
+                }
+                _ => deadline,
+            };
+            tokio::select! {
+                           biased;
+                           () = sleep_until(end.into()), if best.is_some() => break,
+                           Some((node, (worth, answer))) = turns.next() => {
+                               let heard = match worth {
+                                   Worth::Conclusive => Heard::Served,
+                                   Worth::Pending => Heard::Pending,
+                                   Worth::Unreachable | Worth::Refusal | Worth::NotYet => Heard::Failed,
+                               };
+                               failover.hear(now(), node, heard, &patience, &mut self.roster());
+                               if worth == Worth::Conclusive {
+                                   return answer;
+                               }
+                               is_free[node] = matches!(worth, Worth::Unreachable | Worth::NotYet);
+            words[node] = Some((worth, answer));
+                               is_stuck &= worth == Worth::Pending;
+                           }
+                           () = sleep_until(wake.into()), if !is_stuck => {
+                               match failover.call_another(now(), |node| is_free[node], &patience, &mut self.roster()) {
+                                   Some(node) => {
+                                       is_free[node] = false;
+                                       if words[node].is_none() {
+                                           last_newcomer = Instant::now();
+                                       }
+                                       turns.push(open(node));
+                                   }
+                                   None => is_stuck = true,
+                               }
+                           }
+                       }
+        }
+        words.into_iter().flatten().max_by_key(|(worth, _)| *worth).expect("a node has spoken").1
+    }
+
+    fn roster(&self) -> MutexGuard<'_, Roster> {
+        self.roster.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// One request. A node that calls the transfer lost is asked to prove it.
+async fn submit(client: &Client, signed: &SignedTransfer, wait: Duration) -> Word<Settlement> {
+    let outcome = match client.submit(signed, wait).await {
+        Ok(outcome) => outcome,
+        Err(error) => {
+            return (if error.is_passing() { Worth::Unreachable } else { Worth::Refusal }, Err(error));
+        }
+    };
+    let (worth, is_called_lost) = match &outcome {
+        Outcome::Pending => (Worth::Pending, false),
+        Outcome::Finalized { .. } => (Worth::Conclusive, false),
+        Outcome::Expired => (Worth::Refusal, true),
+        Outcome::Refused(problem) => match &*problem.code {
+            // Funds may come, and so may the payee's account, but not by waiting here.
+            "insufficient_funds" | "opening_fee_missing" => (Worth::Refusal, false),
+            "nonce_used" => (Worth::Refusal, true),
+            _ => (if problem.retry { Worth::NotYet } else { Worth::Refusal }, false),
+        },
+    };
+    let failure = if is_called_lost { client.failure(signed.transfer, None).await.ok() } else { None };
+    (if failure.is_some() { Worth::Conclusive } else { worth }, Ok(Settlement { outcome, failure }))
 }

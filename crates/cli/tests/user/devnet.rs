@@ -126,3 +126,20 @@ fn commands_that_are_given_one_nonce_never_sign_one_transfer() {
     }
     assert!(devnet.stop(Signal::SIGTERM).success());
 }
+
+#[test]
+fn a_frozen_node_does_not_stop_a_payment_and_foreign_evidence_is_refused() {
+    let shell = Shell::new();
+    let (devnet, nodes) = start(&shell, "--validators 1 --wallets 2 --slot-ms 500");
+    // The system completes connections to it, and nothing reads them.
+    let frozen = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let both = format!("--node http://{},{}", frozen.local_addr().unwrap(), nodes[0]);
+    shell.ok(&format!("send {both} --from dev:0 --to dev:1 --amount 5"));
+    drop(frozen);
+
+    let vectors: Value = serde_json::from_str(include_str!("../../../../docs/vectors.json")).unwrap();
+    let mut proofs = vectors["proofs"].as_array().unwrap().iter();
+    shell.write("foreign.json", &proofs.find(|vector| vector["kind"] == "evidence").unwrap()["proof"]);
+    shell.fails(&format!("evidence {both} --submit foreign.json"), "the evidence is for another chain");
+    assert!(devnet.stop(Signal::SIGTERM).success());
+}

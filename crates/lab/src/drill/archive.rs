@@ -20,7 +20,7 @@ use tessel_protocol::{Evidence, Time, ValidatorId, encode};
 use super::columns::{Answers, Entries};
 use super::layout::Layout;
 use super::log::{self, Line};
-use crate::record::{Answer, Entry, Execution};
+use crate::record::{Answer, Entry, Execution, Resent};
 
 pub const PART_FILE: &str = "part.json";
 pub const SEALED: &str = "sealed";
@@ -42,6 +42,7 @@ pub struct Archive {
     pub end: Option<Time>,
     pub entries: Vec<Entry>,
     pub answers: Vec<Answer>,
+    pub resent: Vec<Resent>,
     pub evidence: Vec<(ValidatorId, Evidence)>,
     pub executions: Vec<Execution>,
     pub traces: Vec<(ValidatorId, Vec<u8>)>,
@@ -57,7 +58,8 @@ impl Archive {
 
     /// Replaces a folder of logs by one file, and returns its path.
     pub fn seal(folder: &Path, end: Time) -> Result<PathBuf> {
-        let Self { part, entries, answers, evidence, executions, traces, notes, .. } = Self::read(folder)?;
+        let Self { part, entries, answers, resent, evidence, executions, traces, notes, .. } =
+            Self::read(folder)?;
         // Pressing hard is worth its time only for records that must be carried home.
         let level = if part.layout.hosts.len() > 1 { 19 } else { 1 };
         let body = encode(&(
@@ -65,6 +67,7 @@ impl Archive {
             end,
             Entries::from(entries),
             Answers::from(answers),
+            resent,
             evidence,
             executions,
             traces,
@@ -87,7 +90,7 @@ impl Archive {
         let (mut file, mut magic) = (BufReader::new(File::open(path)?), [0; MAGIC.len()]);
         file.read_exact(&mut magic)?;
         ensure!(magic == *MAGIC, "it is of another kind or version");
-        let (part, end, entries, answers, evidence, executions, traces, notes): (
+        let (part, end, entries, answers, resent, evidence, executions, traces, notes): (
             _,
             _,
             Entries,
@@ -96,15 +99,17 @@ impl Archive {
             _,
             _,
             _,
+            _,
         ) = borsh::from_slice(&zstd::decode_all(file)?)?;
         let (entries, answers) = entries.unpack().zip(answers.unpack()).context("it is damaged")?;
-        Ok(Self { part, end: Some(end), entries, answers, evidence, executions, traces, notes })
+        Ok(Self { part, end: Some(end), entries, answers, resent, evidence, executions, traces, notes })
     }
 
     fn gather(folder: &Path) -> Result<Self> {
         let part = serde_json::from_slice(&fs::read(folder.join(PART_FILE))?)?;
-        let (entries, answers, evidence, executions, traces, notes) = Default::default();
-        let mut archive = Self { part, end: None, entries, answers, evidence, executions, traces, notes };
+        let (entries, answers, resent, evidence, executions, traces, notes) = Default::default();
+        let mut archive =
+            Self { part, end: None, entries, answers, resent, evidence, executions, traces, notes };
         let mut paths = fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
         paths.sort();
         for path in paths {
@@ -123,6 +128,7 @@ impl Archive {
         }
         archive.entries.sort_by_key(|entry| entry.at);
         archive.answers.sort_by_key(|answer| answer.row);
+        archive.resent.sort_by_key(|resent| resent.row);
         Ok(archive)
     }
 
@@ -132,6 +138,7 @@ impl Archive {
             Line::Answer(answer) => self.answers.push(answer),
             Line::Note(note) => self.notes.push(note),
             Line::Execution(execution) => self.executions.push(execution),
+            Line::Resent(resent) => self.resent.push(resent),
             Line::Over(_) => {}
         }
     }

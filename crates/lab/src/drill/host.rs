@@ -171,7 +171,7 @@ impl Host {
         let clients = Clients {
             chain: Arc::clone(&self.chain),
             wallets: Arc::clone(&self.wallets),
-            directory: Directory::new(scenario).with_second_choices(layout.second_choices(scenario, *host)),
+            directory: Directory::with_second_choices(scenario, &layout.second_choices(scenario, *host)),
             urls: scenario.ids().map(|validator| format!("http://{}", layout.address(validator))).collect(),
             start,
             last_valid_slot: scenario.last_valid_slot(&self.chain, start),
@@ -187,7 +187,8 @@ impl Host {
             });
             clients.run(rows, |_, call| {
                 let over = call.is_over().then_some(Line::Over(call.row()));
-                log.write(&call.answers().map(Line::Answer).chain(over).collect::<Vec<_>>())
+                let lines = call.answers().map(Line::Answer).chain(call.resent().map(Line::Resent));
+                log.write(&lines.chain(over).collect::<Vec<_>>())
             })
         }))
     }

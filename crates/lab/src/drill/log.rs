@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tessel_protocol::encode;
 
-use crate::record::{Answer, Entry, Execution};
+use crate::record::{Answer, Entry, Execution, Resent};
 
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum Line {
@@ -21,6 +21,7 @@ pub enum Line {
     Over(u32),
     Note(String),
     Execution(Execution),
+    Resent(Resent),
 }
 
 pub struct Log(File);

@@ -86,6 +86,7 @@ pub(super) fn combine(scenario: &Scenario, archives: &mut Vec<Archive>, out: &Pa
     for archive in archives {
         record.entries.append(&mut archive.entries);
         record.answers.append(&mut archive.answers);
+        record.resent.append(&mut archive.resent);
         record.evidence.append(&mut archive.evidence);
         record.executions.append(&mut archive.executions);
         record.notes.append(&mut archive.notes);

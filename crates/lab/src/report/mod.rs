@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 use tessel_protocol::{Chain, Slot, Time, ValidatorId};
 
-pub use self::figures::{Counts, Figures, NEVER_MS, Spread};
+pub use self::figures::{Counts, Extra, Figures, NEVER_MS, Spread};
 use crate::check::{Outcome, Verdict, Violation, check};
 use crate::record::{Fact, Record};
 use crate::scenario::{Scenario, ms};

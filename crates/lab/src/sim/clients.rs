@@ -16,7 +16,7 @@ use tessel_store::Store;
 
 use super::{Happening, Place, Simulation, scheme};
 use crate::caller::{Call, Directory};
-use crate::record::{Answer, Reason, Reply};
+use crate::record::{Answer, Reason, Reply, Resent};
 use crate::scenario::Scenario;
 use crate::workload::{Kind, Row};
 
@@ -37,6 +37,10 @@ impl Clients {
 
     pub fn answers(&self) -> Vec<Answer> {
         self.calls.iter().flat_map(|(call, _)| call.answers()).collect()
+    }
+
+    pub fn resent(&self) -> Vec<Resent> {
+        self.calls.iter().filter_map(|(call, _)| call.resent()).collect()
     }
 
     fn verify(&mut self, chain: &Chain, id: TransferId, receipt: Option<Receipt>) -> Reply {

@@ -5,11 +5,10 @@ use tessel_protocol::{Cursor, Height, SignedTransfer};
 
 use crate::*;
 
-/// A client of a node that says `answer` to everything.
-async fn deceived(stage: &Stage, answer: Value) -> Client {
+/// The URL of a node that answers as `liar` does.
+pub async fn serve(liar: axum::Router) -> String {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
-    let liar = axum::Router::new().fallback(async move || format!("{answer}\n"));
     tokio::spawn(async move {
         while let Ok((socket, _)) = listener.accept().await {
             let service = hyper_util::service::TowerToHyperService::new(liar.clone());
@@ -17,6 +16,12 @@ async fn deceived(stage: &Stage, answer: Value) -> Client {
             tokio::spawn(hyper::server::conn::http1::Builder::new().serve_connection(socket, service));
         }
     });
+    url
+}
+
+/// A client of a node that says `answer` to everything.
+async fn deceived(stage: &Stage, answer: Value) -> Client {
+    let url = serve(axum::Router::new().fallback(async move || format!("{answer}\n"))).await;
     Client::new(&url, stage.client.verifier().clone()).unwrap()
 }
 

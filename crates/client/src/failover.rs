@@ -1,0 +1,201 @@
+//! When to call another node, and which. There is no IO here, so the lab's clients run the same code.
+//!
+//! A node can freeze, or say "pending" and do nothing, and neither is a lie that can be caught. Sending
+//! a transfer twice is harmless. So a client calls another node as soon as a working one would have
+//! answered, and goes on listening to the first. Nodes are numbered by their place in the client's list.
+
+use tessel_protocol::{Chain, Time};
+
+/// However short the slots, a round trip takes time.
+const MIN_SILENCE_MS: u64 = 500;
+/// Patience grows up to this factor, so that a stalled chain is not flooded with what it already holds.
+const MAX_GROWTH: u64 = 4;
+
+/// How long after calling a node to call another too. Only the genesis sets it, so no node can stretch it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Patience {
+    /// While the node has said nothing. One that works answers at once.
+    pub silent_ms: u64,
+    /// Once it has said "pending": the gap between two blocks, and the time to finalize one.
+    pub pending_ms: u64,
+    /// The longest pause after a node has failed.
+    pub pause_ms: u64,
+}
+
+impl Patience {
+    pub fn of(chain: &Chain) -> Self {
+        Self::new(chain.slot_ms(), 1)
+    }
+
+    pub fn new(slot_ms: u64, blocks_per_slot: u64) -> Self {
+        let silent_ms = (slot_ms / 4).max(MIN_SILENCE_MS);
+        let pending_ms = (slot_ms / blocks_per_slot + 3 * slot_ms / 16).max(silent_ms);
+        Self { silent_ms, pending_ms, pause_ms: slot_ms / 2 }
+    }
+}
+
+/// What a client remembers between calls. It keeps to its home node until that lets it down, and then
+/// moves to the other with the best record.
+#[derive(Debug, Clone)]
+pub struct Roster {
+    /// How often in a row each node has lost its place as the home.
+    strikes: Vec<u32>,
+    home: usize,
+}
+
+impl Roster {
+    pub fn new(nodes: usize) -> Self {
+        Self { strikes: vec![0; nodes], home: 0 }
+    }
+
+    pub fn home(&self) -> usize {
+        self.home
+    }
+
+    /// The home, or else the node with the fewest strikes that comes soonest after it.
+    fn best(&self, is_wanted: impl Fn(usize) -> bool) -> Option<usize> {
+        let nodes = (self.home..self.strikes.len()).chain(0..self.home).filter(|&node| is_wanted(node));
+        nodes.min_by_key(|&node| (node != self.home, self.strikes[node]))
+    }
+
+    /// Only the home is struck, so all the calls that one slow block delays count once. It always loses
+    /// its place, or a node could keep it by serving one call in a hundred.
+    fn let_down(&mut self, node: usize) {
+        if node == self.home {
+            self.strikes[node] = self.strikes[node].saturating_add(1);
+            self.home = self.best(|other| other != node).unwrap_or(node);
+        }
+    }
+}
+
+/// What a node has done with a call.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Heard {
+    Pending,
+    /// It gave a verified answer.
+    Served,
+    /// It could not be reached, refused or lied.
+    Failed,
+}
+
+/// One request, from its first node until it is answered.
+#[derive(Debug, Clone)]
+pub struct Failover {
+    /// The node that was called last, and when.
+    node: usize,
+    called: Time,
+    /// The other nodes that were called, the longest ago first.
+    earlier: Vec<usize>,
+    extra_calls: u32,
+    wake: Time,
+}
+
+impl Failover {
+    /// `node` has just been called.
+    pub fn new(node: usize, now: Time, patience: &Patience) -> Self {
+        Self { node, called: now, earlier: Vec::new(), extra_calls: 0, wake: now + patience.silent_ms }
+    }
+
+    /// The node that was called last.
+    pub fn node(&self) -> usize {
+        self.node
+    }
+
+    pub fn extra_calls(&self) -> u32 {
+        self.extra_calls
+    }
+
+    /// When it is time for [`Self::call_another`].
+    pub fn wake(&self) -> Time {
+        self.wake
+    }
+
+    /// Only the node that was called last counts. One that sat on a transfer can be the first with the
+    /// receipt that another has earned.
+    pub fn hear(&mut self, now: Time, node: usize, heard: Heard, patience: &Patience, roster: &mut Roster) {
+        match heard {
+            _ if node != self.node => {}
+            Heard::Pending => self.wake = self.called + patience.pending_ms * self.growth(),
+            Heard::Served => roster.strikes[node] = 0,
+            // If the first few choices all fail, every node may, so the client slows down.
+            Heard::Failed => {
+                self.wake = now + (12 * ((1 << self.extra_calls.min(16)) - 1)).min(patience.pause_ms)
+            }
+        }
+    }
+
+    /// The node to call now, if any is free: the best that was not called yet, or else the one called
+    /// longest ago.
+    pub fn call_another(
+        &mut self,
+        now: Time,
+        is_free: impl Fn(usize) -> bool,
+        patience: &Patience,
+        roster: &mut Roster,
+    ) -> Option<usize> {
+        roster.let_down(self.node);
+        let called = || self.earlier.iter().copied().chain([self.node]);
+        let fresh = roster.best(|node| is_free(node) && called().all(|other| other != node));
+        let next = fresh.or_else(|| called().find(|&node| is_free(node)))?;
+        self.earlier.push(self.node);
+        self.earlier.retain(|&node| node != next);
+        (self.node, self.called, self.extra_calls) = (next, now, self.extra_calls.saturating_add(1));
+        self.wake = now + patience.silent_ms * self.growth();
+        Some(next)
+    }
+
+    fn growth(&self) -> u64 {
+        u64::from(self.extra_calls).saturating_sub(1).clamp(1, MAX_GROWTH)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The nodes that one payment calls and when, if all but those that `work` say "pending" and no more.
+    fn pay(roster: &mut Roster, works: impl Fn(usize) -> bool) -> Vec<(usize, u64)> {
+        let patience = Patience::new(4_000, 4);
+        let mut call = Failover::new(roster.home(), Time(0), &patience);
+        let mut calls = vec![(call.node(), 0)];
+        while !works(call.node()) && calls.len() < 8 {
+            call.hear(call.called, call.node(), Heard::Pending, &patience, roster);
+            let now = call.wake();
+            calls.push((call.call_another(now, |_| true, &patience, roster).unwrap(), now.0));
+        }
+        // The idle first node is the quickest with the receipt.
+        for node in [calls[0].0, call.node()].into_iter().filter(|_| works(calls.last().unwrap().0)) {
+            call.hear(call.called, node, Heard::Served, &patience, roster);
+        }
+        calls
+    }
+
+    #[test]
+    fn idle_nodes_delay_one_payment_and_are_then_left_alone() {
+        let mut roster = Roster::new(4);
+        assert_eq!(pay(&mut roster, |node| node >= 2), [(0, 0), (1, 1_750), (2, 3_500)]);
+        assert_eq!(pay(&mut roster, |node| node >= 2), [(2, 0)]);
+        assert_eq!(roster.strikes, [1, 1, 0, 0]);
+    }
+
+    #[test]
+    fn a_stalled_chain_is_called_node_by_node_and_less_and_less_often() {
+        let (nodes, times): (Vec<_>, Vec<_>) = pay(&mut Roster::new(3), |_| false).into_iter().unzip();
+        assert_eq!(nodes, [0, 1, 2, 0, 1, 2, 0, 1]);
+        assert_eq!(times, [0, 1, 2, 3, 5, 8, 12, 16].map(|steps| steps * 1_750));
+    }
+
+    #[test]
+    fn slow_blocks_do_not_keep_bringing_a_client_back_to_a_dead_node() {
+        let (mut roster, mut visits) = (Roster::new(4), 0);
+        for _slow_block in 0..20 {
+            let home = roster.home();
+            match home {
+                1 => visits += 1,
+                _ => drop(pay(&mut roster, |_| true)),
+            }
+            (0..100).for_each(|_call| roster.let_down(home));
+        }
+        assert_eq!(visits, 2);
+    }
+}

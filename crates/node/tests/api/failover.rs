@@ -1,0 +1,89 @@
+//! A wallet with several nodes, of which the first are frozen, idle or lying.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Instant;
+
+use axum::http::Uri;
+use tessel_client::Nodes;
+use tessel_protocol::SignedTransfer;
+
+use crate::*;
+
+/// A node that says `answer`, if there is one, to a request that does not wait. It never answers any other.
+async fn useless(answer: Option<Value>) -> (String, Arc<AtomicUsize>) {
+    let requests = Arc::new(AtomicUsize::new(0));
+    let counter = Arc::clone(&requests);
+    let router = axum::Router::new().fallback(async move |uri: Uri| {
+        counter.fetch_add(1, Relaxed);
+        match answer.filter(|_| uri.query() == Some("wait_ms=0")) {
+            Some(answer) => answer.to_string(),
+            None => std::future::pending().await,
+        }
+    });
+    (liars::serve(router).await, requests)
+}
+
+fn saying(signed: &SignedTransfer, mut outcome: Value) -> Option<Value> {
+    outcome["id"] = signed.transfer.id().to_string().into();
+    Some(outcome)
+}
+
+/// Sends a transfer, and has it finalized once the real node holds it and `ready` is done.
+async fn pay(
+    stage: &Stage,
+    nodes: &Nodes,
+    signed: SignedTransfer,
+    ready: impl Future<Output = ()>,
+) -> String {
+    let finalize = async {
+        until(async || stage.core().pending() == 1).await;
+        ready.await;
+        stage.core().finalize();
+    };
+    let (sent, ()) = tokio::join!(nodes.send(&signed, Instant::now() + LONG), finalize);
+    word(sent.map(|settlement| settlement.outcome))
+}
+
+#[test]
+fn useless_nodes_delay_one_payment_and_are_then_left_alone() {
+    let stage = stage();
+    let first = stage.payment(0, 0);
+    stage.run(async {
+        let refusal = serde_json::json!({ "status": "refused", "code": "no", "message": "", "retry": false });
+        let frozen = useless(None).await;
+        let idle = useless(saying(&first, serde_json::json!({ "status": "pending" }))).await;
+        let liar = useless(saying(&first, refusal)).await;
+        let nodes = Nodes::new(&[&frozen.0, &idle.0, &liar.0, &stage.url], stage.client.verifier()).unwrap();
+        for nonce in 0..3 {
+            assert_eq!(pay(&stage, &nodes, stage.payment(0, nonce), async {}).await, "finalized");
+        }
+        assert_eq!([frozen, idle, liar].map(|(_, requests)| requests.load(Relaxed)), [1, 2, 1]);
+    });
+}
+
+#[test]
+fn a_slow_node_is_still_heard_after_a_second_has_been_called() {
+    let stage = stage();
+    stage.run(async {
+        let (frozen, requests) = useless(None).await;
+        let nodes = Nodes::new(&[&stage.url, &frozen], stage.client.verifier()).unwrap();
+        let called = until(async || requests.load(Relaxed) == 1);
+        assert_eq!(pay(&stage, &nodes, stage.payment(0, 0), called).await, "finalized");
+    });
+}
+
+#[test]
+fn a_frozen_node_holds_up_neither_a_refusal_nor_a_proof_of_failure() {
+    let stage = stage();
+    stage.core().receive(stage.payment(0, 0));
+    stage.core().finalize();
+    stage.run(async {
+        let nodes = Nodes::new(&[&useless(None).await.0, &stage.url], stage.client.verifier()).unwrap();
+        let never = Instant::now() + 60 * LONG;
+        let replaced = stage.transfer(0, 0, |transfer| transfer.amount = 6);
+        assert!(nodes.send(&replaced, never).await.unwrap().failure.is_some());
+        let overdraft = stage.transfer(1, 0, |transfer| transfer.amount = u64::MAX / 2);
+        assert_eq!(word(nodes.send(&overdraft, never).await.map(|it| it.outcome)), "insufficient_funds");
+    });
+}

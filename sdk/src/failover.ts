@@ -1,0 +1,50 @@
+// When to call another node, and which. docs/api.md gives the policy, which the Rust client shares.
+
+import type { Chain } from "./chain.js";
+
+const BLOCKS_PER_SLOT = 1;
+/** However short the slots, a round trip takes time. */
+const MIN_SILENCE_MS = 500;
+/** Patience grows up to this factor, so that a stalled chain is not flooded with what it already holds. */
+const MAX_GROWTH = 4;
+
+/**
+ * How long after calling a node to call another too, with `earlier` calls before that one. A node that works
+ * answers at once, and has the receipt after the gap between two blocks and the time to finalize one.
+ * Only the genesis sets these, so no node can stretch them.
+ */
+export function patienceMs(chain: Chain, heard: "nothing" | "pending", earlier: number): number {
+  const slotMs = chain.genesis.slot_ms;
+  const silenceMs = Math.max(slotMs / 4, MIN_SILENCE_MS);
+  const pendingMs = Math.max(slotMs / BLOCKS_PER_SLOT + (3 * slotMs) / 16, silenceMs);
+  return (heard === "pending" ? pendingMs : silenceMs) * Math.min(Math.max(earlier - 1, 1), MAX_GROWTH);
+}
+
+/** A client keeps to its home node until that lets it down, and then moves to the other with the best record. */
+export class Roster {
+  /** How often in a row each node has lost its place as the home. */
+  readonly #strikes: number[];
+  #home = 0;
+
+  constructor(nodes: number) {
+    this.#strikes = new Array<number>(nodes).fill(0);
+  }
+
+  /** The home, and then the others from the best to the worst. */
+  order(): number[] {
+    const [, ...others] = this.#strikes.map((_, step) => (this.#home + step) % this.#strikes.length);
+    return [this.#home, ...others.sort((a, b) => this.#strikes[a]! - this.#strikes[b]!)];
+  }
+
+  /** Only the home is struck, so all the calls that one slow block delays count once. */
+  letDown(node: number): void {
+    if (node !== this.#home) return;
+    this.#strikes[node]!++;
+    this.#home = this.order()[1] ?? node;
+  }
+
+  /** A node has brought a verified answer before another was called. */
+  served(node: number): void {
+    this.#strikes[node] = 0;
+  }
+}

@@ -1,0 +1,59 @@
+// Turning two final blocks of one height into evidence.
+//
+// Their own certificates need not conflict. But a branch that has passed the other's finalized checkpoint has
+// one link that ends there or jumps over it, and that link convicts.
+
+import type { Chain } from "./chain.js";
+import { evidenceBetween, verifyEvidence } from "./evidence.js";
+import type { FeedBlock, Finalization } from "./formats.js";
+import { checkpointOf } from "./header.js";
+import { Forked } from "./nodes.js";
+
+const MAX_HEIGHT = 2 ** 32 - 1;
+
+/** Throws `Forked` if a certificate of a verified block conflicts with one of those held. */
+export function checkNoConflict(chain: Chain, held: Finalization[], block: FeedBlock): void {
+  const { header, descendants, certificate } = block.finality;
+  const links = [header, ...descendants].flatMap((each) => each.parent_certificate ?? []);
+  const ours = held.flatMap(({ justify, finalize }) => [justify, finalize]);
+  const evidence = evidenceBetween(chain, ours, [...links, block.justification, certificate]);
+  if (evidence) throw new Forked(verifyEvidence(chain, evidence), evidence);
+}
+
+export class Inquest {
+  constructor(
+    readonly chain: Chain,
+    /** The cursor's finalization, and the other branch's. */
+    readonly sides: Finalization[],
+    /** The cursor's, near which both links are. */
+    readonly height: number,
+    /** The node that showed the other branch. */
+    readonly witness: number,
+  ) {}
+
+  /** Bisects one node's verified blocks for the link at each side, since it may be on either. Always throws. */
+  async search(blockAt: (height: number) => Promise<FeedBlock | undefined>): Promise<never> {
+    for (const { finalize } of this.sides) {
+      const sought = finalize.vote.target.slot;
+      for (
+        let [low, at, high] = [1, this.height, MAX_HEIGHT];
+        low <= high;
+        at = Math.floor((low + high) / 2)
+      ) {
+        const block = await blockAt(at);
+        if (!block) {
+          high = at - 1;
+          continue;
+        }
+        checkNoConflict(this.chain, this.sides, block);
+        const { header } = block.finality;
+        const [source, target] = [header.parent.slot, checkpointOf(header).slot];
+        // Each block is later than its parent, so the link is no more blocks away than it is steps in time.
+        if (sought <= source) [low, high] = [Math.max(low, at - 1 - (source - sought)), at - 1];
+        else if (target < sought) [low, high] = [at + 1, Math.min(high, at + sought - target)];
+        else break;
+      }
+    }
+    throw new Error("the chain has FORKED, and this node lacks the block that names the culprits");
+  }
+}

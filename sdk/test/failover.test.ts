@@ -1,0 +1,56 @@
+// Which nodes a payment is sent to, when some are slow, silent or idle.
+
+import assert from "node:assert/strict";
+import type { IncomingMessage } from "node:http";
+import { test } from "node:test";
+
+import { Roster } from "../src/failover.js";
+import { Client, Wallet } from "../src/index.js";
+import { never, node, query } from "./node.js";
+import { chain, pinned } from "./pinned.js";
+
+const receipt = pinned("a tagged transfer");
+const paid = { status: "finalized", receipt };
+
+/** No turn ends by itself, so only a call to a second node can get the transfer paid. */
+function payer(urls: string[]): () => Promise<boolean> {
+  const client = new Client(chain, urls, { timeoutMs: 3_600_000 });
+  const signed = Wallet.dev(0).sign(receipt.transfer);
+  return async () => (await client.send(signed, { signal: AbortSignal.timeout(30_000) })).paid;
+}
+
+const idle = (news: unknown) => (request: IncomingMessage) =>
+  query(request, "wait_ms") === 0 ? { status: "pending" } : news;
+
+test("a frozen node and an idle one each delay one payment, and are then left alone", async (t) => {
+  const nodes = [
+    t.mock.fn(() => never),
+    t.mock.fn(idle(never)),
+    t.mock.fn(() => paid),
+    t.mock.fn(() => paid),
+  ];
+  const pay = payer(await Promise.all(nodes.map((answer) => node(t, { "/": answer }))));
+  for (let payment = 0; payment < 3; payment++) assert.ok(await pay());
+  assert.deepEqual(
+    nodes.map(({ mock }) => mock.callCount()),
+    [1, 2, 3, 0],
+  );
+});
+
+test("a slow node is still heard after a second has been called", async (t) => {
+  let release: (answer: unknown) => void;
+  const slow = new Promise((resolve) => (release = resolve));
+  const second = () => (release(paid), never);
+  assert.ok(await payer([await node(t, { "/": () => slow }), await node(t, { "/": second })])());
+});
+
+test("slow blocks do not keep bringing a client back to a dead node", () => {
+  const [roster, homes] = [new Roster(4), [] as number[]];
+  for (let slowBlock = 0; slowBlock < 20; slowBlock++) {
+    const home = roster.order()[0]!;
+    homes.push(home);
+    if (home !== 1) roster.served(home);
+    for (let call = 0; call < 100; call++) roster.letDown(home);
+  }
+  assert.equal(homes.filter((home) => home === 1).length, 2);
+});

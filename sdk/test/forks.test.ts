@@ -1,0 +1,98 @@
+// The feed, when the chain has forked. crates/node/tests/private_fork.rs does the same with real nodes.
+
+import assert from "node:assert/strict";
+import type { IncomingMessage } from "node:http";
+import { json } from "node:stream/consumers";
+import { type TestContext, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { checkpointOf, linkOf } from "../src/header.js";
+import { Client, type Cursor, type FeedBlock, Forked, verifyFeedBlock } from "../src/index.js";
+import { node, query } from "./node.js";
+import { chain, pinned } from "./pinned.js";
+
+const NOT_FOUND = { code: "not_found", message: "", retry: true };
+
+/** Blocks of these slots from the genesis on, whose signatures the test's chain takes on trust. */
+function branch(t: TestContext, slots: number[]): FeedBlock[] {
+  t.mock.method(chain, "checkSignature", () => {});
+  const model: FeedBlock = pinned("three blocks").blocks[0];
+  const blocks: FeedBlock[] = [];
+  for (const slot of slots) {
+    const last = blocks.at(-1);
+    const header = {
+      ...model.finality.header,
+      slot,
+      height: blocks.length + 1,
+      parent: last ? checkpointOf(last.finality.header) : chain.origin,
+      parent_certificate: last?.justification,
+    };
+    const vote = { kind: "finalize" as const, target: checkpointOf(header) };
+    const finality = { header, descendants: [], certificate: { ...model.justification, vote } };
+    blocks.push({ ...model, finality, justification: { ...model.justification, vote: linkOf(header) } });
+  }
+  return blocks;
+}
+
+/** As an exchange would read it back from its database. */
+function cursorAfter(blocks: FeedBlock[]): Cursor {
+  const step = (cursor: Cursor, block: FeedBlock) => verifyFeedBlock(chain, cursor, block).cursor;
+  return JSON.parse(JSON.stringify(blocks.reduce(step, chain.firstCursor)));
+}
+
+/** An honest node of one branch. It notes the evidence that it is handed. */
+function holder(blocks: FeedBlock[], handed: unknown[]) {
+  return {
+    "/v1/feed": (request: IncomingMessage) => ({ blocks: blocks.slice(query(request, "after")) }),
+    "/v1/blocks/": ({ url }: IncomingMessage) => blocks[Number(url?.split("/").at(-1)) - 1] ?? NOT_FOUND,
+    "/v1/evidence": async (request: IncomingMessage) =>
+      request.method === "POST" ? { halted: handed.push(await json(request)) > 0 } : NOT_FOUND,
+  };
+}
+
+async function provedFork(urls: string[], cursor: Cursor): Promise<Forked> {
+  const feed = new Client(chain, urls).blocks(cursor, { signal: AbortSignal.timeout(20_000) });
+  const error = await feed.next().catch((error) => error);
+  assert.ok(error instanceof Forked && error.verdict.fork, String(error));
+  return error;
+}
+
+const run = (count: number, step: number) => Array.from({ length: count }, (_, at) => step * (at + 1));
+
+test("a feed that credited a private branch searches the real one, and hands in the evidence", async (t) => {
+  const cases = [
+    { credited: [1, 2], real: [1, 3, 4] },
+    { credited: run(40, 1), real: run(41, 7) },
+    { credited: run(5, 7), real: run(60, 1) },
+  ];
+  for (const { credited, real } of cases) {
+    const handed: unknown[] = [];
+    const urls = await Promise.all([0, 1].map(() => node(t, holder(branch(t, real), handed))));
+    const { evidence } = await provedFork(urls, cursorAfter(branch(t, credited)));
+    assert.deepEqual(handed, [evidence, evidence]);
+  }
+});
+
+test("a feed that glimpses an older private branch searches its own", async (t) => {
+  const [real, handed] = [branch(t, run(12, 7)), [] as unknown[]];
+  const liar = await node(t, { "/v1/feed": { blocks: branch(t, run(11, 1)).slice(10) }, "/": NOT_FOUND });
+  await provedFork([liar, await node(t, holder(real, handed))], cursorAfter(real.slice(0, 10)));
+  assert.equal(handed.length, 1);
+});
+
+test("no block is yielded until every node has been asked for evidence, at the start and after a rest", async (t) => {
+  let [nowMs, evidence] = [Date.now(), pinned("a fork by double vote")];
+  t.mock.method(Date, "now", () => nowMs);
+  const urls = await Promise.all([
+    node(t, { "/v1/feed": pinned("three blocks"), "/": NOT_FOUND }),
+    node(t, { "/": NOT_FOUND }),
+    node(t, { "/": () => sleep(1000, evidence) }),
+  ]);
+  await provedFork(urls, chain.firstCursor);
+
+  evidence = NOT_FOUND;
+  const feed = new Client(chain, urls).blocks(chain.firstCursor);
+  await feed.next();
+  [nowMs, evidence] = [nowMs + 3_600_000, pinned("a fork by double vote")];
+  await assert.rejects(feed.next(), Forked);
+});

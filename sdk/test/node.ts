@@ -1,0 +1,23 @@
+import { once } from "node:events";
+import { type IncomingMessage, createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import type { TestContext } from "node:test";
+
+/** A node that answers by the start of the path, and otherwise never. An answer may be a function of the request. */
+export async function node(t: TestContext, answers: Record<string, unknown>): Promise<string> {
+  const server = createServer(async (request, response) => {
+    const route = Object.keys(answers).find((start) => request.url?.startsWith(start));
+    if (!route) return;
+    const answer = answers[route];
+    response.end(JSON.stringify(typeof answer === "function" ? await answer(request) : answer));
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  t.after(() => server.close().closeAllConnections());
+  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+}
+
+export const never = new Promise(() => {});
+
+export function query(request: IncomingMessage, name: string): number {
+  return Number(new URL(request.url ?? "", "http://node").searchParams.get(name));
+}
