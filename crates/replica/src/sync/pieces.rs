@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tessel_ledger::{Chunk, State};
-use tessel_protocol::{Header, Height, Time, ValidatorId};
+use tessel_protocol::{Checkpoint, Header, Height, Time, ValidatorId};
 
 use super::{CatchUp, Holdings};
 use crate::chain::{Blocks, Place};
@@ -156,10 +156,10 @@ impl CatchUp {
         })
     }
 
-    pub fn on_chunk(&mut self, cx: &mut Context, from: ValidatorId, height: Height, chunk: &Chunk) {
-        let asked = Request::Chunk { height, index: chunk.index };
+    pub fn on_chunk(&mut self, cx: &mut Context, from: ValidatorId, block: Checkpoint, chunk: &Chunk) {
         if let Some(download) =
-            self.pieces.download.as_ref().filter(|download| download.header.height == height)
+            self.pieces.download.as_ref().filter(|download| download.header.checkpoint() == block)
+            && let asked = (Request::Chunk { height: download.header.height, index: chunk.index })
             && self.asking.answered(from, cx.now, |request| *request == asked).is_some()
         {
             cx.work(Task::CheckChunk { from, header: Arc::clone(&download.header), chunk: chunk.clone() });
