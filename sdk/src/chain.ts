@@ -38,6 +38,17 @@ function provedKey({ vote_key, proof_of_possession }: Genesis["validators"][numb
   return key;
 }
 
+/** A key that has passed `provedKey` before. This leaves out the check of its subgroup, which costs the most. */
+function knownKey(voteKey: string): Key {
+  const { Point } = bls12_381.G1;
+  const { Fp } = Point;
+  const [flagged, xBits] = [BigInt(`0x${voteKey}`), 381n];
+  const x = flagged & ((1n << xBits) - 1n);
+  const y = Fp.sqrt(Fp.add(Fp.mul(Fp.sqr(x), x), 4n));
+  const isLarger = ((flagged >> xBits) & 1n) === 1n;
+  return Point.fromAffine({ x, y: 2n * y > Fp.ORDER === isLarger ? y : Fp.neg(y) });
+}
+
 /** Whether an X25519 key is the canonical spelling of a point of prime order. */
 function isProper(networkKey: string): boolean {
   const { Point } = ed25519;
@@ -61,8 +72,12 @@ export class Chain {
   readonly #keys: Key[];
   readonly #signed = new Set<string>();
 
-  /** Accepts the parsed JSON of a genesis. This checks a signature for each validator, so do it once. */
-  constructor(json: unknown) {
+  /**
+   * Accepts the parsed JSON of a genesis. This checks a signature for each validator, which takes most of a
+   * minute for 1,200. `checkedId` skips that: it is the `id` of a chain that was made without it, by you or by
+   * someone you trust. Never take it from a node or from the file itself, since one rogue key can forge a quorum.
+   */
+  constructor(json: unknown, { checkedId }: { checkedId?: string } = {}) {
     this.genesis = parse(Genesis, json);
     const { validators, slot_ms, fees } = this.genesis;
     this.id = hash("tessel/genesis", Genesis, this.genesis);
@@ -74,6 +89,11 @@ export class Chain {
     ensure(BigInt(fees.least) + BigInt(fees.opening) < 1n << 64n, "the fees add up to 2^64 or more");
     for (const field of ["name", "vote_key", "network_key"] as const) {
       ensure(new Set(validators.map((entry) => entry[field])).size === this.size, `a ${field} is repeated`);
+    }
+    if (checkedId !== undefined) {
+      ensure(checkedId === this.id, "the genesis is not that of the chain whose id was given");
+      this.#keys = validators.map(({ vote_key }) => knownKey(vote_key));
+      return;
     }
     for (const [number, { network_key }] of validators.entries()) {
       ensure(isProper(network_key), `validator ${number} has an invalid network key`);

@@ -145,3 +145,11 @@ test("no key of low order is an address to pay", () => {
     assert.throws(() => Wallet.dev(0).sign({ ...vectors.transfers[0].transfer, to }), Invalid);
   }
 });
+
+test("a chain whose id was checked before has the same keys, and takes no other genesis", () => {
+  const known = new Chain(vectors.genesis, { checkedId: chain.id });
+  const { culprits } = verifyEvidence(known, pinned("a fork by double vote"));
+  assert.deepEqual(culprits, [1, 2]);
+  const renamed = { ...vectors.genesis, name: "another" };
+  assert.throws(() => new Chain(renamed, { checkedId: chain.id }), Invalid);
+});

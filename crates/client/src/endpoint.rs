@@ -32,16 +32,19 @@ pub struct Endpoint {
 }
 
 impl Endpoint {
+    /// An https:// node is checked against the system's root certificates, or those in `SSL_CERT_FILE`.
     pub fn new(url: &str) -> Result<Self, Error> {
         Self::from_address(url, None)
     }
 
     /// Connects from one of this host's addresses, if one is given.
     pub fn from_address(url: &str, local: Option<std::net::IpAddr>) -> Result<Self, Error> {
-        if !Url::parse(url).is_ok_and(|url| url.scheme() == "http") {
-            return Err(Error::Url(url.to_owned()));
-        }
-        let builder = reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none());
+        let builder = match Url::parse(url).as_ref().map(Url::scheme) {
+            Ok("https") => http_client(),
+            // The system's root certificates take milliseconds to read, and a container may have none.
+            Ok("http") => http_client().tls_certs_only([]),
+            _ => return Err(Error::Url(url.to_owned())),
+        };
         let builder = builder.local_address(local);
         let http = builder.connect_timeout(CONNECT_TIMEOUT).pool_idle_timeout(IDLE_TIMEOUT).build();
         Ok(Self { url: url.trim_end_matches('/').to_owned(), http: http.map_err(Error::unreachable)? })
@@ -71,6 +74,15 @@ impl Endpoint {
     pub(crate) fn request(&self, method: Method, path: &str) -> RequestBuilder {
         self.http.request(method, format!("{}{path}", self.url))
     }
+}
+
+/// The start of every HTTP client. In a program that has this crate, `reqwest` panics until TLS is set up.
+pub fn http_client() -> reqwest::ClientBuilder {
+    #[expect(deprecated, reason = "the other provider takes five minutes of CPU to build")]
+    let provider = rustls::crypto::ring::default_provider();
+    // A program that has installed a provider of its own keeps it.
+    _ = provider.install_default();
+    reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none())
 }
 
 /// Sends a request and reads its answer, which is a `T` or else a problem.

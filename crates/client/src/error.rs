@@ -7,7 +7,7 @@ use crate::Problem;
 /// None of these says anything about a transfer's fate: it may yet become final.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
-    #[error("{0:?} is not a node's URL; write it like http://127.0.0.1:8080")]
+    #[error("{0:?} is not a node's URL; write it like http://127.0.0.1:8080 or https://node.example.org")]
     Url(String),
     #[error("no answer from the node ({0}); check that it is running, or try another")]
     Unreachable(String),

@@ -25,7 +25,7 @@ mod upstream;
 mod verifier;
 
 pub use client::Client;
-pub use endpoint::Endpoint;
+pub use endpoint::{Endpoint, http_client};
 pub use error::Error;
 pub use failover::{Failover, Heard, Patience, Roster};
 pub use feed::Feed;

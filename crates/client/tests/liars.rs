@@ -61,3 +61,11 @@ async fn a_nodes_words_cannot_begin_a_line() {
     let endpoint = Endpoint::new(&liar(r#"{"status":"a\nNOT paid"}"#.into(), 0)).unwrap();
     assert!(!endpoint.get::<Outcome>("/").await.unwrap_err().to_string().contains('\n'));
 }
+
+#[tokio::test]
+async fn an_https_node_is_never_taken_at_a_plain_answer() {
+    let url = liar("1".into(), 0);
+    assert_eq!(Endpoint::new(&url).unwrap().get("/").await, Ok(1));
+    let answer = Endpoint::new(&url.replace("http:", "https:")).unwrap().get::<u8>("/").await;
+    assert!(matches!(answer, Err(Error::Unreachable(_))), "{answer:?}");
+}

@@ -53,7 +53,7 @@ pub async fn stream(client: Client, height: Arc<AtomicU32>, waits: UnboundedSend
 pub async fn probe(url: &str, chain: &Chain, height: &AtomicU32, proxy: Option<Ipv4Addr>) -> [Vec<Wait>; 4] {
     let http = [1, 2, 3, 4].map(|number| {
         let from = IpAddr::from(proxy.unwrap_or(Ipv4Addr::new(127, 0, 2, number)));
-        let builder = reqwest::Client::builder().no_proxy().local_address(from).pool_max_idle_per_host(0);
+        let builder = tessel_client::http_client().local_address(from).pool_max_idle_per_host(0);
         builder.timeout(PATIENCE).build().expect("the settings are valid")
     });
     let (mut pace, mut probes) = (tokio::time::interval(Duration::from_millis(100)), JoinSet::new());

@@ -39,8 +39,7 @@ impl Attack {
     pub async fn run(self, url: &str, chain: &Arc<Chain>, height: u32, end: Instant) -> u64 {
         let (body, mut attackers) = (self.body(chain), JoinSet::new());
         for address in (0..ADDRESSES).filter(|_| self != Self::None) {
-            let http = reqwest::Client::builder()
-                .no_proxy()
+            let http = tessel_client::http_client()
                 .local_address(IpAddr::from(Ipv4Addr::new(127, 0, 1, 1 + address)))
                 .pool_max_idle_per_host((self != Self::Connections).into());
             let (http, url, body) =

@@ -37,7 +37,7 @@ fn last_words(mut socket: TcpStream) -> String {
 }
 
 fn at(number: u8) -> reqwest::Client {
-    reqwest::Client::builder().no_proxy().local_address(IpAddr::from([127, 0, 0, number])).build().unwrap()
+    tessel_client::http_client().local_address(IpAddr::from([127, 0, 0, number])).build().unwrap()
 }
 
 fn status_of(stage: &Stage, request: RequestBuilder) -> u16 {

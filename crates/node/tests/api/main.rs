@@ -47,8 +47,7 @@ fn code<T>(answer: Result<T, Error>) -> String {
 
 /// A request made without our client: a GET, or a POST if there is a body.
 async fn raw(stage: &Stage, path: &str, body: Option<Vec<u8>>) -> (u16, String) {
-    let (http, url) =
-        (reqwest::Client::builder().no_proxy().build().unwrap(), format!("{}{path}", stage.url));
+    let (http, url) = (tessel_client::http_client().build().unwrap(), format!("{}{path}", stage.url));
     let response = body.map_or(http.get(&url), |body| http.post(&url).body(body)).send().await.unwrap();
     (response.status().as_u16(), response.text().await.unwrap())
 }
