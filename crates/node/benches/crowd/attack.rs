@@ -13,6 +13,8 @@ use tokio::net::TcpSocket;
 use crate::honest::{self, PAYERS, STREAMING_WALLETS};
 
 pub const PROXY: Ipv4Addr = Ipv4Addr::new(127, 0, 9, 1);
+const ENDLESS_STREAM: &[u8] =
+    b"POST /v1/transfers/stream HTTP/1.1\r\nhost: node\r\ncontent-length: 1000000000000\r\n\r\n";
 const REOPEN_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -24,7 +26,7 @@ pub enum Attack {
     Uploads,
     /// Two addresses open 1,024 streams each, on which nothing comes.
     Streams,
-    /// Two addresses wait 75,000 times each for a transfer behind a gap in its nonces.
+    /// Two addresses each ask 10,000 times a second to wait for a transfer behind a gap in its nonces.
     Seats,
     /// Eight addresses ask on 64 connections each for a proof that makes the node search its blocks.
     Failures,
@@ -72,8 +74,7 @@ impl Attack {
             Self::Streams => get("/v1/feed/stream?after=1000000"),
             Self::Seats => {
                 let wallet = Wallet::dev(STREAMING_WALLETS + PAYERS + u32::from(address));
-                let lines = (json(&honest::transfer(chain, &wallet, 1)) + "\n").repeat(75_000);
-                post("/v1/transfers/stream", lines.len()) + &lines
+                (json(&honest::transfer(chain, &wallet, 1)) + "\n").repeat(500)
             }
             Self::Failures => {
                 let transfer = Transfer { amount: 2, ..honest::transfer(chain, &Wallet::dev(0), 0).transfer };
@@ -89,8 +90,11 @@ impl Attack {
         socket.bind((from, 0).into())?;
         let (mut answers, mut requests) = socket.connect(node).await?.into_split();
         let write = async {
+            if self == Self::Seats {
+                requests.write_all(ENDLESS_STREAM).await?;
+            }
             requests.write_all(request).await?;
-            if !matches!(self, Self::Failures | Self::Proxy) {
+            if !matches!(self, Self::Seats | Self::Failures | Self::Proxy) {
                 return std::future::pending().await;
             }
             // These send each request behind the last, so the node always has the next.

@@ -40,7 +40,9 @@ pub fn run(arguments: &[String]) -> Result<()> {
 
     let named = |attack: &Attack| rest.iter().any(|word| word.eq_ignore_ascii_case(&format!("{attack:?}")));
     println!("Each cell: the share served, and their p50 / p99 wait in ms.");
-    println!("| Attack | Stream | Payment | Feed | Sync | Health | Peak MB |\n|---|---|---|---|---|---|---|");
+    println!(
+        "| Attack | Stream | Payment | Feed | Sync | Health | Evictions | Peak MB |\n|---|---|---|---|---|---|---|---|"
+    );
     for attack in Attack::ALL.into_iter().filter(|attack| named(attack) || !Attack::ALL.iter().any(named)) {
         row(program, attack, !rest.iter().any(|word| word == "--untrusting"), &halves)?;
     }
@@ -66,7 +68,9 @@ fn row(program: &str, attack: Attack, trusting: bool, [its, ours]: &[CpuSet; 2])
     let (url, chain) = (format!("http://{address}"), devnet.chain);
     let cells = tokio::runtime::Runtime::new()?.block_on(async {
         let (client, started) = (Client::new(&url, Verifier::new(chain.clone()))?, Instant::now());
-        while !client.endpoint().status().await.is_ok_and(|status| status.height.0 > 0) {
+        // Read loosely, since another build's status may have other fields.
+        let has_block = |status: serde_json::Value| status["height"].as_u64() > Some(0);
+        while !client.endpoint().get("/v1/status").await.is_ok_and(has_block) {
             ensure!(started.elapsed() < Duration::from_secs(30), "the node did not start");
             sleep(Duration::from_millis(100)).await;
         }
@@ -83,13 +87,22 @@ fn row(program: &str, attack: Attack, trusting: bool, [its, ours]: &[CpuSet; 2])
         tokio::time::sleep_until((last + honest::PATIENCE).into()).await;
         let notes = std::iter::from_fn(|| notes.try_recv().ok());
         let stream = notes.filter(|(due, _)| (first..last).contains(due)).map(|(_, wait)| wait).collect();
-        Ok([stream].into_iter().chain(probes).map(cell).collect::<Vec<_>>())
+        let evictions = evictions(&url).await.map_or("-".into(), |count| count.to_string());
+        Ok([stream].into_iter().chain(probes).map(cell).chain([evictions]).collect::<Vec<_>>())
     })?;
     let status = std::fs::read_to_string(format!("/proc/{}/status", node.0.id()))?;
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.split_whitespace().next());
     let kibibytes: u64 = peak.context("the node has died")?.parse()?;
     println!("| {attack:?} | {} | {} |", cells.join(" | "), kibibytes * 1_024 / 1_000_000);
     Ok(())
+}
+
+/// This shows whether an attack really filled a quota. `None` if the node does not say.
+async fn evictions(url: &str) -> Option<u64> {
+    let request = reqwest::Client::builder().no_proxy().build().ok()?.get(format!("{url}/metrics"));
+    let metrics = request.send().await.ok()?.text().await.ok()?;
+    let counts = metrics.lines().filter(|line| line.starts_with("tessel_api_evictions_total"));
+    counts.filter_map(|line| line.rsplit(' ').next()?.parse().ok()).reduce(|sum: u64, count| sum + count)
 }
 
 fn cell(waits: Vec<Wait>) -> String {
