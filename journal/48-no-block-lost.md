@@ -20,6 +20,8 @@ no honest node. The checker made a note that some blocks "were not executed agai
 | `sim` of `lost-bodies`, seed 1 | `blocks_kept`: heights 53 to 256 at no honest store | Every promise held |
 | `drill` of `lost-bodies-drill`, seed 1 | `blocks_kept`: heights 82 to 320 | Every promise held |
 
+With the store's mend alone, the simulation's nodes take the snapshot and every promise holds too.
+
 The store's own test had pinned the loss: it stored a final block, skipped, and required the body to be gone.
 
 ## The checker
@@ -37,10 +39,16 @@ Then each note and excuse was read for what it could hide. Each new violation ha
 | A node that lost synced blocks and fetched them again | `blocks_kept`: it reports a height twice |
 | A block at a snapshot's height counted as skipped | The record says which were |
 | A transfer whose first node was restarted could be refused by all others for ever | `not_lost` |
-| A transfer that nobody ever answered | `not_lost` |
+| A transfer that nobody ever answered | `not_lost`, if its first node was up |
 | Any refusal for want of funds, true or not | `acknowledgment`, if the node's own chain had left it payable for a slot. Not judged at a node whose disk was replaced |
 | Evidence that was lost or not passed on, unless honest nodes had also reported conflicting blocks | `evidence` |
 
 **Still notes.** On many hosts, balances are checked only up to the first block with a transfer that has no receipt, and each host executes only
 what its own nodes stored. Recovery and inclusion are not judged after a fork. A host that left no record already fails `merge`.
 A drill lists a store's bodies by their index, and reads them only when they become final.
+
+## What failed
+
+`explore` does not find this bug. With both mends taken out, 5,000 seeds broke nothing. Half of the scenarios with `bare` were then given a
+power cut and slow disks at the end of their stall, and 5,000 more did not find it either, so that was dropped. The two scenarios, and the
+tests of the store and the replica, are what guard it.

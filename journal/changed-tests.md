@@ -357,6 +357,7 @@ Awaiting a second reader. No test was failing, and each change is meant to be st
 | The simulator takes each node's evidence from its store at the end, and not from what it last gave out | Evidence that a restart had lost still counted |
 | The new violations of [48](48-no-block-lost.md). Messages of `not_lost` end in "as of", not "of which it last spoke at" | Each could hide a loss |
 | The simulated feed takes any refusal by a Byzantine node as a refusal. It was changed after 8 of seeds 7,300,000 to 7,303,999 failed | The check was wrong: in all eight a node with `false_receipts` could not prove a block that it had made up. An honest node that cannot serve its feed still fails the run |
+| "Never answered" blames only a node that was up from when the row was sent. It was changed after seed 7,500,263 failed | The check was wrong: that row went to a node that was down, and then only to censors |
 | One seed of `explore` in 16 has a private branch in place of its adversaries, and a quarter of the rest have exchanges ([49](49-exchanges-in-the-simulator.md)) | No test draws by that function, so every pinned seed keeps its scenario |
 
 ## Clients that ask every node first: awaiting a second reader

@@ -13,6 +13,12 @@ fn with_a_new_row() -> Case {
 #[test]
 fn a_transfer_that_nobody_ever_answers() {
     with_a_new_row().breaks(Promise::NotLost, "validator 0 never answered row 4");
+    for (restart_s, is_owed) in [(10, true), (22, false)] {
+        let mut case = with_a_new_row();
+        let restart = json!({"at_s": restart_s, "do": "restart", "validators": [0]});
+        case.scenario.faults.insert(0, serde_json::from_value(restart).unwrap());
+        assert_eq!(case.keeps(Promise::NotLost), !is_owed);
+    }
 }
 
 #[test]
