@@ -374,3 +374,25 @@ Awaiting a second reader. Tests that are not listed changed only in names and ty
 | `validator/tests/survey.rs`, all but its first and last tests. In `joining.rs`: `one_reading_of_a_peers_fast_clock_shows_no_later_stall`, `no_wait_counts_from_a_slot_that_a_fast_clock_showed`, `after_a_jump_it_signs_nothing_until_a_majority_agrees_with_its_clock`, `eight_polls_that_disagree_call_for_a_survey_and_a_repeated_answer_counts_once` | Deleted. The rest of both files is in `starting.rs`, with L12's numbers | An answer holds no time, and there is no start slot. That liars and clocks cannot lower the bound is tested in `tests/restarts` |
 | `a_higher_certificate_outdates_the_word_of_a_stall` | Deleted | By design that word now stays good, since it names its head and the validator signs nothing below its own |
 | `validator/tests/any_clock.rs` | Is `tests/restarts`, on a whole replica, with crashes and old disks too | It compares with what earlier lives really signed. Its upper bound is the nine rounds in `starting.rs` |
+
+## Three that had grown weaker, and the checker's excuses
+
+Awaiting a second reader. No test was failing, and each change is meant to be stricter.
+
+| Change | Why |
+|---|---|
+| `not_lost` excuses a block as skipped only if the record says that it came by a snapshot. The planted record of a skip gets that entry | Any block at a snapshot's height passed for skipped |
+| `backups` gives the four old disks the `forgetful` mark, and requires the stall. Their wait is that of the single one: 20 s and up to 4 more, where it was 20 s | Nothing was required of them before the import. Run once, and passed |
+| Finding 1 has a test of `validate` over every pair of named and executed inputs, and `cargo xtask refind` requires it to fail with the fix taken out | `ghost` was never shown to catch it after its head changed, and it needs previews |
+| The simulator takes each node's evidence from its store at the end, and not from what it last gave out | Evidence that a restart had lost still counted |
+| The new violations of [48](48-no-block-lost.md). Messages of `not_lost` end in "as of", not "of which it last spoke at" | Each could hide a loss |
+| The simulated feed takes any refusal by a Byzantine node as a refusal. It was changed after 8 of seeds 7,300,000 to 7,303,999 failed | The check was wrong: in all eight a node with `false_receipts` could not prove a block that it had made up. An honest node that cannot serve its feed still fails the run |
+| "Never answered" blames only a node that was up from when the row was sent. It was changed after seed 7,500,263 failed | The check was wrong: that row went to a node that was down, and then only to censors |
+| One seed of `explore` in 16 has a private branch in place of its adversaries, and a quarter of the rest have exchanges ([49](49-exchanges-in-the-simulator.md)) | No test draws by that function, so every pinned seed keeps its scenario |
+
+## Clients that ask every node first: awaiting a second reader
+
+| Change | Why |
+|---|---|
+| The SDK's "a feed stops on a fork that another node proves": the evidence now appears after the first block, the test moves `Date.now` and not `slotNow`, and the hanging node's timeout is 3 s | It required that a feed yield two blocks while a listed node held the proof, which was the finding. The assertions are the same, and `forks.test.ts` requires that nothing is yielded when the proof is there from the start |
+| Every drill and simulation: clients leave a disturbed node that says "pending" after 4.75 s and not 6 s, and choose the next by the real clients' rule and not at random | They now run the real clients' code. Undisturbed nodes are held to their word as before. `"second_node": "late"` gives the old wait |

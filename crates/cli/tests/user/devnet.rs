@@ -78,6 +78,7 @@ fn the_opening_fee_is_added_only_for_a_payee_with_no_account() {
     assert_eq!((&fees["least"], &fees["opening"]), (&"3".into(), &"40".into()));
     let send = format!("send --node {} --from dev:0 --to dev:7 --amount 5", nodes[0]);
     shell.fails(&format!("{send} --fee 42"), "a fee of 43");
+    shell.fails(&format!("{send} --max-fee 42"), "needs a fee of 43");
     assert_eq!(shell.json(&send)["transfer"]["fee"], "43");
     assert_eq!(shell.json(&send)["transfer"]["fee"], "3");
     assert!(devnet.stop(Signal::SIGTERM).success());
@@ -123,5 +124,22 @@ fn commands_that_are_given_one_nonce_never_sign_one_transfer() {
         assert_eq!(sent["transfer"]["nonce"], "0");
         assert!(ids.insert(sent["id"].to_string()), "two commands signed {}", sent["id"]);
     }
+    assert!(devnet.stop(Signal::SIGTERM).success());
+}
+
+#[test]
+fn a_frozen_node_does_not_stop_a_payment_and_foreign_evidence_is_refused() {
+    let shell = Shell::new();
+    let (devnet, nodes) = start(&shell, "--validators 1 --wallets 2 --slot-ms 500");
+    // The system completes connections to it, and nothing reads them.
+    let frozen = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let both = format!("--node http://{},{}", frozen.local_addr().unwrap(), nodes[0]);
+    shell.ok(&format!("send {both} --from dev:0 --to dev:1 --amount 5"));
+    drop(frozen);
+
+    let vectors: Value = serde_json::from_str(include_str!("../../../../docs/vectors.json")).unwrap();
+    let mut proofs = vectors["proofs"].as_array().unwrap().iter();
+    shell.write("foreign.json", &proofs.find(|vector| vector["kind"] == "evidence").unwrap()["proof"]);
+    shell.fails(&format!("evidence {both} --submit foreign.json"), "the evidence is for another chain");
     assert!(devnet.stop(Signal::SIGTERM).success());
 }

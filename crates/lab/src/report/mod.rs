@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 use tessel_protocol::{Chain, Slot, Time, ValidatorId};
 
-pub use self::figures::{Counts, Figures, NEVER_MS, Spread};
+pub use self::figures::{Counts, Extra, Figures, NEVER_MS, Spread};
 use crate::check::{Outcome, Verdict, Violation, check};
 use crate::record::{Fact, Record};
 use crate::scenario::{Scenario, ms};
@@ -174,7 +174,7 @@ impl fmt::Display for Report {
             writeln!(f, "From restart to first vote: {}", self.rejoin_ms)?;
         }
         if self.forked || !self.culprits.is_empty() {
-            let fork = if self.forked { "The chain forked" } else { "No fork" };
+            let fork = if self.forked { "The chain forked" } else { "No fork among honest validators" };
             writeln!(f, "{fork}, and the evidence convicts {} validators", self.culprits.len())?;
         }
         self.notes.iter().try_for_each(|note| writeln!(f, "Note: {note}"))?;

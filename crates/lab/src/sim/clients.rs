@@ -9,13 +9,14 @@ use tessel_client::Outcome;
 use tessel_ledger::Refusal;
 use tessel_node::api::{self, History};
 use tessel_node::handle::Tip;
-use tessel_protocol::{Chain, FinalityProof, Receipt, Time, Transfer, TransferId, ValidatorId, Verified};
+use tessel_protocol::{Chain, FeedBlock, FinalityProof, Height, Receipt, Time, Transfer, TransferId};
+use tessel_protocol::{ValidatorId, Verified};
 use tessel_replica::{Input, Output};
 use tessel_store::Store;
 
 use super::{Happening, Place, Simulation, scheme};
 use crate::caller::{Call, Directory};
-use crate::record::{Answer, Reason, Reply};
+use crate::record::{Answer, Reason, Reply, Resent};
 use crate::scenario::Scenario;
 use crate::workload::{Kind, Row};
 
@@ -36,6 +37,10 @@ impl Clients {
 
     pub fn answers(&self) -> Vec<Answer> {
         self.calls.iter().flat_map(|(call, _)| call.answers()).collect()
+    }
+
+    pub fn resent(&self) -> Vec<Resent> {
+        self.calls.iter().filter_map(|(call, _)| call.resent()).collect()
     }
 
     fn verify(&mut self, chain: &Chain, id: TransferId, receipt: Option<Receipt>) -> Reply {
@@ -66,6 +71,10 @@ pub struct Desk {
 impl Desk {
     pub fn new(tip: Tip, store: Store) -> Self {
         Self { tip, history: History::new(store), submitted: BTreeSet::new(), waiting: BTreeMap::new() }
+    }
+
+    pub fn feed_block(&self, height: Height) -> Result<FeedBlock, api::Rejection> {
+        self.history.feed_block(&self.tip, height)
     }
 }
 
