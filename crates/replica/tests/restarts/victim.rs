@@ -1,0 +1,141 @@
+//! A real replica, its disk, and all that its key has ever signed.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use tessel_consensus::Signal;
+use tessel_ledger::State;
+use tessel_protocol::fixture::Credulous;
+use tessel_protocol::{Chain, Marks, Statement, Time, ValidatorId};
+use tessel_replica::{Event, Input, Machine, Message, Output, Replica, Request, Role, Setup};
+use tessel_signer::{MemoryMedium, Signer};
+use tessel_store::{Batch, MemoryEngine, Store};
+
+use crate::world::VICTIM;
+
+#[derive(Default)]
+pub struct Disk {
+    pub record: MemoryMedium,
+    pub engine: Arc<MemoryEngine>,
+}
+
+impl Disk {
+    pub fn copy(&self) -> Self {
+        Self { record: self.record.duplicate(), engine: MemoryEngine::clone(&self.engine).into() }
+    }
+}
+
+pub struct Victim {
+    chain: Arc<Chain>,
+    genesis: State,
+    pub disk: Disk,
+    pub clock: Time,
+    pub replica: Replica,
+    store: Store,
+    /// While this is set, the store's next write waits, and a crash loses it.
+    pub is_disk_slow: bool,
+    unwritten: Option<Batch>,
+    /// The nonce of its last question to everyone.
+    pub nonce: u64,
+    pub signed: Vec<Statement>,
+    /// How often it has rejoined after an earlier life had voted.
+    pub rejoins: usize,
+}
+
+fn boot(chain: &Arc<Chain>, genesis: &State, disk: &Disk, seed: u64, clock: Time) -> (Replica, Store) {
+    let store = Store::new(disk.engine.clone(), chain.id()).unwrap();
+    let signer =
+        Signer::open(Arc::clone(chain), VICTIM, Box::new(Credulous), Box::new(disk.record.clone())).unwrap();
+    let state = store.load_state(chain, || Ok(genesis.clone())).unwrap();
+    let (chain, role, settings) = (Arc::clone(chain), Role::Validator(signer), Default::default());
+    (Replica::new(Setup { chain, role, store: store.clone(), state, seed, settings }, clock).unwrap(), store)
+}
+
+fn conflict(a: &Statement, b: &Statement) -> bool {
+    match (a, b) {
+        (Statement::Vote(a), Statement::Vote(b)) => a.conflict(b).is_some(),
+        (Statement::Proposal(a), Statement::Proposal(b)) => a.round == b.round && a != b,
+        _ => false,
+    }
+}
+
+/// Marks that cover a statement permit nothing that conflicts with it.
+fn covers(marks: Marks, statement: &Statement) -> bool {
+    match statement {
+        Statement::Vote(vote) => marks.after(vote) == marks,
+        Statement::Proposal(block) => block.round <= marks.proposal,
+        Statement::Skip(_) | Statement::Probe => true,
+    }
+}
+
+impl Victim {
+    /// It starts with an empty disk.
+    pub fn new(chain: &Arc<Chain>, genesis: &State, clock: Time) -> Self {
+        let disk = Disk::default();
+        let (replica, store) = boot(chain, genesis, &disk, 0, clock);
+        let (chain, genesis) = (Arc::clone(chain), genesis.clone());
+        let (is_disk_slow, unwritten, nonce, signed, rejoins) = Default::default();
+        Self { chain, genesis, disk, clock, replica, store, is_disk_slow, unwritten, nonce, signed, rejoins }
+    }
+
+    pub fn restart(&mut self, seed: u64) {
+        (self.replica, self.store) = boot(&self.chain, &self.genesis, &self.disk, seed, self.clock);
+        self.unwritten = None;
+    }
+
+    pub fn hear(&mut self, from: ValidatorId, message: Message) -> Result<(), String> {
+        self.take(Input::Message { from, message: message.into() })
+    }
+
+    pub fn take(&mut self, input: Input) -> Result<(), String> {
+        let mut inputs = VecDeque::from([input]);
+        while let Some(input) = inputs.pop_front() {
+            let mut outputs = Vec::new();
+            self.replica.handle(self.clock, input, &mut outputs).unwrap();
+            self.replica.check()?;
+            for output in outputs {
+                match output {
+                    Output::Work(job) => inputs.push_back(Input::Done(job.run())),
+                    Output::Write(batch) => self.unwritten = Some(batch),
+                    Output::Send { message, .. } => self.on_sent(&message)?,
+                    Output::Event(Event::Resumed { marks, .. }) => self.on_resumed(marks)?,
+                    _ => {}
+                }
+            }
+            if let Some(batch) = self.unwritten.take_if(|_| !self.is_disk_slow) {
+                self.store.write(batch).unwrap();
+                inputs.push_back(Input::Written);
+            }
+        }
+        Ok(())
+    }
+
+    fn on_sent(&mut self, message: &Message) -> Result<(), String> {
+        let statement = match *message {
+            Message::Signal { signal: Signal::Vote { vote, .. }, .. } => Statement::Vote(vote),
+            Message::Signal { signal: Signal::Skip { round, .. }, .. } => Statement::Skip(round),
+            Message::Proposal { ref proposal, .. } if proposal.header.proposer == VICTIM => {
+                Statement::Proposal(proposal.header.checkpoint())
+            }
+            Message::Ask(Request::Status { nonce }) if nonce != 0 => {
+                self.nonce = nonce;
+                return Ok(());
+            }
+            _ => return Ok(()),
+        };
+        if let Some(earlier) = self.signed.iter().find(|earlier| conflict(earlier, &statement)) {
+            return Err(format!("it signed {earlier:?} and then {statement:?}"));
+        }
+        self.signed.extend(Some(statement).filter(|it| !self.signed.contains(it)));
+        Ok(())
+    }
+
+    /// This finds a start that is unsafe even if no rival block happens to be offered afterwards.
+    fn on_resumed(&mut self, marks: Marks) -> Result<(), String> {
+        self.rejoins += usize::from(self.signed.iter().any(|it| matches!(it, Statement::Vote(_))));
+        let uncovered = self.signed.iter().find(|statement| !covers(marks, statement));
+        uncovered.map_or(Ok(()), |statement| {
+            Err(format!("it went on from {marks:?}, and had signed {statement:?}"))
+        })
+    }
+}
