@@ -374,3 +374,4 @@ Awaiting a second reader. Tests that are not listed changed only in names and ty
 | `validator/tests/survey.rs`, all but its first and last tests. In `joining.rs`: `one_reading_of_a_peers_fast_clock_shows_no_later_stall`, `no_wait_counts_from_a_slot_that_a_fast_clock_showed`, `after_a_jump_it_signs_nothing_until_a_majority_agrees_with_its_clock`, `eight_polls_that_disagree_call_for_a_survey_and_a_repeated_answer_counts_once` | Deleted. The rest of both files is in `starting.rs`, with L12's numbers | An answer holds no time, and there is no start slot. That liars and clocks cannot lower the bound is tested in `tests/restarts` |
 | `a_higher_certificate_outdates_the_word_of_a_stall` | Deleted | By design that word now stays good, since it names its head and the validator signs nothing below its own |
 | `validator/tests/any_clock.rs` | Is `tests/restarts`, on a whole replica, with crashes and old disks too | It compares with what earlier lives really signed. Its upper bound is the nine rounds in `starting.rs` |
+| The 28 transcripts of the old rules | Deleted, with their harness. Each of L1 to L12 has new ones | They told of stewards, the roll call, witnesses and the timetable. What outlives those is in `l05_the_promise` (hidden and late certificates), `l03_lost_block`, `l03_slow_links`, `l07_repeating` and `l08_clock_set_back` |

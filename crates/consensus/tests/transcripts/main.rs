@@ -1,0 +1,53 @@
+//! Plays each `.txt` file here to the rules of one validator of 1,200, and compares what they do.
+//!
+//! A line that starts with `>` happens to the validator, and the indented lines after it are what it then does, with
+//! the time in seconds. Blocks are named by their rounds. Every file begins with block 10 final and its beat just
+//! over, in round 11. `script` has all that can happen.
+//!
+//! After changing a rule, `TESSEL_REWRITE=1` writes the files anew. Read the difference, and mend the comments.
+
+mod node;
+mod script;
+mod stage;
+mod words;
+
+use std::path::{Path, PathBuf};
+use std::{env, fs};
+
+use stage::Stage;
+
+fn files() -> Vec<PathBuf> {
+    let folder = fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/transcripts")).unwrap();
+    let paths = folder.map(|entry| entry.unwrap().path());
+    paths.filter(|path| path.extension().is_some_and(|it| it == "txt")).collect()
+}
+
+#[test]
+fn the_rules_do_as_their_transcripts_say() {
+    let mut differences = Vec::new();
+    for path in files() {
+        let (expected, mut stage) = (fs::read_to_string(&path).unwrap(), Stage::new(4));
+        for line in expected.lines().filter(|line| !line.starts_with(' ')) {
+            stage.transcript += &format!("{line}\n");
+            line.strip_prefix('>').into_iter().for_each(|happening| stage.play(happening));
+        }
+        if env::var_os("TESSEL_REWRITE").is_some() {
+            fs::write(&path, &stage.transcript).unwrap();
+        } else if stage.transcript != expected {
+            differences.push(format!("{} now reads:\n{}", path.display(), stage.transcript));
+        }
+    }
+    assert!(differences.is_empty(), "{}", differences.join("\n"));
+}
+
+#[test]
+fn each_rule_in_the_table_has_a_transcript() {
+    let rules = include_str!("../../src/lib.rs").lines().filter_map(|line| line.strip_prefix("//! | L"));
+    let numbers: Vec<_> = rules.filter_map(|row| row.split(' ').next()).collect();
+    assert!(!numbers.is_empty());
+    for number in numbers {
+        let prefix = format!("l{number:0>2}_");
+        let is_its = |path: &PathBuf| path.file_name().unwrap().to_str().unwrap().starts_with(&prefix);
+        assert!(files().iter().any(is_its), "L{number} has no transcript");
+    }
+}

@@ -1,0 +1,198 @@
+//! All that a transcript can make happen.
+
+use tessel_consensus::{Input, Proposed, Signal, Standing};
+use tessel_protocol::fixture::{checkpoint, finalize, justify};
+use tessel_protocol::{Round, Share, Time, ValidatorId};
+
+use crate::node::FIRST;
+use crate::stage::{Stage, ZERO};
+
+const SHARE: Share = Share([0; 192]);
+
+fn number(word: &str) -> u32 {
+    word.parse().unwrap_or_else(|_| panic!("{word:?} is not a number"))
+}
+
+fn ms(seconds: &str) -> u64 {
+    (seconds.parse::<f64>().unwrap_or_else(|_| panic!("{seconds:?} is not a time")) * 1e3).round() as u64
+}
+
+fn rounds(first: &str, last: &str) -> impl Iterator<Item = Round> + use<> {
+    (number(first)..=number(last)).map(Round)
+}
+
+impl Stage {
+    /// As in a replica, the rules are polled when the blocks change, and after a message only if they ask for it.
+    pub fn play(&mut self, line: &str) {
+        let words: Vec<_> = line.split([' ', ',']).filter(|word| !word.is_empty()).collect();
+        if self.set_up(&words) {
+            return;
+        }
+        if self.change_the_node(&words) {
+            self.poll();
+        } else if !(self.deliver(&words) || self.look(&words)) {
+            panic!("cannot read {line:?}");
+        }
+        self.wait_until(self.now);
+    }
+
+    fn leader(&self, round: &str) -> ValidatorId {
+        self.roster.leader(Round(number(round)))
+    }
+
+    fn set_up(&mut self, words: &[&str]) -> bool {
+        match *words {
+            ["a", "slot", "holds", "one", "block"] => {
+                *self = Self { transcript: std::mem::take(&mut self.transcript), ..Self::new(1) };
+            }
+            ["anew"] => {
+                let (watched, transcript) =
+                    (std::mem::take(&mut self.watched), std::mem::take(&mut self.transcript));
+                *self = Self { watched, transcript, ..Self::new(self.chain.genesis().blocks_per_slot) };
+            }
+            ["watch", ref words @ ..] => self.watched = words.iter().map(|&word| word.into()).collect(),
+            ["it", "leads", round] => self.me = self.leader(round),
+            ["it", "has", "no", "record"] => self.node.marks = None,
+            ["it", "has", "proposed", "in", round] => {
+                self.node.marks.as_mut().unwrap().proposal = Round(number(round))
+            }
+            ["it", "has", "voted", "justify", target, "on", source] => {
+                self.node.sign(justify(number(source), number(target), 1));
+            }
+            ["pings", "take", seconds] => self.links.usual_ms = Some(ms(seconds)),
+            ["pings", "take", seconds, "for", count, "of", "the", "sample"] => {
+                self.links.odd = (number(count) as usize, ms(seconds));
+            }
+            ["pings", "go", "unanswered"] => self.links.usual_ms = None,
+            ["the", "leaders", "of", first, "to", last, ref state @ ..] => {
+                let leaders = rounds(first, last).map(|round| self.roster.leader(round));
+                match state {
+                    ["are", "dead"] => self.links.dead.extend(leaders),
+                    ["cannot", "lead"] => self.links.unable_to_lead.extend(leaders),
+                    _ => return false,
+                }
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    fn change_the_node(&mut self, words: &[&str]) -> bool {
+        match *words {
+            ["it", "starts"] => self.start(),
+            // A start that a stalled quorum has already answered.
+            ["it", "is", "running"] => {
+                let watched = std::mem::take(&mut self.watched);
+                self.start();
+                self.answer(1, 800, Standing::Stalled(FIRST));
+                self.watched = watched;
+            }
+            ["the", "clock", "is", "set", way @ ("back" | "ahead"), seconds] => {
+                self.skew_ms += if way == "back" { -1 } else { 1 } * ms(seconds) as i64;
+            }
+            ["the", "disk", "is", state @ ("slow" | "synced")] => self.node.is_disk_slow = state == "slow",
+            ["execution", state @ ("starts" | "ends")] => self.node.is_executing = state == "starts",
+            ["the", "record", "is", "found", "to", "be", "old"] => {
+                self.node.marks = None;
+                self.give(Input::RecordLost);
+            }
+            [what @ ("block" | "header"), round, "on", parent, "comes", ref details @ ..] => {
+                let (checkpoint, parent) = (checkpoint(number(round), 0), checkpoint(number(parent), 0));
+                let (mut beat, mut bytes) = (self.chain.beat_at(self.now), 0);
+                match *details {
+                    [] => {}
+                    ["for", "the", "beat", "at", seconds] => beat = self.chain.beat_at(ZERO + ms(seconds)),
+                    ["with", count, "bytes"] => bytes = number(count) as usize,
+                    _ => return false,
+                }
+                let block = Proposed { checkpoint, parent, beat, bytes, is_valid: what == "block" };
+                self.node.proposed.insert(checkpoint.round, block);
+            }
+            ["block", round, "is", "fetched"] => self.hold(Round(number(round))),
+            ["justified", round] => self.certify(justify(FIRST.0, number(round), 0)),
+            ["justified", round, "without", "its", "block"] => {
+                self.give(Input::Certified(justify(FIRST.0, number(round), 0)))
+            }
+            ["justified", first, "to", last] => {
+                rounds(first, last).for_each(|it| self.certify(justify(FIRST.0, it.0, 0)))
+            }
+            ["final", round] => self.certify(finalize(number(round), 0)),
+            ["final", round, "without", "its", "block"] => {
+                self.give(Input::Certified(finalize(number(round), 0)))
+            }
+            ["skipped", round] => self.give(Input::Skipped(Round(number(round)))),
+            ["skipped", first, "to", last, "one", "by", "one"] => {
+                for round in rounds(first, last) {
+                    self.give(Input::Skipped(round));
+                    self.poll();
+                }
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    fn deliver(&mut self, words: &[&str]) -> bool {
+        match *words {
+            ["at", seconds] => self.wait_until(ZERO + ms(seconds)),
+            ["the", "leader", "of", leads, "calls", round] => {
+                self.give(Input::Signal {
+                    from: self.leader(leads),
+                    signal: Signal::Call(Round(number(round))),
+                });
+            }
+            ["the", "leader", "of", leads, "votes"] => {
+                let signal = Signal::Vote { vote: finalize(FIRST.0, 0), share: SHARE, again: false };
+                self.give(Input::Signal { from: self.leader(leads), signal });
+            }
+            ["a", "peer", "pings"] => {
+                self.give(Input::Signal { from: ValidatorId(1), signal: Signal::Ping(Time(0)) })
+            }
+            ["validators", first, "to", last, "answer", ref words @ ..] => {
+                let standing = match *words {
+                    ["moving"] => Standing::Moving,
+                    ["no", "record"] => Standing::NoRecord,
+                    ["stalled", "at", head] => Standing::Stalled(Round(number(head))),
+                    _ => return false,
+                };
+                self.answer(number(first), number(last), standing);
+            }
+            ["validators", first, "to", last, how @ ("vote" | "repeat"), ref words @ ..] => {
+                let (share, again) = (SHARE, how == "repeat");
+                let signal = match *words {
+                    ["justify", target, "on", source] => {
+                        Signal::Vote { vote: justify(number(source), number(target), 0), share, again }
+                    }
+                    ["finalize", round] => Signal::Vote { vote: finalize(number(round), 0), share, again },
+                    ["skip", round] => Signal::Skip { round: Round(number(round)), share, again },
+                    _ => return false,
+                };
+                for from in (number(first)..=number(last)).map(|it| ValidatorId(it as u16)) {
+                    self.give(Input::Signal { from, signal: signal.clone() });
+                }
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    fn answer(&mut self, first: u32, last: u32, standing: Standing) {
+        (first..=last).for_each(|from| self.give(Input::Answer { from: ValidatorId(from as u16), standing }));
+    }
+
+    fn look(&mut self, words: &[&str]) -> bool {
+        let seen = match *words {
+            ["its", "round?"] => format!("round {}", self.rules.round()),
+            ["its", "hop?"] => format!("a hop takes {:?}", self.rules.hop()),
+            ["its", "standing?"] => format!("{:?}", self.rules.standing()),
+            ["who", "leads", first, "to", last] => {
+                let leaders =
+                    rounds(first, last.trim_end_matches('?')).map(|round| self.rules.leader(round).0);
+                format!("{:?}", Vec::from_iter(leaders))
+            }
+            _ => return false,
+        };
+        self.write(&seen);
+        true
+    }
+}

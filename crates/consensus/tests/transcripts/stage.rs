@@ -1,0 +1,159 @@
+//! Runs the rules: moves the time, answers their pings, and writes down what they do.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, LazyLock};
+
+use tessel_consensus::{Action, Consensus, Highest, Input, Proposed, Roster, Signal};
+use tessel_protocol::fixture::{self, Credulous, checkpoint};
+use tessel_protocol::{Chain, Genesis, Round, Time, ValidatorId, Vote};
+
+use crate::node::{FIRST, Node};
+
+/// The transcripts' time 0, which is the start of a slot.
+pub const ZERO: Time = Time(400_000);
+
+static GENESIS: LazyLock<Genesis> = LazyLock::new(|| fixture::genesis(1_200));
+
+/// How pings are answered.
+#[derive(Default)]
+pub struct Links {
+    /// The round trip, if there is an answer.
+    pub usual_ms: Option<u64>,
+    /// So many of each sample take so long instead.
+    pub odd: (usize, u64),
+    pub dead: BTreeSet<ValidatorId>,
+    pub unable_to_lead: BTreeSet<ValidatorId>,
+}
+
+pub struct Stage {
+    pub chain: Arc<Chain>,
+    pub roster: Roster,
+    pub me: ValidatorId,
+    pub rules: Consensus,
+    pub node: Node,
+    pub links: Links,
+    /// The true time, and how far the validator's clock is ahead of it.
+    pub now: Time,
+    pub skew_ms: i64,
+    pub pongs: BTreeMap<Time, Vec<Input>>,
+    /// Its own block is ready at once, and the rules have yet to see it.
+    pub has_built: bool,
+    /// Only lines that start with one of these words are written down.
+    pub watched: Vec<String>,
+    pub transcript: String,
+}
+
+impl Stage {
+    pub fn new(blocks_per_slot: u8) -> Self {
+        let genesis = Genesis { blocks_per_slot, ..GENESIS.clone() };
+        let chain = Arc::new(Chain::with_scheme(genesis, Box::new(Credulous)).unwrap());
+        let (roster, node, me) = (Roster::new(&chain), Node::new(chain.beat_at(ZERO) - 1), ValidatorId(0));
+        let rules = Consensus::new(Arc::clone(&chain), me, ZERO, Highest::default());
+        let (links, skew_ms, pongs, has_built, watched, transcript) = Default::default();
+        Self {
+            chain,
+            roster,
+            me,
+            rules,
+            node,
+            links,
+            now: ZERO,
+            skew_ms,
+            pongs,
+            has_built,
+            watched,
+            transcript,
+        }
+    }
+
+    pub fn clock(&self) -> Time {
+        Time(self.now.0.saturating_add_signed(self.skew_ms))
+    }
+
+    pub fn start(&mut self) {
+        let highest = Highest { justified: FIRST, finalized: FIRST, skipped: Round(0) };
+        self.rules = Consensus::new(Arc::clone(&self.chain), self.me, self.clock(), highest);
+    }
+
+    /// Polls only at the deadlines that the rules name, so that a forgotten one shows.
+    pub fn wait_until(&mut self, end: Time) {
+        assert!(end >= self.now, "a transcript's time cannot go back");
+        loop {
+            let deadline = self.now + self.rules.deadline().since(self.clock());
+            let next = self.pongs.keys().next().map_or(deadline, |&due| due.min(deadline));
+            if next > end {
+                return self.now = end;
+            }
+            self.now = next;
+            self.pongs.remove(&next).into_iter().flatten().for_each(|pong| self.give(pong));
+            if self.rules.deadline() <= self.clock() {
+                self.poll();
+                assert!(self.rules.deadline() > self.clock(), "the rules never come to rest");
+            }
+        }
+    }
+
+    pub fn poll(&mut self) {
+        let view = self.node.view(self.rules.round());
+        self.give(Input::Poll(view));
+        if std::mem::take(&mut self.has_built) {
+            self.poll();
+        }
+    }
+
+    pub fn give(&mut self, input: Input) {
+        for action in self.rules.handle(self.clock(), input) {
+            let words = self.describe(&action);
+            if self.watched.iter().any(|word| words.starts_with(word)) {
+                self.write(&words);
+            }
+            self.carry_out(action);
+        }
+    }
+
+    pub fn write(&mut self, words: &str) {
+        self.transcript += &format!("    {:6.3}  {words}\n", self.now.since(ZERO) as f64 / 1e3);
+    }
+
+    pub fn hold(&mut self, round: Round) {
+        self.node.hold(round, self.chain.beat_at(self.now) - 1);
+    }
+
+    pub fn certify(&mut self, vote: Vote) {
+        let round = vote.target().round;
+        self.hold(round);
+        if vote.is_finalize() {
+            self.node.finalized = self.node.finalized.max(round);
+        }
+        self.give(Input::Certified(vote));
+    }
+
+    fn carry_out(&mut self, action: Action) {
+        match action {
+            Action::Vote { vote, again: false, .. } => self.node.sign(vote),
+            Action::Propose { round, beat, parent, .. } => {
+                self.node.marks.as_mut().expect("it proposes without a record").proposal = round;
+                let block =
+                    Proposed { checkpoint: checkpoint(round.0, 0), parent, beat, bytes: 0, is_valid: true };
+                self.node.proposed.insert(round, block);
+                self.has_built = true;
+            }
+            Action::Certify(certificate) => self.certify(certificate.vote),
+            Action::CertifySkip(certificate) => self.give(Input::Skipped(certificate.round)),
+            Action::Rejoin(floor) => self.node.marks = Some(floor.join(self.node.marks.unwrap_or_default())),
+            Action::Tell { to, signal: Signal::Ping(sent) } => self.answer_pings(&to, sent),
+            _ => {}
+        }
+    }
+
+    fn answer_pings(&mut self, to: &[ValidatorId], sent: Time) {
+        let Links { usual_ms, odd: (count, odd_ms), dead, unable_to_lead } = &self.links;
+        let odd = &self.roster.sample(self.chain.beat_at(self.clock()))[..*count];
+        for &from in to.iter().filter(|peer| !dead.contains(peer)) {
+            if let Some(ms) = if odd.contains(&from) { Some(*odd_ms) } else { *usual_ms } {
+                let signal = Signal::Pong { sent, can_lead: !unable_to_lead.contains(&from) };
+                self.pongs.entry(self.now + ms).or_default().push(Input::Signal { from, signal });
+            }
+        }
+    }
+}
