@@ -53,10 +53,12 @@ order in which they were first committed, and each gives its date. They describe
 | [43](43-clocks-that-go-back.md) | What does a clock that goes back leave behind? | A start slot that was too early, and two halts. The start slot now rests on the peers, and what was done for slots yet to come lapses | Yes |
 | [44](44-parts-alone.md) | Do the replica's parts keep their invariants alone, and what is there only for the simulator? | One leaned on its callers, and was mended. The simulator's code is in the lab, or behind a feature | Yes |
 | [45](45-a-replica-of-parts.md) | How is the replica cut, and how do we know that the cut changed nothing? | Into parts that leave notices for one router. 400 random runs had the same fingerprints after each move | Yes |
-| [46](46-audits.md) | What has each round of audits found, and why had the tests missed it? | Scripted adversaries, a trusting checker, a kind simulator, short runs and simple faults | Yes. Four findings of the fifth round are open |
+| [46](46-audits.md) | What has each round of audits found, and why had the tests missed it? | Scripted adversaries, a trusting checker, a kind simulator, short runs and simple faults | Yes. The fifth round's three findings in the clients are mended in [50](50-a-fork-that-only-a-client-sees.md) |
 | [47](47-old-news.md) | Can colluders keep the lead by showing their blocks later still? | They could. Now a certificate counts against a steward only once it has been known for a slot | No. [Entry 46](46-audits.md) has a third way to keep the lead |
 | [48](48-no-block-lost.md) | How could every honest node lose final blocks, with the checker content? | A snapshot deleted them, and the checker only made a note. Now only pruning drops a final body, and eight such excuses are violations | Yes |
 | [49](49-exchanges-in-the-simulator.md) | How does the simulator show a branch only to followers and feeds? | A quorum of keys rewrites the public chain's final headers, so no liveness rule is involved | Yes |
+| [50](50-a-fork-that-only-a-client-sees.md) | How does a fork that only an exchange sees convict anyone? | Its cursor keeps two certificates, it bisects a node's chain for the link that conflicts, and any node takes evidence from anyone | Yes |
+| [51](51-a-second-node.md) | When does a client call another node, and which? | After a wait that only the genesis sets, and the one that has let it down least often in a row | Yes |
 | [57](57-by-fee-and-age.md) | Who goes first when blocks or pools are full? | The higher fee, if it will be paid, and then the longer wait | Yes. Paying more still waits 6 s, not 4.3 |
 | [58](58-a-busy-wallet-among-1200.md) | Why did a busy wallet fall behind among 1,200? | The proposer's inbox takes only ten of a peer's datagrams at once | Reproduced with seven. The inbox has yet to lend room |
 | [60](60-whoever-holds-most.md) | How does the API serve each client whatever the others do? | Whoever holds most of a full quota gives way, and work takes turns by client | Yes. Many addresses still get many shares |

@@ -1,7 +1,7 @@
 // What an exchange does: pay, follow deposits, and read a balance. Only verified answers come out.
 
 import type { Chain } from "./chain.js";
-import { address as Address, ensure, parse } from "./encoding.js";
+import { address as Address, ensure, parse, u64 } from "./encoding.js";
 import { Feed } from "./feed.js";
 import { type AccountProof, Cursor, type FailureProof, type FeedBlock, type Receipt } from "./formats.js";
 import { type SignedTransfer, type Transfer, transferId } from "./formats.js";
@@ -56,7 +56,9 @@ export class Client {
   /**
    * Signs a payment with the least fee for it. The sums come from the genesis, and only a proof of the
    * payee's account leaves the opening fee out. So a node that lies can cost you that fee, and no more.
-   * Throws `RangeError`, with nothing signed, if the fee would be over `maxFee`.
+   *
+   * Given `maxFee`, it pays what a node says would get into a full block, up to that. A liar can then cost you
+   * `maxFee`. Throws `RangeError`, with nothing signed, if even the least fee is over it.
    */
   async sign(
     wallet: Wallet,
@@ -66,7 +68,8 @@ export class Client {
     const { least, opening } = this.chain.genesis.fees;
     const fee = BigInt(least) + ((await this.#hasAccount(payment.to, signal)) ? 0n : BigInt(opening));
     if (maxFee !== undefined && fee > maxFee) throw new RangeError(`the fee would be ${fee}, over ${maxFee}`);
-    return wallet.sign({ ...payment, chain: this.chain.id, fee: String(fee) });
+    const bid = maxFee !== undefined && maxFee > fee ? await this.#feeNow(maxFee, signal) : 0n;
+    return wallet.sign({ ...payment, chain: this.chain.id, fee: String(bid > fee ? bid : fee) });
   }
 
   /**
@@ -159,6 +162,14 @@ export class Client {
     const proof = verifyAccount(this.chain, await ask(`/v1/accounts/${address}/proof`));
     ensure(proof.account.address === address, "the proof is about another account");
     return proof;
+  }
+
+  /** One node's word, and so never more than `most`. */
+  #feeNow(most: bigint, signal: AbortSignal | undefined): Promise<bigint> {
+    return this.#nodes.until(signal, async (ask) => {
+      const said = BigInt(parse(u64, (await ask("/v1/status")).fee_now));
+      return said < most ? said : most;
+    });
   }
 
   /** A yes is proved. A no is one node's word. */

@@ -199,3 +199,14 @@ test("JSON with long field names, or with many, is refused before it is parsed",
   for (const text of [`{"${"a".repeat(200)}":0}`, `{${many}}`]) assert.throws(() => parseJson(text), Invalid);
   assert.equal(parses.callCount(), 0);
 });
+
+test("a node's word raises the fee only for a payer who sets a limit, and only up to it", async (t) => {
+  const proof = pinned("a new wallet");
+  const payment = { to: proof.account.address, amount: "5", nonce: "0", last_valid_slot: 9 };
+  const feeAt = async (fee_now: string, maxFee?: bigint) => {
+    const client = new Client(chain, [await node(t, { "/v1/status": { fee_now }, "/": proof })]);
+    return (await client.sign(Wallet.dev(0), payment, { maxFee })).transfer.fee;
+  };
+  const fees = [await feeAt("40"), await feeAt("40", 50n), await feeAt("40", 30n), await feeAt("0", 30n)];
+  assert.deepEqual(fees, ["1", "40", "30", "1"]);
+});
