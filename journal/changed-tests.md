@@ -397,3 +397,8 @@ Awaiting a second reader. No test was failing, and each change is meant to be st
 | The SDK's "a feed stops on a fork that another node proves": the evidence now appears after the first block, the test moves `Date.now` and not `slotNow`, and the hanging node's timeout is 3 s | It required that a feed yield two blocks while a listed node held the proof, which was the finding. The assertions are the same, and `forks.test.ts` requires that nothing is yielded when the proof is there from the start |
 | Every drill and simulation: clients leave a disturbed node that says "pending" after 4.75 s and not 6 s, and choose the next by the real clients' rule and not at random | They now run the real clients' code ([51](51-a-second-node.md)). Undisturbed nodes are held to their word as before. `"second_node": "late"` gives the old wait |
 | The 28 transcripts of the old rules | Deleted, with their harness. Each of L1 to L12 has new ones | They told of stewards, the roll call, witnesses and the timetable. What outlives those is in `l05_the_promise` (hidden and late certificates), `l03_lost_block`, `l03_slow_links`, `l07_repeating` and `l08_clock_set_back` |
+
+
+## Made-up evidence under schemathesis: awaiting a second reader
+
+`POST /v1/evidence` is a new route, and may answer a body that fits its schema with 400 or 429. No schema can make two signed messages conflict.
