@@ -10,7 +10,7 @@ use tessel_lab::check::{Promise, Violation};
 use tessel_lab::report::Report;
 use tessel_lab::scenario::{Behaviour, Scenario};
 use tessel_lab::sim::{Funds, Simulation};
-use tessel_protocol::{Checkpoint, Header, Slot, Time, ValidatorId};
+use tessel_protocol::{Header, Round, Time, ValidatorId};
 use tessel_replica::{Best, Event, Message, Output, Recipients, Request};
 
 /// Something that a node did.
@@ -54,40 +54,13 @@ fn run(scenario: &Scenario, seed: u64, mut see: impl FnMut(Deed)) -> Report {
     Report::new(&run.scenario, &run.chain, &run.record, &run.check())
 }
 
-/// Colluders that lead several slots in a row can stall them, which the rules do not promise to prevent.
+/// Colluders that lead several rounds in a row can stall them, which the rules do not promise to prevent.
 fn but_for_stalls(report: &Report) -> Vec<&Violation> {
     report.violations.iter().filter(|violation| violation.promise != Promise::Recovery).collect()
 }
 
 fn on_three_seeds(test: impl Fn(u64) + Send + Sync) {
     (1..=3).into_par_iter().for_each(test);
-}
-
-#[test]
-fn a_header_with_no_body_and_an_old_draft_is_valid_nowhere() {
-    on_three_seeds(|seed| {
-        let (mut returns, mut ghosts) = (BTreeSet::new(), BTreeSet::new());
-        let mut verdicts = BTreeMap::<Checkpoint, Vec<bool>>::new();
-        let report = run(&scenario("ghost"), seed, |deed| {
-            if let Some(Message::Preview { slot, parts, .. }) = deed.attack() {
-                returns.extend(parts.is_empty().then_some(*slot));
-            }
-            let is_ghost = |header: &&Header| header.transfers > 0 && returns.contains(&header.round);
-            ghosts.extend(deed.attacking_header().filter(is_ghost).map(Header::checkpoint));
-            match deed.honest_event() {
-                Some(Event::Executed { checkpoint, .. }) => {
-                    verdicts.entry(*checkpoint).or_default().push(true)
-                }
-                Some(Event::Invalid { checkpoint }) => verdicts.entry(*checkpoint).or_default().push(false),
-                _ => {}
-            }
-        });
-        let verdicts: Vec<bool> =
-            ghosts.iter().filter_map(|ghost| verdicts.remove(ghost)).flatten().collect();
-        assert!(!verdicts.contains(&true), "seed {seed}: an honest node found a ghost block valid");
-        assert!(verdicts.len() >= 6, "seed {seed}: ghost blocks were judged only {} times", verdicts.len());
-        assert_eq!(report.violations, [], "seed {seed}");
-    });
 }
 
 #[test]
@@ -98,7 +71,7 @@ fn validators_that_hold_junk_still_fetch_a_justified_block() {
         let report = run(&scenario("starve"), seed, |deed| {
             match deed.attacking_header() {
                 Some(header) if header.transfers > 0 => drop(withheld.insert(header.checkpoint())),
-                Some(header) => drop(junk_bytes.insert(header.checkpoint(), header.body_bytes())),
+                Some(header) => drop(junk_bytes.insert(header.checkpoint(), u64::from(header.body.bytes))),
                 None => {}
             }
             if let Some(Event::Executed { checkpoint, .. }) =
@@ -112,17 +85,17 @@ fn validators_that_hold_junk_still_fetch_a_justified_block() {
         let [missed, led] = [&report, &run(&stalling, seed, |_| {})].map(|report| report.whole.missed_slots);
         assert!(missed <= led, "seed {seed}: {missed} slots were missed, and the colluders led only {led}");
         assert!(but_for_stalls(&report).is_empty(), "seed {seed}: {:?}", report.violations);
-        assert!(junk_bytes.values().sum::<u64>() > 100_000_000, "seed {seed}: too little junk was sent");
+        assert!(junk_bytes.values().sum::<u64>() > 40_000_000, "seed {seed}: too little junk was sent");
         assert!(fetched >= 2, "seed {seed}: the victim fetched {fetched} of {} blocks", withheld.len());
     });
 }
 
 #[test]
-fn colluders_cannot_keep_the_lead_by_denying_the_next_stewards_a_block() {
+fn colluders_cannot_keep_the_lead_by_denying_the_next_leaders_a_block() {
     [1, 2].into_par_iter().for_each(|seed| {
         let mut filled = BTreeSet::new();
         let report = run(&scenario("capture"), seed, |deed| {
-            // The honest load makes blocks of about eight transfers.
+            // The honest load makes blocks of about two transfers.
             let is_filled = |header: &&Header| header.transfers >= 1_000;
             filled.extend(deed.attacking_header().filter(is_filled).map(|header| header.round));
         });
@@ -132,15 +105,14 @@ fn colluders_cannot_keep_the_lead_by_denying_the_next_stewards_a_block() {
     });
 }
 
-/// In this seed the colluders come to lead twice in a row early on, which the attack needs.
 #[test]
-fn colluders_cannot_keep_the_lead_by_showing_each_block_a_slot_later() {
-    let (mut called, mut late) = (Slot(0), BTreeSet::new());
+fn colluders_cannot_keep_the_lead_by_showing_each_block_a_round_later() {
+    let (mut called, mut late) = (Round(0), BTreeSet::new());
     let report = run(&scenario("late-capture"), 7, |deed| match deed.message() {
-        Some(Message::Signal { signal: Signal::Present { slot, .. }, .. }) => called = called.max(*slot),
+        Some(Message::Signal { signal: Signal::Call(round), .. }) => called = called.max(*round),
         Some(Message::Signal { signal: Signal::Certified, best: Some(best) }) if !deed.is_honest => {
-            let shown = best.finalized.as_ref().map(|certificate| certificate.vote.target().round);
-            late.extend(shown.filter(|&slot| slot + 2 == called));
+            let shown = best.justified.as_ref().map(|certificate| certificate.vote.target().round);
+            late.extend(shown.filter(|&round| round < called));
         }
         _ => {}
     });
@@ -191,13 +163,13 @@ fn a_vote_that_is_sent_to_everyone_does_not_make_everyone_answer() {
 
 #[test]
 fn nothing_of_a_padded_vote_is_kept() {
-    /// Long enough for a message of 4.4 MB to be paced out and handled.
+    /// Long enough for a message to be paced out and handled.
     const DELIVERY_MS: u64 = 2_000;
     on_three_seeds(|seed| {
         let (mut paddings, mut kept) = (Vec::<(Time, Weak<Best>)>::new(), 0);
         let report = run(&scenario("hoard"), seed, |deed| {
             if let Some(Message::Signal { best: Some(best), .. }) = deed.attack()
-                && borsh::object_length(&**best).unwrap() > 4_000_000
+                && borsh::object_length(&**best).unwrap() > 4_000
             {
                 paddings.push((deed.at, Arc::downgrade(best)));
             }
@@ -211,22 +183,6 @@ fn nothing_of_a_padded_vote_is_kept() {
 }
 
 #[test]
-fn a_preview_for_the_next_slot_does_not_delay_this_one() {
-    on_three_seeds(|seed| {
-        let mut evictions = BTreeSet::new();
-        let report = run(&scenario("evict"), seed, |deed| {
-            if let Some(Message::Preview { slot, parts, .. }) = deed.attack() {
-                evictions.extend(parts.is_empty().then_some(*slot));
-            }
-        });
-        let finality = report.whole.block_finality_ms;
-        assert!(evictions.len() >= report.whole.slots, "seed {seed}: only {} previews", evictions.len());
-        assert!(finality.p50 < 500, "seed {seed}: {finality:?}");
-        assert_eq!(report.violations, [], "seed {seed}");
-    });
-}
-
-#[test]
 fn junk_that_waits_does_not_delay_an_honest_leaders_block() {
     on_three_seeds(|seed| {
         let (mut junk, mut most_junk) = (BTreeSet::new(), 0);
@@ -234,7 +190,7 @@ fn junk_that_waits_does_not_delay_an_honest_leaders_block() {
         let report = run(&scenario("backlog"), seed, |deed| {
             junk.extend(deed.attacking_header().map(Header::checkpoint));
             match deed.honest_event() {
-                Some(Event::Reported { checkpoint, .. }) => junk.retain(|junk| junk.slot > checkpoint.round),
+                Some(Event::Reported { checkpoint, .. }) => junk.retain(|junk| junk.round > checkpoint.round),
                 Some(Event::Proposed { checkpoint, .. }) => {
                     proposed.insert(*checkpoint, deed.at);
                     most_junk = most_junk.max(junk.len());
@@ -246,7 +202,7 @@ fn junk_that_waits_does_not_delay_an_honest_leaders_block() {
             }
         });
         assert!(
-            most_junk >= 17,
+            most_junk >= 2,
             "seed {seed}: no honest block was proposed amid more than {most_junk} of junk"
         );
         assert!(slowest_ms < 600, "seed {seed}: an honest block took {slowest_ms} ms to be found valid");

@@ -47,7 +47,7 @@ fn an_old_disk_in_a_stall_waits_even_after_another_restart() {
     }
 }
 
-/// Only the stewards hold what it forgot: the vote is in no certificate, and is a minute old.
+/// Only the collectors hold what it forgot: the vote is in no certificate, and is a minute old.
 #[test]
 fn a_peer_shows_a_forgotten_vote_that_made_no_quorum() {
     let scenario = r#"{"validators": 4, "duration_s": 100, "network": "lan", "wallets": 2, "faults": [

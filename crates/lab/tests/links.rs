@@ -38,7 +38,7 @@ fn on_the_slowest_promised_links_each_block_is_final_within_three_slots() {
 }
 
 #[test]
-fn on_slower_links_the_timetable_stretches() {
+fn on_slower_links_the_rounds_stretch() {
     let figures = simulate("slower-links", |_| {});
     assert!(figures.wait_ms.max <= 16 * SLOT_MS, "{:?}", figures.wait_ms);
 }

@@ -4,17 +4,17 @@ use std::path::Path;
 
 use rayon::prelude::*;
 use serde_json::json;
-use tessel_consensus::{Roster, timetable::is_strong};
+use tessel_consensus::Roster;
 use tessel_lab::check::{Promise, recovery_after};
 use tessel_lab::explore::{self, Findings, draw, draw_scripted, draw_unscripted, examine};
 use tessel_lab::record::{Answer, Fact, Reason, Reply};
 use tessel_lab::recovery::{self, Before, Faulty, Links, Row, Setting};
 use tessel_lab::scenario::{Action, Behaviour, Fault, Group, Scenario};
 use tessel_lab::sim::{self, Funds};
-use tessel_protocol::{Slot, ValidatorId};
+use tessel_protocol::{Round, ValidatorId};
 
 /// The seeds of `tessel-lab explore` that once failed, and now pass. The journal says why each did.
-/// A seed keeps its faults, but any change to the genesis draws it other stewards. So these are a second
+/// A seed keeps its faults, but any change to the genesis draws it other leaders. So these are a second
 /// net: a fix that depends on who leads needs a test of its own.
 const ONCE_FAILED: &[u64] = &[
     133, 165, 282, 338, 471, 633, 698, 793, 814, 963, 1147, 1329, 1436, 1598, 1665, 1668, 1731, 1786, 2305,
@@ -78,7 +78,7 @@ fn random_scenarios_keep_every_promise_and_reach_the_rare_branches() {
         "receipt from the store",
         "rejoins a live chain",
         "rejoins a stalled chain from its record",
-        "waits because its clock is off",
+        "skips a round",
         "waits for want of a record",
     ] {
         assert!(findings.tally.branches.contains_key(branch), "never reached: {branch}\n{findings}");
@@ -93,7 +93,7 @@ fn the_unscripted_adversary_breaks_no_promise_and_is_felt() {
     }
 }
 
-/// A node once forgot a steward's first proposal when its clock jumped, and then held a second.
+/// A node once forgot a leader's first proposal when its clock jumped, and then held a second.
 #[test]
 fn a_clock_that_jumps_back_lets_in_no_second_proposal() {
     let skew = |at_s: u32, ms| json!({"at_s": at_s, "do": "clock_skew", "validators": [3], "ms": ms});
@@ -130,7 +130,7 @@ fn any_number_of_wrong_clocks_costs_only_time() {
         let last_valid = scenario.last_valid_slot(&run.chain, run.record.start);
         let mut expired_at = std::collections::BTreeMap::new();
         for entry in &run.record.entries {
-            if matches!(&entry.fact, Fact::Finalized(block) if block.checkpoint.round >= last_valid) {
+            if matches!(&entry.fact, Fact::Finalized(block) if run.chain.slot_closed_by(block.beat) >= last_valid) {
                 expired_at.entry(entry.validator).or_insert(entry.at);
             }
         }
@@ -145,7 +145,7 @@ fn any_number_of_wrong_clocks_costs_only_time() {
         });
         let mut violations = run.check().violations;
         violations.retain(|violation| violation.promise != Promise::Recovery);
-        // A quorum that has signed for slots an hour ahead waits for that hour, and nobody is paid meanwhile.
+        // A quorum that has finalized a beat an hour ahead waits for that hour, and nobody is paid meanwhile.
         if ms == HOUR_MS && recovery_after(&scenario, &run.record, scenario.duration_ms()).is_none() {
             violations.retain(|violation| violation.promise != Promise::Inclusion);
         }
@@ -173,7 +173,7 @@ fn each_adversary_is_withstood() {
     let mut scenarios: Vec<_> =
         folders.filter_map(|entry| Scenario::read(&entry.unwrap().path()).ok()).collect();
     scenarios.retain(|scenario| scenario.name.starts_with("adversary-"));
-    assert_eq!(scenarios.len(), 20);
+    assert_eq!(scenarios.len(), 21);
     scenarios.par_iter().for_each(|scenario| {
         let findings = withstand(scenario, 1);
         for (_, mark) in marks.iter().filter(|(name, _)| scenario.name == format!("adversary-{name}")) {
@@ -218,11 +218,10 @@ fn half_of_the_clocks_jumping_together_costs_only_as_long_as_it_lasts() {
     (0..10).for_each(|seed| drop(withstand(&serde_json::from_str(scenario).unwrap(), seed)));
 }
 
-/// L1. Validator 2 reaches only validator 3, whom the quorum needs. When 2 is a strong slot's first
-/// steward, 3 turns the stand-in's shards away until 2's block is overdue, and must then fetch them at once.
+/// Validator 2 reaches only validator 3, whom the quorum needs, and who must not be held up by what it hears from 2.
 #[test]
-fn a_bridge_that_waited_for_a_cut_off_leader_votes_for_the_stand_in() {
-    let (cut_off, bridge) = (ValidatorId(2), ValidatorId(3));
+fn a_bridge_that_waited_for_a_cut_off_leader_votes_for_the_next() {
+    let cut_off = ValidatorId(2);
     let scenario = json!({"validators": 4, "duration_s": 200, "drain_s": 0, "wallets": explore::WALLETS,
         "load": {"per_second": 3, "wallets": explore::WALLETS, "traffic": "scattered"},
         "faults": [{"at_s": 0, "do": "partition", "sides": [[2], [0, 1]]}]});
@@ -231,26 +230,26 @@ fn a_bridge_that_waited_for_a_cut_off_leader_votes_for_the_stand_in() {
     let rescues = (0..40).into_par_iter().map(|seed| {
         let run = sim::run(&scenario, seed, &funds, None).unwrap();
         let (roster, history) = (Roster::new(&run.chain), run.check().history);
-        let is_final = |slot| history.blocks.iter().any(|(block, _)| block.checkpoint.round == slot);
-        let slots = run.chain.slot_at(run.record.start).0 + 3..run.chain.slot_at(run.record.end).0 - 2;
-        // The cut-off steward needs reports, which it lacks, unless one of the last two slots has only just
-        // been justified. If the bridge is next in rank, the others wait for it, and the slot is lost.
-        let needs_rescue = |&slot: &Slot| {
-            let (stewards, last_strong) = (roster.stewards(slot), roster.stewards(slot - 2));
-            let needs_reports = !is_final(slot - 1) && last_strong[0] != cut_off;
-            is_strong(slot) && needs_reports && stewards[0] == cut_off && stewards[1] != bridge
-        };
-        let rescued = |&slot: &Slot| assert!(is_final(slot), "seed {seed} lost slot {}", slot.0);
-        slots.map(Slot).filter(needs_rescue).inspect(rescued).count()
+        let later = history.blocks.iter().filter(|(_, at)| *at > run.record.start + 3 * run.chain.slot_ms());
+        let rounds: Vec<_> = later.map(|(block, _)| block.checkpoint.round).collect();
+        let needs_rescue =
+            |&round: &Round| roster.leader(round - 1) == cut_off && roster.leader(round) != cut_off;
+        let rescued = |round: &Round| assert!(rounds.contains(round), "seed {seed} lost round {round}");
+        (rounds[0].0..rounds[rounds.len() - 1].0).map(Round).filter(needs_rescue).inspect(rescued).count()
     });
-    assert!(rescues.sum::<usize>() >= 10, "too few slots needed the stand-in");
+    assert!(rescues.sum::<usize>() >= 10, "too few rounds followed the cut-off leader's");
 }
 
 #[test]
 fn every_row_of_the_recovery_table_recovers() {
     let funds = Funds::new(recovery::WALLETS).unwrap();
-    let setting =
-        Setting { validators: 40, per_second: 10.0, slow_ms: 1900.0, adversary: Behaviour::Sabotage };
+    let setting = Setting {
+        validators: 40,
+        per_second: 10.0,
+        slow_ms: 1900.0,
+        adversary: Behaviour::Sabotage,
+        tactics: None,
+    };
     let mut rows = Vec::new();
     for before in [Before::Healthy, Before::Split, Before::Swap, Before::Chaos] {
         for faulty in [Faulty::None, Faulty::Crash, Faulty::Byzantine] {

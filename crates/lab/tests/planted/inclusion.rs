@@ -65,7 +65,7 @@ fn the_clock_needs_the_node_to_stay_up_in_a_quorum() {
 }
 
 #[test]
-fn a_validator_whose_clock_stops_it_signing_is_no_part_of_the_quorum() {
+fn a_validator_whose_clock_is_a_slot_off_is_no_part_of_the_quorum() {
     let skewed = |ms: i64| {
         let mut case = unpaid(payable(), 280, json!([]));
         let faults = json!([{"at_s": 0, "do": "clock_skew", "validators": [2, 3], "ms": ms}]);
@@ -73,8 +73,8 @@ fn a_validator_whose_clock_stops_it_signing_is_no_part_of_the_quorum() {
         case
     };
     for sign in [1, -1] {
-        skewed(sign * 3_000).breaks(Promise::Inclusion, "within 60 slots");
-        assert!(skewed(sign * 3_001).keeps(Promise::Inclusion));
+        skewed(sign * 3_999).breaks(Promise::Inclusion, "within 60 slots");
+        assert!(skewed(sign * 4_000).keeps(Promise::Inclusion));
     }
 }
 
@@ -82,7 +82,7 @@ fn a_validator_whose_clock_stops_it_signing_is_no_part_of_the_quorum() {
 fn only_honest_blocks_full_of_transfers_that_pay_as_much_excuse_it() {
     let filled = |least_fee| {
         let mut case = unpaid(payable(), 100, json!([]));
-        case.reports().for_each(|(.., block)| block.body_bytes = 1_990_000);
+        case.reports().for_each(|(.., block)| block.body_bytes = 498_000);
         case.record.executions.iter_mut().for_each(|it: &mut Execution| it.least_fee = least_fee);
         case
     };

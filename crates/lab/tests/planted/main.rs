@@ -6,6 +6,7 @@ mod inclusion;
 mod keeping;
 mod losses;
 mod pruning;
+mod rounds;
 mod validity;
 
 use std::sync::{Arc, LazyLock};
@@ -17,7 +18,7 @@ use tessel_lab::report::{NEVER_MS, Report};
 use tessel_lab::scenario::Scenario;
 use tessel_lab::sim::{self, Funds};
 use tessel_lab::workload::{Kind, Row};
-use tessel_protocol::{Chain, Checkpoint, Hash, Height, Slot, Time, ValidatorId, Vote};
+use tessel_protocol::{Chain, Checkpoint, Hash, Height, Marks, Round, Slot, Time, ValidatorId, Vote};
 
 static FUNDS: LazyLock<Funds> = LazyLock::new(|| Funds::new(20).unwrap());
 
@@ -123,8 +124,8 @@ impl Case {
     }
 }
 
-fn made_up(slot: u32) -> Checkpoint {
-    Checkpoint { round: Round(slot), hash: Hash::ZERO }
+fn made_up(round: u32) -> Checkpoint {
+    Checkpoint { round: Round(round), hash: Hash::ZERO }
 }
 
 #[test]
@@ -336,17 +337,21 @@ fn rows_that_pay_a_new_wallet_add_the_opening_fee_and_equal_rows_stay_one_transf
 }
 
 #[test]
-fn only_a_late_small_block_that_is_full_has_no_room() {
-    let with_blocks = |body_bytes, late_ms| {
+fn only_a_full_block_has_no_room_and_a_small_one_is_full_only_after_a_skip() {
+    let with_blocks = |body_bytes, skipped_rounds: u32| {
         let mut case = Case::good();
         case.scenario.transfers.push(row(21_000, 7, 5, Kind::Ok));
         case.say(4, 21, Reply::Pending);
-        case.reports().for_each(|(at, _, block)| (*at, block.body_bytes) = (*at + late_ms, body_bytes));
+        let spread = |block: &mut Checkpoint| block.round.0 *= 1 + skipped_rounds;
+        for (.., block) in case.reports() {
+            block.body_bytes = body_bytes;
+            [&mut block.checkpoint, &mut block.parent].into_iter().for_each(spread);
+        }
         case
     };
-    assert!(with_blocks(500, 2_500).keeps(Promise::NotLost));
-    for (body_bytes, late_ms) in [(500, 0), (400, 2_500), (600, 2_500)] {
-        with_blocks(body_bytes, late_ms).breaks(Promise::NotLost, "lost row 4");
+    assert!(with_blocks(500, 1).keeps(Promise::NotLost) && with_blocks(380_000, 0).keeps(Promise::NotLost));
+    for (body_bytes, skipped_rounds) in [(500, 0), (400, 1), (600, 1), (370_000, 0)] {
+        with_blocks(body_bytes, skipped_rounds).breaks(Promise::NotLost, "lost row 4");
     }
 }
 

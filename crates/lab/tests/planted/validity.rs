@@ -7,12 +7,20 @@ use tessel_lab::stores::StoredBlock;
 use tessel_ledger::{Draft, Origin, Pool, PoolLimits, State};
 use tessel_network::shards;
 use tessel_node::devnet::{Devnet, Plan};
-use tessel_protocol::{Header, Transfer, Wallet};
+use tessel_protocol::{Beat, BodyRef, Header, Transfer, Wallet};
 
 use super::*;
 
 static DEVNET: LazyLock<Devnet> = LazyLock::new(|| {
-    Devnet::derive(Plan { seed: 1, validators: 1, wallets: 5, start: Time(0), slot_ms: 4000 }).unwrap()
+    Devnet::derive(Plan {
+        seed: 1,
+        validators: 1,
+        wallets: 5,
+        start: Time(0),
+        slot_ms: 4000,
+        blocks_per_slot: 4,
+    })
+    .unwrap()
 });
 
 /// In each block wallet 0 pays 1, 1 pays itself with a tag, and 2 opens an account.
@@ -29,15 +37,16 @@ fn blocks(count: u32) -> Vec<StoredBlock> {
                 .unwrap();
         }
         let mut draft = Draft::new(&state, chain, slot);
-        let body = vec![pool.fill(&mut draft, 100), pool.fill(&mut draft, 1_000)];
+        let body = pool.fill(&mut draft, 1_000);
         let executed = draft.finish();
         let header = Header {
-            slot,
+            round: Round(height),
+            beat: Beat(4 * slot.0 + 1),
             height: Height(height),
             proposer: ValidatorId(0),
             parent,
             parent_certificate: None,
-            parts: body.iter().map(|part| shards::commit(part)).collect(),
+            body: shards::commit(&body),
             transfers: 3,
             transfers_root: executed.transfers.root(),
             state: executed.state.summary(),
@@ -61,15 +70,27 @@ fn flawed(words: &str, change: impl FnOnce(&mut StoredBlock)) {
     assert!(flaws.len() == 1 && flaws[0].contains(words), "{flaws:?}");
 }
 
-/// The same, with a header that commits to the changed first part. That part is one transfer:
+/// The same, with a header that commits to the changed body. That begins with wallet 0's transfer:
 /// sender, recipient, amount and fee in a byte each, then the lifetime and the signature.
 #[track_caller]
-fn flawed_part(words: &str, change: impl FnOnce(&mut Vec<u8>)) {
+fn flawed_body(words: &str, change: impl FnOnce(&mut Vec<u8>)) {
     flawed(words, |StoredBlock { header, body }| {
-        let part = &mut body.as_mut().unwrap()[0];
-        let mut bytes = part.to_vec();
+        let mut bytes = body.take().unwrap().to_vec();
         change(&mut bytes);
-        (header.parts[0], *part) = (shards::commit(&bytes), bytes.into());
+        (header.body, *body) = (shards::commit(&bytes), Some(bytes.into()));
+    });
+}
+
+#[test]
+fn a_beat_that_is_not_after_the_parents_and_a_body_beyond_its_room() {
+    flawed("its beat is 9, and its parent's 9", |block| block.header.beat = Beat(9));
+    // The block is in the second beat of its slot, and its parent in an earlier slot.
+    flawed_body("998001 bytes, and room for 998000", |body| body.resize(998_001, 0));
+    flawed_body("transfer 3", |body| body.resize(998_000, 0));
+    flawed_body("brings its slot to", |body| body.resize(2_000_000, 0));
+    flawed("498001 bytes, and room for 498000", |StoredBlock { header, body }| {
+        let bytes = Bytes::from(vec![0; 498_001]);
+        (header.beat, header.body, *body) = (Beat(10), shards::commit(&bytes), Some(bytes));
     });
 }
 
@@ -93,34 +114,34 @@ fn a_header_that_is_not_what_its_body_gives() {
     flawed("transfers root", |block| block.header.transfers_root = Hash::ZERO);
     flawed("height", |block| block.header.height = Height(3));
     flawed("counts 3 transfers, and its body holds 0", |block| {
-        (block.header.parts, block.body) = (vec![], Some(vec![]))
+        (block.header.body, block.body) = (BodyRef::EMPTY, Some(Bytes::new()))
     });
 }
 
 #[test]
 fn a_stored_body_that_is_missing_or_another() {
     flawed("no body", |block| block.body = None);
-    flawed("commits to", |block| block.body.as_mut().unwrap().reverse());
+    flawed("commits to", |block| block.body = block.body.take().map(|body| body.slice(1..)));
     let mut blocks = blocks(1);
-    blocks.push(StoredBlock { body: Some(vec![Bytes::from_static(b"other")]), ..blocks[0].clone() });
+    blocks.push(StoredBlock { body: Some(Bytes::from_static(b"other")), ..blocks[0].clone() });
     assert_eq!(flaws(&blocks).len(), 1);
 }
 
 #[test]
 fn a_transfer_that_breaks_a_rule() {
-    let replayed = blocks(1).remove(0).body.unwrap()[0].to_vec();
-    flawed_part("not signed", |part| *part = replayed);
-    flawed_part("not signed", |part| part[2] += 1);
-    flawed_part("no account 50", |part| part[0] = 100);
-    flawed_part("Overdraft", |part| _ = part.splice(2..3, [0xff, 0xff, 0xff, 0xff, 0x7f]));
-    flawed_part("second account", |part| {
-        _ = part.splice(1..2, [&[0][..], &DEVNET.accounts[1].address.0].concat())
+    let replayed = blocks(1).remove(0).body.unwrap().to_vec();
+    flawed_body("not signed", |body| *body = replayed);
+    flawed_body("not signed", |body| body[2] += 1);
+    flawed_body("no account 50", |body| body[0] = 100);
+    flawed_body("Overdraft", |body| _ = body.splice(2..3, [0xff, 0xff, 0xff, 0xff, 0x7f]));
+    flawed_body("second account", |body| {
+        _ = body.splice(1..2, [&[0][..], &DEVNET.accounts[1].address.0].concat())
     });
-    flawed_part("FeeTooLow", |part| part[3] = 0);
-    flawed_part("FeeTooLow", |part| _ = part.splice(1..2, [&[0][..], &[7; 32]].concat()));
-    flawed_part("WeakRecipient", |part| _ = part.splice(1..2, [0; 33]));
-    flawed_part("padded", |part| _ = part.splice(3..4, [0x81, 0]));
-    flawed_part("cut short", |part| part.push(0));
+    flawed_body("FeeTooLow", |body| body[3] = 0);
+    flawed_body("FeeTooLow", |body| _ = body.splice(1..2, [&[0][..], &[7; 32]].concat()));
+    flawed_body("WeakRecipient", |body| _ = body.splice(1..2, [0; 33]));
+    flawed_body("padded", |body| _ = body.splice(3..4, [0x81, 0]));
+    flawed_body("cut short", |body| body.push(0));
 }
 
 #[test]

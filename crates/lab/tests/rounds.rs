@@ -1,0 +1,109 @@
+//! Each tactic against the rounds is mounted and withstood, and a slot may hold one block.
+
+use std::collections::BTreeSet;
+
+use rayon::prelude::*;
+use serde_json::{Value, json};
+use tessel_consensus::Signal;
+use tessel_lab::check::Promise;
+use tessel_lab::report::Report;
+use tessel_lab::scenario::Scenario;
+use tessel_lab::sim::{self, Funds, Simulation};
+use tessel_replica::{Event, Message, Output};
+
+const WALLETS: u32 = 100;
+
+/// What five of 16 brought about, in rounds.
+#[derive(Debug, Default)]
+struct Marks {
+    /// Those in which a colluder proposed, and whose block some honest validator found valid, or knew to be justified.
+    executed: BTreeSet<u32>,
+    justified: BTreeSet<u32>,
+    /// Those whose justify certificate a colluder showed only after honest validators had voted to skip.
+    shown_late: BTreeSet<u32>,
+    /// Those whose skip certificate a colluder showed.
+    shown_skipped: BTreeSet<u32>,
+    fullest_bytes: usize,
+}
+
+/// Requires every promise but the fifth, which bad leaders can break by the luck of the draw.
+fn snare(tactics: &Value, faults: Value) -> Marks {
+    let scenario = json!({"validators": 16, "duration_s": 60, "drain_s": 60, "network": "world", "tactics": tactics,
+        "load": {"per_second": 2, "wallets": WALLETS, "traffic": "scattered"}, "faults": faults,
+        "byzantine": [{"validators": [1, 4, 7, 10, 13], "behaviour": "snare"}]});
+    let (scenario, funds): (Scenario, _) =
+        (serde_json::from_value(scenario).unwrap(), Funds::new(WALLETS).unwrap());
+    let (mut marks, mut led, mut skipping) = (Marks::default(), BTreeSet::new(), BTreeSet::new());
+    let mut simulation = Simulation::new(&scenario, 1, &funds, None).unwrap();
+    simulation.listen(|_, by, output| match (output, scenario.is_honest(by)) {
+        (Output::Event(Event::VotedToSkip { round }), true) => _ = skipping.insert(round.0),
+        (Output::Event(Event::Executed { checkpoint, .. }), true) => {
+            marks.executed.extend(led.get(&checkpoint.round.0))
+        }
+        (Output::Event(Event::Justified { checkpoint, .. }), true) => {
+            marks.justified.extend(led.get(&checkpoint.round.0))
+        }
+        (Output::Send { message, .. }, false) => match &**message {
+            Message::Proposal { proposal, .. } => {
+                led.insert(proposal.header.round.0);
+                marks.fullest_bytes = marks.fullest_bytes.max(proposal.header.body.size());
+            }
+            Message::Signal { signal: Signal::Certified, best: Some(best) } => {
+                let shown = best.justified.as_ref().map(|it| it.vote.target().round.0);
+                marks.shown_late.extend(shown.filter(|round| skipping.contains(round)));
+                marks.shown_skipped.extend(best.skipped.as_ref().map(|it| it.round.0));
+            }
+            _ => {}
+        },
+        _ => {}
+    });
+    simulation.run_until(scenario.end_ms());
+    let mut violations = simulation.finish().unwrap().check().violations;
+    violations.retain(|violation| violation.promise != Promise::Recovery);
+    assert_eq!(violations, [], "{tactics}");
+    marks
+}
+
+#[test]
+fn a_hidden_certificate_is_shown_at_each_of_its_moments_and_otherwise_stays_hidden() {
+    ["never", "last_moment", "bait", "lock", "bounce"].into_par_iter().for_each(|reveal| {
+        let marks =
+            snare(&json!({"block": "small", "holders": "most", "drag": true, "reveal": reveal}), json!([]));
+        assert!(marks.executed.len() >= 10, "{reveal}: {marks:?}");
+        match reveal {
+            "never" => assert!(marks.shown_late.is_empty(), "{marks:?}"),
+            _ => assert!(marks.shown_late.len() >= 5, "{reveal}: {marks:?}"),
+        }
+    });
+}
+
+#[test]
+fn a_full_block_that_the_coming_leaders_lack_is_justified() {
+    let marks =
+        snare(&json!({"block": "full", "holders": "fewest", "reveal": "at_once", "ahead": true}), json!([]));
+    assert!(marks.justified.len() >= 10 && marks.fullest_bytes > 450_000, "{marks:?}");
+}
+
+/// The colluders and the quick honest validators are a quorum, so the slow ones' rounds can be skipped without them.
+#[test]
+fn colluders_that_have_slow_honest_leaders_skipped_starve_nobody() {
+    let faults = json!([{"at_s": 0, "do": "delay", "one_way_ms": 1900, "exact": true, "validators": [0, 3, 6, 9, 12]},
+        {"at_s": 0, "do": "delay", "exact": true, "validators": [1, 4, 7, 10, 13]}]);
+    let marks =
+        snare(&json!({"block": "empty", "reveal": "at_once", "finalize": true, "rush": "skips"}), faults);
+    assert!(marks.shown_skipped.len() >= 5 && marks.justified.len() >= 5, "{marks:?}");
+}
+
+#[test]
+fn a_slot_holds_as_many_blocks_as_the_genesis_says() {
+    [(1, 5_000), (4, 1_800)].into_par_iter().for_each(|(blocks, most_ms)| {
+        let scenario = json!({"validators": 10, "duration_s": 40, "network": "world", "blocks_per_slot": blocks,
+            "load": {"per_second": 50, "wallets": WALLETS, "traffic": "scattered"}});
+        let (scenario, funds) = (serde_json::from_value(scenario).unwrap(), Funds::new(WALLETS).unwrap());
+        let run = sim::run(&scenario, 1, &funds, None).unwrap();
+        let report = Report::new(&run.scenario, &run.chain, &run.record, &run.check());
+        assert_eq!((&report.violations, report.whole.slots, report.whole.missed_slots), (&vec![], 10, 0));
+        assert_eq!(report.whole.block_finality_ms.count, 10 * 10 * blocks);
+        assert!(report.whole.wait_ms.p99 <= most_ms, "{:?}", report.whole.wait_ms);
+    });
+}
