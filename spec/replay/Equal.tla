@@ -15,7 +15,7 @@ Me    == TLCGet(2)[trace].me
 DrawnLeader(round) == TLCGet(3)[round]
 DrawnSample(beat)  == (CHOOSE row \in TLCGet(4) : row[1] = beat)[2]
 
-(* Stands in for Rule outside the function, and says which one was broken.  *)
+(* A condition that says its name when a line breaks it.                    *)
 Require(name, holds) ==
     IF holds THEN TRUE
     ELSE ~PrintT("rejected " \o ToString(TLCGet(1)[1]) \o " " \o ToString(TLCGet(1)[2]) \o " " \o name)
@@ -29,7 +29,7 @@ Forged(line) ==
     IF "forged" \in DOMAIN line THEN line.forged
     ELSE {action[2] : action \in {action \in Range(line.actions) : action[1] = "Distrust"}}
 
-Begun(line) == rules' = New(Me, line.at, line.highest)
+Begun(line) == rules' = New(Me, line.clock, line.highest)
 
 Handled(line) ==
     \E s \in {Handle(rules, line.at, line.input, Forged(line))} :
@@ -42,8 +42,9 @@ Handled(line) ==
                 line.shown)
         /\ rules' = s
 
-First == trace \in DOMAIN TLCGet(2) /\ position = 1 /\ rules = None
+First == trace \in {t \in DOMAIN TLCGet(2) : ~TLCGet(2)[t].is_branch} /\ position = 1 /\ rules = None
 
+(* Takes the next line. At the end, a trace is accepted if `finish` holds.  *)
 Step(Take(_), finish) ==
     /\ TLCSet(1, <<trace, position>>)
     /\ IF position > Len(Lines)

@@ -1,56 +1,172 @@
 ------------------------------- MODULE Replay -------------------------------
-(* Takes each step of a node's trace as the action of Node.tla that it      *)
-(* names. `cargo xtask replay` writes the module Traces, and requires each  *)
-(* trace to be announced as accepted: one that stops early has failed.      *)
-EXTENDS Node, Sequences, Traces
+(* Replays all that one node did. Each input to its rules must give the     *)
+(* outputs of Validator.tla, and each other event must be a step of         *)
+(* Node.tla. This module ties the two together: the rules are shown what    *)
+(* the node knows, and the node does what they decide, and nothing else.    *)
+EXTENDS Node, Equal
 
-VARIABLES trace,    \* Which of the traces.
-          position  \* Its next step.
+VARIABLES owed,     \* The events that must come next, to carry out the rules' actions.
+          cutting,  \* The last block that the rules asked for.
+          written   \* The unreported blocks that were synced since the start.
 
-Take(step) ==
-    CASE step.do = "Accept"      -> Accept(step.certificate)
-      [] step.do = "Reach"       -> Reach(step.slot, step.signers)
-      [] step.do = "Execute"     -> Execute(step.link)
-      [] step.do = "Justify"     -> Justify(step.link)
-      [] step.do = "Finalize"    -> Finalize(step.checkpoint)
-      [] step.do = "Sync"        -> \E anchor \in (IF step.anchor = {} THEN {disk.anchor} ELSE step.anchor) :
-                                        Sync(step.certified, step.blocks, anchor, step.halted)
-      [] step.do = "Report"      -> Report(step.checkpoint)
-      [] step.do = "Skip"        -> Skip(step.checkpoint)
-      [] step.do = "Accuse"      -> Accuse(step.first, step.second, step.culprits, FALSE)
-      [] step.do = "Halt"        -> Accuse(step.first, step.second, step.culprits, TRUE)
-      [] step.do = "Vote"        -> Vote(step.now, step.vote)
-      [] step.do = "Propose"     -> Propose(step.vote)
-      [] step.do = "Record"      -> SignerOnly(Record)
-      [] step.do = "Send"        -> /\ SignerOnly(Send(step.vote))
-                                    /\ Rule("an honest validator is never slashable", \A old \in sent : ~Offence(old, step.vote))
-      [] step.do = "Close"       -> Close(step.now, step.slot, step.checkpoint)
-      [] step.do = "Release"     -> Release(step.slot)
-      [] step.do = "Stop"        -> Stop
-      [] step.do = "ReplaceDisk" -> ReplaceDisk
-      [] step.do = "Start"       -> Start(step)
-      [] step.do = "Survey"      -> SignerOnly(Survey(step.slot))
-      [] step.do = "LoseRecord"  -> SignerOnly(LoseRecord)
-      [] step.do = "Rejoin"      -> GoOn(step.checkpoint, FALSE) /\ Rule("rejoining raises the marks", marks' = step.marks)
-      [] step.do = "Resume"      -> GoOn(step.checkpoint, TRUE) /\ Rule("resuming raises the marks", marks' = step.marks)
+ties == <<owed, cutting, written>>
 
-(* TLC would build the traces anew at each use, so a register holds them.   *)
-ASSUME TLCSet(2, Traces)
-Steps == TLCGet(2)[trace]
+-----------------------------------------------------------------------------
+(* What the rules are shown.                                                *)
+Held == {link.target : link \in {link \in memory.valid : link \in memory.certified /\ IsJustified(link.target)}}
 
-Init == NodeInit /\ trace \in DOMAIN Traces /\ position = 1
+(* A start writes its blocks again, and a final block is written once more *)
+(* when it is applied. Until then, either may be shown as not kept. *)
+ShowsKept(block) ==
+    IF block.is_kept THEN IsKept(block.checkpoint)
+    ELSE /\ block.checkpoint # disk.reported
+         /\ block.checkpoint \in written /\ block.checkpoint.round > memory.anchor.round => ~IsKept(block.checkpoint)
 
-Next ==
-    /\ TLCSet(1, <<trace, position>>)
-    /\ IF position > Len(Steps)
-       THEN PrintT("accepted " \o ToString(trace)) /\ UNCHANGED <<node, trace, position>>
-       ELSE (\E step \in {Steps[position]} : Take(step)) /\ position' = position + 1 /\ UNCHANGED trace
+IsFaithful(view) ==
+    LET head      == view.head.checkpoint
+        justified == {block.checkpoint : block \in Range(view.justified)}
+        offer     == view.proposed
+        open      == {block \in Held : block.round > memory.anchor.round}
+    IN  /\ Running /\ NotHalted
+        /\ Must("the rules are told of every certificate",
+                memory.highest = [justified |-> rules.justified, finalized |-> rules.finalized, ended |-> rules.round - 1])
+        /\ Must("the view has the record's marks", view.marks = IF record.exists THEN record.marks ELSE None)
+        /\ Must("S8 the view has the round that is synced", view.synced_round = disk.highest.ended + 1)
+        /\ Must("the view's head is the highest valid block that is justified",
+                /\ head \in Held \/ (IsJustified(head) /\ Extends(memory.anchor, head) /\ head.round >= disk.reported.round)
+                /\ \A block \in Held : block.round <= head.round)
+        /\ Must("the view has the last four justified blocks that are not final",
+                justified = {block \in open : Cardinality({later \in open : later.round > block.round}) < 4})
+        /\ Must("S7 the view says which blocks are kept", \A block \in Range(view.justified) \cup {view.head} : ShowsKept(block))
+        /\ Must("S3, S7 the view says whether the round's block is valid",
+                offer # None => /\ offer.checkpoint.round = rules.round
+                                /\ LET isExecuted == JustifyVote(offer.parent, offer.checkpoint) \in memory.valid
+                                   IN  IF offer.is_valid THEN isExecuted /\ IsKept(offer.parent)
+                                       ELSE isExecuted => ShowsKept([checkpoint |-> offer.parent, is_kept |-> FALSE]))
 
-(* Stands in for Rule, and says which one a step broke.                     *)
-LoudRule(name, holds) ==
-    IF holds THEN TRUE
-    ELSE ~PrintT("rejected " \o ToString(TLCGet(1)[1]) \o " " \o ToString(TLCGet(1)[2]) \o " " \o name)
+IsGenuine(input) ==
+    CASE input[1] = "Poll"       -> IsFaithful(input[2])
+      [] input[1] = "Certified"  -> Must("the rules are given only accepted certificates", input[2] \in memory.certified)
+      [] input[1] = "Skipped"    -> Must("the rules are given only accepted certificates", input[2] <= memory.highest.ended)
+      [] OTHER                   -> TRUE
 
-(* Each step has one outcome, so this tells states apart at no cost.        *)
-View == <<trace, position>>
+-----------------------------------------------------------------------------
+(* What carries out their actions. A duty has some fields of an event.      *)
+(* Certificates go with whatever shows that two may be in different rounds. *)
+Signalled(to, signal) ==
+    LET withCertificates == signal[1] \in {"Call", "Certified", "Skip"} \/ (signal[1] = "Vote" /\ signal[2].again)
+    IN  [event |-> "signalled", to |-> to, signal |-> signal, round |-> IF withCertificates THEN "present" ELSE None]
+
+Told(to, signal) ==
+    <<Signalled(to \ {Me}, signal)>>
+    \o (IF Me \in to THEN <<[event |-> "handled", input |-> <<"Signal", [from |-> Me, signal |-> signal]>>]>> ELSE <<>>)
+
+DutiesOf(name, it) ==
+    CASE name = "Vote" ->
+            (IF it.again THEN <<>> ELSE <<[event |-> "voted", vote |-> it.vote], [event |-> "recorded", vote |-> it.vote]>>)
+            \o <<[event |-> "sent", vote |-> it.vote]>> \o Told(it.to, <<"Vote", [vote |-> it.vote, again |-> it.again]>>)
+      [] name = "Skip" ->
+            (IF it.again THEN <<>> ELSE <<[event |-> "voted_to_skip", round |-> it.round]>>)
+            \o Told(it.to, <<"Skip", [round |-> it.round, again |-> it.again]>>)
+      [] name = "Announce"    -> <<Signalled(None, it)>>
+      [] name = "Tell"        -> Told(it.to, it.signal)
+      [] name = "Answer"      -> <<Signalled({it[1]}, it[2]) @@ [may_be |-> "withheld"]>>
+      [] name = "Certify"     -> <<[event |-> "accepted"] @@ it>>
+      [] name = "CertifySkip" -> <<[event |-> "accepted_skip"] @@ it>>
+      [] name = "Ask"         -> <<[event |-> "asked", to |-> it]>>
+      [] name \in {"Rejoin", "Resume"} -> <<[event |-> "resumed", from_record |-> name = "Resume"]>>
+      [] name \in {"Propose", "Remind", "Distrust"} -> <<>>
+
+RECURSIVE Duties(_)
+Duties(actions) == IF actions = <<>> THEN <<>> ELSE DutiesOf(actions[1][1], actions[1][2]) \o Duties(Tail(actions))
+
+Fulfils(line, duty) ==
+    IF line.event # duty.event THEN "may_be" \in DOMAIN duty /\ line.event = duty.may_be
+    ELSE \A field \in DOMAIN duty \ {"may_be"} :
+            line[field] = IF field = "round" /\ line.event = "signalled" /\ duty.round # None THEN rules.round ELSE duty[field]
+
+NeedsDuty(line) ==
+    \/ line.event \in {"voted", "recorded", "sent", "voted_to_skip", "signalled", "withheld", "asked", "resumed"}
+    \/ line.event = "handled" /\ line.input[1] = "Signal" /\ line.input[2].from = Me
+
+(* A node that cannot write to its disk stops where it is.                  *)
+MayStop == Must("every action is carried out", owed = <<>> \/ owed[1].event \in {"recorded", "resumed"})
+
+(* What an action leads to is done before the next action. A halt ends all. *)
+Owe(line) ==
+    LET isOwed == owed # <<>> /\ Fulfils(line, owed[1])
+        left   == IF isOwed THEN Tail(owed) ELSE owed
+    IN  /\ Must("a node does only what its rules decide", NeedsDuty(line) => isOwed)
+        /\ Must("every action is carried out", line.event = "handled" /\ line.input[1] = "Poll" => owed = <<>>)
+        /\ IF line.event \in {"started", "disk_replaced"} THEN MayStop /\ owed' = <<>>
+           ELSE owed' = IF memory'.halted THEN <<>> ELSE IF line.event = "handled" THEN Duties(line.actions) \o left ELSE left
+
+-----------------------------------------------------------------------------
+SendOnce(message) ==
+    /\ SignerOnly(Send(message))
+    /\ Must("an honest validator is never slashable", message \in sent \/ \A old \in sent : ~Offence(old, message))
+
+(* The marks of a record that was given up are kept, and may be higher.     *)
+Resumed(line) ==
+    /\ GoOnAt(line.head, IF line.from_record THEN Resume(rules.floor) ELSE Rejoin(Higher(rules.floor, line.marks)))
+    /\ Must("a start raises the marks to the floor", marks' = line.marks /\ line.head.round = rules.head)
+
+Proposed(line, step) ==
+    LET proposal == Proposal(line.parent, line.checkpoint) IN
+    /\ Must("a node proposes only what its rules decide", cutting = <<line.checkpoint.round, line.parent>>)
+    /\ CASE step = 1 -> SignProposal(proposal)
+         [] step = 2 -> SignerOnly(Record(proposal))
+         [] step = 3 -> SendOnce(proposal)
+
+Or(value, otherwise) == IF value = None THEN otherwise ELSE value
+
+Happen(line) ==
+    CASE line.event = "handled"       -> (IsGenuine(line.input) = TRUE) /\ UNCHANGED node
+      [] line.event = "accepted"      -> Accept(line)
+      [] line.event = "accepted_skip" -> AcceptSkip(line.round, line.signers)
+      [] line.event = "executed"      -> Execute(JustifyVote(line.parent, line.checkpoint))
+      [] line.event = "justified"     -> Justify(JustifyVote(line.parent, line.checkpoint))
+      [] line.event = "finalized"     -> Finalize(line.checkpoint)
+      [] line.event = "synced"        -> Sync(line.certificates, Or(line.skipped, 0), line.blocks, Or(line.anchored, disk.anchor), line.fork)
+      [] line.event = "reported"      -> Report(line.checkpoint)
+      [] line.event = "skipped"       -> SkipTo(line.checkpoint)
+      [] line.event = "accused"       -> Accuse(line.offence[1], line.offence[2], line.culprits, line.fork)
+      [] line.event = "voted"         -> SignVote(line.vote)
+      [] line.event = "recorded"      -> SignerOnly(Record(line.vote))
+      [] line.event = "sent"          -> SendOnce(line.vote)
+      [] line.event = "proposed"      -> Proposed(line, line.step)
+      [] line.event = "resumed"       -> Resumed(line)
+      [] line.event = "record_lost"   -> SignerOnly(LoseRecord)
+      [] line.event = "started"       -> IF line.step = 1 THEN Stop ELSE Open(line)
+      [] line.event = "disk_replaced" -> IF line.step = 1 THEN Stop ELSE ReplaceDisk
+      [] line.event = "voted_to_skip" ->
+            /\ Must("S8 a skip vote is within a run of a synced certificate", line.round <= disk.highest.ended + LongestRun)
+            /\ UNCHANGED node
+      [] line.event = "answered" ->
+            /\ Must("L12 an answer has the rules' standing and the highest certificate",
+                    line.standing = Standing(rules) /\ line.round = rules.round)
+            /\ UNCHANGED node
+      [] line.event \in {"begun", "signalled", "withheld", "asked", "distrusted"} -> UNCHANGED node
+
+Take(line) ==
+    /\ CASE line.event = "begun"   -> Begun(line)
+         [] line.event = "handled" -> Handled(line)
+         [] OTHER                  -> UNCHANGED rules
+    /\ Happen(line)
+    /\ Owe(line)
+    /\ cutting' = IF line.event = "proposed" /\ line.step = 3 THEN None
+                  ELSE IF line.event # "handled" \/ \A action \in Range(line.actions) : action[1] # "Propose" THEN cutting
+                  ELSE LET it == (CHOOSE action \in Range(line.actions) : action[1] = "Propose")[2] IN <<it.round, it.parent>>
+    /\ written' = CASE line.event = "synced"  -> {block \in written \cup line.blocks : block.round >= disk.reported.round}
+                    [] line.event = "started" -> {}
+                    [] OTHER                  -> written
+
+Init == First /\ NodeInit /\ owed = <<>> /\ cutting = None /\ written = {}
+
+(* A test of this module tampers with a trace. Each change is a branch.     *)
+Branch ==
+    /\ position <= Len(Lines) /\ "branches" \in DOMAIN Lines[position]
+    /\ trace' \in Lines[position].branches /\ position' = 1 /\ UNCHANGED <<rules, node, ties>>
+
+Next == Step(Take, MayStop) \/ Branch
 =============================================================================

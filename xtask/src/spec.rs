@@ -72,7 +72,7 @@ fn run(checker: &Checker, module: &Module, check: &Check) -> Result<bool> {
         check.violates.as_ref().unwrap_or(&module.invariants),
     );
     let started = Instant::now();
-    let workers = if check.violates.is_some() { 2 } else { 8 };
+    let workers = if check.violates.is_some() { 1 } else { 8 };
     let output = checker.run(&Model { module: &module.name, config: &config, generated: None, workers })?;
     let title = title(module, check);
     let log = checker::save_log(&title, &output)?;

@@ -67,8 +67,8 @@ fn a_lone_validator_finalizes_and_traces_across_a_restart() {
         node.stop().unwrap();
     }
     let text = std::fs::read_to_string(trace).unwrap();
-    let events = text.lines().map(|line| serde_json::from_str(line).unwrap());
-    assert_eq!(events.filter(|event| matches!(event, Event::Started { .. })).count(), 2);
+    let events = text.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap());
+    assert_eq!(events.filter(|event| event["event"] == "started").count(), 2);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tessel_protocol::{Chain, Slot, Time, ValidatorId};
 
-use crate::event::Event;
+use crate::event::{Detail, Event};
 use crate::interface::{Output, Recipients};
 use crate::limits::Limits;
 use crate::message::{Message, Request};
@@ -35,12 +35,21 @@ pub struct Context {
     pub now: Time,
     pub peers: Peers,
     pub rng: SmallRng,
+    pub is_traced: bool,
     effects: Vec<Effect>,
 }
 
 impl Context {
     pub fn new(chain: Arc<Chain>, limits: Limits, peers: Peers, seed: u64, now: Time) -> Self {
-        Self { chain, limits, now, peers, rng: SmallRng::seed_from_u64(seed), effects: Vec::new() }
+        Self {
+            chain,
+            limits,
+            now,
+            peers,
+            rng: SmallRng::seed_from_u64(seed),
+            is_traced: false,
+            effects: Vec::new(),
+        }
     }
 
     /// The current slot, by this node's clock.
@@ -65,8 +74,17 @@ impl Context {
         self.output(Output::Event(event));
     }
 
+    /// Emits a detail if this node is traced, and otherwise does not even make it.
+    pub fn trace(&mut self, detail: impl FnOnce() -> Option<Detail>) {
+        if let Some(detail) = self.is_traced.then(detail).flatten() {
+            self.emit(Event::Detail(Box::new(detail)));
+        }
+    }
+
     pub fn send(&mut self, to: Recipients, message: impl Into<Arc<Message>>) {
-        self.output(Output::Send { to, message: message.into() });
+        let message = message.into();
+        self.trace(|| Detail::of_sending(&to, &message));
+        self.output(Output::Send { to, message });
     }
 
     pub fn ask(&mut self, peer: ValidatorId, request: Request) {

@@ -55,7 +55,7 @@ mod validator;
 mod work;
 
 pub use chain::{Certificates, Observed};
-pub use event::{Durable, Event, TraceLine};
+pub use event::{Detail, Durable, Event, TraceLine};
 pub use interface::{Fault, FinalBlock, Input, Machine, Output, Phase, Recipients, Role};
 pub use interface::{Settings, Setup, Status, Wait};
 pub use limits::Limits;

@@ -3,15 +3,20 @@
 //! Each runs twice. Real processes show that the program as shipped keeps to the spec. The simulator
 //! runs the same on any machine, so every action is exercised however slow this one is.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 
-use super::{Run, Verdict, replay};
+use super::run::name_of;
+use super::{Run, Verdict, replay, tampering};
 use crate::checker::Checker;
 use crate::shell;
+
+/// The run whose first trace is tampered with.
+const TAMPERED: &str = "sim crashing";
 
 #[derive(Clone, Copy)]
 pub enum Runner {
@@ -76,17 +81,46 @@ pub fn check(checker: &Checker) -> Result<()> {
         let scenario = entry?.path();
         runs.extend([Runner::Drill, Runner::Sim].map(|runner| (runner, scenario.clone())));
     }
-    let verdicts = checker.each(&runs, |(runner, scenario)| {
-        let verdicts = lab.run(checker, *runner, scenario)?;
+    let results = checker.each(&runs, |(runner, scenario)| {
+        let (run, title) = (Run::read(&lab.record(*runner, scenario)?)?, title(*runner, scenario));
+        let verdicts = replay(checker, &run)?;
         let rejected: Vec<_> = verdicts.iter().filter(|verdict| verdict.rejection.is_some()).collect();
         rejected.iter().for_each(|verdict| println!("{verdict}"));
+        let mut passed = vec![rejected.is_empty()];
         if rejected.is_empty() {
-            let steps: usize = verdicts.iter().map(|verdict| verdict.lines).sum();
-            println!("ok      {}: {} traces, {steps} steps", title(*runner, scenario), verdicts.len());
+            let events: usize = verdicts.iter().map(|verdict| verdict.lines).sum();
+            println!("ok      {title}: {} traces, {events} events", verdicts.len());
+            if title == TAMPERED {
+                passed.push(tampering::check(checker, &run)?);
+            }
         }
-        Ok(verdicts)
+        Ok((passed, kinds(&run)))
     })?;
-    let verdicts: Vec<Verdict> = verdicts.into_iter().flatten().collect();
-    let accepted = verdicts.iter().map(|verdict| verdict.rejection.is_none());
-    shell::conclude("traces", accepted)
+    let (passed, kinds): (Vec<_>, Vec<_>) = results.into_iter().unzip();
+    let is_covered = covers_everything(&kinds.into_iter().flatten().collect())?;
+    shell::conclude("traces", passed.into_iter().flatten().chain([is_covered]))
+}
+
+/// The names of a run's events, and of its rules' inputs and actions.
+fn kinds(run: &Run) -> BTreeSet<String> {
+    let mut kinds = BTreeSet::new();
+    for event in run.traces.iter().flat_map(|trace| trace.events()) {
+        let variants = event["actions"].as_array().into_iter().flatten().chain([&event["input"]]);
+        kinds.extend(variants.filter_map(|variant| variant.as_object()?.keys().next().cloned()));
+        kinds.insert(name_of(event).to_owned());
+    }
+    kinds
+}
+
+/// Whether the runs have reached each case of Replay.tla.
+fn covers_everything(kinds: &BTreeSet<String>) -> Result<bool> {
+    let module = fs::read_to_string(shell::root().join("spec/replay/Replay.tla"))?;
+    let cases = ["line.event = \"", "name = \"", "input[1] = \""].map(|before| module.split(before).skip(1));
+    let cases: BTreeSet<_> = cases.into_iter().flatten().filter_map(|rest| rest.split('"').next()).collect();
+    let missed: Vec<_> = cases.iter().filter(|case| !kinds.contains(**case)).collect();
+    match missed.is_empty() {
+        true => println!("ok      all {} kinds of event, input and action occur", cases.len()),
+        false => println!("FAILED  no run has any of {missed:?}"),
+    }
+    Ok(missed.is_empty())
 }

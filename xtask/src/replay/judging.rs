@@ -18,16 +18,13 @@ const BATCH_LINES: usize = 15_000;
 /// The draw is given for this many rounds after a trace's last.
 const DRAWN_AHEAD: u32 = 64;
 /// What Together.tla looks at, besides what the rules were sent.
-const SHARED: [&str; 13] = [
+const SHARED: [&str; 10] = [
     "signalled",
     "answered",
     "sent",
-    "proposed",
     "voted_to_skip",
     "accepted",
     "accepted_skip",
-    "executed",
-    "justified",
     "reported",
     "skipped",
     "accused",
@@ -53,7 +50,9 @@ pub struct Verdict {
 }
 
 pub struct Rejection {
-    pub line: usize,
+    line: usize,
+    /// Every line was taken, and something is left undone.
+    pub is_at_end: bool,
     pub rule: String,
     /// What the spec would have put out, if that is what differs.
     expected: String,
@@ -64,7 +63,7 @@ impl fmt::Display for Verdict {
         let file = self.file.display();
         match &self.rejection {
             None => write!(f, "ok      {file}: {} events", self.lines),
-            Some(Rejection { line, rule, expected }) => {
+            Some(Rejection { line, rule, expected, .. }) => {
                 write!(f, "FAILED  {file}:{line} breaks \"{rule}\"{expected}")
             }
         }
@@ -93,7 +92,8 @@ impl Judge {
         Ok(verdicts.into_iter().flatten().collect())
     }
 
-    fn check(
+    /// The same, in one run of TLC.
+    pub fn check(
         self,
         checker: &Checker,
         genesis: &Genesis,
@@ -104,7 +104,11 @@ impl Judge {
         let mut traces = Vec::new();
         for trace in &batch {
             let lines = trace.events().map(|event| speller.line(event)).collect::<Result<Vec<_>>>()?;
-            traces.push(format!("[me |-> {}, lines |-> <<{}>>]", trace.validator, lines.join(",\n")));
+            let (me, is_branch) = (trace.validator, if trace.is_branch { "TRUE" } else { "FALSE" });
+            traces.push(format!(
+                "[me |-> {me}, is_branch |-> {is_branch}, lines |-> <<{}>>]",
+                lines.join(",\n")
+            ));
         }
         let module = format!(
             "---- MODULE Traces ----\nEXTENDS Rules\n{}Traces == <<{}>>\n{}====\n",
@@ -154,7 +158,7 @@ fn shared_part(trace: &Trace) -> Trace {
             lines.push((*number, event));
         }
     }
-    Trace { file: trace.file.clone(), validator: trace.validator, lines }
+    Trace { file: trace.file.clone(), validator: trace.validator, is_branch: false, lines }
 }
 
 /// L1, as tables of the rounds and beats that these traces come to.
@@ -184,11 +188,16 @@ fn verdict(trace: &Trace, number: usize, output: &str) -> Option<Verdict> {
         None
     } else {
         let (position, rule) = last("rejected")?.split_once(' ')?;
-        let position = position.parse::<usize>().ok()?.min(trace.lines.len());
+        let position = position.parse::<usize>().ok()?;
         let expected =
             last("expected").map(|value| format!("\n        the spec has {}", value.replace('\\', "")));
-        let line = trace.lines.get(position.checked_sub(1)?)?.0;
-        Some(Rejection { line, rule: rule.to_owned(), expected: expected.unwrap_or_default() })
+        let line = trace.lines.get(position.min(trace.lines.len()).checked_sub(1)?)?.0;
+        Some(Rejection {
+            line,
+            is_at_end: position > trace.lines.len(),
+            rule: rule.to_owned(),
+            expected: expected.unwrap_or_default(),
+        })
     };
     Some(Verdict { file: trace.file.clone(), lines: trace.lines.len(), rejection })
 }

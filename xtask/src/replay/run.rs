@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use tessel_protocol::{Genesis, Offence, Proposal, Signers};
 
 /// Events that are only for logs and the status page.
-const IGNORED: [&str; 2] = ["seen", "invalid"];
+const IGNORED: [&str; 3] = ["seen", "invalid", "kept"];
 
 pub struct Run {
     pub genesis: Genesis,
@@ -19,6 +19,8 @@ pub struct Run {
 pub struct Trace {
     pub file: PathBuf,
     pub validator: u16,
+    /// It goes on from the line of another trace that lists it under `branches`.
+    pub is_branch: bool,
     /// Each event, with the number of its line.
     pub lines: Vec<(usize, Value)>,
 }
@@ -51,9 +53,9 @@ impl Trace {
         for (line, number) in text.split_inclusive('\n').filter(|line| line.ends_with('\n')).zip(1..) {
             let event = parse(line, genesis)
                 .with_context(|| format!("{}:{number} is not an event", file.display()))?;
-            lines.extend(event.map(|event| (number, event)));
+            lines.extend(event.into_iter().flat_map(steps).map(|event| (number, event)));
         }
-        Ok(Self { file, validator, lines })
+        Ok(Self { file, validator, is_branch: false, lines })
     }
 
     pub fn events(&self) -> impl Iterator<Item = &Value> + Clone {
@@ -68,7 +70,7 @@ pub fn name_of(event: &Value) -> &str {
 fn parse(line: &str, genesis: &Genesis) -> Result<Option<Value>> {
     let mut event: Value = serde_json::from_str(line)?;
     match name_of(&event) {
-        "begun" | "handled" => return Ok(Some(event)),
+        "handled" => return Ok(Some(event)),
         "accused" => event["offence"] = halves(serde_json::from_value(event["offence"].take())?, genesis),
         name if IGNORED.contains(&name) => return Ok(None),
         _ => {}
@@ -76,6 +78,21 @@ fn parse(line: &str, genesis: &Genesis) -> Result<Option<Value>> {
     // Only the rules read the clock.
     event.as_object_mut().context("it is not an object")?.remove("at");
     Ok(Some(event))
+}
+
+/// A few events stand for several steps of the spec.
+fn steps(event: Value) -> Vec<Value> {
+    let count = match name_of(&event) {
+        "started" | "disk_replaced" => 2,
+        "proposed" => 3,
+        _ => return vec![event],
+    };
+    let numbered = |step: u8| {
+        let mut event = event.clone();
+        event["step"] = json!(step);
+        event
+    };
+    (1..=count).map(numbered).collect()
 }
 
 /// The spec has a proposal as a vote with one signer, and cannot hash a header.

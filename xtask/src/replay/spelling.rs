@@ -16,7 +16,7 @@ const FAR: u64 = 1 << 29;
 /// Times are counted from this long before the earliest, so that none falls below zero.
 const MARGIN_MS: u64 = 1_000_000;
 /// The lists whose order means nothing.
-const SETS: [&str; 6] = ["to", "Ask", "forged", "absent", "certificates", "blocks"];
+const SETS: [&str; 7] = ["branches", "to", "Ask", "forged", "absent", "certificates", "blocks"];
 
 pub struct Speller {
     zero: u64,
@@ -119,7 +119,7 @@ impl Speller {
 
     fn number(&mut self, key: &str, number: u64) -> String {
         match key {
-            "at" | "deadline" | "sent" | "Ping" => self.time(number),
+            "at" | "clock" | "deadline" | "sent" | "Ping" => self.time(number),
             // Any beat beyond this is as far off as any other.
             "beat" => number.min(self.last_beat).to_string(),
             _ if number >= FAR => (FAR + self.far.range(..number).count() as u64).to_string(),

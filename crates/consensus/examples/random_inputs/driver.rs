@@ -185,7 +185,7 @@ impl Driver {
 
     fn begin(&mut self) {
         self.rules = Consensus::new(Arc::clone(&self.chain), self.me, self.clock, self.highest);
-        let line = json!({ "event": "begun", "at": self.clock, "highest": self.highest });
+        let line = json!({ "event": "begun", "clock": self.clock, "highest": self.highest });
         self.lines.push(format!("{line}\n"));
     }
 

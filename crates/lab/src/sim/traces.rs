@@ -31,6 +31,10 @@ impl Traces {
         })
     }
 
+    pub fn has(&self, validator: ValidatorId) -> bool {
+        self.files.contains_key(&validator)
+    }
+
     pub fn event(&mut self, validator: ValidatorId, clock: Time, event: &Event) {
         if let Some(file) = self.files.get_mut(&validator) {
             let line = TraceLine { at: clock, event: event.clone() };

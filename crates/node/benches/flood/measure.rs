@@ -84,7 +84,7 @@ async fn turn(attack: Attack, victim: &Node) -> Turn {
 
 fn report(chain: &Chain, turns: &[Turn], trace: &str) -> Result<()> {
     let mut signed = BTreeMap::new();
-    for line in trace.lines() {
+    for line in trace.lines().filter(|line| line.contains(r#""event":"recorded""#)) {
         if let TraceLine { at, event: Event::Recorded { vote } } = serde_json::from_str(line)? {
             let slot = vote.target().round;
             signed.entry((vote.is_finalize(), slot.0)).or_insert(at.since(chain.start_of(slot)));

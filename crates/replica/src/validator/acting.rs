@@ -9,7 +9,7 @@ use tessel_protocol::{Marks, Round, ValidatorId, Vote};
 use super::{Validator, unless_refused};
 use crate::chain::Blocks;
 use crate::context::Context;
-use crate::event::Event;
+use crate::event::{Detail, Event};
 use crate::interface::{Recipients, Step};
 use crate::message::{Message, Request};
 use crate::notice::Notice;
@@ -32,6 +32,8 @@ impl Validator {
             Action::Answer(to, signal) => {
                 if to != self.id() && cx.peers.may_answer(to, Answer::of(&signal)) {
                     cx.send(Recipients::One(to), message(blocks, signal));
+                } else {
+                    cx.trace(|| Some(Detail::Withheld));
                 }
             }
             Action::Certify(certificate) => cx.notify(Notice::Verified(certificate)),
