@@ -4,8 +4,8 @@
 (* in any order. Its disk syncs any part at any time, and it loses power.   *)
 EXTENDS Node
 
-First  == Checkpoint(2, 1)
-Links  == {JustifyVote(Genesis, First), JustifyVote(First, Checkpoint(3, 1))}
+First  == Checkpoint(1, 1)
+Links  == {JustifyVote(Genesis, First), JustifyVote(First, Checkpoint(2, 1))}
 Blocks == {link.target : link \in Links}
 Votes  == Links \cup {FinalizeVote(block) : block \in Blocks}
 Certificate(vote) == [vote |-> vote, signers |-> Validators]
@@ -18,25 +18,22 @@ Learning ==
     \/ \E block \in Blocks : Finalize(block) \/ Report(block)
 
 Writing ==
-    \/ Sync(memory.certified, {}, disk.anchor, FALSE)
-    \/ \E link \in memory.valid : Sync({}, {link.target}, disk.anchor, FALSE)
-    \/ Sync({}, {}, memory.anchor, FALSE)
+    \/ Sync(memory.certified, 0, {}, disk.anchor, FALSE)
+    \/ \E link \in memory.valid : Sync({}, 0, {link.target}, disk.anchor, FALSE)
+    \/ Sync({}, 0, {}, memory.anchor, FALSE)
 
-(* Signing is Restarts.tla's business: here one vote is enough.             *)
+(* Signing is the business of Crashes.tla: here one vote is enough.         *)
 Signing ==
-    \/ SignerOnly(Survey(0)) \/ SignerOnly(phase = "signing" /\ Record)
-    \/ \E block \in DOMAIN parent : GoOn(block, TRUE)
-    \/ unrecorded \cup record.signed = {} /\ \E vote \in Votes : Vote(0, vote)
+    \/ \E block \in DOMAIN parent : GoOnAt(block, Rejoin(Marks(2 * block.round, 0, 0)))
+    \/ unrecorded \cup record.signed = {} /\ \E vote \in Votes : SignVote(vote)
+    \/ \E vote \in unrecorded : SignerOnly(Record(vote))
 
-PowerCut ==
-    \/ Stop
-    \/ Start([hasRecord |-> TRUE, marks |-> record.marks, anchor |-> disk.anchor, reported |-> disk.reported,
-              halted |-> disk.halted])
+PowerCut == Stop \/ Open([marks |-> record.marks, anchored |-> disk.anchor, reported |-> disk.reported, halted |-> disk.halted])
 
 Next == Learning \/ Writing \/ Signing \/ PowerCut
 
 (* S7. The disk alone holds the block that binds the signer, and its proof. *)
-SourceMarkIsKept == \E block \in Justified(disk.certified) \cap disk.blocks : 2 * block.slot = record.marks.source
+SourceMarkIsKept == \E block \in Justified(disk.certified) \cap disk.blocks : 2 * block.round = record.marks.source
 
 (* S6. The disk alone proves what was reported.                             *)
 ReportsAreProved ==
@@ -45,7 +42,4 @@ ReportsAreProved ==
 
 (* Must fail.                                                               *)
 NeverVotesAndReports == record.marks.source = 0 \/ disk.reported = Genesis
-
-(* Replaces the timetable, so that this holds whatever the clock says.      *)
-AnyTime(a, b, c, d) == TRUE
 =============================================================================

@@ -1,76 +1,131 @@
 ------------------------------ MODULE Restarts ------------------------------
-(* An honest validator is never slashable. The signer is asked to sign      *)
-(* anything at all, so the result rests on no other rule and on no other    *)
-(* validator. It crashes anywhere, any number of times, and its disk is     *)
-(* wiped, or put back to a copy made at any earlier moment. Its own clock   *)
-(* may move in any way: that only changes what it is asked to sign.         *)
-EXTENDS Signer
+(* An honest validator is never slashable, though its disk is wiped or put  *)
+(* back to an old copy. It starts by L12 of Validator.tla, any number of    *)
+(* times. The rest allows more than the protocol does, so a pass carries    *)
+(* over:                                                                    *)
+(*  - Every timer has run out whenever it is looked at, whatever the clock. *)
+(*  - Once started, it signs anything that its marks and S8 permit.         *)
+(*  - It and the Byzantine vote in every round, and each peer in a whole    *)
+(*    run after its highest certificate. Anyone or nobody may see those.    *)
+(*  - A peer may say at any time that it is stalled, or has no record.      *)
+(* An offence takes two signatures, so only one is remembered. Leaving out  *)
+(* the others only lowers the marks, which permits more.                    *)
+EXTENDS Validator
 
-CONSTANTS Slots,  \* The last slot.
-          Disks   \* What can happen to the disk: a subset of {"empty", "old"}.
+CONSTANTS Peers,   \* The other honest validators. This one is 0, and the rest are Byzantine.
+          Rounds,  \* The last round.
+          Disks    \* What can happen to the disk: a subset of {"empty", "old"}.
 
-VARIABLES now,    \* The slot before the last in which its peers can have voted.
-          copy,   \* A backup of the record.
-          stale,  \* The disk was replaced, and the validator has not gone on and recorded since.
-          shown   \* Since then, it has been shown a vote of its own that the record lacks.
+VARIABLES rules,   \* Its state, as in Validator.tla.
+          record,  \* The marks on its disk, or None.
+          synced,  \* The round of each peer's highest certificate.
+          signed,  \* {}, or one thing that it signed.
+          disk     \* What has happened to its disk since, and has not been found out.
 
-variables == <<signer, now, copy, stale, shown>>
+Byzantine == Validators \ (Peers \cup {0})
 
-(* Two hashes for each target are enough to differ. The signer never looks  *)
-(* at a source's hash.                                                      *)
-Messages ==
-    LET targets == {Checkpoint(slot, hash) : slot \in 1 .. Slots, hash \in 1 .. 2}
-    IN  UNION {{FinalizeVote(target), Proposal(Genesis, target)}
-               \cup {JustifyVote(Checkpoint(slot, 0), target) : slot \in 0 .. target.slot - 1}
-               : target \in targets}
+IsCertified(round) ==
+    Cardinality({peer \in Peers : round <= synced[peer] + LongestRun}) + Cardinality(Byzantine) + 1 >= Quorum
 
-Init == SignerInit /\ now = 0 /\ copy = record /\ stale = FALSE /\ shown = FALSE
+(* Two finalize votes for one round take a fork, which is another matter.   *)
+Messages(hash) ==
+    UNION {{FinalizeVote(Checkpoint(round, 0)), Proposal(Genesis, Checkpoint(round, hash))}
+           \cup {JustifyVote(Checkpoint(source, 0), Checkpoint(round, hash)) : source \in 0 .. round - 1}
+           : round \in 1 .. Rounds}
+Earlier == Messages(1)
+Later   == Messages(2)
 
-(* Votes may be cast just before their slot, so a certificate, which may be *)
-(* shown to this validator alone, can be for the slot after the present.    *)
-MostReached == now + 1
+Fresh == New(0, 0, [justified |-> 0, finalized |-> 0, skipped |-> 0])
+Give(s, input) == Handle(s, 0, input, {})
 
-(* The two assumptions. Both matter only once a disk has been replaced.     *)
-PeersTellTheTime(slot) == Rule("assumed: the start slot is not behind the peers", slot >= now)
+Init ==
+    /\ rules = [Fresh EXCEPT !.floor = NoMarks] /\ record = NoMarks
+    /\ synced = [peer \in Peers |-> 0] /\ signed = {} /\ disk = "same"
 
-IsHarmless(message, checkpoint) ==
-    LET raised == Higher(marks, Marks(2 * checkpoint.slot, 0, 0)) IN Higher(raised, MarksOf(message)) = raised
+IsAllowed(message) == MaySign(rules) /\ record # None /\ Permits(Higher(record, rules.floor), message)
 
-PeersShowWhatWasLost(checkpoint) ==
-    Rule("assumed: if an old disk forgot what matters, somebody shows it",
-         stale /\ record.exists => shown \/ \A message \in sent : IsHarmless(message, checkpoint))
+Sign ==
+    /\ signed = {}
+    /\ \E message \in Earlier :
+        /\ IsAllowed(message)
+        /\ Rule("S8 nothing is signed in a round until the one before has a synced certificate",
+                IsCertified(message.target.round - (IF message.kind = "finalize" THEN 0 ELSE 1)))
+        /\ signed' = {message} /\ record' = Higher(record, MarksOf(message))
+    /\ UNCHANGED <<rules, synced, disk>>
 
+Advance(peer) ==
+    /\ synced[peer] < Rounds /\ IsCertified(synced[peer] + 1)
+    /\ synced' = [synced EXCEPT ![peer] = @ + 1]
+    /\ UNCHANGED <<rules, record, signed, disk>>
+
+(* The oldest copy is the worst one.                                        *)
+Restart ==
+    /\ rules' = Fresh /\ UNCHANGED <<synced, signed>>
+    /\ \/ UNCHANGED <<record, disk>>
+       \/ "empty" \in Disks /\ record' = None /\ disk' = "empty"
+       \/ "old" \in Disks /\ record' = NoMarks /\ disk' = "old"
+
+Learn ==
+    /\ rules.round <= Rounds /\ IsCertified(rules.round)
+    /\ rules' = Give(rules, <<"Skipped", rules.round>>)
+
+(* The nonce means that an answer is given after the start.                 *)
+Answer(from, round, standing) ==
+    rules' = Give(Give(rules, <<"Skipped", round>>), <<"Answer", [from |-> from, standing |-> standing]>>)
+
+Answers ==
+    \/ \E from \in Byzantine : Answer(from, 0, <<"Stalled", 0>>)
+    \/ \E peer \in Peers :
+        \/ "L12 only those with a record count" \in Dropped /\ Answer(peer, 0, <<"NoRecord">>)
+        \/ \E round \in {synced[peer]} \cup (IF Rule("L12 the nonce", FALSE) THEN {0} ELSE {}) :
+              Answer(peer, round, <<"Moving">>) \/ \E head \in 0 .. round : Answer(peer, round, <<"Stalled", head>>)
+
+(* The case that docs/protocol.md leaves open. The disk is an old copy, a   *)
+(* quorum is stalled, and nobody has shown what was forgotten. Even then,   *)
+(* it can only contradict what is above their heads or their certificates.  *)
+IsLeft(message) ==
+    LET IsBelow(standing) == standing[1] = "Stalled" /\ (message.source.round > standing[2] \/ message.target.round >= rules.round)
+    IN  /\ disk = "old" /\ "the case that is left" \notin Dropped
+        /\ Cardinality({peer \in Peers \cap DOMAIN rules.answers : IsBelow(rules.answers[peer])}) + Cardinality(Byzantine) + 1 >= Quorum
+
+GoOnAt(head) ==
+    \E s \in {Start([rules EXCEPT !.actions = <<>>],
+                    [marks |-> record, head |-> [checkpoint |-> Checkpoint(head, 0), is_kept |-> TRUE]])} :
+        /\ rules' = s /\ UNCHANGED <<synced, disk>>
+        /\ record' = IF MaySign(s) /\ (s.actions[1][1] = "Rejoin" \/ record = None)
+                     THEN Higher(IF record = None THEN NoMarks ELSE record, s.floor) ELSE record
+        /\ signed' = IF MaySign(s) /\ s.actions[1][1] = "Resume" THEN {message \in signed : ~IsLeft(message)} ELSE signed
+
+(* Its own signature turns up on something that its record lacks.           *)
 Show ==
-    /\ stale /\ phase = "waiting"
-    /\ \E vote \in sent : MarksOf(vote).target > record.marks.target
-    /\ IF "a record that is shown to be behind is lost" \in Dropped THEN UNCHANGED signer ELSE LoseRecord
-
-SignerStep ==
-    \/ \E message \in Messages : unrecorded = {} /\ Sign(message, MostReached)
-    \/ \E message \in unrecorded \cup record.signed : Send(message)
-    \/ Crash \/ OpenRecord(record.exists, record.marks)
-    \/ \E slot \in 0 .. Slots : PeersTellTheTime(slot) /\ Survey(slot)
-    \/ \E slot \in 0 .. Slots : LET checkpoint == Checkpoint(slot, 0) IN
-          Rejoin(checkpoint) \/ (PeersShowWhatWasLost(checkpoint) /\ Resume(checkpoint))
+    /\ record # None /\ \E message \in signed : Higher(record, MarksOf(message)) # record
+    /\ disk' = "empty" /\ UNCHANGED <<synced, signed>>
+    /\ IF "a record that is shown to be behind is lost" \in Dropped THEN UNCHANGED <<rules, record>>
+       ELSE record' = None /\ rules' = Give(rules, <<"RecordLost">>)
 
 Next ==
-    \/ SignerStep /\ UNCHANGED <<now, copy, stale, shown>>
-    \/ Show /\ shown' = TRUE /\ UNCHANGED <<now, copy, stale>>
-    \/ phase = "signing" /\ Record /\ stale' = FALSE /\ shown' = FALSE /\ UNCHANGED <<now, copy>>
-    \/ MostReached < Slots /\ now' = now + 1 /\ UNCHANGED <<signer, copy, stale, shown>>
-    \/ "old" \in Disks /\ ~stale /\ copy' = record /\ UNCHANGED <<signer, now, stale, shown>>
-    \/ "old" \in Disks /\ ReplaceRecord(copy) /\ stale' = TRUE /\ shown' = FALSE /\ UNCHANGED <<now, copy>>
-    \/ "empty" \in Disks /\ ReplaceRecord(NoRecord) /\ stale' = TRUE /\ shown' = FALSE /\ UNCHANGED <<now, copy>>
+    \/ Sign \/ Restart \/ Show \/ \E peer \in Peers : Advance(peer)
+    \/ ~MaySign(rules) /\ (Learn \/ Answers) /\ UNCHANGED <<record, synced, signed, disk>>
+    \/ ~MaySign(rules) /\ \E head \in 0 .. rules.round - 1 : GoOnAt(head)
 
-(* An offence takes two messages. Leaving out the others only lowers the    *)
-(* marks, which permits more, so runs that sign two messages find any.      *)
-AtMostTwoSigned == Cardinality(sent \cup unrecorded \cup record.signed \cup copy.signed) <= 2
+(* All that L12 goes by. Peers have no names.                               *)
+View ==
+    LET Of(peer) == <<IF peer \in Peers THEN synced[peer] ELSE None,
+                      IF MaySign(rules) \/ peer \notin DOMAIN rules.answers THEN None ELSE rules.answers[peer]>>
+    IN  <<record, signed, disk, IF MaySign(rules) THEN <<rules.floor>> ELSE <<rules.round, rules.last_signed>>,
+          {<<Of(peer), Cardinality({other \in Validators : Of(other) = Of(peer)})>> : peer \in Validators}>>
 
-NeverSlashable == \A a, b \in sent : ~Offence(a, b)
-
-(* For a broken variant: the silence of a validator that trusted its clock. *)
-RejoinSooner(checkpoint) == checkpoint.slot > quietUntil /\ GoOnFrom(Marks(2 * checkpoint.slot, 0, 0))
+NeverSlashable == \A a \in signed, b \in Later : Offence(a, b) => ~IsAllowed(b)
 
 (* Must fail: a validator that lost its disk does get to vote again.        *)
-NeverVotesAfterLosingItsDisk == ~(stale /\ sent # {} /\ unrecorded # {})
+NeverBack == ~(disk = "empty" /\ signed # {} /\ \E message \in Later : IsAllowed(message))
+
+(* Replacements. The last three are for broken variants.                    *)
+Always(s, timer, time) == TRUE
+Unchanged(s, time)     == s
+Nobody(round)          == 1
+Nobodies(beat)         == <<1>>
+OneSooner(s)           == s.round + LongestRun - 1
+OneFewer(s)            == Quorum - 1
+NoSource(head, ended)  == Marks(0, 2 * ended, ended)
 =============================================================================

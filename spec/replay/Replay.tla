@@ -15,8 +15,8 @@ ties == <<owed, cutting, written>>
 (* What the rules are shown.                                                *)
 Held == {link.target : link \in {link \in memory.valid : link \in memory.certified /\ IsJustified(link.target)}}
 
-(* A start writes its blocks again, and a final block is written once more *)
-(* when it is applied. Until then, either may be shown as not kept. *)
+(* A start writes its blocks again, and a final block is written once more  *)
+(* when it is applied. Until then, either may be shown as not kept.         *)
 ShowsKept(block) ==
     IF block.is_kept THEN IsKept(block.checkpoint)
     ELSE /\ block.checkpoint # disk.reported

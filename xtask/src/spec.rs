@@ -23,6 +23,8 @@ struct Module {
     config: String,
     /// What a check must satisfy, unless it is meant to violate something.
     invariants: String,
+    /// A temporal property that it must satisfy too, under the fairness of the module's `Spec`.
+    property: Option<String>,
     checks: Vec<Check>,
 }
 
@@ -64,12 +66,22 @@ fn title(module: &Module, check: &Check) -> String {
 
 fn run(checker: &Checker, module: &Module, check: &Check) -> Result<bool> {
     let dropped: Vec<String> = check.drop.iter().map(|rule| format!("{rule:?}")).collect();
+    let goal = match (&check.violates, &module.property) {
+        (Some(wanted), Some(property)) if wanted == property => {
+            format!("SPECIFICATION Spec PROPERTY {property}")
+        }
+        (None, Some(property)) => {
+            format!("SPECIFICATION Spec PROPERTY {property} INVARIANTS {}", module.invariants)
+        }
+        (wanted, _) => {
+            format!("INIT Init NEXT Next INVARIANTS {}", wanted.as_ref().unwrap_or(&module.invariants))
+        }
+    };
     let config = format!(
-        "INIT Init\nNEXT Next\n{}\nCONSTANTS {} None = None Dropped = {{{}}}\nINVARIANTS {}\n",
+        "{goal}\n{}\nCONSTANTS {} None = None Dropped = {{{}}}\n",
         module.config,
         check.constants,
         dropped.join(", "),
-        check.violates.as_ref().unwrap_or(&module.invariants),
     );
     let started = Instant::now();
     let workers = if check.violates.is_some() { 1 } else { 8 };
@@ -90,7 +102,10 @@ fn run(checker: &Checker, module: &Module, check: &Check) -> Result<bool> {
 fn outcome(output: &str, violates: Option<&str>) -> Option<String> {
     match violates {
         Some(invariant) => {
-            output.contains(&format!("Error: Invariant {invariant} is violated.")).then(|| {
+            // A run that has a temporal property to violate checks nothing else.
+            let is_violated = output.contains("Error: Temporal properties were violated.")
+                || output.contains(&format!("Error: Invariant {invariant} is violated."));
+            is_violated.then(|| {
                 let states = output.lines().filter(|line| line.starts_with("State ")).count();
                 format!("counterexample in {} steps", states.saturating_sub(1))
             })

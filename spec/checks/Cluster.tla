@@ -1,0 +1,93 @@
+------------------------------- MODULE Cluster -------------------------------
+(* Honest validators that each run Validator.tla, among Byzantine ones that *)
+(* sign anything. Progress and Split build on it. What is left out:         *)
+(*  - Time. The model says which timers have run out. Nobody pings.         *)
+(*  - Counting and repeating (L6, L7). A certificate exists once a quorum   *)
+(*    has voted, and may be shown to anyone, at any time or never.          *)
+(*  - The disk. Fetching, executing and syncing a block are one slow step.  *)
+EXTENDS Validator
+
+CONSTANTS Honest,
+          Rounds   \* The last round that can end.
+
+VARIABLES nodes,   \* For each honest validator: its rules, its marks, the justified blocks that it keeps, and its timers.
+          signed   \* For each: its votes, its proposals, and the rounds that it voted to skip.
+
+Byzantine == Validators \ Honest
+
+(* A block's hash has a bit for its own round and for each ancestor's.      *)
+Child(parent, round) == Checkpoint(round, parent.hash + 2 ^ round)
+Ancestry(block) == {Checkpoint(round, block.hash % 2 ^ (round + 1)) : round \in {r \in 1 .. block.round : (block.hash \div 2 ^ r) % 2 = 1}}
+Top(blocks)     == CHOOSE top \in blocks \cup {Genesis} : \A block \in blocks : block.round <= top.round
+Parent(block)   == Top(Ancestry(block) \ {block})
+
+Voters(vote)    == {v \in Honest : vote \in signed[v].votes}
+Skippers(round) == {v \in Honest : round \in signed[v].skips}
+IsEnough(some)  == Cardinality(some \cup Byzantine) >= Quorum
+Certified       == {vote \in UNION {signed[v].votes : v \in Honest} : vote.target.round <= Rounds /\ IsEnough(Voters(vote))}
+Blocks          == {vote.target : vote \in Certified}
+
+-----------------------------------------------------------------------------
+(* A round's timers run out in this order, and stay so until it ends.       *)
+Timers == <<"wait", "fetch", "end">>
+IsOut(s, timer, time) == timer = "beat" \/ \E i \in 1 .. s.timers : Timers[i] = timer
+Unchanged(s, time)    == s
+
+(* Only timers, pings and repeats read the other fields.                    *)
+Blank == [New(0, 0, [justified |-> 0, finalized |-> 0, skipped |-> 0]) EXCEPT !.has_told = TRUE]
+Slim(s) == [field \in {"me", "round", "promise", "lead", "skipping", "justified", "finalized", "floor", "timers", "marks", "kept"} |-> s[field]]
+
+Give(s, input) == LET next == Handle(s, 0, input, {}) IN IF next.round = s.round THEN next ELSE [next EXCEPT !.timers = 0]
+
+RECURSIVE InOrder(_)
+InOrder(blocks) == IF blocks = {} THEN <<>> ELSE Append(InOrder(blocks \ {Top(blocks)}), [checkpoint |-> Top(blocks), is_kept |-> TRUE])
+
+ViewOf(s, offer) ==
+    [marks |-> s.marks, synced_round |-> s.round, justified |-> InOrder(s.kept), is_executing |-> FALSE,
+     head |-> [checkpoint |-> Top(s.kept), beat |-> 0, bytes |-> 0, is_kept |-> TRUE],
+     proposed |-> IF offer = None THEN None
+                  ELSE [checkpoint |-> offer, parent |-> Parent(offer), beat |-> 0, bytes |-> 0, is_valid |-> TRUE]]
+
+Node(v) == nodes[v] @@ Blank
+
+(* A validator is polled after each change, and signs whatever is decided.  *)
+Polled(v, before, offer) ==
+    \E s \in {Give(before, <<"Poll", ViewOf(before, offer)>>)} :
+    \E votes \in {{action[2].vote : action \in {action \in Range(s.actions) : action[1] = "Vote"}}},
+       proposals \in {{Proposal(action[2].parent, Child(action[2].parent, s.round)) : action \in {action \in Range(s.actions) : action[1] = "Propose"}}} :
+        LET Highest(field) == -Least({-MarksOf(message)[field] : message \in votes \cup proposals})
+        IN  /\ nodes' = [nodes EXCEPT ![v] = Slim([s EXCEPT !.marks = Higher(@, [field \in DOMAIN NoMarks |-> Highest(field)])])]
+            /\ signed' = [signed EXCEPT ![v].votes = @ \cup votes, ![v].proposals = @ \cup proposals,
+                             ![v].skips = @ \cup {action[2].round : action \in {action \in Range(s.actions) : action[1] = "Skip"}}]
+
+ClusterInit ==
+    /\ nodes = [v \in Honest |-> Slim([me |-> v, floor |-> NoMarks, timers |-> 0, marks |-> NoMarks, kept |-> {}] @@ Blank)]
+    /\ signed = [v \in Honest |-> [votes |-> {}, proposals |-> {}, skips |-> {}]]
+
+-----------------------------------------------------------------------------
+Learn(v, vote) == Polled(v, Give(Node(v), <<"Certified", vote>>), None)
+
+LearnSkip(v, round) ==
+    /\ round \in nodes[v].round .. Rounds /\ IsEnough(Skippers(round))
+    /\ Polled(v, Give(Node(v), <<"Skipped", round>>), None)
+
+Keeping(s, block) == [s EXCEPT !.kept = @ \cup Ancestry(block)]
+
+Fetch(v, block) == block \notin nodes[v].kept /\ block.round <= nodes[v].justified /\ Polled(v, Keeping(Node(v), block), None)
+
+(* A block of the present round is found valid. Its parent is kept by then. *)
+Offer(v, block) ==
+    /\ block.round = nodes[v].round /\ Parent(block) \in nodes[v].kept \cup {Genesis}
+    /\ Polled(v, Node(v), block)
+
+Mislead(v) == Leader(nodes[v].round) \in Byzantine /\ \E parent \in nodes[v].kept \cup {Genesis} : Offer(v, Child(parent, nodes[v].round))
+
+(* Only a leader has the first two timers.                                  *)
+Expire(v) ==
+    /\ nodes[v].timers < Len(Timers) /\ nodes[v].round <= Rounds
+    /\ Polled(v, [Node(v) EXCEPT !.timers = IF nodes[v].lead = "called" THEN @ + 1 ELSE Len(Timers)], None)
+
+NeverSlashable == \A v \in Honest : \A a, b \in signed[v].votes \cup signed[v].proposals : ~Offence(a, b)
+
+Nobodies(beat) == <<0>>
+=============================================================================

@@ -1,0 +1,72 @@
+------------------------------ MODULE Progress ------------------------------
+(* Under partial synchrony, the first honest leader's block becomes final.  *)
+(* The honest are a bare quorum, and the Byzantine sign only to do harm.    *)
+(*                                                                          *)
+(* Before the last round, any timer runs out at any time, any message may   *)
+(* be late, and validators restart. In the last round the network is        *)
+(* timely: a timer runs out only when nothing that the honest owe each other*)
+(* is on its way, and the leader's before the voters'. The Byzantine go on  *)
+(* showing hidden certificates, and lead the round after.                   *)
+EXTENDS Cluster
+
+CONSTANTS Led,       \* The rounds with an honest leader, the last among them.
+          Restarts   \* How many there may be.
+
+VARIABLES offered,   \* Who has had the honest leader's block, and in which round.
+          restarts
+
+variables == <<nodes, signed, offered, restarts>>
+
+Drawn(round) == IF round \in Led THEN (Rounds - round) % Cardinality(Honest) ELSE N - 1
+
+Init == ClusterInit /\ offered = {} /\ restarts = 0
+
+Proposed == {proposal.target : proposal \in UNION {signed[v].proposals : v \in Honest}}
+
+Deliver(v) ==
+    \E block \in Proposed : <<v, block.round>> \notin offered /\ Offer(v, block) /\ offered' = offered \cup {<<v, block.round>>}
+
+(* It resumes from its record, and has forgotten its promise and its timers.*)
+Restart(v) ==
+    LET old     == nodes[v]
+        started == [timers |-> 0, marks |-> old.marks, kept |-> old.kept,
+                    answers |-> [peer \in Honest \ {v} |-> <<"Stalled", 0>>]]
+                   @@ New(v, 0, [justified |-> old.justified, finalized |-> old.finalized, skipped |-> old.round - 1])
+    IN  restarts < Restarts /\ old.round < Rounds /\ restarts' = restarts + 1 /\ Polled(v, started, None)
+
+(* What L2, L6, L7 and fetching owe: a certificate that one honest validator*)
+(* holds, or that the honest can make alone, reaches all, and so do blocks. *)
+IsQuiet ==
+    \A v \in Honest :
+        /\ \A w \in Honest : \A field \in {"round", "justified", "finalized"} : nodes[v][field] = nodes[w][field]
+        /\ \A vote \in signed[v].votes : Voters(vote) = Honest /\ vote.target.round <= Rounds => IsSettled(nodes[v], vote.kind, vote.target.round)
+        /\ Skippers(nodes[v].round) # Honest
+        /\ Top(nodes[v].kept).round = nodes[v].justified
+        /\ \A block \in Proposed : block.round = nodes[v].round => <<v, block.round>> \in offered
+
+IsInTime(v) ==
+    \/ nodes[v].round < Rounds
+    \/ /\ Rule("assumed: timers outlast messages", IsQuiet)
+       /\ v = Leader(Rounds) \/ nodes[Leader(Rounds)].lead = "proposed" \/ nodes[Leader(Rounds)].timers = Len(Timers)
+
+Next == \E v \in Honest :
+    \/ /\ UNCHANGED <<offered, restarts>>
+       /\ \/ \E vote \in Certified : ~IsSettled(nodes[v], vote.kind, vote.target.round) /\ Learn(v, vote)
+          \/ \E round \in 1 .. Rounds : LearnSkip(v, round)
+          \/ \E block \in Blocks : Fetch(v, block)
+          \/ Mislead(v)
+          \/ IsInTime(v) /\ Expire(v)
+          \/ Leader(nodes[v].round) = v /\ nodes[v].lead = "silent" /\ Polled(v, Node(v), None)
+    \/ Deliver(v) /\ UNCHANGED restarts
+    \/ Restart(v) /\ UNCHANGED offered
+
+(* Fairness: steps go on for as long as anything is owed or a timer runs.   *)
+IsIdle == IsQuiet /\ \A v \in Honest : nodes[v].timers = Len(Timers) \/ nodes[v].round > Rounds
+Spec   == Init /\ [][Next]_variables /\ ([]<>IsIdle \/ []<><<TRUE>>_variables)
+
+IsFinal         == \A v \in Honest : nodes[v].finalized = Rounds
+FinalityResumes == <>IsFinal
+
+(* Must fail.                                                               *)
+NeverFinal == ~IsFinal
+=============================================================================
