@@ -74,6 +74,8 @@ RoomiestBeat(s, parent) ==
     IN  IF RoomAt(s, parent, eve) >= RoomAt(s, parent, present) /\ MostBytes(s) > InlineBytes THEN eve ELSE present
 
 (* L8. The round's end. Its timer stands still while a block is executed.   *)
+CallDue(s) == s.entered + Min(Hop(s), HastyWait)
+
 ProposedBy(s, view) ==
     LET told == s.entered + (IF FollowsSkip(s) THEN WaitHops * Hop(s) ELSE 0)
     IN  Max(Max(told, Min(s.justified_at, told) + TimeToFetch(s, view)), NextBeat(s, view))

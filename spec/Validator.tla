@@ -19,7 +19,7 @@ Collectors(round)     == Leaders(round + 1, CollectorCount)
 
 Act(s, action) == [s EXCEPT !.actions = Append(@, action)]
 Say(s, action) == [s EXCEPT !.actions = Append(@, action), !.repeat_at = s.now + RepeatInterval]
-Hear(s, from)  == [s EXCEPT !.heard[from] = s.now]
+Hear(s, from)  == [s EXCEPT !.silent_leaders = [round \in {round \in DOMAIN @ : Leader(round) # from} |-> @[round]]]
 PollAtOnce(s)  == [s EXCEPT !.wake = s.now]
 
 (* A rule whose time has not come asks to be polled when it does. Timers    *)
@@ -35,6 +35,7 @@ Present(round, promise, now) ==
      lead       |-> "silent",  \* L3. Then "called", and for the leader itself "proposed".
      justifying |-> None,      \* L4. The vote.
      skipping   |-> None,      \* L8. The last round that it has voted to skip.
+     was_behind |-> FALSE,     \* L9
      paused     |-> 0, executing_since |-> None]
 
 Asking(now) ==
@@ -51,7 +52,7 @@ New(me, clock, highest) ==
         [me |-> me, clock |-> clock, now |-> clock, wake |-> clock, actions |-> <<>>,
          justified |-> justified, justified_at |-> clock, finalized |-> highest.finalized,
          finalizing |-> None, repeat_at |-> clock, strikes |-> 0, shares |-> <<>>, has_news |-> FALSE,
-         open |-> <<>>, answered |-> None, hop |-> 0, last_sent |-> None, heard |-> [v \in Validators |-> 0],
+         open |-> <<>>, answered |-> 0, hop |-> 0, last_sent |-> None, silent_leaders |-> <<>>,
          is_stalled |-> TRUE, head |-> None]
 
 MaySign(s) == s.floor # None
@@ -102,7 +103,8 @@ Announce(s) == IF s.has_news THEN Act([s EXCEPT !.has_news = FALSE], <<"Announce
 (* L11. A skipped round adds a strike, and a justified one takes one off.   *)
 Enter(s, round, strikes) ==
     LET entered == Present(round, s.justified, s.now) @@ s
-    IN  [entered EXCEPT !.strikes = strikes, !.shares = SelectSeq(@, LAMBDA share : IsOpen(entered, share.kind, share.round))]
+    IN  [entered EXCEPT !.strikes = strikes, !.was_behind = (s.was_behind /\ ~s.has_told) \/ round > s.round + LongestRun,
+                        !.shares = SelectSeq(@, LAMBDA share : IsOpen(entered, share.kind, share.round))]
 
 OnCertified(s, vote) ==
     LET round == vote.target.round
@@ -176,30 +178,34 @@ Votes(s, view, marks) ==
 (* L9. Upon its leader being absent, do so at once, and vote to skip the    *)
 (* absent leaders after it too.                                             *)
 IsSilent(s, round) ==
-    /\ s.answered # None /\ round \in s.answered.rounds
-    /\ IF Leader(round) = s.me THEN ~CanLead(s) ELSE s.heard[Leader(round)] < s.answered.sent
+    round \in DOMAIN s.silent_leaders /\ s.silent_leaders[round] <= s.answered /\ (Leader(round) # s.me \/ ~CanLead(s))
 
-AbsentFrom(s)          == s.answered.sent + 2 * Hop(s)
-IsAbsent(s, round)     == IsSilent(s, round) /\ HasCome(s, "absent", AbsentFrom(s))
-AwaitAbsence(s, round) == IF IsSilent(s, round) THEN Await(s, AbsentFrom(s)) ELSE s
+AbsentFrom(s, round)   == s.silent_leaders[round] + 2 * Hop(s)
+IsAbsent(s, round)     == IsSilent(s, round) /\ HasCome(s, "absent", AbsentFrom(s, round))
+AwaitAbsence(s, round) == IF IsSilent(s, round) THEN Await(s, AbsentFrom(s, round)) ELSE s
 
 SkipVote(round, to, again) == <<"Skip", [round |-> round, to |-> to, again |-> again]>>
 
+RECURSIVE CastSkips(_, _, _)
+CastSkips(s, first, last) ==
+    IF first > last THEN s ELSE CastSkips(Say(s, SkipVote(first, Collectors(first), FALSE)), first + 1, last)
+
+(* One that was far behind votes to skip each round of a whole run.         *)
 SkipRun(s) ==
-    LET rounds == s.round .. s.round + LongestRun - 1
-        last   == CHOOSE round \in rounds : /\ \A ahead \in s.round + 1 .. round : IsAbsent(s, ahead)
-                                            /\ round + 1 \notin rounds \/ ~IsAbsent(s, round + 1)
-        marked == [AwaitAbsence(s, s.round + 1) EXCEPT !.skipping = last, !.skipped = s.round]
-        own    == IF s.skipping = None THEN Say(marked, SkipVote(s.round, Collectors(s.round), FALSE)) ELSE marked
-    IN  IF last > s.round /\ last # s.skipping THEN Say(own, SkipVote(last, Collectors(last), FALSE)) ELSE own
+    LET limit  == s.round + LongestRun - 1
+        last   == CHOOSE round \in s.round .. limit :
+                     (\A ahead \in s.round + 1 .. round : IsAbsent(s, ahead)) /\ (round = limit \/ ~IsAbsent(s, round + 1))
+        marked == [(IF last < limit THEN AwaitAbsence(s, last + 1) ELSE s) EXCEPT !.skipping = last, !.skipped = s.round]
+        own    == IF s.skipping = None THEN CastSkips(marked, s.round, IF s.was_behind THEN limit ELSE s.round) ELSE marked
+    IN  IF last > s.round /\ last # s.skipping THEN CastSkips(own, last, last) ELSE own
 
 Skip(s, view) ==
-    LET isOver  == s.skipping # None \/ HasCome(s, "end", End(s, view))
-        waiting == IF isOver THEN s ELSE AwaitAbsence(Await(s, End(s, view)), s.round)
-    IN  IF /\ Rule("L8 no skip vote before the round's end", isOver \/ IsAbsent(s, s.round))
-           /\ s.round <= view.synced_round
-           /\ Rule("L12 a starter skips one round only", MaySign(s) \/ s.skipped \in {None, s.round})
-        THEN SkipRun(waiting) ELSE waiting
+    LET Try(waiting) == IF s.round <= view.synced_round /\ (MaySign(s) \/ s.skipped \in {None, s.round})
+                        THEN SkipRun(waiting) ELSE waiting
+        early == AwaitAbsence(Await(s, End(s, view)), s.round)
+    IN  IF Rule("L8 no skip vote before the round's end", s.skipping # None \/ s.was_behind \/ HasCome(s, "end", End(s, view)))
+        THEN Try(s)
+        ELSE IF IsAbsent(s, s.round) THEN Upon(early, "call", CallDue(s), Try(early)) ELSE early
 
 -----------------------------------------------------------------------------
 (* L7. Upon half a second with nothing new to say, repeat whatever is       *)
@@ -222,10 +228,11 @@ Repeat(s) ==
 (* leaders, and time the answers.                                           *)
 Ping(s, pause) ==
     LET silent == Range(Sample(BeatAt(s.clock))) \ {s.me}
-        probe  == [sent |-> s.now, rounds |-> s.round .. s.round + LongestRun - 1,
-                   silent |-> silent, wanted |-> DivCeil(9 * Cardinality(silent), 20)]
+        probe  == [sent |-> s.now, silent |-> silent, wanted |-> DivCeil(9 * Cardinality(silent), 20)]
+        since  == [round \in s.round .. s.round + LongestRun - 1 |->
+                      IF round \in DOMAIN s.silent_leaders THEN s.silent_leaders[round] ELSE s.now]
         pinged == IF silent = {} THEN s
-                  ELSE Act([s EXCEPT !.open = Append(IF Len(@) = MostProbes THEN Tail(@) ELSE @, probe)],
+                  ELSE Act([s EXCEPT !.open = Append(IF Len(@) = MostProbes THEN Tail(@) ELSE @, probe), !.silent_leaders = since],
                            <<"Tell", [to |-> (silent \cup Leaders(s.round, LongestRun)) \ {s.me}, signal |-> <<"Ping", s.now>>]>>)
     IN  Upon(s, "probe", IF s.last_sent = None THEN s.now ELSE s.last_sent + pause,
              Await([pinged EXCEPT !.last_sent = s.now], s.now + pause))
@@ -247,7 +254,7 @@ OnPong(s, from, pong) ==
         place  == Least(places)
     IN  IF places = {} THEN heard
         ELSE IF s.open[place].wanted > 1 THEN [heard EXCEPT !.open[place].wanted = @ - 1, !.open[place].silent = @ \ {from}]
-        ELSE PollAtOnce([heard EXCEPT !.answered = s.open[place], !.open = SubSeq(@, place + 1, Len(@)),
+        ELSE PollAtOnce([heard EXCEPT !.answered = pong.sent, !.open = SubSeq(@, place + 1, Len(@)),
                                       !.hop = Min(HopOf(pong.sent, s.now), SlotLength)])
 
 -----------------------------------------------------------------------------
