@@ -14,7 +14,7 @@ mod words;
 use std::path::{Path, PathBuf};
 use std::{env, fs};
 
-use stage::Stage;
+use stage::{GENESIS, Stage};
 
 fn files() -> Vec<PathBuf> {
     let folder = fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/transcripts")).unwrap();
@@ -26,7 +26,7 @@ fn files() -> Vec<PathBuf> {
 fn the_rules_do_as_their_transcripts_say() {
     let mut differences = Vec::new();
     for path in files() {
-        let (expected, mut stage) = (fs::read_to_string(&path).unwrap(), Stage::new(4));
+        let (expected, mut stage) = (fs::read_to_string(&path).unwrap(), Stage::new(GENESIS.clone()));
         for line in expected.lines().filter(|line| !line.starts_with(' ')) {
             stage.transcript += &format!("{line}\n");
             line.strip_prefix('>').into_iter().for_each(|happening| stage.play(happening));

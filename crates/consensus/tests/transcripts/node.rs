@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use tessel_consensus::{Head, Justified, Proposed, View};
-use tessel_protocol::fixture::{checkpoint, finalize};
-use tessel_protocol::{Beat, Marks, Round, Vote};
+use tessel_protocol::fixture::checkpoint;
+use tessel_protocol::{Beat, Checkpoint, Marks, Round, Vote};
 
 /// The round of the block that is final at the start.
 pub const FIRST: Round = Round(10);
@@ -22,16 +22,17 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn new(beat: Beat) -> Self {
-        let head = Head { checkpoint: checkpoint(FIRST.0, 0), beat, bytes: 0, is_kept: true };
+    /// It has finalized this block, and knows of no later one.
+    pub fn on(checkpoint: Checkpoint, beat: Beat) -> Self {
+        let head = Head { checkpoint, beat, bytes: 0, is_kept: true };
         Self {
-            marks: Some(Marks::default().after(&finalize(FIRST.0, 0))),
-            blocks: BTreeMap::from([(FIRST, head)]),
-            finalized: FIRST,
+            marks: Some(Marks::default().after(&Vote::Finalize { target: checkpoint })),
+            blocks: BTreeMap::from([(checkpoint.round, head)]),
+            finalized: checkpoint.round,
             proposed: BTreeMap::new(),
             is_executing: false,
             is_disk_slow: false,
-            synced_round: FIRST + 1,
+            synced_round: checkpoint.round + 1,
         }
     }
 

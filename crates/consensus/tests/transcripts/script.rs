@@ -4,7 +4,7 @@ use tessel_consensus::{Input, Proposed, Signal, Standing};
 use tessel_protocol::fixture::{checkpoint, finalize, justify};
 use tessel_protocol::{Round, Share, Time, ValidatorId};
 
-use crate::node::FIRST;
+use crate::node::{FIRST, Node};
 use crate::stage::{Stage, ZERO};
 
 const SHARE: Share = Share([0; 192]);
@@ -42,13 +42,13 @@ impl Stage {
 
     fn set_up(&mut self, words: &[&str]) -> bool {
         match *words {
-            ["a", "slot", "holds", "one", "block"] => {
-                *self = Self { transcript: std::mem::take(&mut self.transcript), ..Self::new(1) };
+            ["anew"] => self.refound(|_| ()),
+            ["a", "slot", "holds", "one", "block"] => self.refound(|genesis| genesis.blocks_per_slot = 1),
+            ["there", "are", count, "validators"] => {
+                self.refound(|it| it.validators.truncate(number(count) as usize))
             }
-            ["anew"] => {
-                let (watched, transcript) =
-                    (std::mem::take(&mut self.watched), std::mem::take(&mut self.transcript));
-                *self = Self { watched, transcript, ..Self::new(self.chain.genesis().blocks_per_slot) };
+            ["the", "first", "beat", "is", "at", seconds] => {
+                self.node = Node::on(self.chain.origin(), self.chain.beat_at(ZERO + ms(seconds)) - 1);
             }
             ["watch", ref words @ ..] => self.watched = words.iter().map(|&word| word.into()).collect(),
             ["it", "leads", round] => self.me = self.leader(round),
@@ -84,7 +84,7 @@ impl Stage {
             ["it", "is", "running"] => {
                 let watched = std::mem::take(&mut self.watched);
                 self.start();
-                self.answer(1, 800, Standing::Stalled(FIRST));
+                self.answer(1, 800, Standing::Stalled(self.node.finalized));
                 self.watched = watched;
             }
             ["the", "clock", "is", "set", way @ ("back" | "ahead"), seconds] => {
@@ -121,6 +121,9 @@ impl Stage {
                 self.give(Input::Certified(finalize(number(round), 0)))
             }
             ["skipped", round] => self.give(Input::Skipped(Round(number(round)))),
+            ["skipped", first, "and", second, "at", "once"] => {
+                [first, second].into_iter().for_each(|round| self.give(Input::Skipped(Round(number(round)))));
+            }
             ["skipped", first, "to", last, "one", "by", "one"] => {
                 for round in rounds(first, last) {
                     self.give(Input::Skipped(round));

@@ -12,7 +12,7 @@ use crate::node::{FIRST, Node};
 /// The transcripts' time 0, which is the start of a slot.
 pub const ZERO: Time = Time(400_000);
 
-static GENESIS: LazyLock<Genesis> = LazyLock::new(|| fixture::genesis(1_200));
+pub static GENESIS: LazyLock<Genesis> = LazyLock::new(|| fixture::genesis(1_200));
 
 /// How pings are answered.
 #[derive(Default)]
@@ -35,19 +35,19 @@ pub struct Stage {
     /// The true time, and how far the validator's clock is ahead of it.
     pub now: Time,
     pub skew_ms: i64,
-    pub pongs: BTreeMap<Time, Vec<Input>>,
+    pongs: BTreeMap<Time, Vec<Input>>,
     /// Its own block is ready at once, and the rules have yet to see it.
-    pub has_built: bool,
+    has_built: bool,
     /// Only lines that start with one of these words are written down.
     pub watched: Vec<String>,
     pub transcript: String,
 }
 
 impl Stage {
-    pub fn new(blocks_per_slot: u8) -> Self {
-        let genesis = Genesis { blocks_per_slot, ..GENESIS.clone() };
+    pub fn new(genesis: Genesis) -> Self {
         let chain = Arc::new(Chain::with_scheme(genesis, Box::new(Credulous)).unwrap());
-        let (roster, node, me) = (Roster::new(&chain), Node::new(chain.beat_at(ZERO) - 1), ValidatorId(0));
+        let (roster, node, me) =
+            (Roster::new(&chain), Node::on(checkpoint(FIRST.0, 0), chain.beat_at(ZERO) - 1), ValidatorId(0));
         let rules = Consensus::new(Arc::clone(&chain), me, ZERO, Highest::default());
         let (links, skew_ms, pongs, has_built, watched, transcript) = Default::default();
         Self {
@@ -66,12 +66,21 @@ impl Stage {
         }
     }
 
+    /// Begins again at time 0, in the same transcript.
+    pub fn refound(&mut self, change: impl FnOnce(&mut Genesis)) {
+        let mut genesis = self.chain.genesis().clone();
+        change(&mut genesis);
+        let (watched, transcript) = (std::mem::take(&mut self.watched), std::mem::take(&mut self.transcript));
+        *self = Self { watched, transcript, ..Self::new(genesis) };
+    }
+
     pub fn clock(&self) -> Time {
         Time(self.now.0.saturating_add_signed(self.skew_ms))
     }
 
     pub fn start(&mut self) {
-        let highest = Highest { justified: FIRST, finalized: FIRST, skipped: Round(0) };
+        let finalized = self.node.finalized;
+        let highest = Highest { justified: finalized, finalized, skipped: Round(0) };
         self.rules = Consensus::new(Arc::clone(&self.chain), self.me, self.clock(), highest);
     }
 

@@ -57,7 +57,7 @@ impl Stage {
 
     /// Names the run of leaders from round `first` on, and counts the rest.
     fn list(&self, to: &[ValidatorId], first: Round) -> String {
-        let leaders = (0..).map(|ahead| self.roster.leader(first + ahead));
+        let leaders = (0..16).map(|ahead| self.roster.leader(first + ahead));
         let run: Vec<_> = leaders.take_while(|leader| to.contains(leader) || *leader == self.me).collect();
         let sample = self.roster.sample(self.chain.beat_at(self.clock()));
         let others: Vec<_> = to.iter().filter(|peer| !run.contains(peer)).collect();
