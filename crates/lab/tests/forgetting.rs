@@ -51,7 +51,7 @@ fn an_old_disk_in_a_stall_waits_even_after_another_restart() {
 #[test]
 fn a_peer_shows_a_forgotten_vote_that_made_no_quorum() {
     let scenario = r#"{"validators": 4, "duration_s": 100, "network": "lan", "wallets": 2, "faults": [
-        {"at_s": 10, "do": "snapshot_disk", "validators": [0]},
+        {"at_s": 11.9, "do": "snapshot_disk", "validators": [0]},
         {"at_s": 11.9, "do": "kill", "validators": [2, 3]},
         {"at_s": 70, "do": "restore_disk", "validators": [0]},
         {"at_s": 70, "do": "restart", "validators": [2]}]}"#;
@@ -64,7 +64,7 @@ fn a_peer_shows_a_forgotten_vote_that_made_no_quorum() {
             })
         };
         let (last_of_all, start) = (votes(3).next_back().unwrap().at, entries[0].at);
-        let forgot = votes(0).any(|entry| entry.at > last_of_all + 1_000 && entry.at < start + 60_000);
+        let forgot = votes(0).any(|entry| entry.at > last_of_all + 100 && entry.at < start + 60_000);
         assert_eq!(entries.iter().any(|entry| entry.fact == Fact::LostRecord), forgot);
         found_out += usize::from(forgot);
     }

@@ -1,7 +1,9 @@
 //! The chain keeps carrying transfers on slow and lossy links, and a healthy slot stays cheap.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
+use tessel_lab::record::Fact;
 use tessel_lab::report::{Figures, Report};
 use tessel_lab::scenario::{Load, Scenario, SharedLinks, Traffic};
 use tessel_lab::sim::{self, Drops, Funds};
@@ -22,18 +24,36 @@ fn run(scenario: &Scenario) -> (Report, Drops) {
     (report, run.drops.unwrap_or_default())
 }
 
-/// Simulates a scenario under a load that is light, but too much for small blocks to carry.
+/// A scenario under a load that is light, but too much for small blocks to carry.
+fn light(name: &str) -> Scenario {
+    Scenario {
+        load: Some(Load { per_second: 20.0, wallets: 500, traffic: Traffic::Scattered }),
+        ..read(name)
+    }
+}
+
 fn simulate(name: &str, change: impl FnOnce(&mut Scenario)) -> Figures {
-    let mut scenario = read(name);
-    scenario.load = Some(Load { per_second: 20.0, wallets: 500, traffic: Traffic::Scattered });
+    let mut scenario = light(name);
     change(&mut scenario);
     run(&scenario).0.whole
 }
 
 #[test]
 fn on_the_slowest_promised_links_each_block_is_final_within_three_slots() {
-    let figures = simulate("slow-links", |_| {});
-    assert!(figures.block_finality_ms.max <= 3 * SLOT_MS, "{:?}", figures.block_finality_ms);
+    let scenario = light("slow-links");
+    let funds = Funds::new(scenario.funded_wallets()).unwrap();
+    // A leader may date its block up to a slot back, so the report's figure, which runs from the beat, will not do.
+    let mut proposed = BTreeMap::new();
+    for entry in sim::run(&scenario, 1, &funds, None).unwrap().record.entries {
+        match entry.fact {
+            Fact::Proposed(block) => _ = proposed.entry(block).or_insert(entry.at),
+            Fact::Finalized(block) => {
+                assert!(entry.at <= proposed[&block.checkpoint] + 3 * SLOT_MS, "{entry:?}")
+            }
+            _ => {}
+        }
+    }
+    let figures = run(&scenario).0.whole;
     assert!(figures.wait_ms.max <= 6 * SLOT_MS, "{:?}", figures.wait_ms);
 }
 

@@ -165,7 +165,6 @@ fn each_adversary_is_withstood() {
         ("spoil-shares", "distrusts a peer"),
         ("counterfeit", "distrusts a peer"),
         ("false-history", "takes up a snapshot"),
-        ("twins", "proves a fork by double votes"),
         ("surround", "proves a fork by surround votes"),
     ];
     let folders =
@@ -180,6 +179,19 @@ fn each_adversary_is_withstood() {
             assert!(findings.tally.branches.contains_key(mark), "{} never {mark}", scenario.name);
         }
     });
+}
+
+/// The sides of a fork skip different rounds, so it holds both offences, and chance decides which is met first.
+#[test]
+fn twins_are_convicted_of_double_votes() {
+    let folder = format!("{}/../../scenarios/adversaries/adversary-twins", env!("CARGO_MANIFEST_DIR"));
+    let scenario = Scenario { load: None, wallets: Some(2), ..Scenario::read(Path::new(&folder)).unwrap() };
+    let findings = (1..=8)
+        .into_par_iter()
+        .map(|seed| withstand(&scenario, seed))
+        .reduce(Findings::default, Findings::and);
+    assert_eq!(findings.forks, 8);
+    assert!(findings.tally.branches.contains_key("proves a fork by double votes"), "{findings}");
 }
 
 #[test]

@@ -4,9 +4,9 @@ use super::*;
 
 const NO_HISTORY: Reply = Reply::Refused(Reason::NoHistory);
 
-/// The transfer is in the first block, and nobody has said anything of it.
+/// The transfer is in one of the first three blocks, and nobody has said anything of it.
 fn unanswered() -> Case {
-    let scenario = json!({"validators": 4, "duration_s": 80});
+    let scenario = json!({"validators": 4, "duration_s": 80, "blocks_per_slot": 1});
     let mut case = Case::simulate(scenario, vec![row(0, 0, 5, Kind::Ok)]);
     case.record.answers.clear();
     (case.scenario.keep_bodies, case.scenario.limits.snapshot_interval_blocks) = (Some(2), 4);

@@ -23,6 +23,9 @@ static DEVNET: LazyLock<Devnet> = LazyLock::new(|| {
     .unwrap()
 });
 
+/// What the first transfer of each block takes.
+const FIRST_BYTES: usize = 70;
+
 /// In each block wallet 0 pays 1, 1 pays itself with a tag, and 2 opens an account.
 fn blocks(count: u32) -> Vec<StoredBlock> {
     let (chain, mut state) = (&DEVNET.chain, State::new(DEVNET.accounts.clone(), 0).unwrap());
@@ -37,7 +40,7 @@ fn blocks(count: u32) -> Vec<StoredBlock> {
                 .unwrap();
         }
         let mut draft = Draft::new(&state, chain, slot);
-        let body = pool.fill(&mut draft, 1_000);
+        let body = Bytes::from([100, 1_000].map(|bytes| pool.fill(&mut draft, bytes)).concat());
         let executed = draft.finish();
         let header = Header {
             round: Round(height),
@@ -129,8 +132,8 @@ fn a_stored_body_that_is_missing_or_another() {
 
 #[test]
 fn a_transfer_that_breaks_a_rule() {
-    let replayed = blocks(1).remove(0).body.unwrap().to_vec();
-    flawed_body("not signed", |body| *body = replayed);
+    let replayed = blocks(1).remove(0).body.unwrap();
+    flawed_body("not signed", |body| *body = replayed[..FIRST_BYTES].to_vec());
     flawed_body("not signed", |body| body[2] += 1);
     flawed_body("no account 50", |body| body[0] = 100);
     flawed_body("Overdraft", |body| _ = body.splice(2..3, [0xff, 0xff, 0xff, 0xff, 0x7f]));
