@@ -13,7 +13,14 @@ use tessel_replica::{Event, Phase};
 const PATIENCE: Duration = Duration::from_secs(120);
 
 fn found(folder: &Path, validators: u16) -> Vec<Config> {
-    let plan = Plan { seed: 1, validators, wallets: 10, start: tessel_node::now(), slot_ms: 600 };
+    let plan = Plan {
+        seed: 1,
+        validators,
+        wallets: 10,
+        start: tessel_node::now(),
+        slot_ms: 600,
+        blocks_per_slot: 4,
+    };
     Devnet::derive(plan).unwrap().write_local(folder).unwrap()
 }
 

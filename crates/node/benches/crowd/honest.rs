@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use tessel_client::{Client, Outcome};
-use tessel_protocol::{Chain, Height, SignedTransfer, Slot, Transfer, Wallet, encode};
-use tessel_replica::{ChainRequest, Request};
+use tessel_protocol::{Chain, Height, Round, SignedTransfer, Slot, Transfer, Wallet, encode};
+use tessel_replica::Request;
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::task::JoinSet;
 
@@ -59,18 +59,12 @@ pub async fn probe(url: &str, chain: &Chain, height: &AtomicU32, proxy: Option<I
     let (mut pace, mut probes) = (tokio::time::interval(Duration::from_millis(100)), JoinSet::new());
     for payer in STREAMING_WALLETS..STREAMING_WALLETS + PAYERS {
         let (due, after) = (pace.tick().await, Height(height.load(Relaxed) - 1));
-        let (justified, held) = (Vec::new(), Vec::new());
-        let behind = ChainRequest {
-            anchored: Slot(after.0),
-            bodies_after: Some(after),
-            justified,
-            held,
-            toward: None,
-        };
+        // No round is skipped here, so a block's round is its height.
+        let behind = Request::Poll { after: Round(after.0), bodies_after: Some(Round(after.0)) };
         let requests = [
             http[0].post(format!("{url}/v1/transfers")).json(&transfer(chain, &Wallet::dev(payer), 0)),
             http[1].get(format!("{url}/v1/feed?after={after}&limit=1")),
-            http[2].post(format!("{url}/v1/sync")).body(encode(&Request::Chain(behind))),
+            http[2].post(format!("{url}/v1/sync")).body(encode(&behind)),
             http[3].get(format!("{url}/health")),
         ];
         for (kind, request) in requests.into_iter().enumerate() {

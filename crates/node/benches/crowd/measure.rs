@@ -51,7 +51,14 @@ pub fn run(arguments: &[String]) -> Result<()> {
 
 fn row(program: &str, attack: Attack, trusting: bool, [its, ours]: &[CpuSet; 2]) -> Result<()> {
     let (folder, wallets) = (tempfile::tempdir()?, STREAMING_WALLETS + PAYERS + 2);
-    let devnet = Devnet::derive(Plan { seed: 1, validators: 1, wallets, start: now(), slot_ms: 1_000 })?;
+    let devnet = Devnet::derive(Plan {
+        seed: 1,
+        validators: 1,
+        wallets,
+        start: now(),
+        slot_ms: 1_000,
+        blocks_per_slot: 4,
+    })?;
     let (address, home) = (devnet::free_addresses(1)?[0], devnet::home(folder.path(), ValidatorId(0)));
     let mut config = devnet::config(address, address);
     config.api.trusted_proxies.extend(PROXY.to_string().try_into().ok().filter(|_| trusting));

@@ -4,7 +4,7 @@
 //!
 //! Three validators of four finalize 3,000 transfers a second, so every vote is needed. One of them
 //! is held to two cores, and is flooded in each way in turn. Its trace says how long after each
-//! slot's start it signed.
+//! beat's start it signed.
 
 #[cfg(target_os = "linux")]
 mod attack;

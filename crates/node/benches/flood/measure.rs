@@ -23,8 +23,14 @@ type Turn = (Attack, Range<u32>, u64);
 
 pub fn run(nice: Option<u8>, rounds: u8) -> Result<()> {
     let folder = tempfile::tempdir()?;
-    let devnet =
-        Devnet::derive(Plan { seed: 1, validators: 4, wallets: WALLETS, start: now(), slot_ms: SLOT_MS })?;
+    let devnet = Devnet::derive(Plan {
+        seed: 1,
+        validators: 4,
+        wallets: WALLETS,
+        start: now(),
+        slot_ms: SLOT_MS,
+        blocks_per_slot: 4,
+    })?;
     let mut configs = devnet.write_local(folder.path())?;
     configs.truncate(devnet.chain.quorum());
     let trace = configs[0].trace.insert(folder.path().join("trace.jsonl")).clone();
@@ -83,11 +89,17 @@ async fn turn(attack: Attack, victim: &Node) -> Turn {
 }
 
 fn report(chain: &Chain, turns: &[Turn], trace: &str) -> Result<()> {
-    let mut signed = BTreeMap::new();
-    for line in trace.lines().filter(|line| line.contains(r#""event":"recorded""#)) {
-        if let TraceLine { at, event: Event::Recorded { vote } } = serde_json::from_str(line)? {
-            let slot = vote.target().round;
-            signed.entry((vote.is_finalize(), slot.0)).or_insert(at.since(chain.start_of(slot)));
+    let (mut signed, mut beats) = (BTreeMap::new(), BTreeMap::new());
+    let is_wanted =
+        |line: &&str| line.contains(r#""event":"recorded""#) || line.contains(r#""event":"seen""#);
+    for line in trace.lines().filter(is_wanted) {
+        let TraceLine { at, event } = serde_json::from_str(line)?;
+        if let Event::Seen { checkpoint, beat, .. } = event {
+            beats.insert(checkpoint, beat);
+        } else if let Event::Recorded { vote } = event
+            && let Some(&beat) = beats.get(&vote.target())
+        {
+            signed.entry((vote.is_finalize(), beat.0)).or_insert(at.since(chain.time_of(beat)));
         }
     }
     println!(
@@ -98,12 +110,14 @@ fn report(chain: &Chain, turns: &[Turn], trace: &str) -> Result<()> {
         let turns = turns.iter().filter(|turn| turn.0 == attack);
         let slots: Vec<_> = turns.clone().flat_map(|turn| turn.1.clone()).collect();
         let rate = 1_000 * turns.map(|turn| turn.2).sum::<u64>() / (slots.len() as u64 * chain.slot_ms());
+        let per_slot = chain.beats_per_slot();
+        let beats: Vec<_> = slots.iter().flat_map(|slot| slot * per_slot..(slot + 1) * per_slot).collect();
         let [justify, finalize] = [false, true].map(|kind| {
             let mut ms: Vec<_> =
-                slots.iter().filter_map(|&slot| signed.get(&(kind, slot)).copied()).collect();
+                beats.iter().filter_map(|&beat| signed.get(&(kind, beat)).copied()).collect();
             ms.sort_unstable();
             let (median, most) = (ms.get(ms.len() / 2).unwrap_or(&0), ms.last().unwrap_or(&0));
-            format!("{}/{} {median:>6} {most:>6}", ms.len(), slots.len())
+            format!("{}/{} {median:>6} {most:>6}", ms.len(), beats.len())
         });
         println!("{:<12} {rate:>10} {justify:>26} {finalize:>26}", format!("{attack:?}"));
     }

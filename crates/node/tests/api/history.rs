@@ -145,7 +145,10 @@ fn a_status_is_never_older_than_a_tip_that_was_seen_before_it() {
         });
         while !core.is_finished() {
             let (tip, status) = (stage.handle.tip(), stage.handle.status());
-            assert!(status.height >= tip.height && status.finalized.round >= tip.round, "{status:?}");
+            assert!(
+                status.height >= tip.height && stage.chain.slot_closed_by(status.final_beat) >= tip.closed,
+                "{status:?}"
+            );
         }
     });
     stage.core().abandon_and_skip();

@@ -63,7 +63,14 @@ async fn a_day(clients: &[Client]) {
 #[test]
 fn validators_and_a_follower_give_the_same_verified_answers() {
     let folder = tempfile::tempdir().unwrap();
-    let plan = Plan { seed: 2, validators: 4, wallets: 10, start: tessel_node::now(), slot_ms: 600 };
+    let plan = Plan {
+        seed: 2,
+        validators: 4,
+        wallets: 10,
+        start: tessel_node::now(),
+        slot_ms: 600,
+        blocks_per_slot: 4,
+    };
     let devnet = Devnet::derive(plan).unwrap();
     let start = |config| Node::start(config, Hooks::default()).unwrap();
     let mut nodes: Vec<_> = devnet.write_local(folder.path()).unwrap().into_iter().map(start).collect();

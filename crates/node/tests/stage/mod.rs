@@ -6,17 +6,21 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use tessel_client::{Client, Verifier};
 use tessel_ledger::{Draft, Executed, Origin, Pool, PoolLimits, State};
 use tessel_node::api::{Limits, Server};
 use tessel_node::devnet;
 use tessel_node::handle::{self, Handle, Publisher, Tip, Wiring};
-use tessel_protocol::{Body, MAX_BODY_BYTES, Slot, Time, Transfer, ValidatorId, Vote, Wallet, fixture};
+use tessel_protocol::{
+    Beat, MAX_BODY_BYTES, Round, Slot, Time, Transfer, ValidatorId, Vote, Wallet, fixture,
+};
 use tessel_protocol::{Certificate, Chain, Evidence, Genesis, Header, Height, Offence, SignedTransfer};
 use tessel_replica::{Event, FinalBlock, Input, Output, Phase, Status};
 use tessel_store::{Batch, MemoryEngine, Store};
 
 pub const WALLETS: u32 = 100;
+pub const TIMES: [u64; 3] = [20, 150, 280];
 
 pub struct Stage {
     pub chain: Arc<Chain>,
@@ -52,7 +56,7 @@ impl Stage {
         let core = Core::new(Arc::new(Chain::new(genesis).unwrap()), state);
         let (chain, store, status, clock) =
             (core.chain.clone(), core.store.clone(), core.status.clone(), core.clock.clone());
-        let tip = Tip::at(None, core.state.clone());
+        let tip = Tip::at(&chain, None, core.state.clone());
         let core = Arc::new(Mutex::new(core));
         let inbox = Arc::downgrade(&core);
         let (publisher, handle) = handle::connect(Wiring {
@@ -111,6 +115,8 @@ impl Core {
             phase: Phase::Running,
             validator: Some(ValidatorId(0)),
             slot: Slot(0),
+            round: Round(1),
+            final_beat: chain.beat_of(None),
             justified: chain.origin(),
             finalized: chain.origin(),
             height: Height(0),
@@ -156,14 +162,18 @@ impl Core {
         self.pool.admit(verified, Origin::Peer(ValidatorId(1)), Time(0)).unwrap();
     }
 
-    /// Finalizes all that the pool can run, in the next slot. Returns when the API was told.
+    /// Finalizes all that the pool can run, in the last beat of the next slot. Returns when the API was told.
     pub fn finalize(&mut self) -> Instant {
-        self.finalize_in(self.status.finalized.round + 1, [20, 150, 280])
+        self.finalize_in(self.status.round, self.beat_after(1), TIMES)
     }
 
-    /// The same in a given slot, proposed, justified and final at `times`, in milliseconds from its start.
-    pub fn finalize_in(&mut self, slot: Slot, times: [u64; 3]) -> Instant {
-        self.advance(slot, times, false)
+    /// The same in a given round, proposed, justified and final at `times`, in milliseconds from its beat's start.
+    pub fn finalize_in(&mut self, round: Round, beat: Beat, times: [u64; 3]) -> Instant {
+        self.advance(round, beat, times, false)
+    }
+
+    fn beat_after(&self, slots: u32) -> Beat {
+        self.status.final_beat + slots * self.chain.beats_per_slot()
     }
 
     /// The status that comes with the block is the first to say that the node has halted.
@@ -175,18 +185,16 @@ impl Core {
     /// Stores a block of all that the pool can run, which is never final. Then takes up a snapshot of
     /// an empty block of that height.
     pub fn abandon_and_skip(&mut self) {
-        let slot = self.status.finalized.round + 1;
-        let (header, body, executed) = self.build(slot, MAX_BODY_BYTES);
+        let (header, body, executed) = self.build(self.status.round, self.beat_after(1), MAX_BODY_BYTES);
         let mut batch = Batch::default();
         batch.block(header.into(), body, executed.transfers);
         self.store.write(batch).unwrap();
-        self.advance(slot + 1, [20, 150, 280], true);
+        self.advance(self.status.round + 1, self.beat_after(2), TIMES, true);
     }
 
     /// Stores a block with no finalize certificate of its own, for a later [`Self::finalize`] to cover.
     pub fn add_uncertified(&mut self) {
-        let slot = self.status.finalized.round + 1;
-        let (header, body, executed) = self.build(slot, MAX_BODY_BYTES);
+        let (header, body, executed) = self.build(self.status.round, self.beat_after(1), MAX_BODY_BYTES);
         let justify = fixture::certificate(&self.chain, header.link(), self.voters.clone());
         let (mut batch, stored) = (Batch::default(), Arc::new(header.clone()));
         batch.block(stored.clone(), body, executed.transfers.clone());
@@ -195,22 +203,23 @@ impl Core {
         batch.apply(stored);
         self.store.write(batch).unwrap();
         (self.status.finalized, self.status.height) = (header.checkpoint(), header.height);
-        self.pool.settle(slot, &executed);
+        (self.status.round, self.status.final_beat) = (header.round + 1, header.beat);
+        self.pool.settle(self.chain.slot_closed_by(header.beat), &executed);
         (self.state, self.tip) = (executed.state, Some((header, justify)));
     }
 
-    fn build(&self, slot: Slot, max_bytes: usize) -> (Header, Body, Executed) {
-        let mut draft = Draft::new(&self.state, &self.chain, slot);
-        let part = self.pool.fill(&mut draft, max_bytes);
-        let body: Vec<_> = [part].into_iter().filter(|part| !part.is_empty()).collect();
+    fn build(&self, round: Round, beat: Beat, max_bytes: usize) -> (Header, Bytes, Executed) {
+        let mut draft = Draft::new(&self.state, &self.chain, self.chain.slot_of(beat));
+        let body = self.pool.fill(&mut draft, max_bytes.min(self.chain.room(self.status.final_beat, beat)));
         let executed = draft.finish();
         let header = Header {
-            slot,
+            round,
+            beat,
             height: self.status.height + 1,
-            proposer: ValidatorId(self.voters[slot.0 as usize * 7919 % self.voters.len()]),
+            proposer: ValidatorId(self.voters[round.0 as usize * 7919 % self.voters.len()]),
             parent: self.status.finalized,
             parent_certificate: self.tip.clone().map(|(_, justification)| justification),
-            parts: body.iter().map(|part| tessel_network::shards::commit(part)).collect(),
+            body: tessel_network::shards::commit(&body),
             transfers: executed.transfers.len() as u32,
             transfers_root: executed.transfers.root(),
             state: executed.state.summary(),
@@ -218,9 +227,10 @@ impl Core {
         (header, body, executed)
     }
 
-    fn advance(&mut self, slot: Slot, [proposed, justified, finalized]: [u64; 3], skip: bool) -> Instant {
-        let (header, body, executed) = self.build(slot, if skip { 0 } else { MAX_BODY_BYTES });
-        let (checkpoint, height, start) = (header.checkpoint(), header.height, self.chain.start_of(slot));
+    fn advance(&mut self, round: Round, beat: Beat, times: [u64; 3], skip: bool) -> Instant {
+        let ([proposed, justified, finalized], closed) = (times, self.chain.slot_closed_by(beat));
+        let (header, body, executed) = self.build(round, beat, if skip { 0 } else { MAX_BODY_BYTES });
+        let (checkpoint, height, start) = (header.checkpoint(), header.height, self.chain.time_of(beat));
         let votes = [header.link(), Vote::Finalize { target: checkpoint }];
         let certificates = votes.map(|vote| fixture::certificate(&self.chain, vote, self.voters.clone()));
 
@@ -236,14 +246,14 @@ impl Core {
 
         self.event(
             start + proposed,
-            Event::Seen { checkpoint, proposer: header.proposer, transfers: header.transfers },
+            Event::Seen { checkpoint, beat, proposer: header.proposer, transfers: header.transfers },
         );
         for (Certificate { vote, signers, .. }, ms) in
             certificates.clone().into_iter().zip([justified, finalized])
         {
             self.event(start + ms, Event::Accepted { vote, signers });
         }
-        self.event(start + finalized, Event::Reported { checkpoint, height });
+        self.event(start + finalized, Event::Reported { checkpoint, beat, height });
         let proof = self.store.finality_proof(height).unwrap().unwrap();
         let block = FinalBlock {
             proof: proof.into(),
@@ -253,6 +263,7 @@ impl Core {
         let told = Instant::now();
         (self.status.justified, self.status.finalized) = (checkpoint, checkpoint);
         (self.status.height, self.status.anchored) = (height, height);
+        (self.status.round, self.status.final_beat) = (round + 1, beat);
         if self.halting {
             self.status.phase = Phase::Halted;
         }
@@ -261,8 +272,8 @@ impl Core {
             false => Output::Reported(block.into()),
         });
         let failed = match skip {
-            true => self.pool.skip_to(slot, executed.state.clone()),
-            false => self.pool.settle(slot, &executed),
+            true => self.pool.skip_to(closed, executed.state.clone()),
+            false => self.pool.settle(closed, &executed),
         };
         self.output(Output::Failed(failed));
         (self.state, self.tip) = (executed.state, Some((header, certificates[0].clone())));
@@ -284,7 +295,7 @@ impl Core {
         assert!(self.store.history_start().unwrap() > Height(1));
     }
 
-    /// Reports evidence that `ours` finalized the tip, and `theirs` another block in its slot.
+    /// Reports evidence that `ours` finalized the tip, and `theirs` another block in its round.
     pub fn convict(&mut self, ours: impl IntoIterator<Item = u16>, theirs: impl IntoIterator<Item = u16>) {
         let (chain, target) = (&self.chain, self.status.finalized);
         let offence = Offence::votes(

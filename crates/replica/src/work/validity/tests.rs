@@ -57,17 +57,18 @@ fn a_block_is_valid_only_when_executed_from_exactly_the_inputs_that_its_header_n
     for (parent, slot) in [(0, 2), (0, 3), (1, 2), (1, 3)] {
         inputs.extend(bodies.iter().map(|body| (parent, slot, body)));
     }
-    let parts = |body: &[_]| body.iter().map(|&payer| Ledger::payment(payer)).collect::<Vec<_>>();
+    let payments = |body: &[_]| body.iter().map(|&payer| Ledger::payment(payer)).collect::<Vec<_>>();
     for executed @ &(parent, slot, body) in &inputs {
-        let Header { state, transfers, transfers_root, .. } = ledger.child(parent, slot, &parts(body));
+        let Header { state, transfers, transfers_root, beat, .. } =
+            ledger.child(parent, slot, &payments(body));
         for named in &inputs {
             let header = Header {
                 state,
                 transfers,
                 transfers_root,
-                ..ledger.child(named.0, named.1, &parts(named.2))
+                ..ledger.child(named.0, named.1, &payments(named.2))
             };
-            let valid = finished(&ledger, parent, slot, &parts(body)).validate(&header);
+            let valid = ledger.finish(parent, beat, &payments(body)).validate(&header);
             assert_eq!(valid.is_some(), named == executed, "{named:?} named, and {executed:?} executed");
         }
     }
