@@ -41,14 +41,14 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "At {{ $labels.instance }}, over a tenth of the blocks are not final within their own slot."
+          summary: "At {{ $labels.instance }}, over a tenth of the blocks take more than a slot to become final."
 
-      - alert: TesselMissedSlots
-        expr: delta(tessel_height[15m]) < 0.9 * delta(tessel_slot[15m])
+      - alert: TesselSkippedRounds
+        expr: delta(tessel_height[15m]) < 0.9 * delta(tessel_finalized_round[15m])
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "As {{ $labels.instance }} sees it, over a tenth of the slots have no block."
+          summary: "As {{ $labels.instance }} sees it, over a tenth of the rounds have no block."
 
       - alert: TesselNewOffender
         expr: delta(tessel_culprits[1h]) > 0

@@ -58,7 +58,7 @@ function claimedWith(nonce: string): string[] {
 
 /** Rule 1. Signs a transfer for `file` if the wallet can pay it. Another run of this order may get there first. */
 async function signInto(file: string): Promise<void> {
-  const { nonce, balance } = (await client.account(wallet.address, { minSlot: chain.slotNow() })).account;
+  const { nonce, balance } = (await client.account(wallet.address, { minBeat: chain.beatNow() })).account;
   const last_valid_slot = chain.slotNow() + VALID_SLOTS;
   const signed = await client.sign(wallet, { to, amount, nonce, last_valid_slot });
   if (BigInt(amount) + BigInt(signed.transfer.fee) <= BigInt(balance)) create(file, claim(signed));
@@ -90,7 +90,7 @@ for (let attempt = 0; ; attempt++) {
   const settlement = await settle(signed);
   if (settlement.paid) {
     save(`${orderFile}.receipt`, settlement.receipt);
-    console.log(`paid in slot ${settlement.receipt.finality.header.slot}`);
+    console.log(`paid at height ${settlement.receipt.finality.header.height}`);
     break;
   }
   save(`${file}.failure`, settlement.proof);

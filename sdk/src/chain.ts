@@ -4,6 +4,7 @@ import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 
+import { slotOf } from "./calendar.js";
 import { Invalid, ensure, hash, inDomain, parse, struct } from "./encoding.js";
 import { Certificate, type Checkpoint, type Cursor, Genesis, Hash, Statement } from "./formats.js";
 
@@ -79,13 +80,14 @@ export class Chain {
    */
   constructor(json: unknown, { checkedId }: { checkedId?: string } = {}) {
     this.genesis = parse(Genesis, json);
-    const { validators, slot_ms, fees } = this.genesis;
+    const { validators, slot_ms, blocks_per_slot, fees } = this.genesis;
     this.id = hash("tessel/genesis", Genesis, this.genesis);
     this.size = validators.length;
     this.quorum = Math.ceil((2 * this.size) / 3);
-    this.origin = { slot: 0, hash: this.id };
+    this.origin = { round: 0, hash: this.id };
     ensure(this.size >= 1 && this.size <= 2048, "a genesis lists 1 to 2,048 validators");
     ensure(slot_ms >= 50 && slot_ms <= 3_600_000, "a slot lasts from 50 ms to an hour");
+    ensure(blocks_per_slot >= 1 && blocks_per_slot <= 4, "a slot holds 1 to 4 blocks");
     ensure(BigInt(fees.least) + BigInt(fees.opening) < 1n << 64n, "the fees add up to 2^64 or more");
     for (const field of ["name", "vote_key", "network_key"] as const) {
       ensure(new Set(validators.map((entry) => entry[field])).size === this.size, `a ${field} is repeated`);
@@ -106,9 +108,20 @@ export class Chain {
     return { height: 0, checkpoint: this.origin };
   }
 
-  /** The current slot, by this machine's clock. */
+  /** The least time from one block's beat to the next. */
+  get beatMs(): number {
+    return this.genesis.slot_ms / this.genesis.blocks_per_slot;
+  }
+
+  /** The current beat, by this machine's clock. A block's time is its beat. */
+  beatNow(): number {
+    const { start, slot_ms, blocks_per_slot } = this.genesis;
+    return Math.max(0, Math.floor(((Date.now() - start) * blocks_per_slot) / slot_ms));
+  }
+
+  /** The current slot, by which transfers expire. */
   slotNow(): number {
-    return Math.max(0, Math.floor((Date.now() - this.genesis.start) / this.genesis.slot_ms));
+    return slotOf(this.genesis, this.beatNow());
   }
 
   /** The bytes that a validator signs. */
@@ -148,7 +161,7 @@ export class Chain {
     const { vote, signers, signature } = certificate;
     const [members, digest] = [this.members(signers), hash("", Certificate, certificate)];
     if (!this.#signed.has(digest)) {
-      ensure(vote.kind === "finalize" || vote.source.slot < vote.target.slot, "a vote goes back in time");
+      ensure(vote.kind === "finalize" || vote.source.round < vote.target.round, "a vote goes back in time");
       this.checkSignature(members, { kind: "vote", vote }, signature);
       if (this.#signed.size >= REMEMBERED_CERTIFICATES) this.#signed.clear();
       this.#signed.add(digest);

@@ -77,7 +77,7 @@ export class Client {
    * this again for the same transfer, at any time. An overdraft ends when the transfer expires.
    *
    * `rivals` are the ids of other transfers that you signed with the same nonce. If one that is not among
-   * them was paid more than 16 blocks ago, no node can prove it, and only a signal ends the call.
+   * them was paid more than 16 slots ago, no node can prove it, and only a signal ends the call.
    *
    * Once `lastRound` aborts, every node gets one more turn, and then the call throws its reason. Give up with
    * this and not with `signal`, or slow nodes at the head of the list can use up the time on every run.
@@ -112,15 +112,15 @@ export class Client {
     });
   }
 
-  /** An account as of a final block of `minSlot` or later. This waits for an address that was never paid. */
+  /** An account as of a final block of `minBeat` or later. This waits for an address that was never paid. */
   async account(
     address: string,
-    { signal, minSlot = 0 }: Abortable & { minSlot?: number } = {},
+    { signal, minBeat = 0 }: Abortable & { minBeat?: number } = {},
   ): Promise<AccountProof> {
     parse(Address, address);
     return this.#nodes.until(signal, async (ask) => {
       const proof = await this.#accountOf(address, ask);
-      return proof.finality.header.slot >= minSlot ? proof : undefined;
+      return proof.finality.header.beat >= minBeat ? proof : undefined;
     });
   }
 

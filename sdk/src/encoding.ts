@@ -45,6 +45,7 @@ function integer(size: number): Type<number> {
   };
 }
 
+export const u8 = integer(1);
 export const u16 = integer(2);
 export const u32 = integer(4);
 export const time = integer(8);

@@ -2,7 +2,7 @@
 
 import type { Chain } from "./chain.js";
 import { ensure, parse, same } from "./encoding.js";
-import { type Certificate, Evidence, Header, type Proposal, Vote } from "./formats.js";
+import { type Certificate, Evidence, Header, PROOF_VERSION, type Proposal, Vote } from "./formats.js";
 import { checkWellFormed, checkpointOf } from "./header.js";
 
 export interface Verdict {
@@ -13,9 +13,9 @@ export interface Verdict {
 }
 
 function span(vote: Vote): { from: number; to: number } {
-  const target = 2 * vote.target.slot;
+  const target = 2 * vote.target.round;
   return vote.kind === "justify"
-    ? { from: 2 * vote.source.slot, to: target }
+    ? { from: 2 * vote.source.round, to: target }
     : { from: target, to: target + 1 };
 }
 
@@ -35,7 +35,7 @@ function judgeVotes(chain: Chain, first: Certificate, second: Certificate): Verd
 function judgeProposals(chain: Chain, first: Proposal, second: Proposal): Verdict {
   const [a, b] = [first.header, second.header];
   ensure(
-    a.slot === b.slot && a.proposer === b.proposer && !same(Header, a, b),
+    a.round === b.round && a.proposer === b.proposer && !same(Header, a, b),
     "the proposals do not conflict",
   );
   for (const { header, signature } of [first, second]) {
@@ -70,7 +70,7 @@ export function evidenceBetween(
     if (!first) continue;
     const { culprits } = judgeVotes(chain, first, second);
     return {
-      version: 1,
+      version: PROOF_VERSION,
       chain: chain.id,
       charges: [{ culprits, offence: { kind: "votes", first, second } }],
     };

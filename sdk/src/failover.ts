@@ -2,7 +2,6 @@
 
 import type { Chain } from "./chain.js";
 
-const BLOCKS_PER_SLOT = 1;
 /** However short the slots, a round trip takes time. */
 const MIN_SILENCE_MS = 500;
 /** Patience grows up to this factor, so that a stalled chain is not flooded with what it already holds. */
@@ -16,7 +15,7 @@ const MAX_GROWTH = 4;
 export function patienceMs(chain: Chain, heard: "nothing" | "pending", earlier: number): number {
   const slotMs = chain.genesis.slot_ms;
   const silenceMs = Math.max(slotMs / 4, MIN_SILENCE_MS);
-  const pendingMs = Math.max(slotMs / BLOCKS_PER_SLOT + (3 * slotMs) / 16, silenceMs);
+  const pendingMs = Math.max(chain.beatMs + (3 * slotMs) / 16, silenceMs);
   return (heard === "pending" ? pendingMs : silenceMs) * Math.min(Math.max(earlier - 1, 1), MAX_GROWTH);
 }
 

@@ -1,5 +1,6 @@
 // Following the chain block by block, through nodes that may be slow on purpose.
 
+import { slotOf } from "./calendar.js";
 import type { Chain } from "./chain.js";
 import { ensure } from "./encoding.js";
 import { Inquest, checkNoConflict } from "./fork.js";
@@ -81,9 +82,10 @@ export class Feed {
       const verified = await this.#fetch(cursor, ask);
       return verified.length > 0 ? verified : undefined;
     });
-    const { slot } = (steps?.at(-1)?.cursor ?? cursor).checkpoint;
-    const coveredMs = (slot - cursor.checkpoint.slot) * this.#chain.genesis.slot_ms;
-    const caughtUp = steps !== undefined && slot + CAUGHT_UP_SLOTS >= this.#chain.slotNow();
+    const [chain, last] = [this.#chain, steps?.at(-1)?.block.finality.header];
+    const coveredMs = (steps?.length ?? 0) * chain.beatMs;
+    const caughtUp =
+      last !== undefined && slotOf(chain.genesis, last.beat) + CAUGHT_UP_SLOTS >= chain.slotNow();
     const nowMs = performance.now();
     this.#pacer.judge({ coveredMs, tookMs: nowMs - startMs, caughtUp }, nowMs);
     return steps ?? [];

@@ -34,7 +34,7 @@ export class Inquest {
   /** Bisects one node's verified blocks for the link at each side, since it may be on either. Always throws. */
   async search(blockAt: (height: number) => Promise<FeedBlock | undefined>): Promise<never> {
     for (const { finalize } of this.sides) {
-      const sought = finalize.vote.target.slot;
+      const sought = finalize.vote.target.round;
       for (
         let [low, at, high] = [1, this.height, MAX_HEIGHT];
         low <= high;
@@ -47,8 +47,8 @@ export class Inquest {
         }
         checkNoConflict(this.chain, this.sides, block);
         const { header } = block.finality;
-        const [source, target] = [header.parent.slot, checkpointOf(header).slot];
-        // Each block is later than its parent, so the link is no more blocks away than it is steps in time.
+        const [source, target] = [header.parent.round, checkpointOf(header).round];
+        // Each block is later than its parent, so the link is no more blocks away than it is rounds.
         if (sought <= source) [low, high] = [Math.max(low, at - 1 - (source - sought)), at - 1];
         else if (target < sought) [low, high] = [at + 1, Math.min(high, at + sought - target)];
         else break;

@@ -1,9 +1,10 @@
 // The types of docs/formats.md. Amounts, nonces and tags stay strings of digits: use BigInt on them.
 
 import { type Json, address, bytes, fixed, hash, list, optional, struct } from "./encoding.js";
-import { text, time, u16, u32, u64, variants, versioned } from "./encoding.js";
+import { text, time, u8, u16, u32, u64, variants, versioned } from "./encoding.js";
 
-const version = versioned(1);
+export const PROOF_VERSION = 2;
+const version = versioned(PROOF_VERSION);
 
 export const Hash = fixed(32);
 const Signature = fixed(96);
@@ -35,10 +36,11 @@ export type Account = Json<typeof Account>;
 const State = struct({ root: Hash, accounts: u32, burned: u64 });
 
 export const Genesis = struct({
-  version: versioned(2),
+  version: versioned(3),
   name: text,
   start: time,
   slot_ms: u32,
+  blocks_per_slot: u8,
   fees: struct({ least: u64, opening: u64 }),
   supply: u64,
   state: State,
@@ -48,7 +50,7 @@ export const Genesis = struct({
 });
 export type Genesis = Json<typeof Genesis>;
 
-export const Checkpoint = struct({ slot: u32, hash: Hash });
+export const Checkpoint = struct({ round: u32, hash: Hash });
 export type Checkpoint = Json<typeof Checkpoint>;
 
 export const Vote = variants({
@@ -57,19 +59,25 @@ export const Vote = variants({
 });
 export type Vote = Json<typeof Vote>;
 
-export const Statement = variants({ vote: { vote: Vote }, proposal: { block: Checkpoint } });
+export const Statement = variants({
+  vote: { vote: Vote },
+  proposal: { block: Checkpoint },
+  probe: {},
+  skip: { round: u32 },
+});
 export type Statement = Json<typeof Statement>;
 
 export const Certificate = struct({ vote: Vote, signers: bytes, signature: Signature });
 export type Certificate = Json<typeof Certificate>;
 
 export const Header = struct({
-  slot: u32,
+  round: u32,
+  beat: u32,
   height: u32,
   proposer: u16,
   parent: Checkpoint,
   parent_certificate: optional(Certificate),
-  parts: list(struct({ root: Hash, bytes: u32 })),
+  body: struct({ root: Hash, bytes: u32 }),
   transfers: u32,
   transfers_root: Hash,
   state: State,

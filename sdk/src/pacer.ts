@@ -7,7 +7,7 @@ const GOOD_PACE = 2;
 const REST_FACTOR = 8;
 
 export interface Turn {
-  /** The time between the cursor's slots before and after. */
+  /** A beat for each block that came, which is the least that the chain took to make them. */
   coveredMs: number;
   /** To fetch and to verify. */
   tookMs: number;

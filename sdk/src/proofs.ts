@@ -2,6 +2,7 @@
 
 import { hexToBytes } from "@noble/hashes/utils.js";
 
+import { slotClosedBy } from "./calendar.js";
 import type { Chain } from "./chain.js";
 import { encode, ensure, parse, same } from "./encoding.js";
 import { Account, AccountProof, Checkpoint, type Cursor, FailureProof, FeedBlock } from "./formats.js";
@@ -13,7 +14,7 @@ import { climb, rootOver } from "./tree.js";
 function checkFinality(chain: Chain, { header, descendants, certificate }: Finality): Header {
   let last = header;
   for (const next of descendants) {
-    checkExtends(next, last);
+    checkExtends(chain, next, last);
     last = next;
   }
   const finalizes = same(Vote, certificate.vote, { kind: "finalize", target: checkpointOf(last) });
@@ -54,7 +55,8 @@ export function verifyFailure(chain: Chain, json: unknown): FailureProof {
     const { account, finality } = verifyAccount(chain, reason.sender);
     ensure(account.address === transfer.from, "the account is not the sender's");
     ensure(BigInt(account.nonce) <= BigInt(transfer.nonce), "the transfer's nonce was used");
-    ensure(finality.header.slot >= transfer.last_valid_slot, "the transfer had not expired");
+    const closed = slotClosedBy(chain.genesis, finality.header.beat);
+    ensure(closed >= transfer.last_valid_slot, "the transfer had not expired");
   } else {
     const rival = verifyReceipt(chain, reason.rival).transfer;
     ensure(

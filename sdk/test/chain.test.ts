@@ -85,7 +85,7 @@ test("a transfer is paid once, however often it is sent", async () => {
   const first = await client.send(signed, { signal });
   assert.ok(first.paid && (await client.send(signed, { signal })).paid);
   verifyOffline(await client.receipt(transferId(signed.transfer), { signal }));
-  const proof = await client.account(payee, { signal, minSlot: chain.slotNow() + 1 });
+  const proof = await client.account(payee, { signal, minBeat: chain.beatNow() + 1 });
   assert.equal(proof.account.balance, "5");
   verifyOffline(proof);
 });
@@ -129,8 +129,7 @@ test("of two transfers with one nonce, one is paid and the other is proved repla
 test("the deposit example credits each deposit once, though it is killed again and again", async () => {
   const exchange = Wallet.dev(4).address;
   const follow = () => example("deposits", exchange, join(dir, "books.json"));
-  const slotInBooks = () =>
-    existsSync(join(dir, "books.json")) ? read("books.json").cursor.checkpoint.slot : 0;
+  const heightInBooks = () => (existsSync(join(dir, "books.json")) ? read("books.json").cursor.height : 0);
   let follower = follow();
   try {
     assert.ok((await client.send(pay(4, { to: exchange, tag: "1" }), { signal })).paid, "this is no deposit");
@@ -140,15 +139,16 @@ test("the deposit example credits each deposit once, though it is killed again a
           signal,
         });
       const deposits = Promise.all([deposit(5, "0"), deposit(6, "1"), deposit(7, "1"), deposit(8)]);
-      const slot = slotInBooks();
-      await until(() => slotInBooks() > slot);
+      const height = heightInBooks();
+      await until(() => heightInBooks() > height);
       await sleep(Math.random() * 1000);
       await stop(follower, "SIGKILL");
       follower = follow();
       assert.ok((await deposits).every((settlement) => settlement.paid));
     }
-    const slot = chain.slotNow() + 1;
-    await until(() => slotInBooks() > slot);
+    const minBeat = chain.beatNow() + 2 * chain.genesis.blocks_per_slot;
+    const { height } = (await client.account(exchange, { signal, minBeat })).finality.header;
+    await until(() => heightInBooks() >= height);
   } finally {
     await stop(follower, "SIGKILL");
   }
@@ -165,7 +165,7 @@ test("the withdrawal example pays once, though it is killed and run again", asyn
   for (let run = 0; run < 2; run++) assert.deepEqual(await once(withdraw(), "exit", { signal }), [0, null]);
   verifyOffline(read("order.json.receipt"));
   assert.equal(
-    (await client.account(customer, { signal, minSlot: chain.slotNow() + 1 })).account.balance,
+    (await client.account(customer, { signal, minBeat: chain.beatNow() + 1 })).account.balance,
     "30",
   );
 });
@@ -184,7 +184,7 @@ async function hotWallet(name: string, funder: number) {
 }
 
 async function balanceOf(address: string): Promise<string> {
-  return (await client.account(address, { signal, minSlot: chain.slotNow() + 1 })).account.balance;
+  return (await client.account(address, { signal, minBeat: chain.beatNow() + 1 })).account.balance;
 }
 
 test("equal orders that run at once are each paid, and one order that runs twice at once is paid once", async () => {
@@ -227,7 +227,7 @@ test("an order whose nonce another program used long ago ends, and is paid once 
   writeFileSync(join(dir, "shared-a"), JSON.stringify(order));
   const paid = await client.send(rival, { signal });
   assert.ok(paid.paid);
-  const beyondSearch = paid.receipt.finality.header.height + 18;
+  const beyondSearch = paid.receipt.finality.header.height + 18 * chain.genesis.blocks_per_slot;
   while ((await client.account(wallet.address, { signal })).finality.header.height < beyondSearch)
     await sleep(250);
 

@@ -13,16 +13,17 @@ import { chain, pinned } from "./pinned.js";
 
 const NOT_FOUND = { code: "not_found", message: "", retry: true };
 
-/** Blocks of these slots from the genesis on, whose signatures the test's chain takes on trust. */
-function branch(t: TestContext, slots: number[]): FeedBlock[] {
+/** Blocks of these rounds from the genesis on, whose signatures the test's chain takes on trust. */
+function branch(t: TestContext, rounds: number[]): FeedBlock[] {
   t.mock.method(chain, "checkSignature", () => {});
   const model: FeedBlock = pinned("three blocks").blocks[0];
   const blocks: FeedBlock[] = [];
-  for (const slot of slots) {
+  for (const round of rounds) {
     const last = blocks.at(-1);
     const header = {
       ...model.finality.header,
-      slot,
+      round,
+      beat: 4 * round + 3,
       height: blocks.length + 1,
       parent: last ? checkpointOf(last.finality.header) : chain.origin,
       parent_certificate: last?.justification,

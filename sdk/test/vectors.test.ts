@@ -6,9 +6,10 @@ import { test } from "node:test";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 
+import { room, slotClosedBy, slotOf } from "../src/calendar.js";
 import { inDomain } from "../src/encoding.js";
 import { Genesis, Header, Transfer } from "../src/formats.js";
-import { checkpointOf } from "../src/header.js";
+import { checkExtends, checkWellFormed, checkpointOf } from "../src/header.js";
 import {
   Chain,
   Invalid,
@@ -68,6 +69,36 @@ test("every signed byte is as pinned", () => {
     chain.checkSignature([0], statement, signature);
     assert.throws(() => chain.checkSignature([1], statement, signature), Invalid);
   }
+});
+
+test("slots and room are as pinned", () => {
+  assert.ok(vectors.calendar.length > 0);
+  for (const row of vectors.calendar) {
+    assert.deepEqual(
+      [slotOf(row, row.beat), slotClosedBy(row, row.beat), room(row, row.parent_beat, row.beat)],
+      [row.slot, row.closes_slot, row.room],
+    );
+  }
+});
+
+test("a body keeps to its room, and an empty one has no root", () => {
+  const { header: parent, descendants } = pinned("final through a descendant").finality;
+  const child = (bytes: number, root = "01".repeat(32)) => ({
+    ...descendants[0],
+    beat: parent.beat + 1,
+    body: { root, bytes },
+  });
+  checkExtends(chain, child(498_000), parent);
+  assert.throws(() => checkExtends(chain, child(498_001), parent), Invalid);
+  for (const header of [child(0, "00".repeat(32)), child(1_998_000)]) checkWellFormed(chain, header);
+  for (const header of [child(0), child(1_998_001)])
+    assert.throws(() => checkWellFormed(chain, header), Invalid);
+});
+
+test("a genesis allows 1 to 4 blocks in a slot", () => {
+  for (const blocks_per_slot of [0, 5])
+    assert.throws(() => new Chain({ ...vectors.genesis, blocks_per_slot }), Invalid);
+  assert.equal(new Chain({ ...vectors.genesis, blocks_per_slot: 1 }).beatMs, 4000);
 });
 
 for (const { kind, about, valid, proof } of vectors.proofs) {

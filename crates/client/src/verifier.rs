@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use tessel_protocol::{Chain, FinalityProof, ProofError, Receipt, Verified};
 
-/// Each of a slot's 16 stewards makes a certificate of its own, so this covers a few slots.
+/// A few collectors may each make a certificate for one block, so this covers a few slots.
 const REMEMBERED_CERTIFICATES: usize = 64;
 /// A proof may run through any number of descendants, and so be as long as an answer.
 const REMEMBERED_DESCENDANTS: usize = 256;

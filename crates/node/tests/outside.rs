@@ -9,7 +9,7 @@ use std::process::Command;
 
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use tessel_node::api::Limits;
-use tessel_protocol::{SignedTransfer, Slot};
+use tessel_protocol::{Beat, Round, SignedTransfer};
 use tessel_replica::Phase;
 
 use stage::Stage;
@@ -40,15 +40,15 @@ fn browse(stage: &Stage, fragment: &str, name: &str, size: &str) -> String {
     run("chromium", &options.split(' ').collect::<Vec<_>>(), &[])
 }
 
-/// A chain with one empty slot, and with `down` validators that never vote. Returns its last transfer.
-fn play(validators: u16, down: usize, slots: u32) -> (Stage, SignedTransfer) {
+/// A chain with a round in each beat, one of them skipped, and with `down` validators that never vote. Returns its last transfer.
+fn play(validators: u16, down: usize, rounds: u32) -> (Stage, SignedTransfer) {
     let (stage, mut random) = (Stage::new(validators, Limits::default()), StdRng::seed_from_u64(1));
     let mut up: Vec<_> = (0..validators).collect();
     up[1..].shuffle(&mut random);
     up.truncate(up.len() - down);
     let mut transfers = (0..).map(|nonce| stage.payment(0, nonce));
     let mut last = None;
-    for slot in (1..=slots).filter(|slot| slot + 6 != slots) {
+    for round in (1..=rounds).filter(|round| round + 6 != rounds) {
         let mut core = stage.core();
         for signed in transfers.by_ref().take(random.random_range(200..300)) {
             core.receive(*last.insert(signed));
@@ -56,11 +56,20 @@ fn play(validators: u16, down: usize, slots: u32) -> (Stage, SignedTransfer) {
         up.shuffle(&mut random);
         core.voters = up[..stage.chain.quorum()].to_vec();
         let (proposed, justified) = (random.random_range(20..120), random.random_range(200..300));
-        core.finalize_in(Slot(slot), [proposed, justified, justified + random.random_range(100..220)]);
+        core.finalize_in(
+            Round(round),
+            beat_of(round),
+            [proposed, justified, justified + random.random_range(100..220)],
+        );
     }
     drop(transfers);
-    stage.core().set_clock(stage.chain.start_of(Slot(slots)) + 1_600);
+    stage.core().set_clock(stage.chain.time_of(beat_of(rounds)) + 600);
     (stage, last.unwrap())
+}
+
+/// Slot 0 belongs to the genesis.
+fn beat_of(round: u32) -> Beat {
+    Beat(round + 3)
 }
 
 fn cells(page: &str, class: &str) -> usize {
@@ -77,7 +86,7 @@ fn the_page_shows_a_small_chain_and_looks_things_up() {
     let (stage, paid) = play(7, 1, 20);
     let page = browse(&stage, &paid.transfer.id().to_string(), "page-7", "1320,860");
     assert_eq!([cells(&page, "voted"), cells(&page, "recent"), cells(&page, "absent")], [5, 1, 1]);
-    for text in [">running<", ">no block<", "starts in 2.4 s", "6 of 7", "Download the receipt"] {
+    for text in [">running<", ">no block<", "starts in 0.4 s", "6 of 7", "Download the receipt"] {
         assert!(page.contains(text), "{text} is missing from {page}");
     }
     assert!(!shows_alarm(&page));
@@ -87,7 +96,7 @@ fn the_page_shows_a_small_chain_and_looks_things_up() {
     stage.core().convict([2], [2]);
     let page = browse(&stage, "", "page-offender", "1320,900");
     assert!(page.contains("without causing a fork") && cells(&page, "culprit") == 1 && !shows_alarm(&page));
-    stage.core().set_clock(stage.chain.start_of(Slot(27)));
+    stage.core().set_clock(stage.chain.time_of(beat_of(20)) + 7 * stage.chain.slot_ms());
     assert!(browse(&stage, "", "page-stalled", "1320,900").contains("Nothing has been final for 7 slots"));
     stage.core().enter(Phase::CatchingUp);
     assert!(browse(&stage, "", "page-behind", "1320,900").contains("answers for no transfers yet"));

@@ -71,8 +71,12 @@ fn each_piece_of_history_fits_one_datagram() {
     let page = Page { index: 0, accounts: vec![account; 16], path: vec![Hash::ZERO; 15] };
     let shards = [1_236, 50_000, MAX_BODY_BYTES]
         .map(|bytes| Piece::Shard(Coded::new(&vec![7; bytes]).shard(0).unwrap()));
-    for piece in
-        [Piece::Block(block.into()), Piece::Page { height: Height(0), page }].into_iter().chain(shards)
+    for piece in [
+        Piece::Block(block.into()),
+        Piece::Page { height: Height(0), block: fixture::finalize(1, 0).target(), page },
+    ]
+    .into_iter()
+    .chain(shards)
     {
         assert!(encode(&Message::Pieces(vec![piece])).len() <= MAX_SHORT_MESSAGE_BYTES);
     }

@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use tessel_ledger::{Refusal, Transfers};
 use tessel_protocol::{AccountProof, Address, FeedBlock, Height, Transfer, TransferId};
+use tessel_protocol::{MAX_BLOCKS_PER_SLOT, MAX_SLOT_BYTES};
 use tessel_replica::SharedProof;
 use tessel_store::Store;
 
@@ -14,8 +15,8 @@ use super::mailbox::Proof;
 use super::{Rejection, lock};
 use crate::handle::Tip;
 
-/// Few, since a full block takes 6 MB here, and 8 MB more as JSON.
-const CACHED_BLOCKS: usize = 2;
+/// Few, since the blocks of a full slot take 6 MB here, and 8 MB more as JSON.
+const CACHED_SLOTS: usize = 2;
 const UNCERTIFIED: Rejection = Rejection::Undecided("this node holds no certificate to prove that with");
 
 pub struct History {
@@ -79,7 +80,11 @@ impl History {
         let mut recent = lock(&self.recent);
         recent.retain(|block| !is_wanted(block));
         recent.push_front(Arc::clone(&block));
-        recent.truncate(CACHED_BLOCKS);
+        recent.truncate(CACHED_SLOTS * usize::from(MAX_BLOCKS_PER_SLOT));
+        let bytes = |block: &Arc<Block>| block.finality.header.body.size();
+        while recent.iter().map(bytes).sum::<usize>() > CACHED_SLOTS * MAX_SLOT_BYTES {
+            recent.pop_back();
+        }
         Ok(block)
     }
 

@@ -1,6 +1,6 @@
 //! Old receipts, the feed and the proofs, with a whole history and with a gap in it.
 
-use tessel_protocol::{Cursor, FailureReason, Height, SignedTransfer, Slot, Wallet};
+use tessel_protocol::{Beat, Cursor, FailureReason, Height, Round, SignedTransfer, Slot, Wallet};
 
 use crate::*;
 
@@ -63,6 +63,36 @@ fn failures_are_proved_only_once_they_are_certain() {
         assert_eq!(code(client.failure(loser, Some(stage.payment(0, 1).transfer.id())).await), "unprovable");
         assert_eq!(code(client.failure(loser, Some(winner.transfer.id())).await), "ok");
     });
+}
+
+/// Finalizes a block in each of these beats, whose rounds have the same numbers.
+fn fill(stage: &Stage, beats: impl IntoIterator<Item = u32>) {
+    for beat in beats {
+        stage.core().finalize_in(Round(beat), Beat(beat), stage::TIMES);
+    }
+}
+
+#[test]
+fn a_transfer_has_expired_only_once_the_last_beat_of_its_slot_is_final() {
+    let stage = stage();
+    let stuck = stage.transfer(0, 1, |transfer| transfer.last_valid_slot = Slot(1));
+    fill(&stage, 4..7);
+    assert_eq!(word(stage.run(stage.client.submit(&stuck, NOW))), "pending");
+    assert_eq!(code(stage.run(stage.client.failure(stuck.transfer, None))), "undecided");
+    fill(&stage, [7]);
+    assert_eq!(word(stage.run(stage.client.submit(&stuck, NOW))), "expired");
+    assert_eq!(code(stage.run(stage.client.failure(stuck.transfer, None))), "ok");
+}
+
+#[test]
+fn a_rival_that_is_not_named_is_found_for_sixteen_slots_however_many_blocks_they_hold() {
+    let stage = stage();
+    let loser = stage.transfer(0, 0, |transfer| transfer.amount = 6).transfer;
+    stage.core().receive(stage.payment(0, 0));
+    fill(&stage, 4..4 * 17);
+    assert_eq!(code(stage.run(stage.client.failure(loser, None))), "ok");
+    fill(&stage, [4 * 17]);
+    assert_eq!(code(stage.run(stage.client.failure(loser, None))), "unprovable");
 }
 
 #[test]

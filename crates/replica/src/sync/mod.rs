@@ -143,7 +143,7 @@ impl CatchUp {
                 self.bodies.on_shard(cx, from, block, shard)
             }
             (Piece::Shard(_), _) => {}
-            (Piece::Page { height, page }, _) => self.on_page(cx, from, *height, page),
+            (Piece::Page { block, page, .. }, _) => self.on_page(cx, from, *block, page),
             (Piece::Pruned(round), _) => {
                 if let Some(block) = blocks.of_round(*round).next() {
                     self.on_denied(cx, blocks, from, block.header.height);

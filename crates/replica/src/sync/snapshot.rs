@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tessel_ledger::{Chunk, Page, State};
-use tessel_protocol::{Header, Height, Time, ValidatorId, Vote};
+use tessel_protocol::{Checkpoint, Header, Height, Time, ValidatorId, Vote};
 
 use super::CatchUp;
 use super::asking::Want;
@@ -23,6 +23,8 @@ const STAGES: usize = 16;
 /// A snapshot on its way.
 pub(super) struct Download {
     header: Arc<Header>,
+    /// The header's, so that it is not hashed again for each page.
+    block: Checkpoint,
     /// By index. Empty once they have gone to a worker.
     pages: Vec<Option<Page>>,
     lacking: usize,
@@ -89,6 +91,7 @@ impl CatchUp {
             let (lacking, stage_at) = (Page::count(&header.state) as usize, stalled_at.unwrap_or(cx.now));
             let download = Download {
                 header: Arc::clone(header),
+                block: header.checkpoint(),
                 pages: vec![None; lacking],
                 lacking,
                 stage_at,
@@ -127,8 +130,8 @@ impl CatchUp {
             && !header.height.0.is_multiple_of(TOLERATED_DESCENDANTS)
     }
 
-    pub(super) fn on_page(&mut self, cx: &mut Context, from: ValidatorId, height: Height, page: &Page) {
-        let Some(download) = self.download.as_mut().filter(|it| it.header.height == height) else { return };
+    pub(super) fn on_page(&mut self, cx: &mut Context, from: ValidatorId, block: Checkpoint, page: &Page) {
+        let Some(download) = self.download.as_mut().filter(|it| it.block == block) else { return };
         let stage = download.pages.len().div_ceil(STAGES);
         let Some(place @ None) = download.pages.get_mut(page.index as usize) else { return };
         if !page.verify(&download.header.state) {

@@ -2,13 +2,16 @@
 
 const POLL_MS = 500;
 const SHOWN_ROWS = 11;
-const HISTORY_SLOTS = 48;
+const RATE_SLOTS = 8;
+const HISTORY_ROUNDS = 48;
 /** As for /ready: no final block for longer than this is a stall. */
 const STALL_SLOTS = 5;
 
 const $ = (id) => document.getElementById(id);
 const count = (number) => number.toLocaleString("en");
 const duration = (ms) => (ms < 1000 ? `${Math.round(ms)} ms` : `${(ms / 1000).toFixed(ms < 10_000 ? 2 : 0)} s`);
+const beatMs = (status) => status.slot_ms / status.blocks_per_slot;
+const timeOf = (beat, status) => status.start + beat * beatMs(status);
 const signed = (bitmap, i) => !!bitmap && (parseInt(bitmap.substr(2 * (i >> 3), 2), 16) >> (i & 7)) % 2 === 1;
 
 const known = { chain: null, names: [], evidence: null, culprits: new Set(), seen: null };
@@ -41,7 +44,7 @@ async function get(path) {
 }
 
 function drawHeader(status) {
-  const stalled = status.phase === "running" && status.slot - status.finalized.slot > STALL_SLOTS;
+  const stalled = status.phase === "running" && status.slot - status.final_slot > STALL_SLOTS;
   const phase = stalled ? "not finalizing" : status.phase.replace("_", " ");
   $("phase").textContent = phase;
   $("phase").dataset.tone = { running: "good", halted: "bad" }[phase] ?? "warn";
@@ -54,7 +57,7 @@ function drawHeader(status) {
 }
 
 function noticeFor(status) {
-  const behind = status.slot - status.finalized.slot;
+  const behind = status.slot - status.final_slot;
   if (status.phase === "halted") return "";
   if (status.phase === "waiting") return `This validator is not voting: ${status.detail}.`;
   if (status.phase !== "running") return `This node answers for no transfers yet: ${status.detail}.`;
@@ -69,44 +72,47 @@ function drawNotice(text, status) {
   $("notice").hidden = !text;
   $("notice-text").textContent = text;
   $("progress").hidden = status?.phase !== "catching_up";
-  if (status) Object.assign($("progress"), { max: status.known_slot || 1, value: status.finalized.slot });
+  if (status) Object.assign($("progress"), { max: status.known_round || 1, value: status.finalized.round });
 }
 
-function drawTiles(status, slots) {
+function drawTiles(status, rounds) {
   const tile = (id, value, note) => ([$(id).textContent, $(`${id}-note`).textContent] = [value, note]);
-  const age = status.time - status.start - status.finalized.slot * status.slot_ms;
-  tile("height", count(status.height), `slot ${count(status.finalized.slot)}, begun ${Math.floor(Math.max(0, age) / 1000)} s ago`);
+  // A node that has just started saw no block come, and knows only the slot of its last.
+  const finalBeat = rounds.findLast((round) => round.height !== null)?.beat ?? status.final_slot * status.blocks_per_slot;
+  const age = Math.floor(Math.max(0, status.time - timeOf(finalBeat, status)) / 1000);
+  tile("height", count(status.height), `round ${count(status.finalized.round)}, begun ${age} s ago`);
 
-  const times = slots.map((slot) => slot.finalized_ms).filter((ms) => ms !== null).sort((a, b) => a - b);
+  const times = rounds.map((round) => round.finalized_ms).filter((ms) => ms !== null).sort((a, b) => a - b);
   if (times.length === 0) tile("finality", "–", "no block seen yet");
   else tile("finality", duration(times[times.length >> 1]), `median; ${duration(times.at(-1))} at worst`);
 
-  const span = Math.min(8, status.slot);
-  const last = status.finalized.slot === status.slot ? status.slot : status.slot - 1;
-  const paid = slots.filter((slot) => slot.height !== null && slot.slot > last - span);
-  const rate = (1000 * paid.reduce((sum, slot) => sum + slot.transfers, 0)) / (span * status.slot_ms || 1);
+  const present = Math.floor((status.time - status.start) / beatMs(status));
+  const last = Math.max(finalBeat, present - 1);
+  const span = Math.min(RATE_SLOTS * status.blocks_per_slot, last + 1 - (rounds.find((round) => round.beat !== null)?.beat ?? last));
+  const paid = rounds.filter((round) => round.height !== null && round.beat > last - span);
+  const rate = span > 0 ? (1000 * paid.reduce((sum, round) => sum + round.transfers, 0)) / (span * beatMs(status)) : 0;
   tile("rate", count(rate < 10 ? +rate.toFixed(1) : Math.round(rate)), `${count(status.pending)} pending at this node`);
 }
 
-function stateOf(number, slot, status) {
-  if (slot?.height != null) return pill("final", "good");
-  if (number < status.finalized.slot) return pill("no block", "warn");
-  if (slot?.justified_by) return pill("justified", "busy");
-  if (slot?.proposer != null) return pill("proposed", "busy");
-  if (number > status.slot) return pill("next", "");
-  return number === status.slot ? pill("open", "") : pill("not seen", "warn");
+function stateOf(number, round, status) {
+  if (round?.height != null) return pill("final", "good");
+  if (number < status.finalized.round) return pill("no block", "warn");
+  if (round?.justified_by) return pill("justified", "busy");
+  if (number > status.justified.round && number < status.round) return pill("skipped", "warn");
+  if (round?.proposer != null) return pill("proposed", "busy");
+  return number === status.round ? pill("open", "") : pill("not seen", "warn");
 }
 
-function trackOf(number, slot, status, scale) {
+/** `left` is the time until the first beat that is free for a block. */
+function trackOf(number, round, status, scale, left) {
   const track = element("div", "track");
-  if (number > status.slot && !slot) {
-    const left = status.start + number * status.slot_ms - status.time;
-    const countdown = bar("countdown", "width", 0.6 * Math.min(1, left / status.slot_ms));
+  if (number === status.round && !round && left > 0) {
+    const countdown = bar("countdown", "width", 0.6 * Math.min(1, left / beatMs(status)));
     track.append(countdown, element("small", "", `starts in ${(left / 1000).toFixed(1)} s`));
     return track;
   }
   let reached = 0;
-  for (const [stage, ms] of [["proposed", slot?.proposed_ms], ["justified", slot?.justified_ms], ["final", slot?.finalized_ms]]) {
+  for (const [stage, ms] of [["proposed", round?.proposed_ms], ["justified", round?.justified_ms], ["final", round?.finalized_ms]]) {
     if (!(ms > reached)) continue;
     track.append(Object.assign(bar(stage, "width", (ms - reached) / scale), { title: `${stage} at ${duration(ms)}` }));
     reached = ms;
@@ -115,35 +121,37 @@ function trackOf(number, slot, status, scale) {
   return track;
 }
 
-function drawSlots(status, slots) {
-  const byNumber = new Map(slots.map((slot) => [slot.slot, slot]));
-  const newest = status.phase === "halted" ? (slots.at(-1)?.slot ?? status.finalized.slot) : status.slot + 1;
+function drawRounds(status, rounds) {
+  const byNumber = new Map(rounds.map((round) => [round.round, round]));
+  const newest = status.phase === "halted" ? (rounds.at(-1)?.round ?? status.finalized.round) : status.round;
   const downFrom = (top, length) => Array.from({ length }, (_, i) => top - i);
-  // Slots from before this node's records begin are left out, and not shown as missed.
-  const recorded = (number) => number >= Math.max(1, slots[0]?.slot ?? status.slot);
-  const latest = (slot) => Math.max(slot?.proposed_ms ?? 0, slot?.justified_ms ?? 0, slot?.finalized_ms ?? 0);
+  // Rounds from before this node's records begin are left out, and not shown as missed.
+  const recorded = (number) => number >= Math.max(1, rounds[0]?.round ?? status.round);
+  const latest = (round) => Math.max(round?.proposed_ms ?? 0, round?.justified_ms ?? 0, round?.finalized_ms ?? 0);
   const worst = (numbers) => Math.max(1, ...numbers.map((number) => latest(byNumber.get(number))));
 
+  const headBeat = byNumber.get(status.justified.round)?.beat;
+  const left = headBeat == null ? 0 : timeOf(headBeat + 1, status) - status.time;
   const rows = downFrom(newest, SHOWN_ROWS).filter(recorded);
-  $("slots").replaceChildren(...rows.map((number) => {
-    const slot = byNumber.get(number);
+  $("rounds").replaceChildren(...rows.map((number) => {
+    const round = byNumber.get(number);
     return element("tr", "",
       element("td", "", count(number)),
-      element("td", "", stateOf(number, slot, status)),
-      element("td", "", slot?.proposer == null ? "" : nameOf(slot.proposer)),
-      element("td", "number", slot?.transfers == null ? "" : count(slot.transfers)),
-      element("td", "", trackOf(number, slot, status, worst(rows))));
+      element("td", "", stateOf(number, round, status)),
+      element("td", "", round?.proposer == null ? "" : nameOf(round.proposer)),
+      element("td", "number", round?.transfers == null ? "" : count(round.transfers)),
+      element("td", "", trackOf(number, round, status, worst(rows), left)));
   }));
 
-  const history = downFrom(status.finalized.slot, HISTORY_SLOTS).reverse();
+  const history = downFrom(status.finalized.round, HISTORY_ROUNDS).reverse();
   const tallest = worst(history);
-  $("history-title").textContent = `Time to finality in the last ${HISTORY_SLOTS} slots, up to ${duration(tallest)}`;
+  $("history-title").textContent = `Time to finality in the last ${HISTORY_ROUNDS} rounds, up to ${duration(tallest)}`;
   $("history").replaceChildren(...history.map((number) => {
-    const slot = byNumber.get(number);
-    if (!recorded(number) || (slot?.height != null && slot.finalized_ms === null)) return element("i", "absent");
-    if (slot?.height == null) return Object.assign(element("i", "missed"), { title: `slot ${number}: no block` });
-    const title = `slot ${number}: ${duration(slot.finalized_ms)}`;
-    return Object.assign(bar("final", "height", slot.finalized_ms / tallest), { title });
+    const round = byNumber.get(number);
+    if (!recorded(number) || (round?.height != null && round.finalized_ms === null)) return element("i", "absent");
+    if (round?.height == null) return Object.assign(element("i", "missed"), { title: `round ${number}: no block` });
+    const title = `round ${number}: ${duration(round.finalized_ms)}`;
+    return Object.assign(bar("final", "height", round.finalized_ms / tallest), { title });
   }));
 }
 
@@ -154,16 +162,16 @@ function layValidators(size) {
   grid.replaceChildren(...Array.from({ length: size }, (_, i) => element("i", "", size <= 64 ? String(i) : "")));
 }
 
-function drawValidators(status, slots) {
-  const latest = slots.findLast((slot) => slot.justified_by || slot.finalized_by);
-  const votedIn = (slot, i) => signed(slot?.justified_by, i) || signed(slot?.finalized_by, i);
+function drawValidators(status, rounds) {
+  const latest = rounds.findLast((round) => round.justified_by || round.finalized_by);
+  const votedIn = (round, i) => signed(round?.justified_by, i) || signed(round?.finalized_by, i);
   let voting = 0;
   [...$("validators").children].forEach((cell, i) => {
-    const presence = votedIn(latest, i) ? "voted" : slots.some((slot) => votedIn(slot, i)) ? "recent" : "absent";
+    const presence = votedIn(latest, i) ? "voted" : rounds.some((round) => votedIn(round, i)) ? "recent" : "absent";
     voting += presence !== "absent";
     cell.className = known.culprits.has(i) ? "culprit" : presence;
   });
-  $("voted-label").textContent = latest ? `in slot ${count(latest.slot)}'s certificates` : "in the last certificates";
+  $("voted-label").textContent = latest ? `in round ${count(latest.round)}'s certificates` : "in the last certificates";
   $("voting").textContent = `${count(voting)} of ${count(status.validators)}`;
   $("voting-note").textContent = `in recent certificates; ${count(status.quorum)} are needed`;
 }
@@ -187,13 +195,13 @@ function drawEvidence(status) {
   $("alarm-count").textContent = `${count(both.length)} of the ${count(status.validators)} validators`;
   $("alarm-votes").replaceChildren(...[fork.first, fork.second].map((certificate) => {
     const { kind, source, target } = certificate.vote;
-    const what = kind === "justify" ? `justify slot ${count(target.slot)} on top of slot ${count(source.slot)}` : `finalize slot ${count(target.slot)}`;
+    const what = kind === "justify" ? `justify round ${count(target.round)} on top of round ${count(source.round)}` : `finalize round ${count(target.round)}`;
     return element("div", "", element("b", "", `${count(signersIn(certificate))} voted to ${what}`), element("code", "", target.hash));
   }));
 }
 
 async function refresh() {
-  const [status, slots] = await Promise.all([get("v1/status"), get("v1/slots")]);
+  const [status, rounds] = await Promise.all([get("v1/status"), get("v1/rounds")]);
   // The alarm goes up before anything else is fetched, in case that fails.
   $("alarm").hidden = status.phase !== "halted";
   if (known.chain !== status.chain) {
@@ -209,9 +217,9 @@ async function refresh() {
   }
   drawHeader(status);
   drawNotice(noticeFor(status), status);
-  drawTiles(status, slots);
-  drawSlots(status, slots);
-  drawValidators(status, slots);
+  drawTiles(status, rounds);
+  drawRounds(status, rounds);
+  drawValidators(status, rounds);
 }
 
 async function poll() {
@@ -230,7 +238,7 @@ function describe(answer) {
   const code = (text) => element("code", "", text);
   const units = (digits) => count(BigInt(digits));
   if (answer.account) {
-    return { Balance: units(answer.account.balance), "Next nonce": answer.account.nonce, "As of": `slot ${count(answer.slot)}` };
+    return { Balance: units(answer.account.balance), "Next nonce": answer.account.nonce, "As of": `height ${count(answer.height)}` };
   }
   if (answer.status === "pending") return { State: pill("pending", "warn"), Meaning: "Not paid yet." };
   if (answer.status === "expired") return { State: pill("expired", "warn"), Meaning: "Not paid, and never will be." };
@@ -238,7 +246,7 @@ function describe(answer) {
   const { transfer, finality } = answer.receipt;
   const file = URL.createObjectURL(new Blob([JSON.stringify(answer.receipt)], { type: "application/json" }));
   return {
-    State: element("span", "", pill("final", "good"), ` in slot ${count(finality.header.slot)}`),
+    State: element("span", "", pill("final", "good"), ` in round ${count(finality.header.round)}`),
     Amount: `${units(transfer.amount)}, and a fee of ${units(transfer.fee)}`,
     From: code(transfer.from),
     To: code(transfer.to),

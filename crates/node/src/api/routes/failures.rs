@@ -1,5 +1,6 @@
 //! Proof that a transfer has failed for good, so that a withdrawal can be issued again.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use axum::body::Body;
@@ -15,8 +16,8 @@ use crate::api::mailbox::Proof;
 use crate::api::{Api, Rejection};
 use crate::handle::Tip;
 
-/// How many of the latest blocks are searched for a rival that the client did not name.
-const SEARCHED_BLOCKS: usize = 16;
+/// How many of the latest slots that have blocks are searched for a rival that the client did not name.
+const SEARCHED_SLOTS: usize = 16;
 const UNNAMED: Rejection =
     Rejection::Unprovable("another transfer used its nonce; name that transfer's id as `rival`");
 
@@ -93,15 +94,21 @@ async fn search(
     transfer: Transfer,
 ) -> Result<Option<Proof>, Rejection> {
     let heights = api.read(caller, |api, tip| Ok(api.node.store().history_start()?.0..=tip.height.0)).await?;
-    for height in heights.rev().take(SEARCHED_BLOCKS) {
+    let mut slots = BTreeSet::new();
+    for height in heights.rev() {
         let look = move |api: &Api, tip: &Tip| {
             let block = api.history.block(tip, Height(height))?;
             let is_rival = |other: &Transfer| (other.from, other.nonce) == (transfer.from, transfer.nonce);
             let index = block.transfers.list().iter().position(is_rival);
-            Ok(index.map(|index| Proof::new(&block.finality, &block.transfers, index as u32)))
+            let proof = index.map(|index| Proof::new(&block.finality, &block.transfers, index as u32));
+            Ok((api.node.chain().slot_of(block.finality.header.beat), proof))
         };
-        if let Some(proof) = api.prove(caller, look).await? {
-            return Ok(Some(proof));
+        let (slot, proof) = api.prove(caller, look).await?;
+        if slots.insert(slot) && slots.len() > SEARCHED_SLOTS {
+            break;
+        }
+        if proof.is_some() {
+            return Ok(proof);
         }
     }
     Ok(None)
