@@ -31,9 +31,9 @@ fn ask(chain: &Chain, reader: &mut FeedReader, node: &[FeedBlock]) -> (Verdict, 
 #[test]
 fn every_small_fork_is_proved_with_the_help_of_the_living_branch_alone() {
     let chain = fixture::credulous_chain(4);
-    let slots = |set: u32| (1..=5).filter(move |slot| set >> (slot - 1) & 1 == 1);
+    let rounds = |set: u32| (1..=5).filter(move |round| set >> (round - 1) & 1 == 1);
     let nodes = |later: std::ops::Range<u32>| -> Vec<_> {
-        let branches = (0..32).map(|set| fixture::branch(&chain, slots(set).chain(later.clone())));
+        let branches = (0..32).map(|set| fixture::branch(&chain, rounds(set).chain(later.clone())));
         branches.flat_map(|headers| [1, 2].map(|stride| node(&chain, &headers, stride))).collect()
     };
     let (livings, privates, mut searches) = (nodes(6..12), nodes(0..0), 0);

@@ -86,7 +86,7 @@ fn a_proof_or_a_genesis_in_another_spelling_is_refused() {
     shell.fails("verify proof.json --genesis genesis.json", "NOT valid");
     let mut listed = proofs[0]["proof"].clone();
     let parent = &mut listed["finality"]["header"]["parent"];
-    *parent = Value::from([parent["slot"].take(), parent["hash"].take()]);
+    *parent = Value::from([parent["round"].take(), parent["hash"].take()]);
     shell.write("proof.json", listed);
     shell.fails("verify proof.json --genesis genesis.json", "$.finality.header.parent is not spelled as");
 
