@@ -200,3 +200,20 @@ fn only_the_body_that_the_first_header_names_is_gathered_even_if_its_shards_came
     rig.propose(&second.header);
     assert!(rig.shards(rig.leader, &bodies[1]).is_empty(), "it is neither gathered nor relayed");
 }
+
+#[test]
+fn a_body_whose_header_came_long_before_its_round_is_sought_once_that_begins() {
+    let (mut rig, body) = (Rig::new(), Ledger::large_body(1));
+    let round = (rig.round.0 + 3..).map(Round).find(|&round| rig.rules.leader(round) != ME).unwrap();
+    let header = Header { proposer: rig.rules.leader(round), ..rig.bench.child(None, round.0, &[body]) };
+    rig.propose(&header);
+    assert!(rig.holds(&header));
+    rig.repair_after(1_000);
+    rig.bench.skip(round.0 - 1);
+    rig.bench.effects();
+    rig.rules = rules_in(&rig.bench, round);
+    rig.part.enter(round);
+    rig.propose(&header);
+    let is_sought = |effects: Effects| matches!(effects.notices[..], [Notice::Stalled(_)]);
+    assert!((1_001..3_000).any(|ms| is_sought(rig.repair_after(ms))));
+}
