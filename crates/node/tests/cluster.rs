@@ -7,7 +7,7 @@ use tessel_client::{Client, Outcome, Verifier};
 use tessel_node::devnet::{self, Devnet, Plan};
 use tessel_node::{Config, Hooks, Node};
 use tessel_protocol::{Receipt, Slot, Transfer, Wallet};
-use tessel_replica::{Event, Phase};
+use tessel_replica::Phase;
 
 /// Far longer than anything takes, so that only a node that is stuck fails a test.
 const PATIENCE: Duration = Duration::from_secs(120);

@@ -43,6 +43,19 @@ fn a_receipt_verifies_offline_and_stays_true_when_the_chain_resumes() {
 }
 
 #[test]
+fn a_chain_of_one_block_in_a_slot_pays_and_keeps_that_setting() {
+    let shell = Shell::new();
+    let (devnet, nodes) = start(&shell, "--validators 4 --wallets 2 --slot-ms 500 --blocks-per-slot 1");
+    shell.ok(&format!("send --node {} --from dev:0 --to dev:1 --amount 5 --receipt r.json", nodes[0]));
+    shell.ok("verify r.json --genesis net/genesis.json");
+    let status = shell.json(&format!("status --node {}", nodes[0]));
+    assert_eq!(status["blocks_per_slot"], 1);
+    assert!(status["height"].as_u64().unwrap() <= status["final_slot"].as_u64().unwrap());
+    assert!(devnet.stop(Signal::SIGINT).success());
+    shell.fails("devnet --dir net --blocks-per-slot 4", "500 ms slots of 1 block");
+}
+
+#[test]
 fn wallets_pay_and_what_cannot_be_paid_is_explained() {
     let shell = Shell::new();
     let (devnet, nodes) = start(&shell, "--validators 1 --wallets 2 --slot-ms 500");
