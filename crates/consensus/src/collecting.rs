@@ -65,13 +65,10 @@ impl Consensus {
         liars.into_iter().map(Action::Distrust).chain(certified).for_each(|action| self.act(action));
     }
 
-    /// Whether this validator holds that certificate, or a later one that does as well.
+    /// Whether this validator holds that certificate, or one that makes it needless. A justify certificate that
+    /// came just after a skip certificate would lock a few voters, and so spoil the next block.
     fn is_settled(&self, (round, kind): (Round, Kind)) -> bool {
-        match kind {
-            Kind::Justify => round <= self.justified,
-            Kind::Finalize => round <= self.finalized,
-            Kind::Skip => round < self.present.round,
-        }
+        if kind == Kind::Finalize { round <= self.finalized } else { round < self.present.round }
     }
 
     /// The highest justified block can be finalized however many rounds have been skipped since.
@@ -86,11 +83,16 @@ impl Consensus {
         self.collector.tallies = tallies;
     }
 
+    /// A leader that calls in time belies the votes that passed over it as absent. They may date from a partition,
+    /// and be one short of a quorum. Whoever still means its vote repeats it.
+    pub(crate) fn forget_skip_votes(&mut self) {
+        self.collector.tallies.retain(|&(_, kind), _| kind != Kind::Skip);
+    }
+
     /// A new certificate of `round` has come. Its collectors pass it on even if it came from another, who may have
-    /// told nobody else. One that a final block has outdone is of use to nobody.
+    /// told nobody else.
     pub(crate) fn pass_on(&mut self, round: Round) {
-        let is_mine = round >= self.finalized && self.roster.collectors(round).contains(&self.me);
-        self.collector.has_news |= is_mine;
+        self.collector.has_news |= self.roster.collectors(round).contains(&self.me);
         self.poll_at_once();
     }
 

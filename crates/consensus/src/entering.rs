@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tessel_protocol::{Round, Time, Vote};
 
-use crate::{Action, Consensus, LONGEST_RUN, Signal};
+use crate::{Action, Consensus, Signal};
 
 /// All that is forgotten when a round ends.
 pub(crate) struct Present {
@@ -15,8 +15,6 @@ pub(crate) struct Present {
     pub entered: Time,
     /// The promise (L5): the highest round that was known to be justified on entering.
     pub promise: Round,
-    /// This validator has passed over more rounds to get here than one certificate can end.
-    pub was_behind: bool,
     pub step: Step,
     pub lead: Lead,
     /// The justify vote that this validator has cast in the round. A skip vote does not bar it.
@@ -47,17 +45,7 @@ pub(crate) enum Lead {
 impl Present {
     pub fn new(round: Round, promise: Round, entered: Time) -> Self {
         let (step, lead, paused) = (Step::Entered, Lead::Silent, Duration::ZERO);
-        Self {
-            round,
-            entered,
-            promise,
-            was_behind: false,
-            step,
-            lead,
-            justifying: None,
-            paused,
-            executing_since: None,
-        }
+        Self { round, entered, promise, step, lead, justifying: None, paused, executing_since: None }
     }
 
     /// Whether the round began with a skip certificate, and not with a justify certificate.
@@ -78,6 +66,9 @@ impl Consensus {
         }
         // Honest validators finalize only what is justified, so either kind of certificate shows that.
         if round > self.justified {
+            if round < self.present.round {
+                self.revealed = round;
+            }
             (self.justified, self.justified_at) = (round, self.now);
         }
         if round >= self.present.round {
@@ -96,9 +87,7 @@ impl Consensus {
     }
 
     fn enter(&mut self, round: Round) {
-        let was_behind = self.present.was_behind && self.present.step == Step::Entered
-            || round > self.present.round + LONGEST_RUN;
-        self.present = Present { was_behind, ..Present::new(round, self.justified, self.now) };
+        self.present = Present::new(round, self.justified, self.now);
         self.forget_tallies();
     }
 

@@ -18,7 +18,7 @@ impl Consensus {
             return;
         }
         if self.present.lead == Lead::Silent {
-            self.present.lead = Lead::Called;
+            self.on_call(self.me, round);
             // The call carries this validator's certificates to everyone.
             self.collector.has_news = false;
             self.act(Action::Announce(Signal::Call(round)));
@@ -36,8 +36,11 @@ impl Consensus {
 
     pub(crate) fn on_call(&mut self, from: ValidatorId, round: Round) {
         self.hear(from);
-        if round == self.present.round && from == self.leader(round) {
-            self.present.lead = self.present.lead.max(Lead::Called);
+        if round == self.present.round && from == self.leader(round) && self.present.lead == Lead::Silent {
+            self.present.lead = Lead::Called;
+            if self.now <= self.present.entered + 2 * self.hop() {
+                self.forget_skip_votes();
+            }
         }
     }
 

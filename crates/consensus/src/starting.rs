@@ -15,7 +15,7 @@ use tessel_protocol::{Interval, Marks, Round, Time, ValidatorId};
 use crate::{Action, Consensus, LONGEST_RUN, Standing, View};
 
 const ASK_INTERVAL: Interval = Interval::from_millis(1_000);
-/// So many rounds with no new head are a stall too: colluders may be helping to skip, and never to justify.
+/// So many rounds with no new final block, or no new head, are a stall too: colluders may be helping to skip, and never to finalize.
 /// A third of the leaders get such a run by chance once in two years.
 const STALLED_ROUNDS: u32 = 16;
 
@@ -23,8 +23,9 @@ pub(crate) struct Start {
     phase: Phase,
     /// Set at a start and by a stall, and cleared by a new head.
     is_stalled: bool,
-    /// The round of the head and whether there is a record, at the last poll.
+    /// The round of the head, whether it may be about to rise, and whether there is a record, at the last poll.
     head: Option<Round>,
+    is_executing: bool,
     has_record: bool,
 }
 
@@ -44,7 +45,13 @@ struct Asking {
 
 impl Start {
     pub fn new(now: Time) -> Self {
-        Self { phase: Phase::asking(now), is_stalled: true, head: None, has_record: false }
+        Self {
+            phase: Phase::asking(now),
+            is_stalled: true,
+            head: None,
+            is_executing: false,
+            has_record: false,
+        }
     }
 
     /// A validator that is starting votes to skip one round only. If it went on, a chain that needs its
@@ -82,10 +89,12 @@ impl Consensus {
 
     /// What this validator answers to one that is starting.
     pub fn standing(&self) -> Standing {
-        match self.start.head {
-            Some(head) if self.start.has_record && self.start.is_stalled => Standing::Stalled(head),
-            Some(_) if self.start.has_record => Standing::Moving,
-            _ => Standing::NoRecord,
+        match self.start.head.filter(|_| self.start.has_record) {
+            None => Standing::NoRecord,
+            Some(_) if !self.start.is_stalled => Standing::Moving,
+            // After a restart, blocks that it keeps above its head are still being executed again.
+            Some(_) if self.start.is_executing => Standing::Stalled(self.justified),
+            Some(head) => Standing::Stalled(head),
         }
     }
 
@@ -133,10 +142,11 @@ impl Consensus {
         let began = self.present.entered.max(self.next_beat(view));
         let has_lasted = self.has_come(began + self.chain.slot_duration() + self.struck_time());
         let is_new = self.start.head.replace(head).is_some_and(|last| last != head);
-        self.start.is_stalled =
-            (self.start.is_stalled && !is_new) || has_lasted || round > head + STALLED_ROUNDS;
-        self.start.has_record = view.marks.is_some();
-        self.now >= began + self.chain.duration_of(ASK_INTERVAL) || round > self.justified + STALLED_ROUNDS
+        self.start.is_stalled = (self.start.is_stalled && !is_new)
+            || has_lasted
+            || round > head.min(self.finalized) + STALLED_ROUNDS;
+        (self.start.is_executing, self.start.has_record) = (view.is_executing, view.marks.is_some());
+        self.now >= began + self.chain.duration_of(ASK_INTERVAL) || round > self.finalized + STALLED_ROUNDS
     }
 
     fn go_on(&mut self, view: &View) -> Option<Marks> {

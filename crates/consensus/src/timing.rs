@@ -19,20 +19,20 @@ use crate::{Consensus, View};
 const LEAST_HOP: Interval = Interval::from_millis(150);
 /// Enough for the delays of promise 5.
 pub(crate) const MOST_HOP: Interval = Interval::from_millis(2_200);
-/// So many strikes are common with a third of the leaders bad, and lengthen nothing.
-const FREE_STRIKES: u32 = 4;
+/// A third of the leaders get so many strikes by chance in one round of 256. They lengthen nothing.
+const FREE_STRIKES: u32 = 8;
 /// What each further strike adds to a hop. The last one takes it to the cap.
 const STRIKE_INTERVAL: Interval = Interval::from_millis(75);
-const MOST_STRIKES: u32 = 32;
+const MOST_STRIKES: u32 = 36;
 
-/// After a skip: for the last voter to enter the round, and to tell the leader of its lock. One is to spare.
-const WAIT_HOPS: u32 = 3;
+/// After a skip: for the last voter to enter the round, and to tell the leader of its lock.
+const WAIT_HOPS: u32 = 2;
 /// For a block that was kept from the leader: the question and the answer.
 const FETCH_HOPS: u32 = 2;
 /// From the proposal: two through the relays, the vote, the certificate, and the leader entering after the voter.
 const ROUND_HOPS: u32 = 5;
-/// The longest that a leader waits after a skip, until strikes show that this is too short.
-const HASTY_WAIT: Interval = Interval::from_millis(500);
+/// The most by which a call may trail the certificate that starts its round.
+const CALL_INTERVAL: Interval = Interval::from_millis(500);
 /// A vote may come this long before its block's beat, which allows for a leader whose clock is ahead.
 pub(crate) const EARLY_INTERVAL: Interval = Interval::from_millis(500);
 
@@ -91,17 +91,16 @@ impl Consensus {
         self.time_to_fetch(view) + ROUND_HOPS * self.hop()
     }
 
-    /// How long a leader waits after a skip (L3). On slow links promise 5 leaves no time for the full wait, and only
-    /// hidden certificates call for it. Those cost rounds, and so bring the strikes that end the haste.
+    /// How long a leader waits after a skip (L3). On slow links promise 5 leaves no time for the measured hop,
+    /// and only hidden certificates call for it. So that counts only once one has turned up.
     pub(crate) fn leaders_wait(&self) -> Duration {
-        let full = WAIT_HOPS * self.hop();
-        if self.strikes >= FREE_STRIKES { full } else { full.min(self.chain.duration_of(HASTY_WAIT)) }
+        WAIT_HOPS * if self.revealed > self.finalized { self.hop() } else { self.struck_hop() }
     }
 
     /// A leader's call comes with the certificate that starts its round, give or take. Until then an old probe
     /// does not count against it (L9).
     pub(crate) fn call_due(&self) -> Time {
-        self.present.entered + self.hop().min(self.chain.duration_of(HASTY_WAIT))
+        self.present.entered + self.hop().min(self.chain.duration_of(CALL_INTERVAL))
     }
 
     /// When the head's beat is over. A clock that is behind holds nobody up for long, once the chain has begun.

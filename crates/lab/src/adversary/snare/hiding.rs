@@ -15,10 +15,6 @@ use crate::scenario::tactics::{Reveal, Rush};
 
 /// One would do, but its vote may not be needed.
 const VICTIMS: usize = 3;
-/// After a skip a leader waits three hops, and with fewer strikes than this no more than half a second (L3).
-const WAIT_HOPS: u64 = 3;
-const HASTY_STRIKES: u32 = 4;
-const HASTY_WAIT_MS: u64 = 500;
 
 type Shares = BTreeMap<ValidatorId, Share>;
 
@@ -120,9 +116,7 @@ impl Hide {
         let Some(((secret, _), timers)) = self.take_secret(hand, round).zip(hand.timers_of(leader)) else {
             return;
         };
-        let most_ms =
-            if timers.strikes < HASTY_STRIKES { hand.chain.scaled(HASTY_WAIT_MS) } else { u64::MAX };
-        let wait_ms = (WAIT_HOPS * timers.hop.as_millis() as u64).min(most_ms);
+        let wait_ms = timers.wait.as_millis() as u64;
         show(
             hand,
             wait_ms.saturating_sub(hand.link_ms(leader) + MARGIN_MS),
