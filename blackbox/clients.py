@@ -25,7 +25,7 @@ def as_batch(text, signed):
         if update["event"] in ("refused", "expired"):
             said[update["line"]] |= {"status": update["event"]} | update.get("problem", {})
         for each in update.get("included", []):
-            receipt = {"version": 1, "transfer": signed[each["line"]]["transfer"], "finality": update["finality"]}
+            receipt = {"version": 2, "transfer": signed[each["line"]]["transfer"], "finality": update["finality"]}
             receipt |= {"index": each["index"], "path": each["path"]}
             said[each["line"]] |= {"status": "finalized", "receipt": receipt}
     return {"transfers": said}

@@ -2,6 +2,7 @@
 
 from copy import deepcopy
 
+import capacity
 import progress
 import restraint
 import returning
@@ -49,8 +50,8 @@ def put(*path, value):
     return change
 
 
-def holds_height_three(event):
-    return any(b["finality"]["header"]["height"] == 3 for b in event.get("answer", {}).get("blocks", []))
+def holds(height):
+    return lambda e: any(b["finality"]["header"]["height"] == height for b in e.get("answer", {}).get("blocks", []))
 
 
 def call_it_expired(event):
@@ -63,7 +64,7 @@ def vote_twice(event):
 
 def surround(event):
     event["votes"].append(
-        {"kind": "justify", "source": {"slot": 0, "hash": ZERO}, "target": {"slot": 9999, "hash": ZERO}}
+        {"kind": "justify", "source": {"round": 0, "hash": ZERO}, "target": {"round": 9999, "hash": ZERO}}
     )
 
 
@@ -102,20 +103,46 @@ def forbid_a_paid_one(events):
     return edit(lambda event: event.get("forbidden"), put("body", "transfers", 0, value=paid))(events)
 
 
-def sign_before(mark, node):
-    """Adds a signature a second before the last such mark."""
+def signing(at, node, what, *rounds):
+    signatures = [{"traced_at": at, "what": what, "round": round} for round in rounds]
+    return {"kind": "signed", "at": at, "node": node, "number": int(node[1]), "signatures": signatures}
+
+
+def sign_before(mark, node, what="justify", rounds=(1,)):
+    """Adds signatures a second before the last such mark."""
 
     def forge(events):
         at = [event["at"] for event in events if event["kind"] == mark][-1] - 1
-        return [*events, {"kind": "signed", "at": at, "node": node, "signatures": [{"traced_at": at, "slot": 1}]}]
+        return [*events, signing(at, node, what, *rounds)]
 
     return forge
 
 
-def sign_three_slots_ahead(events):
-    record = Record(events)
-    signatures = [{"traced_at": record.slot_start(10), "slot": 13}]
-    return [*events, {"kind": "signed", "at": record.slot_start(10.9), "node": "v0", "signatures": signatures}]
+def sign_ahead(what, rounds):
+    """Adds a signature that many rounds beyond the last that anyone signed."""
+
+    def forge(events):
+        last = max(each["round"] for each in Record(events).signatures)
+        return [*events, signing(events[-1]["at"], "v0", what, last + rounds)]
+
+    return forge
+
+
+def in_every_feed(height, change):
+    """Changes the header at this height, wherever a feed shows it."""
+
+    def forge(events):
+        forged = [deepcopy(event) if holds(height)(event) else event for event in events]
+        for block in (block for event in filter(holds(height), forged) for block in event["answer"]["blocks"]):
+            if block["finality"]["header"]["height"] == height:
+                change(block["finality"]["header"])
+        return forged
+
+    return forge
+
+
+def early_clients(events):
+    return [event | {"at": event["at"] - 21} if event["kind"] == "call" else event for event in events]
 
 
 def everywhere(chosen, **fields):
@@ -150,7 +177,7 @@ FORGERIES = {
         (safety.proofs_verify, edit(has("receipt"), put("answer", "receipt", "transfer", "amount", value="7777"))),
         (safety.proofs_verify, edit(has("number"), put("answer", "finality", "certificate", "signers", value="0f"))),
         (safety.never_reverted, edit(has("finalized"), put("answer", "finalized", "hash", value=ZERO))),
-        (safety.feed_is_whole, drop(holds_height_three)),
+        (safety.feed_is_whole, drop(holds(3))),
         (safety.acknowledged_only_when_final, edit(has("status", "pending"), put("status", value=200))),
         (safety.failed_means_never_paid, edit(has("receipt"), call_it_expired)),
         (safety.bad_input_is_refused, edit(lambda event: event.get("bad"), put("status", value=202))),
@@ -160,6 +187,9 @@ FORGERIES = {
         (safety.no_conflicting_votes, edit(kind("votes"), surround)),
         (safety.catches_up_before_answering, edit(balance, put("answer", "height", value=1))),
         (safety.remembers_what_it_reported, edit(has("phase", "running"), put("answer", "height", value=1))),
+        (capacity.slots_keep_their_limits, in_every_feed(3, put("beat", value=4))),
+        (capacity.slots_keep_their_limits, in_every_feed(3, put("body", "bytes", value=1_998_001))),
+        (capacity.never_final_before_its_beat, early_clients),
         (progress.finality_resumes, slow_clients),
         (progress.final_within_three_slots, lambda events: [e | {"at": e["at"] + 12} for e in events]),
         (progress.nothing_final_without_a_quorum, edit(kind("stall"), put("since", value=0))),
@@ -200,12 +230,15 @@ FORGERIES = {
     ],
     "relapse": [
         (restraint.an_old_record_counts_as_lost, sign_before("forgetful", "v4")),
+        (restraint.an_old_record_counts_as_lost, sign_before("forgetful", "v4", "voted_to_skip", (1, 2))),
         (restraint.an_old_record_counts_as_lost, drop(of("v4", has("phase", "waiting")))),
         (restraint.ready_only_while_finalizing, everywhere(asks("/ready"), status=200)),
         (restraint.ready_only_while_finalizing, everywhere(asks("/ready"), status=503)),
     ],
     "clocks": [
-        (restraint.never_signs_ahead, sign_three_slots_ahead),
+        (restraint.never_signs_ahead, sign_ahead("proposed", 2)),
+        (restraint.never_signs_ahead, sign_ahead("justify", 2)),
+        (restraint.never_signs_ahead, sign_ahead("voted_to_skip", 9)),
         (restraint.clocks_were_wrong, edit(kind("clock"), put("offset_s", value=5))),
     ],
     "archives": [
@@ -219,7 +252,8 @@ FORGERIES = {
         (restraint.was_tempted_after_a_halt, edit(kind("tempted"), put("node", value="v3"))),
     ],
 }
-FORGERIES["short"] = [pair for pair in FORGERIES["crashes"] if pair[0] in safety.CHECKS + progress.UNTIMED_CHECKS]
+UNTIMED_CHECKS = safety.CHECKS + capacity.CHECKS + progress.UNTIMED_CHECKS
+FORGERIES["short"] = [pair for pair in FORGERIES["crashes"] if pair[0] in UNTIMED_CHECKS]
 
 
 def unnoticed(story, record, found):

@@ -1,4 +1,4 @@
-"""The bytes that are hashed and signed, written from docs/formats.md alone."""
+"""The bytes that are hashed and signed, as docs/formats.md gives them."""
 
 from functools import cache
 from hashlib import sha256
@@ -6,6 +6,8 @@ from hashlib import sha256
 from bech32m import codecs
 from nacl.bindings import crypto_core_ed25519_is_valid_point
 from nacl.signing import SigningKey
+
+SLOT_BYTES, HEADER_BYTES = 2_000_000, 2_000
 
 
 def uint(size, value):
@@ -81,14 +83,32 @@ def chain_id(g):
         return counted(v["name"].encode()) + bytes.fromhex(v["vote_key"] + v["proof_of_possession"] + v["network_key"])
 
     head = uint(4, g["version"]) + counted(g["name"].encode()) + uint(8, g["start"]) + uint(4, g["slot_ms"])
-    head += uint(8, g["fees"]["least"]) + uint(8, g["fees"]["opening"])
+    head += uint(1, g["blocks_per_slot"]) + uint(8, g["fees"]["least"]) + uint(8, g["fees"]["opening"])
     return digest(
         "tessel/genesis", head + uint(8, g["supply"]) + state(g["state"]) + listed(validator, g["validators"])
     )
 
 
+class Calendar:
+    def __init__(self, blocks_per_slot):
+        self.beats = blocks_per_slot
+        self.genesis_beat = blocks_per_slot - 1
+
+    def slot(self, beat):
+        return beat // self.beats
+
+    def closed_slot(self, beat):
+        """The last slot that has no later beat."""
+        return self.slot(beat + 1) - 1
+
+    def room(self, parent_beat, beat):
+        """The most bytes in a body."""
+        shares = min(beat - parent_beat, beat % self.beats + 1)
+        return shares * (SLOT_BYTES // self.beats) - HEADER_BYTES
+
+
 def checkpoint(c):
-    return uint(4, c["slot"]) + bytes.fromhex(c["hash"])
+    return uint(4, c["round"]) + bytes.fromhex(c["hash"])
 
 
 def vote(v):
@@ -103,12 +123,12 @@ def certificate(c):
 
 def checkpoint_of(h):
     fields = [
-        uint(4, h["slot"]) + uint(4, h["height"]) + uint(2, h["proposer"]),
+        uint(4, h["round"]) + uint(4, h["beat"]) + uint(4, h["height"]) + uint(2, h["proposer"]),
         checkpoint(h["parent"]) + optional(certificate, h.get("parent_certificate")),
-        listed(lambda part: bytes.fromhex(part["root"]) + uint(4, part["bytes"]), h["parts"]),
+        bytes.fromhex(h["body"]["root"]) + uint(4, h["body"]["bytes"]),
         uint(4, h["transfers"]) + bytes.fromhex(h["transfers_root"]) + state(h["state"]),
     ]
-    return {"slot": h["slot"], "hash": digest("tessel/header", b"".join(fields)).hex()}
+    return {"round": h["round"], "hash": digest("tessel/header", b"".join(fields)).hex()}
 
 
 def link_of(header):
@@ -149,8 +169,8 @@ def conflict(a, b):
     """S5: whether two votes are a double vote or a surround vote."""
 
     def numbers(v):
-        target = 2 * v["target"]["slot"]
-        return (2 * v["source"]["slot"], target) if v["kind"] == "justify" else (target, target + 1)
+        target = 2 * v["target"]["round"]
+        return (2 * v["source"]["round"], target) if v["kind"] == "justify" else (target, target + 1)
 
     (a1, a2), (b1, b2) = numbers(a), numbers(b)
     return a != b and (a2 == b2 or (a1 < b1 and a2 > b2) or (b1 < a1 and b2 > a2))

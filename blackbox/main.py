@@ -14,12 +14,14 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import doctor
+import capacity
 import progress
 import record as records
 import restraint
 import returning
 import rules
 import safety
+from formats import Calendar
 from proofs import Invalid, Verifier
 from stories import STORIES, TIMED, play
 
@@ -37,6 +39,11 @@ def wrong_vectors():
             valid = False
         if valid != vector["valid"]:
             yield vector["about"]
+    for row in vectors["calendar"]:
+        calendar, beat = Calendar(row["blocks_per_slot"]), row["beat"]
+        ours = calendar.slot(beat), calendar.closed_slot(beat), calendar.room(row["parent_beat"], beat)
+        if ours != (row["slot"], row["closes_slot"], row["room"]):
+            yield f"the calendar at {row}"
 
 
 def offline_refusals(tessel, folder, record):
@@ -62,8 +69,8 @@ def make_record(story, tessel, folder):
 
 def checks_of(story):
     if story == "short":
-        return safety.CHECKS + progress.UNTIMED_CHECKS
-    return safety.CHECKS + progress.CHECKS + returning.CHECKS + rules.CHECKS + restraint.CHECKS
+        return doctor.UNTIMED_CHECKS
+    return [check for module in (safety, capacity, progress, returning, rules, restraint) for check in module.CHECKS]
 
 
 def check_story(story, options):

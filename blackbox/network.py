@@ -19,7 +19,7 @@ from relay import Relay
 VALIDATORS = [f"v{number}" for number in range(7)]
 WALLETS, BALANCE = 2000, 1_000_000_000
 UDP_PORT, HTTP_PORT = 17400, 17480
-SIGNATURE = re.compile(rb'"at":(\d+),"event":"(?:recorded|sent|proposed)".*"(?:target|checkpoint)":\{"slot":(\d+)')
+SIGNATURE = re.compile(rb'(?m)^\{"at":\d+,"event":"(?:recorded|sent|proposed|voted_to_skip)".*\}$')
 
 
 @dataclass
@@ -41,7 +41,7 @@ class Node:
 
 
 def new_signatures(node):
-    """The votes and proposals that a node has added to its trace since the last call."""
+    """The votes, skip votes and proposals that a node has added to its trace since the last call."""
     if not (trace := node.home / "trace.jsonl").exists():
         return
     with open(trace, "rb") as file:
@@ -49,7 +49,10 @@ def new_signatures(node):
         lines, newline, _ = file.read().rpartition(b"\n")
     node.trace_bytes_read += len(lines + newline)
     for found in SIGNATURE.finditer(lines):
-        yield {"traced_at": int(found[1]) / 1000, "slot": int(found[2])}
+        event = json.loads(found[0])
+        round = (event.get("checkpoint") or event.get("vote", {}).get("target") or event)["round"]
+        what = event["vote"]["kind"] if "vote" in event else event["event"]
+        yield {"traced_at": event["at"] / 1000, "what": what, "round": round}
 
 
 class Network:
@@ -69,7 +72,7 @@ class Network:
         self.nodes[name] = Node(name, number, self.folder / name, f"{self.subnet}.{len(self.nodes) + 1}")
         return self.nodes[name]
 
-    async def found(self, slot_ms, keep_bodies):
+    async def found(self, slot_ms, blocks_per_slot, keep_bodies):
         validators = [self.add(name, number) for number, name in enumerate(VALIDATORS)]
         for node in validators:
             self.tessel("keys", "new", "--home", node.home, "--name", node.name, "--address", f"{node.host}:{UDP_PORT}")
@@ -77,6 +80,7 @@ class Network:
         balances, shared = self.folder / "balances.csv", self.folder / "network"
         balances.write_text("".join(f"{wallet.address},{BALANCE}\n" for wallet in self.wallets))
         options = ["--name", "check", "--balances", balances, "--start", int(time.time()) + 10, "--slot-ms", slot_ms]
+        options += ["--blocks-per-slot", blocks_per_slot]
         self.tessel("genesis", *options, "--out", shared, *(node.home / "entry.json" for node in validators))
         self.genesis = json.loads((shared / "genesis.json").read_text())
         self.note("founded", genesis=self.genesis, accounts=[[w.address, BALANCE] for w in self.wallets])
@@ -203,7 +207,7 @@ class Network:
         while True:
             for node in self.nodes.values():
                 if signatures := list(new_signatures(node)):
-                    self.note("signed", node=node.name, signatures=signatures)
+                    self.note("signed", node=node.name, number=node.number, signatures=signatures)
             await asyncio.sleep(0.25)
 
     def note_votes(self):

@@ -9,8 +9,8 @@ def recoveries(record):
     """For each recovery, how long until each node reported a block of a slot that began after it."""
     for mark in record["recover"]:
         waits = dict.fromkeys(mark["nodes"], inf)
-        for at, node, _, slot in record.reports:
-            if node in waits and record.slot_start(slot) >= mark["at"]:
+        for at, node, _, _, beat in record.reports:
+            if node in waits and record.slot_start(record.calendar.slot(beat)) >= mark["at"]:
                 waits[node] = min(waits[node], at - mark["at"])
         yield mark, waits
 
@@ -22,24 +22,27 @@ def finality_resumes(record):
 
 
 def final_within_three_slots(record):
+    """Every block, within three slots of the start of its own."""
     for mark in record["calm"]:
-        slots = {s for _, _, _, s in record.reports if s and mark["since"] <= record.slot_start(s) < mark["at"] - 4}
-        if not slots:
+        slots = {(report.height, record.calendar.slot(report.beat)) for report in record.reports if report.beat}
+        blocks = [(height, s) for height, s in slots if mark["since"] <= record.slot_start(s) < mark["at"] - 4]
+        if not blocks:
             yield f"nothing was final in the calm before {mark['at']:.2f}"
-        for slot in slots:
+        for height, slot in blocks:
             deadline = record.slot_start(slot + 3)
-            timely = {node for at, node, _, final in record.reports if final >= slot and at <= deadline}
+            timely = {report.node for report in record.reports if report.height >= height and report.at <= deadline}
             harmed = {fault["node"] for fault in record["fault"] if record.slot_start(slot) < fault["at"] < deadline}
-            if late := {node for at, node, _, _ in record.reports if at < mark["at"]} - timely - harmed:
-                yield f"slot {slot} was not final in three slots at {sorted(late)}"
+            if late := {report.node for report in record.reports if report.at < mark["at"]} - timely - harmed:
+                yield f"block {height}, of slot {slot}, was not final in three slots at {sorted(late)}"
 
 
 def nothing_final_without_a_quorum(record):
-    """Also shows that the faults took hold."""
+    """Also shows that the faults took hold. A block's beat may be behind the clock, so its proposal dates it too."""
+    proposed = {each["round"]: each["traced_at"] for each in record.signatures if each["what"] == "proposed"}
     for mark in record["stall"]:
-        for at, node, _, slot in record.reports:
-            if at < mark["at"] and record.slot_start(slot) > mark["since"]:
-                yield f"{node} called slot {slot} final with no quorum"
+        for at, node, height, round, beat in record.reports:
+            if at < mark["at"] and max(record.beat_start(beat), proposed.get(round, 0)) > mark["since"]:
+                yield f"{node} called block {height} final with no quorum"
 
 
 def every_order_is_settled(record):

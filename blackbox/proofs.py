@@ -28,11 +28,13 @@ def signed_by(keys, message, signature):
 
 class Verifier:
     def __init__(self, genesis):
-        require(genesis["version"] == 2, "another version")
+        require(genesis["version"] == 3, "another version")
         self.id = f.chain_id(genesis).hex()
         self.keys = [validator["vote_key"] for validator in genesis["validators"]]
         self.quorum = (2 * len(self.keys) + 2) // 3
-        self.origin = {"slot": 0, "hash": self.id}
+        self.origin = {"round": 0, "hash": self.id}
+        require(1 <= genesis["blocks_per_slot"] <= 4, "too many or too few blocks in a slot")
+        self.calendar = f.Calendar(genesis["blocks_per_slot"])
         require(len({validator["name"] for validator in genesis["validators"]}) == len(self.keys), "a repeated name")
         for validator in genesis["validators"]:
             require(f.is_proper(validator["network_key"]), "an improper network key")
@@ -49,7 +51,7 @@ class Verifier:
         bits = int.from_bytes(bitmap, "little")
         require(len(bitmap) == (n + 7) // 8 and 0 < bits < 1 << n, "a bitmap that does not fit")
         vote, signers = certificate["vote"], [i for i in range(n) if bits >> i & 1]
-        require(vote["kind"] == "finalize" or vote["source"]["slot"] < vote["target"]["slot"], "a backward link")
+        require(vote["kind"] == "finalize" or vote["source"]["round"] < vote["target"]["round"], "a backward link")
         self.statement(signers, b"\0" + f.vote(vote), certificate["signature"])
         return set(signers)
 
@@ -58,14 +60,18 @@ class Verifier:
         require(len(self.signers(certificate)) >= self.quorum, "no quorum")
 
     def well_formed(self, header):
-        sizes, certificate = [part["bytes"] for part in header["parts"]], header.get("parent_certificate")
-        require(header["slot"] > header["parent"]["slot"] and header["proposer"] < len(self.keys), "a bad header")
-        require(len(sizes) <= 8 and all(sizes) and sum(sizes) <= 1_998_000, "bad parts")
+        body, certificate = header["body"], header.get("parent_certificate")
+        require(header["round"] > header["parent"]["round"] and header["proposer"] < len(self.keys), "a bad header")
+        require(0 < body["bytes"] <= 1_998_000 or body == {"root": "00" * 32, "bytes": 0}, "a bad body")
         if certificate is None:
             require(header["parent"] == self.origin and header["height"] == 1, "no parent certificate")
         else:
             vote = certificate["vote"]
             require(vote["kind"] == "justify" and vote["target"] == header["parent"], "another parent's certificate")
+
+    def in_turn(self, parent_beat, header):
+        require(parent_beat < header["beat"], "a beat that does not rise")
+        require(header["body"]["bytes"] <= self.calendar.room(parent_beat, header["beat"]), "a body beyond its room")
 
     def finality(self, proof):
         headers = [proof["header"], *proof["descendants"]]
@@ -73,31 +79,32 @@ class Verifier:
             require(after["parent"] == f.checkpoint_of(before), "a descendant of another block")
             require(after["height"] == before["height"] + 1, "a descendant at the wrong height")
             require((after.get("parent_certificate") or {}).get("vote") == f.link_of(before), "a broken link")
+            self.in_turn(before["beat"], after)
         self.quorum_for({"kind": "finalize", "target": f.checkpoint_of(headers[-1])}, proof["certificate"])
         return proof["header"]
 
     def receipt(self, proof):
-        require(proof["version"] == 1 and proof["transfer"]["chain"] == self.id, "another version or chain")
+        require(proof["version"] == 2 and proof["transfer"]["chain"] == self.id, "another version or chain")
         header, content = self.finality(proof["finality"]), bytes.fromhex(f.transfer_id(proof["transfer"]))
         top = f.climb(content, proof["index"], header["transfers"], proof["path"])
         require(top == header["transfers_root"], "a path to another root")
 
     def balance(self, proof):
-        require(proof["version"] == 1, "another version")
+        require(proof["version"] == 2, "another version")
         state = self.finality(proof["finality"])["state"]
         top = f.climb(f.account(proof["account"]), proof["number"], state["accounts"], proof["path"])
         require(top == state["root"], "a path to another root")
 
     def failure(self, proof):
         transfer, reason = proof["transfer"], proof["reason"]
-        require(proof["version"] == 1 and transfer["chain"] == self.id, "another version or chain")
+        require(proof["version"] == 2 and transfer["chain"] == self.id, "another version or chain")
         require(proof["id"] == f.transfer_id(transfer), "another id")
         if reason["kind"] == "expired":
             self.balance(reason["sender"])
-            sender, slot = reason["sender"]["account"], reason["sender"]["finality"]["header"]["slot"]
+            sender, beat = reason["sender"]["account"], reason["sender"]["finality"]["header"]["beat"]
             require(sender["address"] == transfer["from"], "another sender")
             require(int(sender["nonce"]) <= int(transfer["nonce"]), "a used nonce")
-            require(slot >= transfer["last_valid_slot"], "not expired yet")
+            require(self.calendar.closed_slot(beat) >= transfer["last_valid_slot"], "not expired yet")
         else:
             self.receipt(reason["rival"])
             rival = reason["rival"]["transfer"]
@@ -106,7 +113,7 @@ class Verifier:
 
     def block(self, block):
         """Rules 2 to 5 of the feed."""
-        require(block["version"] == 1, "another version")
+        require(block["version"] == 2, "another version")
         header = self.finality(block["finality"])
         headers = [header, *block["finality"]["descendants"]]
         for each in headers:
@@ -120,11 +127,12 @@ class Verifier:
 
     def feed(self, page):
         """A page that starts at the genesis."""
-        cursor = self.origin
+        cursor, beat = self.origin, self.calendar.genesis_beat
         for height, block in enumerate(page["blocks"], 1):
             header = self.block(block)
             require((header["parent"], header["height"]) == (cursor, height), f"a gap before height {height}")
-            cursor = f.checkpoint_of(header)
+            self.in_turn(beat, header)
+            cursor, beat = f.checkpoint_of(header), header["beat"]
 
     def offence(self, offence):
         """Whom it convicts, and whether it is a fork."""
@@ -134,7 +142,7 @@ class Verifier:
             require(f.conflict(first["vote"], second["vote"]) and a & b, "no conflict")
             return a & b, min(len(a), len(b)) >= self.quorum
         a, b = first["header"], second["header"]
-        require(a != b and (a["slot"], a["proposer"]) == (b["slot"], b["proposer"]), "no conflict")
+        require(a != b and (a["round"], a["proposer"]) == (b["round"], b["proposer"]), "no conflict")
         for proposal in first, second:
             self.well_formed(proposal["header"])
             statement = b"\1" + f.checkpoint(f.checkpoint_of(proposal["header"]))
@@ -143,7 +151,7 @@ class Verifier:
 
     def evidence(self, proof):
         """Everyone convicted, and whether there was a fork."""
-        require(proof["version"] == 1 and proof["chain"] == self.id and proof["charges"], "no charge on this chain")
+        require(proof["version"] == 2 and proof["chain"] == self.id and proof["charges"], "no charge on this chain")
         named, forked = set(), False
         for charge in proof["charges"]:
             convicted, fork = self.offence(charge["offence"])

@@ -1,11 +1,13 @@
 """A story's record, indexed for the checks."""
 
 import json
-from collections import defaultdict
+from collections import defaultdict, namedtuple
 from functools import cached_property
 
 import formats as f
 from proofs import Verifier
+
+Report = namedtuple("Report", "at node height round beat")
 
 
 def load(path):
@@ -36,16 +38,20 @@ def proofs(call):
             yield kind, answer
 
 
-def final_blocks(call):
-    """The height and checkpoint of each block that an answer calls final."""
-    if "finalized" in call["answer"]:
-        yield call["answer"]["height"], call["answer"]["finalized"]
+def headers(call):
+    """Each header that an answer proves final."""
     for kind, proof in proofs(call):
         if kind == "failure":
             proof = proof["reason"].get("sender") or proof["reason"]["rival"]
         if kind != "evidence":
-            header = proof["finality"]["header"]
-            yield header["height"], f.checkpoint_of(header)
+            yield proof["finality"]["header"]
+
+
+def final_blocks(call):
+    """The height and checkpoint of each block that an answer calls final."""
+    if "finalized" in call["answer"]:
+        yield call["answer"]["height"], call["answer"]["finalized"]
+    yield from ((header["height"], f.checkpoint_of(header)) for header in headers(call))
 
 
 class Branch:
@@ -68,6 +74,7 @@ class Record:
             self.by_kind[event["kind"]].append(event)
         self.calls, self.genesis = self["call"], self["founded"][0]["genesis"]
         self.verifier, self.slot_s = Verifier(self.genesis), self.genesis["slot_ms"] / 1000
+        self.calendar = self.verifier.calendar
         self.doubled = {number for event in self["doubled"] for number in event["numbers"]}
 
     def __getitem__(self, kind):
@@ -75,6 +82,9 @@ class Record:
 
     def slot_start(self, slot):
         return self.genesis["start"] / 1000 + slot * self.slot_s
+
+    def beat_start(self, beat):
+        return self.slot_start(beat / self.calendar.beats)
 
     def faults(self, node, *actions):
         return [fault["at"] for fault in self["fault"] if fault["node"] == node and fault["action"] in actions]
@@ -90,8 +100,21 @@ class Record:
 
     @cached_property
     def reports(self):
-        """Each time that a node called a block final: (when, node, height, slot)."""
-        return [(c["at"], c["node"], height, point["slot"]) for c in self.calls for height, point in final_blocks(c)]
+        """Each time that a node called a block final."""
+        beats = {f.checkpoint_of(header)["hash"]: header["beat"] for call in self.calls for header in headers(call)}
+
+        def report(call, height, point):
+            # A status names only the slot, and no proof may show the last block of a story.
+            beat = beats.get(point["hash"]) or call["answer"]["final_slot"] * self.calendar.beats
+            return Report(call["at"], call["node"], height, point["round"], beat)
+
+        return [report(call, *block) for call in self.calls for block in final_blocks(call)]
+
+    @cached_property
+    def signatures(self):
+        """All that was traced as signed, each with its `node`, its `number`, and `at` what time the trace was read."""
+        events = self["signed"]
+        return [e | each for e in events for each in e["signatures"]]
 
     def highest_before(self, moment):
-        return max((height for at, _, height, _ in self.reports if at < moment), default=0)
+        return max((report.height for report in self.reports if report.at < moment), default=0)

@@ -1,12 +1,15 @@
 """The promises about what a node must not sign or claim. Each check takes a Record, and yields every breach."""
 
+from collections import deque
 from math import inf
 
 from record import final_blocks
 from safety import where
 
-# S8: how far a signature may be ahead of the slot that a quorum has reached.
-PACE_SLOTS = 2
+# S8: how many rounds further than any other signature a skip vote may reach.
+SKIP_REACH = 7
+# A trace dates an event by the input that led to it, whose time may have been read a little before the message came.
+TRACE_SLACK_S = 0.25
 # `/ready` looks back five slots. One more is for a block that was on its way when the stall began.
 UNREADY_AFTER_SLOTS = 6
 
@@ -40,11 +43,22 @@ def status_is_never_older(record):
 
 
 def never_signs_ahead(record):
-    """No story makes a quorum's clocks fast, so a quorum has reached only the true slot."""
-    for event in record["signed"]:
-        for each in event["signatures"]:
-            if record.slot_start(each["slot"] - PACE_SLOTS) > event["at"]:
-                yield f"{event['node']} had signed for slot {each['slot']} by {event['at']:.2f}"
+    """S8: before anyone signs in a round, a quorum has voted in the round before, or in a later one."""
+    offsets = {0} | {fault["offset_s"] for fault in record["clock"]}
+
+    def true_time(each):
+        return min((each["traced_at"] - offset for offset in offsets), key=lambda time: abs(time - each["at"]))
+
+    timed = sorted(((true_time(each), each) for each in record.signatures), key=lambda pair: pair[0])
+    votes = deque(pair for pair in timed if pair[1]["what"] != "proposed")
+    highest = [0] * len(record.genesis["validators"])
+    for time, each in timed:
+        while votes and votes[0][0] <= time + TRACE_SLACK_S:
+            _, vote = votes.popleft()
+            highest[vote["number"]] = max(highest[vote["number"]], vote["round"])
+        reached = sorted(highest)[-record.verifier.quorum]
+        if each["round"] > reached + 1 + SKIP_REACH * (each["what"] == "voted_to_skip"):
+            yield f"{each['node']} at {time:.2f}: {each['what']} in round {each['round']}, with a quorum in {reached}"
 
 
 def clocks_were_wrong(record):
@@ -56,11 +70,14 @@ def clocks_were_wrong(record):
 
 
 def an_old_record_counts_as_lost(record):
-    """A validator whose forgotten vote is in a certificate signs nothing in a stall, and says why."""
+    """A validator whose forgotten vote is in a certificate signs only one round's skip vote in a stall, and says why."""
     for mark in record["forgetful"]:
         node, window = mark["node"], (mark["since"], mark["at"])
-        if signatures := signed(record, node, *window):
-            yield f"{node} went on from an old record: {signatures[0]}"
+        signatures = signed(record, node, *window)
+        if binding := [each for each in signatures if each["what"] != "voted_to_skip"]:
+            yield f"{node} went on from an old record: {binding[0]}"
+        if len(rounds := {each["round"] for each in signatures}) > 1:
+            yield f"{node} signed in rounds {sorted(rounds)} with an old record"
         last = [call["answer"] for call in statuses(record, node, *window)][-1:]
         if not any(said["phase"] == "waiting" and "old copy" in said["detail"] for said in last):
             yield f"{node} does not say that its record is old, before {mark['at']:.2f}: {last}"

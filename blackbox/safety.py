@@ -116,7 +116,7 @@ def money_adds_up(record):
             header = block["finality"]["header"]
             for transfer in block["transfers"]:
                 id = f.transfer_id(transfer)
-                fault = execute(accounts, transfer, header["slot"], record.genesis["fees"])
+                fault = execute(accounts, transfer, record.calendar.slot(header["beat"]), record.genesis["fees"])
                 if fault := fault or (id not in sent and "was never signed"):
                     yield f"block {height}: {id} {fault}"
             burned = int(record.genesis["supply"]) - sum(account["balance"] for account in accounts.values())

@@ -20,8 +20,8 @@ class Stage:
         self.net, self.note = Network(tessel, folder, note), note
         self.relay = self.net.relay
 
-    async def open(self, slot_ms=4000, keep_bodies=21600, upstreams=("v0", "v3", "v6")):
-        await self.net.found(slot_ms, keep_bodies)
+    async def open(self, slot_ms=4000, blocks_per_slot=4, keep_bodies=21600, upstreams=("v0", "v3", "v6")):
+        await self.net.found(slot_ms, blocks_per_slot, keep_bodies)
         self.net.follower("follower", *upstreams)
         self.clients = Clients(self.net, self.note)
         self.clients.watchers.append(asyncio.create_task(self.net.follow_traces()))
@@ -63,13 +63,13 @@ class Stage:
         self.note("recover", after=after, nodes=nodes, within=RECOVERY_S)
         await sleep(RECOVERY_S)
 
-    async def grow(self, blocks, nodes):
-        """Waits, however long it takes, until each of these nodes is `blocks` above the highest of them now."""
+    async def grow(self, slots, nodes):
+        """Waits, however long it takes, until each of these nodes has that many slots' worth of blocks more than any now."""
 
         async def heights():
             return [(await self.clients.call(node, "/v1/status")).get("height", 0) for node in nodes]
 
-        goal = max(await heights()) + blocks
+        goal = max(await heights()) + slots * self.net.genesis["blocks_per_slot"]
         while min(await heights()) < goal:
             await sleep(0.5)
 

@@ -295,7 +295,7 @@ async def relapse(s):
 
 
 async def clocks(s):
-    """Clocks jump. When four are fast they are a majority and agree, so only S8 keeps them from signing ahead."""
+    """Clocks jump. When four are fast they are a majority and agree, but no quorum, so the chain must not run ahead."""
     s.net.loosen_clocks()
     await s.open()
     await s.calm(16)

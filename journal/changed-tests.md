@@ -402,3 +402,17 @@ Awaiting a second reader. No test was failing, and each change is meant to be st
 ## Made-up evidence under schemathesis: awaiting a second reader
 
 `POST /v1/evidence` is a new route, and may answer a body that fits its schema with 400 or 429. No schema can make two signed messages conflict.
+
+## The black box under rounds: awaiting a second reader
+
+No story's faults, waits, load or limits changed, but for the first row. Its chains now have four blocks a slot. Nothing was failing when these were made.
+
+| Change | Why |
+|---|---|
+| `short` waits for four blocks where it waited for one | So that it spends as many slots under load |
+| Votes, checkpoints and two proposals are compared by round. An expiry proof needs a block that closes the last valid slot, and so does a breach of `verdicts_are_current` by expiry. A header has one body | The formats. A later beat of the same slot can still pay the transfer |
+| `never_signs_ahead` no longer holds signatures to two slots beyond the true time. It requires that a quorum has voted in the round before, and allows a skip vote seven more | Rounds have no time, so this is S8 as it now stands. What the clock still bounds is a block's beat: `never_final_before_its_beat` is new. `clocks` keeps its faults, though the survey is gone |
+| `final_within_three_slots` holds every block to its slot's deadline, and not just some block of the slot | A slot has up to four |
+| `nothing_final_without_a_quorum` dates a block by its beat or its proposal, whichever is later, and not by its slot | A beat may be behind the clock. Both are at or after the slot's start, so it is stricter |
+| Skip votes count as signatures after a halt, and an old record may sign those of one round only | Timeouts were not counted at all |
+| New: `slots_keep_their_limits`, rising beats and room in the verifier, and the vectors' calendar | New rules |
