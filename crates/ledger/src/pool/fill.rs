@@ -51,7 +51,7 @@ impl Turns<'_> {
 
 impl Pool {
     /// Adds to `draft` the transfers that succeed there and fit in `max_bytes` more, and returns them
-    /// as its next part. The work grows with the part, with what the draft holds beyond the final
+    /// as they go in its body. The work grows with them, with what the draft holds beyond the final
     /// state, and with the senders that wait for a nonce. It does not grow with a backlog.
     pub fn fill(&self, draft: &mut Draft, max_bytes: usize) -> Bytes {
         let limit = max_bytes.min(MAX_BODY_BYTES - draft.bytes());
