@@ -163,3 +163,15 @@ fn a_record_that_is_given_up_means_a_new_start_in_which_no_earlier_answer_counts
     node.keep(SAFE + 9);
     assert!(node.may_sign() && !node.validator.signer.record_is_behind());
 }
+
+#[test]
+fn a_restarted_validator_reports_no_head_below_the_one_that_it_kept() {
+    let mut node = Starter::new(Some(Marks::floor(Round(START + 1), Round(START + 1))));
+    node.keep(START + 1);
+    let mut bench = node.bench.restart();
+    bench.advance();
+    let mut validator = Validator::start(&mut bench.cx, &bench.blocks, node.validator.signer).unwrap();
+    bench.blocks.on_executing(node.tip.checkpoint());
+    validator.poll(&mut bench.cx, &bench.blocks);
+    assert_eq!(validator.rules().standing(), Stalled(Round(START + 1)));
+}
