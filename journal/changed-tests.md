@@ -416,3 +416,39 @@ No story's faults, waits, load or limits changed, but for the first row. Its cha
 | `nothing_final_without_a_quorum` dates a block by its beat or its proposal, whichever is later, and not by its slot | A beat may be behind the clock. Both are at or after the slot's start, so it is stricter |
 | Skip votes count as signatures after a halt, and an old record may sign those of one round only | Timeouts were not counted at all |
 | New: `slots_keep_their_limits`, rising beats and room in the verifier, and the vectors' calendar | New rules |
+
+## The lab, when rounds replaced the timetable
+
+Awaiting a second reader. No seed changed, and `ONCE_FAILED` is as it was. Random scenarios draw the same behaviours for each seed.
+
+| Adversary | Now | Why |
+|---|---|---|
+| `ghost`, with `audit-ghost` and its test | Deleted | It raced a preview's execution against a header. Nothing is executed before its header now. `mutate` still proposes headers that commit to another body's outcome, and honest nodes must agree on every verdict |
+| `evict`, with `audit-evict` and its test | Deleted | It evicted one preview by another. `backlog` now sends its junk for coming rounds, and its test still bounds an honest block's delay |
+| `cue`, `sidetrack`, `stall`, `hide`, `hurry` | Choices of `tactics` | The timetable's moments are gone |
+| `capture` | Tactics: full blocks for the fewest, justified at the last moment, and honest leaders skipped | There is no roll call to lose |
+| `starve`, `backlog`, `echo`, `amplify`, `lure` | The same attacks, by round | |
+| `hoard` | Pads to 4.8 kB, not 4.4 MB | No longer message is carried |
+
+| Check | Was | Is |
+|---|---|---|
+| S8 | No signature over three slots ahead of a quorum's clocks | None before a quorum's votes could have ended the round before. New beside it: the start's bound, and no block final before its beat |
+| A block with no room, for `inclusion` and `not_lost` | Over 1.5 MB of 2 MB | Three quarters of its own room, or of 1 MB. A small block counts as full after a skip, where it had to be late |
+| `not_lost` | Five blocks; ten for a refusal | Five blocks, which is now less time; ten slots with such blocks |
+| A validator whose clock disagrees with most | No part of a quorum from 3 s off | Only from a slot off. The survey is gone |
+| Who may tell everyone of a certificate | A steward of any of several slots | Whoever counts that round's votes, once for each certificate. A signal to more than 8 peers counts as a broadcast, where it took 48 |
+
+| Test | Change | Why |
+|---|---|---|
+| `validators_that_hold_junk_still_fetch_a_justified_block` | Needs 40 MB of junk, not 100 | Only a round's leader can send any. This only shows that the attack was mounted |
+| `junk_that_waits_does_not_delay_an_honest_leaders_block` | Needs 2 junk blocks waiting, not 17 | The same. The limit of 600 ms stays |
+| `colluders_cannot_keep_the_lead_by_showing_each_block_a_slot_later` | A round later, by `snare` with `bait` | |
+| `a_bridge_that_waited_for_a_cut_off_leader_votes_for_the_stand_in` | Every honest round after the cut-off leader's must be final | There are no stand-ins. It covers more rounds |
+| `random_scenarios_keep_every_promise_and_reach_the_rare_branches` | "skips a round" for "waits because its clock is off" | Nobody waits for a clock |
+| `on_the_slowest_promised_links_each_block_is_final_within_three_slots` | The 12 s run from the proposal, not from the report's due time | A leader now dates its block up to a slot back. By the beat it fails, with 16.0 s. A slot's start was its proposal |
+| `a_peer_shows_a_forgotten_vote_that_made_no_quorum` | The disk is copied at 11.9 s, not 10. A forgotten vote is one 100 ms after the last with a quorum, not 1 s | No vote fell between 10 and 11.9 s, and now two blocks' do |
+| `no-snapshot` | The power fails 1 s sooner | It must follow a snapshot's block, or the test says that it missed |
+| `adversary-twins` | Expects five contested rounds, not evidence by double vote. A new test requires that of one of eight seeds | The sides skip different rounds, so such a fork holds both offences, and chance decides which is met first |
+| `adversary-surround`, `fork-surround-vote` | The second side skips the first one's rounds, by a slow clock. They last longer, and the second has no load meanwhile | Rounds no longer pass with time, so taking turns gave double votes. Both now require evidence by surround vote |
+| Planted: the small block, the skewed clock, the full block | Follow the checks above | |
+| Planted: pruning | One block a slot | Its heights are written out |
