@@ -137,9 +137,15 @@ impl Tactics {
         ..Self::CAPTURE
     };
     /// The worst that a search found for the wait on `world`, and for recovery on slow links (journal 64).
-    pub const SABOTAGE: Self = Self { reveal: Reveal::Bait, finalize: false, ..Self::CAPTURE };
-    pub const SABOTAGE_SLOW_LINKS: Self =
-        Self { block: Block::Empty, holders: Holders::Most, reveal: Reveal::Lock, ..Self::SABOTAGE };
+    pub const SABOTAGE: Self =
+        Self { tease: false, reveal: Reveal::Bait, finalize: false, pongs: Pongs::Useless, ..Self::CAPTURE };
+    pub const SABOTAGE_SLOW_LINKS: Self = Self {
+        block: Block::Empty,
+        holders: Holders::Most,
+        reveal: Reveal::Lock,
+        pongs: Pongs::Prompt,
+        ..Self::SABOTAGE
+    };
 
     /// Any mix in which the colluders' blocks can be justified.
     pub fn draw(rng: &mut impl Rng) -> Self {
