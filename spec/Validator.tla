@@ -134,7 +134,7 @@ Propose(s, view) ==
         ELSE IF Rule("L3 only on the round before is there no wait", head.round + 1 = s.round) THEN cut
         ELSE IF ~FollowsSkip(s) THEN s
         ELSE Upon(s, "wait", s.entered + LeadersWait(s),
-                  IF Rule("L3 the leader waits for the highest justified block", head.round >= s.justified) THEN cut
+                  IF head.round >= s.justified THEN cut
                   ELSE Upon(s, "fetch", s.justified_at + FetchPatience(s, view), IF view.is_executing THEN s ELSE cut))
 
 Lead(s, view, marks) ==

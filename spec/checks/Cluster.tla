@@ -8,7 +8,8 @@
 EXTENDS Validator
 
 CONSTANTS Honest,
-          Rounds   \* The last round that can end.
+          Rounds,  \* The last round that can end.
+          Skipped  \* The rounds that have a skip certificate from the start. It binds nobody, so this only saves states.
 
 VARIABLES nodes,   \* For each honest validator: its rules, its marks, the justified blocks that it keeps, and its timers.
           signed   \* For each: its votes, its proposals, and the rounds that it voted to skip.
@@ -68,7 +69,7 @@ ClusterInit ==
 Learn(v, vote) == Polled(v, Give(Node(v), <<"Certified", vote>>), None)
 
 LearnSkip(v, round) ==
-    /\ round \in nodes[v].round .. Rounds /\ IsEnough(Skippers(round))
+    /\ round \in nodes[v].round .. Rounds /\ (round \in Skipped \/ IsEnough(Skippers(round)))
     /\ Polled(v, Give(Node(v), <<"Skipped", round>>), None)
 
 Keeping(s, block) == [s EXCEPT !.kept = @ \cup Ancestry(block)]
@@ -85,6 +86,7 @@ Mislead(v) == Leader(nodes[v].round) \in Byzantine /\ \E parent \in nodes[v].kep
 (* Only a leader has the first two timers.                                  *)
 Expire(v) ==
     /\ nodes[v].timers < Len(Timers) /\ nodes[v].round <= Rounds
+    /\ nodes[v].round \in Skipped => nodes[v].lead = "called" /\ nodes[v].timers + 1 < Len(Timers)
     /\ Polled(v, [Node(v) EXCEPT !.timers = IF nodes[v].lead = "called" THEN @ + 1 ELSE Len(Timers)], None)
 
 NeverSlashable == \A v \in Honest : \A a, b \in signed[v].votes \cup signed[v].proposals : ~Offence(a, b)

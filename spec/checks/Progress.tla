@@ -40,7 +40,7 @@ IsQuiet ==
     \A v \in Honest :
         /\ \A w \in Honest : \A field \in {"round", "justified", "finalized"} : nodes[v][field] = nodes[w][field]
         /\ \A vote \in signed[v].votes : Voters(vote) = Honest /\ vote.target.round <= Rounds => IsSettled(nodes[v], vote.kind, vote.target.round)
-        /\ Skippers(nodes[v].round) # Honest
+        /\ nodes[v].round <= Rounds => Skippers(nodes[v].round) # Honest
         /\ Top(nodes[v].kept).round = nodes[v].justified
         /\ \A block \in Proposed : block.round = nodes[v].round => <<v, block.round>> \in offered
 
@@ -49,7 +49,7 @@ IsInTime(v) ==
     \/ /\ Rule("assumed: timers outlast messages", IsQuiet)
        /\ v = Leader(Rounds) \/ nodes[Leader(Rounds)].lead = "proposed" \/ nodes[Leader(Rounds)].timers = Len(Timers)
 
-Next == \E v \in Honest :
+Step == \E v \in Honest :
     \/ /\ UNCHANGED <<offered, restarts>>
        /\ \/ \E vote \in Certified : ~IsSettled(nodes[v], vote.kind, vote.target.round) /\ Learn(v, vote)
           \/ \E round \in 1 .. Rounds : LearnSkip(v, round)
@@ -61,7 +61,9 @@ Next == \E v \in Honest :
     \/ Restart(v) /\ UNCHANGED offered
 
 (* Fairness: steps go on for as long as anything is owed or a timer runs.   *)
+(* TLC checks that they can, by looking for a deadlock.                     *)
 IsIdle == IsQuiet /\ \A v \in Honest : nodes[v].timers = Len(Timers) \/ nodes[v].round > Rounds
+Next   == (Step /\ variables' # variables) \/ (IsIdle /\ UNCHANGED variables)
 Spec   == Init /\ [][Next]_variables /\ ([]<>IsIdle \/ []<><<TRUE>>_variables)
 
 IsFinal         == \A v \in Honest : nodes[v].finalized = Rounds

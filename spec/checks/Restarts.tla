@@ -5,11 +5,12 @@
 (* over:                                                                    *)
 (*  - Every timer has run out whenever it is looked at, whatever the clock. *)
 (*  - Once started, it signs anything that its marks and S8 permit.         *)
-(*  - It and the Byzantine vote in every round, and each peer in a whole    *)
-(*    run after its highest certificate. Anyone or nobody may see those.    *)
+(*  - It and the Byzantine have voted in every round, and each peer a whole *)
+(*    run after its highest certificate. It may be shown any certificate.   *)
 (*  - A peer may say at any time that it is stalled, or has no record.      *)
 (* An offence takes two signatures, so only one is remembered. Leaving out  *)
-(* the others only lowers the marks, which permits more.                    *)
+(* the others only lowers the marks, which permits more. So do lower        *)
+(* certificates in the answers.                                             *)
 EXTENDS Validator
 
 CONSTANTS Peers,   \* The other honest validators. This one is 0, and the rest are Byzantine.
@@ -18,14 +19,11 @@ CONSTANTS Peers,   \* The other honest validators. This one is 0, and the rest a
 
 VARIABLES rules,   \* Its state, as in Validator.tla.
           record,  \* The marks on its disk, or None.
-          synced,  \* The round of each peer's highest certificate.
-          signed,  \* {}, or one thing that it signed.
+          synced,  \* For each peer: a round of which it must hold a certificate.
+          signed,  \* One thing that it signed, or {} once the case that is left excuses that.
           disk     \* What has happened to its disk since, and has not been found out.
 
 Byzantine == Validators \ (Peers \cup {0})
-
-IsCertified(round) ==
-    Cardinality({peer \in Peers : round <= synced[peer] + LongestRun}) + Cardinality(Byzantine) + 1 >= Quorum
 
 (* Two finalize votes for one round take a fork, which is another matter.   *)
 Messages(hash) ==
@@ -38,25 +36,17 @@ Later   == Messages(2)
 Fresh == New(0, 0, [justified |-> 0, finalized |-> 0, skipped |-> 0])
 Give(s, input) == Handle(s, 0, input, {})
 
+Needs(message) == message.target.round - (IF message.kind = "finalize" THEN 0 ELSE 1)
+
+(* It has signed something. By S8 a quorum had voted in the round before.   *)
 Init ==
-    /\ rules = [Fresh EXCEPT !.floor = NoMarks] /\ record = NoMarks
-    /\ synced = [peer \in Peers |-> 0] /\ signed = {} /\ disk = "same"
+    \E message \in Earlier, voters \in SUBSET Peers :
+        /\ Rule("S8 nothing is signed in a round until the one before has a synced certificate",
+                Cardinality(voters \cup Byzantine) + 1 >= Quorum)
+        /\ synced = [peer \in Peers |-> IF peer \in voters THEN Max(0, Needs(message) - LongestRun) ELSE 0]
+        /\ signed = {message} /\ record = MarksOf(message) /\ rules = Fresh /\ disk = "same"
 
 IsAllowed(message) == MaySign(rules) /\ record # None /\ Permits(Higher(record, rules.floor), message)
-
-Sign ==
-    /\ signed = {}
-    /\ \E message \in Earlier :
-        /\ IsAllowed(message)
-        /\ Rule("S8 nothing is signed in a round until the one before has a synced certificate",
-                IsCertified(message.target.round - (IF message.kind = "finalize" THEN 0 ELSE 1)))
-        /\ signed' = {message} /\ record' = Higher(record, MarksOf(message))
-    /\ UNCHANGED <<rules, synced, disk>>
-
-Advance(peer) ==
-    /\ synced[peer] < Rounds /\ IsCertified(synced[peer] + 1)
-    /\ synced' = [synced EXCEPT ![peer] = @ + 1]
-    /\ UNCHANGED <<rules, record, signed, disk>>
 
 (* The oldest copy is the worst one.                                        *)
 Restart ==
@@ -65,20 +55,18 @@ Restart ==
        \/ "empty" \in Disks /\ record' = None /\ disk' = "empty"
        \/ "old" \in Disks /\ record' = NoMarks /\ disk' = "old"
 
-Learn ==
-    /\ rules.round <= Rounds /\ IsCertified(rules.round)
-    /\ rules' = Give(rules, <<"Skipped", rules.round>>)
+Learn == rules.round <= Rounds /\ rules' = Give(rules, <<"Skipped", rules.round>>)
 
 (* The nonce means that an answer is given after the start.                 *)
 Answer(from, round, standing) ==
     rules' = Give(Give(rules, <<"Skipped", round>>), <<"Answer", [from |-> from, standing |-> standing]>>)
 
 Answers ==
-    \/ \E from \in Byzantine : Answer(from, 0, <<"Stalled", 0>>)
+    \/ \E from \in Byzantine \ DOMAIN rules.answers : Answer(from, 0, <<"Stalled", 0>>)
     \/ \E peer \in Peers :
         \/ "L12 only those with a record count" \in Dropped /\ Answer(peer, 0, <<"NoRecord">>)
         \/ \E round \in {synced[peer]} \cup (IF Rule("L12 the nonce", FALSE) THEN {0} ELSE {}) :
-              Answer(peer, round, <<"Moving">>) \/ \E head \in 0 .. round : Answer(peer, round, <<"Stalled", head>>)
+              Answer(peer, round, <<"Moving">>) \/ \E head \in 0 .. Max(round, rules.round - 1) : Answer(peer, round, <<"Stalled", head>>)
 
 (* The case that docs/protocol.md leaves open. The disk is an old copy, a   *)
 (* quorum is stalled, and nobody has shown what was forgotten. Even then,   *)
@@ -104,7 +92,7 @@ Show ==
        ELSE record' = None /\ rules' = Give(rules, <<"RecordLost">>)
 
 Next ==
-    \/ Sign \/ Restart \/ Show \/ \E peer \in Peers : Advance(peer)
+    \/ signed # {} /\ (Restart \/ Show)
     \/ ~MaySign(rules) /\ (Learn \/ Answers) /\ UNCHANGED <<record, synced, signed, disk>>
     \/ ~MaySign(rules) /\ \E head \in 0 .. rules.round - 1 : GoOnAt(head)
 

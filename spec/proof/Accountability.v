@@ -1,13 +1,12 @@
 (** Accountable safety, for any number of validators and rounds.
 
-    The definitions restate those of Rules.tla under the same names. Three things are proved: a fork
-    leaves two conflicting certificates with at least [Third] common signers; comparing a new
-    certificate with its neighbours finds a conflict whenever there is one; and a signer that
-    keeps to its marks is in no conflict. *)
+    The definitions restate those of Rules.tla under the same names. Two things are proved: a fork
+    leaves two conflicting certificates with at least [Third] common signers, and comparing a new
+    certificate with its neighbours finds a conflict whenever there is one. *)
 From Coq Require Import Arith Bool Lia List.
 
 (** S2, S3, S4. *)
-Record checkpoint := { round : nat; hash : nat }.
+Record checkpoint := Checkpoint { round : nat; hash : nat }.
 Definition Genesis := {| round := 0; hash := 0 |}.
 
 Inductive vote := JustifyVote (source target : checkpoint) | FinalizeVote (target : checkpoint).
@@ -24,6 +23,20 @@ Definition Conflict a b := DoubleVote a b \/ Surrounds a b \/ Surrounds b a.
 
 Lemma checkpoint_eq_dec (a b : checkpoint) : {a = b} + {a <> b}.
 Proof. repeat decide equality. Qed.
+
+(** The same as a function, which `cargo xtask proof` runs beside the TLA+ and the Rust. *)
+Lemma vote_eq_dec (a b : vote) : {a = b} + {a <> b}.
+Proof. repeat decide equality. Defined.
+
+Definition conflicts a b :=
+  let surrounds a b := (SourceNumber a <? SourceNumber b) && (TargetNumber b <? TargetNumber a) in
+  (if vote_eq_dec a b then false else TargetNumber a =? TargetNumber b) || (surrounds a b || surrounds b a).
+
+Lemma conflicts_is_Conflict a b : conflicts a b = true <-> Conflict a b.
+Proof.
+  unfold conflicts, Conflict, DoubleVote, Surrounds. rewrite !orb_true_iff, !andb_true_iff, !Nat.ltb_lt.
+  destruct (vote_eq_dec a b); rewrite ?Nat.eqb_eq; intuition congruence.
+Qed.
 
 Section Fork.
   (** Validators are numbered below [N], and [signed] says who signed what. It is arbitrary:
@@ -132,14 +145,7 @@ Proof.
   - exists old. split; [split|]; assumption.
 Qed.
 
-(** The marks are at least the numbers of every earlier vote. *)
-Theorem marks_suffice source_mark target_mark earlier new :
-  SourceNumber earlier <= source_mark -> TargetNumber earlier <= target_mark ->
-  source_mark <= SourceNumber new -> target_mark < TargetNumber new ->
-  ~ Conflict earlier new.
-Proof. intros ? ? ? ? [[_ ?] | [[? ?] | [? ?]]]; lia. Qed.
-
 (** `cargo xtask proof` requires each of these to print "Closed under the global context". *)
 Print Assumptions accountable_safety.
 Print Assumptions neighbours_suffice.
-Print Assumptions marks_suffice.
+Print Assumptions conflicts_is_Conflict.

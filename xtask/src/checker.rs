@@ -87,7 +87,9 @@ impl Checker {
             .args(tuning)
             .arg("-cp")
             .arg(&self.jar)
-            .args(["tlc2.TLC", "-deadlock", "-checkpoint", "0", "-workers", &workers.to_string()])
+            .args(["tlc2.TLC", "-checkpoint", "0", "-workers", &workers.to_string()])
+            // The flag turns the check off. Only a model with fairness must always have a next step.
+            .args((!model.config.contains("SPECIFICATION")).then_some("-deadlock"))
             .arg(model.module)
             .output()
             .context("could not start Java")?;

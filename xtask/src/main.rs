@@ -36,7 +36,7 @@ struct Arguments {
 enum Task {
     /// Run the Rust tests but for the slowest, in about two minutes.
     Quick,
-    /// Run the Rust and TypeScript tests, the model checks and the trace replay.
+    /// Run the Rust and TypeScript tests, the proofs, the model checks and the trace replay.
     Test {
         /// Model-check the larger scopes too.
         #[arg(long)]
@@ -66,7 +66,7 @@ enum Task {
     },
     /// Take the audits' fixes out one at a time, and see how soon `explore` finds each bug unscripted.
     Refind(refind::Options),
-    /// Check the proof of accountable safety. Needs Coq.
+    /// Check the proofs, and that their definitions are the spec's and the code's. Needs Coq.
     Proof,
     /// Test the TypeScript SDK, against a running chain too. Needs Node.js.
     Sdk,
@@ -92,6 +92,7 @@ fn main() -> Result<()> {
             let checker = checker()?;
             shell::run(shell::cargo().args(["test", "--workspace"]))?;
             sdk::test_if_possible()?;
+            proof::check_if_possible(&checker)?;
             spec::check(&checker, large, None)?;
             replay::random::check(&checker, &replay::random::Options::USUAL)?;
             replay::fresh::check(&checker)
@@ -108,6 +109,6 @@ fn main() -> Result<()> {
         Task::Planted { filter } => replay::planted::check(&checker()?, filter.as_deref()),
         Task::Refind(options) => refind::run(&options),
         Task::Sdk => sdk::test(),
-        Task::Proof => proof::check(),
+        Task::Proof => proof::check(&checker()?),
     }
 }

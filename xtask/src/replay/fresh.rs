@@ -11,7 +11,7 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 
 use super::run::name_of;
-use super::{Run, Verdict, replay, tampering};
+use super::{Run, replay, tampering};
 use crate::checker::Checker;
 use crate::shell;
 
@@ -34,39 +34,35 @@ impl Runner {
 }
 
 /// A built `tessel-lab`.
-pub struct Lab {
-    target: PathBuf,
-}
+pub struct Lab(PathBuf);
 
 impl Lab {
-    pub fn build(source: &Path, target: PathBuf) -> Result<Self> {
+    pub fn build(source: &Path, target: &Path) -> Result<Self> {
         let mut cargo = shell::cargo();
         cargo.current_dir(source).args(["build", "--quiet", "--package", "tessel-lab", "--target-dir"]);
-        shell::run(cargo.arg(&target))?;
-        Ok(Self { target })
+        shell::run(cargo.arg(target))?;
+        Ok(Self(target.join("debug/tessel-lab")))
     }
 
-    /// Runs a scenario, and replays its traces. Whether the promises held is for the lab's own tests to
-    /// judge: with slots this short a busy machine may be late, which the spec allows.
-    pub fn run(&self, checker: &Checker, runner: Runner, scenario: &Path) -> Result<Vec<Verdict>> {
-        replay(checker, &Run::read(&self.record(runner, scenario)?)?)
+    pub fn command(&self, runner: Runner, scenario: &Path) -> Command {
+        let mut lab = Command::new(&self.0);
+        lab.arg(runner.name()).arg(scenario).args(["--seed", "1"]);
+        lab
     }
 
-    /// Runs a scenario, and returns the folder with its report and traces.
-    pub fn record(&self, runner: Runner, scenario: &Path) -> Result<PathBuf> {
-        let out = self.target.join("spec").join(title(runner, scenario).replace(' ', "-"));
+    /// Runs a scenario, which leaves its report and traces in `out`. Whether the promises held is for the lab's own
+    /// tests to judge: with slots this short a busy machine may be late, which the spec allows.
+    pub fn record(lab: &mut Command, out: &Path) -> Result<()> {
         if out.exists() {
-            fs::remove_dir_all(&out)?;
+            fs::remove_dir_all(out)?;
         }
-        let mut lab = Command::new(self.target.join("debug/tessel-lab"));
-        lab.arg(runner.name()).arg(scenario).arg("--out").arg(&out);
-        let output = lab.args(["--seed", "1"]).output().context("could not start tessel-lab")?;
+        let output = lab.arg("--out").arg(out).output().context("could not start tessel-lab")?;
         ensure!(
             out.join("report.json").exists(),
             "{lab:?} failed:\n{}",
             String::from_utf8_lossy(&output.stderr)
         );
-        Ok(out)
+        Ok(())
     }
 }
 
@@ -75,14 +71,17 @@ fn title(runner: Runner, scenario: &Path) -> String {
 }
 
 pub fn check(checker: &Checker) -> Result<()> {
-    let lab = Lab::build(&shell::root(), shell::target())?;
+    let lab = Lab::build(&shell::root(), &shell::target())?;
     let mut runs = Vec::new();
     for entry in fs::read_dir(shell::root().join("spec/replay/scenarios"))? {
         let scenario = entry?.path();
         runs.extend([Runner::Drill, Runner::Sim].map(|runner| (runner, scenario.clone())));
     }
     let results = checker.each(&runs, |(runner, scenario)| {
-        let (run, title) = (Run::read(&lab.record(*runner, scenario)?)?, title(*runner, scenario));
+        let title = title(*runner, scenario);
+        let out = shell::target().join("spec").join(title.replace(' ', "-"));
+        Lab::record(&mut lab.command(*runner, scenario), &out)?;
+        let run = Run::read(&out)?;
         let verdicts = replay(checker, &run)?;
         let rejected: Vec<_> = verdicts.iter().filter(|verdict| verdict.rejection.is_some()).collect();
         rejected.iter().for_each(|verdict| println!("{verdict}"));

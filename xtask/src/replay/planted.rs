@@ -1,22 +1,29 @@
-//! `cargo xtask planted`: shows that replay, and the lab's checker, can fail.
+//! `cargo xtask planted`: shows that the comparison, the replay and the lab's checker can fail.
 //!
-//! Each bug of spec/replay/planted.toml is written into a scratch copy of the source, which is built and
-//! simulated. The spec must reject a trace, and name the rule that the bug breaks, or else the lab's
-//! report must name the promise that it violates.
+//! Every bug of spec/replay/planted.toml is written into one scratch copy of the source, each behind a switch, so
+//! one build serves for all. With a bug switched on, the spec must reject a trace and name the rule that is broken,
+//! or else the lab's report must name the promise that is violated.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use serde::Deserialize;
 
-use super::Verdict;
 use super::fresh::{Lab, Runner};
+use super::judging::{Judge, Verdict};
+use super::random::{self, Options};
+use super::run::{Run, Trace};
 use crate::checker::Checker;
 use crate::shell;
 
 /// All that building the lab reads.
 const SOURCE: [&str; 4] = ["Cargo.toml", "Cargo.lock", "crates", "xtask"];
+/// The variable that names the bug to switch on.
+const SWITCH: &str = "TESSEL_PLANTED";
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -29,11 +36,21 @@ struct List {
 struct Bug {
     name: String,
     file: PathBuf,
+    /// Each is a whole expression.
     replace: String,
     with: String,
-    scenario: PathBuf,
+    /// With none, the rules are given random inputs.
+    scenario: Option<PathBuf>,
     breaks: Option<String>,
     violates: Option<String>,
+}
+
+/// The programs that have the bugs in them.
+struct Planted {
+    lab: Lab,
+    driver: PathBuf,
+    /// What the driver writes with no bug switched on.
+    sound: Vec<Run>,
 }
 
 impl Bug {
@@ -42,30 +59,64 @@ impl Bug {
         Ok(toml::from_str::<List>(&list).context("could not understand planted.toml")?.bug)
     }
 
-    /// The text of its file, with the bug in it.
-    fn plant(&self) -> Result<String> {
-        let source = fs::read_to_string(shell::root().join(&self.file))?;
-        ensure!(
-            source.matches(&self.replace).count() == 1,
-            "{} no longer holds `{}` exactly once; update \"{}\" in spec/replay/planted.toml",
-            self.file.display(),
-            self.replace,
-            self.name
+    /// What to insert before the expression and after it, and where. Of two that start together, the longer is first.
+    fn insertions(&self, source: &str) -> Result<[(usize, Reverse<usize>, String); 2]> {
+        let Self { name, file, replace, with, .. } = self;
+        let [(start, _)] = source.match_indices(replace).collect::<Vec<_>>()[..] else {
+            bail!(
+                "{} no longer holds `{replace}` exactly once; update \"{name}\" in planted.toml",
+                file.display()
+            );
+        };
+        let is_on = format!(
+            "static ON: std::sync::OnceLock<bool> = std::sync::OnceLock::new(); \
+             *ON.get_or_init(|| std::env::var({SWITCH:?}).is_ok_and(|bug| bug == {name:?}))"
         );
-        Ok(source.replace(&self.replace, &self.with))
+        let before = format!("(if {{ {is_on} }} {{ {with} }} else {{ ");
+        Ok([
+            (start, Reverse(replace.len()), before),
+            (start + replace.len(), Reverse(usize::MAX), " })".into()),
+        ])
     }
 
-    fn is_caught(&self, checker: &Checker, scratch: &Path) -> Result<bool> {
-        let copy = scratch.join("source");
-        copy_source(&copy)?;
-        fs::write(copy.join(&self.file), self.plant()?)?;
-        let lab = Lab::build(&copy, scratch.join("target"))?;
-        let scenario = shell::root().join("spec/replay").join(&self.scenario);
+    fn is_caught(&self, checker: &Checker, planted: &Planted, out: &Path) -> Result<bool> {
+        let Some(scenario) = &self.scenario else { return self.differs(checker, planted, out) };
+        let mut lab = planted.lab.command(Runner::Sim, &shell::root().join("spec/replay").join(scenario));
+        Lab::record(lab.env(SWITCH, &self.name), out)?;
         match (&self.breaks, &self.violates) {
-            (Some(rule), None) => Ok(self.is_rejected(rule, &lab.run(checker, Runner::Sim, &scenario)?)),
-            (None, Some(promise)) => self.is_reported(promise, &lab.record(Runner::Sim, &scenario)?),
+            (Some(rule), None) => self.is_rejected(checker, rule, &Run::read(out)?),
+            (None, Some(promise)) => self.is_reported(promise, out),
             _ => bail!("give \"{}\" either `breaks` or `violates`", self.name),
         }
+    }
+
+    /// The spec is given only the shortest trace that the bug has changed, and only as far as the change.
+    fn differs(&self, checker: &Checker, planted: &Planted, out: &Path) -> Result<bool> {
+        let runs =
+            random::record(Command::new(&planted.driver).env(SWITCH, &self.name), out, &Options::USUAL)?;
+        let mut changed = Vec::new();
+        for (run, sound) in runs.iter().zip(&planted.sound) {
+            for (trace, sound) in run.traces.iter().zip(&sound.traces) {
+                let first = trace.lines.iter().zip(&sound.lines).position(|(line, sound)| line != sound);
+                changed.extend(first.map(|first| (first, &run.genesis, trace)));
+            }
+        }
+        let Some(&(first, genesis, trace)) = changed.iter().min_by_key(|(first, ..)| first) else {
+            println!("FAILED  {}: no random input shows it", self.name);
+            return Ok(false);
+        };
+        let start = Trace { lines: trace.lines[..=first].to_vec(), ..trace.clone() };
+        let rejection = Judge::Equal.check(checker, genesis, &[start])?.remove(0).rejection;
+        match &rejection {
+            Some(it) => println!(
+                "ok      {}: changes {} traces, and breaks \"{}\"",
+                self.name,
+                changed.len(),
+                it.rule
+            ),
+            None => println!("FAILED  {}: the spec accepts {}", self.name, trace.file.display()),
+        }
+        Ok(rejection.is_some())
     }
 
     fn is_reported(&self, promise: &str, out: &Path) -> Result<bool> {
@@ -79,32 +130,63 @@ impl Bug {
         Ok(found.is_some())
     }
 
-    fn is_rejected(&self, rule: &str, verdicts: &[Verdict]) -> bool {
-        let rejections = || verdicts.iter().filter_map(|verdict: &Verdict| verdict.rejection.as_ref());
-        let caught = rejections().filter(|rejection| rejection.rule == rule).count();
-        if caught > 0 {
-            println!("ok      {}: {caught} of {} traces break \"{rule}\"", self.name, verdicts.len());
-        } else {
-            let rules: Vec<_> = rejections().map(|rejection| &rejection.rule).collect();
-            println!("FAILED  {}: no trace breaks \"{rule}\"; they break {rules:?}", self.name);
+    /// Stops at the first trace that breaks the rule.
+    fn is_rejected(&self, checker: &Checker, rule: &str, run: &Run) -> Result<bool> {
+        let alone = run.traces.iter().map(|trace| Judge::Node.check(checker, &run.genesis, &[trace]));
+        let mut rules = Vec::new();
+        for verdicts in alone.chain(std::iter::once_with(|| Judge::Together.judge(checker, run))) {
+            rules.extend(verdicts?.into_iter().filter_map(|verdict: Verdict| Some(verdict.rejection?.rule)));
+            if rules.iter().any(|broken| broken == rule) {
+                println!("ok      {}: breaks \"{rule}\"", self.name);
+                return Ok(true);
+            }
         }
-        caught > 0
+        println!("FAILED  {}: no trace breaks \"{rule}\"; they break {rules:?}", self.name);
+        Ok(false)
     }
 }
 
+/// The text of each file that has bugs, with all of them in it.
+fn plant(bugs: &[Bug]) -> Result<BTreeMap<PathBuf, String>> {
+    let mut files = BTreeMap::new();
+    for file in bugs.iter().map(|bug| shell::root().join(&bug.file)) {
+        let mut source =
+            fs::read_to_string(&file).with_context(|| format!("cannot read {}", file.display()))?;
+        let here = bugs.iter().filter(|bug| file.ends_with(&bug.file));
+        let mut insertions = here.map(|bug| bug.insertions(&source)).collect::<Result<Vec<_>>>()?.concat();
+        insertions.sort();
+        insertions.iter().rev().for_each(|(place, _, text)| source.insert_str(*place, text));
+        files.insert(file, format!("#![allow(warnings)] {source}"));
+    }
+    Ok(files)
+}
+
 pub fn check(checker: &Checker, filter: Option<&str>) -> Result<()> {
-    let scratch = shell::target().join("planted");
-    let bugs = Bug::all()?.into_iter().filter(|bug| bug.name.contains(filter.unwrap_or("")));
-    shell::conclude("planted", bugs.map(|bug| bug.is_caught(checker, &scratch)).collect::<Result<Vec<_>>>()?)
+    let (scratch, mut bugs) = (shell::target().join("planted"), Bug::all()?);
+    let (copy, target, changed) = (scratch.join("source"), scratch.join("target"), plant(&bugs)?);
+    SOURCE.iter().try_for_each(|part| mirror(&shell::root().join(part), &copy.join(part), &changed))?;
+    let (lab, driver) = (Lab::build(&copy, &target)?, random::build(&copy, &target)?);
+    let sound = random::record(&mut Command::new(&driver), &scratch.join("runs/sound"), &Options::USUAL)?;
+    let planted = Planted { lab, driver, sound };
+    bugs.retain(|bug| bug.name.contains(filter.unwrap_or("")));
+    let caught = checker.each(&bugs, |bug| {
+        let out = scratch.join("runs").join(bug.name.replace(|c: char| !c.is_alphanumeric(), "-"));
+        let is_caught = bug.is_caught(checker, &planted, &out).with_context(|| bug.name.clone())?;
+        if is_caught {
+            fs::remove_dir_all(out)?;
+        }
+        Ok(is_caught)
+    })?;
+    shell::conclude("planted", caught)
 }
 
 pub fn copy_source(copy: &Path) -> Result<()> {
-    SOURCE.iter().try_for_each(|part| mirror(&shell::root().join(part), &copy.join(part)))
+    SOURCE.iter().try_for_each(|part| mirror(&shell::root().join(part), &copy.join(part), &BTreeMap::new()))
 }
 
-/// Makes `to` a copy of `from`. Files that are equal already are left alone, so Cargo rebuilds no more
-/// than it must.
-fn mirror(from: &Path, to: &Path) -> Result<()> {
+/// Makes `to` a copy of `from`, but for the `changed` files. Files that are equal already are left alone, so Cargo
+/// rebuilds no more than it must.
+fn mirror(from: &Path, to: &Path, changed: &BTreeMap<PathBuf, String>) -> Result<()> {
     if from.is_dir() {
         for entry in fs::read_dir(to).into_iter().flatten().flatten() {
             let (path, gone) = (entry.path(), !from.join(entry.file_name()).exists());
@@ -114,10 +196,10 @@ fn mirror(from: &Path, to: &Path) -> Result<()> {
         }
         return fs::read_dir(from)?.try_for_each(|entry| {
             let name = entry?.file_name();
-            mirror(&from.join(&name), &to.join(&name))
+            mirror(&from.join(&name), &to.join(&name), changed)
         });
     }
-    let bytes = fs::read(from)?;
+    let bytes = changed.get(from).map_or_else(|| fs::read(from), |text| Ok(text.clone().into_bytes()))?;
     if fs::read(to).ok().as_ref() != Some(&bytes) {
         to.parent().map_or(Ok(()), fs::create_dir_all)?;
         fs::write(to, bytes)?;
@@ -129,8 +211,6 @@ fn mirror(from: &Path, to: &Path) -> Result<()> {
 mod tests {
     #[test]
     fn every_bug_still_fits_the_source() {
-        for bug in super::Bug::all().unwrap() {
-            bug.plant().unwrap();
-        }
+        super::plant(&super::Bug::all().unwrap()).unwrap();
     }
 }
