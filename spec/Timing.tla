@@ -14,14 +14,14 @@ Scaled(ms)            == DivCeil(ms * SlotLength, 4000)
 LeastHop       == Scaled(150)
 SlowHop        == Scaled(500)
 MostHop        == Scaled(2200)
-HastyWait      == Scaled(500)
+CallInterval   == Scaled(500)
 EarlyInterval  == Scaled(500)
 RepeatInterval == Scaled(500)
 ProbeInterval  == Scaled(1000)
 AskInterval    == Scaled(1000)
-FreeStrikes    == 4
-MostStrikes    == 32
-WaitHops       == 3
+FreeStrikes    == 8
+MostStrikes    == 36
+WaitHops       == 2
 FetchHops      == 2
 RoundHops      == 5
 
@@ -58,7 +58,7 @@ TimeToFetch(s, view) ==
 (* L3. What a leader waits for, and how much its block may hold.            *)
 FetchPatience(s, view) == TimeToFetch(s, view) + RoundHops * Hop(s)
 
-LeadersWait(s) == IF s.strikes >= FreeStrikes THEN WaitHops * Hop(s) ELSE Min(WaitHops * Hop(s), HastyWait)
+LeadersWait(s) == WaitHops * (IF s.revealed > s.finalized THEN Hop(s) ELSE StruckHop(s))
 
 NextBeat(s, view) ==
     LET byClock == When(s, TimeOf(view.head.beat + 1))
@@ -74,7 +74,7 @@ RoomiestBeat(s, parent) ==
     IN  IF RoomAt(s, parent, eve) >= RoomAt(s, parent, present) /\ MostBytes(s) > InlineBytes THEN eve ELSE present
 
 (* L8. The round's end. Its timer stands still while a block is executed.   *)
-CallDue(s) == s.entered + Min(Hop(s), HastyWait)
+CallDue(s) == s.entered + Min(Hop(s), CallInterval)
 
 ProposedBy(s, view) ==
     LET told == s.entered + (IF FollowsSkip(s) THEN WaitHops * Hop(s) ELSE 0)

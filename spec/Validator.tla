@@ -13,9 +13,8 @@ LongestRun     == 8
 StalledRounds  == 16
 MostProbes     == 8
 
-Range(list)           == {list[i] : i \in DOMAIN list}
-Leaders(first, count) == {Leader(round) : round \in first .. first + count - 1}
-Collectors(round)     == Leaders(round + 1, CollectorCount)
+Range(list)       == {list[i] : i \in DOMAIN list}
+Collectors(round) == {Leader(round + ahead) : ahead \in 1 .. CollectorCount}
 
 Act(s, action) == [s EXCEPT !.actions = Append(@, action)]
 Say(s, action) == [s EXCEPT !.actions = Append(@, action), !.repeat_at = s.now + RepeatInterval]
@@ -35,7 +34,6 @@ Present(round, promise, now) ==
      lead       |-> "silent",  \* L3. Then "called", and for the leader itself "proposed".
      justifying |-> None,      \* L4. The vote.
      skipping   |-> None,      \* L8. The last round that it has voted to skip.
-     was_behind |-> FALSE,     \* L9
      paused     |-> 0, executing_since |-> None]
 
 Asking(now) ==
@@ -48,12 +46,14 @@ Asking(now) ==
 
 New(me, clock, highest) ==
     LET justified == Max(highest.justified, highest.finalized)
-    IN  Present(Max(justified, highest.skipped) + 1, justified, clock) @@ Asking(clock) @@
+        round     == Max(justified, highest.skipped) + 1
+    IN  Present(round, justified, clock) @@ Asking(clock) @@
         [me |-> me, clock |-> clock, now |-> clock, wake |-> clock, actions |-> <<>>,
-         justified |-> justified, justified_at |-> clock, finalized |-> highest.finalized,
-         finalizing |-> None, repeat_at |-> clock, strikes |-> 0, shares |-> <<>>, has_news |-> FALSE,
-         open |-> <<>>, answered |-> 0, hop |-> 0, last_sent |-> None, silent_leaders |-> <<>>,
-         is_stalled |-> TRUE, head |-> None]
+         justified |-> justified, justified_at |-> clock, finalized |-> highest.finalized, revealed |-> 0,  \* L2
+         finalizing |-> None, shares |-> <<>>, has_news |-> FALSE, repeat_at |-> clock,                     \* L5 to L7
+         attended |-> round, silent_leaders |-> <<>>,                                                       \* L9
+         open |-> <<>>, answered |-> 0, hop |-> 0, last_sent |-> None, strikes |-> 0,                       \* L10, L11
+         is_stalled |-> TRUE, head |-> None, is_executing |-> FALSE]                                        \* L12
 
 MaySign(s) == s.floor # None
 CanLead(s) == MaySign(s) /\ s.head # None /\ s.head + LongestRun >= s.justified
@@ -61,10 +61,7 @@ CanLead(s) == MaySign(s) /\ s.head # None /\ s.head + LongestRun >= s.justified
 -----------------------------------------------------------------------------
 (* L6. Upon a quorum of votes, make the certificate and tell everyone.      *)
 (* Answer a repeated vote that has one. `forged` says whose shares are bad. *)
-IsSettled(s, kind, round) ==
-    CASE kind = "justify"  -> round <= s.justified
-      [] kind = "finalize" -> round <= s.finalized
-      [] kind = "skip"     -> round < s.round
+IsSettled(s, kind, round) == IF kind = "finalize" THEN round <= s.finalized ELSE round < s.round
 
 IsOpen(s, kind, round) ==
     ~IsSettled(s, kind, round) /\ (round \in s.round - LongestRun .. s.round + LongestRun \/ round = s.justified)
@@ -93,7 +90,7 @@ IsWellFormed(vote) == SourceNumber(vote) < TargetNumber(vote)
 OnVote(s, from, vote, again, forged) ==
     IF IsWellFormed(vote) THEN Count(Hear(s, from), from, vote.kind, vote.target.round, vote, again, forged) ELSE Hear(s, from)
 
-PassOn(s, round) == PollAtOnce([s EXCEPT !.has_news = @ \/ (round >= s.finalized /\ s.me \in Collectors(round))])
+PassOn(s, round) == PollAtOnce([s EXCEPT !.has_news = @ \/ s.me \in Collectors(round)])
 
 Announce(s) == IF s.has_news THEN Act([s EXCEPT !.has_news = FALSE], <<"Announce", <<"Certified">>>>) ELSE s
 
@@ -103,15 +100,17 @@ Announce(s) == IF s.has_news THEN Act([s EXCEPT !.has_news = FALSE], <<"Announce
 (* L11. A skipped round adds a strike, and a justified one takes one off.   *)
 Enter(s, round, strikes) ==
     LET entered == Present(round, s.justified, s.now) @@ s
-    IN  [entered EXCEPT !.strikes = strikes, !.was_behind = (s.was_behind /\ ~s.has_told) \/ round > s.round + LongestRun,
-                        !.shares = SelectSeq(@, LAMBDA share : IsOpen(entered, share.kind, share.round))]
+    IN  [entered EXCEPT !.strikes = strikes, !.shares = SelectSeq(@, LAMBDA share : IsOpen(entered, share.kind, share.round))]
+
+IsKnown(s, vote) == vote.target.round <= (IF vote.kind = "finalize" THEN s.finalized ELSE s.justified)
 
 OnCertified(s, vote) ==
     LET round == vote.target.round
         final == IF vote.kind = "justify" THEN s
                  ELSE [s EXCEPT !.finalized = round, !.finalizing = IF @ # None /\ @.target.round <= round THEN None ELSE @]
-        known == IF round > s.justified THEN [final EXCEPT !.justified = round, !.justified_at = s.now] ELSE final
-    IN  IF IsSettled(s, vote.kind, round) THEN s
+        known == IF round <= s.justified THEN final
+                 ELSE [final EXCEPT !.justified = round, !.justified_at = s.now, !.revealed = IF round < s.round THEN round ELSE @]
+    IN  IF IsKnown(s, vote) THEN s
         ELSE PassOn(IF round >= s.round THEN Enter(known, round + 1, Max(0, s.strikes - 1)) ELSE known, round)
 
 OnSkipped(s, round) == IF round < s.round THEN s ELSE PassOn(Enter(s, round + 1, Min(s.strikes + 1, MostStrikes)), round)
@@ -137,13 +136,16 @@ Propose(s, view) ==
                   IF head.round >= s.justified THEN cut
                   ELSE Upon(s, "fetch", s.justified_at + FetchPatience(s, view), IF view.is_executing THEN s ELSE cut))
 
+(* A timely call voids the votes to skip, until they are repeated.          *)
+OnCall(s, from, round) ==
+    IF round # s.round \/ from # Leader(round) \/ s.lead # "silent" THEN Hear(s, from)
+    ELSE [Hear(s, from) EXCEPT !.lead = "called",
+                               !.shares = IF s.now > s.entered + 2 * Hop(s) THEN @ ELSE SelectSeq(@, LAMBDA share : share.kind # "skip")]
+
 Lead(s, view, marks) ==
     IF Leader(s.round) # s.me \/ marks.proposal >= s.round \/ marks.target >= 2 * s.round \/ ~CanLead(s) THEN s
     ELSE IF s.lead # "silent" THEN Propose(s, view)
-    ELSE Propose(Act([s EXCEPT !.lead = "called", !.has_news = FALSE], <<"Announce", <<"Call", s.round>>>>), view)
-
-OnCall(s, from, round) ==
-    IF round = s.round /\ from = Leader(round) /\ s.lead = "silent" THEN [Hear(s, from) EXCEPT !.lead = "called"] ELSE Hear(s, from)
+    ELSE Propose(Act([OnCall(s, s.me, s.round) EXCEPT !.has_news = FALSE], <<"Announce", <<"Call", s.round>>>>), view)
 
 -----------------------------------------------------------------------------
 (* L4. Upon the round's block being valid, vote to justify it.              *)
@@ -191,20 +193,22 @@ CastSkips(s, first, last) ==
     IF first > last THEN s ELSE CastSkips(Say(s, SkipVote(first, Collectors(first), FALSE)), first + 1, last)
 
 (* One that was far behind votes to skip each round of a whole run.         *)
-SkipRun(s) ==
+SkipRun(s, wasBehind) ==
     LET limit  == s.round + LongestRun - 1
         last   == CHOOSE round \in s.round .. limit :
                      (\A ahead \in s.round + 1 .. round : IsAbsent(s, ahead)) /\ (round = limit \/ ~IsAbsent(s, round + 1))
         marked == [(IF last < limit THEN AwaitAbsence(s, last + 1) ELSE s) EXCEPT !.skipping = last, !.skipped = s.round]
-        own    == IF s.skipping = None THEN CastSkips(marked, s.round, IF s.was_behind THEN limit ELSE s.round) ELSE marked
+        own    == IF s.skipping = None THEN CastSkips(marked, s.round, IF wasBehind /\ MaySign(s) THEN limit ELSE s.round) ELSE marked
     IN  IF last > s.round /\ last # s.skipping THEN CastSkips(own, last, last) ELSE own
 
-Skip(s, view) ==
-    LET Try(waiting) == IF s.round <= view.synced_round /\ (MaySign(s) \/ s.skipped \in {None, s.round})
-                        THEN SkipRun(waiting) ELSE waiting
-        early == AwaitAbsence(Await(s, End(s, view)), s.round)
-    IN  IF Rule("L8 no skip vote before the round's end", s.skipping # None \/ s.was_behind \/ HasCome(s, "end", End(s, view)))
-        THEN Try(s)
+Skip(before, view) ==
+    LET s         == [before EXCEPT !.attended = before.round]
+        wasBehind == s.round > before.attended + LongestRun
+        early     == AwaitAbsence(Await(s, End(s, view)), s.round)
+        Try(t)    == IF MaySign(s) \/ s.skipped \in {None, s.round} THEN SkipRun(t, wasBehind) ELSE t  \* L12
+    IN  IF s.round > view.synced_round THEN before
+        ELSE IF Rule("L8 no skip vote before the round's end", s.skipping # None \/ wasBehind \/ HasCome(s, "end", End(s, view)))
+             THEN Try(s)
         ELSE IF IsAbsent(s, s.round) THEN Upon(early, "call", CallDue(s), Try(early)) ELSE early
 
 -----------------------------------------------------------------------------
@@ -229,11 +233,11 @@ Repeat(s) ==
 Ping(s, pause) ==
     LET silent == Range(Sample(BeatAt(s.clock))) \ {s.me}
         probe  == [sent |-> s.now, silent |-> silent, wanted |-> DivCeil(9 * Cardinality(silent), 20)]
-        since  == [round \in s.round .. s.round + LongestRun - 1 |->
-                      IF round \in DOMAIN s.silent_leaders THEN s.silent_leaders[round] ELSE s.now]
+        rounds == s.round .. (IF s.skipping = None THEN s.round ELSE s.skipping) + LongestRun - 1
+        since  == [round \in rounds |-> IF round \in DOMAIN s.silent_leaders THEN s.silent_leaders[round] ELSE s.now]
         pinged == IF silent = {} THEN s
                   ELSE Act([s EXCEPT !.open = Append(IF Len(@) = MostProbes THEN Tail(@) ELSE @, probe), !.silent_leaders = since],
-                           <<"Tell", [to |-> (silent \cup Leaders(s.round, LongestRun)) \ {s.me}, signal |-> <<"Ping", s.now>>]>>)
+                           <<"Tell", [to |-> (silent \cup {Leader(round) : round \in rounds}) \ {s.me}, signal |-> <<"Ping", s.now>>]>>)
     IN  Upon(s, "probe", IF s.last_sent = None THEN s.now ELSE s.last_sent + pause,
              Await([pinged EXCEPT !.last_sent = s.now], s.now + pause))
 
@@ -261,7 +265,8 @@ OnPong(s, from, pong) ==
 (* L12. Upon starting, ask everyone. Sign only once their answers make that *)
 (* safe.                                                                    *)
 Standing(s) ==
-    IF s.head = None \/ ~s.has_record THEN <<"NoRecord">> ELSE IF s.is_stalled THEN <<"Stalled", s.head>> ELSE <<"Moving">>
+    IF s.head = None \/ ~s.has_record THEN <<"NoRecord">>
+    ELSE IF s.is_stalled THEN <<"Stalled", IF s.is_executing THEN s.justified ELSE s.head>> ELSE <<"Moving">>
 
 IsOriented(s) == MaySign(s) \/ Cardinality(DOMAIN s.answers) + 1 >= Quorum
 
@@ -278,8 +283,9 @@ NoticeStall(s, view) ==
     LET head   == view.head.checkpoint.round
         stalls == Began(s, view) + SlotLength + StruckTime(s)
     IN  [Await(s, stalls) EXCEPT
-            !.is_stalled = (@ /\ s.head \in {None, head}) \/ HasCome(s, "stall", stalls) \/ s.round > head + StalledRounds,
-            !.head = head, !.has_record = view.marks # None]
+            !.is_stalled = (@ /\ s.head \in {None, head}) \/ HasCome(s, "stall", stalls)
+                           \/ s.round > Min(head, s.finalized) + StalledRounds,
+            !.head = head, !.is_executing = view.is_executing, !.has_record = view.marks # None]
 
 (* Those who have answered from a record, and those stalled at this head.   *)
 Recorded(s) == {peer \in DOMAIN s.answers : Rule("L12 only those with a record count", s.answers[peer] # <<"NoRecord">>)}
@@ -287,7 +293,7 @@ Stalled(s)  == {peer \in DOMAIN s.answers : /\ s.answers[peer][1] = "Stalled"
                                             /\ Rule("L12 a stall counts once its head is held", s.answers[peer][2] <= s.head)}
 
 Ask(s, view) ==
-    LET isStuck == HasCome(s, "ask", Began(s, view) + AskInterval) \/ s.round > s.justified + StalledRounds
+    LET isStuck == HasCome(s, "ask", Began(s, view) + AskInterval) \/ s.round > s.finalized + StalledRounds
         to   == IF isStuck /\ s.has_record THEN (Validators \ {s.me}) \ Stalled(s)
                 ELSE IF s.last_signed = None THEN (Validators \ {s.me}) \ Recorded(s) ELSE {}
         next == Await([s EXCEPT !.ask_at = s.now + AskInterval], s.now + AskInterval)

@@ -51,7 +51,7 @@ IsInTime(v) ==
 
 Step == \E v \in Honest :
     \/ /\ UNCHANGED <<offered, restarts>>
-       /\ \/ \E vote \in Certified : ~IsSettled(nodes[v], vote.kind, vote.target.round) /\ Learn(v, vote)
+       /\ \/ \E vote \in Certified : ~IsKnown(nodes[v], vote) /\ Learn(v, vote)
           \/ \E round \in 1 .. Rounds : LearnSkip(v, round)
           \/ \E block \in Blocks : Fetch(v, block)
           \/ Mislead(v)

@@ -46,7 +46,7 @@ IsFaithful(view) ==
 
 IsGenuine(input) ==
     CASE input[1] = "Poll"       -> IsFaithful(input[2])
-      [] input[1] = "Certified"  -> Must("the rules are given only accepted certificates", input[2] \in memory.certified)
+      [] input[1] = "Certified"  -> Running /\ Must("the rules are given only accepted certificates", input[2] \in memory.certified)
       [] input[1] = "Skipped"    -> Must("the rules are given only accepted certificates", input[2] <= memory.highest.ended)
       [] OTHER                   -> TRUE
 
