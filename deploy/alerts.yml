@@ -48,7 +48,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "As {{ $labels.instance }} sees it, over a tenth of the rounds have no block."
+          summary: "As {{ $labels.instance }} sees it, over a tenth of the rounds have no block. Their leaders are down or cut off."
 
       - alert: TesselNewOffender
         expr: delta(tessel_culprits[1h]) > 0

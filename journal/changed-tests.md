@@ -453,3 +453,19 @@ Awaiting a second reader. No seed changed, and `ONCE_FAILED` is as it was. Rando
 | `adversary-surround`, `fork-surround-vote` | The second side skips the first one's rounds, by a slow clock. They last longer, and the second has no load meanwhile | Rounds no longer pass with time, so taking turns gave double votes. Both now require evidence by surround vote |
 | Planted: the small block, the skewed clock, the full block | Follow the checks above | |
 | Planted: pruning | One block a slot | Its heights are written out |
+
+## The node's, the client's and the SDK's tests, when rounds replaced the timetable
+
+Awaiting a second reader. Tests that are not listed changed only in names and types. Real nodes now run with four blocks in a slot.
+The staged node puts each block in its slot's last beat, so that its tests of expiry keep their slots, and two new ones use the other beats.
+
+| Test | Change | Why |
+|---|---|---|
+| `a_status_is_never_older_than_a_tip_that_was_seen_before_it` | Compares the slots that the two have closed | A tip no longer has its block's slot. Heights are compared as before |
+| `outside`, the status page | A round in each beat. The countdown reads 0.4 s, for 2.4 s, and the stall is still of 7 slots | The page counts down to the next beat |
+| The SDK's balances after a payment | Wait for the next beat, and not the next slot | `minSlot` is `minBeat`. The balances required are the same |
+| The SDK's deposit example | Waits on the cursor's height, and at the end for a block two slots on | A cursor has no slot |
+| The SDK's old rival | Waits 72 blocks, for 18 | The search covers 16 slots, for 16 blocks |
+| The checker's "never answered" | Needs ten slots with room, for ten blocks | As "still refused" does. Ten blocks now take 10 s, and they took 40 |
+| Clients in drills and simulations | Call a second node after 1.75 s, for 4.75 s | The real clients' rule goes by the blocks in a slot |
+| The benchmarks `flood` and `crowd` | Votes are timed from their block's beat, and the follower's probe is a poll | A round has no time, and the old request is gone |

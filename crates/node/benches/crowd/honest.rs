@@ -59,7 +59,7 @@ pub async fn probe(url: &str, chain: &Chain, height: &AtomicU32, proxy: Option<I
     let (mut pace, mut probes) = (tokio::time::interval(Duration::from_millis(100)), JoinSet::new());
     for payer in STREAMING_WALLETS..STREAMING_WALLETS + PAYERS {
         let (due, after) = (pace.tick().await, Height(height.load(Relaxed) - 1));
-        // No round is skipped here, so a block's round is its height.
+        // Each skipped round so far puts this one block further back.
         let behind = Request::Poll { after: Round(after.0), bodies_after: Some(Round(after.0)) };
         let requests = [
             http[0].post(format!("{url}/v1/transfers")).json(&transfer(chain, &Wallet::dev(payer), 0)),
