@@ -446,6 +446,7 @@ Awaiting a second reader. No seed changed, and `ONCE_FAILED` is as it was. Rando
 | `a_bridge_that_waited_for_a_cut_off_leader_votes_for_the_stand_in` | Every honest round after the cut-off leader's must be final | There are no stand-ins. It covers more rounds |
 | `random_scenarios_keep_every_promise_and_reach_the_rare_branches` | "skips a round" for "waits because its clock is off" | Nobody waits for a clock |
 | `on_the_slowest_promised_links_each_block_is_final_within_three_slots` | The 12 s run from the proposal, not from the report's due time | A leader now dates its block up to a slot back. By the beat it fails, with 16.0 s. A slot's start was its proposal |
+| `validators_that_share_a_link_do_not_overflow_it` | Its 1 s runs from the proposal too | A third of the leaders are dead, and the block after a skip is proposed up to 1 s into its beat. By the beat it fails, with 1.8 s |
 | `a_peer_shows_a_forgotten_vote_that_made_no_quorum` | The disk is copied at 11.9 s, not 10. A forgotten vote is one 100 ms after the last with a quorum, not 1 s | No vote fell between 10 and 11.9 s, and now two blocks' do |
 | `pieces_that_are_false_or_never_come_are_fetched_elsewhere` | A snapshot is preferred from 400 blocks behind | The default went from 128 to 512, and its quick slots hold only three blocks on `world`. In one seed the second validator came back by blocks, which the test forbids |
 | `no-snapshot` | The power fails 1 s sooner | It must follow a snapshot's block, or the test says that it missed |

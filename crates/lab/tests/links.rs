@@ -14,14 +14,31 @@ fn read(name: &str) -> Scenario {
     Scenario::read(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/links").join(name)).unwrap()
 }
 
+struct Outcome {
+    figures: Figures,
+    drops: Drops,
+    /// The longest from a block's proposal to a report of it. After a skip or on slow links, its beat is well before that.
+    finality_ms: u64,
+}
+
 /// Simulates a scenario in which every promise must hold, and every transfer be paid.
-fn run(scenario: &Scenario) -> (Report, Drops) {
+fn run(scenario: &Scenario) -> Outcome {
     let funds = Funds::new(scenario.funded_wallets()).unwrap();
     let run = sim::run(scenario, 1, &funds, None).unwrap();
     let report = Report::new(&run.scenario, &run.chain, &run.record, &run.check());
     assert!(report.violations.is_empty(), "{:?}", report.violations);
     assert_eq!(report.whole.transfers.finalized, report.whole.transfers.submitted);
-    (report, run.drops.unwrap_or_default())
+    let (mut proposed, mut finality_ms) = (BTreeMap::new(), 0);
+    for entry in &run.record.entries {
+        match entry.fact {
+            Fact::Proposed(block) => _ = proposed.entry(block).or_insert(entry.at),
+            Fact::Finalized(block) => {
+                finality_ms = entry.at.since(proposed[&block.checkpoint]).max(finality_ms)
+            }
+            _ => {}
+        }
+    }
+    Outcome { figures: report.whole, drops: run.drops.unwrap_or_default(), finality_ms }
 }
 
 /// A scenario under a load that is light, but too much for small blocks to carry.
@@ -35,25 +52,13 @@ fn light(name: &str) -> Scenario {
 fn simulate(name: &str, change: impl FnOnce(&mut Scenario)) -> Figures {
     let mut scenario = light(name);
     change(&mut scenario);
-    run(&scenario).0.whole
+    run(&scenario).figures
 }
 
 #[test]
 fn on_the_slowest_promised_links_each_block_is_final_within_three_slots() {
-    let scenario = light("slow-links");
-    let funds = Funds::new(scenario.funded_wallets()).unwrap();
-    // A leader may date its block up to a slot back, so the report's figure, which runs from the beat, will not do.
-    let mut proposed = BTreeMap::new();
-    for entry in sim::run(&scenario, 1, &funds, None).unwrap().record.entries {
-        match entry.fact {
-            Fact::Proposed(block) => _ = proposed.entry(block).or_insert(entry.at),
-            Fact::Finalized(block) => {
-                assert!(entry.at <= proposed[&block.checkpoint] + 3 * SLOT_MS, "{entry:?}")
-            }
-            _ => {}
-        }
-    }
-    let figures = run(&scenario).0.whole;
+    let Outcome { figures, finality_ms, .. } = run(&light("slow-links"));
+    assert!(finality_ms <= 3 * SLOT_MS, "{finality_ms} ms");
     assert!(figures.wait_ms.max <= 6 * SLOT_MS, "{:?}", figures.wait_ms);
 }
 
@@ -79,13 +84,13 @@ fn a_healthy_slot_costs_each_validator_at_most_eighty_deliveries() {
 /// Relays that all send at their own pace lose a quarter of their datagrams here, and four slots in ten.
 #[test]
 fn validators_that_share_a_link_do_not_overflow_it() {
-    let (report, drops) = run(&read("shared-links"));
+    let Outcome { figures, drops, finality_ms } = run(&read("shared-links"));
     assert!(drops.percent() < 1.0, "{drops}");
-    assert_eq!(report.whole.missed_slots, 0);
-    assert!(report.whole.block_finality_ms.max <= SLOT_MS / 4, "{:?}", report.whole.block_finality_ms);
+    assert_eq!(figures.missed_slots, 0);
+    assert!(finality_ms <= SLOT_MS / 4, "{finality_ms} ms");
 }
 
-/// Without asking for single shards, nobody can rebuild the larger parts here.
+/// Without asking for single shards, nobody can rebuild the larger bodies here.
 #[test]
 fn a_link_that_overflows_all_the_same_costs_no_slot() {
     let mut scenario = read("shared-links");
@@ -94,7 +99,7 @@ fn a_link_that_overflows_all_the_same_costs_no_slot() {
         queue_kb: 500,
         ..scenario.shared_links.unwrap()
     });
-    let (report, drops) = run(&scenario);
+    let Outcome { figures, drops, .. } = run(&scenario);
     assert!(drops.percent() > 10.0, "{drops}");
-    assert_eq!(report.whole.missed_slots, 0);
+    assert_eq!(figures.missed_slots, 0);
 }
