@@ -168,6 +168,7 @@ pub fn check(checker: &Checker, filter: Option<&str>) -> Result<()> {
     let (lab, driver) = (Lab::build(&copy, &target)?, random::build(&copy, &target)?);
     let sound = random::record(&mut Command::new(&driver), &scratch.join("runs/sound"), &Options::USUAL)?;
     let planted = Planted { lab, driver, sound };
+    bugs.dedup_by(|later, first| later.name == first.name);
     bugs.retain(|bug| bug.name.contains(filter.unwrap_or("")));
     let caught = checker.each(&bugs, |bug| {
         let out = scratch.join("runs").join(bug.name.replace(|c: char| !c.is_alphanumeric(), "-"));
