@@ -66,6 +66,11 @@ enum Task {
     },
     /// Take the audits' fixes out one at a time, and see how soon `explore` finds each bug unscripted.
     Refind(refind::Options),
+    /// Attack one real node of 1,200 with 399 colluders, and compare each figure with its target. Needs four idle cores.
+    Siege {
+        /// Run only these rows.
+        rows: Vec<String>,
+    },
     /// Check the proofs, and that their definitions are the spec's and the code's. Needs Coq.
     Proof,
     /// Test the TypeScript SDK, against a running chain too. Needs Node.js.
@@ -108,6 +113,9 @@ fn main() -> Result<()> {
         Task::Traces => replay::fresh::check(&checker()?),
         Task::Planted { filter } => replay::planted::check(&checker()?, filter.as_deref()),
         Task::Refind(options) => refind::run(&options),
+        Task::Siege { rows } => shell::run(
+            shell::cargo().args(["bench", "-p", "tessel-node", "--bench", "siege", "--"]).args(rows),
+        ),
         Task::Sdk => sdk::test(),
         Task::Proof => proof::check(&checker()?),
     }

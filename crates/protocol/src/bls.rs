@@ -76,6 +76,25 @@ impl SecretKey {
         self.0.to_bytes()
     }
 
+    /// The key that signs in one step what all of these would sign together.
+    #[cfg(feature = "fixture")]
+    pub fn sum(keys: impl IntoIterator<Item = Self>) -> Self {
+        const ORDER: (u128, u128) = (0x73eda753299d7d483339d80809a1d805, 0x53bda402fffe5bfeffffffff00000001);
+        let mut sum = (0u128, 0u128);
+        for key in keys {
+            let bytes = key.0.to_bytes();
+            let [high, low] = [0, 1].map(|half| u128::from_be_bytes(bytes.as_chunks().0[half]));
+            let (low, carry) = sum.1.overflowing_add(low);
+            sum = (sum.0 + high + u128::from(carry), low);
+            if sum >= ORDER {
+                let (low, borrow) = sum.1.overflowing_sub(ORDER.1);
+                sum = (sum.0 - ORDER.0 - u128::from(borrow), low);
+            }
+        }
+        let bytes = [sum.0.to_be_bytes(), sum.1.to_be_bytes()].concat();
+        Self(min_pk::SecretKey::from_bytes(&bytes).expect("it is below the order, and not zero"))
+    }
+
     pub fn public_key(&self) -> PublicKey {
         PublicKey(self.0.sk_to_pk().compress())
     }

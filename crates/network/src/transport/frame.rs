@@ -92,6 +92,20 @@ impl<'a> Frame<'a> {
     }
 }
 
+/// The message in a frame that holds a whole one. This and the next are for a test that plays many validators.
+pub fn whole_message(frame: &[u8]) -> Option<&[u8]> {
+    if let Frame::Whole(_, message) = Frame::parse(frame)? { Some(message) } else { None }
+}
+
+/// The answer to a frame that is a probe.
+pub fn echo_of(frame: &[u8]) -> Option<Bytes> {
+    if let Frame::Notice(Notice::Probe(token)) = Frame::parse(frame)? {
+        Some(Notice::Echo(token).frame())
+    } else {
+        None
+    }
+}
+
 pub(super) fn is_notice(frame: &[u8]) -> bool {
     frame.first() == Some(&NOTICE)
 }

@@ -30,11 +30,11 @@ use tessel_protocol::ValidatorId;
 
 use budget::Budget;
 pub use counters::{Counters, Tally};
-pub use frame::{Datagrams, cut, datagrams};
+pub use frame::{Datagrams, cut, datagrams, echo_of, whole_message};
 pub use intake::{Delivery, Intake};
 pub use outbox::{Departure, Outbox, Parcel, Purpose};
 pub use quota::Quota;
-pub use seal::Seals;
+pub use seal::{Opened, Seals};
 pub use socket::UdpWire;
 pub use threads::{Setup, Transport};
 

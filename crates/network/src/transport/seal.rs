@@ -40,7 +40,7 @@ pub struct Seals {
     links: Vec<Option<Link>>,
 }
 
-pub(super) struct Opened<'a> {
+pub struct Opened<'a> {
     pub from: ValidatorId,
     pub sequence: u64,
     pub frame: &'a [u8],
@@ -49,9 +49,20 @@ pub(super) struct Opened<'a> {
 impl Seals {
     /// `clock_us` is the time of this start. It is only ever compared with this node's earlier ones.
     pub fn new(chain: &Chain, me: ValidatorId, secret: &NetworkSecret, clock_us: u64) -> Self {
+        Self::for_peers(chain, me, secret, clock_us, |_| true)
+    }
+
+    /// The same with keys for only some, for a test that plays many validators.
+    pub fn for_peers(
+        chain: &Chain,
+        me: ValidatorId,
+        secret: &NetworkSecret,
+        clock_us: u64,
+        is_peer: impl Fn(ValidatorId) -> bool,
+    ) -> Self {
         let link = |peer: ValidatorId| {
             let key = &chain.genesis().validators[peer.index()].network_key;
-            let shared = secret.agree(key).filter(|_| peer != me)?;
+            let shared = (peer != me && is_peer(peer)).then(|| secret.agree(key))??;
             let keys = Hkdf::<Sha256>::new(Some(&chain.id().0), shared.as_bytes());
             let cipher = |from: ValidatorId, to: ValidatorId| {
                 let mut key = [0; 32];
@@ -83,7 +94,7 @@ impl Seals {
         Some(datagram)
     }
 
-    pub(super) fn open<'a>(&self, datagram: &'a mut [u8]) -> Option<Opened<'a>> {
+    pub fn open<'a>(&self, datagram: &'a mut [u8]) -> Option<Opened<'a>> {
         let (header, body, tag) = split(datagram)?;
         let from = ValidatorId(u16::from_le_bytes(*header.first_chunk()?));
         let cipher = &self.link(from)?.incoming;

@@ -1,5 +1,6 @@
-//! The three places at which a test can stand between a node and the world.
+//! The places at which a test can stand between a node and the world.
 
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -9,6 +10,7 @@ use tessel_replica::Machine;
 use tessel_store::Store;
 
 pub type Clock = Arc<dyn Fn() -> Time + Send + Sync>;
+pub type LookUp = Arc<dyn Fn(&str) -> Vec<SocketAddr> + Send + Sync>;
 pub type WrapMachine = Box<dyn FnOnce(Box<dyn Machine>, &Arc<Chain>, &Store) -> Box<dyn Machine> + Send>;
 pub type WrapWire = Box<dyn FnOnce(Box<dyn Wire>) -> Box<dyn Wire> + Send>;
 
@@ -20,11 +22,18 @@ pub struct Hooks {
     pub machine: WrapMachine,
     /// Wraps the socket that sealed datagrams leave by. It is called on the sending thread.
     pub wire: WrapWire,
+    /// The addresses of a peer's name. Their ports are ignored.
+    pub look_up: LookUp,
 }
 
 impl Default for Hooks {
     fn default() -> Self {
-        Self { clock: Arc::new(now), machine: Box::new(|machine, _, _| machine), wire: Box::new(|wire| wire) }
+        Self {
+            clock: Arc::new(now),
+            machine: Box::new(|machine, _, _| machine),
+            wire: Box::new(|wire| wire),
+            look_up: Arc::new(|host| (host, 0).to_socket_addrs().into_iter().flatten().collect()),
+        }
     }
 }
 

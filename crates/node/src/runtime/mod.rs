@@ -66,7 +66,7 @@ pub struct Node {
 
 impl Node {
     pub fn start(config: Config, hooks: Hooks) -> Result<Self> {
-        let (Hooks { clock, machine, wire }, setup) = (hooks, load(&config)?);
+        let (Hooks { clock, machine, wire, look_up }, setup) = (hooks, load(&config)?);
         let (chain, store) = (Arc::clone(&setup.chain), setup.store.clone());
         let tip = Tip::at(&setup.chain, store.applied()?.as_ref(), setup.state.clone());
         let machine = machine(Box::new(Replica::new(setup, clock())?), &chain, &store);
@@ -92,7 +92,7 @@ impl Node {
 
         let link = match (&config.validator, &config.follower) {
             (Some(validator), None) => {
-                Link::Peers(Peers::start(validator, &chain, Arc::clone(&inbox), counters, wire)?)
+                Link::Peers(Peers::start(validator, &chain, Arc::clone(&inbox), counters, wire, look_up)?)
             }
             (None, Some(follower)) => Link::Upstreams(Upstreams::new(
                 follower,

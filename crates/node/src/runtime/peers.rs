@@ -1,7 +1,7 @@
 //! A validator's link to the others.
 
 use std::collections::BTreeMap;
-use std::net::{SocketAddr, ToSocketAddrs, UdpSocket};
+use std::net::{SocketAddr, UdpSocket};
 use std::sync::{Arc, Weak};
 use std::{ops::ControlFlow, thread};
 
@@ -12,7 +12,7 @@ use tessel_protocol::{Chain, ValidatorId, encode};
 use tessel_replica::{Message, Recipients};
 
 use super::CoreInbox;
-use super::hooks::WrapWire;
+use super::hooks::{LookUp, WrapWire};
 use super::inbox::Mail;
 use super::names::keep_resolving;
 use crate::Keys;
@@ -32,6 +32,7 @@ impl Peers {
         inbox: Arc<CoreInbox>,
         counters: Arc<Counters>,
         wrap: WrapWire,
+        look_up: LookUp,
     ) -> Result<Self> {
         let (keys, listed) = (Keys::read(&config.key)?, founding::read_peers(&config.peers, chain)?);
         let (me, secret, local) = (keys.validator(chain)?, &keys.network_secret(), config.udp);
@@ -57,7 +58,9 @@ impl Peers {
         }
         if !names.is_empty() {
             let transport = Arc::downgrade(&transport);
-            thread::Builder::new().name("resolver".into()).spawn(move || resolve(names, local, transport))?;
+            thread::Builder::new()
+                .name("resolver".into())
+                .spawn(move || resolve(names, local, transport, look_up))?;
         }
         let others = chain.validators().filter(|&peer| peer != me).collect();
         Ok(Self { transport, chain: Arc::clone(chain), others })
@@ -91,10 +94,15 @@ fn reachable(address: SocketAddr, local: SocketAddr) -> Option<SocketAddr> {
 }
 
 /// Runs until the transport is gone. A name that fails keeps its last address.
-fn resolve(names: BTreeMap<String, Vec<(ValidatorId, u16)>>, local: SocketAddr, transport: Weak<Transport>) {
+fn resolve(
+    names: BTreeMap<String, Vec<(ValidatorId, u16)>>,
+    local: SocketAddr,
+    transport: Weak<Transport>,
+    addresses_of: LookUp,
+) {
     let (hosts, watched): (Vec<_>, _) = (names.keys().cloned().collect(), transport.clone());
     let look_up = move |host: &str| {
-        let mut addresses = (host, 0).to_socket_addrs().into_iter().flatten();
+        let mut addresses = addresses_of(host).into_iter();
         let Some(found) = addresses.find_map(|address| reachable(address, local)) else {
             return tracing::warn!(host, "a peer has no address that {local} can reach");
         };
