@@ -5,11 +5,11 @@
 //!
 //! Everything comes in **pieces** of about a datagram, each of which can be checked by itself. A request
 //! names at most 16, so no peer is relied on for much, and a node that lacks much asks hundreds at once.
-//! From any distance it takes three round trips:
+//! From any distance it takes three round trips, or two if the snapshot is of the last final block:
 //!
-//! 1. A **poll** brings a peer's highest certificates, and the next few blocks. See `polls`.
+//! 1. A **poll** brings a peer's highest certificates, its last final header and the next few blocks. See `polls`.
 //! 2. Those show which rounds' `headers` are missing.
-//! 3. The headers name the shards of the `bodies`, and the pages of a `snapshot`.
+//! 3. Headers name the shards of their `bodies`, and the pages of a `snapshot`.
 //!
 //! Those three modules only say what is wanted now, and check what comes. `asking` chooses the peers and
 //! keeps the pace, and `denials` says when to give up on a body. `gaps` asks again for finalize
@@ -107,6 +107,8 @@ pub struct CatchUp {
     bodies: Bodies,
     gaps: Gaps,
     download: Option<Download>,
+    /// Since when a snapshot has been wanted. A later block shows that the chain goes on without this node.
+    snapshot_wanted_at: Option<Time>,
     denials: Option<Denials>,
 }
 
@@ -114,7 +116,17 @@ impl CatchUp {
     pub fn new(policy: Policy) -> Self {
         let (polls, headers, bodies, gaps) = Default::default();
         let asking = Asking::new(!policy.is_follower);
-        Self { policy, asking, polls, headers, bodies, gaps, download: None, denials: None }
+        Self {
+            policy,
+            asking,
+            polls,
+            headers,
+            bodies,
+            gaps,
+            download: None,
+            snapshot_wanted_at: None,
+            denials: None,
+        }
     }
 
     /// Asks for whatever is missing, and returns when to look again. `snapshot` is from [`Self::snapshot_wanted`].

@@ -1,4 +1,8 @@
 //! When to pass over bodies by a snapshot, and fetching it page by page.
+//!
+//! Peers save their state at fixed heights. They also serve it at their last final block, which leaves no
+//! bodies to fetch and execute afterwards. That is of use only while the chain stands still, which is just
+//! when it may be waiting for this node.
 
 use std::sync::Arc;
 
@@ -59,23 +63,33 @@ impl Download {
 impl CatchUp {
     /// The height of the snapshot to go on from, if that is better than going on from the root.
     pub fn snapshot_wanted(&self, cx: &Context, blocks: &Blocks) -> Option<Height> {
-        let root = blocks.root().height();
-        let last = last_finalized(cx, blocks).map_or(blocks.anchor().height(), |block| block.header.height);
-        let is_far = !self.policy.is_archive && last > root + cx.limits.snapshot_gap_blocks;
+        let last =
+            last_finalized(cx, blocks).map(|block| &block.header).or(blocks.anchor().header.as_ref())?;
+        let (root, interval) = (blocks.root().height(), cx.limits.snapshot_interval_blocks);
+        let is_far = !self.policy.is_archive && last.height > root + cx.limits.snapshot_gap_blocks;
         let is_wanted = is_far || self.gives_up_on_next_body(cx, blocks);
-        // Peers keep two, so one that was begun can be finished after the next appears. But they may
+        let stands_still = cx.chain.time_of(last.beat) < self.snapshot_wanted_at.unwrap_or(cx.now);
+        let takes_last = is_far && stands_still && !self.policy.is_follower;
+        let newest = if takes_last { last.height } else { cx.limits.snapshot_before(last.height) };
+        // Peers keep two saved ones, so one that was begun can be finished after the next appears. But they may
         // have passed over this one, and a chain that waits for this node brings no other.
-        let begun = self.download.as_ref().filter(|download| !download.is_stalled(cx));
-        let is_kept = |it: &&Download| {
-            it.lacking == 0 || last < it.header.height + 2 * cx.limits.snapshot_interval_blocks
-        };
-        let height = begun.filter(is_kept).map_or(cx.limits.snapshot_before(last), |it| it.header.height);
+        let is_kept =
+            |height: Height| height.0.is_multiple_of(interval) && last.height < height + 2 * interval;
+        let begun = self
+            .download
+            .as_ref()
+            .filter(|it| it.lacking == 0 || (!it.is_stalled(cx) && is_kept(it.header.height)));
+        let height = begun.map_or(newest, |begun| begun.header.height);
         Some(height).filter(|&height| is_wanted && height > root && !holds_all_up_to(blocks, height))
     }
 
     /// Begins, keeps, finishes or abandons the download.
     pub(super) fn aim_at_snapshot(&mut self, cx: &mut Context, blocks: &Blocks, height: Option<Height>) {
         let stalled_at = self.download.as_ref().filter(|it| it.is_stalled(cx)).map(|it| it.stage_at);
+        // After a stall, only saved snapshots are tried.
+        let wanted_at =
+            if stalled_at.is_some() { Time(0) } else { self.snapshot_wanted_at.unwrap_or(cx.now) };
+        self.snapshot_wanted_at = height.map(|_| wanted_at);
         self.download.take_if(|download| Some(download.header.height) != height);
         let Some(height) = height else { return };
         if let Some(Download { header, state, .. }) = &mut self.download {
@@ -119,11 +133,11 @@ impl CatchUp {
             && blocks.certificates().finalized_round() > known.round + cx.limits.snapshot_gap_blocks
     }
 
-    /// Of the blocks that a snapshot will cover, few need their own finalize certificate. This node will
-    /// give no receipts from them, and they are final through their descendants (S4).
+    /// A node that will take up a snapshot checks few finalize certificates. It will give no receipts from
+    /// most of these blocks, and they are final through their descendants (S4).
     pub(super) fn is_skipped(&self, cx: &Context, blocks: &Blocks, header: &Header) -> bool {
         let finalized = blocks.certificates().finalized_round();
-        let covered = blocks.anchor().checkpoint.round + 1..finalized - cx.limits.snapshot_interval_blocks;
+        let covered = blocks.anchor().checkpoint.round + 1..finalized;
         !self.policy.is_archive
             && finalized > blocks.root().checkpoint.round + cx.limits.snapshot_gap_blocks
             && covered.contains(&header.round)

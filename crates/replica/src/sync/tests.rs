@@ -203,6 +203,28 @@ fn a_slow_answer_is_still_taken_after_many_pieces_have_been_asked_for_again() {
 }
 
 #[test]
+fn the_last_final_state_is_wanted_only_while_the_chain_stands_still_and_peers_give_it() {
+    let wanted = |node: &mut Behind, after_ms| {
+        let Bench { cx, blocks, .. } = &mut node.bench;
+        (cx.now, cx.limits.snapshot_interval_blocks, cx.limits.snapshot_gap_blocks) =
+            (cx.now + after_ms, 4, 4);
+        let height = node.catch_up.snapshot_wanted(cx, blocks);
+        node.catch_up.fetch(cx, Holdings { blocks, arriving_rounds: &[] }, height);
+        height.map(|height| height.0)
+    };
+    let mut unanswered = Behind::among_many();
+    assert_eq!([0, 8_000, 1, 1].map(|ms| wanted(&mut unanswered, ms)), [10, 10, 10, 8].map(Some));
+
+    let mut overtaken = Behind::among_many();
+    assert_eq!(wanted(&mut overtaken, 0), Some(10));
+    let next = fixture::header(&overtaken.bench.cx.chain, overtaken.headers.last(), 11);
+    overtaken.bench.offer(&next, &[]);
+    overtaken.bench.certify(next.link());
+    overtaken.bench.finalize(&next);
+    assert_eq!(wanted(&mut overtaken, 4_000), Some(8));
+}
+
+#[test]
 fn an_informant_is_polled_once_and_never_in_place_of_a_peer_drawn_at_random() {
     let (mut node, informant) = (Behind::among_many(), ValidatorId(77));
     let mut polled = BTreeSet::new();
