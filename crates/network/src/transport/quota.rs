@@ -6,7 +6,7 @@ use super::{Budget, Priority};
 
 /// 2,500 a second, or 10,000 at once: two validators' halves of every full block, with room to spare.
 const COST: Duration = Duration::from_micros(400);
-/// 12,500 a second, which is above the fastest that a node asks for history. That has a budget of
+/// 12,500 a second, which is above the fastest that a node sends history. That has a budget of
 /// its own, so that a peer's answers cannot use up what its votes need.
 const BULK_COST: Duration = Duration::from_micros(80);
 const BURST: Duration = Duration::from_secs(4);

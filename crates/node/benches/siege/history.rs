@@ -20,7 +20,8 @@ const PAYERS: u32 = 3_000;
 #[derive(Clone, Copy)]
 pub enum Bodies {
     Empty,
-    /// The blocks after the last snapshot carry the peak load, and there are 400,000 accounts.
+    /// The blocks after the last snapshot carry the peak load, and the others two transfers each. There are
+    /// 400,000 accounts.
     Peak,
     /// The last so many are of 2 MB. They hold no transfers, so they can be served and rebuilt but not executed.
     Noise(u32),
@@ -69,6 +70,7 @@ impl History {
                 Bodies::Peak if round > length - length % Limits::default().snapshot_interval_blocks => {
                     pay(chain, state, &wallets, &mut draft)
                 }
+                Bodies::Peak => pay(chain, state, &wallets[..2], &mut draft),
                 Bodies::Noise(count) if round + count > length => {
                     rand::random_iter::<u8>().take(MAX_BODY_BYTES).collect()
                 }
@@ -131,10 +133,10 @@ impl Block {
 
 /// A body in which every wallet pays the next.
 fn pay(chain: &Chain, state: &State, wallets: &[Wallet], draft: &mut Draft) -> Bytes {
-    let (nonce, last_valid_slot) = (state.get(0).unwrap().nonce, draft.slot() + 1);
+    let last_valid_slot = draft.slot() + 1;
     let signed = |at: usize| {
         let (from, to) = (wallets[at].address(), wallets[(at + 1) % wallets.len()].address());
-        let fee = chain.fees().least;
+        let (fee, nonce) = (chain.fees().least, state.get(at as u32).unwrap().nonce);
         wallets[at].sign(Transfer {
             chain: chain.id(),
             from,

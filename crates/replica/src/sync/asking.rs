@@ -16,9 +16,11 @@ use crate::message::{MAX_PIECES, Piece, Request, Source};
 const RETRY_INTERVAL: Interval = Interval::from_millis(400);
 /// How long a request can be answered, and a peer's help counts.
 const REMEMBERED_SLOTS: u32 = 4;
-/// Requests are spaced so that all the answers come at 100 Mbit/s, in bursts of this length.
-const BYTES_PER_MS: u64 = 12_500;
+/// Requests are spaced so that all the answers come at 200 Mbit/s, the pace of shards, in bursts of this length.
+const BYTES_PER_MS: u64 = 25_000;
 const BURST_MS: u64 = 8;
+/// Every other try of the same thing goes to one peer more, up to this many, since all else may wait for it.
+const MOST_EXTRA_PEERS: usize = 3;
 /// For each request, the best is chosen of this many peers drawn at random.
 const DRAWN_PEERS: usize = 8;
 
@@ -128,9 +130,10 @@ impl Asking {
     fn queue_try(&mut self, cx: &mut Context, blocks: &Blocks, want: &Want) {
         let tried = self.tried.entry(want.key()).or_default();
         let earlier = std::mem::replace(tried, Tried { times: tried.times + 1, last_at: cx.now }).times;
-        let peers = self.suppliers(cx, blocks, want, earlier);
+        let requests = want.requests + MOST_EXTRA_PEERS.min(earlier / 2);
+        let peers = self.suppliers(cx, blocks, want, requests, earlier);
         // Where peers are few, each is asked many times, but never twice for the same.
-        let count = want.requests.min(peers.len() * want.indices.len().div_ceil(want.width));
+        let count = requests.min(peers.len() * want.indices.len().div_ceil(want.width));
         let mut indices =
             want.indices.iter().copied().cycle().skip(earlier * count * want.width % want.indices.len());
         for peer in peers.into_iter().cycle().take(count) {
@@ -149,9 +152,10 @@ impl Asking {
         cx: &mut Context,
         blocks: &Blocks,
         want: &Want,
+        requests: usize,
         earlier_tries: usize,
     ) -> Vec<ValidatorId> {
-        let mut peers = cx.some_peers(DRAWN_PEERS * want.requests + want.avoided.len());
+        let mut peers = cx.some_peers(DRAWN_PEERS * requests + want.avoided.len());
         peers.retain(|peer| !want.avoided.contains(peer));
         if earlier_tries.is_multiple_of(2) {
             peers
@@ -160,7 +164,7 @@ impl Asking {
         if earlier_tries % 4 != 3 {
             self.put_signers_first(&mut peers, blocks, want.holders.as_ref());
         }
-        peers.truncate(want.requests);
+        peers.truncate(requests);
         peers
     }
 

@@ -76,18 +76,15 @@ impl CatchUp {
 fn shards_of(blocks: &Blocks, block: &Block, gathered: &Gathered) -> Want {
     let (short, certificate) = (gathered.short(), blocks.certificates().get(&block.link()));
     let (width, enough) = (short.min(MAX_PIECES), short.div_ceil(MAX_PIECES));
-    let (bytes, with_spares) = (width as u64 * Piece::BYTES, enough + enough / 4 + 1);
-    let (requests, bytes) = match certificate {
+    let with_spares = enough + enough / 4 + 1;
+    let requests = match certificate {
         // The next vote waits for it, and half of its signers may be withholding it.
-        Some(_) if block.header.round >= blocks.certificates().finalized_round() => {
-            (3 * enough + 2, bytes / 2)
-        }
-        None if block.place < Place::Final && gathered.is_empty() => {
-            (with_spares.min(HOPEFUL_REQUESTS), bytes)
-        }
-        _ => (with_spares, bytes),
+        Some(_) if block.header.round >= blocks.certificates().finalized_round() => 3 * enough + 2,
+        None if block.place < Place::Final && gathered.is_empty() => with_spares.min(HOPEFUL_REQUESTS),
+        _ => with_spares,
     };
     let source = Source::Shards { block: block.checkpoint, body: block.header.body };
+    let bytes = width as u64 * Piece::BYTES;
     let holders = certificate.map(|certificate| certificate.signers.clone());
     Want { requests, width, bytes, holders, ..Want::all(source, 0, gathered.lacking().collect(), 1) }
 }

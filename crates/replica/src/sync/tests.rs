@@ -185,7 +185,7 @@ fn what_does_not_come_is_asked_for_again_at_a_fixed_pace_and_in_time_of_every_pe
     let (mut node, mut peers) = (Behind::among_many(), BTreeSet::new());
     for _ in 0..600 {
         let asked = node.asked_for_pieces(1);
-        assert!(asked.len() == 2 && node.asked_for_pieces(399).is_empty());
+        assert!((2..=5).contains(&asked.len()) && node.asked_for_pieces(399).is_empty());
         peers.extend(asked.into_iter().map(|(peer, _)| peer));
     }
     assert!(peers.len() > 95);
@@ -236,7 +236,7 @@ fn an_informant_is_polled_once_and_never_in_place_of_a_peer_drawn_at_random() {
     }
     assert!(polled.len() > 85);
     assert_eq!(node.polled(499), []);
-    assert_eq!(node.polled(1).len(), 1);
+    assert_eq!(node.polled(1).len(), 3);
 }
 
 #[test]
