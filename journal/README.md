@@ -16,7 +16,7 @@ order in which they were first committed, and each gives its date. They describe
 | [06](06-state-tree.md) | How are many versions of the state held at once? | A persistent tree, keyed by account number | Yes. Accounts were free to open until [34](34-fees.md) |
 | [07](07-signing-record.md) | How does the signing record survive a torn write? | Two pairs of stamped cells, and no record when in doubt | The format does. That the survey covers an old copy does not: see [40](40-forgetting-and-clocks.md) |
 | [08](08-allocator.md) | Which allocator keeps memory flat? | jemalloc, from one rough comparison | Yes |
-| [09](09-long-messages.md) | How do megabytes travel without a second transport? | As erasure-coded fragments, completed on request | Yes. Their lanes and rations are now those of [38](38-answers-and-their-cost.md) |
+| [09](09-long-messages.md) | How do megabytes travel without a second transport? | As erasure-coded fragments, completed on request | No. [53](53-pulling-pieces.md) replaced long messages |
 | [10](10-sealed-datagrams.md) | How are datagrams sealed with no handshake? | Static keys, a nonce from chance and the clock, and one replay window for each peer | Yes. [36](36-one-spelling.md) tightened which keys are accepted |
 | [11](11-shard-layout.md) | Into how many shards is a part cut, and who relays them? | Four standard deviations to spare, and a shuffle that is read one place at a time | Yes, unless links are shared: see [29](29-pacing.md) |
 | [12](12-api.md) | How do 12,000 clients wait, and can they delay votes? | On a stream of receipts, with limits that charge each client for its work | Yes, with the corrections in its last section |
@@ -37,7 +37,7 @@ order in which they were first committed, and each gives its date. They describe
 | [27](27-at-full-scale.md) | What failed only with 1,200 validators? | Repeated transfers, full links, slow catching up, and a backlog under attack | As a record. The last three went on to [29](29-pacing.md), [30](30-catching-up.md) and [31](31-checking-by-turn.md) |
 | [28](28-late-without-an-adversary.md) | Why were four runs late with nobody Byzantine? | A leader that only one voter heard, and a start slot read too late | In part. The start slot no longer rests on the clock ([43](43-clocks-that-go-back.md)), and restarts on slow links can still be late |
 | [29](29-pacing.md) | How do relays share a link without losing shards? | They spread large parts over time, and are asked again for what is missing | In the simulator and on one machine. Not run on many hosts |
-| [30](30-catching-up.md) | Why did a node 300 slots behind take over a minute? | Round trips in a row, so it now fetches pieces from many peers at once | The speed does. It could get stuck in five ways: see [35](35-getting-unstuck.md) |
+| [30](30-catching-up.md) | Why did a node 300 slots behind take over a minute? | Round trips in a row, so it now fetches pieces from many peers at once | The diagnosis does. [53](53-pulling-pieces.md) replaced the fetching |
 | [31](31-checking-by-turn.md) | Why did the backlog grow under attack? | Proposers checked transfers by arrival, and not by their nonce gap | In the simulator. Not run on many hosts |
 | [32](32-executing-again.md) | Why did the checker not see an invalid final block? | It never read one. Now it executes each, and checks inclusion | Yes |
 | [33](33-validity.md) | How did a header with no body become valid? | A job's result was matched by slot and proposer. Now a type names all its inputs | Yes |
@@ -49,7 +49,7 @@ order in which they were first committed, and each gives its date. They describe
 | [39](39-scripting-the-audits.md) | Do the audits' attacks get round the fixes? | Only that of finding 3 did | That one was then mended in [40](40-forgetting-and-clocks.md), and again in [47](47-old-news.md) |
 | [40](40-forgetting-and-clocks.md) | How did honest validators come to sign conflicting votes? | By a creeping clock and by an old record. Now they keep pace with a quorum, and drop a record shown to be behind | In part: [43](43-clocks-that-go-back.md) mends five faults in it. [One case](../docs/protocol.md#starting) is left |
 | [41](41-unscripted-adversary.md) | Does an adversary with no script find the sixteen again? | At first four. Now thirteen, six of them by checks written for the purpose. It also found three new faults | Yes. A stall behind a bridged partition is mended only in part ([28](28-late-without-an-adversary.md#the-bridge-again)) |
-| [42](42-fetching-among-colluders.md) | Can colluders keep a node from fetching? | They could, in three ways. Now history has a virtual clock, and every retry also goes to a random peer | Yes. They can still delay a long answer by minutes |
+| [42](42-fetching-among-colluders.md) | Can colluders keep a node from fetching? | They could, in three ways. Now history has a virtual clock, and every retry also goes to a random peer | No. [53](53-pulling-pieces.md) replaced the virtual clock and the timing of answers |
 | [43](43-clocks-that-go-back.md) | What does a clock that goes back leave behind? | A start slot that was too early, and two halts. The start slot now rests on the peers, and what was done for slots yet to come lapses | Yes |
 | [44](44-parts-alone.md) | Do the replica's parts keep their invariants alone, and what is there only for the simulator? | One leaned on its callers, and was mended. The simulator's code is in the lab, or behind a feature | Yes |
 | [45](45-a-replica-of-parts.md) | How is the replica cut, and how do we know that the cut changed nothing? | Into parts that leave notices for one router. 400 random runs had the same fingerprints after each move | Yes |
@@ -59,6 +59,8 @@ order in which they were first committed, and each gives its date. They describe
 | [49](49-exchanges-in-the-simulator.md) | How does the simulator show a branch only to followers and feeds? | A quorum of keys rewrites the public chain's final headers, so no liveness rule is involved | Yes |
 | [50](50-a-fork-that-only-a-client-sees.md) | How does a fork that only an exchange sees convict anyone? | Its cursor keeps two certificates, it bisects a node's chain for the link that conflicts, and any node takes evidence from anyone | Yes |
 | [51](51-a-second-node.md) | When does a client call another node, and which? | After a wait that only the genesis sets, and the one that has let it down least often in a row | Yes |
+| [53](53-pulling-pieces.md) | How does a node fetch what colluders want to keep from it, and should QUIC do it? | In pieces of one datagram, from hundreds of peers, with no timing of answers. quinn was slower under loss and on slow links | Yes. Far behind on slow links can still be late |
+| [54](54-three-small-mends.md) | What else could 399 do to one node? | Freeze it with junk votes, hold its shards back, mute it by names, and aim it at a bystander | Yes. Forged certificates can hold a shard for 0.7 s, once |
 | [57](57-by-fee-and-age.md) | Who goes first when blocks or pools are full? | The higher fee, if it will be paid, and then the longer wait | Yes. Paying more still waits 6 s, not 4.3 |
 | [58](58-a-busy-wallet-among-1200.md) | Why did a busy wallet fall behind among 1,200? | The proposer's inbox takes only ten of a peer's datagrams at once | Reproduced with seven. The inbox has yet to lend room |
 | [60](60-whoever-holds-most.md) | How does the API serve each client whatever the others do? | Whoever holds most of a full quota gives way, and work takes turns by client | Yes. Many addresses still get many shares |

@@ -315,6 +315,15 @@ Every other change to tests since 0ece8f1 only adds a test, a transcript or a fi
 | Change | Why |
 |---|---|
 | `a_flood_of_costly_urgent_messages_soon_waits_behind_everything` lets one message of the flood go first, and not four | Credit is now pooled, so among 1,200 a peer has under 1 ms of it |
+| Deleted: the tests of resending, of the virtual clock, of the outbox's rations of reads and history, of decoding, of invitations, and of whole bodies in repairs | Those mechanisms are gone. New ones cover a crowded history lane, the rations in `serving.rs`, unfinished messages, parked messages and the credit of an address |
+| The transport's tests send at most 5,640 bytes, and lose any one fragment in place of a tenth. The outbox's long parcels are made up, with no parity | No message is longer |
+| `sync/tests.rs`: the tests of helpers and of timed waits give way to one of the fixed retry. A poll goes to three peers. Serving's order is by debt | Nothing times an answer |
+| `tests/sync` and `tests/forks` strip, deny and spoil pieces in place of segments. The costly upstream sends 16 real headers in place of 398 with padding. `listed_blocks` is gone from one test, and `segment_bodies` from `no-snapshot` | An answer has 16 pieces, and those limits no longer exist |
+| `a_lone_vote_is_compared_with_certificates…` runs the worker's check. `bounds.rs` and the ledger's chunk tests have the new sizes | The formats changed |
+| `false_history`, `flood`, `far_future`, `bare`, `mutate` and the blast lie and ask in pieces. A large body that an attacker attaches to a proposal goes as shards | It could no longer be sent |
+| The simulator's read of the store costs 15 µs a piece, and 10 ms for each MB that is cut into shards, in place of 2 ms | Answers are smaller. The figures are estimates |
+| `explore` shrinks three limits fewer, so its seeds give other limits. The default limits in blocks are four times as large, and the window twice | Blocks come four times as often |
+| With the old timetable, `validators_that_hold_junk…` and `…asked_for_a_proposal_without_end…` failed their checks that the attack had taken place | Their attackers sent whole bodies in proposals. They were not mended, since the rounds replaced both |
 
 ## When snapshots came to keep final bodies
 
