@@ -18,7 +18,9 @@ use crate::work::{CheckedSegment, Segment, Task};
 
 /// They are small, and all else waits for the last of them, so each is asked of several peers at once.
 const COPIES: usize = 3;
-const CHECKS_AT_ONCE: usize = 3;
+const CHECKS_AT_ONCE: usize = 4;
+/// A node that lacks fewer rounds than this asks for small bodies together with their headers.
+pub(super) const NEAR_ROUNDS: u32 = 76;
 
 #[derive(Default)]
 pub(super) struct Headers {
@@ -26,6 +28,8 @@ pub(super) struct Headers {
     waiting: BTreeMap<Round, (ValidatorId, JustifiedBlock)>,
     /// A worker checks one peer's blocks together, so that a forger wastes only its own.
     checking: BTreeMap<ValidatorId, Vec<Round>>,
+    /// Whose blocks have the worker that is kept for urgent jobs. A node that is far behind has no other use for it.
+    urgent: Option<ValidatorId>,
 }
 
 impl Headers {
@@ -95,16 +99,26 @@ impl Headers {
 
     /// The newest go first, since they name the snapshot, which can then be fetched while the rest are checked.
     fn check_next(&mut self, cx: &mut Context, blocks: &Blocks) -> Step {
-        let recent = blocks.certificates().finalized_round() - cx.limits.snapshot_interval_blocks;
+        let recent = blocks.certificates().finalized_round() - cx.limits.snapshot_gap_blocks;
         while self.checking.len() < CHECKS_AT_ONCE {
-            let mut senders = self.waiting.range(recent..).chain(&self.waiting).map(|(_, (from, _))| *from);
-            let Some(from) = senders.find(|from| !self.checking.contains_key(from)) else { break };
-            let mut batch: Vec<_> =
-                self.waiting.extract_if(recent.., |_, it| it.0 == from).take(MAX_PIECES).collect();
-            batch.extend(self.waiting.extract_if(.., |_, it| it.0 == from).take(MAX_PIECES - batch.len()));
-            self.checking.insert(from, batch.iter().map(|(round, _)| *round).collect());
-            let segment = news_in(blocks, batch.into_iter().map(|(_, (_, block))| block).collect())?;
-            cx.work(Task::CheckSegment { from, segment });
+            let in_turn = || self.waiting.range(recent..).rev().chain(self.waiting.range(..recent));
+            let Some(from) =
+                in_turn().map(|(_, (from, _))| *from).find(|from| !self.checking.contains_key(from))
+            else {
+                break;
+            };
+            let rounds: Vec<_> =
+                in_turn().filter(|(_, it)| it.0 == from).map(|(round, _)| *round).take(MAX_PIECES).collect();
+            let batch = rounds
+                .iter()
+                .filter_map(|round| self.waiting.remove(round))
+                .map(|(_, block)| block)
+                .collect();
+            self.checking.insert(from, rounds);
+            let segment = news_in(blocks, batch)?;
+            let is_urgent = self.urgent.is_none() && is_far(blocks);
+            self.urgent = self.urgent.or(is_urgent.then_some(from));
+            cx.work(Task::CheckSegment { from, segment, is_urgent });
         }
         Ok(())
     }
@@ -113,6 +127,7 @@ impl Headers {
 impl CatchUp {
     pub fn on_checked(&mut self, cx: &mut Context, from: ValidatorId, segment: Option<CheckedSegment>) {
         self.headers.checking.remove(&from);
+        self.headers.urgent.take_if(|sender| *sender == from);
         let Some(CheckedSegment { certificates, fetched }) = segment else {
             self.headers.waiting.retain(|_, (sender, _)| *sender != from);
             return cx.distrust(from);
@@ -136,6 +151,9 @@ fn news_in(blocks: &Blocks, batch: Vec<JustifiedBlock>) -> Result<Segment, tesse
         let is_news = !carried.contains(&vote) && !blocks.certificates().knows(&vote)?;
         segment.certificates.extend(is_news.then_some(justified).into_iter().chain(finalized));
         segment.bodies.extend(body.map(|body| (vote.target(), body)));
+        let parents =
+            header.parent_certificate.as_ref().and_then(|copy| blocks.certificates().get(&copy.vote));
+        segment.verified.extend(parents.cloned());
         segment.headers.push(header);
     }
     Ok(segment)
@@ -148,6 +166,9 @@ pub(super) fn reach(cx: &Context, blocks: &Blocks) -> Round {
 
 /// Whether so little is missing that bodies may come with their headers, which saves a round trip.
 pub(super) fn is_near(cx: &Context, blocks: &Blocks) -> bool {
-    blocks.certificates().justified_round() < blocks.head().round + MAX_PIECES as u32
-        && blocks.backlog_bytes() < cx.limits.prefetch_bytes
+    !is_far(blocks) && blocks.backlog_bytes() < cx.limits.prefetch_bytes
+}
+
+fn is_far(blocks: &Blocks) -> bool {
+    blocks.certificates().justified_round() >= blocks.head().round + NEAR_ROUNDS
 }

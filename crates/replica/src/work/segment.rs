@@ -11,6 +11,8 @@ pub struct Segment {
     pub headers: Vec<Header>,
     /// Those that no header here carries.
     pub certificates: Vec<Certificate>,
+    /// Copies that were verified before. One that a header carries byte for byte is not verified again.
+    pub verified: Vec<Verified<Certificate>>,
     pub bodies: Vec<(Checkpoint, Bytes)>,
 }
 
@@ -26,9 +28,17 @@ pub struct FetchedBlocks {
     pub bodies: Vec<(Checkpoint, Body)>,
 }
 
-pub fn check(chain: &Chain, Segment { headers, certificates, bodies }: Segment) -> Option<CheckedSegment> {
-    let carried = headers.iter().filter_map(|header| header.parent_certificate.clone());
-    let certificates = Certificate::verify_all(carried.chain(certificates).collect(), chain)?;
+impl Segment {
+    /// The certificates to verify. Even one for a known vote is among them, if a header carries another copy of it.
+    pub(super) fn unverified(&self) -> impl Iterator<Item = &Certificate> {
+        let carried = self.headers.iter().filter_map(|header| header.parent_certificate.as_ref());
+        carried.filter(|&copy| self.verified.iter().all(|known| **known != *copy)).chain(&self.certificates)
+    }
+}
+
+pub fn check(chain: &Chain, segment: Segment) -> Option<CheckedSegment> {
+    let certificates = Certificate::verify_all(segment.unverified().cloned().collect(), chain)?;
+    let Segment { headers, bodies, .. } = segment;
     let header = |header: Header| header.is_well_formed(chain).then(|| header.into());
     let body = |(block, bytes): (Checkpoint, Bytes)| {
         (bytes.len() <= MAX_BODY_BYTES).then(|| (block, Body::new(bytes)))
