@@ -458,6 +458,7 @@ Awaiting a second reader. No seed changed, and `ONCE_FAILED` is as it was. Rando
 | `validators_that_share_a_link_do_not_overflow_it` | Its 1 s runs from the proposal too | A third of the leaders are dead, and the block after a skip is proposed up to 1 s into its beat. By the beat it fails, with 1.8 s |
 | `a_peer_shows_a_forgotten_vote_that_made_no_quorum` | The disk is copied at 11.9 s, not 10. A forgotten vote is one 100 ms after the last with a quorum, not 1 s | No vote fell between 10 and 11.9 s, and now two blocks' do |
 | `pieces_that_are_false_or_never_come_are_fetched_elsewhere` | A snapshot is preferred from 400 blocks behind | The default went from 128 to 512, and its quick slots hold only three blocks on `world`. In one seed the second validator came back by blocks, which the test forbids |
+| `nothing_is_lost_through_every_kind_of_fault` | Shows that the faults bit by a wait of 2.9 s, not by three missed slots | Blocks that were dated back filled the slots of its 3 s partition |
 | `no-snapshot` | The power fails 1 s sooner | It must follow a snapshot's block, or the test says that it missed |
 | `adversary-twins` | Expects five contested rounds, not evidence by double vote. A new test requires that of one of eight seeds | The sides skip different rounds, so such a fork holds both offences, and chance decides which is met first |
 | `adversary-surround`, `fork-surround-vote` | The second side skips the first one's rounds, by a slow clock. They last longer, and the second has no load meanwhile | Rounds no longer pass with time, so taking turns gave double votes. Both now require evidence by surround vote |

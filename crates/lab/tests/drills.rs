@@ -134,7 +134,8 @@ fn nothing_is_lost_through_every_kind_of_fault() {
     let report = drill.run();
     assert_eq!(report["transfers"]["finalized"], 840);
     assert_eq!(report["recoveries_ms"].as_array().unwrap().len(), 2);
-    assert!(report["missed_slots"].as_u64().unwrap() >= 3, "the faults must bite");
+    // A leader may date its block back into a slot that had none, so the partition shows in the wait.
+    assert!(report["wait_ms"]["max"].as_u64().unwrap() >= 2_900, "the faults must bite");
     assert!(report["notes"].to_string().contains("cannot drop unsynced writes"));
     assert!(fs::read_to_string(drill.path("out/traces/3.jsonl")).unwrap().contains("disk_replaced"));
 }
