@@ -65,5 +65,6 @@ order in which they were first committed, and each gives its date. They describe
 | [58](58-a-busy-wallet-among-1200.md) | Why did a busy wallet fall behind among 1,200? | The proposer's inbox takes only ten of a peer's datagrams at once | Reproduced with seven. The inbox has yet to lend room |
 | [60](60-whoever-holds-most.md) | How does the API serve each client whatever the others do? | Whoever holds most of a full quota gives way, and work takes turns by client | Yes. Many addresses still get many shares |
 | [61](61-keys-at-rest.md) | How are keys kept off a networked machine, or off its disk? | Three commands and one mnemonic for wallets; one EIP-2335 keystore for a validator | Yes |
+| [64](64-attacking-the-rounds.md) | How does the lab attack timers that are local? | Four roles that read ten choices, which a seed or a scenario makes. `sabotage` is the worst mix found | The mix was chosen before the timers' last change |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
