@@ -5,6 +5,8 @@ import asyncio
 from formats import transfer_id
 
 ROUNDS, ROUND_S = 12, 0.7
+# A node was killed before it had the block this far above its last status.
+SURELY_MISSED = 50
 
 
 class Absence:
@@ -58,3 +60,11 @@ async def examine(clients, node):
     await clients.call(node, f"/v1/accounts/{wallet.address}/proof")
     for signed in clients.paid[:: 1 + len(clients.paid) // 100]:
         await clients.call(node, "/v1/transfers?wait_ms=0", signed)
+
+
+async def recall(clients, node, height):
+    for each in range(1, height + 1):
+        block = await clients.call(node, f"/v1/blocks/{each}")
+        for transfer in block.get("transfers", [])[:1]:
+            await clients.call(node, f"/v1/transfers/{transfer_id(transfer)}?wait_ms=0", recalled=True)
+    await clients.call(node, f"/v1/blocks/{height + SURELY_MISSED}")

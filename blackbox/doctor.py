@@ -104,7 +104,7 @@ def forbid_a_paid_one(events):
 
 
 def signing(at, node, what, *rounds):
-    signatures = [{"traced_at": at, "what": what, "round": round} for round in rounds]
+    signatures = [{"traced_at": at, "what": what, "round": round, "during": round} for round in rounds]
     return {"kind": "signed", "at": at, "node": node, "number": int(node[1]), "signatures": signatures}
 
 
@@ -164,6 +164,17 @@ def shift(*path, by):
         event[path[-1]] += by
 
     return change
+
+
+def halve_bodies(events):
+    forged = [deepcopy(event) if has("blocks")(event) else event for event in events]
+    for block in (block for event in filter(has("blocks"), forged) for block in event["answer"]["blocks"]):
+        block["finality"]["header"]["body"]["bytes"] //= 2
+    return forged
+
+
+def flooding(event):
+    return event.get("flood") and event["answer"]["transfers"][0]["status"] == "pending"
 
 
 def trails_a_block(event):
@@ -250,6 +261,28 @@ FORGERIES = {
         (restraint.nothing_after_a_halt, sign_before("convicted", "v3")),
         (restraint.nothing_after_a_halt, edit(of("v3", asks("/health")), put("status", value=200))),
         (restraint.was_tempted_after_a_halt, edit(kind("tempted"), put("node", value="v3"))),
+    ],
+    "private": [
+        (safety.a_fork_convicts_a_third, drop(of("v6", has("charges")))),
+        (safety.halts_only_once_told, edit(kind("unsuspecting"), shift("at", by=60))),
+    ],
+    "handed": [
+        (safety.a_fork_convicts_a_third, drop(of("v0", has("charges")))),
+        (safety.halts_only_once_told, edit(lambda event: event.get("handed"), put("answer", "halted", value=False))),
+        (safety.bad_input_is_refused, edit(lambda e: e.get("bad") and asks("/v1/evidence")(e), put("status", value=200))),
+    ],
+    "fees": [
+        (rules.a_tenth_more_wins, edit(kind("outbid"), lambda e: e.update(cheap=e["dear"], dear=e["cheap"]))),
+        (rules.a_tenth_more_wins, drop(kind("outbid"))),
+    ],
+    "bodies": [
+        (returning.bodies_outlive_a_snapshot, edit(asks("/v1/blocks/3"), put("answer", value={}))),
+        (returning.bodies_outlive_a_snapshot, edit(lambda event: event.get("recalled"), put("answer", value={}))),
+    ],
+    "single": [(capacity.slots_keep_their_limits, in_every_feed(3, shift("beat", by=-1000)))],
+    "full": [
+        (capacity.a_flood_fills_blocks_and_is_paid, edit(flooding, put("answer", "transfers", 0, "id", value=ZERO))),
+        (capacity.a_flood_fills_blocks_and_is_paid, halve_bodies),
     ],
 }
 UNTIMED_CHECKS = safety.CHECKS + capacity.CHECKS + progress.UNTIMED_CHECKS

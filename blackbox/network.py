@@ -14,12 +14,12 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from formats import Wallet
-from relay import Relay
+from relay import Relay, gag
 
 VALIDATORS = [f"v{number}" for number in range(7)]
 WALLETS, BALANCE = 2000, 1_000_000_000
 UDP_PORT, HTTP_PORT = 17400, 17480
-SIGNATURE = re.compile(rb'(?m)^\{"at":\d+,"event":"(?:recorded|sent|proposed|voted_to_skip)".*\}$')
+TRACED = re.compile(rb'(?m)^\{"at":\d+,"event":"(?:recorded|sent|proposed|voted_to_skip|accepted|accepted_skip|started)".*\}$')
 
 
 @dataclass
@@ -30,6 +30,7 @@ class Node:
     host: str
     process: subprocess.Popen | None = None
     trace_bytes_read: int = 0
+    ended_round: int = 0
 
     @property
     def udp(self):
@@ -48,11 +49,16 @@ def new_signatures(node):
         file.seek(node.trace_bytes_read)
         lines, newline, _ = file.read().rpartition(b"\n")
     node.trace_bytes_read += len(lines + newline)
-    for found in SIGNATURE.finditer(lines):
+    for found in TRACED.finditer(lines):
         event = json.loads(found[0])
-        round = (event.get("checkpoint") or event.get("vote", {}).get("target") or event)["round"]
-        what = event["vote"]["kind"] if "vote" in event else event["event"]
-        yield {"traced_at": event["at"] / 1000, "what": what, "round": round}
+        round = (event.get("checkpoint") or event.get("vote", {}).get("target") or event).get("round")
+        if event["event"] == "started":
+            node.ended_round = 0
+        elif event["event"].startswith("accepted"):
+            node.ended_round = max(node.ended_round, round)
+        else:
+            what = event["vote"]["kind"] if "vote" in event else event["event"]
+            yield {"traced_at": event["at"] / 1000, "what": what, "round": round, "during": node.ended_round + 1}
 
 
 class Network:
@@ -103,9 +109,21 @@ class Network:
     def follower(self, name, *upstreams, archive=False):
         self.init(self.add(name), *(f"--follow={self.nodes[upstream].url}" for upstream in upstreams))
         if archive:
-            config = self.nodes[name].home / "config.toml"
-            config.write_text(config.read_text().replace("archive = false", "archive = true"))
+            self.reconfigure(name, "archive = false", "archive = true")
         self.start(name)
+
+    async def gagged_follower(self, name, *upstreams):
+        """One whose upstreams never get its evidence."""
+        node = self.add(name)
+        urls = [await gag(node.host, (self.nodes[upstream].host, HTTP_PORT)) for upstream in upstreams]
+        self.init(node, *(f"--follow={url}" for url in urls))
+        self.start(name)
+
+    def reconfigure(self, name, old, new):
+        config = self.nodes[name].home / "config.toml"
+        text = config.read_text()
+        assert old in text, f"{config} lacks {old}"
+        config.write_text(text.replace(old, new))
 
     async def double(self, name):
         """Makes a second, stopped, copy of a paused validator, with its key and its disk."""

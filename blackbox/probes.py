@@ -5,9 +5,11 @@ import json
 import random
 import re
 import subprocess
+import time
 
 import formats as f
 from clients import STREAM
+from network import VALIDATORS
 
 SUBMIT = "/v1/transfers?wait_ms=0"
 FIELD_PRIME, ORDER_8_Y = 2**255 - 19, 0x05FC536D880238B13933C6D305ACDFD5F098EFF289F4C345B027B2C28F95E826
@@ -97,6 +99,41 @@ async def verify_misspelt(c):
         command = [net.program, "verify", file, "--genesis", net.folder / "network/genesis.json"]
         code = (await asyncio.to_thread(subprocess.run, command, capture_output=True, check=False)).returncode
         c.note("verified", case=case, allowed=case not in MISSPELLINGS, code=code)
+
+
+async def replace_by_fee(c):
+    while True:
+        c.orders |= {asyncio.create_task(job(c)) for job in (outbid_behind_a_gap, hurry)}
+        await asyncio.sleep(0.5)
+
+
+async def outbid_behind_a_gap(c):
+    """Gives every validator a transfer and its cancellation, in either order, before either can be paid."""
+    wallet, start = c.spare.pop(), time.time()
+    gap, cheap = c.sign(wallet), c.sign(wallet, fee="100")
+    dear = c.sign(wallet, nonce="1", fee="110", to=wallet.address, amount="0")
+    held = []
+    for node in VALIDATORS:
+        held += [(await c.call(node, SUBMIT, each)).get("status") for each in random.sample([cheap, dear], 2)]
+    await asyncio.gather(c.settle(gap), c.settle(cheap, rival=dear), c.settle(dear, rival=cheap))
+    if set(held) == {"pending"}:
+        c.note("outbid", cheap=f.transfer_id(cheap["transfer"]), dear=f.transfer_id(dear["transfer"]), since=start)
+
+
+async def hurry(c):
+    """Raises the fee of a transfer that may be in a block already. Either may win."""
+    wallet = c.hot_wallet()
+    cheap = c.sign(wallet, fee="100")
+    dear = wallet.sign(cheap["transfer"] | {"fee": "110"})
+    await asyncio.gather(c.settle(cheap, rival=dear), c.settle(dear, rival=cheap, after=random.uniform(0, 1)))
+
+
+async def flood(c, nodes, batches):
+    """Batches of 1,000 transfers that are each sent once. Nobody waits for their receipts, which the feed stands in for."""
+    wallets = [c.spare.pop() for _ in range(500)]
+    for _ in range(batches):
+        transfers = [c.sign(wallet) for wallet in wallets * 2]
+        await c.call(random.choice(nodes), "/v1/transfers/batch?wait_ms=0", {"transfers": transfers}, flood=True)
 
 
 async def chase(c, node):

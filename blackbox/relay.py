@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+from contextlib import closing, suppress
 
 
 class Relay:
@@ -41,3 +42,21 @@ class Link(asyncio.DatagramProtocol):
             for _ in range(1 + (random.random() < relay.repeat)):
                 delay = random.uniform(*relay.delay)
                 asyncio.get_running_loop().call_later(delay, self.transport.sendto, data, node.udp)
+
+
+async def gag(host, upstream):
+    """Opens a URL that leads to `upstream`, but drops each connection on which evidence is handed in."""
+
+    async def pipe(reader, writer):
+        with closing(writer), suppress(OSError):
+            while (data := await reader.read(1 << 16)) and b"POST /v1/evidence" not in data:
+                writer.write(data)
+                await writer.drain()
+
+    async def serve(reader, writer):
+        with closing(writer), suppress(OSError, asyncio.CancelledError):
+            answers, requests = await asyncio.open_connection(*upstream)
+            await asyncio.gather(pipe(reader, requests), pipe(answers, writer))
+
+    server = await asyncio.start_server(serve, host, 0)
+    return "http://{}:{}".format(*server.sockets[0].getsockname())

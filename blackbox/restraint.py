@@ -70,14 +70,14 @@ def clocks_were_wrong(record):
 
 
 def an_old_record_counts_as_lost(record):
-    """A validator whose forgotten vote is in a certificate signs only one round's skip vote in a stall, and says why."""
+    """A validator whose forgotten vote is in a certificate signs only skip votes in a stall, all in one round, and says why."""
     for mark in record["forgetful"]:
         node, window = mark["node"], (mark["since"], mark["at"])
         signatures = signed(record, node, *window)
         if binding := [each for each in signatures if each["what"] != "voted_to_skip"]:
             yield f"{node} went on from an old record: {binding[0]}"
-        if len(rounds := {each["round"] for each in signatures}) > 1:
-            yield f"{node} signed in rounds {sorted(rounds)} with an old record"
+        if len(rounds := {each["during"] for each in signatures}) > 1:
+            yield f"{node} signed during rounds {sorted(rounds)} with an old record"
         last = [call["answer"] for call in statuses(record, node, *window)][-1:]
         if not any(said["phase"] == "waiting" and "old copy" in said["detail"] for said in last):
             yield f"{node} does not say that its record is old, before {mark['at']:.2f}: {last}"

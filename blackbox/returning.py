@@ -85,4 +85,27 @@ def an_archive_has_every_block(record):
             yield f"{mark['node']} never served {len(missing)} blocks, from height {min(missing)} to {max(missing)}"
 
 
-CHECKS = [verdicts_are_current, held_for_a_slot, was_met_while_behind, proves_again, an_archive_has_every_block]
+def bodies_outlive_a_snapshot(record):
+    """A node still serves the blocks and receipts that it had. That it lacks a later one shows that it took a snapshot."""
+    for mark in record["recalled"]:
+        node = mark["node"]
+        calls = [c for c in record.calls if c["node"] == node and mark["since"] < c["sent"] < mark["at"]]
+        blocks = {int(c["path"].split("/")[-1]): c["answer"] for c in calls if c["path"].startswith("/v1/blocks/")}
+        for height in range(1, mark["height"] + 1):
+            if blocks[height].get("finality", {}).get("header", {}).get("height") != height:
+                yield f"{node} had block {height}, and now says {blocks[height]}"
+        for call in calls:
+            if call.get("recalled") and "receipt" not in call["answer"]:
+                yield f"{where(call)}: {call['answer']}, though it has the block"
+        if blocks[max(blocks)].get("code") != "history_unavailable":
+            yield f"{node} passed over no block, so a snapshot was not tested"
+
+
+CHECKS = [
+    verdicts_are_current,
+    held_for_a_slot,
+    was_met_while_behind,
+    proves_again,
+    an_archive_has_every_block,
+    bodies_outlive_a_snapshot,
+]

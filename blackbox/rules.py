@@ -1,7 +1,7 @@
 """The promises about what is refused, and why. Each check takes a Record, and yields every breach that it finds."""
 
 import formats as f
-from record import outcomes
+from record import outcomes, proofs
 from safety import where
 
 # A node may say these of any transfer that it can read.
@@ -43,4 +43,25 @@ def proofs_have_one_spelling(record):
             yield f"tessel verify exits with {event['code']} for a receipt with {event['case']}"
 
 
-CHECKS = [refusals_give_their_reason, forbidden_is_never_paid, every_rule_was_tried, proofs_have_one_spelling]
+def a_tenth_more_wins(record):
+    """Where every validator held both, and none has been killed since, the dearer is paid and the other provably not."""
+    if not record["bidding"]:
+        return
+    kills = [fault["at"] for fault in record["fault"] if fault["action"] == "kill"]
+    marks = [mark for mark in record["outbid"] if not any(mark["since"] < at < mark["at"] for at in kills)]
+    failures = {proof["id"]: proof for call in record.calls for kind, proof in proofs(call) if kind == "failure"}
+    for mark in marks:
+        rival = failures.get(mark["cheap"], {}).get("reason", {}).get("rival")
+        if not rival or f.transfer_id(rival["transfer"]) != mark["dear"]:
+            yield f"by {mark['at']:.2f}, no proof that {mark['dear']} replaced {mark['cheap']}"
+    if not marks:
+        yield "no pair of rivals was held by every validator, so nothing was tested"
+
+
+CHECKS = [
+    refusals_give_their_reason,
+    forbidden_is_never_paid,
+    every_rule_was_tried,
+    proofs_have_one_spelling,
+    a_tenth_more_wins,
+]

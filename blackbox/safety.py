@@ -176,6 +176,18 @@ def a_fork_convicts_a_third(record):
                 yield f"after {mark['after']}, {node} names {sorted(named)}, and proves {'a' if forked else 'no'} fork"
 
 
+def halts_only_once_told(record):
+    """False evidence halts nobody and accuses nobody. True evidence is answered with the halt."""
+    for mark in record["unsuspecting"]:
+        for call in record.calls:
+            if call["at"] < mark["at"] and (call["answer"].get("culprits") or call["answer"].get("phase") == "halted"):
+                yield f"{where(call)}: knew of an offence before anyone could"
+    for call in record.calls:
+        said = call["answer"]
+        if call.get("handed") and not (said.get("halted") and 3 * said["culprits"] >= len(record.verifier.keys)):
+            yield f"{where(call)}: proof of a fork got {call['status']} {said}"
+
+
 def halted_stays_halted(record):
     halted = {}
     for call in record.calls:
@@ -228,6 +240,7 @@ CHECKS = [
     no_conflicting_votes,
     only_the_guilty_are_named,
     a_fork_convicts_a_third,
+    halts_only_once_told,
     halted_stays_halted,
     catches_up_before_answering,
     remembers_what_it_reported,

@@ -5,7 +5,7 @@ import random
 import time
 from asyncio import sleep
 
-from absence import Absence, examine
+from absence import Absence, examine, recall
 from clients import Clients
 from network import VALIDATORS as ALL
 from network import Network
@@ -93,16 +93,27 @@ class Stage:
 
     async def double_three_keys(self):
         """Runs v0 to v2 on both sides of a partition, so that each side has a quorum."""
+        return await self.double_keys(3, ["v5", "v6"])
+
+    async def double_keys(self, count, companions):
+        """Runs copies of the first validators, which reach only each other and the `companions`."""
         # A copy that saw a later vote of its original's would give up its record, and make no fork.
-        self.net.pause(*ALL[:3])
-        twins = [await self.net.double(name) for name in ALL[:3]]
-        self.relay.split(ALL[:5], [*twins, "v5", "v6"])
-        self.note("doubled", numbers=[0, 1, 2], branches=[[*ALL[:5], "follower"], [*twins, "v5", "v6"]])
-        self.net.resume(*ALL[:3])
+        self.net.pause(*ALL[:count])
+        twins = [await self.net.double(name) for name in ALL[:count]]
+        rest = [name for name in ALL if name not in companions]
+        self.relay.split(rest, [*twins, *companions])
+        self.note("doubled", numbers=[*range(count)], branches=[[*rest, "follower"], [*twins, *companions]])
+        self.net.resume(*ALL[:count])
         self.net.start(*twins)
         for name in twins:
             self.clients.watch(name)
         return twins
+
+    async def recall(self, name, height):
+        """Asks a node for every block up to a height, for their receipts, and for a block from its absence."""
+        start = time.time()
+        await recall(self.clients, name, height)
+        self.note("recalled", node=name, height=height, since=start)
 
     async def examine(self, *names):
         start = time.time()

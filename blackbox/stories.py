@@ -5,6 +5,7 @@ import random
 import time
 from asyncio import sleep
 
+import accuser
 import probes
 from absence import entrust
 from network import VALIDATORS as ALL
@@ -345,14 +346,14 @@ async def archives(s):
 
 
 async def halt(s):
-    """Followers with an upstream on each side of a fork halt, while both branches go on growing."""
+    """Followers with an upstream on each side of a fork halt. They cannot tell it, so both branches go on growing."""
     await s.open(upstreams=("v3", "v4"))
-    s.net.follower("straddler", "v3", "v5")
+    await s.net.gagged_follower("straddler", "v3", "v5")
     s.clients.watch("straddler")
     await s.calm(16)
     await s.double_three_keys()
     await sleep(30)
-    s.net.follower("latecomer", "v4", "v6")
+    await s.net.gagged_follower("latecomer", "v4", "v6")
     s.clients.watch("latecomer")
     await sleep(20)
     s.net.kill("straddler")
@@ -367,6 +368,124 @@ async def halt(s):
     await sleep(EVIDENCE_S)
     s.note("convicted", after="a heal with the doubled keys still up", nodes=[*ALL[3:], "follower", "heir"])
     s.load.cancel()
+
+
+async def private(s):
+    """Five keys finalize a branch that only an exchange's follower sees, and vanish. It then meets one honest validator."""
+    await s.open()
+    await s.calm(16)
+    twins = await s.double_keys(5, ["exchange"])
+    s.net.follower("exchange", twins[0])
+    s.clients.watch("exchange")
+    await s.recover("a private branch began", [*ALL, *twins, "exchange"])
+    s.net.kill(*twins, "exchange")
+    await s.recover("its validators vanished")
+    s.note("unsuspecting")
+    s.net.reconfigure("exchange", s.net.nodes[twins[0]].url, s.net.nodes["v5"].url)
+    s.net.start("exchange")
+    await sleep(EVIDENCE_S)
+    s.note("convicted", after="the exchange's follower met v5", nodes=[*ALL, "follower", "exchange"])
+    s.load.cancel()
+
+
+async def handed(s):
+    """Only a reader of the feed sees the private branch. It tells one validator, which is cut off and then killed at once."""
+    await s.open()
+    await s.calm(16)
+    twins = await s.double_keys(5, [])
+    await s.recover("a private branch began", [*ALL, *twins])
+    true, false = await accuser.compare(s.clients, "v5", twins[0])
+    s.net.kill(*twins)
+    for node in *ALL, "follower":
+        for file in false:
+            await s.clients.call(node, accuser.ROUTE, file, bad=True)
+    await s.recover("false evidence", [*ALL, "follower"])
+    s.note("unsuspecting")
+    s.relay.split(["v5"], ALL)
+    await s.clients.call("v5", accuser.ROUTE, true, handed=True)
+    s.net.kill("v5")
+    s.net.start("v5")
+    await sleep(8)
+    s.note("convicted", after="it was handed in, and a kill", nodes=["v5"])
+    s.relay.heal()
+    await sleep(EVIDENCE_S)
+    s.note("convicted", after="v5 could reach the others", nodes=[*ALL, "follower"])
+    s.load.cancel()
+
+
+async def fees(s):
+    """Pending transfers are hurried and cancelled by a tenth more fee, amid kills, a stall and delays."""
+    await s.open()
+    s.note("bidding")
+    s.probe(probes.replace_by_fee)
+    await s.calm(16)
+    s.net.kill("v0", "v1")
+    await sleep(8)
+    s.net.start("v0", "v1")
+    await s.recover("two restarts")
+    s.relay.split(ALL[:4], ALL[4:])
+    await s.stall(12)
+    s.relay.heal()
+    s.relay.delay = (0.2, 0.4)
+    await s.recover("four against three, healed to delays of 0.2 to 0.4 s")
+    s.relay.heal()
+    await s.drain()
+
+
+async def bodies(s):
+    """Short slots. The one validator that prunes nothing is away until only a snapshot can bring it back."""
+    await s.open(slot_ms=500, keep_bodies=30)
+    s.net.kill("v0")
+    s.net.reconfigure("v0", "keep_bodies = 30", "keep_bodies = 86400")
+    s.net.start("v0")
+    await sleep(20)
+    height = (await s.clients.call("v0", "/v1/status"))["height"]
+    s.net.kill("v0")
+    await sleep(110)
+    for after in "a snapshot", "a restart after it":
+        s.net.start("v0")
+        await s.recover(after)
+        await s.recall("v0", height)
+        s.net.kill("v0")
+    s.net.start("v0")
+    await s.drain()
+
+
+async def single(s):
+    """One block a slot, so that nine rounds, and with them rejoining, take 36 s."""
+    await s.open(blocks_per_slot=1)
+    await s.calm(20)
+    s.net.back_up("v1")
+    await sleep(12)
+    s.net.kill("v0", "v1")
+    s.net.wipe("v0")
+    s.net.restore("v1")
+    s.net.start("v0", "v1")
+    await s.recover("an empty and an old disk")
+    await sleep(36)
+    s.net.kill("v5", "v6")
+    await s.recover("a quorum that needs those two", ALL[:5])
+    s.net.kill("v4")
+    await s.stall(12)
+    s.net.start("v4")
+    await s.recover("a restart that just makes a quorum", ALL[:5])
+    s.net.kill_all()
+    s.net.start(*s.net.nodes)
+    await s.recover("all killed at once")
+    await s.drain()
+
+
+async def full(s):
+    """Over two slots' worth of transfers pile up in a stall, and fill the blocks that follow."""
+    await s.open()
+    await s.calm(16)
+    s.net.kill(*ALL[4:])
+    await probes.flood(s.clients, ALL[:4], 60)
+    await s.stall(8)
+    s.net.start(*ALL[4:])
+    await s.recover("a stall with 60,000 transfers waiting")
+    await sleep(20)
+    await s.drain()
 
 
 async def short(s):
@@ -392,6 +511,7 @@ async def short(s):
 
 
 TIMED = (crashes, disks, backups, partitions, pruned, returns, snapshots, fork, rules, relapse, clocks, archives, halt)
+TIMED += (private, handed, fees, bodies, single, full)
 STORIES = {story.__name__: story for story in (*TIMED, short)}
 
 
