@@ -1,6 +1,11 @@
-"""An exchange that has read the feeds of two branches. It makes the evidence itself, and hands it in."""
+"""Clients that make evidence themselves, true and false, to hand it in."""
 
+import json
+from hashlib import pbkdf2_hmac
 from itertools import product
+
+from blspy import PopSchemeMPL, PrivateKey
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 import formats as f
 
@@ -16,12 +21,16 @@ async def certificates(clients, node):
     return links + [each for block in blocks for each in (block["justification"], block["finality"]["certificate"])]
 
 
+def charge(clients, culprits, kind, first, second):
+    offence = {"kind": kind, "first": first, "second": second}
+    return {"version": 2, "chain": clients.chain, "charges": [{"culprits": culprits, "offence": offence}]}
+
+
 def accuse(clients, first, second):
     both = int.from_bytes(bytes.fromhex(first["signers"]), "little")
     both &= int.from_bytes(bytes.fromhex(second["signers"]), "little")
     culprits = [number for number in range(both.bit_length()) if both >> number & 1]
-    charge = {"culprits": culprits, "offence": {"kind": "votes", "first": first, "second": second}}
-    return {"version": 2, "chain": clients.chain, "charges": [charge]}
+    return charge(clients, culprits, "votes", first, second)
 
 
 async def compare(clients, one, other):
@@ -38,3 +47,58 @@ async def compare(clients, one, other):
         accuse(clients, first, second | {"signers": "7f"}),
         accuse(clients, first, first | {"vote": second["vote"]}),
     ]
+
+
+class Offender:
+    """Signs whatever it likes with a validator's key, from an EIP-2335 keystore that has no password."""
+
+    def __init__(self, clients, name):
+        node = clients.network.nodes[name]
+        crypto = json.loads((node.home / "validator.key").read_text())["crypto"]
+        kdf, cipher = crypto["kdf"]["params"], crypto["cipher"]
+        secret = pbkdf2_hmac("sha256", b"", bytes.fromhex(kdf["salt"]), kdf["c"])[:16]
+        aes = Cipher(algorithms.AES(secret), modes.CTR(bytes.fromhex(cipher["params"]["iv"]))).decryptor()
+        self.key = PrivateKey.from_bytes(aes.update(bytes.fromhex(cipher["message"])))
+        self.clients, self.number = clients, node.number
+
+    def sign(self, statement):
+        message = f.counted(b"tessel/statement") + bytes.fromhex(self.clients.chain) + statement
+        return bytes(PopSchemeMPL.sign(self.key, message)).hex()
+
+    def proposals(self, header, **changes):
+        """Evidence that it proposed this header, and the same with these changes."""
+        headers = [header | {"proposer": self.number} | each for each in ({}, changes)]
+        signed = [{"header": h, "signature": self.sign(b"\1" + f.checkpoint(f.checkpoint_of(h)))} for h in headers]
+        return charge(self.clients, [self.number], "proposals", *signed)
+
+    def votes(self, *votes):
+        signers = f.uint(1, 1 << self.number).hex()
+        signed = [{"vote": vote, "signers": signers, "signature": self.sign(b"\0" + f.vote(vote))} for vote in votes]
+        return accuse(self.clients, *signed)
+
+
+async def lone_offences(clients):
+    """True evidence against v0, v1 and v2, and files whose signatures are as good, but whose rounds make no offence."""
+    header = (await clients.call("v3", "/v1/blocks/3"))["finality"]["header"]
+    proposer, doubler, surrounder = (Offender(clients, name) for name in ("v0", "v1", "v2"))
+
+    def point(round, byte="11"):
+        return {"round": round, "hash": byte * 32}
+
+    def finalize(*target):
+        return {"kind": "finalize", "target": point(*target)}
+
+    def justify(source, target):
+        return {"kind": "justify", "source": point(source), "target": point(target)}
+
+    true = [
+        proposer.proposals(header, beat=header["beat"] + 100),
+        doubler.votes(finalize(4), finalize(4, "22")),
+        surrounder.votes(finalize(5), justify(4, 6)),
+    ]
+    false = [
+        proposer.proposals(header, round=header["round"] + 1),
+        doubler.votes(finalize(4), finalize(5, "22")),
+        surrounder.votes(finalize(5), justify(5, 7)),
+    ]
+    return true, false

@@ -269,7 +269,15 @@ FORGERIES = {
     "handed": [
         (safety.a_fork_convicts_a_third, drop(of("v0", has("charges")))),
         (safety.halts_only_once_told, edit(lambda event: event.get("handed"), put("answer", "halted", value=False))),
-        (safety.bad_input_is_refused, edit(lambda e: e.get("bad") and asks("/v1/evidence")(e), put("status", value=200))),
+        (
+            safety.bad_input_is_refused,
+            edit(lambda e: e.get("bad") and asks("/v1/evidence")(e), put("status", value=200)),
+        ),
+    ],
+    "lone": [
+        (safety.lone_offences_spread, drop(of("v6", has("charges")))),
+        (safety.only_the_guilty_are_named, everywhere(kind("offended"), numbers=[0, 1])),
+        (safety.only_the_guilty_are_named, edit(has("phase", "running"), put("answer", "phase", value="halted"))),
     ],
     "fees": [
         (rules.a_tenth_more_wins, edit(kind("outbid"), lambda e: e.update(cheap=e["dear"], dear=e["cheap"]))),

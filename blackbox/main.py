@@ -13,8 +13,8 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-import doctor
 import capacity
+import doctor
 import progress
 import record as records
 import restraint

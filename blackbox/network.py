@@ -19,7 +19,9 @@ from relay import Relay, gag
 VALIDATORS = [f"v{number}" for number in range(7)]
 WALLETS, BALANCE = 2000, 1_000_000_000
 UDP_PORT, HTTP_PORT = 17400, 17480
-TRACED = re.compile(rb'(?m)^\{"at":\d+,"event":"(?:recorded|sent|proposed|voted_to_skip|accepted|accepted_skip|started)".*\}$')
+TRACED = re.compile(
+    rb'(?m)^\{"at":\d+,"event":"(?:recorded|sent|proposed|voted_to_skip|accepted|accepted_skip|started)".*\}$'
+)
 
 
 @dataclass

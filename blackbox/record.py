@@ -33,7 +33,12 @@ def proofs(call):
     answer = call["answer"]
     yield from (("receipt", each["receipt"]) for each in outcomes(call) if "receipt" in each)
     yield from (("block", block) for block in answer.get("blocks", []))
-    for field, kind in ("number", "balance"), ("reason", "failure"), ("charges", "evidence"), ("justification", "block"):
+    for field, kind in (
+        ("number", "balance"),
+        ("reason", "failure"),
+        ("charges", "evidence"),
+        ("justification", "block"),
+    ):
         if field in answer:
             yield kind, answer
 

@@ -70,7 +70,7 @@ def clocks_were_wrong(record):
 
 
 def an_old_record_counts_as_lost(record):
-    """A validator whose forgotten vote is in a certificate signs only skip votes in a stall, all in one round, and says why."""
+    """In a stall, one whose forgotten vote is in a certificate signs only one round's skip votes, and says why."""
     for mark in record["forgetful"]:
         node, window = mark["node"], (mark["since"], mark["at"])
         signatures = signed(record, node, *window)

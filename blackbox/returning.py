@@ -15,7 +15,9 @@ def account_histories(record, blocks):
     histories = defaultdict(lambda: [(0, 0, 0)], {a: [(0, it["balance"], 0)] for a, it in accounts.items()})
     for height, block in sorted(blocks.items()):
         for transfer in block["transfers"]:
-            execute(accounts, transfer, record.calendar.slot(block["finality"]["header"]["beat"]), record.genesis["fees"])
+            execute(
+                accounts, transfer, record.calendar.slot(block["finality"]["header"]["beat"]), record.genesis["fees"]
+            )
         for address in {t[end] for t in block["transfers"] for end in ("from", "to")} & accounts.keys():
             histories[address].append((height, accounts[address]["balance"], accounts[address]["nonce"]))
     return histories
@@ -36,11 +38,15 @@ def verdicts_are_current(record):
             floor = max((height for at, height in floors[call["node"]] if at < call["sent"]), default=0)
             history = histories[transfer["from"]]
             _, balance, nonce = max(state for state in history if state[0] <= floor)
-            settled = int(transfer["nonce"]) < nonce or transfer["last_valid_slot"] <= calendar.closed_slot(beats[floor])
+            settled = int(transfer["nonce"]) < nonce or transfer["last_valid_slot"] <= calendar.closed_slot(
+                beats[floor]
+            )
             if said["status"] == "pending" and settled:
                 yield f"{where(call)}: {said['id']} is pending, though settled by height {floor}"
             if said.get("code") == "insufficient_funds":
-                later = [b for h, b, _ in history if h > floor and record.beat_start(beats[h]) - record.slot_s < call["at"]]
+                later = [
+                    b for h, b, _ in history if h > floor and record.beat_start(beats[h]) - record.slot_s < call["at"]
+                ]
                 if min([balance, *later]) >= int(transfer["amount"]) + int(transfer["fee"]):
                     yield f"{where(call)}: {said['id']} is an overdraft at no height from {floor} on"
 

@@ -152,12 +152,21 @@ def no_conflicting_votes(record):
 
 
 def only_the_guilty_are_named(record):
+    guilty = record.doubled.union(*(mark["numbers"] for mark in record["offended"]))
     for call in record.calls:
         named = {number for charge in call["answer"].get("charges", []) for number in charge["culprits"]}
-        if named - record.doubled or call["answer"].get("culprits", 0) > len(record.doubled):
+        if named - guilty or call["answer"].get("culprits", 0) > len(guilty):
             yield f"{where(call)}: an honest validator is accused"
         if call["answer"].get("phase") == "halted" and not record.doubled:
             yield f"{where(call)}: halted with no fork"
+
+
+def last_evidence(record, node, mark):
+    """Whom a node named last before a mark, and since it started, and whether it proved a fork."""
+    since = max(at for at in record.faults(node, "start") if at < mark["at"])
+    answers = [c["answer"] for c in record.calls if c["node"] == node and since < c["at"] < mark["at"]]
+    files = [answer for answer in answers if "charges" in answer]
+    return record.verifier.evidence(files[-1]) if files else (set(), False)
 
 
 def a_fork_convicts_a_third(record):
@@ -168,12 +177,17 @@ def a_fork_convicts_a_third(record):
         yield "the doubled keys made no fork, so nothing was tested"
     for mark in record["convicted"]:
         for node in mark["nodes"]:
-            since = max(at for at in record.faults(node, "start") if at < mark["at"])
-            answers = [c["answer"] for c in record.calls if c["node"] == node and since < c["at"] < mark["at"]]
-            files = [answer for answer in answers if "charges" in answer]
-            named, forked = record.verifier.evidence(files[-1]) if files else (set(), False)
+            named, forked = last_evidence(record, node, mark)
             if not forked or 3 * len(named) < len(record.genesis["validators"]):
                 yield f"after {mark['after']}, {node} names {sorted(named)}, and proves {'a' if forked else 'no'} fork"
+
+
+def lone_offences_spread(record):
+    """Since it last started, each node has served evidence against all of them. That none halts is checked above."""
+    for mark in record["offended"]:
+        for node in mark["nodes"]:
+            if (named := last_evidence(record, node, mark)[0]) != set(mark["numbers"]):
+                yield f"after {mark['after']}, {node} names {sorted(named)}"
 
 
 def halts_only_once_told(record):
@@ -240,6 +254,7 @@ CHECKS = [
     no_conflicting_votes,
     only_the_guilty_are_named,
     a_fork_convicts_a_third,
+    lone_offences_spread,
     halts_only_once_told,
     halted_stays_halted,
     catches_up_before_answering,

@@ -389,7 +389,7 @@ async def private(s):
 
 
 async def handed(s):
-    """Only a reader of the feed sees the private branch. It tells one validator, which is cut off and then killed at once."""
+    """Only a reader of the feed sees the private branch. It tells one validator, which is cut off and then killed."""
     await s.open()
     await s.calm(16)
     twins = await s.double_keys(5, [])
@@ -411,6 +411,27 @@ async def handed(s):
     await sleep(EVIDENCE_S)
     s.note("convicted", after="v5 could reach the others", nodes=[*ALL, "follower"])
     s.load.cancel()
+
+
+async def lone(s):
+    """Three validators' keys offend, each alone. That is a third of them, but no fork, so the chain goes on."""
+    await s.open()
+    await s.calm(16)
+    true, false = await accuser.lone_offences(s.clients)
+    for node in *ALL, "follower":
+        for file in false:
+            await s.clients.call(node, accuser.ROUTE, file, bad=True)
+    await sleep(4)
+    s.note("unsuspecting")
+    for node, file in zip(["v4", "v5", "follower"], true):
+        await s.clients.call(node, accuser.ROUTE, file)
+    await s.recover("three lone offences")
+    s.note("offended", numbers=[0, 1, 2], after="they were handed in", nodes=ALL)
+    s.net.kill_all()
+    s.net.start(*s.net.nodes)
+    await s.recover("all killed at once")
+    s.note("offended", numbers=[0, 1, 2], after="all were killed", nodes=ALL)
+    await s.drain()
 
 
 async def fees(s):
@@ -511,7 +532,7 @@ async def short(s):
 
 
 TIMED = (crashes, disks, backups, partitions, pruned, returns, snapshots, fork, rules, relapse, clocks, archives, halt)
-TIMED += (private, handed, fees, bodies, single, full)
+TIMED += (private, handed, lone, fees, bodies, single, full)
 STORIES = {story.__name__: story for story in (*TIMED, short)}
 
 

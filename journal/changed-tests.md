@@ -426,6 +426,13 @@ No story's faults, waits, load or limits changed, but for the first row. Its cha
 | Skip votes count as signatures after a halt, and an old record may sign those of one round only | Timeouts were not counted at all |
 | New: `slots_keep_their_limits`, rising beats and room in the verifier, and the vectors' calendar | New rules |
 
+These two were changed **after they failed**, because the test was wrong:
+
+| Change | Why |
+|---|---|
+| In `halt`, the two followers that see both branches reach their upstreams through a relay that drops `POST /v1/evidence`. Its waits and checks are the same | A follower now [hands its fork in](50-a-fork-that-only-a-client-sees.md), so every validator halted within 20 ms of it, and `was_tempted_after_a_halt` rightly said that nothing had tempted it. The relay restores that. `private` requires the handing in |
+| An old record's skip votes must all be *cast during* one round. As ported, they had to *name* one round, which failed in `backups` and `relapse` | The clause was new and misread "the skip votes of one round": in that round L9 also votes for the last of a run of absent leaders. `never_signs_ahead` bounds how far. It is still stricter than before the rounds |
+
 ## The lab, when rounds replaced the timetable
 
 Awaiting a second reader. No seed changed, and `ONCE_FAILED` is as it was. Random scenarios draw the same behaviours for each seed.
