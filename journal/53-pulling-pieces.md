@@ -55,7 +55,7 @@ That 399 restart together takes many hosts, and was not run.
 | And 200 Mbit/s for 100, three polls for one, and more peers for what keeps failing | 3.2 | 6.9 | 11.0 | 15.3 |
 
 **A wrong guess: that three round trips would be all.** Executing what follows a snapshot took longer than all of them. But a chain that waits for a node
-stands still, so its peers all have the same state in memory, and now serve it. A node uses that until it hears of a block that is newer than its own wish.
+stands still, so its peers all have the same state in memory, and now serve it. A node asks for that until the chain moves.
 The first runs showed no gain, because the made-up chain began with empty blocks, which the node executed instead.
 
 **Considered, not built.** Serving only a body's plain shards would spare the peer the coding, but then every one is needed, and with half the peers silent the last

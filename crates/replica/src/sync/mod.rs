@@ -36,7 +36,7 @@ use self::gaps::Gaps;
 use self::headers::Headers;
 use self::polls::Polls;
 pub use self::serving::Serving;
-use self::snapshot::Download;
+use self::snapshot::{Download, Standstill};
 use crate::chain::{Block, Blocks};
 use crate::context::Context;
 use crate::interface::Step;
@@ -107,8 +107,7 @@ pub struct CatchUp {
     bodies: Bodies,
     gaps: Gaps,
     download: Option<Download>,
-    /// Since when a snapshot has been wanted. A later block shows that the chain goes on without this node.
-    snapshot_wanted_at: Option<Time>,
+    standstill: Option<Standstill>,
     denials: Option<Denials>,
 }
 
@@ -116,17 +115,7 @@ impl CatchUp {
     pub fn new(policy: Policy) -> Self {
         let (polls, headers, bodies, gaps) = Default::default();
         let asking = Asking::new(!policy.is_follower);
-        Self {
-            policy,
-            asking,
-            polls,
-            headers,
-            bodies,
-            gaps,
-            download: None,
-            snapshot_wanted_at: None,
-            denials: None,
-        }
+        Self { policy, asking, polls, headers, bodies, gaps, download: None, standstill: None, denials: None }
     }
 
     /// Asks for whatever is missing, and returns when to look again. `snapshot` is from [`Self::snapshot_wanted`].

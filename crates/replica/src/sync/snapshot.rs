@@ -24,6 +24,21 @@ use crate::work::Task;
 const PATIENCE_SLOTS: u32 = 2;
 const STAGES: usize = 16;
 
+/// Where the chain stood when a snapshot was first wanted. Once it moves on from there, or peers do not give
+/// the state there, only saved snapshots are tried.
+#[derive(Clone, Copy)]
+pub(super) struct Standstill {
+    since: Time,
+    height: Option<Height>,
+}
+
+impl Standstill {
+    /// The first peers to answer may be behind, or lying, so at first a higher block is no sign of movement.
+    fn is_new(self, cx: &Context) -> bool {
+        cx.now.distance_to(self.since) < cx.chain.slot_duration() / 4
+    }
+}
+
 /// A snapshot on its way.
 pub(super) struct Download {
     header: Arc<Header>,
@@ -68,7 +83,7 @@ impl CatchUp {
         let (root, interval) = (blocks.root().height(), cx.limits.snapshot_interval_blocks);
         let is_far = !self.policy.is_archive && last.height > root + cx.limits.snapshot_gap_blocks;
         let is_wanted = is_far || self.gives_up_on_next_body(cx, blocks);
-        let stands_still = cx.chain.time_of(last.beat) < self.snapshot_wanted_at.unwrap_or(cx.now);
+        let stands_still = self.standstill.is_none_or(|it| it.is_new(cx) || it.height == Some(last.height));
         let takes_last = is_far && stands_still && !self.policy.is_follower;
         let newest = if takes_last { last.height } else { cx.limits.snapshot_before(last.height) };
         // Peers keep two saved ones, so one that was begun can be finished after the next appears. But they may
@@ -86,10 +101,9 @@ impl CatchUp {
     /// Begins, keeps, finishes or abandons the download.
     pub(super) fn aim_at_snapshot(&mut self, cx: &mut Context, blocks: &Blocks, height: Option<Height>) {
         let stalled_at = self.download.as_ref().filter(|it| it.is_stalled(cx)).map(|it| it.stage_at);
-        // After a stall, only saved snapshots are tried.
-        let wanted_at =
-            if stalled_at.is_some() { Time(0) } else { self.snapshot_wanted_at.unwrap_or(cx.now) };
-        self.snapshot_wanted_at = height.map(|_| wanted_at);
+        let first = self.standstill.unwrap_or(Standstill { since: cx.now, height });
+        let still = if first.is_new(cx) { height } else { first.height.filter(|_| stalled_at.is_none()) };
+        self.standstill = height.map(|_| Standstill { height: still, ..first });
         self.download.take_if(|download| Some(download.header.height) != height);
         let Some(height) = height else { return };
         if let Some(Download { header, state, .. }) = &mut self.download {
@@ -137,10 +151,9 @@ impl CatchUp {
     /// most of these blocks, and they are final through their descendants (S4).
     pub(super) fn is_skipped(&self, cx: &Context, blocks: &Blocks, header: &Header) -> bool {
         let finalized = blocks.certificates().finalized_round();
-        let covered = blocks.anchor().checkpoint.round + 1..finalized;
         !self.policy.is_archive
             && finalized > blocks.root().checkpoint.round + cx.limits.snapshot_gap_blocks
-            && covered.contains(&header.round)
+            && header.round < finalized
             && !header.height.0.is_multiple_of(TOLERATED_DESCENDANTS)
     }
 
