@@ -19,7 +19,8 @@ use crate::work::{CheckedSegment, Segment, Task};
 /// They are small, and all else waits for the last of them, so each is asked of several peers at once.
 const COPIES: usize = 3;
 const CHECKS_AT_ONCE: usize = 4;
-/// A node that lacks fewer rounds than this asks for small bodies together with their headers.
+/// A node that lacks fewer rounds than this asks for small bodies together with their headers, unless
+/// it would pass over them by a snapshot.
 pub(super) const NEAR_ROUNDS: u32 = 76;
 
 #[derive(Default)]
@@ -116,7 +117,7 @@ impl Headers {
                 .collect();
             self.checking.insert(from, rounds);
             let segment = news_in(blocks, batch)?;
-            let is_urgent = self.urgent.is_none() && is_far(blocks);
+            let is_urgent = self.urgent.is_none() && is_far(cx, blocks);
             self.urgent = self.urgent.or(is_urgent.then_some(from));
             cx.work(Task::CheckSegment { from, segment, is_urgent });
         }
@@ -166,9 +167,10 @@ pub(super) fn reach(cx: &Context, blocks: &Blocks) -> Round {
 
 /// Whether so little is missing that bodies may come with their headers, which saves a round trip.
 pub(super) fn is_near(cx: &Context, blocks: &Blocks) -> bool {
-    !is_far(blocks) && blocks.backlog_bytes() < cx.limits.prefetch_bytes
+    !is_far(cx, blocks) && blocks.backlog_bytes() < cx.limits.prefetch_bytes
 }
 
-fn is_far(blocks: &Blocks) -> bool {
-    blocks.certificates().justified_round() >= blocks.head().round + NEAR_ROUNDS
+fn is_far(cx: &Context, blocks: &Blocks) -> bool {
+    let near = cx.limits.snapshot_gap_blocks.clamp(MAX_PIECES as u32, NEAR_ROUNDS);
+    blocks.certificates().justified_round() >= blocks.head().round + near
 }

@@ -56,9 +56,12 @@ impl Behind {
         asked.filter_map(|(peer, request)| matches!(request, Request::Poll { .. }).then_some(peer)).collect()
     }
 
+    /// Leaves out what is asked for ahead, on the word of the clock.
     fn asked_for_pieces(&mut self, after_ms: u64) -> Vec<(ValidatorId, Vec<u32>)> {
-        let pieces = |(peer, request)| {
-            if let Request::Pieces { indices, .. } = request { Some((peer, indices)) } else { None }
+        let pieces = |(peer, request)| match request {
+            Request::Pieces { source: Source::Headers { with_bodies: true }, .. } => None,
+            Request::Pieces { indices, .. } => Some((peer, indices)),
+            _ => None,
         };
         self.fetch(after_ms).into_iter().filter_map(pieces).collect()
     }
@@ -222,6 +225,21 @@ fn the_last_final_state_is_wanted_only_while_the_chain_stands_still_and_peers_gi
     overtaken.bench.certify(next.link());
     overtaken.bench.finalize(&next);
     assert_eq!(wanted(&mut overtaken, 4_000), Some(8));
+}
+
+#[test]
+fn a_validator_that_has_heard_nothing_for_a_while_asks_for_the_rounds_that_may_have_passed() {
+    let mut node = Behind::among_many();
+    let mut ahead = |after_ms| {
+        let rounds = node.fetch(after_ms).into_iter().flat_map(|(_, request)| match request {
+            Request::Pieces { source: Source::Headers { with_bodies: true }, indices } => indices,
+            _ => Vec::new(),
+        });
+        rounds.collect::<BTreeSet<_>>()
+    };
+    assert!(ahead(0).is_empty());
+    assert_eq!(ahead(19_000), (23..=50).collect());
+    assert_eq!(ahead(1_000_000), (23..=86).collect());
 }
 
 #[test]
