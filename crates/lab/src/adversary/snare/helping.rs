@@ -1,7 +1,9 @@
 //! An ally's round: it carries its share of the body to the chosen few, and votes if that is to be seen.
 
+use std::sync::Arc;
+
 use tessel_protocol::{Header, Round, ValidatorId, Vote};
-use tessel_replica::Message;
+use tessel_replica::{Message, Output, Recipients};
 
 use super::{holders, tactics};
 use crate::adversary::{Hand, Tactic};
@@ -23,7 +25,11 @@ impl Tactic for Help {
                 if self.holders.0 != shard.round {
                     self.holders = (shard.round, holders(hand, shard.round));
                 }
-                hand.send(self.holders.1.clone(), message.clone());
+                // One by one, since the outbox spreads a shard for many over time, as a relay's.
+                let message = Arc::new(message.clone());
+                for &holder in &self.holders.1 {
+                    hand.emit(Output::Send { to: Recipients::One(holder), message: Arc::clone(&message) });
+                }
             }
             _ => {}
         }
