@@ -54,12 +54,16 @@ With eight free strikes, and 40 validators.
 
 | Behaviour | p99 wait, 15 minutes as above, seeds 7001 and 7002 | Longest |
 |---|---|---|
-| `sabotage` | 11.4 s, 8.4 s | 19.0 s |
+| `sabotage` | 15.7 s, 13.3 s | 20.5 s |
+| `capture` | 10.7 s, 9.5 s | 17.7 s |
 | `snare` | 10.4 s, 7.5 s | 16.9 s |
 | `stall` | 10.2 s, 7.8 s | 16.9 s |
-| `capture` | 9.4 s, 7.6 s | 16.2 s |
 | `hide_certificates` | 7.9 s, 6.6 s | 14.3 s |
 | `starve` | 5.4 s, 5.3 s | 10.5 s |
+
+At first the allies' shards left at a relay's pace, and a full body came too late for its votes. `sabotage` then gave only 11.4 and 8.4 s,
+and `capture` 9.4 and 7.6 s. A test that its attack was mounted showed this. Only those two rows were measured again, so the search above,
+`snare` and the recovery on `world` below understate what large blocks can do.
 
 Recovery against `sabotage`, from seed 70,000, was late in 0 of 80 runs on `world`, 24 of 80 on `uniform`, 35 of 80 on `fixed` and
 61 of 80 on `third_slow`, where some runs had not recovered after two minutes.
