@@ -84,7 +84,8 @@ fn run(checker: &Checker, module: &Module, check: &Check) -> Result<bool> {
         dropped.join(", "),
     );
     let started = Instant::now();
-    let workers = if check.violates.is_some() { 1 } else { 8 };
+    // An invariant's counterexample is found early.
+    let workers = if check.violates.is_some() && check.violates != module.property { 1 } else { 8 };
     let output = checker.run(&Model { module: &module.name, config: &config, generated: None, workers })?;
     let title = title(module, check);
     let log = checker::save_log(&title, &output)?;

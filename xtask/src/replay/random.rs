@@ -15,7 +15,7 @@ const INPUTS: usize = 1_500;
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// How many seeds. Each gives 18,000 inputs, on chains of four shapes.
+    /// How many seeds. Each gives 19,500 inputs, on chains of five shapes.
     #[arg(long, default_value_t = Self::USUAL.seeds)]
     seeds: u64,
     #[arg(long, default_value_t = Self::USUAL.first_seed)]
@@ -23,7 +23,7 @@ pub struct Options {
 }
 
 impl Options {
-    pub const USUAL: Self = Self { seeds: 2, first_seed: 0 };
+    pub const USUAL: Self = Self { seeds: 4, first_seed: 0 };
 }
 
 /// Builds the driver, and returns where it is.

@@ -62,7 +62,8 @@ impl Driver {
     }
 
     pub fn skip(&mut self) {
-        let round = self.near(self.rules.round(), &[1, 1, 2, 7, 15]);
+        let around = if self.chance(85) { self.rules.round() } else { self.highest.finalized + 15 };
+        let round = self.near(around, &[1, 1, 2, 7, 15]);
         self.skipped(round);
     }
 
@@ -74,6 +75,26 @@ impl Driver {
                 self.poll();
             }
         }
+    }
+
+    /// It then waits for a block that it lacks, perhaps while executing another.
+    pub fn skip_to_own_round(&mut self) {
+        let mut coming = (1..=8).map(|ahead| self.rules.round() + ahead);
+        if let Some(own) = coming.find(|&round| self.rules.leader(round) == self.me) {
+            self.skipped(own - 1);
+            self.poll();
+            self.pick(&[Self::reveal, Self::reveal, Self::execute, Self::sync])(self);
+            self.wait();
+            self.wait();
+        }
+    }
+
+    /// A certificate of a round that is over.
+    pub fn reveal(&mut self) {
+        let (justified, last) = (self.justified().0.max(1), (self.rules.round() - 1).0.max(1));
+        let vote = self.pick(&[finalize(justified, 0), justify(last - 1, last, 0)]);
+        self.pass(400);
+        self.certified(vote);
     }
 
     pub fn fetch(&mut self) {

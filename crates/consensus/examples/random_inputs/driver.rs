@@ -10,7 +10,7 @@ use tessel_protocol::{Chain, Marks, Round, Time, ValidatorId, Vote};
 type Move = fn(&mut Driver);
 
 /// Each with how often it is usually made. A temper makes some far more often, and some never.
-const MOVES: [(Move, u32); 17] = [
+const MOVES: [(Move, u32); 20] = [
     (Driver::wait, 24),
     (Driver::set_clock, 1),
     (Driver::restart, 1),
@@ -21,12 +21,15 @@ const MOVES: [(Move, u32); 17] = [
     (Driver::certify, 6),
     (Driver::skip, 6),
     (Driver::skip_many, 1),
+    (Driver::skip_to_own_round, 4),
+    (Driver::reveal, 3),
     (Driver::fetch, 8),
     (Driver::sync, 10),
-    (Driver::votes, 3),
+    (Driver::votes, 5),
     (Driver::stray_signal, 5),
     (Driver::pongs, 5),
     (Driver::answers, 8),
+    (Driver::go_on, 3),
     (Driver::shift_marks, 1),
 ];
 
@@ -164,7 +167,7 @@ impl Driver {
         self.follow_round();
     }
 
-    fn wait(&mut self) {
+    pub fn wait(&mut self) {
         for _ in 0..self.pick(&[1, 1, 1, 2, 4, 12]) {
             let deadline = self.rules.deadline();
             match self.pick(&[0, 0, 0, 0, 1, 2, 2, 3]) {

@@ -41,16 +41,32 @@ impl Driver {
 
     /// Votes for one thing, during which the chain may move on.
     pub fn votes(&mut self) {
-        let (kind, round) = (self.pick(&[0, 0, 1, 1, 2, 2, 3]), self.some_round());
+        let kind = self.pick(&[0, 0, 0, 1, 1, 2, 2, 3]);
+        let round = self.some_round() + self.pick(&[0, 0, 2]);
         let voters = self.everyone();
         let count = self.pick(&[self.chain.quorum() - 1, self.chain.quorum(), voters.len(), voters.len()]);
-        let turn = self.pick(&[self.chain.quorum() - 1, usize::MAX]);
+        let turn = self.pick(&[self.chain.quorum() - 1, self.chain.quorum() - 1, usize::MAX]);
         for (place, from) in voters.into_iter().take(count).enumerate() {
-            if place == turn {
-                self.pick(&[Self::skip, Self::certify, Self::poll])(self);
+            match self.pick(&[0, 1, 2, 2, 3]) {
+                _ if place != turn => {}
+                0 => self.skip(),
+                1 => self.certify(),
+                2 => self.call(),
+                _ => {
+                    self.skip_many();
+                    self.certified(justify((round - 1).0, round.0.max(1), 0));
+                }
             }
             self.vote(from, kind, round);
         }
+    }
+
+    /// A round begins, and its leader calls just in time, or just too late.
+    fn call(&mut self) {
+        self.skipped(self.rules.round());
+        let round = self.rules.round();
+        self.clock = self.clock + 2 * self.rules.hop() + self.pick(&[0, 0, 1]);
+        self.signal(self.rules.leader(round), Signal::Call(round));
     }
 
     pub fn stray_signal(&mut self) {
@@ -70,13 +86,29 @@ impl Driver {
         let age = self.pick(&[0, 0, 0, 0, 1, 2, 7, 8]);
         let Some(&sent) = self.pings.get(age).or(self.pings.last()) else { return };
         let (delay, able) = (self.pick(&[0, 0, 100, 1_500, 9_000]), self.pick(&[100, 100, 80, 10]));
+        // This round trip makes the longest hop that is not slow.
+        let edge = self.chance(25).then(|| sent + self.chain.scaled(910));
         self.pass(delay);
         for from in self.everyone() {
             if !self.dead.contains(&from) {
                 let can_lead = self.chance(able);
                 self.pass(10);
+                self.clock = edge.unwrap_or(self.clock);
                 self.signal(from, Signal::Pong { sent, can_lead });
             }
+        }
+    }
+
+    /// Ends a start, so that most of a trace is spent signing.
+    pub fn go_on(&mut self) {
+        if !self.rules.may_sign() {
+            self.view.marks.get_or_insert_default();
+            self.sync();
+            let (standing, me) = (Standing::Stalled(self.view.head.checkpoint.round), self.me);
+            for from in self.chain.validators().filter(|&from| from != me) {
+                self.give(Input::Answer { from, standing });
+            }
+            self.wait();
         }
     }
 
