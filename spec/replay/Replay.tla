@@ -7,9 +7,12 @@ EXTENDS Node, Equal
 
 VARIABLES owed,     \* The events that must come next, to carry out the rules' actions.
           cutting,  \* The last block that the rules asked for.
-          written   \* The unreported blocks that were synced since the start.
+          written,  \* The unreported blocks that were synced since the start.
+          stale     \* The valid blocks that went so long with no certificate that they may have been dropped.
 
-ties == <<owed, cutting, written>>
+ties == <<owed, cutting, written, stale>>
+
+PatienceRounds == 16
 
 -----------------------------------------------------------------------------
 (* What the rules are shown.                                                *)
@@ -26,7 +29,7 @@ IsFaithful(view) ==
     LET head      == view.head.checkpoint
         justified == {block.checkpoint : block \in Range(view.justified)}
         offer     == view.proposed
-        open      == {block \in Held : block.round > memory.anchor.round}
+        open      == {block \in Held \ (stale \ justified) : block.round > memory.anchor.round}
     IN  /\ Running /\ NotHalted
         /\ Must("the rules are told of every certificate",
                 memory.highest = [justified |-> rules.justified, finalized |-> rules.finalized, ended |-> rules.round - 1])
@@ -34,7 +37,7 @@ IsFaithful(view) ==
         /\ Must("S8 the view has the round that is synced", view.synced_round = disk.highest.ended + 1)
         /\ Must("the view's head is the highest valid block that is justified",
                 /\ head \in Held \/ (IsJustified(head) /\ Extends(memory.anchor, head) /\ head.round >= disk.reported.round)
-                /\ \A block \in Held : block.round <= head.round)
+                /\ \A block \in Held \ stale : block.round <= head.round)
         /\ Must("the view has the last four justified blocks that are not final",
                 justified = {block \in open : Cardinality({later \in open : later.round > block.round}) < 4})
         /\ Must("S7 the view says which blocks are kept", \A block \in Range(view.justified) \cup {view.head} : ShowsKept(block))
@@ -159,9 +162,14 @@ Take(line) ==
                   ELSE LET it == (CHOOSE action \in Range(line.actions) : action[1] = "Propose")[2] IN <<it.round, it.parent>>
     /\ written' = CASE line.event = "synced"  -> {block \in written \cup line.blocks : block.round >= disk.reported.round}
                     [] line.event = "started" -> {}
-                    [] OTHER                  -> written
+                    [] OTHER                  -> written \ stale
+    /\ stale' = CASE line.event = "executed" -> stale \ {line.checkpoint}
+                  [] line.event = "handled" /\ line.input[1] = "Poll" ->
+                        {link.target : link \in {link \in memory.valid :
+                            link.target \in stale \/ (link.target.round + PatienceRounds < rules.round /\ link \notin memory.certified)}}
+                  [] OTHER -> stale
 
-Init == First /\ NodeInit /\ owed = <<>> /\ cutting = None /\ written = {}
+Init == First /\ NodeInit /\ owed = <<>> /\ cutting = None /\ written = {} /\ stale = {}
 
 (* A test of this module tampers with a trace. Each change is a branch.     *)
 Branch ==
