@@ -27,7 +27,7 @@ order in which they were first committed, and each gives its date. They describe
 | [17](17-floods.md) | Can one validator's flood cost a slot? | Not with cores to spare, once history and decoding are rationed | No. A few validators could keep a block from leaving its leader: see [38](38-answers-and-their-cost.md) |
 | [18](18-fuzzing.md) | Do the decoders survive hostile input? | None crashed in ten million inputs each | For crashes. What decoded was not bounded until [36](36-one-spelling.md) |
 | [19](19-fork-and-crash-drills.md) | Do forks convict, and kills leave no conflict, on real processes? | In every run, though finality was sometimes late | For those runs. [40](40-forgetting-and-clocks.md) has two ways to a conflict that they missed |
-| [20](20-checking-the-spec.md) | How do the model checks finish, and mean something? | Small separate models, each with broken variants that must fail | Yes, but for the signer's assumptions about clocks and old disks: see [40](40-forgetting-and-clocks.md) |
+| [20](20-checking-the-spec.md) | How do the model checks finish, and mean something? | Small separate models, each with broken variants that must fail | For forks. Restarts and progress now use the validator's own function: see [63](63-models-without-a-clock.md) |
 | [21](21-replay.md) | How are the code and the spec kept together? | Each node's trace is replayed alone, against named rules | Yes. It takes execution on trust, and so missed the flaw of [33](33-validity.md) |
 | [22](22-simulator.md) | How are thousands of runs made quickly, and what did they find? | Stand-in signatures and shared work; bugs that no written scenario found | In part. Its way of sharing work hid the flaw of [33](33-validity.md), and its scenarios were too short for [35](35-getting-unstuck.md) |
 | [23](23-paired-slots.md) | Which rules recover best from Byzantine proposers? | Paired slots, and not signed wishes to close a slot | Yes, as amended by [28](28-late-without-an-adversary.md). They let colluders keep the lead until [47](47-old-news.md) |
@@ -65,6 +65,8 @@ order in which they were first committed, and each gives its date. They describe
 | [58](58-a-busy-wallet-among-1200.md) | Why did a busy wallet fall behind among 1,200? | The proposer's inbox takes only ten of a peer's datagrams at once | Reproduced with seven. The inbox has yet to lend room |
 | [60](60-whoever-holds-most.md) | How does the API serve each client whatever the others do? | Whoever holds most of a full quota gives way, and work takes turns by client | Yes. Many addresses still get many shares |
 | [61](61-keys-at-rest.md) | How are keys kept off a networked machine, or off its disk? | Three commands and one mnemonic for wallets; one EIP-2335 keystore for a validator | Yes |
+| [62](62-one-function.md) | How is the code held to the spec, so that a missing vote fails too? | Both are one function from an input to outputs, compared on random inputs and on real traces | Yes |
+| [63](63-models-without-a-clock.md) | How can TLC check that same function? | Its timers have names, and the model says which have run out | Yes. Progress is checked over two rounds only |
 | [64](64-attacking-the-rounds.md) | How does the lab attack timers that are local? | Four roles that read ten choices, which a seed or a scenario makes. `sabotage` is the worst mix found | The mix was chosen before the timers' last change |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.

@@ -487,3 +487,17 @@ The staged node puts each block in its slot's last beat, so that its tests of ex
 | The checker's "never answered" | Needs ten slots with room, for ten blocks | As "still refused" does. Ten blocks now take 10 s, and they took 40 |
 | Clients in drills and simulations | Call a second node after 1.75 s, for 4.75 s | The real clients' rule goes by the blocks in a slot |
 | The benchmarks `flood` and `crowd` | Votes are timed from their block's beat, and the follower's probe is a poll | A round has no time, and the old request is gone |
+
+## The spec's checks, when rounds replaced the timetable: awaiting a second reader
+
+| Check | Change | Why |
+|---|---|---|
+| `Progress` | Finality by the first timely honest round, as a temporal property of Validator.tla. It was five slots on the timetable, after three old ones | The timetable is gone. No model now checks the five slots, and the bad past is one round long |
+| `Restarts` | Split in two. `Crashes` keeps the signer's separate steps, with the disk intact, at 4 rounds. `Restarts` runs L12 with lost disks, and signs in one step | The survey, and its assumptions about clocks, are gone |
+| `Keeping` | Its blocks are of rounds 1 and 2, not 2 and 3, and it rejoins where it resumed | S8 now needs a certificate of the round before, and only a rejoin writes its floor |
+| Planted: "a quorum one short", "ignoring the source mark", "rejoining too soon" | Caught by `compare`, and no longer by a scenario. `wide.json` is deleted | The rules' outputs differ at once |
+| Planted: the timeouts' quorum, "signing by its own clock", "voting in a closed slot" | Replaced by bugs against S8 and L5 as they now are | Those rules are gone |
+| Planted: "voting before the block is synced" | The view says that a block is kept when it is not | That is where S7 now enters the rules |
+| Planted: "a quorum that both sides can have" | It no longer changes `overlap` too | Each bug is one expression. It violates the same promise |
+| Planted: "leaving the nonce unspent" | The pool also keeps what was paid | With the first edit alone the checker named `validity`, `conservation` and `not_lost`, but not `applied_once`, in five scenarios. Whether a transfer was then applied twice was not established |
+| `a_lone_validator_finalizes_and_traces_across_a_restart` | Reads the trace as plain JSON | The rules' lines are not read back as events. It counts the same two starts |
