@@ -87,11 +87,11 @@ impl Consensus {
         }
     }
 
-    /// What this validator answers to one that is starting.
+    /// What this validator answers to one that is starting. While it is starting too, it is no part of any progress.
     pub fn standing(&self) -> Standing {
         match self.start.head.filter(|_| self.start.has_record) {
             None => Standing::NoRecord,
-            Some(_) if !self.start.is_stalled => Standing::Moving,
+            Some(_) if !self.start.is_stalled && self.may_sign() => Standing::Moving,
             // After a restart, blocks that it keeps above its head are still being executed again.
             Some(_) if self.start.is_executing => Standing::Stalled(self.justified),
             Some(head) => Standing::Stalled(head),
@@ -112,12 +112,15 @@ impl Consensus {
     /// Answers may overtake each other, and a stall's head says how long it still counts. So that word is kept.
     pub(crate) fn on_answer(&mut self, from: ValidatorId, standing: Standing) {
         let Phase::Asking(asking) = &mut self.start.phase else { return };
-        let kept = asking.answers.entry(from).or_insert(standing);
-        if *kept == Standing::NoRecord || matches!(standing, Standing::Stalled(_)) {
-            *kept = standing;
-        }
-        if self.is_oriented() {
-            self.poll_at_once();
+        let kept = asking.answers.get(&from).copied();
+        let replaces = |kept| {
+            kept != standing && (kept == Standing::NoRecord || matches!(standing, Standing::Stalled(_)))
+        };
+        if kept.is_none_or(replaces) {
+            asking.answers.insert(from, standing);
+            if self.is_oriented() {
+                self.poll_at_once();
+            }
         }
     }
 
@@ -139,14 +142,17 @@ impl Consensus {
     /// strikes add does not count, or colluders could drag a round into a stall.
     fn notice_stall(&mut self, view: &View) -> bool {
         let (head, round) = (view.head.checkpoint.round, self.present.round);
-        let began = self.present.entered.max(self.next_beat(view));
-        let has_lasted = self.has_come(began + self.chain.slot_duration() + self.struck_time());
+        let has_lasted = self.has_come(self.began(view) + self.chain.slot_duration() + self.struck_time());
         let is_new = self.start.head.replace(head).is_some_and(|last| last != head);
         self.start.is_stalled = (self.start.is_stalled && !is_new)
             || has_lasted
             || round > head.min(self.finalized) + STALLED_ROUNDS;
         (self.start.is_executing, self.start.has_record) = (view.is_executing, view.marks.is_some());
-        self.now >= began + self.chain.duration_of(ASK_INTERVAL) || round > self.finalized + STALLED_ROUNDS
+        has_lasted || round > self.finalized + STALLED_ROUNDS
+    }
+
+    fn began(&self, view: &View) -> Time {
+        self.present.entered.max(self.next_beat(view))
     }
 
     fn go_on(&mut self, view: &View) -> Option<Marks> {
@@ -159,7 +165,7 @@ impl Consensus {
             asking.last_signed.get_or_insert(round + LONGEST_RUN);
         }
         let stalled = asking.answers.values().filter(|standing| is_stalled_by(standing, head)).count();
-        let is_needed = self.start.is_stalled && stalled + 1 >= quorum && view.marks.is_some();
+        let is_needed = stalled + 1 >= quorum && view.marks.is_some();
         // Either way the head may still be finalized: an earlier life that did so would have been in a later round.
         let above = |ended: Round| Marks {
             source: 2 * u64::from(head.0),
@@ -172,23 +178,28 @@ impl Consensus {
             _ if is_needed => (above(round - 1), Action::Resume),
             _ => return None,
         };
+        self.start.is_stalled |= is_needed;
         self.act(action(floor));
         Some(floor)
     }
 
-    /// Asks until enough have answered. After that, only a chain that has stopped is worth asking again.
+    /// Asks until enough have answered. After that, only a chain that has stopped is worth asking again. A round that is
+    /// merely slow is worth a sample: the questions of a third that restarts would otherwise keep it slow.
     fn ask(&mut self, view: &View, is_stuck: bool) {
         let Phase::Asking(asking) = &self.start.phase else { return };
         let (ask_at, head) = (asking.ask_at, view.head.checkpoint.round);
         if !self.has_come(ask_at) {
             return;
         }
+        let is_slow = self.now >= self.began(view) + self.chain.duration_of(ASK_INTERVAL);
+        let sample = if is_slow { self.roster.sample(self.chain.beat_at(self.clock)) } else { Vec::new() };
         let Phase::Asking(asking) = &mut self.start.phase else { return };
-        let wants_stall = is_stuck && view.marks.is_some();
         let is_wanted = |peer: &ValidatorId| match asking.answers.get(peer) {
-            Some(standing) if wants_stall => !is_stalled_by(standing, head),
+            answer if view.marks.is_some() && (is_stuck || sample.contains(peer)) => {
+                !answer.is_some_and(|it| is_stalled_by(it, head))
+            }
             Some(Standing::Moving | Standing::Stalled(_)) => false,
-            Some(Standing::NoRecord) | None => wants_stall || asking.last_signed.is_none(),
+            Some(Standing::NoRecord) | None => asking.last_signed.is_none(),
         };
         let to: Vec<_> = self.chain.validators().filter(|&peer| peer != self.me).filter(is_wanted).collect();
         let next = self.now + self.chain.duration_of(ASK_INTERVAL);

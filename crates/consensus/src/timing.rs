@@ -6,7 +6,7 @@
 //! | Quantity | Cap | A third can raise it | And lower it |
 //! |---|---|---|---|
 //! | The hop, as measured (L10) | 4 s | In one beat of 860, until the next probe | To what the nearest honest sixth take. Strikes make up for that |
-//! | The hop, by strikes | 2.2 s | To k strikes for a share 2⁻ᵏ of the time | Only in its own rounds, so it rises while honest ones fail |
+//! | The hop, by strikes | 2.2 s | To k strikes in one round of 2ᵏ, or up to the longest honest hop | Only in its own rounds, so it rises while honest ones fail |
 //! | Time for bodies | A usual block's, and a slot of executing | To the cap, in its own rounds and the next | Not at all |
 
 use std::time::Duration;
@@ -24,6 +24,8 @@ const FREE_STRIKES: u32 = 8;
 /// What each further strike adds to a hop. The last one takes it to the cap.
 const STRIKE_INTERVAL: Interval = Interval::from_millis(75);
 const MOST_STRIKES: u32 = 36;
+/// One round that a partition held up is still free.
+const OVERDUE_STRIKES: u32 = 6;
 
 /// After a skip: for the last voter to enter the round, and to tell the leader of its lock.
 const WAIT_HOPS: u32 = 2;
@@ -31,6 +33,7 @@ const WAIT_HOPS: u32 = 2;
 const FETCH_HOPS: u32 = 2;
 /// From the proposal: two through the relays, the vote, the certificate, and the leader entering after the voter.
 const ROUND_HOPS: u32 = 5;
+const MOST_HOPS: u32 = WAIT_HOPS + FETCH_HOPS + ROUND_HOPS;
 /// The most by which a call may trail the certificate that starts its round.
 const CALL_INTERVAL: Interval = Interval::from_millis(500);
 /// A vote may come this long before its block's beat, which allows for a leader whose clock is ahead.
@@ -42,8 +45,12 @@ const USUAL_BYTES: usize = 1_000_000;
 const MEGABYTE_INTERVAL: Interval = Interval::from_millis(400);
 
 impl Consensus {
+    /// A round that far outlasts this validator's timers has waited for slower validators, whom its probes do not see.
+    /// Colluders can hold a skip up only until the longest honest timer, so this raises none above that.
     pub(crate) fn strike(&mut self) {
-        self.strikes = (self.strikes + 1).min(MOST_STRIKES);
+        let longest = self.chain.beat_duration() + MOST_HOPS * self.hop() + self.chain.slot_duration();
+        let strikes = if self.now > self.present.entered + longest { OVERDUE_STRIKES } else { 1 };
+        self.strikes = (self.strikes + strikes).min(MOST_STRIKES);
     }
 
     pub(crate) fn forgive(&mut self) {
@@ -67,7 +74,7 @@ impl Consensus {
 
     /// What strikes have added to the length of a round.
     pub(crate) fn struck_time(&self) -> Duration {
-        (WAIT_HOPS + FETCH_HOPS + ROUND_HOPS) * (self.struck_hop() - self.least_hop())
+        MOST_HOPS * (self.struck_hop() - self.least_hop())
     }
 
     pub(crate) fn usual_bytes(&self) -> usize {
@@ -79,11 +86,11 @@ impl Consensus {
         self.chain.duration_of(Interval::from_millis(ms))
     }
 
-    /// The time for anyone to get the highest justified block, once it has heard of it.
+    /// The time for anyone to get the highest justified block once it has heard of it, and as long again to execute it.
     fn time_to_fetch(&self, view: &View) -> Duration {
         let is_held = view.head.checkpoint.round >= self.justified;
         FETCH_HOPS * self.hop()
-            + self.time_to_send(if is_held { view.head.bytes } else { self.usual_bytes() })
+            + 2 * self.time_to_send(if is_held { view.head.bytes } else { self.usual_bytes() })
     }
 
     /// How long a leader waits for that block before it builds on a lower one (L3).
