@@ -43,6 +43,17 @@ either design on a link slower than the sender. That last is where quinn would w
 answer nothing, 401 answer, and the rest are behind too. What the node sends is taken off its wire, so its calls to the socket are not counted.
 "Before" is from the first attack, on 4ad34a8 with a block a slot, where 800 answered.
 
+| Attack | Before | Now | Target |
+|---|---|---|---|
+| A junk vote from each; 300 blocks | 166 s, with a step of 158 s | 0.53 s, and 0.56 s with no attack. The longest step 3 ms | As with no attack; 50 ms |
+| Long messages, 93 Mbit/s of them; 300 blocks | Never | 0.48 s, and 0.47 s with no attack | Twice no attack |
+| Urgent messages, 70 Mbit/s: a shard's wait | 15.5 s | 5 ms | 0.5 s |
+| A forged certificate from each: a shard's wait | Not measured | **0.69, 0.60 and 0.46 s** in three runs | 0.5 s |
+| Silent names; 30 blocks from a start | An hour, calculated | 0.43 s, and 0.46 s with none | No delay |
+| A name that leads to a bystander | 96 MB for 61 kB | 29 kB for 71 kB: one answer, and then probes | Nothing long |
+| Crowding every peer's history; 2 MB on `world` | 118 s | 1.2 s | 4 s |
+| 1,200 blocks behind on 1.9 s links, until level | Not measured | 11.2 s, but **15.1 s** with half the signers silent | 12.4 s, which leaves four hops of five slots |
+
 The crowded row is put together from two runs: the node is timed as a crowded server, and then fetches from peers that take as long.
 That 399 restart together takes many hosts, and was not run.
 
@@ -58,5 +69,22 @@ That 399 restart together takes many hosts, and was not run.
 stands still, so its peers all have the same state in memory, and now serve it. A node asks for that until the chain moves.
 The first runs showed no gain, because the made-up chain began with empty blocks, which the node executed instead.
 
+## In the simulator
+
+**Short absences got worse at first.** A poll used to bring 512 headers, and now brings 14. With a third of 40 validators 20 to 35 rounds behind, another third
+crashed and links of 1.9 s, 45 of 200 recoveries took over five slots, against 2. Now a validator that has heard nothing also asks for the rounds that its clock says may
+have passed, and small bodies come with them: 13 of 200, and 5 once it allowed for skipped rounds. Those seeds were tuned on. In the two that were read, fetching was over within 5 s.
+
+**`far-behind` is still late on half its seeds.** Its processors are ten times slower, and S6 has every justify certificate checked, which takes 13 s of one worker there.
+
+| Seconds until every validator has a new final block | Seed 1 | Others |
+|---|---|---|
+| At first | 41.8 | |
+| With the state at the last final block, and the faster pace | 33.8 | |
+| The same at full speed | 12.0 | 11.9 |
+| Each certificate checked once, and on the urgent worker too | 18.4 | 32.4 |
+| A saved snapshot as soon as the chain moves, and no late copies of finalize certificates | 19.0 | 21.6, 21.9, 19.5. Not tuned on: **22.8, 21.5,** 19.3, 19.8 |
+
 **Considered, not built.** Serving only a body's plain shards would spare the peer the coding, but then every one is needed, and with half the peers silent the last
-take several round trips. Pages have that weakness, since the state's root commits to no code. Starting from a trusted checkpoint was not built.
+take several round trips. Pages have that weakness, since the state's root commits to no code. Nor were these: starting from a trusted checkpoint; a simulator that runs the node's inbox
+and charges the core thread, so `explore` still cannot find the first three attacks; and removing the keys of abandoned blocks.
