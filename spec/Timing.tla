@@ -21,9 +21,11 @@ ProbeInterval  == Scaled(1000)
 AskInterval    == Scaled(1000)
 FreeStrikes    == 8
 MostStrikes    == 36
+OverdueStrikes == 6
 WaitHops       == 2
 FetchHops      == 2
 RoundHops      == 5
+MostHops       == WaitHops + FetchHops + RoundHops
 
 (* The calendar: crates/protocol/src/calendar.rs.                           *)
 BeatLength    == DivCeil(SlotLength, BeatsPerSlot)
@@ -46,14 +48,18 @@ HopOf(sent, now) == (Since(now, sent) * 11) \div 20
 MeasuredHop(s)   == IF s.open = <<>> THEN s.hop ELSE Max(s.hop, Min(HopOf(s.open[1].sent, s.now), MostHop))
 StruckHop(s)     == Min(Scaled(150 + 75 * Max(0, s.strikes - FreeStrikes)), MostHop)
 Hop(s)           == Max(MeasuredHop(s), StruckHop(s))
-StruckTime(s)    == (WaitHops + FetchHops + RoundHops) * (StruckHop(s) - LeastHop)
+StruckTime(s)    == MostHops * (StruckHop(s) - LeastHop)
+
+(* The strikes after a skip. A round that was far overdue counts for more.  *)
+Struck(s) ==
+    Min(s.strikes + (IF s.now > s.entered + BeatLength + MostHops * Hop(s) + SlotLength THEN OverdueStrikes ELSE 1), MostStrikes)
 
 FollowsSkip(s) == s.promise + 1 < s.round
 
 TimeToSend(bytes) == Scaled((Min(bytes, UsualBytes) * 400) \div 1000000)
 
 TimeToFetch(s, view) ==
-    FetchHops * Hop(s) + TimeToSend(IF view.head.checkpoint.round >= s.justified THEN view.head.bytes ELSE UsualBytes)
+    FetchHops * Hop(s) + 2 * TimeToSend(IF view.head.checkpoint.round >= s.justified THEN view.head.bytes ELSE UsualBytes)
 
 (* L3. What a leader waits for, and how much its block may hold.            *)
 FetchPatience(s, view) == TimeToFetch(s, view) + RoundHops * Hop(s)

@@ -113,7 +113,7 @@ OnCertified(s, vote) ==
     IN  IF IsKnown(s, vote) THEN s
         ELSE PassOn(IF round >= s.round THEN Enter(known, round + 1, Max(0, s.strikes - 1)) ELSE known, round)
 
-OnSkipped(s, round) == IF round < s.round THEN s ELSE PassOn(Enter(s, round + 1, Min(s.strikes + 1, MostStrikes)), round)
+OnSkipped(s, round) == IF round < s.round THEN s ELSE PassOn(Enter(s, round + 1, Struck(s)), round)
 
 TellLeaders(s) ==
     IF s.has_told THEN s
@@ -185,6 +185,11 @@ IsSilent(s, round) ==
 AbsentFrom(s, round)   == s.silent_leaders[round] + 2 * Hop(s)
 IsAbsent(s, round)     == IsSilent(s, round) /\ HasCome(s, "absent", AbsentFrom(s, round))
 AwaitAbsence(s, round) == IF IsSilent(s, round) THEN Await(s, AbsentFrom(s, round)) ELSE s
+
+(* One that is starting cannot lead, and its question says so.              *)
+OnAsked(s, from) ==
+    LET rounds == {round \in s.round .. s.round + LongestRun - 1 : Leader(round) = from}
+    IN  IF rounds = {} THEN s ELSE PollAtOnce([s EXCEPT !.silent_leaders = [round \in rounds |-> 0] @@ @])
 
 SkipVote(round, to, again) == <<"Skip", [round |-> round, to |-> to, again |-> again]>>
 
@@ -266,24 +271,25 @@ OnPong(s, from, pong) ==
 (* safe.                                                                    *)
 Standing(s) ==
     IF s.head = None \/ ~s.has_record THEN <<"NoRecord">>
-    ELSE IF s.is_stalled THEN <<"Stalled", IF s.is_executing THEN s.justified ELSE s.head>> ELSE <<"Moving">>
+    ELSE IF s.is_stalled \/ ~MaySign(s) THEN <<"Stalled", IF s.is_executing THEN s.justified ELSE s.head>> ELSE <<"Moving">>
 
 IsOriented(s) == MaySign(s) \/ Cardinality(DOMAIN s.answers) + 1 >= Quorum
 
 OnAnswer(s, from, standing) ==
-    LET isKept   == from \in DOMAIN s.answers /\ s.answers[from] # <<"NoRecord">> /\ standing[1] # "Stalled"
-        answered == IF isKept THEN s ELSE [s EXCEPT !.answers = (from :> standing) @@ @]
-    IN  IF MaySign(s) THEN s ELSE IF IsOriented(answered) THEN PollAtOnce(answered) ELSE answered
+    LET isNews   == \/ from \notin DOMAIN s.answers
+                    \/ s.answers[from] # standing /\ (s.answers[from] = <<"NoRecord">> \/ standing[1] = "Stalled")
+        answered == [s EXCEPT !.answers = (from :> standing) @@ @]
+    IN  IF MaySign(s) \/ ~isNews THEN s ELSE IF IsOriented(answered) THEN PollAtOnce(answered) ELSE answered
 
 StartOver(s) == PollAtOnce([Asking(s.now) @@ s EXCEPT !.finalizing = None, !.justifying = None])
 
-Began(s, view) == Max(s.entered, NextBeat(s, view))
+Began(s, view)    == Max(s.entered, NextBeat(s, view))
+StallsAt(s, view) == Began(s, view) + SlotLength + StruckTime(s)
 
 NoticeStall(s, view) ==
-    LET head   == view.head.checkpoint.round
-        stalls == Began(s, view) + SlotLength + StruckTime(s)
-    IN  [Await(s, stalls) EXCEPT
-            !.is_stalled = (@ /\ s.head \in {None, head}) \/ HasCome(s, "stall", stalls)
+    LET head == view.head.checkpoint.round
+    IN  [Await(s, StallsAt(s, view)) EXCEPT
+            !.is_stalled = (@ /\ s.head \in {None, head}) \/ HasCome(s, "stall", StallsAt(s, view))
                            \/ s.round > Min(head, s.finalized) + StalledRounds,
             !.head = head, !.is_executing = view.is_executing, !.has_record = view.marks # None]
 
@@ -292,10 +298,12 @@ Recorded(s) == {peer \in DOMAIN s.answers : Rule("L12 only those with a record c
 Stalled(s)  == {peer \in DOMAIN s.answers : /\ s.answers[peer][1] = "Stalled"
                                             /\ Rule("L12 a stall counts once its head is held", s.answers[peer][2] <= s.head)}
 
+(* A chain that has stopped is asked again, and a slow one by a sample.     *)
 Ask(s, view) ==
-    LET isStuck == HasCome(s, "ask", Began(s, view) + AskInterval) \/ s.round > s.finalized + StalledRounds
-        to   == IF isStuck /\ s.has_record THEN (Validators \ {s.me}) \ Stalled(s)
-                ELSE IF s.last_signed = None THEN (Validators \ {s.me}) \ Recorded(s) ELSE {}
+    LET again == IF ~s.has_record THEN {}
+                 ELSE IF HasCome(s, "stall", StallsAt(s, view)) \/ s.round > s.finalized + StalledRounds THEN Validators
+                 ELSE IF HasCome(s, "slow", Began(s, view) + AskInterval) THEN Range(Sample(BeatAt(s.clock))) ELSE {}
+        to   == ((again \ Stalled(s)) \cup (IF s.last_signed = None THEN Validators \ Recorded(s) ELSE {})) \ {s.me}
         next == Await([s EXCEPT !.ask_at = s.now + AskInterval], s.now + AskInterval)
     IN  Upon(s, "ask", s.ask_at, IF to = {} THEN next ELSE Act(next, <<"Ask", to>>))
 
@@ -306,12 +314,12 @@ Above(head, ended) == Marks(2 * head, 2 * ended, ended)
 GoOn(s, view) ==
     LET bounded == IF s.last_signed = None /\ Cardinality(Recorded(s)) >= Enough(s)
                    THEN [s EXCEPT !.last_signed = LastSigned(s)] ELSE s
-        Signing(how, floor) == Act([bounded EXCEPT !.floor = floor, !.has_record = TRUE], <<how, floor>>)
+        isNeeded == /\ Rule("L12 only a record is resumed from", s.has_record)
+                    /\ Rule("L12 resuming needs a stalled quorum", Cardinality(Stalled(s)) + 1 >= Quorum)
+        Signing(how, floor) == Act([bounded EXCEPT !.floor = floor, !.has_record = TRUE, !.is_stalled = @ \/ isNeeded], <<how, floor>>)
     IN  IF ~view.head.is_kept THEN Ask(bounded, view)
         ELSE IF bounded.last_signed # None /\ s.head >= bounded.last_signed THEN Signing("Rejoin", Above(s.head, s.head))
-        ELSE IF /\ Rule("L12 only a record is resumed from", s.has_record)
-                /\ Rule("L12 resuming needs a stalled quorum", s.is_stalled /\ Cardinality(Stalled(s)) + 1 >= Quorum)
-             THEN Signing("Resume", Above(s.head, s.round - 1))
+        ELSE IF isNeeded THEN Signing("Resume", Above(s.head, s.round - 1))
         ELSE Ask(bounded, view)
 
 Start(s, view) == IF MaySign(s) THEN NoticeStall(s, view) ELSE GoOn(NoticeStall(s, view), view)
@@ -339,6 +347,7 @@ Handle(before, clock, input, forged) ==
           [] input[1] = "Skipped"    -> OnSkipped(s, input[2])
           [] input[1] = "Signal"     -> OnSignal(s, input[2].from, input[2].signal, forged)
           [] input[1] = "Answer"     -> OnAnswer(s, input[2].from, input[2].standing)
+          [] input[1] = "Asked"      -> OnAsked(s, input[2])
           [] input[1] = "RecordLost" -> StartOver(s)
 
 (* When the clock shows this, the validator must be polled.                 *)

@@ -9,11 +9,14 @@ LinesOf(validator, events) == {line \in Range((CHOOSE it \in Range(Traces) : it.
 Everyones(events)          == UNION {LinesOf(validator, events) : validator \in Traced}
 
 (* For each sender: who can have got which input from it.                   *)
+InputOf(from, line) ==
+    CASE line.event = "signalled" -> <<"Signal", [from |-> from, signal |-> line.signal]>>
+      [] line.event = "answered"  -> <<"Answer", [from |-> from, standing |-> line.standing]>>
+      [] line.event = "asked"     -> <<"Asked", from>>
+
 Inputs == TLCEval([from \in Traced |->
-    UNION {{<<to, IF line.event = "signalled" THEN <<"Signal", [from |-> from, signal |-> line.signal]>>
-                  ELSE <<"Answer", [from |-> from, standing |-> line.standing]>>>>
-            : to \in IF line.to = None THEN Traced ELSE line.to \cap Traced}
-           : line \in LinesOf(from, {"signalled", "answered"})}])
+    UNION {{<<to, InputOf(from, line)>> : to \in IF line.to = None THEN Traced ELSE line.to \cap Traced}
+           : line \in LinesOf(from, {"signalled", "answered", "asked"})}])
 
 VotesSent == TLCEval([from \in Traced |-> {line.vote : line \in LinesOf(from, {"sent"})}])
 SkipsSent == TLCEval([from \in Traced |-> {line.round : line \in LinesOf(from, {"voted_to_skip"})}])
@@ -25,7 +28,7 @@ ForksAreAccountable == Agree \/ IsConvictable(Everyones({"accepted"}))
 
 Holds(line) ==
     CASE line.event = "received" ->
-            LET from == line.input[2].from
+            LET from == IF line.input[1] = "Asked" THEN line.input[2] ELSE line.input[2].from
             IN  Require("nothing is received from a node that it did not send", from \in Traced \ {Me} => <<Me, line.input>> \in Inputs[from])
       [] line.event = "accepted" ->
             Require("a certificate's signers sent its vote", \A signer \in line.signers \cap Traced : line.vote \in VotesSent[signer])

@@ -15,8 +15,8 @@ use super::{Run, replay, tampering};
 use crate::checker::Checker;
 use crate::shell;
 
-/// The run whose first trace is tampered with.
-const TAMPERED: &str = "sim crashing";
+/// The run whose first trace is tampered with. It has both skipped and justified rounds early on.
+const TAMPERED: &str = "sim partitioned";
 
 #[derive(Clone, Copy)]
 pub enum Runner {

@@ -67,6 +67,14 @@ impl Driver {
         self.skipped(round);
     }
 
+    /// A skip at the last moment at which the round is not overdue, or the first at which it is.
+    pub fn skip_late(&mut self) {
+        self.skipped(self.rules.round());
+        let longest = self.chain.beat_duration() + 9 * self.rules.hop() + self.chain.slot_duration();
+        self.clock = self.clock + longest + self.pick(&[0, 1]);
+        self.skipped(self.rules.round());
+    }
+
     /// Enough to reach the caps on strikes.
     pub fn skip_many(&mut self) {
         for _ in 0..self.pick(&[3, 5, 9, 17, 36]) {

@@ -10,7 +10,7 @@ use tessel_protocol::{Chain, Marks, Round, Time, ValidatorId, Vote};
 type Move = fn(&mut Driver);
 
 /// Each with how often it is usually made. A temper makes some far more often, and some never.
-const MOVES: [(Move, u32); 20] = [
+const MOVES: [(Move, u32); 21] = [
     (Driver::wait, 24),
     (Driver::set_clock, 1),
     (Driver::restart, 1),
@@ -20,6 +20,7 @@ const MOVES: [(Move, u32); 20] = [
     (Driver::execute, 6),
     (Driver::certify, 6),
     (Driver::skip, 6),
+    (Driver::skip_late, 1),
     (Driver::skip_many, 1),
     (Driver::skip_to_own_round, 4),
     (Driver::reveal, 3),

@@ -44,8 +44,17 @@ impl Driver {
         let kind = self.pick(&[0, 0, 0, 1, 1, 2, 2, 3]);
         let round = self.some_round() + self.pick(&[0, 0, 2]);
         let voters = self.everyone();
-        let count = self.pick(&[self.chain.quorum() - 1, self.chain.quorum(), voters.len(), voters.len()]);
-        let turn = self.pick(&[self.chain.quorum() - 1, self.chain.quorum() - 1, usize::MAX]);
+        let count = self.pick(&[
+            self.chain.quorum().saturating_sub(1),
+            self.chain.quorum(),
+            voters.len(),
+            voters.len(),
+        ]);
+        let turn = self.pick(&[
+            self.chain.quorum().saturating_sub(1),
+            self.chain.quorum().saturating_sub(1),
+            usize::MAX,
+        ]);
         for (place, from) in voters.into_iter().take(count).enumerate() {
             match self.pick(&[0, 1, 2, 2, 3]) {
                 _ if place != turn => {}
@@ -74,10 +83,11 @@ impl Driver {
         let anyone = self.everyone()[0];
         let coming = self.rules.round() + self.pick(&[0, 1, 2]);
         let from = self.pick(&[anyone, self.rules.leader(round), self.rules.leader(coming)]);
-        match self.pick(&[0, 1, 2, 3, 4, 4, 4, 5, 5, 6]) {
+        match self.pick(&[0, 1, 2, 3, 4, 4, 4, 5, 5, 6, 6, 6, 7]) {
             kind @ 0..=3 => self.vote(from, kind, round),
             4 => self.signal(from, Signal::Call(round)),
             5 => self.signal(from, Signal::Ping(self.clock - 7)),
+            6 => self.give(Input::Asked(from)),
             _ => self.signal(from, Signal::Certified),
         }
     }
@@ -115,7 +125,9 @@ impl Driver {
     pub fn answers(&mut self) {
         let count = match self.rules.may_sign() {
             true => 1,
-            false => self.pick(&[1, self.chain.quorum() - 1, self.chain.quorum(), self.chain.size()]),
+            false => {
+                self.pick(&[1, self.chain.quorum().saturating_sub(1), self.chain.quorum(), self.chain.size()])
+            }
         };
         let (head, me) = (self.view.head.checkpoint.round, self.me);
         let usual = self.pick(&[Standing::Moving, Standing::Stalled(head), Standing::Stalled(head)]);
