@@ -323,6 +323,7 @@ Every other change to tests since 0ece8f1 only adds a test, a transcript or a fi
 | `false_history`, `flood`, `far_future`, `bare`, `mutate` and the blast lie and ask in pieces. A large body that an attacker attaches to a proposal goes as shards | It could no longer be sent |
 | The simulator's read of the store costs 15 µs a piece, and 10 ms for each MB that is cut into shards, in place of 2 ms | Answers are smaller. The figures are estimates |
 | `explore` shrinks three limits fewer, so its seeds give other limits. The default limits in blocks are four times as large, and the window twice | Blocks come four times as often |
+| `snapshot_taken` is also met by the event of taking one up, and not only by a leap of a whole interval. **That accepts shorter leaps than before** | `pieces_that_are_false_or_never_come…` failed on all three seeds. In the one that was traced, the validator took up the snapshot at height 256, so the leap was no measure of it |
 | With the old timetable, `validators_that_hold_junk…` and `…asked_for_a_proposal_without_end…` failed their checks that the attack had taken place | Their attackers sent whole bodies in proposals. They were not mended, since the rounds replaced both |
 
 ## When snapshots came to keep final bodies

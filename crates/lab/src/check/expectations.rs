@@ -58,7 +58,8 @@ fn disputes(run: &Run, place: impl Fn(&Block) -> u32) -> usize {
     reports.values().filter(|blocks| blocks.len() > 1).count()
 }
 
-/// Whether a validator's reports, since it was last wiped, leap over a long stretch of heights.
+/// Whether a validator's reports, since it was last wiped, leap over a long stretch of heights, or it
+/// took up a snapshot. That leap may be shorter than an interval, if its first answers brought a few blocks.
 fn took_snapshot(run: &Run, who: ValidatorId) -> bool {
     let wipes = |fault: &&Fault| matches!(fault.action, Action::Wipe { .. }) && fault.action.names(who);
     let wiped =
@@ -71,6 +72,7 @@ fn took_snapshot(run: &Run, who: ValidatorId) -> bool {
             block.height
                 >= std::mem::replace(&mut last, block.height) + run.scenario.limits.snapshot_interval_blocks
         }
+        Fact::Skipped(_) => true,
         _ => false,
     })
 }
