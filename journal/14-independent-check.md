@@ -154,3 +154,44 @@ Every run, all with seed 1 and on 12 cores of a machine with 32. The load is the
 | 0ece8f1 | all, and `short` beside them | 39 to 86 | 10.7 s | All 495 checks passed, and the 19 of `short` |
 
 No run was repeated unchanged. [The changes to the stories](changed-tests.md#the-independent-check) have had [a second reader](changed-tests.md#a-fourth-reading-up-to-819ff04).
+
+## Under rounds
+
+A fifth reader, who wrote none of the node, ported the check, listed the promises afresh, and added seven stories. The formats page still described
+slots then, so the header, the versions, the calendar and room came from `crates/protocol` and the vectors. The page that was written afterwards agrees with them. One gap is left:
+the fields of a trace's events are only in `crates/replica/src/event.rs`. [The changes to older checks](changed-tests.md) await a second reader.
+
+| Promise | Made in | Check, and its story |
+|---|---|---|
+| Beats rise, and a slot holds at most `blocks_per_slot` blocks and 2,000,000 bytes | protocol, formats | `slots_keep_their_limits` and the verifier, everywhere. In `full` blocks come within 1% of their room |
+| No block is final ahead of its beat, even with four of seven clocks fast | protocol | `never_final_before_its_beat`, in `clocks` |
+| A transfer has expired only once a final block closes its last valid slot | formats, API | `proofs_verify`, `failed_means_never_paid` |
+| Nobody signs in a round before a quorum has voted in the one before | S8 | `never_signs_ahead`, from all the traces together |
+| An empty or old disk rejoins a live chain by itself, and a plain restart resumes a stalled one | L12 | `finality_resumes` with a quorum that needs it, and `no_conflicting_votes`, in `crashes`, `disks`, `backups` and `single` |
+| A record that is shown to be old signs only the skip votes of one round | L12 | `an_old_record_counts_as_lost`, in `backups` and `relapse` |
+| A fork that only an exchange's follower saw halts every validator, though the colluders are gone | promise 2, forks | `a_fork_convicts_a_third`, in `private` |
+| So does one that only a feed showed, handed to one validator. The answer comes once it is on the disk | API, forks | the same and `halts_only_once_told`, in `handed`, for kills only |
+| False evidence is refused, and accuses and halts nobody | API | `bad_input_is_refused`, `halts_only_once_told`: ten kinds, at every node |
+| Offences go by rounds. Lone ones are spread and kept, and stop nothing | S5, forks | `lone_offences_spread`, `only_the_guilty_are_named`, in `lone` |
+| A proposer that has both takes the transfer that pays a tenth more, and the loser's failure can be proved | exchanges | `a_tenth_more_wins`, `every_order_is_settled`, in `fees` |
+| What must wait for room is still paid | API | `a_flood_fills_blocks_and_is_paid`, in `full` |
+| A snapshot takes no final body off the disk | protocol | `bodies_outlive_a_snapshot`, in `bodies` |
+| All of it holds with one block a slot | operators | the general checks, in `single` |
+
+Still **not tested here**: a whole slot at 2 MB (in the one run of `full` that was read for it, the fullest had 1.5 MB); two and three blocks a slot; that a body is as long as
+its header says, beyond its signatures; the order by fee in full blocks, `fee_now` and `outbid`; the SDK's and the Rust client's own handing in; Byzantine leaders;
+and the case of promise 4 that is left open.
+
+Every run of the timed stories, on 6 cores of a machine with 32, whose load was 20 to 90. Nodes are release builds.
+
+| Node | Seed | Stories | Slowest recovery | Result |
+|---|---|---|---|---|
+| f6a0baf | 1 | ten of the old ones | 10.1 s | **Three failed, all by the test's fault.** `halt` tempted nobody, since its followers now had every validator halt. In `backups` and `relapse` a new clause on skip votes misread L12. [Both were replaced](changed-tests.md) |
+| f6a0baf | 1 | `pruned`, and the new ones but `lone` | 4.1 s | All 309 checks passed |
+| 5111af4 | 1 | those three, `snapshots`, `archives`, `lone` | 6.1 s | All 267 passed |
+| e6ad6c2 | 2 | all, and `short` | 4.2 s among the rest | **13 stories broke,** since other work filled the machine's disk. Nodes ended with the message that the guide promises. The other eight passed |
+| 014e3f1 | 2 | all, and `short` | 15.8 s | All 925 passed, with 56 recoveries |
+| 744539d, since the start rule had changed | 3 | all but `fees`, `full` and the four with short slots | 10.4 s | All 631 passed |
+
+Each slowest recovery of over 10 s followed one-way cuts that healed to delays of 1.5 to 1.8 s. `short` also passed on debug builds, as CI runs it, at
+6da59cc and 744539d. None of these runs found a fault in the node.
