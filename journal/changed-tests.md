@@ -502,3 +502,10 @@ The staged node puts each block in its slot's last beat, so that its tests of ex
 | Planted: "a quorum that both sides can have" | It no longer changes `overlap` too | Each bug is one expression. It violates the same promise |
 | Planted: "leaving the nonce unspent" | The pool also keeps what was paid | With the first edit alone the checker named `validity`, `conservation` and `not_lost`, but not `applied_once`, in five scenarios. Whether a transfer was then applied twice was not established |
 | `a_lone_validator_finalizes_and_traces_across_a_restart` | Reads the trace as plain JSON | The rules' lines are not read back as events. It counts the same two starts |
+
+## When the rounds were audited
+
+| Test | Change | Why |
+|---|---|---|
+| `it_goes_on_from_its_record_when_a_live_chain_stops_for_a_slot` | Replaced by `…but_only_with_their_head`. It no longer requires a slot's wait after a quorum has said that it is stalled. It requires that no wait alone is enough, with or without that word, until the head is theirs | The rule changed: the quorum's word is what makes resuming right, and the starter's own timer added only delay |
+| `any_number_of_wrong_clocks_costs_only_time` | A run is excused its last votes if it finalized a beat beyond its own end. The excuse for unpaid transfers now needs that too | In seed 31 the scenario runs one of two clocks 70 s ahead, and the test sets the other an hour ahead. The chain then waits for that beat, as documented |

@@ -17,7 +17,7 @@ Range(list)       == {list[i] : i \in DOMAIN list}
 Collectors(round) == {Leader(round + ahead) : ahead \in 1 .. CollectorCount}
 
 Act(s, action) == [s EXCEPT !.actions = Append(@, action)]
-Say(s, action) == [s EXCEPT !.actions = Append(@, action), !.repeat_at = s.now + RepeatInterval]
+Say(s, action) == [s EXCEPT !.actions = Append(@, action), !.repeat_at = IF @ = None THEN s.now + RepeatInterval ELSE @]
 Hear(s, from)  == [s EXCEPT !.silent_leaders = [round \in {round \in DOMAIN @ : Leader(round) # from} |-> @[round]]]
 PollAtOnce(s)  == [s EXCEPT !.wake = s.now]
 
@@ -42,6 +42,7 @@ Asking(now) ==
      ask_at      |-> now,
      last_signed |-> None,     \* The last round in which an earlier life can have signed.
      skipped     |-> None,     \* The one round that it has voted to skip.
+     has_store   |-> FALSE,    \* By S8, a record that is ahead of the certificates has lost its store.
      has_record  |-> FALSE]
 
 New(me, clock, highest) ==
@@ -50,7 +51,7 @@ New(me, clock, highest) ==
     IN  Present(round, justified, clock) @@ Asking(clock) @@
         [me |-> me, clock |-> clock, now |-> clock, wake |-> clock, actions |-> <<>>,
          justified |-> justified, justified_at |-> clock, finalized |-> highest.finalized, revealed |-> 0,  \* L2
-         finalizing |-> None, shares |-> <<>>, has_news |-> FALSE, repeat_at |-> clock,                     \* L5 to L7
+         finalizing |-> None, shares |-> <<>>, has_news |-> FALSE, repeat_at |-> None,                      \* L5 to L7
          attended |-> round, silent_leaders |-> <<>>,                                                       \* L9
          open |-> <<>>, answered |-> 0, hop |-> 0, last_sent |-> None, strikes |-> 0,                       \* L10, L11
          is_stalled |-> TRUE, head |-> None, is_executing |-> FALSE]                                        \* L12
@@ -217,8 +218,8 @@ Skip(before, view) ==
         ELSE IF IsAbsent(s, s.round) THEN Upon(early, "call", CallDue(s), Try(early)) ELSE early
 
 -----------------------------------------------------------------------------
-(* L7. Upon half a second with nothing new to say, repeat whatever is       *)
-(* unanswered, to more collectors.                                          *)
+(* L7. Upon half a second without an answer, repeat whatever is unanswered, *)
+(* to more collectors. New votes do not put that off.                       *)
 MoreCollectors(s, round) ==
     LET sample == Sample(BeatAt(s.clock)) IN Collectors(round) \cup {sample[i] : i \in 1 .. Min(CollectorCount, Len(sample))}
 
@@ -229,7 +230,8 @@ Repeat(s) ==
                    \o Only(s.skipping # None, SkipVote(s.round, MoreCollectors(s, s.round), TRUE))
                    \o Only(s.skipping \notin {None, s.round}, SkipVote(s.skipping, Collectors(s.skipping), TRUE))
         next == s.now + RepeatInterval
-    IN  IF s.lead # "proposed" /\ s.finalizing = None /\ s.justifying = None /\ s.skipping = None THEN s
+    IN  IF s.lead # "proposed" /\ s.finalizing = None /\ s.justifying = None /\ s.skipping = None THEN [s EXCEPT !.repeat_at = None]
+        ELSE IF s.repeat_at = None THEN s
         ELSE Upon(s, "repeat", s.repeat_at, Await([s EXCEPT !.actions = @ \o repeats, !.repeat_at = next], next))
 
 -----------------------------------------------------------------------------
@@ -270,7 +272,7 @@ OnPong(s, from, pong) ==
 (* L12. Upon starting, ask everyone. Sign only once their answers make that *)
 (* safe.                                                                    *)
 Standing(s) ==
-    IF s.head = None \/ ~s.has_record THEN <<"NoRecord">>
+    IF s.head = None \/ ~s.has_record \/ ~s.has_store THEN <<"NoRecord">>
     ELSE IF s.is_stalled \/ ~MaySign(s) THEN <<"Stalled", IF s.is_executing THEN s.justified ELSE s.head>> ELSE <<"Moving">>
 
 IsOriented(s) == MaySign(s) \/ Cardinality(DOMAIN s.answers) + 1 >= Quorum
@@ -291,7 +293,8 @@ NoticeStall(s, view) ==
     IN  [Await(s, StallsAt(s, view)) EXCEPT
             !.is_stalled = (@ /\ s.head \in {None, head}) \/ HasCome(s, "stall", StallsAt(s, view))
                            \/ s.round > Min(head, s.finalized) + StalledRounds,
-            !.head = head, !.is_executing = view.is_executing, !.has_record = view.marks # None]
+            !.head = head, !.is_executing = view.is_executing, !.has_record = view.marks # None,
+            !.has_store = view.marks # None /\ view.marks.target \div 2 <= view.synced_round]
 
 (* Those who have answered from a record, and those stalled at this head.   *)
 Recorded(s) == {peer \in DOMAIN s.answers : Rule("L12 only those with a record count", s.answers[peer] # <<"NoRecord">>)}
@@ -316,7 +319,8 @@ GoOn(s, view) ==
                    THEN [s EXCEPT !.last_signed = LastSigned(s)] ELSE s
         isNeeded == /\ Rule("L12 only a record is resumed from", s.has_record)
                     /\ Rule("L12 resuming needs a stalled quorum", Cardinality(Stalled(s)) + 1 >= Quorum)
-        Signing(how, floor) == Act([bounded EXCEPT !.floor = floor, !.has_record = TRUE, !.is_stalled = @ \/ isNeeded], <<how, floor>>)
+        Signing(how, floor) == Act([bounded EXCEPT !.floor = floor, !.has_record = TRUE, !.has_store = TRUE, !.is_stalled = @ \/ isNeeded],
+                                   <<how, floor>>)
     IN  IF ~view.head.is_kept THEN Ask(bounded, view)
         ELSE IF bounded.last_signed # None /\ s.head >= bounded.last_signed THEN Signing("Rejoin", Above(s.head, s.head))
         ELSE IF isNeeded THEN Signing("Resume", Above(s.head, s.round - 1))

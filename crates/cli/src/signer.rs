@@ -63,7 +63,7 @@ impl Command {
             Self::Import { file, .. } => {
                 signer.import(&Interchange::from_json(&String::from_utf8_lossy(&read(&file)?))?)?;
             }
-            Self::Init { accept_risk, .. } => init(&mut signer, accept_risk)?,
+            Self::Init { accept_risk, .. } => init(&config, &mut signer, accept_risk)?,
         }
         let text = match signer.marks() {
             Some(Marks { source, target, proposal }) => format!(
@@ -83,13 +83,14 @@ impl Command {
     }
 }
 
-fn init(signer: &mut Signer, accept_risk: bool) -> Result<()> {
+fn init(config: &Config, signer: &mut Signer, accept_risk: bool) -> Result<()> {
     ensure!(signer.marks().is_none(), "this validator has a signing record, and needs no new one");
     ensure!(
         accept_risk,
         "a new record cannot rule out a conflict with a lost vote; read `tessel signer init --help`, then import \
          the old record or give --accept-risk"
     );
-    // The node itself keeps above its head and the rounds that have ended (L12).
-    Ok(signer.raise(Marks::default())?)
+    // A record that denied a vote in the store would be given up again. The node itself keeps above its head (L12).
+    let floor = config.open_store(signer.chain())?.certified_marks()?;
+    Ok(signer.raise(floor)?)
 }

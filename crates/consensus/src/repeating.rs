@@ -1,4 +1,4 @@
-//! L7: upon half a second with nothing new to say, repeat whatever is unanswered, to more collectors.
+//! L7: upon half a second without an answer, repeat whatever is unanswered, to more collectors.
 //!
 //! Messages are lost, and a partition may heal at any moment. A round's own collectors may also all be faulty,
 //! for as long as the round lasts. So a repeat goes to some of the beat's sample too, who change every beat.
@@ -11,9 +11,10 @@ use crate::{Action, COLLECTORS, Consensus};
 const REPEAT_INTERVAL: Interval = Interval::from_millis(500);
 
 impl Consensus {
-    /// Says something for the first time.
+    /// Says something for the first time. That never puts a repeat off, or colluders who can give a validator
+    /// new things to say could keep it from ever repeating a lost vote.
     pub(crate) fn say(&mut self, action: Action) {
-        self.repeat_at = self.now + self.chain.duration_of(REPEAT_INTERVAL);
+        self.repeat_at.get_or_insert(self.now + self.chain.duration_of(REPEAT_INTERVAL));
         self.act(action);
     }
 
@@ -22,7 +23,8 @@ impl Consensus {
             (self.present.round, self.present.step, self.present.lead == Lead::Proposed);
         let votes = [self.finalizing, self.present.justifying];
         let is_unanswered = has_proposed || votes != [None; 2] || matches!(step, Step::Skipping(_));
-        if !is_unanswered || !self.has_come(self.repeat_at) {
+        self.repeat_at.take_if(|_| !is_unanswered);
+        if !self.repeat_at.is_some_and(|due| self.has_come(due)) {
             return;
         }
         if has_proposed {
@@ -41,8 +43,9 @@ impl Consensus {
                 });
             }
         }
-        self.repeat_at = self.now + self.chain.duration_of(REPEAT_INTERVAL);
-        self.has_come(self.repeat_at);
+        let next = self.now + self.chain.duration_of(REPEAT_INTERVAL);
+        self.repeat_at = Some(next);
+        self.has_come(next);
     }
 
     fn more_collectors(&self, round: Round) -> Vec<ValidatorId> {

@@ -23,7 +23,7 @@ pub(crate) struct Start {
     phase: Phase,
     /// Set at a start and by a stall, and cleared by a new head.
     is_stalled: bool,
-    /// The round of the head, whether it may be about to rise, and whether there is a record, at the last poll.
+    /// The round of the head, whether it may be about to rise, and whether there is a record with its store, at the last poll.
     head: Option<Round>,
     is_executing: bool,
     has_record: bool,
@@ -147,7 +147,10 @@ impl Consensus {
         self.start.is_stalled = (self.start.is_stalled && !is_new)
             || has_lasted
             || round > head.min(self.finalized) + STALLED_ROUNDS;
-        (self.start.is_executing, self.start.has_record) = (view.is_executing, view.marks.is_some());
+        self.start.is_executing = view.is_executing;
+        // An answer vouches for the certificates too. By S8, a record that is ahead of them has lost its store.
+        self.start.has_record =
+            view.marks.is_some_and(|marks| marks.target / 2 <= view.synced_round.0.into());
         has_lasted || round > self.finalized + STALLED_ROUNDS
     }
 

@@ -143,10 +143,14 @@ fn any_number_of_wrong_clocks_costs_only_time() {
                 && is_due(answer)
                 && !paid.contains(&answer.row))
         });
+        // A quorum whose clocks were all ahead, and that finalized a beat beyond the run's end, waits for that beat.
+        // There is no block to vote for meanwhile, and nobody is paid.
+        let is_beyond = |fact: &Fact| matches!(fact, Fact::Finalized(block) if run.chain.time_of(block.beat) > run.record.end);
+        let is_waiting = run.record.entries.iter().any(|entry| is_beyond(&entry.fact));
         let mut violations = run.check().violations;
         violations.retain(|violation| violation.promise != Promise::Recovery);
-        // A quorum that has finalized a beat an hour ahead waits for that hour, and nobody is paid meanwhile.
-        if ms == HOUR_MS && recovery_after(&scenario, &run.record, scenario.duration_ms()).is_none() {
+        violations.retain(|violation| !(is_waiting && violation.detail.contains("did not vote in the last")));
+        if is_waiting && ms == HOUR_MS && recovery_after(&scenario, &run.record, scenario.duration_ms()).is_none() {
             violations.retain(|violation| violation.promise != Promise::Inclusion);
         }
         assert_eq!(violations, [], "seed {seed}, clocks off by {ms} ms");

@@ -15,6 +15,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tessel_protocol::Chain;
 use tessel_signer::{FileMedium, Signer};
+use tessel_store::Store;
 
 use crate::founding::{ACCOUNTS_FILE, GENESIS_FILE, PEERS_FILE};
 use crate::{Keys, api, files};
@@ -155,6 +156,12 @@ impl Config {
 
     pub fn store_path(&self) -> PathBuf {
         self.data.join("store")
+    }
+
+    /// Locks the store, and creates it if there is none.
+    pub fn open_store(&self, chain: &Chain) -> Result<Store> {
+        let path = self.store_path();
+        Store::open(&path, chain.id()).with_context(|| format!("cannot open {}", path.display()))
     }
 
     pub fn record_path(&self) -> PathBuf {

@@ -20,8 +20,8 @@ impl History {
         vote.span().target > self.marks.target
     }
 
-    /// Raised to a `floor` that is known to cover all that was ever signed.
+    /// Raised to a `floor` that is said to cover all that was ever signed, and above the vote that it lacked.
     pub fn vouched_for(self, floor: Marks) -> Self {
-        Self { marks: self.marks.join(floor), lacks: None, ..self }
+        Self { marks: self.marks.join(floor).join(self.lacks.unwrap_or_default()), lacks: None, ..self }
     }
 }

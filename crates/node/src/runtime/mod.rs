@@ -170,8 +170,7 @@ fn load(config: &Config) -> Result<Setup> {
         Some(follower) => Role::Follower { upstreams: follower.upstreams.len() as u16 },
         None => Role::Validator(config.open_signer(&chain)?),
     };
-    let path = config.store_path();
-    let store = Store::open(&path, chain.id()).with_context(|| format!("cannot open {}", path.display()))?;
+    let store = config.open_store(&chain)?;
     let state = load_state(config, &chain, &store)?;
     let usual = Settings::default();
     let keep_bodies = config.keep_bodies.or(usual.keep_bodies).filter(|_| !config.archive);

@@ -40,6 +40,8 @@ pub struct Victim {
     pub signed: Vec<Statement>,
     /// How often it has rejoined after an earlier life had voted.
     pub rejoins: usize,
+    /// Unless this is set, only a real conflict is a fault.
+    pub checks_marks: bool,
 }
 
 fn boot(chain: &Arc<Chain>, genesis: &State, disk: &Disk, seed: u64, clock: Time) -> (Replica, Store) {
@@ -75,7 +77,21 @@ impl Victim {
         let (replica, store) = boot(chain, genesis, &disk, 0, clock);
         let (chain, genesis) = (Arc::clone(chain), genesis.clone());
         let (is_disk_slow, unwritten, nonce, signed, rejoins) = Default::default();
-        Self { chain, genesis, disk, clock, replica, store, is_disk_slow, unwritten, nonce, signed, rejoins }
+        let checks_marks = true;
+        Self {
+            chain,
+            genesis,
+            disk,
+            clock,
+            replica,
+            store,
+            is_disk_slow,
+            unwritten,
+            nonce,
+            signed,
+            rejoins,
+            checks_marks,
+        }
     }
 
     pub fn restart(&mut self, seed: u64) {
@@ -123,6 +139,19 @@ impl Victim {
             }
             _ => return Ok(()),
         };
+        // S8, against the disk itself.
+        let voted =
+            self.store.certificates_before(u64::MAX, 1).unwrap().pop().map(|it| it.vote.target().round);
+        let synced = voted.max(self.store.skip_certificate().unwrap().map(|it| it.round)).unwrap_or_default();
+        let (round, reach) = match statement {
+            Statement::Vote(vote) => (vote.target().round, u32::from(!vote.is_finalize())),
+            Statement::Proposal(block) => (block.round, 1),
+            Statement::Skip(round) => (round, tessel_consensus::LONGEST_RUN),
+            Statement::Probe => return Ok(()),
+        };
+        if round > synced + reach {
+            return Err(format!("it signed {statement:?} with only round {synced} synced"));
+        }
         if let Some(earlier) = self.signed.iter().find(|earlier| conflict(earlier, &statement)) {
             return Err(format!("it signed {earlier:?} and then {statement:?}"));
         }
@@ -133,7 +162,7 @@ impl Victim {
     /// This finds a start that is unsafe even if no rival block happens to be offered afterwards.
     fn on_resumed(&mut self, marks: Marks) -> Result<(), String> {
         self.rejoins += usize::from(self.signed.iter().any(|it| matches!(it, Statement::Vote(_))));
-        let uncovered = self.signed.iter().find(|statement| !covers(marks, statement));
+        let uncovered = self.signed.iter().find(|statement| self.checks_marks && !covers(marks, statement));
         uncovered.map_or(Ok(()), |statement| {
             Err(format!("it went on from {marks:?}, and had signed {statement:?}"))
         })

@@ -78,14 +78,16 @@ fn on_a_stalled_chain_it_goes_on_from_its_record_and_leaves_that_as_it_is() {
 }
 
 #[test]
-fn it_goes_on_from_its_record_when_a_live_chain_stops_for_a_slot() {
+fn it_goes_on_from_its_record_when_a_live_chain_stops_but_only_with_their_head() {
     let mut node = Starter::new(RECORD);
     node.hear(1..=2, Moving);
     node.keep(START + 1);
-    node.hear(1..=2, Stalled(Round(START + 1)));
-    node.pass(SLOT_MS - 1);
+    node.pass(100 * SLOT_MS);
     assert!(!node.may_sign());
-    node.pass(1);
+    node.hear(1..=2, Stalled(Round(START + 2)));
+    node.pass(100 * SLOT_MS);
+    assert!(!node.may_sign());
+    node.keep(START + 2);
     assert!(node.may_sign());
 }
 
