@@ -85,7 +85,7 @@ fn validators_that_hold_junk_still_fetch_a_justified_block() {
         let [missed, led] = [&report, &run(&stalling, seed, |_| {})].map(|report| report.whole.missed_slots);
         assert!(missed <= led, "seed {seed}: {missed} slots were missed, and the colluders led only {led}");
         assert!(but_for_stalls(&report).is_empty(), "seed {seed}: {:?}", report.violations);
-        assert!(junk_bytes.values().sum::<u64>() > 40_000_000, "seed {seed}: too little junk was sent");
+        assert!(junk_bytes.values().sum::<u64>() > 80_000_000, "seed {seed}: too little junk was sent");
         assert!(fetched >= 2, "seed {seed}: the victim fetched {fetched} of {} blocks", withheld.len());
     });
 }
@@ -202,7 +202,7 @@ fn junk_that_waits_does_not_delay_an_honest_leaders_block() {
             }
         });
         assert!(
-            most_junk >= 2,
+            most_junk >= 5,
             "seed {seed}: no honest block was proposed amid more than {most_junk} of junk"
         );
         assert!(slowest_ms < 600, "seed {seed}: an honest block took {slowest_ms} ms to be found valid");

@@ -57,16 +57,16 @@ fn a_node_that_returns_among_liars_catches_them_and_then_catches_up() {
         .for_each(|seed| assert!(simulate(&scenario, seed, &[]).1, "seed {seed} caught no liar"));
 }
 
-/// Every transfer is in the next block. A refusal would cost a slot more, for the wallet's later nonces too.
+/// A refusal would cost a slot, for the wallet's later nonces too. No second node is called in time to hide one.
 #[test]
 fn validators_that_are_catching_up_hold_no_transfer_up() {
-    let scenario = r#"{"validators": 10, "duration_s": 120, "network": "world", "slowdown": 40,
+    let scenario = r#"{"validators": 10, "duration_s": 120, "network": "world", "slowdown": 40, "second_node": "late",
         "load": {"per_second": 200, "wallets": 1000, "traffic": "scattered"}, "phases": [{"name": "back", "at_s": 90}],
         "faults": [{"at_s": 10, "do": "kill", "validators": ["0-2"]}, {"at_s": 90, "do": "restart", "validators": ["0-2"]}]}"#;
     let (report, _) = simulate(&serde_json::from_str(scenario).unwrap(), 1, &[]);
     let (rejoin_ms, wait_ms) = (report.rejoin_ms.p50, report.phases[0].figures.wait_ms.p99);
     assert!(rejoin_ms > 16_000, "they were behind for only {rejoin_ms} ms");
-    assert!(wait_ms < 6_000, "the p99 wait was {wait_ms} ms");
+    assert!(wait_ms < 4_000, "the p99 wait was {wait_ms} ms");
 }
 
 /// Findings 6, 7 and 8 of the first audits, each of which stopped the chain for good.

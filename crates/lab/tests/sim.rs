@@ -251,6 +251,8 @@ fn a_bridge_that_waited_for_a_cut_off_leader_votes_for_the_next() {
         let needs_rescue =
             |&round: &Round| roster.leader(round - 1) == cut_off && roster.leader(round) != cut_off;
         let rescued = |round: &Round| assert!(rounds.contains(round), "seed {seed} lost round {round}");
+        let (_, last_at) = history.blocks.last().unwrap();
+        assert!(*last_at + 2 * run.chain.slot_ms() >= run.record.end, "seed {seed}: the chain stopped");
         (rounds[0].0..rounds[rounds.len() - 1].0).map(Round).filter(needs_rescue).inspect(rescued).count()
     });
     assert!(rescues.sum::<usize>() >= 10, "too few rounds followed the cut-off leader's");
