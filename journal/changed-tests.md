@@ -310,7 +310,45 @@ By someone who made none of these changes. They were read, and nothing was run.
 
 Every other change to tests since 0ece8f1 only adds a test, a transcript or a fixture.
 
-## Fetching from many peers: awaiting a second reader
+## A fifth reading, of all that changed since 4ad34a8
+
+Someone who made none of the changes below read their differences, and wrote the verdict that opens each section. Of the tests, only those
+with a figure here were run. The black box, the SDK, the spec and the planted bugs were read and not run.
+
+**Weaker, and still so.**
+
+| Test | Why it is weaker |
+|---|---|
+| `on_the_slowest_promised_links_each_block_is_final_within_three_slots` | **The old test was not wrong, and the system fails it.** `block_finality_ms` runs from when a block was due. At 1.9 s a hop it is 13.1 s at the median and 16.0 s at most, against 12 s. From the proposal it is 11.5 s at most. A leader chooses when to propose, so that measure leaves its wait out. The limit on a transfer's wait is unchanged, and holds: 19.0 s of 24 |
+| `validators_that_share_a_link_do_not_overflow_it` | The same. From the due time it takes up to 1,884 ms, against 1,000. From the proposal, 985 ms |
+| Not listed before: `missed_slots`, which `capture`, `starve` and two tests of links bound | A block that is dated back fills a slot in which nothing was final. The drill with a partition of three slots and a power cut now reports one missed slot |
+| The two tests of junk | The attack is smaller: 84 to 96 MB for over 100, and 5 blocks waiting for 17. The old floors fail, because only a leader's junk is taken. Five blocks cannot fill `backlog_bytes`, so nothing shows that the second still catches finding 13 |
+| `colluders_cannot_keep_the_lead_by_showing_each_block_a_round_later` | Any certificate of an earlier round now passes for the attack. `tests/rounds.rs` has a real check of that |
+| `amid_a_third_that_asks_for_history_without_end…`, deleted | The lane and the rations now have a test each. None has a third attack both for two minutes |
+| `a_node_is_fresh_only_once_it_is_oriented_and_level` | Eight rounds are the old two slots at four blocks a slot. At one block a slot they are eight |
+| Clients in drills and simulations | They leave a disturbed node after 1.75 s, for 6 s, so a second node hides more of what the first holds up. Waits under faults cannot be compared with older ones |
+| A full block, to the checker | 750 kB now excuses a leader that had room for 2 MB, where it took 1.5 MB |
+| The spec's `Progress` | No model checks the five slots, and its bad past is one round for three slots |
+| Not listed before: the spec's `Restarts` | Of four validators with one Byzantine, an old disk used to be safe, given that somebody shows the forgotten vote. Now that is a counterexample, which [the protocol](../docs/protocol.md) admits |
+| Planted: "leaving the nonce unspent" | The bug was enlarged until `applied_once` named it. Why the first one went unnamed is not known |
+| Not listed before: `blocks_shrink_to_what_can_be_checked_and_grow_back`, deleted | Leaders no longer size blocks by their speed. No test runs `slow-processors`, the scenario of that case |
+| Not listed before: `xtask/refind.toml` | Findings 3, 11 and 12 left with their mechanisms. Findings 2, 4, 6 to 8, 10 and 13 have new edits, and no run is recorded that finds them. That of 7 named a field that is gone, which is mended |
+
+**Weaker, and put right.** Each was run once, and passed.
+
+| Test | Why it was weaker | Now |
+|---|---|---|
+| `a_bridge_that_waited_for_a_cut_off_leader_votes_for_the_next` | It judged rounds only up to the last final one, so a chain that stopped passed | A block must be final in the last two slots |
+| Not listed before: `validators_that_are_catching_up_hold_no_transfer_up` | With a block a second, a refusal's slot fitted into its 6 s, and a second node covered for it | Under 4 s, with the old wait for a second node. It takes 2.0 s |
+| The two tests of junk | Their floors were under half of what is sent | 80 MB, and 5 blocks |
+
+**Also not listed before, and no weaker.** `tessel-lab explore` puts `snare` with random tactics in place of `stall`, `hide_certificates` and
+`sabotage`, which the tests still draw. The black box lets a node say `outbid` of any transfer, as it may say `busy`. `far-behind` keeps its
+faults, seed and 20 s, so its test's 300 blocks are now 1,200. Every other test whose name is gone was renamed, or is covered by a row below.
+
+## Fetching from many peers
+
+Their subjects are gone, and the new tests are as strict, but for the one above. The simulator's cheaper reads are a guess in the system's favour.
 
 | Change | Why |
 |---|---|
@@ -328,7 +366,7 @@ Every other change to tests since 0ece8f1 only adds a test, a transcript or a fi
 
 ## When snapshots came to keep final bodies
 
-Awaiting a second reader.
+The old test was wrong, and the new one is stricter. The audit's drafts are not in the history, so they could not be compared. No test runs the two scenarios.
 
 | Change | Why |
 |---|---|
@@ -337,7 +375,7 @@ Awaiting a second reader.
 
 ## The API's quotas
 
-Awaiting a second reader. Both old tests required that a newcomer be refused by a full node, which is the fault that
+The old tests were wrong, and the new ones are as strict. Both old tests required that a newcomer be refused by a full node, which is the fault that
 [entry 60](60-whoever-holds-most.md) mends.
 
 | Test | Was | Is |
@@ -345,7 +383,9 @@ Awaiting a second reader. Both old tests required that a newcomer be refused by 
 | `large_bodies_share_a_budget`, in `node/tests/api/limits.rs` | A batch's headers alone took the whole budget, and the next batch was `busy` until the hog left | In `crowding.rs`. The hog sends its bytes. Its own address is then `busy`, another is served, the hog is told why it was closed, and the memory comes back. A second test requires that headers take nothing |
 | `a_client_cannot_take_more_than_its_share`, in `node/src/api/callers.rs` | A third connection from one /64 was refused, and so was anyone's at a full node | The same limits. The third is refused at its first request. At a full node the count stays at the limit, and the oldest connection of the largest client is the one evicted |
 
-## The pool by fee and age: awaiting a second reader
+## The pool by fee and age
+
+As strict, and the first is stricter. Every older scenario does keep its traffic, so none of them tries the new default.
 
 | Change | Why |
 |---|---|
@@ -357,7 +397,10 @@ Awaiting a second reader. Both old tests required that a newcomer be refused by 
 
 ## The crates' own tests, when rounds replaced the timetable
 
-Awaiting a second reader. Tests that are not listed changed only in names and types.
+As strict where the subject remains, but for freshness. `a_higher_certificate_outdates_the_word_of_a_stall` was right for the old rule, and nothing
+replaces it: a validator may now resume from its record on a chain that has moved again. What guards that is the model `Restarts`, since
+`tests/restarts` puts an old disk back only where nobody is stalled.
+Tests that are not listed changed only in names and types.
 
 | Test | Change | Why |
 |---|---|---|
@@ -384,10 +427,12 @@ Awaiting a second reader. Tests that are not listed changed only in names and ty
 | `validator/tests/survey.rs`, all but its first and last tests. In `joining.rs`: `one_reading_of_a_peers_fast_clock_shows_no_later_stall`, `no_wait_counts_from_a_slot_that_a_fast_clock_showed`, `after_a_jump_it_signs_nothing_until_a_majority_agrees_with_its_clock`, `eight_polls_that_disagree_call_for_a_survey_and_a_repeated_answer_counts_once` | Deleted. The rest of both files is in `starting.rs`, with L12's numbers | An answer holds no time, and there is no start slot. That liars and clocks cannot lower the bound is tested in `tests/restarts` |
 | `a_higher_certificate_outdates_the_word_of_a_stall` | Deleted | By design that word now stays good, since it names its head and the validator signs nothing below its own |
 | `validator/tests/any_clock.rs` | Is `tests/restarts`, on a whole replica, with crashes and old disks too | It compares with what earlier lives really signed. Its upper bound is the nine rounds in `starting.rs` |
+| The 28 transcripts of the old rules | Deleted, with their harness. Each of L1 to L12 has new ones | They told of stewards, the roll call, witnesses and the timetable. What outlives those is in `l05_the_promise` (hidden and late certificates), `l03_lost_block`, `l03_slow_links`, `l07_repeating` and `l08_clock_set_back` |
 
 ## Three that had grown weaker, and the checker's excuses
 
-Awaiting a second reader. No test was failing, and each change is meant to be stricter.
+Stricter. Two rows were changed after a failure. Both checks were new and wrong, and both are still stricter than having none, as before. "Never answered"
+does not judge a row whose first node was down, even if honest nodes were then silent.
 
 | Change | Why |
 |---|---|
@@ -400,20 +445,25 @@ Awaiting a second reader. No test was failing, and each change is meant to be st
 | "Never answered" blames only a node that was up from when the row was sent. It was changed after seed 7,500,263 failed | The check was wrong: that row went to a node that was down, and then only to censors |
 | One seed of `explore` in 16 has a private branch in place of its adversaries, and a quarter of the rest have exchanges ([49](49-exchanges-in-the-simulator.md)) | No test draws by that function, so every pinned seed keeps its scenario |
 
-## Clients that ask every node first: awaiting a second reader
+## Clients that ask every node first
+
+The SDK's test was wrong, and its two successors are stricter. The clients' shorter wait is weaker, as above.
 
 | Change | Why |
 |---|---|
 | The SDK's "a feed stops on a fork that another node proves": the evidence now appears after the first block, the test moves `Date.now` and not `slotNow`, and the hanging node's timeout is 3 s | It required that a feed yield two blocks while a listed node held the proof, which was the finding. The assertions are the same, and `forks.test.ts` requires that nothing is yielded when the proof is there from the start |
 | Every drill and simulation: clients leave a disturbed node that says "pending" after 4.75 s and not 6 s, and choose the next by the real clients' rule and not at random | They now run the real clients' code ([51](51-a-second-node.md)). Undisturbed nodes are held to their word as before. `"second_node": "late"` gives the old wait |
-| The 28 transcripts of the old rules | Deleted, with their harness. Each of L1 to L12 has new ones | They told of stewards, the roll call, witnesses and the timetable. What outlives those is in `l05_the_promise` (hidden and late certificates), `l03_lost_block`, `l03_slow_links`, `l07_repeating` and `l08_clock_set_back` |
 
+## Made-up evidence under schemathesis
 
-## Made-up evidence under schemathesis: awaiting a second reader
+The route is new, and the exception is no wider than it must be.
 
 `POST /v1/evidence` is a new route, and may answer a body that fits its schema with 400 or 429. No schema can make two signed messages conflict.
 
-## The black box under rounds: awaiting a second reader
+## The black box under rounds
+
+As strict or stricter. Both tests that failed were wrong, and `halt` still fails unless its followers were tempted.
+The old record's clause takes the node's own word for its round.
 
 No story's faults, waits, load or limits changed, but for the first row. Its chains now have four blocks a slot. Nothing was failing when these were made.
 
@@ -436,7 +486,15 @@ These two were changed **after they failed**, because the test was wrong:
 
 ## The lab, when rounds replaced the timetable
 
-Awaiting a second reader. No seed changed, and `ONCE_FAILED` is as it was. Random scenarios draw the same behaviours for each seed.
+Weaker where the first table says so. The rest lost their subject or are as strict:
+
+- The drill's partition shows in a wait of 3,165 ms. Its old check fails through `missed_slots`, and not because the faults missed.
+- Twins are convicted in all eight seeds. The old expectation rests on chance, though it holds on its seed.
+- The surround scenarios, `no-snapshot` and the forgotten vote were retimed, and each still fails if it misses what it aims at.
+- The snapshot gap restores the two ways back. Any changed limit also lets `not_lost` excuse a true `history_unavailable`.
+- `ghost` is covered by the test of every pair of inputs. "Skips a round" is no rare branch, so that list is in effect one shorter.
+
+No seed changed, and `ONCE_FAILED` is as it was. Random scenarios draw the same behaviours for each seed.
 
 | Adversary | Now | Why |
 |---|---|---|
@@ -457,8 +515,8 @@ Awaiting a second reader. No seed changed, and `ONCE_FAILED` is as it was. Rando
 
 | Test | Change | Why |
 |---|---|---|
-| `validators_that_hold_junk_still_fetch_a_justified_block` | Needs 40 MB of junk, not 100 | Only a round's leader can send any. This only shows that the attack was mounted |
-| `junk_that_waits_does_not_delay_an_honest_leaders_block` | Needs 2 junk blocks waiting, not 17 | The same. The limit of 600 ms stays |
+| `validators_that_hold_junk_still_fetch_a_justified_block` | Needed 40 MB of junk, not 100 | Only a round's leader can send any. This only shows that the attack was mounted |
+| `junk_that_waits_does_not_delay_an_honest_leaders_block` | Needed 2 junk blocks waiting, not 17 | The same. The limit of 600 ms stays |
 | `colluders_cannot_keep_the_lead_by_showing_each_block_a_slot_later` | A round later, by `snare` with `bait` | |
 | `a_bridge_that_waited_for_a_cut_off_leader_votes_for_the_stand_in` | Every honest round after the cut-off leader's must be final | There are no stand-ins. It covers more rounds |
 | `random_scenarios_keep_every_promise_and_reach_the_rare_branches` | "skips a round" for "waits because its clock is off" | Nobody waits for a clock |
@@ -475,7 +533,7 @@ Awaiting a second reader. No seed changed, and `ONCE_FAILED` is as it was. Rando
 
 ## The node's, the client's and the SDK's tests, when rounds replaced the timetable
 
-Awaiting a second reader. Tests that are not listed changed only in names and types. Real nodes now run with four blocks in a slot.
+As strict, but for the clients' wait. Tests that are not listed changed only in names and types. Real nodes now run with four blocks in a slot.
 The staged node puts each block in its slot's last beat, so that its tests of expiry keep their slots, and two new ones use the other beats.
 
 | Test | Change | Why |
@@ -489,7 +547,9 @@ The staged node puts each block in its slot's last beat, so that its tests of ex
 | Clients in drills and simulations | Call a second node after 1.75 s, for 4.75 s | The real clients' rule goes by the blocks in a slot |
 | The benchmarks `flood` and `crowd` | Votes are timed from their block's beat, and the follower's probe is a poll | A round has no time, and the old request is gone |
 
-## The spec's checks, when rounds replaced the timetable: awaiting a second reader
+## The spec's checks, when rounds replaced the timetable
+
+`Progress`, `Restarts` and the unspent nonce are weaker, as above. The rest lost their subject, or are caught by another check.
 
 | Check | Change | Why |
 |---|---|---|
