@@ -349,6 +349,7 @@ faults, seed and 20 s, so its test's 300 blocks are now 1,200. Every other test 
 ## Fetching from many peers
 
 Their subjects are gone, and the new tests are as strict, but for the one above. The simulator's cheaper reads are a guess in the system's favour.
+`snapshot_taken` was wrong: a leap only stood for the event, which is now read itself. Its test failed before that change, and passes with it.
 
 | Change | Why |
 |---|---|
@@ -491,7 +492,7 @@ Weaker where the first table says so. The rest lost their subject or are as stri
 - The drill's partition shows in a wait of 3,165 ms. Its old check fails through `missed_slots`, and not because the faults missed.
 - Twins are convicted in all eight seeds. The old expectation rests on chance, though it holds on its seed.
 - The surround scenarios, `no-snapshot` and the forgotten vote were retimed, and each still fails if it misses what it aims at.
-- The snapshot gap restores the two ways back. Any changed limit also lets `not_lost` excuse a true `history_unavailable`.
+- The snapshot gap restores the two ways back, and with the default the test still fails. Any changed limit also lets `not_lost` excuse a true `history_unavailable`.
 - `ghost` is covered by the test of every pair of inputs. "Skips a round" is no rare branch, so that list is in effect one shorter.
 
 No seed changed, and `ONCE_FAILED` is as it was. Random scenarios draw the same behaviours for each seed.
