@@ -566,6 +566,10 @@ The staged node puts each block in its slot's last beat, so that its tests of ex
 
 ## When the rounds were audited
 
+Both were changed after they failed, and both are **weaker** in one respect. The first was right for its rule, and the rule was loosened: no wait is
+required any more, though the head is. The second asked for votes that nothing promises, but in an excused run it no longer shows that the chain
+ever goes on. Its excuse for unpaid transfers is narrower than it was.
+
 | Test | Change | Why |
 |---|---|---|
 | `it_goes_on_from_its_record_when_a_live_chain_stops_for_a_slot` | Replaced by `…but_only_with_their_head`. It no longer requires a slot's wait after a quorum has said that it is stalled. It requires that no wait alone is enough, with or without that word, until the head is theirs | The rule changed: the quorum's word is what makes resuming right, and the starter's own timer added only delay |
