@@ -10,7 +10,7 @@ use super::*;
 /// The victim has rejoined, and its vote is in each of the last thirty certificates.
 fn veteran(size: u16) -> (Attack, Arc<Chain>, State) {
     let genesis = State::new(vec![Account { address: Address([1; 32]), balance: 0, nonce: 0 }], 0).unwrap();
-    let founded = Genesis { state: genesis.summary(), ..fixture::genesis(size.into()) };
+    let founded = Genesis { state: genesis.summary(), ..fixture::genesis(size) };
     let chain = Arc::new(Chain::with_scheme(founded, Box::new(Credulous)).unwrap());
     let mut attack = Attack::new(&chain, &genesis, 1);
     attack.victim.take(Input::Tick).unwrap();
