@@ -574,3 +574,6 @@ ever goes on. Its excuse for unpaid transfers is narrower than it was.
 |---|---|---|
 | `it_goes_on_from_its_record_when_a_live_chain_stops_for_a_slot` | Replaced by `…but_only_with_their_head`. It no longer requires a slot's wait after a quorum has said that it is stalled. It requires that no wait alone is enough, with or without that word, until the head is theirs | The rule changed: the quorum's word is what makes resuming right, and the starter's own timer added only delay |
 | `any_number_of_wrong_clocks_costs_only_time` | A run is excused its last votes if it finalized a beat beyond its own end. The excuse for unpaid transfers now needs that too | In seed 31 the scenario runs one of two clocks 70 s ahead, and the test sets the other an hour ahead. The chain then waits for that beat, as documented |
+
+Not listed before, and stricter: `tests/restarts` now holds every signature to S8 by the certificates on the victim's disk. Its new switch for the check of
+marks is on in the random attack, as the check always was.
