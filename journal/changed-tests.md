@@ -566,14 +566,15 @@ The staged node puts each block in its slot's last beat, so that its tests of ex
 
 ## When the rounds were audited
 
-Both were changed after they failed, and both are **weaker** in one respect. The first was right for its rule, and the rule was loosened: no wait is
-required any more, though the head is. The second asked for votes that nothing promises, but in an excused run it no longer shows that the chain
-ever goes on. Its excuse for unpaid transfers is narrower than it was.
+All three were changed after they failed. The first is **weaker**: it was right for its rule, and the rule was loosened. No wait is
+required any more, though the head is. The second asked for votes that nothing promises. Its first replacement excused them, and its second reader
+found that weaker, so now it waits for them. That, and the third, have had no second reader.
 
 | Test | Change | Why |
 |---|---|---|
 | `it_goes_on_from_its_record_when_a_live_chain_stops_for_a_slot` | Replaced by `…but_only_with_their_head`. It no longer requires a slot's wait after a quorum has said that it is stalled. It requires that no wait alone is enough, with or without that word, until the head is theirs | The rule changed: the quorum's word is what makes resuming right, and the starter's own timer added only delay |
-| `any_number_of_wrong_clocks_costs_only_time` | A run is excused its last votes if it finalized a beat beyond its own end. The excuse for unpaid transfers now needs that too | In seed 31 the scenario runs one of two clocks 70 s ahead, and the test sets the other an hour ahead. The chain then waits for that beat, as documented |
+| `any_number_of_wrong_clocks_costs_only_time` | A run that finalized a beat beyond its own end may cast its last votes in a second run, which lasts until five slots after that beat. All else is judged on the first. The excuse for unpaid transfers now needs such a beat | In seed 31 the scenario runs one of two clocks 70 s ahead, and the test sets the other an hour ahead. The chain then waits for that beat, as documented |
+| `the_excuse_covers_what_real_nodes_do` | The validator is cut off, where it was 9 to 18 s away, and its clients are told to wait for it. The assertions are the same | It needs a node that passes over its client's block. The distant one stopped doing so: it took no snapshot, and gave all 19 receipts |
 
 Not listed before, and stricter: `tests/restarts` now holds every signature to S8 by the certificates on the victim's disk. Its new switch for the check of
 marks is on in the random attack, as the check always was.

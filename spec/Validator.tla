@@ -177,7 +177,7 @@ Votes(s, view, marks) ==
         ELSE CastAll(IF isFit THEN Await(s, opens) ELSE s, marks, view.justified, None)
 
 -----------------------------------------------------------------------------
-(* L8. Upon the round's end, vote to skip it.                               *)
+(* L8. Upon the round's end, or a block that its lock bars, vote to skip.   *)
 (* L9. Upon its leader being absent, do so at once, and vote to skip the    *)
 (* absent leaders after it too.                                             *)
 IsSilent(s, round) ==
@@ -210,10 +210,11 @@ SkipRun(s, wasBehind) ==
 Skip(before, view) ==
     LET s         == [before EXCEPT !.attended = before.round]
         wasBehind == s.round > before.attended + LongestRun
+        isBarred  == view.proposed # None /\ view.marks # None /\ 2 * view.proposed.parent.round < view.marks.source
         early     == AwaitAbsence(Await(s, End(s, view)), s.round)
         Try(t)    == IF MaySign(s) \/ s.skipped \in {None, s.round} THEN SkipRun(t, wasBehind) ELSE t  \* L12
     IN  IF s.round > view.synced_round THEN before
-        ELSE IF Rule("L8 no skip vote before the round's end", s.skipping # None \/ wasBehind \/ HasCome(s, "end", End(s, view)))
+        ELSE IF Rule("L8 no skip vote before the round's end", s.skipping # None \/ wasBehind \/ isBarred \/ HasCome(s, "end", End(s, view)))
              THEN Try(s)
         ELSE IF IsAbsent(s, s.round) THEN Upon(early, "call", CallDue(s), Try(early)) ELSE early
 

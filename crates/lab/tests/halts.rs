@@ -1,9 +1,13 @@
-//! Attacks that once halted the chain.
+//! Attacks on the rounds that once halted the chain, or cost honest leaders their turns.
+
+use std::collections::BTreeSet;
 
 use rayon::prelude::*;
 use serde_json::json;
+use tessel_consensus::Roster;
 use tessel_lab::scenario::Scenario;
 use tessel_lab::sim::{Funds, Simulation};
+use tessel_protocol::Round;
 use tessel_replica::{Event, Output};
 
 /// The longest time, in seconds, for which no honest validator reported a block.
@@ -38,4 +42,30 @@ fn colluders_cannot_keep_a_skip_vote_from_being_repeated() {
         .collect();
     let halts: Vec<_> = runs.into_par_iter().map(|((n, f), seed)| longest_halt(n, f, "hush", seed)).collect();
     assert!(halts.iter().all(|&seconds| seconds <= 20), "{halts:?}");
+}
+
+/// A body that seemed to be arriving was not fetched, and nearly every honest round after a colluder's was lost.
+#[test]
+fn a_trickle_of_shards_does_not_cost_the_next_leader_its_round() {
+    let colluders: Vec<_> = (0..13).map(|it| 3 * it + 1).collect();
+    let scenario = json!({"validators": 40, "duration_s": 200, "network": "world",
+        "tactics": {"block": "full", "holders": "fewest", "drag": true, "reveal": "at_once", "rush": "skips", "trickle": true},
+        "load": {"per_second": 2, "wallets": 100},
+        "byzantine": [{"validators": colluders, "behaviour": "snare"}]});
+    let (scenario, funds): (Scenario, _) =
+        (serde_json::from_value(scenario).unwrap(), Funds::new(100).unwrap());
+    let mut justified = BTreeSet::new();
+    let mut simulation = Simulation::new(&scenario, 1, &funds, None).unwrap();
+    simulation.listen(|_, _, output| {
+        if let Output::Event(Event::Accepted { vote, .. }) = output {
+            justified.insert(vote.target().round);
+        }
+    });
+    simulation.run_until(scenario.end_ms());
+    let roster = Roster::new(&simulation.finish().unwrap().chain);
+    let is_honest = |round| scenario.is_honest(roster.leader(round));
+    let rounds = (2..justified.last().unwrap().0).map(Round);
+    let exposed: Vec<_> = rounds.filter(|&round| is_honest(round) && !is_honest(round - 1)).collect();
+    let lost = exposed.iter().filter(|round| !justified.contains(round)).count();
+    assert!(exposed.len() >= 20 && 5 * lost < exposed.len(), "{lost} of {} were lost", exposed.len());
 }

@@ -125,6 +125,19 @@ fn any_number_of_wrong_clocks_costs_only_time() {
         }
         scenario.faults.sort_by_key(Fault::at_ms);
         let mut run = sim::run(&scenario, seed, &funds, None).unwrap();
+        // A quorum whose clocks were all ahead may have finalized a beat beyond the run's end. It must go on from there.
+        let beats = run.record.entries.iter().filter_map(|entry| match &entry.fact {
+            Fact::Finalized(block) => Some(block.beat),
+            _ => None,
+        });
+        let lead_ms = beats.max().map_or(0, |beat| run.chain.time_of(beat).since(run.record.end));
+        let goes_on_later = (1..HOUR_MS as u64 / 2).contains(&lead_ms) && {
+            let mut longer = scenario.clone();
+            let drain_ms = scenario.end_ms() - scenario.duration_ms() + lead_ms + 5 * u64::from(scenario.slot_ms);
+            longer.drain_s = Some(drain_ms as f64 / 1000.0);
+            let violations = sim::run(&longer, seed, &funds, None).unwrap().check().violations;
+            violations.iter().all(|violation| violation.promise != Promise::Expectation)
+        };
         // The checker times expiry by the true clock, and a chain that follows these gets there sooner.
         // A node may say so once it has itself reported a block that late.
         let last_valid = scenario.last_valid_slot(&run.chain, run.record.start);
@@ -143,14 +156,11 @@ fn any_number_of_wrong_clocks_costs_only_time() {
                 && is_due(answer)
                 && !paid.contains(&answer.row))
         });
-        // A quorum whose clocks were all ahead, and that finalized a beat beyond the run's end, waits for that beat.
-        // There is no block to vote for meanwhile, and nobody is paid.
-        let is_beyond = |fact: &Fact| matches!(fact, Fact::Finalized(block) if run.chain.time_of(block.beat) > run.record.end);
-        let is_waiting = run.record.entries.iter().any(|entry| is_beyond(&entry.fact));
         let mut violations = run.check().violations;
         violations.retain(|violation| violation.promise != Promise::Recovery);
-        violations.retain(|violation| !(is_waiting && violation.detail.contains("did not vote in the last")));
-        if is_waiting && ms == HOUR_MS && recovery_after(&scenario, &run.record, scenario.duration_ms()).is_none() {
+        violations.retain(|violation| !(goes_on_later && violation.promise == Promise::Expectation));
+        // A quorum that has finalized a beat an hour ahead waits for that hour, and nobody is paid meanwhile.
+        if lead_ms > 0 && ms == HOUR_MS && recovery_after(&scenario, &run.record, scenario.duration_ms()).is_none() {
             violations.retain(|violation| violation.promise != Promise::Inclusion);
         }
         assert_eq!(violations, [], "seed {seed}, clocks off by {ms} ms");

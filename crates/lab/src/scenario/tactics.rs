@@ -11,6 +11,8 @@ pub struct Tactics {
     pub holders: Holders,
     /// The others get the header of a block whose body is kept from them.
     pub tease: bool,
+    /// The others get the header once the round is over, and then one shard, so that they wait for relays.
+    pub trickle: bool,
     /// Each validator gets the header just before it would vote to skip.
     pub drag: bool,
     /// The block passes over the head, and builds on the last final one.
@@ -35,6 +37,8 @@ pub enum Block {
     Empty,
     /// Just too many of its own transfers to travel with the header.
     Small,
+    /// Just too many to come with the answer to a poll.
+    Medium,
     /// As many as honest timers allow time for.
     Full,
 }
@@ -102,6 +106,7 @@ impl Tactics {
         block: Block::Phantom,
         holders: Holders::All,
         tease: false,
+        trickle: false,
         drag: true,
         sidetrack: false,
         ahead: false,
@@ -157,6 +162,7 @@ impl Tactics {
             block: pick(rng, &[Block::Empty, Block::Small, Block::Full]),
             holders: pick(rng, &[Holders::Most, Holders::Fewest]),
             tease: rng.random(),
+            trickle: false,
             drag: rng.random_ratio(3, 4),
             sidetrack: rng.random_ratio(1, 8),
             ahead: rng.random(),

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use tessel_network::shards::{Gathered, StoredShard};
 use tessel_protocol::{Checkpoint, Height, Time, ValidatorId};
 
+use super::CatchUp;
 use super::asking::Want;
-use super::{CatchUp, Holdings};
 use crate::chain::{Block, Blocks, Place};
 use crate::context::Context;
 use crate::message::{MAX_PIECES, Piece, Source};
@@ -45,14 +45,11 @@ impl CatchUp {
     }
 
     /// What is missing of the next bodies after each of these heights, and of the proposals that have stalled.
-    pub(super) fn bodies_wanted(&mut self, cx: &Context, holdings: Holdings, bases: &[Height]) -> Vec<Want> {
-        let blocks = holdings.blocks;
+    pub(super) fn bodies_wanted(&mut self, cx: &Context, blocks: &Blocks, bases: &[Height]) -> Vec<Want> {
         self.bodies.stalled.retain(|_, at| cx.now.distance_to(*at) < cx.chain.slot_duration() / 2);
         let stalled = self.bodies.stalled.keys().filter_map(|block| blocks.get(block));
-        let next = bases
-            .iter()
-            .flat_map(|&base| next_blocks(cx, blocks, base))
-            .filter(|it| !holdings.is_arriving(it));
+        // A certified body does not wait for its relays: its leader decides how long they seem to be at work.
+        let next = bases.iter().flat_map(|&base| next_blocks(cx, blocks, base));
         let lacking = next.chain(stalled).filter(|block| !block.is_whole());
         let lacking: BTreeMap<_, _> = lacking.map(|block| (block.checkpoint, block)).collect();
 

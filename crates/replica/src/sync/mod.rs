@@ -37,7 +37,7 @@ use self::headers::Headers;
 use self::polls::Polls;
 pub use self::serving::Serving;
 use self::snapshot::{Download, Standstill};
-use crate::chain::{Block, Blocks};
+use crate::chain::Blocks;
 use crate::context::Context;
 use crate::interface::Step;
 use crate::message::{Piece, Request, Source};
@@ -82,23 +82,6 @@ impl Policy {
     }
 }
 
-/// What this node has, and what is on its way without being fetched.
-#[derive(Clone, Copy)]
-pub struct Holdings<'a> {
-    pub blocks: &'a Blocks,
-    /// The rounds whose proposal's shards are still arriving, or being repaired.
-    pub arriving_rounds: &'a [Round],
-}
-
-impl Holdings<'_> {
-    /// Repairs go to a round's first proposal, so one that has an incomplete rival cannot count on them.
-    fn is_arriving(self, block: &Block) -> bool {
-        let is_rival = |other: &Block| other.checkpoint != block.checkpoint && !other.is_whole();
-        let round = block.header.round;
-        block.proposed && self.arriving_rounds.contains(&round) && !self.blocks.of_round(round).any(is_rival)
-    }
-}
-
 pub struct CatchUp {
     policy: Policy,
     asking: Asking,
@@ -119,14 +102,13 @@ impl CatchUp {
     }
 
     /// Asks for whatever is missing, and returns when to look again. `snapshot` is from [`Self::snapshot_wanted`].
-    pub fn fetch(&mut self, cx: &mut Context, holdings: Holdings, snapshot: Option<Height>) -> Time {
-        let blocks = holdings.blocks;
+    pub fn fetch(&mut self, cx: &mut Context, blocks: &Blocks, snapshot: Option<Height>) -> Time {
         self.aim_at_snapshot(cx, blocks, snapshot);
         let mut wants = self.headers.wants(cx, blocks);
         let next_poll = self.poll(cx, blocks, !wants.is_empty());
         wants.extend(self.download.iter().flat_map(Download::wants));
         let bases = self.bases(cx, blocks, snapshot);
-        wants.extend(self.bodies_wanted(cx, holdings, &bases));
+        wants.extend(self.bodies_wanted(cx, blocks, &bases));
         self.asking.ask_for(cx, blocks, &wants).map_or(next_poll, |due| due.min(next_poll))
     }
 

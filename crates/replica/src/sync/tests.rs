@@ -3,7 +3,7 @@ use std::collections::BTreeSet;
 use tessel_network::shards::{Body, Coded};
 use tessel_protocol::{Header, Height, MAX_BODY_BYTES, Round, ValidatorId, fixture};
 
-use super::{CatchUp, Freshness, Holdings, Policy, Serving};
+use super::{CatchUp, Freshness, Policy, Serving};
 use crate::interface::{Phase, Recipients};
 use crate::limits::Limits;
 use crate::message::{JustifiedBlock, Message, Piece, Request, Source};
@@ -47,7 +47,7 @@ impl Behind {
     fn fetch(&mut self, after_ms: u64) -> Vec<(ValidatorId, Request)> {
         let Bench { cx, blocks, .. } = &mut self.bench;
         cx.now = cx.now + after_ms;
-        self.catch_up.fetch(cx, Holdings { blocks, arriving_rounds: &[] }, None);
+        self.catch_up.fetch(cx, blocks, None);
         self.bench.effects().asked()
     }
 
@@ -212,7 +212,7 @@ fn the_last_final_state_is_wanted_only_while_the_chain_stands_still_and_peers_gi
         (cx.now, cx.limits.snapshot_interval_blocks, cx.limits.snapshot_gap_blocks) =
             (cx.now + after_ms, 4, 4);
         let height = node.catch_up.snapshot_wanted(cx, blocks);
-        node.catch_up.fetch(cx, Holdings { blocks, arriving_rounds: &[] }, height);
+        node.catch_up.fetch(cx, blocks, height);
         height.map(|height| height.0)
     };
     let mut unanswered = Behind::among_many();

@@ -34,6 +34,9 @@ pub struct Lead {
     uncalled: Vec<ValidatorId>,
     waiting: Vec<ValidatorId>,
     proposal: Option<Message>,
+    /// Those who go without the body and have yet to be put off, and a shard to do it with.
+    starved: Vec<ValidatorId>,
+    crumb: Option<Message>,
 }
 
 impl Tactic for Lead {
@@ -46,9 +49,21 @@ impl Tactic for Lead {
                 Block::Small | Block::Full if tactics.tease => hand.honest(),
                 _ => holders(hand, round),
             };
-            *self = Self { round, tactics, uncalled: hand.honest(), waiting, proposal: None };
+            let starved =
+                hand.honest().into_iter().filter(|it| tactics.trickle && !waiting.contains(it)).collect();
+            *self = Self {
+                round,
+                tactics,
+                uncalled: hand.honest(),
+                waiting,
+                proposal: None,
+                starved,
+                crumb: None,
+            };
         }
-        if self.round + 1 < round || (self.uncalled.is_empty() && self.waiting.is_empty()) {
+        if self.round + 1 < round
+            || (self.uncalled.is_empty() && self.waiting.is_empty() && self.starved.is_empty())
+        {
             return NEVER;
         }
         // The call carries no certificate, which would only help the slowest into the round.
@@ -58,11 +73,26 @@ impl Tactic for Lead {
         let entered = entered.collect();
         hand.send(entered, Message::Signal { signal: Signal::Call(self.round), best: None });
         self.propose(hand);
+        self.trickle(hand);
         hand.now + LOOK_MS
     }
 }
 
 impl Lead {
+    fn trickle(&mut self, hand: &mut Hand) {
+        let Some((proposal, crumb)) = self.proposal.as_ref().zip(self.crumb.as_ref()) else { return };
+        self.starved.retain(|&to| {
+            let Some(timers) = hand.timers_of(to).filter(|it| it.round > self.round) else { return true };
+            let is_bait = self.tactics.reveal == crate::scenario::tactics::Reveal::Bait;
+            let arrival = hand.now + if is_bait { timers.wait.as_millis() as u64 - 2 * MARGIN_MS } else { 0 };
+            hand.send_to_arrive(arrival, vec![to], proposal.clone());
+            for ms in [250, 500, 750, 950] {
+                hand.send_to_arrive(arrival + timers.hop + ms, vec![to], crumb.clone());
+            }
+            false
+        });
+    }
+
     fn propose(&mut self, hand: &mut Hand) {
         let is_last_moment = |&to: &ValidatorId| {
             let arrival = hand.now + hand.link_ms(to) + hand.estimate_error_ms() + MARGIN_MS;
@@ -72,7 +102,14 @@ impl Lead {
         let (due, later): (Vec<_>, _) =
             self.waiting.iter().copied().partition(|to| is_ready || is_last_moment(to));
         if !due.is_empty() && self.proposal.is_none() {
-            self.proposal = self.make(hand).map(|(header, body)| spread(hand, header, body));
+            self.proposal = self.make(hand).map(|(header, body)| {
+                if self.tactics.trickle && !body.is_empty() {
+                    let shards = shards::encode(&hand.chain, self.round, hand.me, &body).1;
+                    self.crumb =
+                        shards.into_iter().find(|it| hand.colludes(it.0)).map(|it| Message::Shard(it.1));
+                }
+                spread(hand, header, body)
+            });
         }
         if let Some(proposal) = &self.proposal {
             hand.send(due, proposal.clone());
@@ -111,6 +148,7 @@ impl Lead {
             }
             Block::None | Block::Empty => 0,
             Block::Small => SMALL_BYTES,
+            Block::Medium => 8 * SMALL_BYTES,
             Block::Full if hand.chain.beats_per_slot() == 1 => room,
             Block::Full => room.min(FULL_BYTES),
         };
