@@ -78,7 +78,8 @@ IsLeft(message) ==
 
 GoOnAt(head) ==
     \E s \in {Start([rules EXCEPT !.actions = <<>>],
-                    [marks |-> record, is_executing |-> FALSE, head |-> [checkpoint |-> Checkpoint(head, 0), is_kept |-> TRUE]])} :
+                    [marks |-> record, synced_round |-> rules.round, is_executing |-> FALSE,
+                     head |-> [checkpoint |-> Checkpoint(head, 0), is_kept |-> TRUE]])} :
         /\ rules' = s /\ UNCHANGED <<synced, disk>>
         /\ record' = IF MaySign(s) /\ (s.actions[1][1] = "Rejoin" \/ record = None)
                      THEN Higher(IF record = None THEN NoMarks ELSE record, s.floor) ELSE record
