@@ -30,12 +30,12 @@ order in which they were first committed, and each gives its date. They describe
 | [20](20-checking-the-spec.md) | How do the model checks finish, and mean something? | Small separate models, each with broken variants that must fail | For forks. Restarts and progress now use the validator's own function: see [63](63-models-without-a-clock.md) |
 | [21](21-replay.md) | How are the code and the spec kept together? | Each node's trace is replayed alone, against named rules | Yes. It takes execution on trust, and so missed the flaw of [33](33-validity.md) |
 | [22](22-simulator.md) | How are thousands of runs made quickly, and what did they find? | Stand-in signatures and shared work; bugs that no written scenario found | In part. Its way of sharing work hid the flaw of [33](33-validity.md), and its scenarios were too short for [35](35-getting-unstuck.md) |
-| [23](23-paired-slots.md) | Which rules recover best from Byzantine proposers? | Paired slots, and not signed wishes to close a slot | Yes, as amended by [28](28-late-without-an-adversary.md). They let colluders keep the lead until [47](47-old-news.md) |
+| [23](23-paired-slots.md) | Which rules recover best from Byzantine proposers? | Paired slots, and not signed wishes to close a slot | No. [52](52-rounds-or-windows.md) replaced those rules |
 | [24](24-baseline.md) | What is speed compared with? | d44d2b1, on the benchmark of 16 validators | Yes |
-| [25](25-spreading-ahead.md) | Why does a block take a second to become valid? | Its whole body travelled in its slot, so now most goes before | The design does. That a preview could not affect a vote was false: see [33](33-validity.md) |
-| [26](26-the-last-part.md) | What is left between the header and the vote? | Mostly signatures, so the last part was made smaller | Yes |
+| [25](25-spreading-ahead.md) | Why does a block take a second to become valid? | Its whole body travelled in its slot, so now most goes before | No. [52](52-rounds-or-windows.md) replaced those rules |
+| [26](26-the-last-part.md) | What is left between the header and the vote? | Mostly signatures, so the last part was made smaller | No. [52](52-rounds-or-windows.md) replaced those rules |
 | [27](27-at-full-scale.md) | What failed only with 1,200 validators? | Repeated transfers, full links, slow catching up, and a backlog under attack | As a record. The last three went on to [29](29-pacing.md), [30](30-catching-up.md) and [31](31-checking-by-turn.md) |
-| [28](28-late-without-an-adversary.md) | Why were four runs late with nobody Byzantine? | A leader that only one voter heard, and a start slot read too late | In part. The start slot no longer rests on the clock ([43](43-clocks-that-go-back.md)), and restarts on slow links can still be late |
+| [28](28-late-without-an-adversary.md) | Why were four runs late with nobody Byzantine? | A leader that only one voter heard, and a start slot read too late | No. [52](52-rounds-or-windows.md) replaced those rules |
 | [29](29-pacing.md) | How do relays share a link without losing shards? | They spread large parts over time, and are asked again for what is missing | In the simulator and on one machine. Not run on many hosts |
 | [30](30-catching-up.md) | Why did a node 300 slots behind take over a minute? | Round trips in a row, so it now fetches pieces from many peers at once | The diagnosis does. [53](53-pulling-pieces.md) replaced the fetching |
 | [31](31-checking-by-turn.md) | Why did the backlog grow under attack? | Proposers checked transfers by arrival, and not by their nonce gap | In the simulator. Not run on many hosts |
@@ -50,19 +50,23 @@ order in which they were first committed, and each gives its date. They describe
 | [40](40-forgetting-and-clocks.md) | How did honest validators come to sign conflicting votes? | By a creeping clock and by an old record. Now they keep pace with a quorum, and drop a record shown to be behind | In part: [43](43-clocks-that-go-back.md) mends five faults in it. [One case](../docs/protocol.md#starting) is left |
 | [41](41-unscripted-adversary.md) | Does an adversary with no script find the sixteen again? | At first four. Now thirteen, six of them by checks written for the purpose. It also found three new faults | Yes. A stall behind a bridged partition is mended only in part ([28](28-late-without-an-adversary.md#the-bridge-again)) |
 | [42](42-fetching-among-colluders.md) | Can colluders keep a node from fetching? | They could, in three ways. Now history has a virtual clock, and every retry also goes to a random peer | No. [53](53-pulling-pieces.md) replaced the virtual clock and the timing of answers |
-| [43](43-clocks-that-go-back.md) | What does a clock that goes back leave behind? | A start slot that was too early, and two halts. The start slot now rests on the peers, and what was done for slots yet to come lapses | Yes |
+| [43](43-clocks-that-go-back.md) | What does a clock that goes back leave behind? | A start slot that was too early, and two halts. The start slot now rests on the peers, and what was done for slots yet to come lapses | No. [52](52-rounds-or-windows.md) replaced those rules |
 | [44](44-parts-alone.md) | Do the replica's parts keep their invariants alone, and what is there only for the simulator? | One leaned on its callers, and was mended. The simulator's code is in the lab, or behind a feature | Yes |
 | [45](45-a-replica-of-parts.md) | How is the replica cut, and how do we know that the cut changed nothing? | Into parts that leave notices for one router. 400 random runs had the same fingerprints after each move | Yes |
 | [46](46-audits.md) | What has each round of audits found, and why had the tests missed it? | Scripted adversaries, a trusting checker, a kind simulator, short runs and simple faults | Yes. The fifth round's three findings in the clients are mended in [50](50-a-fork-that-only-a-client-sees.md) |
-| [47](47-old-news.md) | Can colluders keep the lead by showing their blocks later still? | They could. Now a certificate counts against a steward only once it has been known for a slot | No. [Entry 46](46-audits.md) has a third way to keep the lead |
+| [47](47-old-news.md) | Can colluders keep the lead by showing their blocks later still? | They could. Now a certificate counts against a steward only once it has been known for a slot | No. [52](52-rounds-or-windows.md) replaced those rules |
 | [48](48-no-block-lost.md) | How could every honest node lose final blocks, with the checker content? | A snapshot deleted them, and the checker only made a note. Now only pruning drops a final body, and eight such excuses are violations | Yes |
 | [49](49-exchanges-in-the-simulator.md) | How does the simulator show a branch only to followers and feeds? | A quorum of keys rewrites the public chain's final headers, so no liveness rule is involved | Yes |
 | [50](50-a-fork-that-only-a-client-sees.md) | How does a fork that only an exchange sees convict anyone? | Its cursor keeps two certificates, it bisects a node's chain for the link that conflicts, and any node takes evidence from anyone | Yes |
 | [51](51-a-second-node.md) | When does a client call another node, and which? | After a wait that only the genesis sets, and the one that has let it down least often in a row | Yes |
+| [52](52-rounds-or-windows.md) | How does a receipt come within two seconds? | By rounds that follow certificates, with a block in each second. Windows on the clock grid lost on real hosts | Yes. Byzantine leaders on slow links do more harm than before |
 | [53](53-pulling-pieces.md) | How does a node fetch what colluders want to keep from it, and should QUIC do it? | In pieces of one datagram, from hundreds of peers, with no timing of answers. quinn was slower under loss and on slow links | Yes. Far behind on slow links can still be late |
 | [54](54-three-small-mends.md) | What else could 399 do to one node? | Freeze it with junk votes, hold its shards back, mute it by names, and aim it at a bystander | Yes. Forged certificates can hold a shard for 0.7 s, once |
+| [55](55-timers.md) | How are timers made that a third cannot turn? | One deadline, from a hop that is measured by a common sample or raised by strikes, and capped | Yes. A third that is honest and slow, beside a Byzantine third, is the weak spot |
+| [56](56-room-and-starting.md) | How large may a block be, and when may a starter sign, with no timetable? | By the beats since its parent; and nine rounds after a quorum's answers, or in a stall | Yes. The case that is left is easier to reach than it was |
 | [57](57-by-fee-and-age.md) | Who goes first when blocks or pools are full? | The higher fee, if it will be paid, and then the longer wait | Yes. Paying more still waits 6 s, not 4.3 |
-| [58](58-a-busy-wallet-among-1200.md) | Why did a busy wallet fall behind among 1,200? | The proposer's inbox takes only ten of a peer's datagrams at once | Reproduced with seven. The inbox has yet to lend room |
+| [58](58-a-busy-wallet-among-1200.md) | Why did a busy wallet fall behind among 1,200? | The proposer's inbox takes only ten of a peer's datagrams at once | Yes. With a least share for each peer, it waits 3 s among 1,200 at twice the peak |
+| [59](59-auditing-the-rounds.md) | What did the audits of the rounds find? | A halt by three colluders, a way to spoil honest rounds, and three faults around the signing record | Mended, one of them in part |
 | [60](60-whoever-holds-most.md) | How does the API serve each client whatever the others do? | Whoever holds most of a full quota gives way, and work takes turns by client | Yes. Many addresses still get many shares |
 | [61](61-keys-at-rest.md) | How are keys kept off a networked machine, or off its disk? | Three commands and one mnemonic for wallets; one EIP-2335 keystore for a validator | Yes |
 | [62](62-one-function.md) | How is the code held to the spec, so that a missing vote fails too? | Both are one function from an input to outputs, compared on random inputs and on real traces | Yes |
