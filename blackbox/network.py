@@ -14,12 +14,14 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from formats import Wallet
-from relay import Relay
+from relay import Relay, gag
 
 VALIDATORS = [f"v{number}" for number in range(7)]
 WALLETS, BALANCE = 2000, 1_000_000_000
 UDP_PORT, HTTP_PORT = 17400, 17480
-SIGNATURE = re.compile(rb'"at":(\d+),"event":"(?:recorded|sent|proposed)".*"(?:target|checkpoint)":\{"slot":(\d+)')
+TRACED = re.compile(
+    rb'(?m)^\{"at":\d+,"event":"(?:recorded|sent|proposed|voted_to_skip|accepted|accepted_skip|started)".*\}$'
+)
 
 
 @dataclass
@@ -30,6 +32,7 @@ class Node:
     host: str
     process: subprocess.Popen | None = None
     trace_bytes_read: int = 0
+    ended_round: int = 0
 
     @property
     def udp(self):
@@ -41,15 +44,23 @@ class Node:
 
 
 def new_signatures(node):
-    """The votes and proposals that a node has added to its trace since the last call."""
+    """The votes, skip votes and proposals that a node has added to its trace since the last call."""
     if not (trace := node.home / "trace.jsonl").exists():
         return
     with open(trace, "rb") as file:
         file.seek(node.trace_bytes_read)
         lines, newline, _ = file.read().rpartition(b"\n")
     node.trace_bytes_read += len(lines + newline)
-    for found in SIGNATURE.finditer(lines):
-        yield {"traced_at": int(found[1]) / 1000, "slot": int(found[2])}
+    for found in TRACED.finditer(lines):
+        event = json.loads(found[0])
+        round = (event.get("checkpoint") or event.get("vote", {}).get("target") or event).get("round")
+        if event["event"] == "started":
+            node.ended_round = 0
+        elif event["event"].startswith("accepted"):
+            node.ended_round = max(node.ended_round, round)
+        else:
+            what = event["vote"]["kind"] if "vote" in event else event["event"]
+            yield {"traced_at": event["at"] / 1000, "what": what, "round": round, "during": node.ended_round + 1}
 
 
 class Network:
@@ -69,7 +80,7 @@ class Network:
         self.nodes[name] = Node(name, number, self.folder / name, f"{self.subnet}.{len(self.nodes) + 1}")
         return self.nodes[name]
 
-    async def found(self, slot_ms, keep_bodies):
+    async def found(self, slot_ms, blocks_per_slot, keep_bodies):
         validators = [self.add(name, number) for number, name in enumerate(VALIDATORS)]
         for node in validators:
             self.tessel("keys", "new", "--home", node.home, "--name", node.name, "--address", f"{node.host}:{UDP_PORT}")
@@ -77,6 +88,7 @@ class Network:
         balances, shared = self.folder / "balances.csv", self.folder / "network"
         balances.write_text("".join(f"{wallet.address},{BALANCE}\n" for wallet in self.wallets))
         options = ["--name", "check", "--balances", balances, "--start", int(time.time()) + 10, "--slot-ms", slot_ms]
+        options += ["--blocks-per-slot", blocks_per_slot]
         self.tessel("genesis", *options, "--out", shared, *(node.home / "entry.json" for node in validators))
         self.genesis = json.loads((shared / "genesis.json").read_text())
         self.note("founded", genesis=self.genesis, accounts=[[w.address, BALANCE] for w in self.wallets])
@@ -99,9 +111,21 @@ class Network:
     def follower(self, name, *upstreams, archive=False):
         self.init(self.add(name), *(f"--follow={self.nodes[upstream].url}" for upstream in upstreams))
         if archive:
-            config = self.nodes[name].home / "config.toml"
-            config.write_text(config.read_text().replace("archive = false", "archive = true"))
+            self.reconfigure(name, "archive = false", "archive = true")
         self.start(name)
+
+    async def gagged_follower(self, name, *upstreams):
+        """One whose upstreams never get its evidence."""
+        node = self.add(name)
+        urls = [await gag(node.host, (self.nodes[upstream].host, HTTP_PORT)) for upstream in upstreams]
+        self.init(node, *(f"--follow={url}" for url in urls))
+        self.start(name)
+
+    def reconfigure(self, name, old, new):
+        config = self.nodes[name].home / "config.toml"
+        text = config.read_text()
+        assert old in text, f"{config} lacks {old}"
+        config.write_text(text.replace(old, new))
 
     async def double(self, name):
         """Makes a second, stopped, copy of a paused validator, with its key and its disk."""
@@ -203,7 +227,7 @@ class Network:
         while True:
             for node in self.nodes.values():
                 if signatures := list(new_signatures(node)):
-                    self.note("signed", node=node.name, signatures=signatures)
+                    self.note("signed", node=node.name, number=node.number, signatures=signatures)
             await asyncio.sleep(0.25)
 
     def note_votes(self):

@@ -5,7 +5,7 @@ import random
 import time
 from asyncio import sleep
 
-from absence import Absence, examine
+from absence import Absence, examine, recall
 from clients import Clients
 from network import VALIDATORS as ALL
 from network import Network
@@ -20,8 +20,8 @@ class Stage:
         self.net, self.note = Network(tessel, folder, note), note
         self.relay = self.net.relay
 
-    async def open(self, slot_ms=4000, keep_bodies=21600, upstreams=("v0", "v3", "v6")):
-        await self.net.found(slot_ms, keep_bodies)
+    async def open(self, slot_ms=4000, blocks_per_slot=4, keep_bodies=21600, upstreams=("v0", "v3", "v6")):
+        await self.net.found(slot_ms, blocks_per_slot, keep_bodies)
         self.net.follower("follower", *upstreams)
         self.clients = Clients(self.net, self.note)
         self.clients.watchers.append(asyncio.create_task(self.net.follow_traces()))
@@ -63,13 +63,13 @@ class Stage:
         self.note("recover", after=after, nodes=nodes, within=RECOVERY_S)
         await sleep(RECOVERY_S)
 
-    async def grow(self, blocks, nodes):
-        """Waits, however long it takes, until each of these nodes is `blocks` above the highest of them now."""
+    async def grow(self, slots, nodes):
+        """Waits, however long it takes, until each of these nodes has that many slots' worth of blocks more than any now."""
 
         async def heights():
             return [(await self.clients.call(node, "/v1/status")).get("height", 0) for node in nodes]
 
-        goal = max(await heights()) + blocks
+        goal = max(await heights()) + slots * self.net.genesis["blocks_per_slot"]
         while min(await heights()) < goal:
             await sleep(0.5)
 
@@ -93,16 +93,27 @@ class Stage:
 
     async def double_three_keys(self):
         """Runs v0 to v2 on both sides of a partition, so that each side has a quorum."""
+        return await self.double_keys(3, ["v5", "v6"])
+
+    async def double_keys(self, count, companions):
+        """Runs copies of the first validators, which reach only each other and the `companions`."""
         # A copy that saw a later vote of its original's would give up its record, and make no fork.
-        self.net.pause(*ALL[:3])
-        twins = [await self.net.double(name) for name in ALL[:3]]
-        self.relay.split(ALL[:5], [*twins, "v5", "v6"])
-        self.note("doubled", numbers=[0, 1, 2], branches=[[*ALL[:5], "follower"], [*twins, "v5", "v6"]])
-        self.net.resume(*ALL[:3])
+        self.net.pause(*ALL[:count])
+        twins = [await self.net.double(name) for name in ALL[:count]]
+        rest = [name for name in ALL if name not in companions]
+        self.relay.split(rest, [*twins, *companions])
+        self.note("doubled", numbers=[*range(count)], branches=[[*rest, "follower"], [*twins, *companions]])
+        self.net.resume(*ALL[:count])
         self.net.start(*twins)
         for name in twins:
             self.clients.watch(name)
         return twins
+
+    async def recall(self, name, height):
+        """Asks a node for every block up to a height, for their receipts, and for a block from its absence."""
+        start = time.time()
+        await recall(self.clients, name, height)
+        self.note("recalled", node=name, height=height, since=start)
 
     async def examine(self, *names):
         start = time.time()

@@ -310,15 +310,64 @@ By someone who made none of these changes. They were read, and nothing was run.
 
 Every other change to tests since 0ece8f1 only adds a test, a transcript or a fixture.
 
-## Fetching from many peers: awaiting a second reader
+## A fifth reading, of all that changed since 4ad34a8
+
+Someone who made none of the changes below read their differences, and wrote the verdict that opens each section. Of the tests, only those
+with a figure here were run. The black box, the SDK, the spec and the planted bugs were read and not run.
+
+**Weaker, and still so.**
+
+| Test | Why it is weaker |
+|---|---|
+| `on_the_slowest_promised_links_each_block_is_final_within_three_slots` | **The old test was not wrong, and the system fails it.** `block_finality_ms` runs from when a block was due. At 1.9 s a hop it is 13.1 s at the median and 16.0 s at most, against 12 s. From the proposal it is 11.5 s at most. A leader chooses when to propose, so that measure leaves its wait out. The limit on a transfer's wait is unchanged, and holds: 19.0 s of 24 |
+| `validators_that_share_a_link_do_not_overflow_it` | The same. From the due time it takes up to 1,884 ms, against 1,000. From the proposal, 985 ms |
+| Not listed before: `missed_slots`, which `capture`, `starve` and two tests of links bound | A block that is dated back fills a slot in which nothing was final. The drill with a partition of three slots and a power cut now reports one missed slot |
+| The two tests of junk | The attack is smaller: 84 to 96 MB for over 100, and 5 blocks waiting for 17. The old floors fail, because only a leader's junk is taken. Five blocks cannot fill `backlog_bytes`, so nothing shows that the second still catches finding 13 |
+| `colluders_cannot_keep_the_lead_by_showing_each_block_a_round_later` | Any certificate of an earlier round now passes for the attack. `tests/rounds.rs` has a real check of that |
+| `amid_a_third_that_asks_for_history_without_end…`, deleted | The lane and the rations now have a test each. None has a third attack both for two minutes |
+| `a_node_is_fresh_only_once_it_is_oriented_and_level` | Eight rounds are the old two slots at four blocks a slot. At one block a slot they are eight |
+| Clients in drills and simulations | They leave a disturbed node after 1.75 s, for 6 s, so a second node hides more of what the first holds up. Waits under faults cannot be compared with older ones |
+| A full block, to the checker | 750 kB now excuses a leader that had room for 2 MB, where it took 1.5 MB |
+| The spec's `Progress` | No model checks the five slots, and its bad past is one round for three slots |
+| Not listed before: the spec's `Restarts` | Of four validators with one Byzantine, an old disk used to be safe, given that somebody shows the forgotten vote. Now that is a counterexample, which [the protocol](../docs/protocol.md) admits |
+| Planted: "leaving the nonce unspent" | The bug was enlarged until `applied_once` named it. Why the first one went unnamed is not known |
+| Not listed before: `blocks_shrink_to_what_can_be_checked_and_grow_back`, deleted | Leaders no longer size blocks by their speed. No test runs `slow-processors`, the scenario of that case |
+| Not listed before: `xtask/refind.toml` | Findings 3, 11 and 12 left with their mechanisms. Findings 2, 4, 6 to 8, 10 and 13 have new edits, and no run is recorded that finds them. That of 7 named a field that is gone, which is mended |
+
+**Weaker, and put right.** Each was run once, and passed.
+
+| Test | Why it was weaker | Now |
+|---|---|---|
+| `a_bridge_that_waited_for_a_cut_off_leader_votes_for_the_next` | It judged rounds only up to the last final one, so a chain that stopped passed | A block must be final in the last two slots |
+| Not listed before: `validators_that_are_catching_up_hold_no_transfer_up` | With a block a second, a refusal's slot fitted into its 6 s, and a second node covered for it | Under 4 s, with the old wait for a second node. It takes 2.0 s |
+| The two tests of junk | Their floors were under half of what is sent | 80 MB, and 5 blocks |
+
+**Also not listed before, and no weaker.** `tessel-lab explore` puts `snare` with random tactics in place of `stall`, `hide_certificates` and
+`sabotage`, which the tests still draw. The black box lets a node say `outbid` of any transfer, as it may say `busy`. `far-behind` keeps its
+faults, seed and 20 s, so its test's 300 blocks are now 1,200. Every other test whose name is gone was renamed, or is covered by a row below.
+
+## Fetching from many peers
+
+Their subjects are gone, and the new tests are as strict, but for the one above. The simulator's cheaper reads are a guess in the system's favour.
+`snapshot_taken` was wrong: a leap only stood for the event, which is now read itself. Its test failed before that change, and passes with it.
 
 | Change | Why |
 |---|---|
 | `a_flood_of_costly_urgent_messages_soon_waits_behind_everything` lets one message of the flood go first, and not four | Credit is now pooled, so among 1,200 a peer has under 1 ms of it |
+| Deleted: the tests of resending, of the virtual clock, of the outbox's rations of reads and history, of decoding, of invitations, and of whole bodies in repairs | Those mechanisms are gone. New ones cover a crowded history lane, the rations in `serving.rs`, unfinished messages, parked messages and the credit of an address |
+| The transport's tests send at most 5,640 bytes, and lose any one fragment in place of a tenth. The outbox's long parcels are made up, with no parity | No message is longer |
+| `sync/tests.rs`: the tests of helpers and of timed waits give way to one of the fixed retry. A poll goes to three peers. Serving's order is by debt | Nothing times an answer |
+| `tests/sync` and `tests/forks` strip, deny and spoil pieces in place of segments. The costly upstream sends 16 real headers in place of 398 with padding. `listed_blocks` is gone from one test, and `segment_bodies` from `no-snapshot` | An answer has 16 pieces, and those limits no longer exist |
+| `a_lone_vote_is_compared_with_certificates…` runs the worker's check. `bounds.rs` and the ledger's chunk tests have the new sizes | The formats changed |
+| `false_history`, `flood`, `far_future`, `bare`, `mutate` and the blast lie and ask in pieces. A large body that an attacker attaches to a proposal goes as shards | It could no longer be sent |
+| The simulator's read of the store costs 15 µs a piece, and 10 ms for each MB that is cut into shards, in place of 2 ms | Answers are smaller. The figures are estimates |
+| `explore` shrinks three limits fewer, so its seeds give other limits. The default limits in blocks are four times as large, and the window twice | Blocks come four times as often |
+| `snapshot_taken` is also met by the event of taking one up, and not only by a leap of a whole interval. **That accepts shorter leaps than before** | `pieces_that_are_false_or_never_come…` failed on all three seeds. In the one that was traced, the validator took up the snapshot at height 256, so the leap was no measure of it |
+| With the old timetable, `validators_that_hold_junk…` and `…asked_for_a_proposal_without_end…` failed their checks that the attack had taken place | Their attackers sent whole bodies in proposals. They were not mended, since the rounds replaced both |
 
 ## When snapshots came to keep final bodies
 
-Awaiting a second reader.
+The old test was wrong, and the new one is stricter. The audit's drafts are not in the history, so they could not be compared. No test runs the two scenarios.
 
 | Change | Why |
 |---|---|
@@ -327,7 +376,7 @@ Awaiting a second reader.
 
 ## The API's quotas
 
-Awaiting a second reader. Both old tests required that a newcomer be refused by a full node, which is the fault that
+The old tests were wrong, and the new ones are as strict. Both old tests required that a newcomer be refused by a full node, which is the fault that
 [entry 60](60-whoever-holds-most.md) mends.
 
 | Test | Was | Is |
@@ -335,7 +384,9 @@ Awaiting a second reader. Both old tests required that a newcomer be refused by 
 | `large_bodies_share_a_budget`, in `node/tests/api/limits.rs` | A batch's headers alone took the whole budget, and the next batch was `busy` until the hog left | In `crowding.rs`. The hog sends its bytes. Its own address is then `busy`, another is served, the hog is told why it was closed, and the memory comes back. A second test requires that headers take nothing |
 | `a_client_cannot_take_more_than_its_share`, in `node/src/api/callers.rs` | A third connection from one /64 was refused, and so was anyone's at a full node | The same limits. The third is refused at its first request. At a full node the count stays at the limit, and the oldest connection of the largest client is the one evicted |
 
-## The pool by fee and age: awaiting a second reader
+## The pool by fee and age
+
+As strict, and the first is stricter. Every older scenario does keep its traffic, so none of them tries the new default.
 
 | Change | Why |
 |---|---|
@@ -345,9 +396,44 @@ Awaiting a second reader. Both old tests required that a newcomer be refused by 
 | Every older scenario and test with a `load` says `"traffic": "scattered"` | The default changed. This keeps their rows as they were |
 | `mutate` claims the greatest age for the first transfer of each batch that it invents | The message has a new field. It draws no new random numbers |
 
+## The crates' own tests, when rounds replaced the timetable
+
+As strict where the subject remains, but for freshness. `a_higher_certificate_outdates_the_word_of_a_stall` was right for the old rule, and nothing
+replaces it: a validator may now resume from its record on a chain that has moved again. What guards that is the model `Restarts`, since
+`tests/restarts` puts an old disk back only where nobody is stalled.
+Tests that are not listed changed only in names and types.
+
+| Test | Change | Why |
+|---|---|---|
+| `nothing_larger_than_the_largest_chain_needs_decodes` | No case with too many parts | A header has one body |
+| `a_tree_that_grew_is_the_tree_of_all_its_leaves` | Deleted | `Tree::append` is gone. It served only to hash parts early |
+| The pinned vectors | Made anew, with a skip statement, the calendar, and a descendant at its parent's beat. "It can still be paid" now misses by one beat | The formats have new versions |
+| `blocks_follow_the_plain_rules` | One body of up to 2,700 bytes, for three parts of up to 900 | A body has one part |
+| `an_altered_part_is_refused_and_changes_nothing` | Is `an_altered_body_is_refused` | `apply` consumes its draft, so none is left that could have changed |
+| `a_proposer_gets_one_block_relayed` | One body, where it allowed several parts | Stricter |
+| `nothing_is_signed_more_than_two_slots_ahead_of_a_quorum` | Is `nothing_is_signed_in_a_round_until_a_certificate_ends_the_one_before` | S8 allows no lead now. A skip certificate's own checks are in the protocol's tests |
+| `raising_the_marks_at_a_start_does_not_hide_that_a_record_is_behind`, `a_record_that_is_moved_still_denies_what_its_last_start_passed_over` | Are `a_record_denies_every_vote_above_its_marks_after_a_restart_or_a_move` | A start that goes on from its record writes nothing, so `skip_to` is gone. The two tests of a record that was given up lost that call too |
+| `a_header_is_valid_with_its_own_parent_slot_and_parts_and_no_others` | Tries another beat and three other bodies, and no other split into parts | A body has one part |
+| `what_spreads_a_block_is_bounded`, and the lists of parts in the other tests of bounds | Deleted | No message has a list of parts, or of shown blocks |
+| `a_block_goes_on_from_its_previewed_parts`, `a_job_that_outlives_its_preview_is_not_taken_for_another_body`, `a_preview_that_replaces_another_starts_again_from_the_parent`, `a_header_gets_the_parts_that_came_for_its_preview` | Deleted | Previews and early execution are gone. A result still validates only the header that names its inputs |
+| `an_invalid_part_is_executed_once`, `parts_are_gathered_for_one_preview_of_the_best_steward_that_is_present` | Are `an_invalid_block_is_executed_once` and `only_the_body_that_the_first_header_names_is_gathered_even_if_its_shards_came_first` | The same, for a header |
+| `full_blocks_that_nothing_vouches_for_are_executed_one_at_a_time_and_the_newest_first` | Is two tests: one at a time, and only the present round's | An older round's block can get no vote |
+| `a_better_steward_has_a_worse_ones_block_passed_over_unless_it_is_valid_or_certified`, and passing over in `only_a_block_that_is_not_justified_is_given_up` | Deleted | A round has one leader |
+| `nothing_is_taken_or_relayed_for_a_slot_that_is_not_current_or_from_a_stand_in_too_early` | Tries both edges of the near rounds, and a proposer that does not lead | No clock and no stand-in is involved |
+| `a_stewards_second_header_is_an_offence_and_is_not_held` | No case after a jump of the clock | A jump no longer makes dissemination forget anything |
+| `a_whole_part_is_taken_once_from_its_proposer_and_once_from_a_peer_that_was_asked`, `each_peer_is_sent_a_slots_body_once`, `missing_parts_are_asked_for_after_each_silence_until_they_are_here` | No large body is taken or sent whole, and the first repair waits a hop longer | Large bodies are fetched in shards, which take a hop more than their header |
+| `a_node_is_fresh_only_once_it_is_oriented_and_level_and_until_its_clock_jumps` | No jump, and 9 blocks behind for 3 | Freshness reads no clock, and allows a lag of 8 rounds |
+| `an_informant_is_polled_once_and_never_in_place_of_a_peer_drawn_at_random` | Waits 2,001 ms for 2,000 | A block is now overdue after 2 s, where it was after 1.5 |
+| The three tests of old and empty disks in `tests/forks` | The peer has a record, so it may resume, and only the other's events are read. In all of that file's meetings, blocks shown unasked are lost | An answer from a validator with no record no longer counts. Losing more is stricter |
+| `validator/tests/survey.rs`, all but its first and last tests. In `joining.rs`: `one_reading_of_a_peers_fast_clock_shows_no_later_stall`, `no_wait_counts_from_a_slot_that_a_fast_clock_showed`, `after_a_jump_it_signs_nothing_until_a_majority_agrees_with_its_clock`, `eight_polls_that_disagree_call_for_a_survey_and_a_repeated_answer_counts_once` | Deleted. The rest of both files is in `starting.rs`, with L12's numbers | An answer holds no time, and there is no start slot. That liars and clocks cannot lower the bound is tested in `tests/restarts` |
+| `a_higher_certificate_outdates_the_word_of_a_stall` | Deleted | By design that word now stays good, since it names its head and the validator signs nothing below its own |
+| `validator/tests/any_clock.rs` | Is `tests/restarts`, on a whole replica, with crashes and old disks too | It compares with what earlier lives really signed. Its upper bound is the nine rounds in `starting.rs` |
+| The 28 transcripts of the old rules | Deleted, with their harness. Each of L1 to L12 has new ones | They told of stewards, the roll call, witnesses and the timetable. What outlives those is in `l05_the_promise` (hidden and late certificates), `l03_lost_block`, `l03_slow_links`, `l07_repeating` and `l08_clock_set_back` |
+
 ## Three that had grown weaker, and the checker's excuses
 
-Awaiting a second reader. No test was failing, and each change is meant to be stricter.
+Stricter. Two rows were changed after a failure. Both checks were new and wrong, and both are still stricter than having none, as before. "Never answered"
+does not judge a row whose first node was down, even if honest nodes were then silent.
 
 | Change | Why |
 |---|---|
@@ -360,9 +446,135 @@ Awaiting a second reader. No test was failing, and each change is meant to be st
 | "Never answered" blames only a node that was up from when the row was sent. It was changed after seed 7,500,263 failed | The check was wrong: that row went to a node that was down, and then only to censors |
 | One seed of `explore` in 16 has a private branch in place of its adversaries, and a quarter of the rest have exchanges ([49](49-exchanges-in-the-simulator.md)) | No test draws by that function, so every pinned seed keeps its scenario |
 
-## Clients that ask every node first: awaiting a second reader
+## Clients that ask every node first
+
+The SDK's test was wrong, and its two successors are stricter. The clients' shorter wait is weaker, as above.
 
 | Change | Why |
 |---|---|
 | The SDK's "a feed stops on a fork that another node proves": the evidence now appears after the first block, the test moves `Date.now` and not `slotNow`, and the hanging node's timeout is 3 s | It required that a feed yield two blocks while a listed node held the proof, which was the finding. The assertions are the same, and `forks.test.ts` requires that nothing is yielded when the proof is there from the start |
-| Every drill and simulation: clients leave a disturbed node that says "pending" after 4.75 s and not 6 s, and choose the next by the real clients' rule and not at random | They now run the real clients' code. Undisturbed nodes are held to their word as before. `"second_node": "late"` gives the old wait |
+| Every drill and simulation: clients leave a disturbed node that says "pending" after 4.75 s and not 6 s, and choose the next by the real clients' rule and not at random | They now run the real clients' code ([51](51-a-second-node.md)). Undisturbed nodes are held to their word as before. `"second_node": "late"` gives the old wait |
+
+## Made-up evidence under schemathesis
+
+The route is new, and the exception is no wider than it must be.
+
+`POST /v1/evidence` is a new route, and may answer a body that fits its schema with 400 or 429. No schema can make two signed messages conflict.
+
+## The black box under rounds
+
+As strict or stricter. Both tests that failed were wrong, and `halt` still fails unless its followers were tempted.
+The old record's clause takes the node's own word for its round.
+
+No story's faults, waits, load or limits changed, but for the first row. Its chains now have four blocks a slot. Nothing was failing when these were made.
+
+| Change | Why |
+|---|---|
+| `short` waits for four blocks where it waited for one | So that it spends as many slots under load |
+| Votes, checkpoints and two proposals are compared by round. An expiry proof needs a block that closes the last valid slot, and so does a breach of `verdicts_are_current` by expiry. A header has one body | The formats. A later beat of the same slot can still pay the transfer |
+| `never_signs_ahead` no longer holds signatures to two slots beyond the true time. It requires that a quorum has voted in the round before, and allows a skip vote seven more | Rounds have no time, so this is S8 as it now stands. What the clock still bounds is a block's beat: `never_final_before_its_beat` is new. `clocks` keeps its faults, though the survey is gone |
+| `final_within_three_slots` holds every block to its slot's deadline, and not just some block of the slot | A slot has up to four |
+| `nothing_final_without_a_quorum` dates a block by its beat or its proposal, whichever is later, and not by its slot | A beat may be behind the clock. Both are at or after the slot's start, so it is stricter |
+| Skip votes count as signatures after a halt, and an old record may sign those of one round only | Timeouts were not counted at all |
+| New: `slots_keep_their_limits`, rising beats and room in the verifier, and the vectors' calendar | New rules |
+
+These two were changed **after they failed**, because the test was wrong:
+
+| Change | Why |
+|---|---|
+| In `halt`, the two followers that see both branches reach their upstreams through a relay that drops `POST /v1/evidence`. Its waits and checks are the same | A follower now [hands its fork in](50-a-fork-that-only-a-client-sees.md), so every validator halted within 20 ms of it, and `was_tempted_after_a_halt` rightly said that nothing had tempted it. The relay restores that. `private` requires the handing in |
+| An old record's skip votes must all be *cast during* one round. As ported, they had to *name* one round, which failed in `backups` and `relapse` | The clause was new and misread "the skip votes of one round": in that round L9 also votes for the last of a run of absent leaders. `never_signs_ahead` bounds how far. It is still stricter than before the rounds |
+
+## The lab, when rounds replaced the timetable
+
+Weaker where the first table says so. The rest lost their subject or are as strict:
+
+- The drill's partition shows in a wait of 3,165 ms. Its old check fails through `missed_slots`, and not because the faults missed.
+- Twins are convicted in all eight seeds. The old expectation rests on chance, though it holds on its seed.
+- The surround scenarios, `no-snapshot` and the forgotten vote were retimed, and each still fails if it misses what it aims at.
+- The snapshot gap restores the two ways back, and with the default the test still fails. Any changed limit also lets `not_lost` excuse a true `history_unavailable`.
+- `ghost` is covered by the test of every pair of inputs. "Skips a round" is no rare branch, so that list is in effect one shorter.
+
+No seed changed, and `ONCE_FAILED` is as it was. Random scenarios draw the same behaviours for each seed.
+
+| Adversary | Now | Why |
+|---|---|---|
+| `ghost`, with `audit-ghost` and its test | Deleted | It raced a preview's execution against a header. Nothing is executed before its header now. `mutate` still proposes headers that commit to another body's outcome, and honest nodes must agree on every verdict |
+| `evict`, with `audit-evict` and its test | Deleted | It evicted one preview by another. `backlog` now sends its junk for coming rounds, and its test still bounds an honest block's delay |
+| `cue`, `sidetrack`, `stall`, `hide`, `hurry` | Choices of `tactics` | The timetable's moments are gone |
+| `capture` | Tactics: full blocks for the fewest, justified at the last moment, and honest leaders skipped | There is no roll call to lose |
+| `starve`, `backlog`, `echo`, `amplify`, `lure` | The same attacks, by round | |
+| `hoard` | Pads to 4.8 kB, not 4.4 MB | No longer message is carried |
+
+| Check | Was | Is |
+|---|---|---|
+| S8 | No signature over three slots ahead of a quorum's clocks | None before a quorum's votes could have ended the round before. New beside it: the start's bound, and no block final before its beat |
+| A block with no room, for `inclusion` and `not_lost` | Over 1.5 MB of 2 MB | Three quarters of its own room, or of 1 MB. A small block counts as full after a skip, where it had to be late |
+| `not_lost` | Five blocks; ten for a refusal | Five blocks, which is now less time; ten slots with such blocks |
+| A validator whose clock disagrees with most | No part of a quorum from 3 s off | Only from a slot off. The survey is gone |
+| Who may tell everyone of a certificate | A steward of any of several slots | Whoever counts that round's votes, once for each certificate. A signal to more than 8 peers counts as a broadcast, where it took 48 |
+
+| Test | Change | Why |
+|---|---|---|
+| `validators_that_hold_junk_still_fetch_a_justified_block` | Needed 40 MB of junk, not 100 | Only a round's leader can send any. This only shows that the attack was mounted |
+| `junk_that_waits_does_not_delay_an_honest_leaders_block` | Needed 2 junk blocks waiting, not 17 | The same. The limit of 600 ms stays |
+| `colluders_cannot_keep_the_lead_by_showing_each_block_a_slot_later` | A round later, by `snare` with `bait` | |
+| `a_bridge_that_waited_for_a_cut_off_leader_votes_for_the_stand_in` | Every honest round after the cut-off leader's must be final | There are no stand-ins. It covers more rounds |
+| `random_scenarios_keep_every_promise_and_reach_the_rare_branches` | "skips a round" for "waits because its clock is off" | Nobody waits for a clock |
+| `on_the_slowest_promised_links_each_block_is_final_within_three_slots` | The 12 s run from the proposal, not from the report's due time | A leader now dates its block up to a slot back. By the beat it fails, with 16.0 s. A slot's start was its proposal |
+| `validators_that_share_a_link_do_not_overflow_it` | Its 1 s runs from the proposal too | A third of the leaders are dead, and the block after a skip is proposed up to 1 s into its beat. By the beat it fails, with 1.8 s |
+| `a_peer_shows_a_forgotten_vote_that_made_no_quorum` | The disk is copied at 11.9 s, not 10. A forgotten vote is one 100 ms after the last with a quorum, not 1 s | No vote fell between 10 and 11.9 s, and now two blocks' do |
+| `pieces_that_are_false_or_never_come_are_fetched_elsewhere` | A snapshot is preferred from 400 blocks behind | The default went from 128 to 512, and its quick slots hold only three blocks on `world`. In one seed the second validator came back by blocks, which the test forbids |
+| `nothing_is_lost_through_every_kind_of_fault` | Shows that the faults bit by a wait of 2.9 s, not by three missed slots | Blocks that were dated back filled the slots of its 3 s partition |
+| `no-snapshot` | The power fails 1 s sooner | It must follow a snapshot's block, or the test says that it missed |
+| `adversary-twins` | Expects five contested rounds, not evidence by double vote. A new test requires that of one of eight seeds | The sides skip different rounds, so such a fork holds both offences, and chance decides which is met first |
+| `adversary-surround`, `fork-surround-vote` | The second side skips the first one's rounds, by a slow clock. They last longer, and the second has no load meanwhile | Rounds no longer pass with time, so taking turns gave double votes. Both now require evidence by surround vote |
+| Planted: the small block, the skewed clock, the full block | Follow the checks above | |
+| Planted: pruning | One block a slot | Its heights are written out |
+
+## The node's, the client's and the SDK's tests, when rounds replaced the timetable
+
+As strict, but for the clients' wait. Tests that are not listed changed only in names and types. Real nodes now run with four blocks in a slot.
+The staged node puts each block in its slot's last beat, so that its tests of expiry keep their slots, and two new ones use the other beats.
+
+| Test | Change | Why |
+|---|---|---|
+| `a_status_is_never_older_than_a_tip_that_was_seen_before_it` | Compares the slots that the two have closed | A tip no longer has its block's slot. Heights are compared as before |
+| `outside`, the status page | A round in each beat. The countdown reads 0.4 s, for 2.4 s, and the stall is still of 7 slots | The page counts down to the next beat |
+| The SDK's balances after a payment | Wait for the next beat, and not the next slot | `minSlot` is `minBeat`. The balances required are the same |
+| The SDK's deposit example | Waits on the cursor's height, and at the end for a block two slots on | A cursor has no slot |
+| The SDK's old rival | Waits 72 blocks, for 18 | The search covers 16 slots, for 16 blocks |
+| The checker's "never answered" | Needs ten slots with room, for ten blocks | As "still refused" does. Ten blocks now take 10 s, and they took 40 |
+| Clients in drills and simulations | Call a second node after 1.75 s, for 4.75 s | The real clients' rule goes by the blocks in a slot |
+| The benchmarks `flood` and `crowd` | Votes are timed from their block's beat, and the follower's probe is a poll | A round has no time, and the old request is gone |
+
+## The spec's checks, when rounds replaced the timetable
+
+`Progress`, `Restarts` and the unspent nonce are weaker, as above. The rest lost their subject, or are caught by another check.
+
+| Check | Change | Why |
+|---|---|---|
+| `Progress` | Finality by the first timely honest round, as a temporal property of Validator.tla. It was five slots on the timetable, after three old ones | The timetable is gone. No model now checks the five slots, and the bad past is one round long |
+| `Restarts` | Split in two. `Crashes` keeps the signer's separate steps, with the disk intact, at 4 rounds. `Restarts` runs L12 with lost disks, and signs in one step | The survey, and its assumptions about clocks, are gone |
+| `Keeping` | Its blocks are of rounds 1 and 2, not 2 and 3, and it rejoins where it resumed | S8 now needs a certificate of the round before, and only a rejoin writes its floor |
+| Planted: "a quorum one short", "ignoring the source mark", "rejoining too soon" | Caught by `compare`, and no longer by a scenario. `wide.json` is deleted | The rules' outputs differ at once |
+| Planted: the timeouts' quorum, "signing by its own clock", "voting in a closed slot" | Replaced by bugs against S8 and L5 as they now are | Those rules are gone |
+| Planted: "voting before the block is synced" | The view says that a block is kept when it is not | That is where S7 now enters the rules |
+| Planted: "a quorum that both sides can have" | It no longer changes `overlap` too | Each bug is one expression. It violates the same promise |
+| Planted: "leaving the nonce unspent" | The pool also keeps what was paid | With the first edit alone the checker named `validity`, `conservation` and `not_lost`, but not `applied_once`, in five scenarios. Whether a transfer was then applied twice was not established |
+| `a_lone_validator_finalizes_and_traces_across_a_restart` | Reads the trace as plain JSON | The rules' lines are not read back as events. It counts the same two starts |
+
+## When the rounds were audited
+
+All three were changed after they failed. The first is **weaker**: it was right for its rule, and the rule was loosened. No wait is
+required any more, though the head is. The second asked for votes that nothing promises. Its first replacement excused them, and its second reader
+found that weaker, so now it waits for them. That, and the third, have had no second reader.
+
+| Test | Change | Why |
+|---|---|---|
+| `it_goes_on_from_its_record_when_a_live_chain_stops_for_a_slot` | Replaced by `…but_only_with_their_head`. It no longer requires a slot's wait after a quorum has said that it is stalled. It requires that no wait alone is enough, with or without that word, until the head is theirs | The rule changed: the quorum's word is what makes resuming right, and the starter's own timer added only delay |
+| `any_number_of_wrong_clocks_costs_only_time` | A run that finalized a beat beyond its own end may cast its last votes in a second run, which lasts until five slots after that beat. All else is judged on the first. The excuse for unpaid transfers now needs such a beat | In seed 31 the scenario runs one of two clocks 70 s ahead, and the test sets the other an hour ahead. The chain then waits for that beat, as documented |
+| `the_excuse_covers_what_real_nodes_do` | The validator is cut off, where it was 9 to 18 s away, and its clients are told to wait for it. The assertions are the same | It needs a node that passes over its client's block. The distant one stopped doing so: it took no snapshot, and gave all 19 receipts |
+
+Not listed before, and stricter: `tests/restarts` now holds every signature to S8 by the certificates on the victim's disk. Its new switch for the check of
+marks is on in the random attack, as the check always was.

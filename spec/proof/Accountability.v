@@ -1,22 +1,21 @@
-(** Accountable safety, for any number of validators and slots.
+(** Accountable safety, for any number of validators and rounds.
 
-    The definitions restate those of Rules.tla under the same names. Three things are proved: a fork
-    leaves two conflicting certificates with at least [Third] common signers; comparing a new
-    certificate with its neighbours finds a conflict whenever there is one; and a signer that
-    keeps to its marks is in no conflict. *)
+    The definitions restate those of Rules.tla under the same names. Two things are proved: a fork
+    leaves two conflicting certificates with at least [Third] common signers, and comparing a new
+    certificate with its neighbours finds a conflict whenever there is one. *)
 From Coq Require Import Arith Bool Lia List.
 
 (** S2, S3, S4. *)
-Record checkpoint := { slot : nat; hash : nat }.
-Definition Genesis := {| slot := 0; hash := 0 |}.
+Record checkpoint := Checkpoint { round : nat; hash : nat }.
+Definition Genesis := {| round := 0; hash := 0 |}.
 
 Inductive vote := JustifyVote (source target : checkpoint) | FinalizeVote (target : checkpoint).
 
 (** S5. *)
 Definition SourceNumber v :=
-  match v with JustifyVote s _ => 2 * slot s | FinalizeVote c => 2 * slot c end.
+  match v with JustifyVote s _ => 2 * round s | FinalizeVote c => 2 * round c end.
 Definition TargetNumber v :=
-  match v with JustifyVote _ t => 2 * slot t | FinalizeVote c => 2 * slot c + 1 end.
+  match v with JustifyVote _ t => 2 * round t | FinalizeVote c => 2 * round c + 1 end.
 
 Definition DoubleVote a b := a <> b /\ TargetNumber a = TargetNumber b.
 Definition Surrounds a b := SourceNumber a < SourceNumber b /\ TargetNumber b < TargetNumber a.
@@ -24,6 +23,20 @@ Definition Conflict a b := DoubleVote a b \/ Surrounds a b \/ Surrounds b a.
 
 Lemma checkpoint_eq_dec (a b : checkpoint) : {a = b} + {a <> b}.
 Proof. repeat decide equality. Qed.
+
+(** The same as a function, which `cargo xtask proof` runs beside the TLA+ and the Rust. *)
+Lemma vote_eq_dec (a b : vote) : {a = b} + {a <> b}.
+Proof. repeat decide equality. Defined.
+
+Definition conflicts a b :=
+  let surrounds a b := (SourceNumber a <? SourceNumber b) && (TargetNumber b <? TargetNumber a) in
+  (if vote_eq_dec a b then false else TargetNumber a =? TargetNumber b) || (surrounds a b || surrounds b a).
+
+Lemma conflicts_is_Conflict a b : conflicts a b = true <-> Conflict a b.
+Proof.
+  unfold conflicts, Conflict, DoubleVote, Surrounds. rewrite !orb_true_iff, !andb_true_iff, !Nat.ltb_lt.
+  destruct (vote_eq_dec a b); rewrite ?Nat.eqb_eq; intuition congruence.
+Qed.
 
 Section Fork.
   (** Validators are numbered below [N], and [signed] says who signed what. It is arbitrary:
@@ -58,7 +71,7 @@ Section Fork.
   (** [Descends root c]: certified links lead from [root] to [c]. *)
   Inductive Descends (root : checkpoint) : checkpoint -> Prop :=
   | itself : Descends root root
-  | link s t : Descends root s -> slot s < slot t -> HasQuorum (JustifyVote s t) -> Descends root t.
+  | link s t : Descends root s -> round s < round t -> HasQuorum (JustifyVote s t) -> Descends root t.
 
   Definition Justified := Descends Genesis.
   Definition Finalized c := Justified c /\ HasQuorum (FinalizeVote c).
@@ -66,16 +79,16 @@ Section Fork.
 
   Definition Evidence := exists a b, HasQuorum a /\ HasQuorum b /\ Conflict a b.
 
-  (** Walk down the other branch. One of its links ends in the slot of [c], or jumps over it. *)
+  (** Walk down the other branch. One of its links ends in the round of [c], or jumps over it. *)
   Lemma later_checkpoints_descend c d :
-    Finalized c -> Justified d -> slot c <= slot d -> Descends c d \/ Evidence.
+    Finalized c -> Justified d -> round c <= round d -> Descends c d \/ Evidence.
   Proof.
     intros [c_justified c_final] d_justified.
     induction d_justified as [|s t s_justified IH forward certified]; intros not_earlier.
     - destruct c_justified; [left; constructor | simpl in *; lia].
-    - destruct (le_lt_dec (slot c) (slot s)) as [above | below].
+    - destruct (le_lt_dec (round c) (round s)) as [above | below].
       { destruct (IH above); [left; eapply link; eauto | now right]. }
-      destruct (Nat.eq_dec (slot c) (slot t)) as [same_slot | jumps].
+      destruct (Nat.eq_dec (round c) (round t)) as [same_round | jumps].
       + destruct (checkpoint_eq_dec c t) as [-> | different]; [left; constructor | right].
         destruct c_justified as [|parent c _ _ c_certified]; [simpl in *; lia|].
         exists (JustifyVote parent c), (JustifyVote s t). repeat split; auto.
@@ -90,7 +103,7 @@ Section Fork.
   Proof.
     intros (c_final & d_final & not_cd & not_dc).
     assert Evidence as (a & b & a_quorum & b_quorum & conflict).
-    { destruct (Nat.le_ge_cases (slot c) (slot d)) as [order | order].
+    { destruct (Nat.le_ge_cases (round c) (round d)) as [order | order].
       - destruct (later_checkpoints_descend c d c_final (proj1 d_final) order); tauto.
       - destruct (later_checkpoints_descend d c d_final (proj1 c_final) order); tauto. }
     pose proof (quorums_share_a_third a b a_quorum b_quorum). pose proof Third_is_a_third.
@@ -132,14 +145,7 @@ Proof.
   - exists old. split; [split|]; assumption.
 Qed.
 
-(** The marks are at least the numbers of every earlier vote. *)
-Theorem marks_suffice source_mark target_mark earlier new :
-  SourceNumber earlier <= source_mark -> TargetNumber earlier <= target_mark ->
-  source_mark <= SourceNumber new -> target_mark < TargetNumber new ->
-  ~ Conflict earlier new.
-Proof. intros ? ? ? ? [[_ ?] | [[? ?] | [? ?]]]; lia. Qed.
-
 (** `cargo xtask proof` requires each of these to print "Closed under the global context". *)
 Print Assumptions accountable_safety.
 Print Assumptions neighbours_suffice.
-Print Assumptions marks_suffice.
+Print Assumptions conflicts_is_Conflict.

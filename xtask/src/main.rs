@@ -36,7 +36,7 @@ struct Arguments {
 enum Task {
     /// Run the Rust tests but for the slowest, in about two minutes.
     Quick,
-    /// Run the Rust and TypeScript tests, the model checks and the trace replay.
+    /// Run the Rust and TypeScript tests, the proofs, the model checks and the trace replay.
     Test {
         /// Model-check the larger scopes too.
         #[arg(long)]
@@ -50,6 +50,8 @@ enum Task {
         /// Run only the checks whose name contains this.
         filter: Option<String>,
     },
+    /// Give the rules random inputs, and require the same outputs from spec/Validator.tla.
+    Compare(replay::random::Options),
     /// Replay the traces of a drill or a simulation against the spec.
     Replay {
         /// The run's --out folder.
@@ -64,7 +66,12 @@ enum Task {
     },
     /// Take the audits' fixes out one at a time, and see how soon `explore` finds each bug unscripted.
     Refind(refind::Options),
-    /// Check the proof of accountable safety. Needs Coq.
+    /// Attack one real node of 1,200 with 399 colluders, and compare each figure with its target. Needs four idle cores.
+    Siege {
+        /// Run only these rows.
+        rows: Vec<String>,
+    },
+    /// Check the proofs, and that their definitions are the spec's and the code's. Needs Coq.
     Proof,
     /// Test the TypeScript SDK, against a running chain too. Needs Node.js.
     Sdk,
@@ -90,20 +97,26 @@ fn main() -> Result<()> {
             let checker = checker()?;
             shell::run(shell::cargo().args(["test", "--workspace"]))?;
             sdk::test_if_possible()?;
+            proof::check_if_possible(&checker)?;
             spec::check(&checker, large, None)?;
+            replay::random::check(&checker, &replay::random::Options::USUAL)?;
             replay::fresh::check(&checker)
         }
         Task::Spec { large, filter } => spec::check(&checker()?, large, filter.as_deref()),
         Task::Fuzz { targets, inputs, seconds } => fuzz::run(&targets, inputs, seconds, threads),
         Task::Replay { out } => {
-            let verdicts = replay::replay(&checker()?, &out)?;
+            let verdicts = replay::replay(&checker()?, &replay::Run::read(&out)?)?;
             verdicts.iter().for_each(|verdict| println!("{verdict}"));
             shell::conclude("replay", verdicts.iter().map(|verdict| verdict.rejection.is_none()))
         }
+        Task::Compare(options) => replay::random::check(&checker()?, &options),
         Task::Traces => replay::fresh::check(&checker()?),
         Task::Planted { filter } => replay::planted::check(&checker()?, filter.as_deref()),
         Task::Refind(options) => refind::run(&options),
+        Task::Siege { rows } => shell::run(
+            shell::cargo().args(["bench", "-p", "tessel-node", "--bench", "siege", "--"]).args(rows),
+        ),
         Task::Sdk => sdk::test(),
-        Task::Proof => proof::check(),
+        Task::Proof => proof::check(&checker()?),
     }
 }

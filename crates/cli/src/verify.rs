@@ -105,7 +105,7 @@ fn receipt(file: &[u8], chain: &Chain) -> Result<Proved> {
     receipt.verify(chain)?;
     let (transfer, header) = (receipt.transfer, &receipt.finality.header);
     let json =
-        json!({ "id": transfer.id(), "transfer": transfer, "slot": header.slot, "height": header.height });
+        json!({ "id": transfer.id(), "transfer": transfer, "round": header.round, "height": header.height });
     Ok((explain::receipt(&receipt, chain), json, Claims::of_receipt(&receipt)))
 }
 
@@ -124,7 +124,7 @@ fn account(file: &[u8], chain: &Chain) -> Result<Proved> {
     proof.verify(chain)?;
     Ok((
         explain::account(&proof, chain),
-        json!({ "account": proof.account, "slot": proof.finality.header.slot }),
+        json!({ "account": proof.account, "round": proof.finality.header.round }),
         Claims::of_finality(&proof.finality),
     ))
 }

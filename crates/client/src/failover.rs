@@ -24,7 +24,7 @@ pub struct Patience {
 
 impl Patience {
     pub fn of(chain: &Chain) -> Self {
-        Self::new(chain.slot_ms(), 1)
+        Self::new(chain.slot_ms(), chain.beats_per_slot().into())
     }
 
     pub fn new(slot_ms: u64, blocks_per_slot: u64) -> Self {

@@ -117,9 +117,9 @@ impl Search {
     /// Each block is later than its parent, so the link is no more blocks away than it is steps in time.
     fn narrowed(&self, header: Option<&Header>) -> Option<RangeInclusive<u32>> {
         let (low, high) = self.heights.clone().into_inner();
-        let (height, sought) = (self.wanted.0, self.sides[self.side].target().slot.0);
+        let (height, sought) = (self.wanted.0, self.sides[self.side].target().round.0);
         let below = height.checked_sub(1)?;
-        match header.map(|header| (header.parent.slot.0, header.checkpoint().slot.0)) {
+        match header.map(|header| (header.parent.round.0, header.checkpoint().round.0)) {
             None => Some(low..=below),
             Some((source, _)) if sought <= source => {
                 Some(low.max(below.saturating_sub(source - sought))..=below)

@@ -134,7 +134,8 @@ fn nothing_is_lost_through_every_kind_of_fault() {
     let report = drill.run();
     assert_eq!(report["transfers"]["finalized"], 840);
     assert_eq!(report["recoveries_ms"].as_array().unwrap().len(), 2);
-    assert!(report["missed_slots"].as_u64().unwrap() >= 3, "the faults must bite");
+    // A leader may date its block back into a slot that had none, so the partition shows in the wait.
+    assert!(report["wait_ms"]["max"].as_u64().unwrap() >= 2_900, "the faults must bite");
     assert!(report["notes"].to_string().contains("cannot drop unsynced writes"));
     assert!(fs::read_to_string(drill.path("out/traces/3.jsonl")).unwrap().contains("disk_replaced"));
 }
@@ -213,7 +214,8 @@ fn hosts_need_no_controller_and_one_can_lose_power() {
 #[test]
 fn load_carries_on_from_the_nonces_that_it_finds() {
     let drill = Drill::new(json!({}));
-    let plan = Plan { seed: 1, validators: 4, wallets: 100, start: clock::now(), slot_ms: 1000 };
+    let plan =
+        Plan { seed: 1, validators: 4, wallets: 100, start: clock::now(), slot_ms: 1000, blocks_per_slot: 4 };
     let configs = Devnet::derive(plan).unwrap().write_local(&drill.path("devnet")).unwrap();
     let urls: Vec<_> = configs.iter().map(|config| format!("http://{}", config.http)).collect();
     fs::write(drill.path("nodes.json"), json!(urls).to_string()).unwrap();

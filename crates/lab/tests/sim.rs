@@ -4,17 +4,17 @@ use std::path::Path;
 
 use rayon::prelude::*;
 use serde_json::json;
-use tessel_consensus::{Roster, timetable::is_strong};
+use tessel_consensus::Roster;
 use tessel_lab::check::{Promise, recovery_after};
 use tessel_lab::explore::{self, Findings, draw, draw_scripted, draw_unscripted, examine};
 use tessel_lab::record::{Answer, Fact, Reason, Reply};
 use tessel_lab::recovery::{self, Before, Faulty, Links, Row, Setting};
 use tessel_lab::scenario::{Action, Behaviour, Fault, Group, Scenario};
 use tessel_lab::sim::{self, Funds};
-use tessel_protocol::{Slot, ValidatorId};
+use tessel_protocol::{Round, ValidatorId};
 
 /// The seeds of `tessel-lab explore` that once failed, and now pass. The journal says why each did.
-/// A seed keeps its faults, but any change to the genesis draws it other stewards. So these are a second
+/// A seed keeps its faults, but any change to the genesis draws it other leaders. So these are a second
 /// net: a fix that depends on who leads needs a test of its own.
 const ONCE_FAILED: &[u64] = &[
     133, 165, 282, 338, 471, 633, 698, 793, 814, 963, 1147, 1329, 1436, 1598, 1665, 1668, 1731, 1786, 2305,
@@ -78,7 +78,7 @@ fn random_scenarios_keep_every_promise_and_reach_the_rare_branches() {
         "receipt from the store",
         "rejoins a live chain",
         "rejoins a stalled chain from its record",
-        "waits because its clock is off",
+        "skips a round",
         "waits for want of a record",
     ] {
         assert!(findings.tally.branches.contains_key(branch), "never reached: {branch}\n{findings}");
@@ -93,7 +93,7 @@ fn the_unscripted_adversary_breaks_no_promise_and_is_felt() {
     }
 }
 
-/// A node once forgot a steward's first proposal when its clock jumped, and then held a second.
+/// A node once forgot a leader's first proposal when its clock jumped, and then held a second.
 #[test]
 fn a_clock_that_jumps_back_lets_in_no_second_proposal() {
     let skew = |at_s: u32, ms| json!({"at_s": at_s, "do": "clock_skew", "validators": [3], "ms": ms});
@@ -125,12 +125,25 @@ fn any_number_of_wrong_clocks_costs_only_time() {
         }
         scenario.faults.sort_by_key(Fault::at_ms);
         let mut run = sim::run(&scenario, seed, &funds, None).unwrap();
+        // A quorum whose clocks were all ahead may have finalized a beat beyond the run's end. It must go on from there.
+        let beats = run.record.entries.iter().filter_map(|entry| match &entry.fact {
+            Fact::Finalized(block) => Some(block.beat),
+            _ => None,
+        });
+        let lead_ms = beats.max().map_or(0, |beat| run.chain.time_of(beat).since(run.record.end));
+        let goes_on_later = (1..HOUR_MS as u64 / 2).contains(&lead_ms) && {
+            let mut longer = scenario.clone();
+            let drain_ms = scenario.end_ms() - scenario.duration_ms() + lead_ms + 5 * u64::from(scenario.slot_ms);
+            longer.drain_s = Some(drain_ms as f64 / 1000.0);
+            let violations = sim::run(&longer, seed, &funds, None).unwrap().check().violations;
+            violations.iter().all(|violation| violation.promise != Promise::Expectation)
+        };
         // The checker times expiry by the true clock, and a chain that follows these gets there sooner.
         // A node may say so once it has itself reported a block that late.
         let last_valid = scenario.last_valid_slot(&run.chain, run.record.start);
         let mut expired_at = std::collections::BTreeMap::new();
         for entry in &run.record.entries {
-            if matches!(&entry.fact, Fact::Finalized(block) if block.checkpoint.slot >= last_valid) {
+            if matches!(&entry.fact, Fact::Finalized(block) if run.chain.slot_closed_by(block.beat) >= last_valid) {
                 expired_at.entry(entry.validator).or_insert(entry.at);
             }
         }
@@ -145,8 +158,9 @@ fn any_number_of_wrong_clocks_costs_only_time() {
         });
         let mut violations = run.check().violations;
         violations.retain(|violation| violation.promise != Promise::Recovery);
-        // A quorum that has signed for slots an hour ahead waits for that hour, and nobody is paid meanwhile.
-        if ms == HOUR_MS && recovery_after(&scenario, &run.record, scenario.duration_ms()).is_none() {
+        violations.retain(|violation| !(goes_on_later && violation.promise == Promise::Expectation));
+        // A quorum that has finalized a beat an hour ahead waits for that hour, and nobody is paid meanwhile.
+        if lead_ms > 0 && ms == HOUR_MS && recovery_after(&scenario, &run.record, scenario.duration_ms()).is_none() {
             violations.retain(|violation| violation.promise != Promise::Inclusion);
         }
         assert_eq!(violations, [], "seed {seed}, clocks off by {ms} ms");
@@ -165,7 +179,6 @@ fn each_adversary_is_withstood() {
         ("spoil-shares", "distrusts a peer"),
         ("counterfeit", "distrusts a peer"),
         ("false-history", "takes up a snapshot"),
-        ("twins", "proves a fork by double votes"),
         ("surround", "proves a fork by surround votes"),
     ];
     let folders =
@@ -173,13 +186,26 @@ fn each_adversary_is_withstood() {
     let mut scenarios: Vec<_> =
         folders.filter_map(|entry| Scenario::read(&entry.unwrap().path()).ok()).collect();
     scenarios.retain(|scenario| scenario.name.starts_with("adversary-"));
-    assert_eq!(scenarios.len(), 20);
+    assert_eq!(scenarios.len(), 21);
     scenarios.par_iter().for_each(|scenario| {
         let findings = withstand(scenario, 1);
         for (_, mark) in marks.iter().filter(|(name, _)| scenario.name == format!("adversary-{name}")) {
             assert!(findings.tally.branches.contains_key(mark), "{} never {mark}", scenario.name);
         }
     });
+}
+
+/// The sides of a fork skip different rounds, so it holds both offences, and chance decides which is met first.
+#[test]
+fn twins_are_convicted_of_double_votes() {
+    let folder = format!("{}/../../scenarios/adversaries/adversary-twins", env!("CARGO_MANIFEST_DIR"));
+    let scenario = Scenario { load: None, wallets: Some(2), ..Scenario::read(Path::new(&folder)).unwrap() };
+    let findings = (1..=8)
+        .into_par_iter()
+        .map(|seed| withstand(&scenario, seed))
+        .reduce(Findings::default, Findings::and);
+    assert_eq!(findings.forks, 8);
+    assert!(findings.tally.branches.contains_key("proves a fork by double votes"), "{findings}");
 }
 
 #[test]
@@ -218,11 +244,10 @@ fn half_of_the_clocks_jumping_together_costs_only_as_long_as_it_lasts() {
     (0..10).for_each(|seed| drop(withstand(&serde_json::from_str(scenario).unwrap(), seed)));
 }
 
-/// L1. Validator 2 reaches only validator 3, whom the quorum needs. When 2 is a strong slot's first
-/// steward, 3 turns the stand-in's shards away until 2's block is overdue, and must then fetch them at once.
+/// Validator 2 reaches only validator 3, whom the quorum needs, and who must not be held up by what it hears from 2.
 #[test]
-fn a_bridge_that_waited_for_a_cut_off_leader_votes_for_the_stand_in() {
-    let (cut_off, bridge) = (ValidatorId(2), ValidatorId(3));
+fn a_bridge_that_waited_for_a_cut_off_leader_votes_for_the_next() {
+    let cut_off = ValidatorId(2);
     let scenario = json!({"validators": 4, "duration_s": 200, "drain_s": 0, "wallets": explore::WALLETS,
         "load": {"per_second": 3, "wallets": explore::WALLETS, "traffic": "scattered"},
         "faults": [{"at_s": 0, "do": "partition", "sides": [[2], [0, 1]]}]});
@@ -231,26 +256,28 @@ fn a_bridge_that_waited_for_a_cut_off_leader_votes_for_the_stand_in() {
     let rescues = (0..40).into_par_iter().map(|seed| {
         let run = sim::run(&scenario, seed, &funds, None).unwrap();
         let (roster, history) = (Roster::new(&run.chain), run.check().history);
-        let is_final = |slot| history.blocks.iter().any(|(block, _)| block.checkpoint.slot == slot);
-        let slots = run.chain.slot_at(run.record.start).0 + 3..run.chain.slot_at(run.record.end).0 - 2;
-        // The cut-off steward needs reports, which it lacks, unless one of the last two slots has only just
-        // been justified. If the bridge is next in rank, the others wait for it, and the slot is lost.
-        let needs_rescue = |&slot: &Slot| {
-            let (stewards, last_strong) = (roster.stewards(slot), roster.stewards(slot - 2));
-            let needs_reports = !is_final(slot - 1) && last_strong[0] != cut_off;
-            is_strong(slot) && needs_reports && stewards[0] == cut_off && stewards[1] != bridge
-        };
-        let rescued = |&slot: &Slot| assert!(is_final(slot), "seed {seed} lost slot {}", slot.0);
-        slots.map(Slot).filter(needs_rescue).inspect(rescued).count()
+        let later = history.blocks.iter().filter(|(_, at)| *at > run.record.start + 3 * run.chain.slot_ms());
+        let rounds: Vec<_> = later.map(|(block, _)| block.checkpoint.round).collect();
+        let needs_rescue =
+            |&round: &Round| roster.leader(round - 1) == cut_off && roster.leader(round) != cut_off;
+        let rescued = |round: &Round| assert!(rounds.contains(round), "seed {seed} lost round {round}");
+        let (_, last_at) = history.blocks.last().unwrap();
+        assert!(*last_at + 2 * run.chain.slot_ms() >= run.record.end, "seed {seed}: the chain stopped");
+        (rounds[0].0..rounds[rounds.len() - 1].0).map(Round).filter(needs_rescue).inspect(rescued).count()
     });
-    assert!(rescues.sum::<usize>() >= 10, "too few slots needed the stand-in");
+    assert!(rescues.sum::<usize>() >= 10, "too few rounds followed the cut-off leader's");
 }
 
 #[test]
 fn every_row_of_the_recovery_table_recovers() {
     let funds = Funds::new(recovery::WALLETS).unwrap();
-    let setting =
-        Setting { validators: 40, per_second: 10.0, slow_ms: 1900.0, adversary: Behaviour::Sabotage };
+    let setting = Setting {
+        validators: 40,
+        per_second: 10.0,
+        slow_ms: 1900.0,
+        adversary: Behaviour::Sabotage,
+        tactics: None,
+    };
     let mut rows = Vec::new();
     for before in [Before::Healthy, Before::Split, Before::Swap, Before::Chaos] {
         for faulty in [Faulty::None, Faulty::Crash, Faulty::Byzantine] {

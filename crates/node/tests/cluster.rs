@@ -7,13 +7,20 @@ use tessel_client::{Client, Outcome, Verifier};
 use tessel_node::devnet::{self, Devnet, Plan};
 use tessel_node::{Config, Hooks, Node};
 use tessel_protocol::{Receipt, Slot, Transfer, Wallet};
-use tessel_replica::{Event, Phase};
+use tessel_replica::Phase;
 
 /// Far longer than anything takes, so that only a node that is stuck fails a test.
 const PATIENCE: Duration = Duration::from_secs(120);
 
 fn found(folder: &Path, validators: u16) -> Vec<Config> {
-    let plan = Plan { seed: 1, validators, wallets: 10, start: tessel_node::now(), slot_ms: 600 };
+    let plan = Plan {
+        seed: 1,
+        validators,
+        wallets: 10,
+        start: tessel_node::now(),
+        slot_ms: 600,
+        blocks_per_slot: 4,
+    };
     Devnet::derive(plan).unwrap().write_local(folder).unwrap()
 }
 
@@ -67,8 +74,8 @@ fn a_lone_validator_finalizes_and_traces_across_a_restart() {
         node.stop().unwrap();
     }
     let text = std::fs::read_to_string(trace).unwrap();
-    let events = text.lines().map(|line| serde_json::from_str(line).unwrap());
-    assert_eq!(events.filter(|event| matches!(event, Event::Started { .. })).count(), 2);
+    let events = text.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap());
+    assert_eq!(events.filter(|event| event["event"] == "started").count(), 2);
 }
 
 #[test]

@@ -63,7 +63,7 @@ pub struct FeedBlock {
 }
 
 impl FeedBlock {
-    pub const VERSION: u32 = 1;
+    pub const VERSION: u32 = 2;
 
     /// The links from the block's grandparent to the last header, and the certificate that finalizes that.
     pub fn certificates(&self) -> impl Iterator<Item = &Certificate> {

@@ -6,7 +6,7 @@ use tessel_network::transport::Purpose;
 use tessel_protocol::{Chain, ValidatorId};
 
 use crate::interface::{Input, Recipients};
-use crate::message::{Message, Request};
+use crate::message::Message;
 
 impl Input {
     /// The peer that this came from, if it is a message.
@@ -27,20 +27,10 @@ impl Message {
             (Self::Shard(_) | Self::Ask(_), Recipients::One(peer)) if heard != Some(*peer) => Purpose::Own,
             (_, Recipients::One(_)) => Purpose::Answer,
             (Self::Shard(shard), _) => {
-                let over = chain.duration_of(shards::spread_interval(&shard.part));
+                let over = chain.duration_of(shards::spread_interval(&shard.body));
                 Purpose::Relay { proposer: shard.proposer, over }
             }
             _ => Purpose::Own,
-        }
-    }
-
-    /// Whether the replica should see this. A request of a few bytes can take megabytes from the
-    /// disk, so one that is not answered from memory is dropped unless the outbox `may_answer` its sender.
-    pub fn is_heeded(&self, may_answer: impl FnOnce() -> bool) -> bool {
-        match self {
-            Self::Ask(Request::Status { .. } | Request::Proposal { .. } | Request::Shards { .. }) => true,
-            Self::Ask(_) => may_answer(),
-            _ => true,
         }
     }
 }

@@ -133,7 +133,7 @@ fn live(chain: &Arc<Chain>, disk: Disk, fuse: usize, requests: &[Statement]) -> 
                 Statement::Proposal(block) => signer.sign_proposal(block).map(drop),
                 // Stands for a validator's first start.
                 Statement::Probe => signer.raise(Marks::default()),
-                Statement::Reached(_) => unreachable!("it is not recorded"),
+                Statement::Skip(_) => unreachable!("it is not recorded"),
             };
             assert_eq!(outcome.as_ref().is_err_and(SignerError::is_fatal), disk.lock().unwrap().blown);
             signed.extend(outcome.ok().map(|()| *request));
@@ -159,7 +159,7 @@ fn first_lives(chain: &Arc<Chain>, sync_removed: bool) -> Vec<Life> {
 fn conflict(a: &Statement, b: &Statement) -> bool {
     match (a, b) {
         (Statement::Vote(a), Statement::Vote(b)) => a.conflict(b).is_some(),
-        (Statement::Proposal(a), Statement::Proposal(b)) => a.slot == b.slot && a != b,
+        (Statement::Proposal(a), Statement::Proposal(b)) => a.round == b.round && a != b,
         _ => false,
     }
 }

@@ -3,16 +3,20 @@
 //! Each runs twice. Real processes show that the program as shipped keeps to the spec. The simulator
 //! runs the same on any machine, so every action is exercised however slow this one is.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 
-use super::{Verdict, replay};
+use super::run::name_of;
+use super::{Run, replay, tampering};
 use crate::checker::Checker;
 use crate::shell;
+
+/// The run whose first trace is tampered with. It has both skipped and justified rounds early on.
+const TAMPERED: &str = "sim partitioned";
 
 #[derive(Clone, Copy)]
 pub enum Runner {
@@ -30,39 +34,35 @@ impl Runner {
 }
 
 /// A built `tessel-lab`.
-pub struct Lab {
-    target: PathBuf,
-}
+pub struct Lab(PathBuf);
 
 impl Lab {
-    pub fn build(source: &Path, target: PathBuf) -> Result<Self> {
+    pub fn build(source: &Path, target: &Path) -> Result<Self> {
         let mut cargo = shell::cargo();
         cargo.current_dir(source).args(["build", "--quiet", "--package", "tessel-lab", "--target-dir"]);
-        shell::run(cargo.arg(&target))?;
-        Ok(Self { target })
+        shell::run(cargo.arg(target))?;
+        Ok(Self(target.join("debug/tessel-lab")))
     }
 
-    /// Runs a scenario, and replays its traces. Whether the promises held is for the lab's own tests to
-    /// judge: with slots this short a busy machine may be late, which the spec allows.
-    pub fn run(&self, checker: &Checker, runner: Runner, scenario: &Path) -> Result<Vec<Verdict>> {
-        replay(checker, &self.record(runner, scenario)?)
+    pub fn command(&self, runner: Runner, scenario: &Path) -> Command {
+        let mut lab = Command::new(&self.0);
+        lab.arg(runner.name()).arg(scenario).args(["--seed", "1"]);
+        lab
     }
 
-    /// Runs a scenario, and returns the folder with its report and traces.
-    pub fn record(&self, runner: Runner, scenario: &Path) -> Result<PathBuf> {
-        let out = self.target.join("spec").join(title(runner, scenario).replace(' ', "-"));
+    /// Runs a scenario, which leaves its report and traces in `out`. Whether the promises held is for the lab's own
+    /// tests to judge: with slots this short a busy machine may be late, which the spec allows.
+    pub fn record(lab: &mut Command, out: &Path) -> Result<()> {
         if out.exists() {
-            fs::remove_dir_all(&out)?;
+            fs::remove_dir_all(out)?;
         }
-        let mut lab = Command::new(self.target.join("debug/tessel-lab"));
-        lab.arg(runner.name()).arg(scenario).arg("--out").arg(&out);
-        let output = lab.args(["--seed", "1"]).output().context("could not start tessel-lab")?;
+        let output = lab.arg("--out").arg(out).output().context("could not start tessel-lab")?;
         ensure!(
             out.join("report.json").exists(),
             "{lab:?} failed:\n{}",
             String::from_utf8_lossy(&output.stderr)
         );
-        Ok(out)
+        Ok(())
     }
 }
 
@@ -71,35 +71,55 @@ fn title(runner: Runner, scenario: &Path) -> String {
 }
 
 pub fn check(checker: &Checker) -> Result<()> {
-    let lab = Lab::build(&shell::root(), shell::target())?;
+    let lab = Lab::build(&shell::root(), &shell::target())?;
     let mut runs = Vec::new();
     for entry in fs::read_dir(shell::root().join("spec/replay/scenarios"))? {
         let scenario = entry?.path();
         runs.extend([Runner::Drill, Runner::Sim].map(|runner| (runner, scenario.clone())));
     }
-    let verdicts = checker.each(&runs, |(runner, scenario)| {
-        let verdicts = lab.run(checker, *runner, scenario)?;
+    let results = checker.each(&runs, |(runner, scenario)| {
+        let title = title(*runner, scenario);
+        let out = shell::target().join("spec").join(title.replace(' ', "-"));
+        Lab::record(&mut lab.command(*runner, scenario), &out)?;
+        let run = Run::read(&out)?;
+        let verdicts = replay(checker, &run)?;
         let rejected: Vec<_> = verdicts.iter().filter(|verdict| verdict.rejection.is_some()).collect();
         rejected.iter().for_each(|verdict| println!("{verdict}"));
+        let mut passed = vec![rejected.is_empty()];
         if rejected.is_empty() {
-            let steps: usize = verdicts.iter().map(|verdict| verdict.actions.len()).sum();
-            println!("ok      {}: {} traces, {steps} steps", title(*runner, scenario), verdicts.len());
+            let events: usize = verdicts.iter().map(|verdict| verdict.lines).sum();
+            println!("ok      {title}: {} traces, {events} events", verdicts.len());
+            if title == TAMPERED {
+                passed.push(tampering::check(checker, &run)?);
+            }
         }
-        Ok(verdicts)
+        Ok((passed, kinds(&run)))
     })?;
-    let verdicts: Vec<Verdict> = verdicts.into_iter().flatten().collect();
-    let accepted = verdicts.iter().map(|verdict| verdict.rejection.is_none());
-    shell::conclude("traces", accepted.chain([covers_every_action(&verdicts)?]))
+    let (passed, kinds): (Vec<_>, Vec<_>) = results.into_iter().unzip();
+    let is_covered = covers_everything(&kinds.into_iter().flatten().collect())?;
+    shell::conclude("traces", passed.into_iter().flatten().chain([is_covered]))
 }
 
-fn covers_every_action(verdicts: &[Verdict]) -> Result<bool> {
-    let module = fs::read_to_string(shell::root().join("spec/replay/Replay.tla"))?;
-    let actions = module.split("step.do = \"").skip(1).filter_map(|rest| rest.split('"').next());
-    let mut taken: BTreeMap<&str, usize> = actions.map(|action| (action, 0)).collect();
-    for action in verdicts.iter().flat_map(|verdict| &verdict.actions) {
-        *taken.entry(action).or_default() += 1;
+/// The names of a run's events, and of its rules' inputs and actions.
+fn kinds(run: &Run) -> BTreeSet<String> {
+    let mut kinds = BTreeSet::new();
+    for event in run.traces.iter().flat_map(|trace| trace.events()) {
+        let variants = event["actions"].as_array().into_iter().flatten().chain([&event["input"]]);
+        kinds.extend(variants.filter_map(|variant| variant.as_object()?.keys().next().cloned()));
+        kinds.insert(name_of(event).to_owned());
     }
-    let covered = taken.values().all(|&times| times > 0);
-    println!("{:<8}every action is exercised: {taken:?}", if covered { "ok" } else { "FAILED" });
-    Ok(covered)
+    kinds
+}
+
+/// Whether the runs have reached each case of Replay.tla.
+fn covers_everything(kinds: &BTreeSet<String>) -> Result<bool> {
+    let module = fs::read_to_string(shell::root().join("spec/replay/Replay.tla"))?;
+    let cases = ["line.event = \"", "name = \"", "input[1] = \""].map(|before| module.split(before).skip(1));
+    let cases: BTreeSet<_> = cases.into_iter().flatten().filter_map(|rest| rest.split('"').next()).collect();
+    let missed: Vec<_> = cases.iter().filter(|case| !kinds.contains(**case)).collect();
+    match missed.is_empty() {
+        true => println!("ok      all {} kinds of event, input and action occur", cases.len()),
+        false => println!("FAILED  no run has any of {missed:?}"),
+    }
+    Ok(missed.is_empty())
 }

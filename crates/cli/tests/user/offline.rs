@@ -86,7 +86,7 @@ fn a_proof_or_a_genesis_in_another_spelling_is_refused() {
     shell.fails("verify proof.json --genesis genesis.json", "NOT valid");
     let mut listed = proofs[0]["proof"].clone();
     let parent = &mut listed["finality"]["header"]["parent"];
-    *parent = Value::from([parent["slot"].take(), parent["hash"].take()]);
+    *parent = Value::from([parent["round"].take(), parent["hash"].take()]);
     shell.write("proof.json", listed);
     shell.fails("verify proof.json --genesis genesis.json", "$.finality.header.parent is not spelled as");
 
@@ -114,7 +114,7 @@ fn two_sides_of_a_fork_make_evidence_or_say_what_to_fetch() {
     let lacking = verify("ours-5 theirs-5");
     assert_eq!((&lacking["fork"], &lacking["evidence"]), (&Value::from(true), &Value::Null));
     assert_eq!(lacking["fetch"][0]["side_of"], "theirs-5");
-    assert_eq!(lacking["fetch"][0]["first_block_from_slot"], 5);
+    assert_eq!(lacking["fetch"][0]["first_block_from_round"], 5);
     assert!(!shell.path("made").exists());
 
     for files in ["ours-5 theirs-5 theirs-3", "ours-2 theirs-2"] {

@@ -9,8 +9,6 @@ use tessel_ledger::{Draft, Executed, State};
 use tessel_network::shards;
 use tessel_protocol::{Chain, Header, SignedTransfer, Slot, Transfer, Wallet};
 
-/// Nearly as many transfers of no amount as a body can hold, whatever their accounts' numbers.
-pub const FULL_BODY_TRANSFERS: usize = 27_000;
 /// How many slots a transfer stays valid after the one that it is made for. It is spelt in one byte.
 const LIFETIME_SLOTS: u32 = 100;
 
@@ -64,7 +62,7 @@ impl Purse {
     }
 }
 
-/// Transfers as one part of a body of `slot`. Nothing is checked, so the part need not be valid.
+/// Transfers as a body of `slot`. Nothing is checked, so it need not be valid.
 /// Those that have no spelling, between accounts that `state` lacks or past their last slot, are left out.
 pub fn spell(state: &State, slot: Slot, transfers: &[SignedTransfer]) -> Bytes {
     let numbers = |transfer: &Transfer| {
@@ -73,32 +71,30 @@ pub fn spell(state: &State, slot: Slot, transfers: &[SignedTransfer]) -> Bytes {
         let sender = 2 * u64::from(from) + u64::from(transfer.tag.is_some());
         Some([sender, u64::from(to) + 1, transfer.amount, transfer.fee, lifetime.into()])
     };
-    let mut part = Vec::new();
+    let mut body = Vec::new();
     for SignedTransfer { transfer, signature } in transfers {
         let Some(numbers) = numbers(transfer) else { continue };
         for mut number in numbers.into_iter().chain(transfer.tag) {
             while number >= 0x80 {
-                part.push(number as u8 | 0x80);
+                body.push(number as u8 | 0x80);
                 number >>= 7;
             }
-            part.push(number as u8);
+            body.push(number as u8);
         }
-        part.extend(signature.0);
+        body.extend(signature.0);
     }
-    part.into()
+    body.into()
 }
 
 /// What a body of `slot` leads to from `state`, if its transfers succeed. Signatures are not checked.
-pub fn execute(chain: &Chain, state: &State, slot: Slot, body: &[Bytes]) -> Option<Executed> {
-    let mut draft = Draft::new(state, chain, slot);
-    body.iter().try_for_each(|part| draft.replay(part)).ok()?;
-    Some(draft.finish())
+pub fn execute(chain: &Chain, state: &State, slot: Slot, body: &[u8]) -> Option<Executed> {
+    Draft::new(state, chain, slot).replay(body).ok()
 }
 
 /// A header that names `body` and commits to `executed`, whether or not the one leads to the other.
-pub fn commit(header: Header, body: &[Bytes], executed: &Executed) -> Header {
+pub fn commit(header: Header, body: &[u8], executed: &Executed) -> Header {
     Header {
-        parts: body.iter().map(|part| shards::commit(part)).collect(),
+        body: shards::commit(body),
         transfers: executed.transfers.len() as u32,
         transfers_root: executed.transfers.root(),
         state: executed.state.summary(),
@@ -114,14 +110,15 @@ mod tests {
     use crate::wallets::{FIRST_BALANCE, Wallets};
 
     #[test]
-    fn a_purse_makes_a_valid_part_of_what_it_can_afford() {
+    fn a_purse_makes_a_valid_body_of_what_it_can_afford() {
         let state = State::new(Wallets::derive(300).accounts(), 0).unwrap();
         let chain = Chain::new(Genesis { state: state.summary(), ..fixture::genesis(1) }).unwrap();
         let order = Order { from: 0, to: 3, amount: FIRST_BALANCE / 4, count: 9 };
         let pay = |wallets| Purse { wallets, sign: Wallet::sign }.pay(&chain, &state, Slot(7), order);
-        let mut draft = Draft::new(&state, &chain, Slot(7));
-        draft.apply(&spell(&state, Slot(7), &pay(vec![299, 298])), &chain).unwrap();
-        assert_eq!(draft.finish().state.get(298).unwrap().balance, FIRST_BALANCE + 3 * order.amount);
+        let block = Draft::new(&state, &chain, Slot(7))
+            .apply(&spell(&state, Slot(7), &pay(vec![299, 298])), &chain)
+            .unwrap();
+        assert_eq!(block.state.get(298).unwrap().balance, FIRST_BALANCE + 3 * order.amount);
         assert!(pay(Vec::new()).is_empty());
     }
 }

@@ -15,10 +15,10 @@ const LAST_SLOTS: u64 = 5;
 pub(super) fn check(run: &Run, chain: &Chain, findings: &mut Findings) {
     let expect = &run.scenario.expect;
     let mut miss = |detail: String| findings.violate(Promise::Expectation, || detail);
-    let (heights, slots) =
-        (disputes(run, |block| block.height.0), disputes(run, |block| block.checkpoint.slot.0));
-    let extent = format!("different blocks were final at {heights} heights, and in {slots} slots");
-    if Some(heights) < expect.forked_blocks || Some(slots) < expect.contested_slots {
+    let (heights, rounds) =
+        (disputes(run, |block| block.height.0), disputes(run, |block| block.checkpoint.round.0));
+    let extent = format!("different blocks were final at {heights} heights, and in {rounds} rounds");
+    if Some(heights) < expect.forked_blocks || Some(rounds) < expect.contested_slots {
         miss(format!("the fork is too short: {extent}"));
     }
     if let Some(wanted) = expect.fork_by {
@@ -58,7 +58,8 @@ fn disputes(run: &Run, place: impl Fn(&Block) -> u32) -> usize {
     reports.values().filter(|blocks| blocks.len() > 1).count()
 }
 
-/// Whether a validator's reports, since it was last wiped, leap over a long stretch of heights.
+/// Whether a validator's reports, since it was last wiped, leap over a long stretch of heights, or it
+/// took up a snapshot. That leap may be shorter than an interval, if its first answers brought a few blocks.
 fn took_snapshot(run: &Run, who: ValidatorId) -> bool {
     let wipes = |fault: &&Fault| matches!(fault.action, Action::Wipe { .. }) && fault.action.names(who);
     let wiped =
@@ -71,6 +72,7 @@ fn took_snapshot(run: &Run, who: ValidatorId) -> bool {
             block.height
                 >= std::mem::replace(&mut last, block.height) + run.scenario.limits.snapshot_interval_blocks
         }
+        Fact::Skipped(_) => true,
         _ => false,
     })
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_protocol::{Chain, Checkpoint, Height, Time, ValidatorId};
 
-use super::{Findings, Promise, Run, Signatures};
+use super::{Findings, Promise, Run, Signatures, validity::Room};
 use crate::record::{Block, Fact};
 use crate::scenario::Action;
 
@@ -57,12 +57,19 @@ impl History {
         Some(&self.blocks[place].0)
     }
 
+    /// Whether a block's body took three quarters of the room that its leader would fill. If its parent was
+    /// never reported, it is taken to have had all that its beat allows.
+    pub(super) fn is_full(&self, chain: &Chain, block: &Block) -> bool {
+        let room = Room::after(chain, self.block(block.parent).map(|parent| parent.beat));
+        4 * block.body_bytes as usize >= 3 * room.usual(block.beat)
+    }
+
     /// Whether a block with a finalize certificate is at odds with all that honest nodes reported.
     pub(super) fn contradicts(&self, block: Checkpoint) -> bool {
-        let next = self.blocks.partition_point(|(known, _)| known.checkpoint.slot < block.slot);
+        let next = self.blocks.partition_point(|(known, _)| known.checkpoint.round < block.round);
         // Only a block at or before the next one's parent could be hidden by a gap in the reports.
         let passed_over = |(known, _): &(Block, Time)| {
-            known.parent.slot < block.slot || self.reported.contains(&known.parent)
+            known.parent.round < block.round || self.reported.contains(&known.parent)
         };
         !self.reported.contains(&block) && self.blocks.get(next).is_some_and(passed_over)
     }
@@ -83,11 +90,12 @@ impl History {
         let mut own_reports = BTreeMap::new();
         for entry in run.honest_entries() {
             let Fact::Finalized(block) = &entry.fact else { continue };
-            let (who, slot, height) = (entry.validator, block.checkpoint.slot, block.height);
+            let (who, round, height) = (entry.validator, block.checkpoint.round, block.height);
             if !signatures.could_be_final(block.checkpoint, entry.at) {
                 let when = run.when(entry.at);
-                let detail =
-                    || format!("validator {who} called slot {slot} final at {when}, with no quorum for that");
+                let detail = || {
+                    format!("validator {who} called round {round} final at {when}, with no quorum for that")
+                };
                 findings.violate(Promise::Finality, detail);
             }
             // Without a fork, no node can have reported two blocks of one height.
@@ -109,7 +117,7 @@ pub(super) fn precedes(block: &Block, later: &Block) -> bool {
     match later.height.0 - block.height.0 {
         0 => false,
         1 => later.parent == block.checkpoint,
-        _ => block.checkpoint.slot < later.parent.slot,
+        _ => block.checkpoint.round < later.parent.round,
     }
 }
 

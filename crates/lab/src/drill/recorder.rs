@@ -8,7 +8,7 @@ use std::{fs, io, path::PathBuf};
 use anyhow::Result;
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
-use tessel_protocol::{Chain, Header, Slot, Time, ValidatorId, encode};
+use tessel_protocol::{Chain, Header, Round, Time, ValidatorId, encode};
 use tessel_replica::{Event, Fault, Input, Machine, Output, Status};
 use tessel_store::Store;
 
@@ -31,7 +31,7 @@ pub struct Recorder {
     /// that could prune them, so that no receipt waits for the copy.
     uncopied: Vec<Header>,
     /// The last block that was reported, and whether a snapshot has passed over others since.
-    reported: Slot,
+    reported: Round,
     has_skipped: bool,
 }
 
@@ -62,7 +62,7 @@ impl Recorder {
             meter,
             shelf,
             uncopied: Vec::new(),
-            reported: Slot(0),
+            reported: Round(0),
             has_skipped: false,
         })
     }
@@ -82,7 +82,7 @@ impl Recorder {
         if std::mem::take(&mut self.has_skipped) {
             shelf.copy_skipped(store, self.reported)?;
         }
-        self.reported = headers.last().map_or(self.reported, |header| header.slot);
+        self.reported = headers.last().map_or(self.reported, |header| header.round);
         headers.iter().try_for_each(|header| shelf.copy(store, header))
     }
 
@@ -92,7 +92,7 @@ impl Recorder {
             match output {
                 Output::Reported(block) => self.uncopied.push(block.proof.header.clone()),
                 Output::Skipped { .. } => self.has_skipped = true,
-                Output::Event(Event::Started { reported, .. }) => self.reported = reported.slot,
+                Output::Event(Event::Started { reported, .. }) => self.reported = reported.round,
                 _ => {}
             }
         }

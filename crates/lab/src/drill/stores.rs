@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use rayon::prelude::*;
 use tessel_ledger::State;
-use tessel_protocol::{Checkpoint, Header, Slot, Time, encode};
+use tessel_protocol::{Checkpoint, Header, Round, Time, encode};
 use tessel_store::Store;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -34,8 +34,8 @@ impl Shelf {
     }
 
     /// Copies what the store holds of the final blocks after `reported`, which a snapshot has passed over.
-    pub fn copy_skipped(&self, store: &Store, reported: Slot) -> Result<()> {
-        let (_, skipped) = take_stock(store, |block| block.slot <= reported)?;
+    pub fn copy_skipped(&self, store: &Store, reported: Round) -> Result<()> {
+        let (_, skipped) = take_stock(store, |block| block.round <= reported)?;
         skipped.iter().try_for_each(|block| self.keep(block).map(drop))
     }
 

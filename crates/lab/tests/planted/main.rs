@@ -6,6 +6,7 @@ mod inclusion;
 mod keeping;
 mod losses;
 mod pruning;
+mod rounds;
 mod validity;
 
 use std::sync::{Arc, LazyLock};
@@ -17,7 +18,7 @@ use tessel_lab::report::{NEVER_MS, Report};
 use tessel_lab::scenario::Scenario;
 use tessel_lab::sim::{self, Funds};
 use tessel_lab::workload::{Kind, Row};
-use tessel_protocol::{Chain, Checkpoint, Hash, Height, Slot, Time, ValidatorId, Vote};
+use tessel_protocol::{Chain, Checkpoint, Hash, Height, Marks, Round, Slot, Time, ValidatorId, Vote};
 
 static FUNDS: LazyLock<Funds> = LazyLock::new(|| Funds::new(20).unwrap());
 
@@ -123,15 +124,15 @@ impl Case {
     }
 }
 
-fn made_up(slot: u32) -> Checkpoint {
-    Checkpoint { slot: Slot(slot), hash: Hash::ZERO }
+fn made_up(round: u32) -> Checkpoint {
+    Checkpoint { round: Round(round), hash: Hash::ZERO }
 }
 
 #[test]
 fn a_fork_with_no_culprits() {
     let mut case = Case::good();
     let block = case.block(3);
-    case.add(1, Fact::Finalized(Block { checkpoint: made_up(block.checkpoint.slot.0), ..block }));
+    case.add(1, Fact::Finalized(Block { checkpoint: made_up(block.checkpoint.round.0), ..block }));
     case.breaks(Promise::Finality, "yet only 0 signed conflicting votes");
     case.breaks(Promise::Finality, "validator 1 switched sides");
 }
@@ -156,12 +157,12 @@ fn a_quorum_one_short() {
 #[test]
 fn a_double_vote_a_surround_vote_and_a_second_proposal() {
     let proposal = |entry: &Entry| match entry.fact {
-        Fact::Proposed(block) => Some((entry.validator.0, Fact::Proposed(made_up(block.slot.0)))),
+        Fact::Proposed(block) => Some((entry.validator.0, Fact::Proposed(made_up(block.round.0)))),
         _ => None,
     };
     let mut good = Case::good();
     let offences = [
-        (1, Fact::Voted(Vote::Finalize { target: made_up(good.block(3).checkpoint.slot.0) })),
+        (1, Fact::Voted(Vote::Finalize { target: made_up(good.block(3).checkpoint.round.0) })),
         (1, Fact::Voted(Vote::Justify { source: good.block(3).checkpoint, target: made_up(1000) })),
         good.record.entries.iter().find_map(proposal).unwrap(),
     ];
@@ -210,7 +211,7 @@ fn a_receipt_before_finality_or_for_an_abandoned_block() {
     case.breaks(Promise::Acknowledgment, "no quorum had finalized");
 
     let mut case = Case::good();
-    let block = made_up(case.block(2).checkpoint.slot.0);
+    let block = made_up(case.block(2).checkpoint.round.0);
     case.say(LOSER, 30, Reply::Receipt { block, index: 0 });
     case.breaks(Promise::Acknowledgment, "not on the final chain");
 }
@@ -336,17 +337,21 @@ fn rows_that_pay_a_new_wallet_add_the_opening_fee_and_equal_rows_stay_one_transf
 }
 
 #[test]
-fn only_a_late_small_block_that_is_full_has_no_room() {
-    let with_blocks = |body_bytes, late_ms| {
+fn only_a_full_block_has_no_room_and_a_small_one_is_full_only_after_a_skip() {
+    let with_blocks = |body_bytes, skipped_rounds: u32| {
         let mut case = Case::good();
         case.scenario.transfers.push(row(21_000, 7, 5, Kind::Ok));
         case.say(4, 21, Reply::Pending);
-        case.reports().for_each(|(at, _, block)| (*at, block.body_bytes) = (*at + late_ms, body_bytes));
+        let spread = |block: &mut Checkpoint| block.round.0 *= 1 + skipped_rounds;
+        for (.., block) in case.reports() {
+            block.body_bytes = body_bytes;
+            [&mut block.checkpoint, &mut block.parent].into_iter().for_each(spread);
+        }
         case
     };
-    assert!(with_blocks(500, 2_500).keeps(Promise::NotLost));
-    for (body_bytes, late_ms) in [(500, 0), (400, 2_500), (600, 2_500)] {
-        with_blocks(body_bytes, late_ms).breaks(Promise::NotLost, "lost row 4");
+    assert!(with_blocks(500, 1).keeps(Promise::NotLost) && with_blocks(380_000, 0).keeps(Promise::NotLost));
+    for (body_bytes, skipped_rounds) in [(500, 0), (400, 1), (600, 1), (370_000, 0)] {
+        with_blocks(body_bytes, skipped_rounds).breaks(Promise::NotLost, "lost row 4");
     }
 }
 

@@ -27,7 +27,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, bail};
 use tessel_ledger::State;
-use tessel_network::transport::{Counters, Delivery};
+use tessel_network::transport::Counters;
 use tessel_protocol::Chain;
 use tessel_replica::{Input, Replica, Role, Settings, Setup};
 use tessel_store::{Store, StoreError};
@@ -39,13 +39,8 @@ use crate::handle::{self, Counter, Handle, Tip, Wiring};
 use crate::{Config, api, founding};
 pub use hooks::{Clock, Hooks, WrapMachine, WrapWire, now};
 
-type CoreInbox = Inbox<Input, Encoded>;
-
 /// A message is decoded on the core thread, where its sender is charged for the time.
-enum Encoded {
-    Datagrams(Delivery),
-    Http(bytes::Bytes),
-}
+type CoreInbox = Inbox<Input, bytes::Bytes>;
 
 enum Link {
     Peers(Peers),
@@ -71,9 +66,9 @@ pub struct Node {
 
 impl Node {
     pub fn start(config: Config, hooks: Hooks) -> Result<Self> {
-        let (Hooks { clock, machine, wire }, setup) = (hooks, load(&config)?);
+        let (Hooks { clock, machine, wire, look_up }, setup) = (hooks, load(&config)?);
         let (chain, store) = (Arc::clone(&setup.chain), setup.store.clone());
-        let tip = Tip::at(store.applied()?.as_ref(), setup.state.clone());
+        let tip = Tip::at(&setup.chain, store.applied()?.as_ref(), setup.state.clone());
         let machine = machine(Box::new(Replica::new(setup, clock())?), &chain, &store);
 
         let listener = TcpListener::bind(config.http)
@@ -97,7 +92,7 @@ impl Node {
 
         let link = match (&config.validator, &config.follower) {
             (Some(validator), None) => {
-                Link::Peers(Peers::start(validator, &chain, Arc::clone(&inbox), counters, wire)?)
+                Link::Peers(Peers::start(validator, &chain, Arc::clone(&inbox), counters, wire, look_up)?)
             }
             (None, Some(follower)) => Link::Upstreams(Upstreams::new(
                 follower,
@@ -175,12 +170,11 @@ fn load(config: &Config) -> Result<Setup> {
         Some(follower) => Role::Follower { upstreams: follower.upstreams.len() as u16 },
         None => Role::Validator(config.open_signer(&chain)?),
     };
-    let path = config.store_path();
-    let store = Store::open(&path, chain.id()).with_context(|| format!("cannot open {}", path.display()))?;
+    let store = config.open_store(&chain)?;
     let state = load_state(config, &chain, &store)?;
     let usual = Settings::default();
     let keep_bodies = config.keep_bodies.or(usual.keep_bodies).filter(|_| !config.archive);
-    let settings = Settings { keep_bodies, ..usual };
+    let settings = Settings { keep_bodies, is_traced: config.trace.is_some(), ..usual };
     Ok(Setup { chain, role, store, state, seed: rand::random(), settings })
 }
 

@@ -1,19 +1,20 @@
 //! A validator's link to the others.
 
 use std::collections::BTreeMap;
-use std::net::{SocketAddr, ToSocketAddrs, UdpSocket};
+use std::net::{SocketAddr, UdpSocket};
 use std::sync::{Arc, Weak};
 use std::{ops::ControlFlow, thread};
 
 use anyhow::{Context, Result};
+use bytes::Bytes;
 use tessel_network::transport::{Counters, Delivery, Setup, Transport, UdpWire};
 use tessel_protocol::{Chain, ValidatorId, encode};
-use tessel_replica::{Message, Recipients, Request};
+use tessel_replica::{Message, Recipients};
 
-use super::hooks::WrapWire;
+use super::CoreInbox;
+use super::hooks::{LookUp, WrapWire};
 use super::inbox::Mail;
 use super::names::keep_resolving;
-use super::{CoreInbox, Encoded};
 use crate::Keys;
 use crate::config::ValidatorConfig;
 use crate::founding::{self, PeerAddress};
@@ -31,6 +32,7 @@ impl Peers {
         inbox: Arc<CoreInbox>,
         counters: Arc<Counters>,
         wrap: WrapWire,
+        look_up: LookUp,
     ) -> Result<Self> {
         let (keys, listed) = (Keys::read(&config.key)?, founding::read_peers(&config.peers, chain)?);
         let (me, secret, local) = (keys.validator(chain)?, &keys.network_secret(), config.udp);
@@ -56,14 +58,12 @@ impl Peers {
         }
         if !names.is_empty() {
             let transport = Arc::downgrade(&transport);
-            thread::Builder::new().name("resolver".into()).spawn(move || resolve(names, local, transport))?;
+            thread::Builder::new()
+                .name("resolver".into())
+                .spawn(move || resolve(names, local, transport, look_up))?;
         }
         let others = chain.validators().filter(|&peer| peer != me).collect();
         Ok(Self { transport, chain: Arc::clone(chain), others })
-    }
-
-    pub fn heeds(&self, from: ValidatorId, message: &Message) -> bool {
-        message.is_heeded(|| self.transport.may_answer(from))
     }
 
     /// `heard` is the peer whose message the replica was handling, if any.
@@ -74,25 +74,12 @@ impl Peers {
             Recipients::One(peer) => vec![peer],
             Recipients::Some(peers) => peers,
         };
-        if let (Message::Ask(request), [peer]) = (message, &to[..])
-            && matches!(
-                request,
-                Request::Chain(_) | Request::Bodies(_) | Request::Chunk { .. } | Request::Proposal { .. }
-            )
-        {
-            self.transport.invite(*peer);
-        }
         self.transport.send(to, message.priority(), purpose, encode(message).into());
     }
 }
 
-fn mail(delivery: Delivery) -> Mail<Encoded> {
-    Mail {
-        from: delivery.from,
-        priority: delivery.priority,
-        bytes: delivery.bytes(),
-        content: Encoded::Datagrams(delivery),
-    }
+fn mail(Delivery { from, priority, message }: Delivery) -> Mail<Bytes> {
+    Mail { from, priority, bytes: message.len(), content: message }
 }
 
 /// The address in the form that a socket bound to `local` can send to, if it has one.
@@ -107,10 +94,15 @@ fn reachable(address: SocketAddr, local: SocketAddr) -> Option<SocketAddr> {
 }
 
 /// Runs until the transport is gone. A name that fails keeps its last address.
-fn resolve(names: BTreeMap<String, Vec<(ValidatorId, u16)>>, local: SocketAddr, transport: Weak<Transport>) {
+fn resolve(
+    names: BTreeMap<String, Vec<(ValidatorId, u16)>>,
+    local: SocketAddr,
+    transport: Weak<Transport>,
+    addresses_of: LookUp,
+) {
     let (hosts, watched): (Vec<_>, _) = (names.keys().cloned().collect(), transport.clone());
     let look_up = move |host: &str| {
-        let mut addresses = (host, 0).to_socket_addrs().into_iter().flatten();
+        let mut addresses = addresses_of(host).into_iter();
         let Some(found) = addresses.find_map(|address| reachable(address, local)) else {
             return tracing::warn!(host, "a peer has no address that {local} can reach");
         };

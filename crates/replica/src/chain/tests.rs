@@ -1,8 +1,8 @@
 use std::sync::Arc;
 
-use tessel_protocol::{Evidence, Time, ValidatorId, Vote, fixture};
+use tessel_protocol::{BodyRef, Evidence, Time, ValidatorId, Vote, fixture};
 
-use super::advancing::PATIENCE_SLOTS;
+use super::advancing::PATIENCE_ROUNDS;
 use super::*;
 use crate::event::Event;
 use crate::interface::Output;
@@ -13,10 +13,10 @@ fn place(bench: &Bench, header: &Header) -> Option<Place> {
     bench.blocks.get(&header.checkpoint()).map(|block| block.place)
 }
 
-/// The slots of the blocks that the host has been told are final since the last look.
+/// The rounds of the blocks that the host has been told are final since the last look.
 fn reported(bench: &mut Bench) -> Vec<u32> {
-    let slot = |output| if let Output::Reported(it) = output { Some(it.proof.header.slot.0) } else { None };
-    bench.effects().outputs.into_iter().filter_map(slot).collect()
+    let round = |output| if let Output::Reported(it) = output { Some(it.proof.header.round.0) } else { None };
+    bench.effects().outputs.into_iter().filter_map(round).collect()
 }
 
 fn halt(bench: &mut Bench) {
@@ -139,17 +139,47 @@ fn a_branch_that_the_anchor_leaves_behind_is_dropped_and_cannot_come_back() {
 }
 
 #[test]
-fn only_a_block_that_is_not_justified_is_passed_over_or_given_up() {
-    let give_up = |blocks: &mut Blocks, header: &Header| blocks.enter(header.slot + PATIENCE_SLOTS + 1);
-    for drop in [give_up, |blocks: &mut Blocks, header: &Header| blocks.pass_over(header.checkpoint())] {
-        let mut bench = Bench::new();
-        let justified = bench.grow(None, 1, &[]);
-        let proposed = bench.child(Some(&justified), 2, &[]);
-        bench.offer(&proposed, &[]);
-        drop(&mut bench.blocks, &justified);
-        drop(&mut bench.blocks, &proposed);
-        assert_eq!((place(&bench, &justified), place(&bench, &proposed)), (Some(Place::Justified), None));
+fn only_a_block_that_is_not_justified_is_given_up() {
+    let mut bench = Bench::new();
+    let justified = bench.grow(None, 1, &[]);
+    let proposed = bench.child(Some(&justified), 2, &[]);
+    bench.offer(&proposed, &[]);
+    bench.blocks.enter(proposed.round + PATIENCE_ROUNDS + 1);
+    assert_eq!((place(&bench, &justified), place(&bench, &proposed)), (Some(Place::Justified), None));
+}
+
+#[test]
+fn s2_a_block_that_is_no_later_than_its_parent_or_too_large_for_its_beat_is_never_linked() {
+    let mut bench = Bench::new();
+    let first = bench.grow(None, 1, &[]);
+    let good = Header { beat: first.beat + 1, ..bench.child(Some(&first), 2, &[]) };
+    let sized = |bytes| Header { body: BodyRef { bytes, ..good.body }, ..good.clone() };
+    let early = Header { beat: first.beat, ..good.clone() };
+    for (header, expected) in
+        [(sized(498_000), Place::Linked), (sized(498_001), Place::Loose), (early, Place::Loose)]
+    {
+        bench.offer(&header, &[]);
+        assert_eq!(place(&bench, &header), Some(expected));
     }
+}
+
+#[test]
+fn s8_a_round_is_over_for_signing_once_its_certificate_is_synced_and_stays_so_after_a_restart() {
+    let rounds = |bench: &Bench| (bench.blocks.round().0, bench.blocks.certificates().synced_round().0);
+    let mut bench = Bench::new();
+    bench.skip(5);
+    assert_eq!(rounds(&bench), (6, 1));
+    bench.sync();
+    bench.skip(3);
+    bench.sync();
+    assert_eq!(rounds(&bench), (6, 6));
+    bench.skip(7);
+    let mut bench = bench.restart();
+    assert_eq!(rounds(&bench), (6, 6));
+    bench.certify(fixture::justify(0, 8, 0));
+    assert_eq!(rounds(&bench), (9, 6));
+    bench.sync();
+    assert_eq!((rounds(&bench), rounds(&bench.restart())), ((9, 9), (9, 9)));
 }
 
 #[test]
@@ -186,9 +216,9 @@ fn a_halted_chain_reports_nothing_more_even_what_was_being_written() {
 #[test]
 fn a_slow_disk_stops_execution() {
     let (mut bench, mut tip) = (Bench::new(), None);
-    for slot in 1..=MOST_UNREPORTED_BLOCKS + 1 {
+    for round in 1..=MOST_UNREPORTED_BLOCKS + 1 {
         assert!(bench.blocks.may_execute());
-        let header = bench.grow(tip.as_ref(), slot, &[]);
+        let header = bench.grow(tip.as_ref(), round, &[]);
         bench.finalize(&header);
         tip = Some(header);
     }
@@ -200,16 +230,16 @@ fn a_slow_disk_stops_execution() {
 #[test]
 fn a_large_tree_is_checked_at_its_ends_every_time_and_in_between_as_the_clock_moves() {
     let (mut bench, mut tip) = (Bench::new(), None);
-    for slot in 1..=100 {
-        tip = Some(bench.grow(tip.as_ref(), slot, &[]));
+    for round in 1..=100 {
+        tip = Some(bench.grow(tip.as_ref(), round, &[]));
     }
-    for slot in (1..=100).map(Slot) {
+    for round in (1..=100).map(Round) {
         let set = |blocks: &mut Blocks, place| {
-            blocks.tree.values_mut().find(|block| block.header.slot == slot).unwrap().place = place;
+            blocks.tree.values_mut().find(|block| block.header.round == round).unwrap().place = place;
         };
         set(&mut bench.blocks, Place::Final);
         let found = (0..=100).filter(|&ms| bench.blocks.check(Time(ms)).is_err()).count();
-        assert!(if (10..=90).contains(&slot.0) { found > 0 } else { found == 101 }, "in slot {slot}");
+        assert!(if (10..=90).contains(&round.0) { found > 0 } else { found == 101 }, "in round {round}");
         set(&mut bench.blocks, Place::Justified);
     }
 }

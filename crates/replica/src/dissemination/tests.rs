@@ -1,54 +1,64 @@
-use tessel_consensus::timetable::PRESENT;
-use tessel_consensus::{Call, Consensus, Signal};
+use tessel_consensus::{Consensus, Highest, LONGEST_RUN};
+use tessel_network::shards::Body;
 use tessel_protocol::{Header, fixture};
 
 use super::repairing::SILENCE_INTERVAL;
 use super::*;
 use crate::context::Context;
-use crate::interface::{Output, Recipients};
+use crate::interface::Recipients;
 use crate::message::{Message, Request};
 use crate::notice::Notice;
 use crate::testing::{Bench, Effects, Ledger};
-use crate::work::{Inputs, Outcome};
+use crate::work::Outcome;
 
 const SILENCE_MS: u64 = SILENCE_INTERVAL.as_millis();
 
 const ME: ValidatorId = ValidatorId(0);
 
-/// This part, with the chain and the rules that it reads, at the start of a slot that others lead.
+/// This part, with the chain and the rules that it reads, at the start of a round that another leads.
 struct Rig {
     part: Dissemination,
     bench: Bench,
     rules: Consensus,
-    slot: Slot,
-    /// The slot's two best stewards, and a validator that is neither.
-    first: ValidatorId,
-    second: ValidatorId,
+    round: Round,
+    /// The round's leader, and a validator that is neither that nor this one.
+    leader: ValidatorId,
     other: ValidatorId,
+}
+
+/// The rules of a validator that has just entered `round`.
+fn rules_in(bench: &Bench, round: Round) -> Consensus {
+    Consensus::new(
+        Arc::clone(&bench.cx.chain),
+        ME,
+        bench.cx.now,
+        Highest { skipped: round - 1, ..Highest::default() },
+    )
 }
 
 impl Rig {
     fn new() -> Self {
         let mut bench = Bench::new();
-        let rules = Consensus::new(Arc::clone(&bench.cx.chain), ME);
-        let slot = (10..).map(Slot).find(|&slot| !rules.stewards(slot)[..2].contains(&ME)).unwrap();
-        let (first, second) = (rules.stewards(slot)[0], rules.stewards(slot)[1]);
-        let other = (1..).map(ValidatorId).find(|id| ![first, second].contains(id)).unwrap();
-        bench.at(slot.0, 0);
-        Self { part: Dissemination::new(&bench.cx.chain, ME), bench, rules, slot, first, second, other }
+        let round = (10..).map(Round).find(|&round| rules_in(&bench, round).leader(round) != ME).unwrap();
+        bench.at(round.0, 0);
+        bench.skip(round.0 - 1);
+        bench.effects();
+        let rules = rules_in(&bench, round);
+        let leader = rules.leader(round);
+        let other = (1..).map(ValidatorId).find(|&id| id != leader).unwrap();
+        Self { part: Dissemination::new(&bench.cx.chain, ME), bench, rules, round, leader, other }
     }
 
     /// Makes a call and passes its notices on, as the router would. Returns the effects that are left.
     fn call(&mut self, call: impl FnOnce(&mut Dissemination, &mut Context, Outlook)) -> Effects {
-        let outlook = Outlook { blocks: &self.bench.blocks, rules: &self.rules, reached: None };
+        let outlook = Outlook { blocks: &self.bench.blocks, rules: &self.rules };
         call(&mut self.part, &mut self.bench.cx, outlook);
         let mut effects = self.bench.effects();
         for notice in std::mem::take(&mut effects.notices) {
             match notice {
                 Notice::Proposal(proposal) => self.admit(*proposal),
                 Notice::Candidate(header) => self.bench.blocks.add_candidate(header),
-                Notice::Part { slot, part } => self.bench.blocks.add_part(slot, &part),
-                Notice::PassedOver(checkpoint) => self.bench.blocks.pass_over(checkpoint),
+                Notice::Body { round, body } => self.bench.blocks.add_body(round, &body),
                 other => effects.notices.push(other),
             }
         }
@@ -59,13 +69,8 @@ impl Rig {
         self.call(|it, cx, outlook| it.admit(cx, outlook, proposal));
     }
 
-    fn present(&mut self, steward: ValidatorId) {
-        let signal = Signal::Present { slot: self.slot, call: Call::First, head: Slot(0) };
-        self.rules.receive(self.bench.cx.now, steward, &signal, &mut Vec::new());
-    }
-
-    fn header(&self, proposer: ValidatorId, part: &Part) -> Header {
-        Header { proposer, ..self.bench.child(None, self.slot.0, std::slice::from_ref(part)) }
+    fn header(&self, proposer: ValidatorId, body: &Body) -> Header {
+        Header { proposer, ..self.bench.child(None, self.round.0, std::slice::from_ref(body)) }
     }
 
     fn propose(&mut self, header: &Header) -> Effects {
@@ -77,14 +82,9 @@ impl Rig {
         self.bench.blocks.get(&header.checkpoint()).is_some()
     }
 
-    fn preview(&mut self, from: ValidatorId, part: &Part) {
-        let named = Inputs { parent: self.bench.blocks.head(), slot: self.slot, parts: vec![part.name()] };
-        self.call(|it, cx, outlook| it.on_preview(cx, outlook, from, named));
-    }
-
-    /// Has every shard of a steward's part come from its relay, or from the steward if that is this node.
-    fn shards(&mut self, proposer: ValidatorId, part: &Part) -> Effects {
-        let (_, shards) = Part::with_shards(&self.bench.cx.chain, self.slot, proposer, part.bytes().clone());
+    /// Has every shard of a leader's body come from its relay, or from the leader if that is this node.
+    fn shards(&mut self, proposer: ValidatorId, body: &Body) -> Effects {
+        let (_, shards) = Body::with_shards(&self.bench.cx.chain, self.round, proposer, body.bytes().clone());
         self.call(|it, cx, outlook| {
             for (relay, shard) in shards {
                 let from = if relay == ME { proposer } else { relay };
@@ -93,137 +93,127 @@ impl Rig {
         })
     }
 
-    /// Whether a whole part from this peer goes to a worker.
-    fn takes_whole(&mut self, from: ValidatorId, header: &Header, part: &Part) -> bool {
-        let effects = self.call(|it, cx, seen| it.on_parts(cx, seen, from, header, &[part.bytes().clone()]));
-        matches!(effects.outputs[..], [Output::Work(_)])
-    }
-
-    fn repair_after(&mut self, ms: u64) -> Vec<(ValidatorId, Request)> {
-        self.bench.at(self.slot.0, ms);
-        self.call(|it, cx, outlook| it.repair(cx, outlook)).asked()
+    fn repair_after(&mut self, ms: u64) -> Effects {
+        self.bench.at(self.round.0, ms);
+        self.call(|it, cx, outlook| it.repair(cx, outlook))
     }
 }
 
-fn rebuilds(effects: Effects, part: &Part) -> bool {
-    let is_it = |outcome: &Outcome| matches!(outcome, Outcome::Parts { parts, .. } if parts.contains(part));
+fn rebuilds(effects: Effects, body: &Body) -> bool {
+    let is_it =
+        |outcome: &Outcome| matches!(outcome, Outcome::Body { body: Some(rebuilt), .. } if rebuilt == body);
     effects.run_jobs().iter().any(is_it)
 }
 
 #[test]
-fn nothing_is_taken_or_relayed_for_a_slot_that_is_not_current_or_from_a_stand_in_too_early() {
-    let (mut rig, part) = (Rig::new(), Ledger::large_part(1));
-    let (firsts, seconds) = (rig.header(rig.first, &part), rig.header(rig.second, &part));
-    for slot in [rig.slot.0 - 2, rig.slot.0 + CURRENT_SLOTS + 1] {
-        rig.bench.at(slot, 0);
-        rig.propose(&firsts);
-        assert!(!rig.holds(&firsts) && rig.shards(rig.first, &part).is_empty());
+fn nothing_is_taken_or_relayed_for_a_round_that_is_not_near_or_from_anyone_but_its_leader() {
+    let (run, near) = (LONGEST_RUN as i32, NEAR_ROUNDS as i32);
+    for ahead in [-near - 1, -near, near, near + 1, run, run + 1] {
+        let (mut rig, body) = (Rig::new(), Ledger::large_body(1));
+        rig.rules = rules_in(&rig.bench, Round(rig.round.0.saturating_add_signed(-ahead)));
+        let (leaders, others) = (rig.header(rig.leader, &body), rig.header(rig.other, &body));
+        rig.propose(&others);
+        assert!(!rig.holds(&others) && rig.shards(rig.other, &body).is_empty());
+        rig.propose(&leaders);
+        assert_eq!(rig.holds(&leaders), (-near..=run).contains(&ahead), "{ahead} ahead");
+        assert_eq!(rig.shards(rig.leader, &body).is_empty(), ahead.abs() > near, "{ahead} ahead");
     }
-    rig.bench.at(rig.slot.0 - 1, rig.bench.cx.chain.slot_ms() - PRESENT.as_millis().unsigned_abs() - 300);
-    rig.propose(&seconds);
-    rig.propose(&firsts);
-    assert!(rig.holds(&firsts) && !rig.holds(&seconds));
 }
 
 #[test]
-fn a_named_part_is_rebuilt_from_its_shards_and_this_nodes_share_is_relayed_once() {
-    let (mut rig, part) = (Rig::new(), Ledger::large_part(1));
-    rig.propose(&rig.header(rig.first, &part));
-    let effects = rig.shards(rig.first, &part);
+fn a_named_body_is_rebuilt_from_its_shards_and_this_nodes_share_is_relayed_once() {
+    let (mut rig, body) = (Rig::new(), Ledger::large_body(1));
+    rig.propose(&rig.header(rig.leader, &body));
+    let effects = rig.shards(rig.leader, &body);
     assert!(matches!(effects.sent()[..], [(Recipients::Everyone, Message::Shard(_)), ..]));
-    assert!(rebuilds(effects, &part));
-    assert!(rig.shards(rig.first, &part).is_empty());
+    assert!(rebuilds(effects, &body));
+    assert!(rig.shards(rig.leader, &body).is_empty());
 }
 
 #[test]
-fn a_better_steward_has_a_worse_ones_block_passed_over_unless_it_is_valid_or_certified() {
-    let part = Ledger::large_part(1);
-    for (is_valid, is_certified) in [(false, false), (true, false), (false, true)] {
-        let mut rig = Rig::new();
-        let worse = rig.header(rig.second, &part);
-        rig.propose(&worse);
-        if is_valid {
-            rig.bench.blocks.add_part(rig.slot, &part);
-            rig.bench.execute(&worse);
-        }
-        if is_certified {
-            rig.bench.certify(worse.link());
-        }
-        rig.present(rig.first);
-        rig.propose(&rig.header(rig.first, &Ledger::large_part(2)));
-        assert_eq!(rig.holds(&worse), is_valid || is_certified);
-        assert!(rig.shards(rig.second, &part).is_empty());
-    }
-}
-
-#[test]
-fn a_stewards_second_header_is_an_offence_and_is_not_held() {
+fn a_leaders_second_header_is_an_offence_and_is_not_held() {
     let mut rig = Rig::new();
-    let headers = [1, 2].map(|fee| rig.header(rig.first, &Ledger::payment(fee)));
+    let headers = [1, 2].map(|fee| rig.header(rig.leader, &Ledger::payment(fee)));
     rig.propose(&headers[0]);
     assert!(rig.propose(&headers[0]).is_empty());
     assert!(matches!(rig.propose(&headers[1]).notices[..], [Notice::Conflict { .. }]));
-
-    // Nor after the clock has jumped away and back, which makes this part forget the first.
-    rig.part.enter(rig.slot + 100);
-    rig.propose(&headers[1]);
     assert!(rig.holds(&headers[0]) && !rig.holds(&headers[1]));
 }
 
 #[test]
-fn a_whole_part_is_taken_once_from_its_proposer_and_once_from_a_peer_that_was_asked() {
-    let (mut rig, part) = (Rig::new(), Ledger::large_part(1));
-    let header = rig.header(rig.first, &part);
-    rig.propose(&header);
-    assert!(!rig.takes_whole(rig.other, &header, &part));
-    assert!(rig.takes_whole(rig.first, &header, &part) && !rig.takes_whole(rig.first, &header, &part));
-    assert!(rig.repair_after(SILENCE_MS).iter().any(|(peer, _)| *peer == rig.other));
-    assert!(rig.takes_whole(rig.other, &header, &part) && !rig.takes_whole(rig.other, &header, &part));
-}
-
-#[test]
-fn missing_parts_are_asked_for_after_each_silence_until_they_are_here() {
-    let (mut rig, part) = (Rig::new(), Ledger::large_part(1));
-    let slot = rig.slot;
-    rig.propose(&rig.header(rig.first, &part));
-    for due_ms in [SILENCE_MS, 2 * SILENCE_MS] {
-        assert_eq!(rig.repair_after(due_ms - 1), []);
-        assert_eq!(rig.repair_after(due_ms)[0].1, Request::Proposal { slot, parts: vec![part.name()] });
+fn a_body_is_taken_beside_its_header_only_if_it_is_small_and_true() {
+    let (small, large) = (Ledger::payment(1), Ledger::large_body(1));
+    for (named, sent, is_taken) in
+        [(&small, &small, true), (&small, &Ledger::payment(2), false), (&large, &large, false)]
+    {
+        let mut rig = Rig::new();
+        let header = rig.header(rig.leader, named);
+        rig.propose(&header);
+        assert!(rig.call(|it, cx, outlook| it.on_inline_body(cx, outlook, &header, sent.bytes())).is_empty());
+        assert_eq!(rig.bench.blocks.get(&header.checkpoint()).unwrap().is_whole(), is_taken);
     }
-    rig.call(|it, cx, _| it.on_part(cx, slot, part));
-    assert_eq!((rig.repair_after(3 * SILENCE_MS), rig.part.deadline()), (vec![], None));
 }
 
 #[test]
-fn each_peer_is_sent_a_slots_body_once() {
-    let (mut rig, part) = (Rig::new(), Ledger::large_part(1));
-    let (slot, wanted) = (rig.slot, [part.name()]);
-    rig.propose(&rig.header(rig.first, &part));
-    rig.call(|it, cx, _| it.on_part(cx, slot, part));
-    let answers = [rig.other, rig.other, rig.second]
-        .map(|peer| rig.call(|it, cx, seen| it.tell_proposal(cx, seen, peer, slot, &wanted)).sent().len());
-    assert_eq!(answers, [1, 0, 1]);
+fn a_missing_body_is_sought_after_each_silence_until_it_is_here() {
+    for body in [Ledger::payment(1), Ledger::large_body(1)] {
+        let mut rig = Rig::new();
+        let (round, header) = (rig.round, rig.header(rig.leader, &body));
+        rig.propose(&header);
+        let first_ms = rig.rules.hop().as_millis() as u64 + SILENCE_MS;
+        for due_ms in [first_ms, first_ms + SILENCE_MS] {
+            assert!(rig.repair_after(due_ms - 1).is_empty());
+            let effects = rig.repair_after(due_ms);
+            if header.body.is_inline() {
+                assert_eq!(effects.asked()[0].1, Request::Proposal { round });
+            } else {
+                assert!(
+                    matches!(effects.notices[..], [Notice::Stalled(block)] if block == header.checkpoint())
+                );
+            }
+        }
+        rig.call(|it, cx, _| it.on_body(cx, round, body));
+        assert!(rig.repair_after(first_ms + 2 * SILENCE_MS).is_empty() && rig.part.deadline().is_none());
+    }
 }
 
 #[test]
-fn parts_are_gathered_for_one_preview_of_the_best_steward_that_is_present() {
-    let (mut rig, parts) = (Rig::new(), [1, 2, 3].map(Ledger::large_part));
-    rig.present(rig.first);
-    rig.preview(rig.second, &parts[0]);
-    assert_eq!(rig.part.previews.proposer(rig.slot), None);
-    rig.preview(rig.first, &parts[1]);
-    rig.preview(rig.first, &parts[2]);
-    assert!(rebuilds(rig.shards(rig.first, &parts[1]), &parts[1]));
-    assert!(!rebuilds(rig.shards(rig.first, &parts[2]), &parts[2]), "a preview can only grow");
+fn a_peer_that_asks_for_a_proposal_gets_no_large_body_and_only_so_many_answers() {
+    let (mut rig, body) = (Rig::new(), Ledger::large_body(1));
+    let round = rig.round;
+    rig.propose(&rig.header(rig.leader, &body));
+    rig.call(|it, cx, _| it.on_body(cx, round, body));
+    for peer in [rig.other, rig.leader] {
+        let effects = rig.call(|it, cx, seen| (0..100).for_each(|_| it.tell_proposal(cx, seen, peer, round)));
+        assert_eq!(effects.sent().len(), 8);
+        assert!(effects.sent().iter().all(|sent| matches!(sent.1, Message::Proposal { body: None, .. })));
+    }
 }
 
 #[test]
-fn a_header_gets_the_parts_that_came_for_its_preview() {
-    let (mut rig, part) = (Rig::new(), Ledger::large_part(1));
-    let (slot, header) = (rig.slot, rig.header(rig.first, &part));
-    rig.present(rig.first);
-    rig.preview(rig.first, &part);
-    rig.call(|it, cx, _| it.on_part(cx, slot, part));
+fn only_the_body_that_the_first_header_names_is_gathered_even_if_its_shards_came_first() {
+    let (mut rig, bodies) = (Rig::new(), [1, 2].map(Ledger::large_body));
+    let [first, second] =
+        bodies.each_ref().map(|body| fixture::proposal(&rig.bench.cx.chain, rig.header(rig.leader, body)));
+    assert!(!rebuilds(rig.shards(rig.leader, &bodies[0]), &bodies[0]));
+    assert!(rebuilds(rig.call(|it, cx, outlook| it.admit(cx, outlook, first)), &bodies[0]));
+    rig.propose(&second.header);
+    assert!(rig.shards(rig.leader, &bodies[1]).is_empty(), "it is neither gathered nor relayed");
+}
+
+#[test]
+fn a_body_whose_header_came_long_before_its_round_is_sought_once_that_begins() {
+    let (mut rig, body) = (Rig::new(), Ledger::large_body(1));
+    let round = (rig.round.0 + 3..).map(Round).find(|&round| rig.rules.leader(round) != ME).unwrap();
+    let header = Header { proposer: rig.rules.leader(round), ..rig.bench.child(None, round.0, &[body]) };
     rig.propose(&header);
-    assert!(rig.bench.blocks.get(&header.checkpoint()).unwrap().is_whole());
+    assert!(rig.holds(&header));
+    rig.repair_after(1_000);
+    rig.bench.skip(round.0 - 1);
+    rig.bench.effects();
+    rig.rules = rules_in(&rig.bench, round);
+    rig.part.enter(round);
+    rig.propose(&header);
+    let is_sought = |effects: Effects| matches!(effects.notices[..], [Notice::Stalled(_)]);
+    assert!((1_001..3_000).any(|ms| is_sought(rig.repair_after(ms))));
 }

@@ -1,14 +1,20 @@
-//! All that can be checked of a peer's segment of the chain by itself.
+//! All that can be checked of some blocks from one peer by themselves.
 
 use std::sync::Arc;
 
-use tessel_network::shards::Part;
-use tessel_protocol::{Body, Certificate, Chain, Checkpoint, Header, PartRef, Verified};
+use bytes::Bytes;
+use tessel_network::shards::Body;
+use tessel_protocol::{Certificate, Chain, Checkpoint, Header, MAX_BODY_BYTES, Verified};
 
-use crate::message::Segment;
-
-/// Verifying more together would gain little, and a forger could waste them all.
-const BATCH_CERTIFICATES: usize = 32;
+#[derive(Default)]
+pub struct Segment {
+    pub headers: Vec<Header>,
+    /// Those that no header here carries.
+    pub certificates: Vec<Certificate>,
+    /// Copies that were verified before. One that a header carries byte for byte is not verified again.
+    pub verified: Vec<Verified<Certificate>>,
+    pub bodies: Vec<(Checkpoint, Bytes)>,
+}
 
 pub struct CheckedSegment {
     /// Those that the headers carry, too.
@@ -16,26 +22,26 @@ pub struct CheckedSegment {
     pub fetched: FetchedBlocks,
 }
 
-/// Well-formed headers, oldest first, and bodies that have yet to be compared with theirs.
+/// Well-formed headers, and bodies that have yet to be compared with theirs.
 pub struct FetchedBlocks {
     pub headers: Vec<Arc<Header>>,
-    pub bodies: Vec<(Checkpoint, Vec<Part>)>,
+    pub bodies: Vec<(Checkpoint, Body)>,
 }
 
-pub fn check(
-    chain: &Chain,
-    Segment { headers, certificates, bodies, .. }: Segment,
-) -> Option<CheckedSegment> {
-    let carried = headers.iter().filter_map(|header| header.parent_certificate.clone());
-    let certificates: Vec<_> = carried.chain(certificates).collect();
-    let batches =
-        certificates.chunks(BATCH_CERTIFICATES).map(|batch| Certificate::verify_all(batch.to_vec(), chain));
-    let certificates = batches.collect::<Option<Vec<_>>>()?.concat();
+impl Segment {
+    /// The certificates to verify. Even one for a known vote is among them, if a header carries another copy of it.
+    pub(super) fn unverified(&self) -> impl Iterator<Item = &Certificate> {
+        let carried = self.headers.iter().filter_map(|header| header.parent_certificate.as_ref());
+        carried.filter(|&copy| self.verified.iter().all(|known| **known != *copy)).chain(&self.certificates)
+    }
+}
+
+pub fn check(chain: &Chain, segment: Segment) -> Option<CheckedSegment> {
+    let certificates = Certificate::verify_all(segment.unverified().cloned().collect(), chain)?;
+    let Segment { headers, bodies, .. } = segment;
     let header = |header: Header| header.is_well_formed(chain).then(|| header.into());
-    let body = |(checkpoint, body): (Checkpoint, Body)| {
-        let sizes = body.iter().map(|part| PartRef { root: checkpoint.hash, bytes: part.len() as u32 });
-        PartRef::fit_a_block(&sizes.collect::<Vec<_>>())
-            .then(|| (checkpoint, body.into_iter().map(Part::new).collect()))
+    let body = |(block, bytes): (Checkpoint, Bytes)| {
+        (bytes.len() <= MAX_BODY_BYTES).then(|| (block, Body::new(bytes)))
     };
     let headers = headers.into_iter().map(header).collect::<Option<_>>()?;
     let bodies = bodies.into_iter().map(body).collect::<Option<_>>()?;

@@ -6,10 +6,11 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use bytes::Bytes;
 use rand::{Rng, RngExt, seq::IndexedRandom};
 use tessel_ledger::{Draft, Executed, State};
 use tessel_node::handle::Tip;
-use tessel_protocol::{Body, Certificate, Chain, Checkpoint, Header, Signers, SigningKey, Statement};
+use tessel_protocol::{BodyRef, Certificate, Chain, Checkpoint, Header, Signers, SigningKey, Statement};
 use tessel_protocol::{Time, ValidatorId, Verified, Vote};
 use tessel_replica::{FinalBlock, Limits, Phase};
 use tessel_store::{Batch, Store};
@@ -52,7 +53,7 @@ impl Branch {
             has_parted: false,
             tip: None,
             unfinalized: Vec::new(),
-            desk: Desk::new(Tip::at(None, state.clone()), store.clone()),
+            desk: Desk::new(Tip::at(&sim.chain, None, state.clone()), store.clone()),
             state,
             store,
         })
@@ -80,22 +81,24 @@ impl Branch {
             return Ok(());
         }
         self.blocks_left -= 1;
-        let (executed, parent) =
-            (Draft::new(&self.state, &self.chain, header.slot).finish(), self.tip.as_ref());
+        let (executed, parent) = (
+            Draft::new(&self.state, &self.chain, self.chain.slot_of(header.beat)).finish(),
+            self.tip.as_ref(),
+        );
         let private = Header {
             height: parent.map(|it| it.height).unwrap_or_default() + 1,
             parent: parent.map_or(self.chain.origin(), |it| it.checkpoint()),
             parent_certificate: parent.map(|it| self.certify(it.link())).transpose()?.as_deref().cloned(),
-            parts: Vec::new(),
+            body: BodyRef::EMPTY,
             transfers: 0,
             transfers_root: executed.transfers.root(),
             state: executed.state.summary(),
             ..header.clone()
         };
-        self.add(private, Body::new(), executed, self.blocks_left == 0 || rng.random_ratio(1, self.odds.1))
+        self.add(private, Bytes::new(), executed, self.blocks_left == 0 || rng.random_ratio(1, self.odds.1))
     }
 
-    fn add(&mut self, header: Header, body: Body, executed: Executed, is_final: bool) -> Result<()> {
+    fn add(&mut self, header: Header, body: Bytes, executed: Executed, is_final: bool) -> Result<()> {
         let (header, mut batch) = (Arc::new(header), Batch::default());
         batch.certificate(self.certify(header.link())?);
         batch.block(Arc::clone(&header), body, executed.transfers);
@@ -111,7 +114,8 @@ impl Branch {
                     batch.snapshot(height, state);
                 }
             }
-            self.desk = Desk::new(Tip::at(Some(&header), self.state.clone()), self.store.clone());
+            self.desk =
+                Desk::new(Tip::at(&self.chain, Some(&header), self.state.clone()), self.store.clone());
         }
         Ok(self.store.write(batch)?)
     }

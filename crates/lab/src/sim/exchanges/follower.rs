@@ -130,7 +130,7 @@ impl Follower {
             Message::Offence(offence) => sim.hand_in(self.number, node, offence),
             Message::Ask(request) => {
                 let api = sim.api(self.number, node).filter(|api| !withholds_answer(api.phase, request));
-                let answer = api.map(|api| serve(api.store, &sim.chain, &sim.plan.limits, request));
+                let answer = api.map(|api| serve(api.store, &sim.chain, request));
                 if let Some(answer) = answer.transpose()?.flatten() {
                     let arrival = sim.now() + sim.draw_one_way_ms();
                     self.plan(sim, arrival, Cause::Input(Input::Message { from, message: answer.into() }));

@@ -1,0 +1,144 @@
+//! The other validators: their votes, calls, pings and answers, honest or not.
+
+use rand::seq::SliceRandom;
+use tessel_consensus::{Input, Signal, Standing};
+use tessel_protocol::fixture::{finalize, justify};
+use tessel_protocol::{Round, Share, ValidatorId};
+
+use crate::driver::Driver;
+
+impl Driver {
+    pub fn signal(&mut self, from: ValidatorId, signal: Signal) {
+        self.give(Input::Signal { from, signal });
+    }
+
+    /// In any order, and sometimes with one of them twice.
+    fn everyone(&mut self) -> Vec<ValidatorId> {
+        let mut validators: Vec<_> = self.chain.validators().collect();
+        if self.chance(30) {
+            validators.push(self.pick(&validators));
+        }
+        validators.shuffle(&mut self.rng);
+        validators
+    }
+
+    fn some_round(&mut self) -> Round {
+        let around = self.pick(&[self.rules.round(), self.rules.round(), self.justified()]);
+        self.near(around, &[1, 1, 8, 9])
+    }
+
+    fn vote(&mut self, from: ValidatorId, kind: u8, round: Round) {
+        let share = Share([u8::from(self.forgers.contains(&from)); 192]);
+        let (again, branch) = (self.chance(30), u8::from(self.chance(5)));
+        let signal = match kind {
+            0 => Signal::Skip { round, share, again },
+            1 => Signal::Vote { vote: finalize(round.0, branch), share, again },
+            2 => Signal::Vote { vote: justify((round - 1).0, round.0, branch), share, again },
+            _ => Signal::Vote { vote: justify(round.0, round.0, branch), share, again },
+        };
+        self.signal(from, signal);
+    }
+
+    /// Votes for one thing, during which the chain may move on.
+    pub fn votes(&mut self) {
+        let kind = self.pick(&[0, 0, 0, 1, 1, 2, 2, 3]);
+        let round = self.some_round() + self.pick(&[0, 0, 2]);
+        let voters = self.everyone();
+        let count = self.pick(&[
+            self.chain.quorum().saturating_sub(1),
+            self.chain.quorum(),
+            voters.len(),
+            voters.len(),
+        ]);
+        let turn = self.pick(&[
+            self.chain.quorum().saturating_sub(1),
+            self.chain.quorum().saturating_sub(1),
+            usize::MAX,
+        ]);
+        for (place, from) in voters.into_iter().take(count).enumerate() {
+            match self.pick(&[0, 1, 2, 2, 3]) {
+                _ if place != turn => {}
+                0 => self.skip(),
+                1 => self.certify(),
+                2 => self.call(),
+                _ => {
+                    self.skip_many();
+                    self.certified(justify((round - 1).0, round.0.max(1), 0));
+                }
+            }
+            self.vote(from, kind, round);
+        }
+    }
+
+    /// A round begins, and its leader calls just in time, or just too late.
+    fn call(&mut self) {
+        self.skipped(self.rules.round());
+        let round = self.rules.round();
+        self.clock = self.clock + 2 * self.rules.hop() + self.pick(&[0, 0, 1]);
+        self.signal(self.rules.leader(round), Signal::Call(round));
+    }
+
+    pub fn stray_signal(&mut self) {
+        let round = self.some_round();
+        let anyone = self.everyone()[0];
+        let coming = self.rules.round() + self.pick(&[0, 1, 2]);
+        let from = self.pick(&[anyone, self.rules.leader(round), self.rules.leader(coming)]);
+        match self.pick(&[0, 1, 2, 3, 4, 4, 4, 5, 5, 6, 6, 6, 7]) {
+            kind @ 0..=3 => self.vote(from, kind, round),
+            4 => self.signal(from, Signal::Call(round)),
+            5 => self.signal(from, Signal::Ping(self.clock - 7)),
+            6 => self.give(Input::Asked(from)),
+            _ => self.signal(from, Signal::Certified),
+        }
+    }
+
+    pub fn pongs(&mut self) {
+        let age = self.pick(&[0, 0, 0, 0, 1, 2, 7, 8]);
+        let Some(&sent) = self.pings.get(age).or(self.pings.last()) else { return };
+        let (delay, able) = (self.pick(&[0, 0, 100, 1_500, 9_000]), self.pick(&[100, 100, 80, 10]));
+        // This round trip makes the longest hop that is not slow.
+        let edge = self.chance(25).then(|| sent + self.chain.scaled(910));
+        self.pass(delay);
+        for from in self.everyone() {
+            if !self.dead.contains(&from) {
+                let can_lead = self.chance(able);
+                self.pass(10);
+                self.clock = edge.unwrap_or(self.clock);
+                self.signal(from, Signal::Pong { sent, can_lead });
+            }
+        }
+    }
+
+    /// Ends a start, so that most of a trace is spent signing.
+    pub fn go_on(&mut self) {
+        if !self.rules.may_sign() {
+            self.view.marks.get_or_insert_default();
+            self.sync();
+            let (standing, me) = (Standing::Stalled(self.view.head.checkpoint.round), self.me);
+            for from in self.chain.validators().filter(|&from| from != me) {
+                self.give(Input::Answer { from, standing });
+            }
+            self.wait();
+        }
+    }
+
+    pub fn answers(&mut self) {
+        let count = match self.rules.may_sign() {
+            true => 1,
+            false => {
+                self.pick(&[1, self.chain.quorum().saturating_sub(1), self.chain.quorum(), self.chain.size()])
+            }
+        };
+        let (head, me) = (self.view.head.checkpoint.round, self.me);
+        let usual = self.pick(&[Standing::Moving, Standing::Stalled(head), Standing::Stalled(head)]);
+        for from in self.everyone().into_iter().filter(|&from| from != me).take(count) {
+            let stalled = [head - 1, head + 1].map(Standing::Stalled);
+            let odd = self.pick(&[Standing::NoRecord, Standing::Moving, stalled[0], stalled[1]]);
+            let standing = if self.chance(75) { usual } else { odd };
+            self.give(Input::Answer { from, standing });
+            if self.chance(30) {
+                self.poll();
+            }
+        }
+    }
+}

@@ -1,0 +1,42 @@
+//! A block's transfers in their compact form, together with their name.
+
+use bytes::Bytes;
+use tessel_protocol::{BodyRef, Chain, INLINE_BODY_BYTES, Round, ValidatorId};
+
+use super::{Shard, commit, encode};
+
+/// Bytes, and the commitment that was computed from them. The two cannot be paired in any other way.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Body {
+    name: BodyRef,
+    bytes: Bytes,
+}
+
+impl Body {
+    /// For a large body this takes milliseconds.
+    pub fn new(bytes: Bytes) -> Self {
+        Self { name: commit(&bytes), bytes }
+    }
+
+    /// The body, and its shards as [`encode`] gives them. One that travels with its header needs none.
+    pub fn with_shards(
+        chain: &Chain,
+        round: Round,
+        proposer: ValidatorId,
+        bytes: Bytes,
+    ) -> (Self, Vec<(ValidatorId, Shard)>) {
+        if bytes.len() <= INLINE_BODY_BYTES {
+            return (Self::new(bytes), Vec::new());
+        }
+        let (name, shards) = encode(chain, round, proposer, &bytes);
+        (Self { name, bytes }, shards)
+    }
+
+    pub fn name(&self) -> BodyRef {
+        self.name
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+}
