@@ -56,10 +56,12 @@ Polled(v, before, offer) ==
     \E s \in {Give(before, <<"Poll", ViewOf(before, offer)>>)} :
     \E votes \in {{action[2].vote : action \in {action \in Range(s.actions) : action[1] = "Vote"}}},
        proposals \in {{Proposal(action[2].parent, Child(action[2].parent, s.round)) : action \in {action \in Range(s.actions) : action[1] = "Propose"}}} :
-        LET Highest(field) == -Least({-MarksOf(message)[field] : message \in votes \cup proposals})
-        IN  /\ nodes' = [nodes EXCEPT ![v] = Slim([s EXCEPT !.marks = Higher(@, [field \in DOMAIN NoMarks |-> Highest(field)])])]
+        LET matters == s.round \in (1 .. Rounds) \ Skipped  \* No other round needs its skip votes.
+            Highest(field) == -Least({-MarksOf(message)[field] : message \in votes \cup proposals})
+        IN  /\ nodes' = [nodes EXCEPT ![v] = Slim([s EXCEPT !.skipping = IF matters THEN @ ELSE None,
+                                                           !.marks = Higher(@, [field \in DOMAIN NoMarks |-> Highest(field)])])]
             /\ signed' = [signed EXCEPT ![v].votes = @ \cup votes, ![v].proposals = @ \cup proposals,
-                             ![v].skips = @ \cup {action[2].round : action \in {action \in Range(s.actions) : action[1] = "Skip"}}]
+                             ![v].skips = IF ~matters THEN @ ELSE @ \cup {action[2].round : action \in {action \in Range(s.actions) : action[1] = "Skip"}}]
 
 ClusterInit ==
     /\ nodes = [v \in Honest |-> Slim([me |-> v, floor |-> NoMarks, timers |-> 0, marks |-> NoMarks, kept |-> {}] @@ Blank)]
