@@ -159,7 +159,7 @@ No run was repeated unchanged. [The changes to the stories](changed-tests.md#the
 
 A fifth reader, who wrote none of the node, ported the check, listed the promises afresh, and added seven stories. The formats page still described
 slots then, so the header, the versions, the calendar and room came from `crates/protocol` and the vectors. The page that was written afterwards agrees with them. One gap is left:
-the fields of a trace's events are only in `crates/replica/src/event.rs`. [The changes to older checks](changed-tests.md) await a second reader.
+the fields of a trace's events are only in `crates/replica/src/event.rs`. [The changes to older checks](changed-tests.md#the-black-box-under-rounds) have had a second reader.
 
 | Promise | Made in | Check, and its story |
 |---|---|---|
@@ -195,3 +195,19 @@ Every run of the timed stories, on 6 cores of a machine with 32, whose load was 
 
 Each slowest recovery of over 10 s followed one-way cuts that healed to delays of 1.5 to 1.8 s. `short` also passed on debug builds, as CI runs it, at
 6da59cc and 744539d. None of these runs found a fault in the node.
+
+## After the last fixes
+
+A sixth reader, who wrote none of the node or the check, compared the lists above with the requirements and [protocol.md](../docs/protocol.md) at d4218b5.
+They have all five promises. The check was run once, unchanged, on 16 cores of a machine with 32, whose load was 16 to 69 when read.
+
+| Node | Seed | Stories | Slowest recovery | Result |
+|---|---|---|---|---|
+| d4218b5 | 4 | all at once, and `short` beside them | 9.7 s, one-way cuts healed to delays of 1.5 to 1.8 s | All 925 passed, with 56 recoveries |
+
+That shows that the last fixes broke none of this, and not that they work. These are **not tested here**: a repeat that colluders try to put off, a trickle of shards
+and a block that a lock bars, which need Byzantine leaders; and that a validator whose record is ahead of its store answers as if it had none, since answers travel encrypted.
+
+No story runs `tessel signer init`, and the command's own tests give it only homes that have no blocks. So it was tried by hand, with no load, on one of four real validators
+while another was down: with its record deleted, with an old record beside its store, and with an empty disk after it had caught up. Each time the chain stood still until
+`--accept-risk` was given, had gone on 5 s after the restart, and named nobody. The command refused without that flag, and while the node ran.

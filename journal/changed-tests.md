@@ -568,7 +568,13 @@ The staged node puts each block in its slot's last beat, so that its tests of ex
 
 All three were changed after they failed. The first is **weaker**: it was right for its rule, and the rule was loosened. No wait is
 required any more, though the head is. The second asked for votes that nothing promises. Its first replacement excused them, and its second reader
-found that weaker, so now it waits for them. That, and the third, have had no second reader.
+found that weaker, so now it waits for them.
+
+Another reader compared that, and the third, with 744539d. The second is **as strict, but for the later deadline** that its error called for. Only seed 31 of the 160
+takes the second run, by a beat 7.7 s beyond the end, and it fails unless the votes come within five slots of that beat. The other findings of that run are dropped:
+a late recovery, which this test never asked for, and two transfers that waited over 15 slots for that beat, which the first run ends too soon to see.
+The third is **as strict**. One transfer of the 19 needs the excuse, and with the snapshot taken out of the record the checker calls it lost.
+It no longer has a node that follows by snapshots over slow links.
 
 | Test | Change | Why |
 |---|---|---|
