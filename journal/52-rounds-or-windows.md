@@ -12,9 +12,9 @@ one block in 4 s gets the p99 under 17 s, since one wait in 81 meets four bad le
 | p99 wait in seconds, at 3,000 a second | Timetable | Windows | Rounds, prototype | Rounds, as built |
 |---|---|---|---|---|
 | Real hosts: healthy | 4.4 | 1.9 | 1.8 | 1.8 |
-| 6,000 a second | 42 | 57 | 33 | 2.1 to 2.5 |
+| 6,000 a second | 42 | 57 | 33 | 2.1 to 5.1 |
 | 399 killed | | 27 | 4.7 | 2.6 to 3.4 |
-| As they return | 8.2 | 19 | 27 | 5.8 to 9.5 |
+| As they return | 8.2 | 19 | 27 | 4.3 to 9.5 |
 | 399 run `sabotage` | 23 | a third unpaid | 8.0 | 9.5 |
 | Simulated: the worst attack known | never paid | 12 to 13 | 14 to 18 | 21 |
 | Over five slots, Byzantine on slow links, the best adversary known | a third, calculated | about 24% | 42% | 42% |

@@ -27,8 +27,9 @@ round before on its disk (S8), so a quorum's answers bound what an earlier life 
 | The prototype | 2.3 million | 27 s | 14 to 21 s |
 | Ask everyone again whenever a round is slow (23aeacd) | 679,000 | 9.5 s | 20 s |
 | Ask the beat's sample then, and everyone only in a stall (1d500ec) | 265,000 | 5.8 s | 17 s |
+| The same, on another seed, once certified bodies were fetched at once (d4218b5) | 237,000 | 4.3 s | 14.5 s |
 
-The questions had kept the rounds slow, and slow rounds brought more questions. No simulation showed it. The targets were 5 s, and 15 s for all to vote. The last still takes 25 s.
+The questions had kept the rounds slow, and slow rounds brought more questions. No simulation showed it. The targets were 5 s, and 15 s for all to vote. The last still takes over 20 s.
 
 **A starter's question counts as its word that it cannot lead.** We took that out once, when an attack used it, and a restart of everyone on slow links took 22 s. The fault was [elsewhere](59-auditing-the-rounds.md), so it is back.
 

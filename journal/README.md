@@ -65,7 +65,7 @@ order in which they were first committed, and each gives its date. They describe
 | [55](55-timers.md) | How are timers made that a third cannot turn? | One deadline, from a hop that is measured by a common sample or raised by strikes, and capped | Yes. A third that is honest and slow, beside a Byzantine third, is the weak spot |
 | [56](56-room-and-starting.md) | How large may a block be, and when may a starter sign, with no timetable? | By the beats since its parent; and nine rounds after a quorum's answers, or in a stall | Yes. The case that is left is easier to reach than it was |
 | [57](57-by-fee-and-age.md) | Who goes first when blocks or pools are full? | The higher fee, if it will be paid, and then the longer wait | Yes. Paying more still waits 6 s, not 4.3 |
-| [58](58-a-busy-wallet-among-1200.md) | Why did a busy wallet fall behind among 1,200? | The proposer's inbox takes only ten of a peer's datagrams at once | Yes. With a least share for each peer, it waits 3 s among 1,200 at twice the peak |
+| [58](58-a-busy-wallet-among-1200.md) | Why did a busy wallet fall behind among 1,200? | The proposer's inbox takes only ten of a peer's datagrams at once | Yes. With a least share for each peer, it waits 3 to 6 s among 1,200 at twice the peak |
 | [59](59-auditing-the-rounds.md) | What did the audits of the rounds find? | A halt by three colluders, a way to spoil honest rounds, and three faults around the signing record | Mended, one of them in part |
 | [60](60-whoever-holds-most.md) | How does the API serve each client whatever the others do? | Whoever holds most of a full quota gives way, and work takes turns by client | Yes. Many addresses still get many shares |
 | [61](61-keys-at-rest.md) | How are keys kept off a networked machine, or off its disk? | Three commands and one mnemonic for wallets; one EIP-2335 keystore for a validator | Yes |
