@@ -23,7 +23,8 @@ async def certificates(clients, node):
 
 def charge(clients, culprits, kind, first, second):
     offence = {"kind": kind, "first": first, "second": second}
-    return {"version": 2, "chain": clients.chain, "charges": [{"culprits": culprits, "offence": offence}]}
+    charges = [{"culprits": culprits, "offence": offence}]
+    return {"kind": "evidence", "version": 3, "chain": clients.chain, "charges": charges}
 
 
 def accuse(clients, first, second):

@@ -25,8 +25,8 @@ def as_batch(text, signed):
         if update["event"] in ("refused", "expired"):
             said[update["line"]] |= {"status": update["event"]} | update.get("problem", {})
         for each in update.get("included", []):
-            receipt = {"version": 2, "transfer": signed[each["line"]]["transfer"], "finality": update["finality"]}
-            receipt |= {"index": each["index"], "path": each["path"]}
+            receipt = {"kind": "receipt", "version": 3, "transfer": signed[each["line"]]["transfer"]}
+            receipt |= {"finality": update["finality"], "index": each["index"], "path": each["path"]}
             said[each["line"]] |= {"status": "finalized", "receipt": receipt}
     return {"transfers": said}
 

@@ -22,23 +22,31 @@ import returning
 import rules
 import safety
 from formats import Calendar
-from proofs import Invalid, Verifier
+from proofs import Invalid, Verifier, read
 from stories import STORIES, TIMED, play
 
 ROOT = Path(__file__).resolve().parent.parent
+
+
+def is_valid(check, *arguments):
+    try:
+        check(*arguments)
+    except Invalid:
+        return False
+    return True
 
 
 def wrong_vectors():
     vectors = json.loads((ROOT / "docs/vectors.json").read_text())
     verifier = Verifier(vectors["genesis"])
     for vector in vectors["proofs"]:
-        try:
-            getattr(verifier, vector["kind"])(vector["proof"])
-            valid = True
-        except Invalid:
-            valid = False
-        if valid != vector["valid"]:
+        if is_valid(getattr(verifier, vector["kind"]), vector["proof"]) != vector["valid"]:
             yield vector["about"]
+
+    def check_file(file):
+        (Verifier(read(file["genesis"])) if file["genesis"] else verifier).receipt(read(file["proof"]))
+
+    yield from (file["about"] for file in vectors["files"] if is_valid(check_file, file) != file["valid"])
     for row in vectors["calendar"]:
         calendar, beat = Calendar(row["blocks_per_slot"]), row["beat"]
         ours = calendar.slot(beat), calendar.closed_slot(beat), calendar.room(row["parent_beat"], beat)

@@ -1,5 +1,6 @@
 """A verifier for every proof in docs/formats.md. Each method returns, or raises Invalid."""
 
+import json
 from functools import cache
 from itertools import pairwise
 
@@ -17,6 +18,24 @@ def require(condition, otherwise):
         raise Invalid(otherwise)
 
 
+def require_kind(kind, proof):
+    require((proof.get("kind"), proof.get("version")) == (kind, 3), "another kind or version")
+
+
+def read(text):
+    """JSON with no repeated key, and with its numbers in plain digits."""
+
+    def number(digits):
+        require(digits.isdigit(), "a number that is not in plain digits")
+        return int(digits)
+
+    def fields(pairs):
+        require(len(dict(pairs)) == len(pairs), "a repeated key")
+        return dict(pairs)
+
+    return json.loads(text, object_pairs_hook=fields, parse_int=number, parse_float=number, parse_constant=number)
+
+
 @cache
 def signed_by(keys, message, signature):
     try:
@@ -29,6 +48,7 @@ def signed_by(keys, message, signature):
 class Verifier:
     def __init__(self, genesis):
         require(genesis["version"] == 3, "another version")
+        require(genesis["start"] < 2**53, "a time out of range")
         self.id = f.chain_id(genesis).hex()
         self.keys = [validator["vote_key"] for validator in genesis["validators"]]
         self.quorum = (2 * len(self.keys) + 2) // 3
@@ -84,20 +104,22 @@ class Verifier:
         return proof["header"]
 
     def receipt(self, proof):
-        require(proof["version"] == 2 and proof["transfer"]["chain"] == self.id, "another version or chain")
+        require_kind("receipt", proof)
+        require(proof["transfer"]["chain"] == self.id, "another chain")
         header, content = self.finality(proof["finality"]), bytes.fromhex(f.transfer_id(proof["transfer"]))
         top = f.climb(content, proof["index"], header["transfers"], proof["path"])
         require(top == header["transfers_root"], "a path to another root")
 
     def balance(self, proof):
-        require(proof["version"] == 2, "another version")
+        require_kind("balance", proof)
         state = self.finality(proof["finality"])["state"]
         top = f.climb(f.account(proof["account"]), proof["number"], state["accounts"], proof["path"])
         require(top == state["root"], "a path to another root")
 
     def failure(self, proof):
+        require_kind("failure", proof)
         transfer, reason = proof["transfer"], proof["reason"]
-        require(proof["version"] == 2 and transfer["chain"] == self.id, "another version or chain")
+        require(transfer["chain"] == self.id, "another chain")
         require(proof["id"] == f.transfer_id(transfer), "another id")
         if reason["kind"] == "expired":
             self.balance(reason["sender"])
@@ -113,7 +135,7 @@ class Verifier:
 
     def block(self, block):
         """Rules 2 to 5 of the feed."""
-        require(block["version"] == 2, "another version")
+        require_kind("block", block)
         header = self.finality(block["finality"])
         headers = [header, *block["finality"]["descendants"]]
         for each in headers:
@@ -126,9 +148,19 @@ class Verifier:
         return header
 
     def feed(self, page):
-        """A page that starts at the genesis."""
+        """A page in a file, which brings no cursor."""
+        require(page.get("kind") == "feed" and page["blocks"], "no page of blocks")
+        first = page["blocks"][0]["finality"]["header"]
+        cursor = first["parent"] if first["height"] > 1 else self.origin
+        for height, block in enumerate(page["blocks"], max(first["height"], 1)):
+            header = self.block(block)
+            require((header["parent"], header["height"]) == (cursor, height), f"a gap before height {height}")
+            cursor = f.checkpoint_of(header)
+
+    def history(self, blocks):
+        """All blocks since the genesis. Beyond the feed's rules, each keeps to its beat and its room."""
         cursor, beat = self.origin, self.calendar.genesis_beat
-        for height, block in enumerate(page["blocks"], 1):
+        for height, block in enumerate(blocks, 1):
             header = self.block(block)
             require((header["parent"], header["height"]) == (cursor, height), f"a gap before height {height}")
             self.in_turn(beat, header)
@@ -151,7 +183,8 @@ class Verifier:
 
     def evidence(self, proof):
         """Everyone convicted, and whether there was a fork."""
-        require(proof["version"] == 2 and proof["chain"] == self.id and proof["charges"], "no charge on this chain")
+        require_kind("evidence", proof)
+        require(proof["chain"] == self.id and proof["charges"], "no charge on this chain")
         named, forked = set(), False
         for charge in proof["charges"]:
             convicted, fork = self.offence(charge["offence"])

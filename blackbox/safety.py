@@ -33,7 +33,7 @@ def never_reverted(record):
 def feed_is_whole(record):
     for branch in record.branches:
         try:
-            record.verifier.feed({"blocks": [branch.blocks[height] for height in sorted(branch.blocks)]})
+            record.verifier.history([branch.blocks[height] for height in sorted(branch.blocks)])
         except Invalid as error:
             yield f"the feeds together have {error}"
     for call in record.calls:

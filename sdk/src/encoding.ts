@@ -62,6 +62,11 @@ export function versioned(known: number): Type<number> {
   };
 }
 
+/** What a proof says that it is. This has no Borsh. */
+export function kind<Name extends string>(name: Name): Type<Name> {
+  return (value) => ensure(value === name, `expected the kind "${name}"`);
+}
+
 function unhex(value: unknown): Uint8Array {
   const isHex = typeof value === "string" && value.length % 2 === 0 && /^[0-9a-f]*$/.test(value);
   ensure(isHex, "expected lower-case hex");

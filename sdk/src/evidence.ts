@@ -70,6 +70,7 @@ export function evidenceBetween(
     if (!first) continue;
     const { culprits } = judgeVotes(chain, first, second);
     return {
+      kind: "evidence",
       version: PROOF_VERSION,
       chain: chain.id,
       charges: [{ culprits, offence: { kind: "votes", first, second } }],

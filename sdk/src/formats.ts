@@ -1,9 +1,9 @@
 // The types of docs/formats.md. Amounts, nonces and tags stay strings of digits: use BigInt on them.
 
-import { type Json, address, bytes, fixed, hash, list, optional, struct } from "./encoding.js";
+import { type Json, address, bytes, fixed, hash, kind, list, optional, struct } from "./encoding.js";
 import { text, time, u8, u16, u32, u64, variants, versioned } from "./encoding.js";
 
-export const PROOF_VERSION = 2;
+export const PROOF_VERSION = 3;
 const version = versioned(PROOF_VERSION);
 
 export const Hash = fixed(32);
@@ -88,6 +88,7 @@ const Finality = struct({ header: Header, descendants: list(Header), certificate
 export type Finality = Json<typeof Finality>;
 
 export const Receipt = struct({
+  kind: kind("receipt"),
   version,
   transfer: Transfer,
   index: u32,
@@ -97,6 +98,7 @@ export const Receipt = struct({
 export type Receipt = Json<typeof Receipt>;
 
 export const AccountProof = struct({
+  kind: kind("balance"),
   version,
   account: Account,
   number: u32,
@@ -106,6 +108,7 @@ export const AccountProof = struct({
 export type AccountProof = Json<typeof AccountProof>;
 
 export const FailureProof = struct({
+  kind: kind("failure"),
   version,
   id: Hash,
   transfer: Transfer,
@@ -114,12 +117,16 @@ export const FailureProof = struct({
 export type FailureProof = Json<typeof FailureProof>;
 
 export const FeedBlock = struct({
+  kind: kind("block"),
   version,
   finality: Finality,
   justification: Certificate,
   transfers: list(Transfer),
 });
 export type FeedBlock = Json<typeof FeedBlock>;
+
+export const FeedPage = struct({ kind: kind("feed"), blocks: list(FeedBlock) });
+export type FeedPage = Json<typeof FeedPage>;
 
 const Finalization = struct({ justify: Certificate, finalize: Certificate });
 export type Finalization = Json<typeof Finalization>;
@@ -137,6 +144,7 @@ const Offence = variants({
 });
 
 export const Evidence = struct({
+  kind: kind("evidence"),
   version,
   chain: Hash,
   charges: list(struct({ culprits: list(u16), offence: Offence })),

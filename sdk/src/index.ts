@@ -20,5 +20,5 @@ export type {
 export { transferId } from "./formats.js";
 export { parseJson } from "./json.js";
 export { Forked, Problem } from "./nodes.js";
-export { verifyAccount, verifyFailure, verifyFeedBlock, verifyReceipt } from "./proofs.js";
+export { verifyAccount, verifyFailure, verifyFeed, verifyFeedBlock, verifyReceipt } from "./proofs.js";
 export { Wallet } from "./wallet.js";

@@ -6,7 +6,7 @@ import { slotClosedBy } from "./calendar.js";
 import type { Chain } from "./chain.js";
 import { encode, ensure, parse, same } from "./encoding.js";
 import { Account, AccountProof, Checkpoint, type Cursor, FailureProof, FeedBlock } from "./formats.js";
-import { type Finality, type Header, Receipt, Vote, transferId } from "./formats.js";
+import { FeedPage, type Finality, type Header, Receipt, Vote, transferId } from "./formats.js";
 import { checkExtends, checkWellFormed, checkpointOf, linkOf } from "./header.js";
 import { climb, rootOver } from "./tree.js";
 
@@ -83,6 +83,22 @@ export function verifyFeedBlock(chain: Chain, cursor: Cursor, json: unknown): Fe
     ensure(follows(check.value.block, cursor), "the block does not follow the cursor");
     return check.value;
   }
+}
+
+/**
+ * These are consecutive final blocks, each whole, from a file and so with no cursor. Unless the first has height 1,
+ * nothing ties it to the genesis: compare `after` with a cursor of your own.
+ */
+export function verifyFeed(
+  chain: Chain,
+  json: unknown,
+): { blocks: FeedBlock[]; after: Cursor; cursor: Cursor } {
+  const { blocks } = parse(FeedPage, json);
+  ensure(blocks[0], "the page holds no block");
+  const { height, parent } = blocks[0].finality.header;
+  const after = height > 1 ? { height: height - 1, checkpoint: parent } : chain.firstCursor;
+  const cursor = blocks.reduce((cursor, block) => verifyFeedBlock(chain, cursor, block).cursor, after);
+  return { blocks, after, cursor };
 }
 
 export function follows(block: FeedBlock, cursor: Cursor): boolean {

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { type Type, list, parse, struct } from "../src/encoding.js";
+import { type Type, parse } from "../src/encoding.js";
 import * as formats from "../src/formats.js";
 import { Invalid, parseJson } from "../src/index.js";
 import { vectors } from "./pinned.js";
@@ -13,7 +13,7 @@ const PROOFS: Record<string, Type<unknown>> = {
   balance: formats.AccountProof,
   failure: formats.FailureProof,
   evidence: formats.Evidence,
-  feed: struct({ blocks: list(formats.FeedBlock) }),
+  feed: formats.FeedPage,
 };
 
 const write = (value: unknown) => JSON.stringify(value);

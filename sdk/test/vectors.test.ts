@@ -19,7 +19,7 @@ import {
   verifyAccount,
   verifyEvidence,
 } from "../src/index.js";
-import { verifyFailure, verifyFeedBlock, verifyReceipt } from "../src/index.js";
+import { parseJson, verifyFailure, verifyFeed, verifyFeedBlock, verifyReceipt } from "../src/index.js";
 import { chain, pinned, vectors } from "./pinned.js";
 
 const verifiers: Record<string, (proof: any) => unknown> = {
@@ -27,11 +27,7 @@ const verifiers: Record<string, (proof: any) => unknown> = {
   balance: (proof) => verifyAccount(chain, proof),
   failure: (proof) => verifyFailure(chain, proof),
   evidence: (proof) => verifyEvidence(chain, proof),
-  feed: ({ blocks }) =>
-    blocks.reduce(
-      (cursor: any, block: unknown) => verifyFeedBlock(chain, cursor, block).cursor,
-      chain.firstCursor,
-    ),
+  feed: (proof) => verifyFeed(chain, proof),
 };
 
 /** Every copy of a value with one number or string changed, one item left out, or one field added. */
@@ -105,6 +101,14 @@ for (const { kind, about, valid, proof } of vectors.proofs) {
   test(`${kind}, ${about}: ${valid ? "valid" : "refused"}`, () => {
     if (valid) verifiers[kind]!(proof);
     else assert.throws(() => verifiers[kind]!(proof), Invalid);
+  });
+}
+
+for (const { about, valid, genesis, proof } of vectors.files) {
+  test(`a file, ${about}: ${valid ? "valid" : "refused"}`, () => {
+    const verify = () => verifyReceipt(genesis ? new Chain(parseJson(genesis)) : chain, parseJson(proof));
+    if (valid) verify();
+    else assert.throws(verify, Invalid);
   });
 }
 

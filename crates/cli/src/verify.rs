@@ -3,10 +3,10 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use tessel_protocol::kind::{BalanceKind, BlockKind, EvidenceKind, FailureKind, FeedKind, ReceiptKind};
 use tessel_protocol::{
-    AccountProof, Chain, Cursor, Evidence, FailureProof, FeedBlock, Genesis, Height, Receipt, json,
+    AccountProof, BlockPage, Chain, Evidence, FailureProof, Genesis, Height, Receipt, json,
 };
 
 use crate::compare::{self, Claims};
@@ -37,21 +37,15 @@ type Proved = (String, Value, Claims);
 /// Verifies a file of one kind.
 type Check = fn(&[u8], &Chain) -> Result<Proved>;
 
-/// A field that only one kind of file has, the kind's name, and its check.
-const KINDS: [(&str, &str, Check); 6] = [
-    ("index", "receipt", receipt),
-    ("charges", "evidence", evidence),
-    ("account", "balance", account),
-    ("reason", "failure", failure),
-    ("justification", "feed", |file, chain| feed(&[json::read(file)?], chain)),
-    ("blocks", "feed", |file, chain| feed(&json::read::<Page>(file)?.blocks, chain)),
+/// What a file may say that it is, and the check for that.
+const KINDS: [(&str, Check); 6] = [
+    (ReceiptKind::NAME, receipt),
+    (EvidenceKind::NAME, evidence),
+    (BalanceKind::NAME, account),
+    (FailureKind::NAME, failure),
+    (BlockKind::NAME, |file, chain| feed(&BlockPage::of(vec![json::read(file)?]), chain)),
+    (FeedKind::NAME, |file, chain| feed(&json::read(file)?, chain)),
 ];
-
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Page {
-    blocks: Vec<FeedBlock>,
-}
 
 impl Arguments {
     pub fn run(self) -> Printout {
@@ -89,9 +83,9 @@ impl Arguments {
 fn open(path: &Path) -> Result<(Vec<u8>, &'static str, Check)> {
     let (file, name) = (read(path)?, path.display());
     let fields: Value = serde_json::from_slice(&file).with_context(|| format!("{name} is not JSON"))?;
-    let Some(&(_, kind, check)) = KINDS.iter().find(|(field, ..)| fields.get(field).is_some()) else {
-        bail!("{name} is no receipt, evidence, balance proof, failure proof or feed block");
-    };
+    let said = fields.get("kind").with_context(|| format!("{name} is no proof, since it has no `kind`"))?;
+    let unknown: Check = |_, _| bail!("its `kind` is none of {}", KINDS.map(|(kind, _)| kind).join(", "));
+    let (kind, check) = KINDS.into_iter().find(|(kind, _)| said == kind).unwrap_or(("unknown", unknown));
     Ok((file, kind, check))
 }
 
@@ -139,20 +133,14 @@ fn failure(file: &[u8], chain: &Chain) -> Result<Proved> {
     ))
 }
 
-fn feed(blocks: &[FeedBlock], chain: &Chain) -> Result<Proved> {
-    let first = &blocks.first().context("it holds no block")?.finality.header;
-    let (start, earlier) = match first.height {
-        Height(1) => (Cursor::genesis(chain), "Their certificates go back to the genesis (S6)."),
-        _ => (
-            Cursor::before(first),
-            "The certificates of earlier blocks are not in the file, and were not checked.",
-        ),
+fn feed(page: &BlockPage, chain: &Chain) -> Result<Proved> {
+    let ((start, end), blocks) = (page.verify(chain)?, &page.blocks);
+    let earlier = match start.height {
+        Height(0) => "Their certificates go back to the genesis (S6).",
+        _ => "The certificates of earlier blocks are not in the file, and were not checked.",
     };
-    let end = blocks.iter().try_fold(start.clone(), |cursor, block| {
-        block.verify(chain, &cursor).with_context(|| format!("after height {}", cursor.height))
-    })?;
     let transfers: usize = blocks.iter().map(|block| block.transfers.len()).sum();
-    let (from, to) = (first.height, end.height);
+    let (from, to) = (start.height + 1, end.height);
     let text = format!(
         "The blocks of heights {from} to {to} are final, and hold these {transfers} transfers only.\n{earlier}"
     );

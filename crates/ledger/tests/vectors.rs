@@ -74,13 +74,27 @@ impl Story {
     fn receipt(&self, block: usize, index: u32) -> Receipt {
         let transfers = &self.blocks[block].1.transfers;
         let (transfer, path) = (transfers.list()[index as usize], transfers.path(index));
-        Receipt { version: Receipt::VERSION, transfer, index, path, finality: self.finality(block).into() }
+        Receipt {
+            kind: Receipt::KIND,
+            version: Receipt::VERSION,
+            transfer,
+            index,
+            path,
+            finality: self.finality(block).into(),
+        }
     }
 
     fn account(&self, block: usize, number: u32) -> AccountProof {
         let state = &self.blocks[block].1.state;
         let (account, path) = (state.get(number).unwrap(), state.path(number));
-        AccountProof { version: AccountProof::VERSION, account, number, path, finality: self.finality(block) }
+        AccountProof {
+            kind: AccountProof::KIND,
+            version: AccountProof::VERSION,
+            account,
+            number,
+            path,
+            finality: self.finality(block),
+        }
     }
 
     fn feed(&self, block: usize) -> FeedBlock {
@@ -88,6 +102,7 @@ impl Story {
         let justification =
             quorum(&self.chain, finality.descendants.last().unwrap_or(&finality.header).link());
         FeedBlock {
+            kind: FeedBlock::KIND,
             version: FeedBlock::VERSION,
             finality,
             justification,
@@ -175,7 +190,13 @@ impl Story {
             ("a rival with another nonce", false, pay(9, 3), replaced()),
         ];
         let case = |(about, valid, transfer, reason): (_, _, Transfer, _)| {
-            let proof = FailureProof { version: FailureProof::VERSION, id: transfer.id(), transfer, reason };
+            let proof = FailureProof {
+                kind: FailureProof::KIND,
+                version: FailureProof::VERSION,
+                id: transfer.id(),
+                transfer,
+                reason,
+            };
             self.case("failure", about, valid, proof.verify(&self.chain).is_ok(), json!(proof))
         };
         cases.map(case).into()
@@ -183,9 +204,17 @@ impl Story {
 
     fn feeds(&self) -> Vec<Value> {
         let justified_by = |justification| FeedBlock { justification, ..self.feed(0) };
+        let at_height = |height| {
+            let header = Header { height: Height(height), ..self.blocks[2].0.clone() };
+            fixture::feed_block(&self.chain, &[header])
+        };
         let hiding = FeedBlock { transfers: self.feed(0).transfers[..2].to_vec(), ..self.feed(0) };
         let cases = [
             ("three blocks", true, vec![self.feed(0), self.feed(1), self.feed(2)]),
+            ("a page that starts later", true, vec![self.feed(1), self.feed(2)]),
+            ("a page with no block", false, vec![]),
+            ("height 1, on another parent than the genesis", false, vec![at_height(1)]),
+            ("height 0", false, vec![at_height(0)]),
             ("a block is skipped", false, vec![self.feed(0), self.feed(2)]),
             ("a block is repeated", false, vec![self.feed(0), self.feed(0)]),
             ("a transfer is hidden", false, vec![hiding]),
@@ -197,10 +226,8 @@ impl Story {
             ("another block's justification", false, vec![justified_by(self.feed(2).justification)]),
         ];
         let case = |(about, valid, blocks): (_, _, Vec<FeedBlock>)| {
-            let end = blocks
-                .iter()
-                .try_fold(Cursor::genesis(&self.chain), |at, block| block.verify(&self.chain, &at));
-            self.case("feed", about, valid, end.is_ok(), json!({ "blocks": blocks }))
+            let page = BlockPage::of(blocks);
+            self.case("feed", about, valid, page.verify(&self.chain).is_ok(), json!(page))
         };
         cases.map(case).into()
     }
@@ -243,6 +270,74 @@ impl Story {
     }
 }
 
+impl Story {
+    /// Whole files, for what parsed JSON cannot show. One with no `genesis` of its own goes with the usual one.
+    fn files(&self) -> Vec<Value> {
+        let case = |about: &str, valid: bool, genesis: Option<String>, proof: String| {
+            let text = genesis.clone().unwrap_or_else(|| json!(self.chain.genesis()).to_string());
+            let chain = json::read(text.as_bytes()).ok().and_then(|genesis| Chain::new(genesis).ok());
+            let read = json::read::<Receipt>(proof.as_bytes()).ok();
+            let verdict = chain.zip(read).is_some_and(|(chain, receipt)| receipt.verify(&chain).is_ok());
+            assert_eq!(verdict, valid, "{about}");
+            json!({ "about": about, "valid": valid, "genesis": genesis, "proof": proof })
+        };
+        let spelled = [
+            ("white space and an escape", true, r#""index":0"#, r#" "\u0069ndex" : 0 "#),
+            ("no kind", false, r#""kind":"receipt","#, ""),
+            ("another kind", false, r#""kind":"receipt""#, r#""kind":"balance""#),
+            ("an older version", false, r#""version":3"#, r#""version":2"#),
+            ("a key is repeated, with the true value last", false, r#""amount""#, r#""amount":"9","amount""#),
+            ("a key is repeated with the same value", false, r#""index":0"#, r#""index":0,"index":0"#),
+            ("a key is repeated through an escape", false, r#""index":0"#, r#""\u0069ndex":1,"index":0"#),
+            ("a number is not in plain digits", false, r#""index":0"#, r#""index":0.0"#),
+            ("minus zero", false, r#""index":0"#, r#""index":-0"#),
+        ];
+        let receipt = json!(self.receipt(0, 0)).to_string();
+        let spelled =
+            spelled.map(|(about, valid, from, to)| case(about, valid, None, receipt.replace(from, to)));
+        let founded = [
+            ("the latest start", true, (1 << 53) - 1, &[0, 1, 3][..], 7),
+            ("a start of 2^53", false, 1 << 53, &[0, 1, 3], 7),
+            ("the signers' keys sum to the identity", false, 0, &[0, 1, 2], 0),
+            ("only some of the signers' keys sum to the identity", true, 0, &[0, 1, 2, 3], 4),
+        ];
+        let founded = founded.map(|(about, valid, start, signers, secret)| {
+            let (genesis, receipt) = self.on_cancelling_keys(Time(start), signers, secret);
+            case(about, valid, Some(json!(genesis).to_string()), json!(receipt).to_string())
+        });
+        spelled.into_iter().chain(founded).collect()
+    }
+
+    /// A genesis whose secret keys are 1, 2, -3 and 4, and a receipt from signers whose keys add up to `secret`.
+    fn on_cancelling_keys(&self, start: Time, signers: &[u16], secret: u8) -> (Genesis, Receipt) {
+        const MINUS_THREE: &str = "73eda753299d7d483339d80809a1d80553bda402fffe5bfefffffffefffffffe";
+        let small = |secret| bls::SecretKey::from_bytes(&[&[0; 31][..], &[secret]].concat());
+        let keys =
+            [small(1), small(2), bls::SecretKey::from_bytes(&hex::decode(MINUS_THREE).unwrap()), small(4)];
+        let mut genesis = Genesis { start, ..self.chain.genesis().clone() };
+        for (entry, key) in genesis.validators.iter_mut().zip(keys.map(Option::unwrap)) {
+            (entry.vote_key, entry.proof_of_possession) = (key.public_key(), key.proof_of_possession());
+        }
+        // The genesis may be invalid, and then has no `Chain` to make these.
+        let transfer = Transfer { chain: genesis.id(), ..self.receipt(0, 0).transfer };
+        let header = Header {
+            parent: Checkpoint { round: Round(0), hash: Hash(genesis.id().0) },
+            transfers: 1,
+            transfers_root: merkle::leaf(&[&transfer.id().0]),
+            ..self.blocks[0].0.clone()
+        };
+        let vote = Vote::Finalize { target: header.checkpoint() };
+        let message = encode(&("tessel/statement", genesis.id(), Statement::Vote(vote)));
+        let identity = Signature(std::array::from_fn(|at| if at == 0 { 0xc0 } else { 0 }));
+        let signature = small(secret)
+            .map_or(identity, |key| self.chain.scheme().aggregate(&[&key.sign(&message)]).unwrap());
+        let signers = Signers::of(4, signers.iter().copied().map(ValidatorId));
+        let certificate = Certificate { vote, signers, signature };
+        let finality = FinalityProof { header, descendants: Vec::new(), certificate }.into();
+        (genesis, Receipt { transfer, path: Vec::new(), finality, ..self.receipt(0, 0) })
+    }
+}
+
 /// For a block at `beat` whose parent is at `parent_beat`: its slot, its room, and the last slot that it closes.
 fn calendar() -> Vec<Value> {
     let cases = |blocks_per_slot: u8| {
@@ -272,6 +367,7 @@ fn the_published_vectors_are_what_the_code_makes() {
     vectors["weak_addresses"] = json!(fixture::weak_addresses());
     vectors["chain"] = json!(story.chain.id());
     vectors["proofs"] = [story.receipts(), story.failures(), story.feeds(), story.evidence()].concat().into();
+    vectors["files"] = story.files().into();
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/vectors.json");
     if std::env::var_os("TESSEL_WRITE_VECTORS").is_some() {
         std::fs::write(path, format!("{vectors:#}\n")).unwrap();

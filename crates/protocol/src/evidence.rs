@@ -8,6 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::kind::EvidenceKind;
 use crate::{Certificate, CertificateError, Chain, ChainId, Conflict, Proposal, Signers};
 use crate::{ValidatorId, Verified};
 
@@ -114,17 +115,19 @@ pub struct Charge {
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Evidence {
+    pub kind: EvidenceKind,
     pub version: u32,
     pub chain: ChainId,
     pub charges: Vec<Charge>,
 }
 
 impl Evidence {
-    pub const VERSION: u32 = 2;
+    pub const KIND: EvidenceKind = EvidenceKind;
+    pub const VERSION: u32 = 3;
 
     /// Evidence against nobody, to which offences are added.
     pub fn new(chain: &Chain) -> Self {
-        Self { version: Self::VERSION, chain: chain.id(), charges: Vec::new() }
+        Self { kind: Self::KIND, version: Self::VERSION, chain: chain.id(), charges: Vec::new() }
     }
 
     /// The file for one offence. No signature is checked.

@@ -8,6 +8,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::kind::{BlockKind, FeedKind};
 use crate::{Certificate, Chain, Checkpoint, FinalityProof, Header, Height, ProofError, Transfer, merkle};
 
 /// The last block that a client has taken from the feed. It is all that the client must remember.
@@ -54,6 +55,7 @@ impl Cursor {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct FeedBlock {
+    pub kind: BlockKind,
     pub version: u32,
     pub finality: FinalityProof,
     /// S3: the certificate for the link to the last header of `finality`. Each earlier header's is in its child.
@@ -63,7 +65,8 @@ pub struct FeedBlock {
 }
 
 impl FeedBlock {
-    pub const VERSION: u32 = 2;
+    pub const KIND: BlockKind = BlockKind;
+    pub const VERSION: u32 = 3;
 
     /// The links from the block's grandparent to the last header, and the certificate that finalizes that.
     pub fn certificates(&self) -> impl Iterator<Item = &Certificate> {
@@ -105,5 +108,28 @@ impl FeedBlock {
             checkpoint: header.checkpoint(),
             finalized_by: Some(self.finalization()),
         })
+    }
+}
+
+/// Consecutive blocks. The API gives an empty page if there are none yet.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct BlockPage {
+    pub kind: FeedKind,
+    pub blocks: Vec<FeedBlock>,
+}
+
+impl BlockPage {
+    pub fn of(blocks: Vec<FeedBlock>) -> Self {
+        Self { kind: FeedKind, blocks }
+    }
+
+    /// Checks a page that comes with no cursor, as a file does. Returns the cursors before and after it.
+    /// Unless the first is the genesis, it is only what the first block claims.
+    pub fn verify(&self, chain: &Chain) -> Result<(Cursor, Cursor), ProofError> {
+        let first = &self.blocks.first().ok_or(ProofError::NoBlock)?.finality.header;
+        let start = if first.height > Height(1) { Cursor::before(first) } else { Cursor::genesis(chain) };
+        let end = self.blocks.iter().try_fold(start.clone(), |cursor, block| block.verify(chain, &cursor))?;
+        Ok((start, end))
     }
 }

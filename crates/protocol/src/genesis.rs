@@ -51,6 +51,8 @@ pub enum GenesisError {
     Version(u32),
     #[error("the genesis lists {0} validators, and must list 1 to {MAX_VALIDATORS}")]
     Size(usize),
+    #[error("the genesis starts 2^53 ms or more after 1970, which JSON readers would round")]
+    Start,
     #[error("the genesis has slots of {0} ms, and they must last from 50 ms to an hour")]
     SlotLength(u32),
     #[error("the genesis allows {0} blocks in a slot, and must allow 1 to {MAX_BLOCKS_PER_SLOT}")]
@@ -81,6 +83,9 @@ impl Genesis {
         }
         if !(1..=MAX_VALIDATORS).contains(&self.validators.len()) {
             return Err(GenesisError::Size(self.validators.len()));
+        }
+        if self.start >= Time(1 << 53) {
+            return Err(GenesisError::Start);
         }
         if !(50..=3_600_000).contains(&self.slot_ms) {
             return Err(GenesisError::SlotLength(self.slot_ms));

@@ -9,6 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::kind::{BalanceKind, ReceiptKind};
 use crate::{Account, AccountNumber, Certificate, CertificateError, Chain, Hash, Header, Transfer};
 use crate::{Verified, Vote, merkle};
 
@@ -32,6 +33,8 @@ pub enum ProofError {
     Incomplete,
     #[error("what the proof shows does not rule the transfer out")]
     NotFailed,
+    #[error("it holds no block")]
+    NoBlock,
 }
 
 /// S4: a block is final, because it or a descendant has a finalize certificate.
@@ -76,6 +79,7 @@ impl FinalityProof {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Receipt {
+    pub kind: ReceiptKind,
     pub version: u32,
     pub transfer: Transfer,
     /// The transfer's position in its block.
@@ -87,7 +91,8 @@ pub struct Receipt {
 }
 
 impl Receipt {
-    pub const VERSION: u32 = 2;
+    pub const KIND: ReceiptKind = ReceiptKind;
+    pub const VERSION: u32 = 3;
 
     pub fn verify(&self, chain: &Chain) -> Result<(), ProofError> {
         self.verify_with(chain, &FinalityProof::clone(&self.finality).verify(chain)?)
@@ -114,6 +119,7 @@ impl Receipt {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct AccountProof {
+    pub kind: BalanceKind,
     pub version: u32,
     pub account: Account,
     #[schema(value_type = u32)]
@@ -123,7 +129,8 @@ pub struct AccountProof {
 }
 
 impl AccountProof {
-    pub const VERSION: u32 = 2;
+    pub const KIND: BalanceKind = BalanceKind;
+    pub const VERSION: u32 = 3;
 
     pub fn verify(&self, chain: &Chain) -> Result<(), ProofError> {
         if self.version != Self::VERSION {

@@ -94,8 +94,14 @@ fn a_transfer_is_proved_expired_exactly_when_no_later_block_could_hold_it() {
             let could_be_paid = (0..30).filter(is_possible).any(|beat| beat / blocks <= last_valid);
 
             let finality = fixture::feed_block(&chain, &[header]).finality;
-            let sender =
-                AccountProof { version: AccountProof::VERSION, account, number: 0, path: vec![], finality };
+            let sender = AccountProof {
+                kind: AccountProof::KIND,
+                version: AccountProof::VERSION,
+                account,
+                number: 0,
+                path: vec![],
+                finality,
+            };
             let (from, last_valid_slot) = (account.address, Slot(last_valid));
             let transfer = Transfer {
                 chain: chain.id(),
@@ -108,7 +114,13 @@ fn a_transfer_is_proved_expired_exactly_when_no_later_block_could_hold_it() {
                 tag: None,
             };
             let reason = FailureReason::Expired { sender };
-            let proof = FailureProof { version: FailureProof::VERSION, id: transfer.id(), transfer, reason };
+            let proof = FailureProof {
+                kind: FailureProof::KIND,
+                version: FailureProof::VERSION,
+                id: transfer.id(),
+                transfer,
+                reason,
+            };
             let expected = if could_be_paid { Err(ProofError::NotFailed) } else { Ok(()) };
             assert_eq!(
                 proof.verify(&chain),

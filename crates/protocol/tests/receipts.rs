@@ -33,8 +33,16 @@ fn proofs(chain: &Chain, descendants: u32) -> (Receipt, AccountProof) {
     let finality = FinalityProof { header: headers.remove(0), descendants: headers, certificate };
     let (transfer, path) = (transfer(chain, 2), transfers.path(2));
     (
-        Receipt { version: Receipt::VERSION, transfer, index: 2, path, finality: finality.clone().into() },
+        Receipt {
+            kind: Receipt::KIND,
+            version: Receipt::VERSION,
+            transfer,
+            index: 2,
+            path,
+            finality: finality.clone().into(),
+        },
         AccountProof {
+            kind: AccountProof::KIND,
             version: AccountProof::VERSION,
             account: account(4),
             number: 4,

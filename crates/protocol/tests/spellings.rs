@@ -2,7 +2,7 @@
 
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::{Value, json};
-use tessel_protocol::{AccountProof, Evidence, FailureProof, FeedBlock, Genesis, Header, Receipt};
+use tessel_protocol::{AccountProof, BlockPage, Evidence, FailureProof, Genesis, Header, Receipt};
 use tessel_protocol::{SignedTransfer, Transfer, json};
 
 /// The members of an object or the items of an array. No string in the vectors holds a bracket or a comma.
@@ -90,7 +90,7 @@ fn no_pinned_value_has_a_second_spelling() {
             "balance" => assert_one_spelling::<AccountProof>(proof),
             "failure" => assert_one_spelling::<FailureProof>(proof),
             "evidence" => assert_one_spelling::<Evidence>(proof),
-            "feed" => assert_one_spelling::<Vec<FeedBlock>>(&proof["blocks"]),
+            "feed" => assert_one_spelling::<BlockPage>(proof),
             kind => panic!("no reader for a {kind}"),
         }
     }

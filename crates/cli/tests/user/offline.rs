@@ -3,10 +3,13 @@ use tessel_protocol::{Address, fixture};
 
 use crate::shell::Shell;
 
+fn vectors() -> Value {
+    serde_json::from_str(include_str!("../../../../docs/vectors.json")).unwrap()
+}
+
 /// A shell with the genesis of the published vectors, and their proofs.
 fn with_vectors() -> (Shell, Vec<Value>) {
-    let vectors: Value = serde_json::from_str(include_str!("../../../../docs/vectors.json")).unwrap();
-    let shell = Shell::new();
+    let (shell, vectors) = (Shell::new(), vectors());
     shell.write("genesis.json", &vectors["genesis"]);
     (shell, vectors["proofs"].as_array().unwrap().clone())
 }
@@ -20,6 +23,19 @@ fn every_published_proof_is_judged_as_marked() {
             .exits(i32::from(vector["valid"] == false), "verify proof.json --genesis genesis.json --json");
         let verdict: Value = serde_json::from_str(&printed).unwrap();
         assert_eq!((&verdict["valid"], &verdict["kind"]), (&vector["valid"], &vector["kind"]));
+    }
+}
+
+#[test]
+fn every_published_file_is_judged_as_marked() {
+    let (shell, vectors) = (Shell::new(), vectors());
+    let usual = vectors["genesis"].to_string();
+    for file in vectors["files"].as_array().unwrap() {
+        shell.write("genesis.json", file["genesis"].as_str().unwrap_or(&usual));
+        shell.write("proof.json", file["proof"].as_str().unwrap());
+        // A file that does not say what it is cannot be read at all.
+        let status = if file["about"] == "no kind" { 2 } else { i32::from(file["valid"] == false) };
+        shell.exits(status, "verify proof.json --genesis genesis.json");
     }
 }
 

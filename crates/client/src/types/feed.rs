@@ -6,12 +6,6 @@ use utoipa::ToSchema;
 
 use crate::Problem;
 
-/// The blocks that come straight after a cursor, in order. Empty if there are none yet.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct BlockPage {
-    pub blocks: Vec<FeedBlock>,
-}
-
 /// One line of the stream of blocks.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "event", rename_all = "snake_case")]

@@ -5,9 +5,10 @@ mod problem;
 mod status;
 mod transfer;
 
-pub use feed::{BlockPage, FeedUpdate};
+pub use feed::FeedUpdate;
 pub use problem::Problem;
 pub use status::{AccountStatus, EvidenceStatus, NodeStatus, Phase, RoundSummary};
+pub use tessel_protocol::BlockPage;
 pub use transfer::{
     Batch, BatchStatus, FailureRequest, Inclusion, MAX_BATCH_TRANSFERS, Outcome, TransferStatus, Update,
 };

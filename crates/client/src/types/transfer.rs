@@ -94,6 +94,13 @@ pub struct Inclusion {
 
 impl Inclusion {
     pub fn into_receipt(self, transfer: Transfer, finality: Arc<FinalityProof>) -> Receipt {
-        Receipt { version: Receipt::VERSION, transfer, index: self.index, path: self.path, finality }
+        Receipt {
+            kind: Receipt::KIND,
+            version: Receipt::VERSION,
+            transfer,
+            index: self.index,
+            path: self.path,
+            finality,
+        }
     }
 }

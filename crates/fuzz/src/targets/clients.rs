@@ -67,6 +67,7 @@ pub fn answer_seeds() -> Vec<Vec<u8>> {
     let receipt = block.receipt(1).expect("the block has transfers");
     let (account, path) = (block.state.get(2).expect("it is funded"), block.state.path(2));
     let sender = AccountProof {
+        kind: AccountProof::KIND,
         version: AccountProof::VERSION,
         account,
         number: 2,
@@ -77,8 +78,13 @@ pub fn answer_seeds() -> Vec<Vec<u8>> {
     let justification = SAMPLE.store.certificate_for(last.proof.header.link()).ok().flatten();
     let justification = justification.expect("the block is justified");
     let transfers = last.transfers.list().to_vec();
-    let fed =
-        FeedBlock { version: FeedBlock::VERSION, finality: last.proof.to_proof(), justification, transfers };
+    let fed = FeedBlock {
+        kind: FeedBlock::KIND,
+        version: FeedBlock::VERSION,
+        finality: last.proof.to_proof(),
+        justification,
+        transfers,
+    };
     let status = TransferStatus {
         id: receipt.transfer.id(),
         outcome: Outcome::Finalized { receipt: receipt.clone().into() },
@@ -88,7 +94,7 @@ pub fn answer_seeds() -> Vec<Vec<u8>> {
         to_json(&receipt),
         to_json(&sender),
         to_json(&FailureProof::new(&SAMPLE.chain, Transfer { amount: 0, ..receipt.transfer }, rival)),
-        to_json(&BlockPage { blocks: vec![fed] }),
+        to_json(&BlockPage::of(vec![fed])),
         to_json(&BatchStatus { transfers: vec![status] }),
         to_json(&Update::Finalized { finality: block.proof.to_proof().into(), included }),
     ]

@@ -107,7 +107,14 @@ impl History {
     pub(super) fn account(&self, tip: &Tip, address: &Address) -> Result<Option<AccountProof>, Rejection> {
         let Some((number, account)) = tip.state.find(address) else { return Ok(None) };
         let (path, finality) = (tip.state.path(number), self.finality(tip, tip.height)?.to_proof());
-        Ok(Some(AccountProof { version: AccountProof::VERSION, account, number, path, finality }))
+        Ok(Some(AccountProof {
+            kind: AccountProof::KIND,
+            version: AccountProof::VERSION,
+            account,
+            number,
+            path,
+            finality,
+        }))
     }
 
     fn finality(&self, tip: &Tip, height: Height) -> Result<SharedProof, Rejection> {
@@ -142,6 +149,7 @@ impl Block {
         let link = self.finality.descendants().last().unwrap_or(&self.finality.header).link();
         Ok(FeedBlock {
             justification: store.certificate_for(link)?.ok_or(UNCERTIFIED)?,
+            kind: FeedBlock::KIND,
             version: FeedBlock::VERSION,
             finality: self.finality.to_proof(),
             transfers: self.transfers.list().to_vec(),

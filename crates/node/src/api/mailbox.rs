@@ -109,7 +109,14 @@ impl Proof {
 
     pub fn into_receipt(self) -> Receipt {
         let Self { finality, transfer, index, path, .. } = self;
-        Receipt { version: Receipt::VERSION, transfer, index, path, finality: finality.to_proof().into() }
+        Receipt {
+            kind: Receipt::KIND,
+            version: Receipt::VERSION,
+            transfer,
+            index,
+            path,
+            finality: finality.to_proof().into(),
+        }
     }
 }
 

@@ -67,7 +67,7 @@ pub async fn feed(
 ) -> Result<Response, Rejection> {
     let limit = limit.map_or(MAX_PAGE_BLOCKS, |limit| limit.get().min(MAX_PAGE_BLOCKS));
     let last = wait_beyond(&api, after, wait.or(Duration::ZERO)).await?.min(after + limit.into());
-    let (mut pieces, mut bytes) = (vec![Bytes::from_static(br#"{"blocks":["#)], 0);
+    let (mut pieces, mut bytes) = (vec![Bytes::from_static(br#"{"kind":"feed","blocks":["#)], 0);
     for height in (after.0..last.0).map(|previous| Height(previous + 1)) {
         let block = match read(&api, &caller, height).await {
             Ok(block) => block,
