@@ -584,3 +584,11 @@ It no longer has a node that follows by snapshots over slow links.
 
 Not listed before, and stricter: `tests/restarts` now holds every signature to S8 by the certificates on the victim's disk. Its new switch for the check of
 marks is on in the random attack, as the check always was.
+
+## The exit status of `tessel status`
+
+Awaiting a second reader.
+
+| Test | Change | Why |
+|---|---|---|
+| `a_validator_that_the_chain_needs_moves_with_its_history`, two tests in `cli/tests/user/devnet.rs`, and the helper `answers` | They read the JSON of `tessel status` whatever its exit status, and a node "answers" unless that is 1. Their assertions are the same | The command exited 0 whenever the node answered. Now it exits 3 or 4 for the starts and stalls that these tests go through |

@@ -14,6 +14,7 @@ mod query;
 mod remote;
 mod send;
 mod signer;
+mod status;
 mod verify;
 mod wallet;
 mod wallet_lock;
@@ -55,7 +56,7 @@ enum Command {
     Verify(verify::Arguments),
     Balance(query::Balance),
     Receipt(query::Receipt),
-    Status(query::Status),
+    Status(status::Arguments),
     Evidence(query::Evidence),
     #[command(subcommand)]
     Wallet(wallet::Command),

@@ -26,11 +26,12 @@ pub struct Printout {
     text: String,
     json: Value,
     status: u8,
+    is_failure: bool,
 }
 
 impl Printout {
     pub fn new(text: impl Into<String>, json: Value) -> Self {
-        Self { text: text.into(), json, status: 0 }
+        Self { text: text.into(), json, status: 0, is_failure: false }
     }
 
     pub fn error(error: &anyhow::Error) -> Self {
@@ -38,6 +39,11 @@ impl Printout {
     }
 
     pub fn exit_with(self, status: u8) -> Self {
+        Self { status, is_failure: status != 0, ..self }
+    }
+
+    /// An exit status that is part of the answer, so the text still goes to standard output.
+    pub fn answer_with(self, status: u8) -> Self {
         Self { status, ..self }
     }
 
@@ -45,7 +51,7 @@ impl Printout {
     pub fn print(&self, format: Format) -> ExitCode {
         _ = match format {
             Format::Json => writeln!(stdout(), "{}", self.json),
-            Format::Text if self.status == 0 => writeln!(stdout(), "{}", printable(&self.text)),
+            Format::Text if !self.is_failure => writeln!(stdout(), "{}", printable(&self.text)),
             Format::Text => writeln!(stderr(), "{}", printable(&self.text)),
         };
         self.status.into()

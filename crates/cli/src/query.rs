@@ -1,4 +1,4 @@
-//! Questions to a node. Every answer but its status is verified.
+//! Questions to a node. Every answer is verified.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use serde_json::json;
-use tessel_client::{NodeStatus, Nodes, Outcome};
+use tessel_client::{Nodes, Outcome};
 use tessel_protocol::TransferId;
 
 use crate::printout::{Printout, read, save};
@@ -78,36 +78,6 @@ impl Receipt {
             Outcome::Expired => "Expired, says the node. That does not prove that it failed.".into(),
         };
         Ok(explain::outcome(text, json!({ "id": self.id }), &outcome))
-    }
-}
-
-/// Show what a node says about itself and the chain.
-#[derive(clap::Args)]
-pub struct Status {
-    #[command(flatten)]
-    remote: Remote,
-}
-
-impl Status {
-    pub async fn run(self) -> Result<Printout> {
-        let client = self.remote.connect_to_first().await?;
-        let status = client.endpoint().status().await?;
-        ensure!(status.chain == client.chain().id(), "the node is on another chain, {}", status.chain);
-        let NodeStatus { name, chain, phase, validators, quorum, slot, height, known_height, .. } = &status;
-        let role = status.validator.map_or("follower".into(), |number| format!("validator {number}"));
-        let detail = status.detail.as_ref().map(|detail| format!(": {detail}")).unwrap_or_default();
-        let lines = [
-            format!("chain      {name} ({chain}), {validators} validators, quorum {quorum}"),
-            format!("node       {role}, {phase}{detail}"),
-            format!("slot       {slot}"),
-            format!("round      {}", status.round),
-            format!("justified  round {}", status.justified.round),
-            format!("finalized  round {}, block {}", status.finalized.round, status.finalized.hash),
-            format!("height     {height} of {known_height}"),
-            format!("pending    {} transfers", status.pending),
-            format!("culprits   {}", status.culprits),
-        ];
-        Ok(Printout::new(lines.join("\n"), json!(status)))
     }
 }
 

@@ -4,6 +4,7 @@
 //! HTTP [`api`]. [`founding`] and [`devnet`] write the files that a network starts from.
 
 pub mod api;
+pub mod attendance;
 pub mod config;
 mod cpu;
 pub mod devnet;

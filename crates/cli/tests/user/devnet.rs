@@ -48,7 +48,7 @@ fn a_chain_of_one_block_in_a_slot_pays_and_keeps_that_setting() {
     let (devnet, nodes) = start(&shell, "--validators 4 --wallets 2 --slot-ms 500 --blocks-per-slot 1");
     shell.ok(&format!("send --node {} --from dev:0 --to dev:1 --amount 5 --receipt r.json", nodes[0]));
     shell.ok("verify r.json --genesis net/genesis.json");
-    let status = shell.json(&format!("status --node {}", nodes[0]));
+    let status = shell.status(&nodes[0]).1;
     assert_eq!(status["blocks_per_slot"], 1);
     assert!(status["height"].as_u64().unwrap() <= status["final_slot"].as_u64().unwrap());
     assert!(devnet.stop(Signal::SIGINT).success());
@@ -87,7 +87,7 @@ fn the_opening_fee_is_added_only_for_a_payee_with_no_account() {
     let shell = Shell::new();
     let (devnet, nodes) =
         start(&shell, "--validators 1 --wallets 1 --slot-ms 500 --least-fee 3 --opening-fee 40");
-    let fees = &shell.json(&format!("status --node {}", nodes[0]))["fees"];
+    let fees = &shell.status(&nodes[0]).1["fees"];
     assert_eq!((&fees["least"], &fees["opening"]), (&"3".into(), &"40".into()));
     let send = format!("send --node {} --from dev:0 --to dev:7 --amount 5", nodes[0]);
     shell.fails(&format!("{send} --fee 42"), "a fee of 43");

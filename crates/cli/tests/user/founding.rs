@@ -54,7 +54,7 @@ fn a_validator_that_the_chain_needs_moves_with_its_history() {
         shell.start(&format!("node --home {home}"))
     });
     let [here, there] = [0, 1].map(|number| format!("http://{}", addresses[number]));
-    let status = |url: &str| shell.json(&format!("status --node {url}"));
+    let status = |url: &str| shell.status(url).1;
     staying.wait_until(|| shell.answers(&here) && status(&here)["height"].as_u64() > Some(1));
     leaving.stop(Signal::SIGKILL);
     let marks = shell.json("signer export --home v1 history.json")["marks"].take();
@@ -177,4 +177,27 @@ fn a_key_under_a_password_votes_only_with_it() {
 
     shell.ok("TESSEL_KEY_PASSWORD_FILE=right keys new --home v1 --name v1 --address host:1");
     shell.fails("keys entry --home v1 --name v1 --address host:1", "has a password");
+}
+
+#[test]
+fn the_status_names_the_dead_during_a_stall() {
+    let (shell, addresses) = (Shell::new(), free_addresses(4).unwrap());
+    found(&shell, &addresses, -5);
+    (0..4).for_each(|number| _ = shell.ok(&format!("signer init --home v{number} --accept-risk")));
+    let start = |number| shell.start(&format!("node --home v{number}"));
+    let (mut nodes, here) = (Vec::from_iter((0..4).map(start)), format!("http://{}", addresses[0]));
+    let shows = |exit, own_votes: &str, voting: &[u16], silent: &[u16]| {
+        let (status, said) = shell.status(&here);
+        (status, &said["own_votes"], &said["presence"]["voting"], &said["presence"]["silent"])
+            == (exit, &own_votes.into(), &voting.into(), &silent.into())
+    };
+    nodes[0].wait_until(|| shows(0, "counted", &[0, 1, 2, 3], &[]));
+    nodes.truncate(2);
+    nodes[0].wait_until(|| shows(4, "no_quorum", &[0, 1], &[2, 3]));
+    let words = shell.exits(4, &format!("status --node {here}"));
+    assert!(words.contains("STALLED") && words.contains("silent     2: #2 \"v2\", #3 \"v3\""), "{words}");
+    nodes.truncate(1);
+    nodes[0].wait_until(|| shows(4, "unheard", &[0], &[1, 2, 3]));
+    nodes.extend([1, 3].map(start));
+    nodes[0].wait_until(|| shows(0, "counted", &[0, 1, 3], &[2]));
 }

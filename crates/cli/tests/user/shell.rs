@@ -92,7 +92,13 @@ impl Shell {
     }
 
     pub fn answers(&self, url: &str) -> bool {
-        self.command(&format!("status --node {url}")).output().unwrap().status.success()
+        self.status(url).0 != 1
+    }
+
+    /// The exit status of `tessel status`, and what it printed.
+    pub fn status(&self, url: &str) -> (i32, Value) {
+        let output = self.command(&format!("status --node {url} --json")).output().unwrap();
+        (output.status.code().unwrap(), serde_json::from_slice(&output.stdout).unwrap())
     }
 }
 

@@ -4,11 +4,13 @@ mod feed;
 mod problem;
 mod status;
 mod transfer;
+mod validators;
 
 pub use feed::FeedUpdate;
 pub use problem::Problem;
-pub use status::{AccountStatus, EvidenceStatus, NodeStatus, Phase, RoundSummary};
+pub use status::{AccountStatus, EvidenceStatus, NodeStatus, Phase, READY_WITHIN_SLOTS, RoundSummary};
 pub use tessel_protocol::BlockPage;
 pub use transfer::{
     Batch, BatchStatus, FailureRequest, Inclusion, MAX_BATCH_TRANSFERS, Outcome, TransferStatus, Update,
 };
+pub use validators::{OwnVotes, Presence, ValidatorStatus, Validators};

@@ -6,6 +6,9 @@ use tessel_protocol::{
 };
 use utoipa::ToSchema;
 
+/// A node whose last final block is older than this is cut off, or the chain has stalled.
+pub const READY_WITHIN_SLOTS: u32 = 5;
+
 /// What a node is doing.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -88,6 +91,12 @@ pub struct NodeStatus {
     pub pending: usize,
     /// How many validators this node holds evidence against.
     pub culprits: usize,
+}
+
+impl NodeStatus {
+    pub fn is_finalizing(&self) -> bool {
+        self.slot.0.saturating_sub(self.final_slot.0) <= READY_WITHIN_SLOTS
+    }
 }
 
 /// What a node saw of one recent round. Times are milliseconds from the start of its block's beat, by its clock.

@@ -7,7 +7,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::{Metric, Registry};
-use tessel_client::{Phase, RoundSummary};
+use tessel_client::{OwnVotes, Phase, Presence, RoundSummary};
 use tessel_replica::Event;
 
 use super::mailbox::Answer;
@@ -106,6 +106,7 @@ fn readings(api: &Api) -> Result<Registry, Rejection> {
         ("height", "The height of the latest block reported final", status.height.0.into()),
         ("history_start", "The first height from which all blocks are held", status.history_start.0.into()),
         ("is_validator", "1 for a validator, 0 for a follower", status.validator.is_some().into()),
+        ("quorum", "How many validators must vote", status.quorum as u64),
         ("culprits", "Validators that this node holds evidence against", status.culprits as u64),
         ("accounts", "Accounts in the final state", api.node.tip().state.summary().accounts.into()),
         ("pool_transfers", "Transfers in the pool, from clients and peers", api.node.status().pool as u64),
@@ -128,6 +129,7 @@ fn readings(api: &Api) -> Result<Registry, Rejection> {
         phases.get_or_create(&[("phase", name)]).set((phase == status.phase).into());
     }
     registry.register("phase", "1 for the phase that the node is in", phases);
+    add_attendance(&mut registry, api);
     let (evictions, all) = (Labelled::<Counter>::default(), &api.callers);
     for (name, quota) in [("connections", &all.connections), ("waiting", &all.seats), ("buffers", &all.bytes)]
     {
@@ -138,4 +140,26 @@ fn readings(api: &Api) -> Result<Registry, Rejection> {
         registry.register(counter.name, counter.help, ConstCounter::new(counter.value));
     }
     Ok(registry)
+}
+
+/// Only counts: a series for each validator, at each of 1,200, would swamp a shared Prometheus.
+fn add_attendance(registry: &mut Registry, api: &Api) {
+    let (attendance, counts, own) =
+        (api.node.validators(), Labelled::<Gauge>::default(), Labelled::<Gauge>::default());
+    for presence in Presence::ALL {
+        counts.get_or_create(&[("presence", presence.name())]).set(attendance.with(presence).count() as i64);
+    }
+    registry.register("validators", "Validators by what this node last learnt of them", counts);
+    let (Some(state), Some(me)) = (attendance.own_votes, api.node.status().validator) else { return };
+    for each in OwnVotes::ALL {
+        own.get_or_create(&[("state", each.name())]).set((each == state).into());
+    }
+    registry.register("own_votes", "1 for what becomes of this validator's votes", own);
+    let share =
+        f64::from(attendance.validators[me.index()].signed) / f64::from(attendance.certificates.max(1));
+    registry.register(
+        "signed_ratio",
+        "The share of the last 64 certificates that it signed",
+        ConstGauge::new(share),
+    );
 }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use tessel_protocol::{Time, ValidatorId};
-use tessel_replica::{Input, Machine, Message, Output};
+use tessel_replica::{Input, Machine, Message, Output, Recipients, Status};
 
 use super::disk::Disk;
 use super::inbox::{Mail, Next};
@@ -13,6 +13,7 @@ use super::log::Log;
 use super::trace::Trace;
 use super::workers::Workers;
 use super::{Clock, CoreInbox, Link};
+use crate::attendance::Attendance;
 use crate::cpu::cpu_time;
 use crate::handle::Publisher;
 
@@ -31,6 +32,7 @@ pub(super) struct Core {
     pub publisher: Publisher,
     pub trace: Trace,
     pub log: Log,
+    pub attendance: Attendance,
     pub status_due: Instant,
 }
 
@@ -67,6 +69,13 @@ impl Core {
     }
 
     fn step(&mut self, input: Input) -> Result<()> {
+        // A follower's peers are its upstreams, whose numbers are no validators'.
+        if let (Link::Peers(_), Input::Message { from, message }) = (&self.link, &input) {
+            self.attendance.on_message(Instant::now(), *from, message);
+            if Attendance::is_answer(message) {
+                return Ok(());
+            }
+        }
         let (now, mut outputs) = ((self.clock)(), Vec::new());
         let heard = input.sender();
         let handled = self.machine.handle(now, input, &mut outputs);
@@ -84,7 +93,10 @@ impl Core {
     fn carry_out(&mut self, heard: Option<ValidatorId>, output: Output) -> Option<Output> {
         match output {
             Output::Send { to, message } => match &self.link {
-                Link::Peers(peers) => peers.send(to, &message, heard),
+                Link::Peers(peers) => {
+                    self.attendance.on_sent(Instant::now(), &to, &message);
+                    peers.send(to, &message, heard)
+                }
                 Link::Upstreams(upstreams) => upstreams.send(to, &message),
             },
             Output::Work(job) => {
@@ -101,7 +113,18 @@ impl Core {
         let status = self.machine.status();
         news.iter().for_each(|output| self.log.output(now, output));
         self.log.status(now, &status);
+        self.take_attendance(&news, &status);
         self.publisher.publish(now, news, status);
         self.status_due = Instant::now() + STATUS_EVERY;
+    }
+
+    fn take_attendance(&mut self, news: &[Output], status: &Status) {
+        let now = Instant::now();
+        news.iter().for_each(|output| self.attendance.on_output(now, output, status));
+        let Some(called) = self.attendance.call(now, status) else { return };
+        if let (Link::Peers(peers), false) = (&self.link, called.is_empty()) {
+            peers.send(Recipients::Some(called), &Attendance::ping(), None);
+        }
+        self.publisher.publish_validators(self.attendance.report(now, status));
     }
 }

@@ -35,6 +35,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use self::{core::Core, disk::Disk, inbox::Inbox, log::Log, peers::Peers, trace::Trace};
 use self::{upstreams::Upstreams, workers::Workers};
+use crate::attendance::Attendance;
 use crate::handle::{self, Counter, Handle, Tip, Wiring};
 use crate::{Config, api, founding};
 pub use hooks::{Clock, Hooks, WrapMachine, WrapWire, now};
@@ -108,6 +109,7 @@ impl Node {
             workers: Workers::start(config.workers.unwrap_or(cores.clamp(2, 4)))?,
             disk: Disk::start(store, Arc::clone(&inbox))?,
             trace: Trace::open(config.trace.as_deref())?,
+            attendance: Attendance::new(Arc::clone(&chain), Instant::now()),
             log: Log::new(chain),
             status_due: Instant::now(),
             machine,

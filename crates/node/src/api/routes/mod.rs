@@ -81,6 +81,7 @@ pub fn router(api: Arc<Api>) -> Router {
         .routes(routes!(blocks::block))
         .routes(routes!(node::status))
         .routes(routes!(node::rounds))
+        .routes(routes!(node::validators))
         .routes(routes!(node::genesis))
         .routes(routes!(node::evidence, evidence::hand_in))
         .routes(routes!(node::health))

@@ -1,0 +1,119 @@
+//! `tessel status`: how a node and its chain are doing, in words and as an exit status.
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+use tessel_client::{NodeStatus, OwnVotes, Phase, Presence, Validators};
+use tessel_protocol::{Chain, ValidatorId};
+
+use crate::printout::Printout;
+use crate::remote::Remote;
+
+/// A list of validators is cut short after this many, unless all are asked for.
+const LISTED_VALIDATORS: usize = 12;
+
+/// Show what a node says about itself, the chain, and which validators are alive.
+///
+/// Exits 0 if all is well, 1 if the node does not answer, 3 if it is not doing its part (starting, behind,
+/// not signing, or unheard by its peers), 4 if nothing has been final for five slots, and 5 if it has
+/// halted on a fork.
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    remote: Remote,
+    /// Name every validator that is not voting, however many there are.
+    #[arg(long)]
+    all: bool,
+}
+
+impl Arguments {
+    pub async fn run(self) -> Result<Printout> {
+        let client = self.remote.connect_to_first().await?;
+        let (status, chain) = (client.endpoint().status().await?, client.chain());
+        ensure!(status.chain == chain.id(), "the node is on another chain, {}", status.chain);
+        let attendance: Validators = client.endpoint().get("/v1/validators").await?;
+        let (exit, verdict) = verdict(&status, &attendance);
+
+        let NodeStatus { name, phase, validators, quorum, slot, height, known_height, .. } = &status;
+        let role = status.validator.map_or("follower".into(), |me| format!("validator {}", named(chain, me)));
+        let detail = status.detail.as_ref().map(|detail| format!(": {detail}")).unwrap_or_default();
+        let mut lines = vec![
+            format!("state      {verdict}"),
+            format!("chain      {name} ({})", status.chain),
+            format!("node       {role}, {phase}{detail}"),
+            format!("slot       {slot}"),
+            format!("round      {}", status.round),
+            format!("justified  round {}", status.justified.round),
+            format!("finalized  round {}, block {}", status.finalized.round, status.finalized.hash),
+            format!("height     {height} of {known_height}"),
+            format!("pending    {} transfers", status.pending),
+            format!("culprits   {}", status.culprits),
+        ];
+        lines.extend(own_votes(&status, &attendance).map(|words| format!("own votes  {words}")));
+        let voting = attendance.with(Presence::Voting).count();
+        lines.push(format!("voting     {voting} of {validators} validators; {quorum} are needed"));
+        for presence in [Presence::Up, Presence::Silent, Presence::Unknown] {
+            lines.extend(self.list(chain, &attendance, presence));
+        }
+        if status.validator.is_none() {
+            lines.push(
+                "           A follower sees only who signs certificates. A validator can tell the rest."
+                    .into(),
+            );
+        }
+
+        let mut json = json!(status);
+        json["own_votes"] = json!(attendance.own_votes);
+        for presence in Presence::ALL {
+            json["presence"][presence.name()] = json!(Vec::from_iter(attendance.with(presence)));
+        }
+        Ok(Printout::new(lines.join("\n"), json).answer_with(exit))
+    }
+
+    fn list(&self, chain: &Chain, attendance: &Validators, presence: Presence) -> Option<String> {
+        let mut names: Vec<_> = attendance.with(presence).map(|validator| named(chain, validator)).collect();
+        let count = names.len();
+        if !self.all && count > LISTED_VALIDATORS {
+            names.truncate(LISTED_VALIDATORS);
+            names.push(format!("and {} more, which --all names", count - LISTED_VALIDATORS));
+        }
+        let label = if presence == Presence::Up { "not voting" } else { presence.name() };
+        (count > 0).then(|| format!("{label:<10} {count}: {}", names.join(", ")))
+    }
+}
+
+/// The name is quoted, since its validator chose it.
+fn named(chain: &Chain, validator: ValidatorId) -> String {
+    let entry = chain.genesis().validators.get(validator.index());
+    format!("#{validator} {:?}", entry.map_or("", |entry| &entry.name))
+}
+
+fn verdict(status: &NodeStatus, attendance: &Validators) -> (u8, String) {
+    match status.phase {
+        Phase::Halted => (5, "HALTED on a fork. Credit nothing".into()),
+        Phase::Starting | Phase::CatchingUp => (3, "NOT SERVING yet".into()),
+        _ if !status.is_finalizing() => {
+            let slots = status.slot.0.saturating_sub(status.final_slot.0);
+            (4, format!("STALLED: nothing has been final for {slots} slots"))
+        }
+        Phase::Waiting => (3, "NOT VOTING, though the chain is finalizing".into()),
+        Phase::Running if attendance.own_votes == Some(OwnVotes::Unheard) => {
+            (3, "UNHEARD by its peers, though the chain is finalizing".into())
+        }
+        Phase::Running if status.time < status.start => (0, "waiting for the chain's start".into()),
+        Phase::Running => (0, "finalizing".into()),
+    }
+}
+
+fn own_votes(status: &NodeStatus, attendance: &Validators) -> Option<String> {
+    let signed = attendance.validators.get(status.validator?.index())?.signed;
+    Some(match attendance.own_votes? {
+        OwnVotes::Counted => {
+            format!("counted: in {signed} of the last {} certificates", attendance.certificates)
+        }
+        OwnVotes::Late if attendance.certificates == 0 => "there is no certificate yet".into(),
+        OwnVotes::Late => "late: peers hear this node, but a quorum votes sooner".into(),
+        OwnVotes::NoQuorum => "peers hear this node, but there is no quorum".into(),
+        OwnVotes::Unheard => "LOST: no peer answers this node. Check its firewall and its address".into(),
+        OwnVotes::NotSigning => "none: it is not signing".into(),
+    })
+}
