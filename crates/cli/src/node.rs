@@ -26,9 +26,12 @@ pub struct Init {
     /// Where the HTTP API listens.
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:8080")]
     http: SocketAddr,
-    /// Where datagrams are received. [default: any address, and this validator's port in peers.txt]
+    /// Where datagrams are received. [default: any address, and the port of --address, or else of peers.txt]
     #[arg(long, value_name = "IP:PORT", conflicts_with = "follow")]
     udp: Option<SocketAddr>,
+    /// This machine's public address, if the validator has moved from the one in peers.txt. It is announced to the others.
+    #[arg(long, value_name = "IP:PORT", conflicts_with = "follow")]
+    address: Option<SocketAddr>,
     /// Be a follower of the node with this API. Repeat it to name several.
     #[arg(long, value_name = "URL")]
     follow: Vec<String>,
@@ -50,10 +53,11 @@ impl Init {
             .context("a validator needs the key from `tessel keys new`")?;
         let me = keys.validator(&chain)?;
         let peers = founding::read_peers(&network.join(PEERS_FILE), &chain)?;
-        let port = peers[me.index()].port();
+        let port = self.address.map_or(peers[me.index()].port(), |address| address.port());
         let udp = self.udp.unwrap_or(SocketAddr::from(([0, 0, 0, 0], port)));
-        let mut signer =
-            Config::validator(&network, udp, self.http).write(&self.home)?.open_signer(&chain)?;
+        let mut config = Config::validator(&network, udp, self.http);
+        config.validator.iter_mut().for_each(|validator| validator.address = self.address);
+        let mut signer = config.write(&self.home)?.open_signer(&chain)?;
         if now() < chain.genesis().start {
             // Nothing can have been signed for a chain that has not started.
             signer.raise(Marks::default())?;

@@ -4,6 +4,7 @@
 //! config.toml
 //! validator.key         private to its owner
 //! data/signing-record   never copy it to a second machine that could run at the same time
+//! data/addresses        where peers have moved to, which they can tell again
 //! data/store/           blocks, certificates and snapshots, which peers can supply again
 //! ```
 
@@ -13,6 +14,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use tessel_network::directory::Announcement;
 use tessel_protocol::Chain;
 use tessel_signer::{FileMedium, Signer};
 use tessel_store::Store;
@@ -65,6 +67,8 @@ pub struct ValidatorConfig {
     pub peers: PathBuf,
     /// Where datagrams are received.
     pub udp: SocketAddr,
+    /// Where peers are to send them, if that is no longer what their peers files say.
+    pub address: Option<SocketAddr>,
     /// The pace at which shards are sent. Keep it under what the uplink can take.
     #[serde(default = "default_pace")]
     pub pace_mbit_s: u32,
@@ -85,7 +89,7 @@ impl Config {
     /// A validator whose network's shared files are in the folder `shared`.
     pub fn validator(shared: &Path, udp: SocketAddr, http: SocketAddr) -> Self {
         let (key, peers) = (KEY_FILE.into(), shared.join(PEERS_FILE));
-        let validator = ValidatorConfig { key, peers, udp, pace_mbit_s: default_pace() };
+        let validator = ValidatorConfig { key, peers, udp, address: None, pace_mbit_s: default_pace() };
         Self { validator: Some(validator), ..Self::without_role(shared, http) }
     }
 
@@ -133,6 +137,10 @@ impl Config {
         );
         if let Some(validator) = &config.validator {
             ensure!(validator.pace_mbit_s >= 10, "pace_mbit_s must be at least 10");
+            ensure!(
+                validator.address.is_none_or(Announcement::can_name),
+                "address must be this machine's public IP:PORT"
+            );
         }
         if let Some(follower) = &config.follower {
             ensure!((1..=64).contains(&follower.upstreams.len()), "list from 1 to 64 upstreams");
@@ -142,7 +150,9 @@ impl Config {
 
     /// Creates `config.toml` in `home`, and returns the config as the node will read it.
     pub fn write(&self, home: &Path) -> Result<Self> {
-        files::create(&home.join(CONFIG_FILE), toml::to_string(self)?.as_bytes(), files::PUBLIC)?;
+        let text = toml::to_string(self)?;
+        Self::parse(&text)?;
+        files::create(&home.join(CONFIG_FILE), text.as_bytes(), files::PUBLIC)?;
         Self::read(home)
     }
 
@@ -162,6 +172,10 @@ impl Config {
     pub fn open_store(&self, chain: &Chain) -> Result<Store> {
         let path = self.store_path();
         Store::open(&path, chain.id()).with_context(|| format!("cannot open {}", path.display()))
+    }
+
+    pub fn addresses_path(&self) -> PathBuf {
+        self.data.join("addresses")
     }
 
     pub fn record_path(&self) -> PathBuf {

@@ -33,6 +33,14 @@ pub(crate) fn create(path: &Path, content: &[u8], mode: u32) -> Result<()> {
     write().with_context(|| format!("cannot create {}", path.display()))
 }
 
+/// Writes a public file, whether or not there is one. A crash leaves the old content or the new.
+pub(crate) fn overwrite(path: &Path, content: &[u8]) -> Result<()> {
+    let draft = path.with_added_extension("new");
+    _ = fs::remove_file(&draft);
+    create(&draft, content, PUBLIC)?;
+    replace(&draft, path)
+}
+
 /// Puts a synced file in the place of another in the same folder, in one step that survives a power cut.
 pub(crate) fn replace(draft: &Path, path: &Path) -> Result<()> {
     let replace = || {

@@ -120,3 +120,23 @@ fn a_second_node_on_the_same_home_is_refused() {
     let error = Node::start(configs[0].clone(), Hooks::default()).err().unwrap();
     assert!(error.to_string().contains("signing record"), "{error:#}");
 }
+
+#[test]
+fn a_validator_that_moves_is_found_and_is_remembered_when_nobody_can_tell_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut configs = found(folder.path(), 2);
+    // Both are needed, so each receipt shows that the two hear each other.
+    let relocate = |config: &mut Config| {
+        let (validator, address) =
+            (config.validator.as_mut().unwrap(), devnet::free_addresses(1).unwrap()[0]);
+        (validator.udp, validator.address) = (address, Some(address));
+    };
+    relocate(&mut configs[0]);
+    let nodes: Vec<_> = configs.iter().map(start).collect();
+    pay(&nodes[0], 0);
+    drop(nodes);
+    // Now neither is where the peers file says.
+    relocate(&mut configs[1]);
+    let nodes: Vec<_> = configs.iter().map(start).collect();
+    pay(&nodes[1], 1);
+}

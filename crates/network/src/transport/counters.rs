@@ -29,6 +29,8 @@ pub struct Counters {
     pub unread_messages: Tally,
     /// Datagrams that no validator sealed for this one, or that held nonsense.
     pub invalid_datagrams: Tally,
+    /// Datagrams that a validator sealed, in a version of the wire that this build does not read.
+    pub incompatible_datagrams: Tally,
     pub replayed_datagrams: Tally,
     /// Datagrams beyond their sender's quota.
     pub excess_datagrams: Tally,

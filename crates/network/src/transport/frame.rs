@@ -12,6 +12,7 @@ use super::{MAX_MESSAGE_BYTES, MAX_SHORT_MESSAGE_BYTES, Priority};
 const WHOLE: u8 = 0x00;
 const FRAGMENT: u8 = 0x10;
 const NOTICE: u8 = 0x20;
+const NOTE: u8 = 0x30;
 const LABEL_AND_INDEX_BYTES: usize = 7;
 pub(super) const MAX_PIECE_BYTES: usize = MAX_SHORT_MESSAGE_BYTES - LABEL_AND_INDEX_BYTES;
 
@@ -65,6 +66,8 @@ pub(super) enum Frame<'a> {
     Whole(Priority, &'a [u8]),
     Fragment(Priority, Fragment<'a>),
     Notice(Notice),
+    /// For the [directory](crate::directory).
+    Note(&'a [u8]),
 }
 
 impl<'a> Frame<'a> {
@@ -80,6 +83,7 @@ impl<'a> Frame<'a> {
                 fits.then_some(Self::Fragment(priority, Fragment { label, index, piece: content }))
             }
             NOTICE => borsh::from_slice(content).ok().map(Self::Notice),
+            NOTE => Some(Self::Note(content)),
             _ => None,
         }
     }
@@ -87,7 +91,7 @@ impl<'a> Frame<'a> {
     pub fn priority(&self) -> Priority {
         match self {
             Self::Whole(priority, _) | Self::Fragment(priority, _) => *priority,
-            Self::Notice(_) => Priority::Urgent,
+            Self::Notice(_) | Self::Note(_) => Priority::Urgent,
         }
     }
 }
@@ -108,6 +112,15 @@ pub fn echo_of(frame: &[u8]) -> Option<Bytes> {
 
 pub(super) fn is_notice(frame: &[u8]) -> bool {
     frame.first() == Some(&NOTICE)
+}
+
+/// Whether every version of the wire has this kind of frame.
+pub(super) fn is_of_every_version(frame: &[u8]) -> bool {
+    matches!(frame.first(), Some(&(NOTICE | NOTE)))
+}
+
+pub(super) fn note_frame(note: &[u8]) -> Bytes {
+    [&[NOTE], note].concat().into()
 }
 
 /// The frames that carry a message. There are none if it is too long.

@@ -5,7 +5,8 @@
 //! node that has just started has no window yet, and gets one from the peer's first live datagram.
 //!
 //! A peer that restarts with its clock set back looks like a replay. It is told the highest number
-//! seen from it, and carries on from there.
+//! seen from it, and carries on from there. If it has moved as well, that does not reach it. So the
+//! directory gets notes that look old too, from a budget of their own.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -13,12 +14,16 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use tessel_protocol::ValidatorId;
 
-use super::frame::{Frame, Notice};
+use super::frame::{Frame, Notice, is_of_every_version};
 use super::reassembly::Reassembly;
 use super::replay::{Freshness, Window};
 use super::{Budget, Counters, MAX_DATAGRAM_BYTES, Priority, Quota, Seals};
+use crate::Versions;
 
 const NOTICE_GAP: Duration = Duration::from_millis(250);
+/// Four notes a second, or eight at once.
+const NOTE_GAP: Duration = Duration::from_millis(250);
+const NOTE_BURST: Duration = Duration::from_millis(1_750);
 /// Shared out among the peers' replay windows. With few peers, each sends more that can be reordered.
 const WINDOW_WORDS: usize = 1 << 14;
 
@@ -28,6 +33,8 @@ pub struct Delivery {
     pub from: ValidatorId,
     /// What the sender claims.
     pub priority: Priority,
+    /// The version of the wire that `message` is encoded in.
+    pub version: u8,
     pub message: Bytes,
 }
 
@@ -35,6 +42,8 @@ struct Peer {
     window: Window,
     quota: Quota,
     notices: Budget,
+    /// For the notes that look old, and for the new ones.
+    notes: [Budget; 2],
     reassembly: Reassembly,
 }
 
@@ -44,6 +53,7 @@ pub struct Intake {
     peers: Vec<Peer>,
     notices: Vec<(ValidatorId, Bytes)>,
     echoes: Vec<(ValidatorId, u64)>,
+    notes: Vec<(ValidatorId, Bytes)>,
 }
 
 impl Intake {
@@ -53,10 +63,11 @@ impl Intake {
             window: Window::new((WINDOW_WORDS / validators).clamp(128, 1_024)),
             quota: Quota::new(now),
             notices: Budget::new(Duration::ZERO, now),
+            notes: [Budget::new(NOTE_BURST, now); 2],
             reassembly: Reassembly::default(),
         };
         let peers = (0..validators).map(peer).collect();
-        Self { seals, counters, peers, notices: Vec::new(), echoes: Vec::new() }
+        Self { seals, counters, peers, notices: Vec::new(), echoes: Vec::new(), notes: Vec::new() }
     }
 
     /// Frames to be sealed and sent. Take them after each batch of datagrams.
@@ -69,10 +80,22 @@ impl Intake {
         std::mem::take(&mut self.echoes)
     }
 
+    /// What has come for the directory.
+    pub fn take_notes(&mut self) -> Vec<(ValidatorId, Bytes)> {
+        std::mem::take(&mut self.notes)
+    }
+
     pub fn receive(&mut self, datagram: &mut [u8], now: Instant) -> Option<Delivery> {
         self.counters.received_datagrams.add(1);
         self.counters.received_bytes.add(datagram.len());
         let opened = (datagram.len() <= MAX_DATAGRAM_BYTES).then(|| self.seals.open(datagram)).flatten();
+        if opened
+            .as_ref()
+            .is_some_and(|it| !Versions::OWN.reads(it.version) && !is_of_every_version(it.frame))
+        {
+            self.counters.incompatible_datagrams.add(1);
+            return None;
+        }
         let Some((frame, opened)) = opened.and_then(|opened| Some((Frame::parse(opened.frame)?, opened)))
         else {
             self.counters.invalid_datagrams.add(1);
@@ -83,6 +106,13 @@ impl Intake {
             // This is heeded however old it looks, since both clocks may have gone back.
             Frame::Notice(Notice::Stale(highest)) => {
                 self.seals.skip_past(from, highest);
+                return None;
+            }
+            Frame::Note(note) => {
+                let is_new = self.admit(from, opened.sequence, priority, now);
+                if self.peers[from.index()].notes[usize::from(is_new)].try_spend(NOTE_GAP, now) {
+                    self.notes.push((from, Bytes::copy_from_slice(note)));
+                }
                 return None;
             }
             _ if !self.admit(from, opened.sequence, priority, now) => return None,
@@ -97,7 +127,7 @@ impl Intake {
             Frame::Whole(_, message) => Bytes::copy_from_slice(message),
             Frame::Fragment(_, fragment) => self.peers[from.index()].reassembly.add(fragment)?,
         };
-        Some(Delivery { from, priority, message })
+        Some(Delivery { from, priority, version: opened.version, message })
     }
 
     fn admit(&mut self, from: ValidatorId, sequence: u64, priority: Priority, now: Instant) -> bool {

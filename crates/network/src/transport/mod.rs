@@ -8,7 +8,7 @@
 //! socket -> open -> replay window -> the peer's quota -> reassembly -> deliver
 //! ```
 //!
-//! One thread runs each line. Datagrams go only to the addresses that the operator listed, never
+//! One thread runs each line. Datagrams go only where the [directory](crate::directory) says, never
 //! to where one seemed to come from, so a forged source cannot aim a node at a victim.
 
 mod budget;

@@ -1,12 +1,12 @@
 //! Sealing datagrams, with no handshake.
 //!
 //! ```text
-//! sender (2) | run (8) | sequence (8) | ciphertext | tag (16)
+//! sender (2) | run (8) | sequence (7) | version (1) | ciphertext | tag (16)
 //! ```
 //!
 //! Each pair of validators shares an X25519 secret, from their keys in the genesis. HKDF makes of
 //! it one key for each direction, bound to the chain and to both ends, so a datagram opens nowhere
-//! but where it was sent. The cipher is XChaCha20-Poly1305, and the nonce is `run` and `sequence`.
+//! but where it was sent. The cipher is XChaCha20-Poly1305, and the nonce is the header.
 //!
 //! `run` is drawn at random at each start. `sequence` starts at the clock's microseconds and counts
 //! up, more slowly than the clock. For a nonce to repeat, the clock must go back and 64 random bits
@@ -19,13 +19,13 @@ use hkdf::Hkdf;
 use sha2::Sha256;
 use tessel_protocol::{Chain, ValidatorId, encode};
 
-use crate::NetworkSecret;
+use crate::{NetworkSecret, Versions};
 
 const HEADER_BYTES: usize = 18;
 const TAG_BYTES: usize = 16;
 pub(super) const OVERHEAD_BYTES: usize = HEADER_BYTES + TAG_BYTES;
 /// No sequence is moved past this, so none can be made to wrap around.
-const MAX_SKIP: u64 = u64::MAX / 2;
+const MAX_SKIP: u64 = 1 << 55;
 
 struct Link {
     outgoing: XChaCha20Poly1305,
@@ -37,12 +37,14 @@ struct Link {
 pub struct Seals {
     me: ValidatorId,
     run: [u8; 8],
+    version: u8,
     links: Vec<Option<Link>>,
 }
 
 pub struct Opened<'a> {
     pub from: ValidatorId,
     pub sequence: u64,
+    pub version: u8,
     pub frame: &'a [u8],
 }
 
@@ -72,7 +74,17 @@ impl Seals {
             let next_sequence = clock_us.min(MAX_SKIP).into();
             Some(Link { outgoing: cipher(me, peer)?, incoming: cipher(peer, me)?, next_sequence })
         };
-        Self { me, run: rand::random(), links: chain.validators().map(link).collect() }
+        Self {
+            me,
+            run: rand::random(),
+            version: Versions::OWN.writes,
+            links: chain.validators().map(link).collect(),
+        }
+    }
+
+    /// The same under another version's number, for a test that plays another release.
+    pub fn writing(self, version: u8) -> Self {
+        Self { version, ..self }
     }
 
     pub(super) fn validators(&self) -> usize {
@@ -87,8 +99,15 @@ impl Seals {
     pub fn seal(&self, to: ValidatorId, frame: &[u8]) -> Option<Vec<u8>> {
         let link = self.link(to)?;
         let sequence = link.next_sequence.fetch_add(1, Relaxed).to_le_bytes();
-        let mut datagram =
-            [&self.me.0.to_le_bytes()[..], &self.run, &sequence, frame, &[0; TAG_BYTES]].concat();
+        let mut datagram = [
+            &self.me.0.to_le_bytes()[..],
+            &self.run,
+            &sequence[..7],
+            &[self.version],
+            frame,
+            &[0; TAG_BYTES],
+        ]
+        .concat();
         let (header, body, tag) = split(&mut datagram)?;
         *tag = link.outgoing.encrypt_inout_detached(&nonce(header), header, body.into()).ok()?.into();
         Some(datagram)
@@ -99,7 +118,9 @@ impl Seals {
         let from = ValidatorId(u16::from_le_bytes(*header.first_chunk()?));
         let cipher = &self.link(from)?.incoming;
         cipher.decrypt_inout_detached(&nonce(header), header, (&mut *body).into(), &(*tag).into()).ok()?;
-        Some(Opened { from, sequence: u64::from_le_bytes(*header.last_chunk()?), frame: body })
+        let mut sequence: [u8; 8] = *header.last_chunk()?;
+        let version = std::mem::take(&mut sequence[7]);
+        Some(Opened { from, sequence: u64::from_le_bytes(sequence), version, frame: body })
     }
 
     /// Makes every later datagram to `peer` newer than `sequence`.

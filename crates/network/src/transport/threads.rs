@@ -1,8 +1,8 @@
 //! The sending and the receiving thread.
 
 use std::net::{SocketAddr, UdpSocket};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -11,7 +11,7 @@ use parking_lot::{Condvar, Mutex};
 use rand::seq::SliceRandom;
 use tessel_protocol::{Chain, ValidatorId};
 
-use super::frame::{cut, is_notice};
+use super::frame::{cut, is_notice, note_frame};
 use super::paths::Paths;
 use super::{Counters, Datagram, Delivery, Intake, MAX_DATAGRAM_BYTES, Priority, Purpose, Seals};
 use super::{Departure, Outbox, Parcel, Wire, socket};
@@ -19,6 +19,8 @@ use crate::NetworkSecret;
 
 /// How soon an idle thread notices that it should stop.
 const IDLE_TIMEOUT: Duration = Duration::from_millis(500);
+/// Notes that may wait for the directory. Any more are lost.
+const WAITING_NOTES: usize = 4_096;
 
 pub struct Setup<'a> {
     pub chain: &'a Chain,
@@ -57,6 +59,8 @@ struct Shared {
     counters: Arc<Counters>,
     paths: Mutex<Paths>,
     outbox: Mutex<Outbox<Vec<Bytes>>>,
+    /// They have addresses of their own, and the directory paces them.
+    notes: Mutex<Vec<(ValidatorId, SocketAddr, Bytes)>>,
     queued: Condvar,
     stopping: AtomicBool,
 }
@@ -64,6 +68,7 @@ struct Shared {
 /// A validator's end of the network. Dropping it stops its threads.
 pub struct Transport {
     shared: Arc<Shared>,
+    notes: Mutex<mpsc::Receiver<(ValidatorId, Bytes)>>,
     threads: Vec<JoinHandle<()>>,
 }
 
@@ -77,16 +82,20 @@ impl Transport {
         let shared = Arc::new(Shared {
             paths: Mutex::new(Paths::new(chain.size())),
             outbox: Mutex::new(Outbox::new(chain.size(), mbit_s, Instant::now())),
+            notes: Mutex::default(),
             queued: Condvar::new(),
             stopping: AtomicBool::new(false),
             seals,
             counters,
         });
         let (sender, receiver) = (Arc::clone(&shared), Arc::clone(&shared));
-        let mut transport = Self { shared, threads: Vec::new() };
+        let (noted, notes) = mpsc::sync_channel(WAITING_NOTES);
+        let mut transport = Self { shared, notes: Mutex::new(notes), threads: Vec::new() };
         let named = |name: &str| thread::Builder::new().name(name.into());
         transport.threads.push(named("udp-send").spawn(move || sender.send_all(wire))?);
-        transport.threads.push(named("udp-receive").spawn(move || receiver.receive_all(&socket, deliver))?);
+        transport
+            .threads
+            .push(named("udp-receive").spawn(move || receiver.receive_all(&socket, deliver, &noted))?);
         Ok(transport)
     }
 
@@ -104,6 +113,19 @@ impl Transport {
             && self.shared.outbox.lock().push(to, priority, purpose, frames, Instant::now());
         self.shared.counters.unsent_messages.add((!queued).into());
         self.shared.queued.notify_one();
+    }
+
+    /// Sends one of the directory's notes, to an address that need not be the peer's.
+    pub fn send_note(&self, to: ValidatorId, address: SocketAddr, note: &[u8]) {
+        // With this held, the sending thread is not between its look at the notes and its sleep.
+        let _outbox = self.shared.outbox.lock();
+        self.shared.notes.lock().push((to, address, note_frame(note)));
+        self.shared.queued.notify_one();
+    }
+
+    /// The next note for the directory, and who sealed it.
+    pub fn next_note(&self, patience: Duration) -> Option<(ValidatorId, Bytes)> {
+        self.notes.lock().recv_timeout(patience).ok()
     }
 
     pub fn counters(&self) -> &Arc<Counters> {
@@ -137,7 +159,8 @@ impl Shared {
     /// Leaves out the answers that their path has no credit for, and adds the probes that renew it.
     /// A notice needs no credit: it is no longer than what called it forth.
     fn address(&self, due: Vec<Departure<Bytes>>) -> Vec<(ValidatorId, SocketAddr, Bytes)> {
-        let (mut paths, now, mut frames) = (self.paths.lock(), Instant::now(), Vec::new());
+        let mut frames = std::mem::take(&mut *self.notes.lock());
+        let (mut paths, now) = (self.paths.lock(), Instant::now());
         for Departure { to, frame, is_answer } in due {
             let Some(address) = paths.address(to) else { continue };
             if is_answer && !is_notice(&frame) {
@@ -155,14 +178,19 @@ impl Shared {
     fn due_frames(&self) -> Vec<Departure<Bytes>> {
         let (mut outbox, now) = (self.outbox.lock(), Instant::now());
         let frames: Vec<_> = std::iter::from_fn(|| outbox.pop(now)).take(socket::BATCH_DATAGRAMS).collect();
-        if frames.is_empty() {
+        if frames.is_empty() && self.notes.lock().is_empty() {
             let pause = outbox.pause(now).unwrap_or(IDLE_TIMEOUT);
             self.queued.wait_for(&mut outbox, pause);
         }
         frames
     }
 
-    fn receive_all(&self, socket: &UdpSocket, mut deliver: Box<dyn FnMut(Vec<Delivery>) + Send>) {
+    fn receive_all(
+        &self,
+        socket: &UdpSocket,
+        mut deliver: Box<dyn FnMut(Vec<Delivery>) + Send>,
+        noted: &mpsc::SyncSender<(ValidatorId, Bytes)>,
+    ) {
         let mut intake = Intake::new(Arc::clone(&self.seals), Arc::clone(&self.counters), Instant::now());
         let mut buffers = vec![[0; MAX_DATAGRAM_BYTES + 1]; socket::BATCH_DATAGRAMS];
         while !self.stopping.load(Relaxed) {
@@ -172,6 +200,7 @@ impl Shared {
             let datagrams = buffers.iter_mut().zip(lengths).map(|(buffer, length)| &mut buffer[..length]);
             let deliveries: Vec<_> = datagrams.filter_map(|datagram| intake.receive(datagram, now)).collect();
             intake.take_echoes().into_iter().for_each(|(peer, token)| self.paths.lock().on_echo(peer, token));
+            intake.take_notes().into_iter().for_each(|note| drop(noted.try_send(note)));
             for (to, notice) in intake.take_notices() {
                 self.outbox.lock().push(vec![to], Priority::Urgent, Purpose::Answer, vec![notice], now);
                 self.queued.notify_one();

@@ -11,6 +11,7 @@
 
 mod core;
 mod disk;
+mod greeter;
 mod hooks;
 mod inbox;
 mod log;
@@ -92,9 +93,15 @@ impl Node {
         let server = api::Server::start(listener, handle.clone(), config.api.clone())?;
 
         let link = match (&config.validator, &config.follower) {
-            (Some(validator), None) => {
-                Link::Peers(Peers::start(validator, &chain, Arc::clone(&inbox), counters, wire, look_up)?)
-            }
+            (Some(validator), None) => Link::Peers(Peers::start(
+                validator,
+                config.addresses_path(),
+                &chain,
+                Arc::clone(&inbox),
+                counters,
+                wire,
+                look_up,
+            )?),
             (None, Some(follower)) => Link::Upstreams(Upstreams::new(
                 follower,
                 Arc::clone(&chain),
@@ -194,6 +201,11 @@ fn metrics(counters: &Counters) -> Vec<Counter> {
         ("udp_received_bytes", "UDP payload received", &counters.received_bytes),
         ("udp_received_datagrams", "Datagrams received", &counters.received_datagrams),
         ("udp_invalid_datagrams", "Datagrams dropped as forged or malformed", &counters.invalid_datagrams),
+        (
+            "udp_incompatible_datagrams",
+            "Datagrams dropped as of a wire version that this release does not read",
+            &counters.incompatible_datagrams,
+        ),
         ("udp_replayed_datagrams", "Datagrams dropped as replays", &counters.replayed_datagrams),
         (
             "udp_excess_datagrams",

@@ -3,15 +3,19 @@
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::{Arc, Weak};
-use std::{ops::ControlFlow, thread};
+use std::{ops::ControlFlow, path::PathBuf, thread, time::Instant};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
+use parking_lot::Mutex;
+use tessel_network::directory::{Announcement, Directory};
 use tessel_network::transport::{Counters, Delivery, Setup, Transport, UdpWire};
+use tessel_network::{Release, Versions};
 use tessel_protocol::{Chain, ValidatorId, encode};
 use tessel_replica::{Message, Recipients};
 
 use super::CoreInbox;
+use super::greeter::{Greeter, Running};
 use super::hooks::{LookUp, WrapWire};
 use super::inbox::Mail;
 use super::names::keep_resolving;
@@ -23,11 +27,14 @@ pub(super) struct Peers {
     transport: Arc<Transport>,
     chain: Arc<Chain>,
     others: Vec<ValidatorId>,
+    _greeter: Running,
 }
 
 impl Peers {
+    /// `file` keeps the addresses that peers have announced.
     pub fn start(
         config: &ValidatorConfig,
+        file: PathBuf,
         chain: &Arc<Chain>,
         inbox: Arc<CoreInbox>,
         counters: Arc<Counters>,
@@ -46,24 +53,31 @@ impl Peers {
         let transport =
             Arc::new(Transport::start(Setup { chain, me, secret, socket, wire, mbit_s, counters, deliver })?);
 
+        let sign =
+            |address| Announcement::sign(chain, &keys.vote_key(), address).context("cannot sign the address");
+        let release = Release { name: env!("CARGO_PKG_VERSION").into(), wire: Versions::OWN };
+        let announcement = config.address.map(sign).transpose()?;
+        let directory = Directory::new(Arc::clone(chain), me, release, announcement, Instant::now());
+        let directory = Arc::new(Mutex::new(directory));
+        let greeter =
+            Greeter { directory: Arc::clone(&directory), transport: Arc::clone(&transport), local, file };
+        // First, since only a peer's first address has credit for an answer.
+        greeter.recall();
         let mut names = BTreeMap::<_, Vec<_>>::new();
         for (peer, listed) in chain.validators().zip(listed) {
             match listed {
                 PeerAddress::Named { host, port } => names.entry(host).or_default().push((peer, port)),
-                PeerAddress::Fixed(address) => match reachable(address, local) {
-                    Some(address) => transport.set_address(peer, address),
-                    None => tracing::warn!(%peer, "{local} cannot reach {address}; listen on IPv6"),
-                },
+                PeerAddress::Fixed(address) => directory.lock().list(peer, address),
             }
         }
         if !names.is_empty() {
-            let transport = Arc::downgrade(&transport);
+            let directory = Arc::downgrade(&directory);
             thread::Builder::new()
                 .name("resolver".into())
-                .spawn(move || resolve(names, local, transport, look_up))?;
+                .spawn(move || resolve(names, local, directory, look_up))?;
         }
         let others = chain.validators().filter(|&peer| peer != me).collect();
-        Ok(Self { transport, chain: Arc::clone(chain), others })
+        Ok(Self { transport, chain: Arc::clone(chain), others, _greeter: greeter.start()? })
     }
 
     /// `heard` is the peer whose message the replica was handling, if any.
@@ -78,12 +92,12 @@ impl Peers {
     }
 }
 
-fn mail(Delivery { from, priority, message }: Delivery) -> Mail<Bytes> {
+fn mail(Delivery { from, priority, message, .. }: Delivery) -> Mail<Bytes> {
     Mail { from, priority, bytes: message.len(), content: message }
 }
 
 /// The address in the form that a socket bound to `local` can send to, if it has one.
-fn reachable(address: SocketAddr, local: SocketAddr) -> Option<SocketAddr> {
+pub(super) fn reachable(address: SocketAddr, local: SocketAddr) -> Option<SocketAddr> {
     match (address, local) {
         (SocketAddr::V4(address), SocketAddr::V6(_)) => {
             Some((address.ip().to_ipv6_mapped(), address.port()).into())
@@ -93,23 +107,23 @@ fn reachable(address: SocketAddr, local: SocketAddr) -> Option<SocketAddr> {
     }
 }
 
-/// Runs until the transport is gone. A name that fails keeps its last address.
+/// Runs until the directory is gone. A name that fails keeps its last address.
 fn resolve(
     names: BTreeMap<String, Vec<(ValidatorId, u16)>>,
     local: SocketAddr,
-    transport: Weak<Transport>,
+    directory: Weak<Mutex<Directory>>,
     addresses_of: LookUp,
 ) {
-    let (hosts, watched): (Vec<_>, _) = (names.keys().cloned().collect(), transport.clone());
+    let (hosts, watched): (Vec<_>, _) = (names.keys().cloned().collect(), directory.clone());
     let look_up = move |host: &str| {
         let mut addresses = addresses_of(host).into_iter();
-        let Some(found) = addresses.find_map(|address| reachable(address, local)) else {
+        let Some(found) = addresses.find(|&address| reachable(address, local).is_some()) else {
             return tracing::warn!(host, "a peer has no address that {local} can reach");
         };
-        if let Some(transport) = transport.upgrade() {
+        if let Some(directory) = directory.upgrade() {
             names[host]
                 .iter()
-                .for_each(|&(peer, port)| transport.set_address(peer, (found.ip(), port).into()));
+                .for_each(|&(peer, port)| directory.lock().list(peer, (found.ip(), port).into()));
         }
     };
     keep_resolving(&hosts, look_up, |pause| {

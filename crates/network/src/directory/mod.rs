@@ -1,0 +1,283 @@
+//! Where each peer is, and what it runs. Nothing here does IO or reads a clock.
+//!
+//! A validator greets every peer when it starts, and seldom after that. One that has moved puts its signed address in
+//! the greeting. A peer sends there from then on, if:
+//!
+//! 1. a token that it sent there comes back, sealed by that validator and with the same address, and
+//! 2. the validator has then not answered at its old address for [`CONTEST`].
+//!
+//! The first shows that the validator is there now. So announcements need no order, and an old one, a wrong clock, an empty
+//! disk or a bystander's address changes nothing. By the second, a key that runs twice stays with the copy that came first.
+//!
+//! Whoever gets no answer asks others for the silent peer's announcement, and greets it there.
+
+mod note;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use rand::seq::IteratorRandom;
+use tessel_protocol::{Chain, Hash, ValidatorId};
+
+pub use self::note::{Announcement, NOTE_BYTES};
+use self::note::{Greeting, Note};
+use crate::Release;
+
+/// How often to call [`Directory::tick`].
+pub const TICK: Duration = Duration::from_millis(100);
+/// So 1,200 are greeted in 12 s.
+const GREETINGS_PER_TICK: usize = 10;
+/// A greeting is repeated after 2, 4 and 8 s, and then at this gap.
+const LONGEST_RETRY: Duration = Duration::from_secs(16);
+/// Peers that have answered are greeted again at random, at about this gap. That mends whatever else went wrong.
+const REFRESH_GAP: Duration = Duration::from_millis(250);
+const SHORTEST_REFRESH: Duration = Duration::from_secs(20);
+/// Room for two tries over links of 1.9 s. It also bounds how often a peer can have its signature checked.
+const CONTEST: Duration = Duration::from_secs(6);
+const CHALLENGE_GAP: Duration = Duration::from_secs(1);
+const ASKED_PEERS: usize = 2;
+
+#[derive(Debug)]
+pub enum Effect {
+    /// A note, to be sealed for `to`.
+    Send { to: ValidatorId, address: SocketAddr, note: Vec<u8> },
+    /// All else for `peer` goes here from now on.
+    Route { peer: ValidatorId, address: SocketAddr },
+}
+
+/// What is known of a peer.
+#[derive(Debug, Default, Clone)]
+pub struct Entry {
+    listed: Option<SocketAddr>,
+    pub announced: Option<Announcement>,
+    /// From its last greeting.
+    pub release: Option<Release>,
+    /// Whether it answers, but does not send to the address that this validator announces.
+    pub sends_elsewhere: bool,
+}
+
+impl Entry {
+    pub fn address(&self) -> Option<SocketAddr> {
+        self.address_by(self.announced)
+    }
+
+    fn address_by(&self, announcement: Option<Announcement>) -> Option<SocketAddr> {
+        announcement.map(|it| it.address).or(self.listed)
+    }
+}
+
+/// A peer has answered at another address than its present one.
+struct Claim {
+    announcement: Option<Announcement>,
+    since: Instant,
+    challenge_at: Instant,
+}
+
+struct Peer {
+    entry: Entry,
+    /// The secrets behind the tokens for other addresses, and for its present one. Each serves for one answer.
+    salts: [u64; 2],
+    claim: Option<Claim>,
+    greet_at: Instant,
+    /// Greetings since it last answered, and since it last answered that it sends here.
+    unanswered: u32,
+    unsettled: u32,
+    /// Those whose word on where it is would be looked at.
+    asked: Vec<ValidatorId>,
+    was_seen_twice: bool,
+}
+
+impl Peer {
+    fn salt(&mut self, address: SocketAddr) -> &mut u64 {
+        &mut self.salts[usize::from(self.entry.address() == Some(address))]
+    }
+
+    fn token(&mut self, address: SocketAddr) -> u64 {
+        let hash = Hash::of("tessel/address-token", &(*self.salt(address), address));
+        u64::from_le_bytes(std::array::from_fn(|i| hash.0[i]))
+    }
+}
+
+pub struct Directory {
+    chain: Arc<Chain>,
+    me: ValidatorId,
+    release: Release,
+    announcement: Option<Announcement>,
+    peers: Vec<Peer>,
+    effects: Vec<Effect>,
+}
+
+impl Directory {
+    pub fn new(
+        chain: Arc<Chain>,
+        me: ValidatorId,
+        release: Release,
+        announcement: Option<Announcement>,
+        now: Instant,
+    ) -> Self {
+        let peer = |_| Peer {
+            entry: Entry::default(),
+            salts: rand::random(),
+            claim: None,
+            // In a fixed order, validators that start together would all greet the same peer.
+            greet_at: now + Duration::from_nanos(rand::random_range(0..1_000_000)),
+            unanswered: 0,
+            unsettled: 0,
+            asked: Vec::new(),
+            was_seen_twice: false,
+        };
+        let peers = chain.validators().map(peer).collect();
+        Self { chain, me, release, announcement, peers, effects: Vec::new() }
+    }
+
+    /// An entry for each validator, in order. This one's own says nothing.
+    pub fn entries(&self) -> impl Iterator<Item = (ValidatorId, &Entry)> {
+        self.chain.validators().zip(self.peers.iter().map(|peer| &peer.entry))
+    }
+
+    pub fn take_effects(&mut self) -> Vec<Effect> {
+        std::mem::take(&mut self.effects)
+    }
+
+    /// The address from the peers file. It counts unless the peer has announced another.
+    pub fn list(&mut self, id: ValidatorId, address: SocketAddr) {
+        self.change(id, |entry| entry.listed = Some(address));
+    }
+
+    /// Takes an announcement that has been borne out, now or in an earlier run, or the word that there is none.
+    pub fn adopt(&mut self, id: ValidatorId, announcement: Option<Announcement>) -> bool {
+        let is_signed = announcement.is_none_or(|it| it.is_signed_by(&self.chain, id));
+        if is_signed {
+            self.change(id, |entry| entry.announced = announcement);
+        }
+        is_signed
+    }
+
+    fn change(&mut self, id: ValidatorId, edit: impl FnOnce(&mut Entry)) {
+        let Some(peer) = self.peers.get_mut(id.index()).filter(|_| id != self.me) else { return };
+        let before = peer.entry.address();
+        edit(&mut peer.entry);
+        if let Some(address) = peer.entry.address().filter(|&address| Some(address) != before) {
+            peer.salts = rand::random();
+            self.effects.push(Effect::Route { peer: id, address });
+        }
+    }
+
+    pub fn tick(&mut self, now: Instant) {
+        let mut due: Vec<_> = self.chain.validators().filter(|&id| id != self.me).collect();
+        due.iter().for_each(|&id| self.try_claim(id, now));
+        due.retain(|id| self.peers[id.index()].greet_at <= now);
+        due.sort_by_key(|id| self.peers[id.index()].greet_at);
+        for id in due.into_iter().take(GREETINGS_PER_TICK) {
+            self.challenge(id);
+            if self.peers[id.index()].unanswered > 0 {
+                self.ask_after(id);
+            }
+            let peer = &mut self.peers[id.index()];
+            (peer.unanswered, peer.unsettled) = (peer.unanswered + 1, peer.unsettled + 1);
+            peer.greet_at = now + Duration::from_secs(1 << peer.unsettled.min(8)).min(LONGEST_RETRY);
+        }
+    }
+
+    fn try_claim(&mut self, id: ValidatorId, now: Instant) {
+        let peer = &mut self.peers[id.index()];
+        if let Some(claim) = peer.claim.take_if(|claim| claim.since + CONTEST <= now) {
+            if self.adopt(id, claim.announcement) {
+                let address = self.peers[id.index()].entry.address();
+                tracing::info!(peer = %id, address = address.map(tracing::field::display), "a peer has moved");
+                self.challenge(id);
+            }
+        } else if let Some(claim) = peer.claim.as_mut().filter(|claim| claim.challenge_at <= now) {
+            claim.challenge_at = now + CHALLENGE_GAP;
+            self.challenge(id);
+        }
+    }
+
+    fn ask_after(&mut self, silent: ValidatorId) {
+        let answers = |id: &ValidatorId| {
+            let peer = &self.peers[id.index()];
+            peer.unanswered == 0 && peer.entry.release.is_some()
+        };
+        let asked = self.chain.validators().filter(answers).sample(&mut rand::rng(), ASKED_PEERS);
+        asked.iter().for_each(|&id| self.tell(id, &Note::Where(silent)));
+        self.peers[silent.index()].asked = asked;
+    }
+
+    /// `from` has sealed `note`, but perhaps long ago.
+    pub fn receive(&mut self, from: ValidatorId, note: &[u8], now: Instant) {
+        match Note::parse(note) {
+            Some(Note::Greeting(greeting)) => self.on_greeting(from, greeting, now),
+            Some(Note::Where(id)) => {
+                if let Some(announcement) = self.peers.get(id.index()).and_then(|peer| peer.entry.announced) {
+                    self.tell(from, &Note::There(id, announcement));
+                }
+            }
+            Some(Note::There(id, announcement)) => {
+                let Some(peer) = self.peers.get_mut(id.index()) else { return };
+                let was_asked = peer.asked.extract_if(.., |asked| *asked == from).count() > 0;
+                let is_news = peer.entry.address() != Some(announcement.address);
+                if was_asked && is_news && announcement.is_signed_by(&self.chain, id) {
+                    self.greet(id, announcement.address, true, None);
+                }
+            }
+            None => {}
+        }
+    }
+
+    fn on_greeting(&mut self, from: ValidatorId, greeting: Greeting, now: Instant) {
+        let Greeting { release, announcement, sends_to, token, echo } = greeting;
+        let refresh = (REFRESH_GAP * self.peers.len() as u32).max(SHORTEST_REFRESH);
+        let peer = &mut self.peers[from.index()];
+        let address = peer.entry.address_by(announcement);
+        let proved = address.filter(|&address| echo == Some(peer.token(address)));
+        if proved.is_some() || peer.entry.release.is_none() {
+            peer.entry.release = Some(release);
+        }
+        if let Some(address) = proved {
+            *peer.salt(address) = rand::random();
+            peer.unanswered = 0;
+            peer.entry.sends_elsewhere = self.announcement.is_some_and(|own| Some(own.address) != sends_to);
+            if !peer.entry.sends_elsewhere {
+                (peer.unsettled, peer.greet_at) = (0, now + refresh.mul_f32(rand::random_range(0.5..1.5)));
+            }
+            if peer.entry.address() != Some(address) {
+                if peer.claim.as_ref().is_none_or(|claim| claim.announcement != announcement) {
+                    peer.claim = Some(Claim { announcement, since: now, challenge_at: now });
+                }
+            } else if peer.claim.take().is_some() && !std::mem::replace(&mut peer.was_seen_twice, true) {
+                tracing::warn!(peer = %from, %address, "a peer's key also runs at a second address, which is ignored");
+            }
+        }
+        if let (Some(address), Some(_)) = (address, token) {
+            self.greet(from, address, proved.is_none(), token);
+        }
+    }
+
+    /// Greets a peer at its present address.
+    fn challenge(&mut self, id: ValidatorId) {
+        if let Some(address) = self.peers[id.index()].entry.address() {
+            self.greet(id, address, true, None);
+        }
+    }
+
+    fn greet(&mut self, to: ValidatorId, address: SocketAddr, wants_echo: bool, echo: Option<u64>) {
+        let peer = &mut self.peers[to.index()];
+        let greeting = Greeting {
+            release: self.release.clone(),
+            announcement: self.announcement,
+            sends_to: peer.entry.address(),
+            token: wants_echo.then(|| peer.token(address)),
+            echo,
+        };
+        self.effects.push(Effect::Send { to, address, note: Note::Greeting(greeting).to_bytes() });
+    }
+
+    fn tell(&mut self, to: ValidatorId, note: &Note) {
+        let address = self.peers[to.index()].entry.address();
+        self.effects.extend(address.map(|address| Effect::Send { to, address, note: note.to_bytes() }));
+    }
+}
+
+#[cfg(test)]
+mod tests;

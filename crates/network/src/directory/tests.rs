@@ -1,0 +1,249 @@
+//! Directories on a network in virtual time. A note opens only for the validator that it was sealed for.
+
+use std::collections::BTreeMap;
+
+use tessel_protocol::fixture;
+
+use super::*;
+use crate::Versions;
+
+const BYSTANDER: u16 = 9_999;
+
+#[derive(Clone)]
+struct Sent {
+    at: Instant,
+    from: ValidatorId,
+    to: ValidatorId,
+    port: u16,
+    note: Vec<u8>,
+}
+
+/// Validator N is listed at port N + 1.
+struct Network {
+    chain: Arc<Chain>,
+    now: Instant,
+    delay: Duration,
+    /// By the port that each listens on.
+    nodes: BTreeMap<u16, Directory>,
+    sent: Vec<Sent>,
+    delivered: usize,
+    routes: usize,
+}
+
+fn at(port: u16) -> SocketAddr {
+    ([127, 0, 0, 1], port).into()
+}
+
+fn release(name: &str) -> Release {
+    Release { name: name.into(), wire: Versions::OWN }
+}
+
+impl Network {
+    fn new(chain: Arc<Chain>) -> Self {
+        let (now, nodes, sent) = (Instant::now(), BTreeMap::new(), Vec::new());
+        let mut network = Self { chain, now, delay: TICK, nodes, sent, delivered: 0, routes: 0 };
+        (0..network.chain.size() as u16).for_each(|id| network.start(id, id + 1, None));
+        network.run(5);
+        network
+    }
+
+    fn of_four() -> Self {
+        Self::new(fixture::chain(4))
+    }
+
+    fn signed(&self, id: u16, port: u16) -> Announcement {
+        Announcement::sign(&self.chain, &fixture::key(id), at(port)).unwrap()
+    }
+
+    /// With an empty disk.
+    fn start(&mut self, id: u16, port: u16, announcement: Option<Announcement>) {
+        let (chain, name) = (Arc::clone(&self.chain), format!("port-{port}"));
+        let mut node = Directory::new(chain, ValidatorId(id), release(&name), announcement, self.now);
+        self.chain.validators().for_each(|peer| node.list(peer, at(peer.0 + 1)));
+        node.take_effects();
+        self.nodes.insert(port, node);
+    }
+
+    fn relocate(&mut self, id: u16, port: u16) {
+        self.nodes.retain(|_, node| node.me.0 != id);
+        self.start(id, port, Some(self.signed(id, port)));
+    }
+
+    fn run(&mut self, seconds: u32) {
+        for _ in 0..10 * seconds {
+            self.now += TICK;
+            while let Some(sent) = self.sent.get(self.delivered).filter(|it| it.at + self.delay <= self.now) {
+                if let Some(node) = self.nodes.get_mut(&sent.port).filter(|node| node.me == sent.to) {
+                    node.receive(sent.from, &sent.note, self.now);
+                }
+                self.delivered += 1;
+            }
+            for node in self.nodes.values_mut() {
+                node.tick(self.now);
+                for effect in node.take_effects() {
+                    match effect {
+                        Effect::Route { .. } => self.routes += 1,
+                        Effect::Send { to, address, note } => self.sent.push(Sent {
+                            at: self.now,
+                            from: node.me,
+                            to,
+                            port: address.port(),
+                            note,
+                        }),
+                    }
+                }
+            }
+        }
+    }
+
+    fn inject(&mut self, from: u16, to: u16, note: Note) {
+        let (from, port, to) = (ValidatorId(from), to + 1, ValidatorId(to));
+        self.sent.push(Sent { at: self.now, from, to, port, note: note.to_bytes() });
+    }
+
+    fn entries_of(&self, id: u16) -> impl Iterator<Item = &Entry> {
+        self.nodes
+            .values()
+            .filter(move |node| node.me.0 != id)
+            .map(move |node| &node.peers[usize::from(id)].entry)
+    }
+
+    /// Where each of the others sends to.
+    fn ports_of(&self, id: u16) -> Vec<u16> {
+        self.entries_of(id).map(|entry| entry.address().unwrap().port()).collect()
+    }
+
+    fn sent_to(&self, port: u16) -> usize {
+        self.sent.iter().filter(|sent| sent.port == port).count()
+    }
+}
+
+#[test]
+fn a_validator_is_followed_there_and_back_and_its_release_is_known() {
+    let mut network = Network::of_four();
+    for port in [100, 200, 100] {
+        network.relocate(0, port);
+        network.run(7);
+        assert_eq!(network.ports_of(0), [port; 3]);
+        assert!(network.entries_of(0).all(|entry| entry.release == Some(release(&format!("port-{port}")))));
+    }
+    network.nodes.remove(&100);
+    network.start(0, 1, None);
+    network.run(7);
+    assert_eq!(network.ports_of(0), [1; 3]);
+}
+
+#[test]
+fn a_peer_that_was_down_or_has_lost_its_disk_learns_it_even_if_it_has_moved_too() {
+    let mut network = Network::of_four();
+    network.nodes.remove(&2);
+    network.relocate(0, 100);
+    network.run(100);
+    network.relocate(1, 101);
+    network.start(2, 3, None);
+    network.run(45);
+    assert_eq!((network.ports_of(0), network.ports_of(1)), (vec![100; 3], vec![101; 3]));
+}
+
+#[test]
+fn replays_neither_bring_an_old_address_back_nor_hold_up_a_move() {
+    let mut network = Network::of_four();
+    network.relocate(0, 100);
+    network.run(30);
+    let recorded: Vec<_> = network.sent.iter().filter(|sent| sent.from.0 == 0).cloned().collect();
+    network.relocate(0, 200);
+    for second in 0..40 {
+        network.sent.extend(recorded.iter().map(|sent| Sent { at: network.now, ..sent.clone() }));
+        network.run(1);
+        assert!(second < 7 || network.ports_of(0) == [200; 3]);
+        if second == 20 {
+            network.nodes.remove(&200);
+        }
+    }
+    assert!(network.entries_of(0).all(|entry| entry.release == Some(release("port-200"))));
+}
+
+#[test]
+fn a_bystander_gets_no_more_than_the_validator_that_names_it_has_sent() {
+    let mut network = Network::of_four();
+    network.start(0, 1, Some(network.signed(0, BYSTANDER)));
+    let (before, routes) = (network.sent.len(), network.routes);
+    network.run(100);
+    let its_own = network.sent[before..].iter().filter(|sent| sent.from.0 == 0).count();
+    assert!((1..=its_own).contains(&network.sent_to(BYSTANDER)));
+    assert!(network.sent.iter().all(|sent| sent.note.len() == NOTE_BYTES));
+    assert_eq!(network.routes, routes);
+}
+
+#[test]
+fn an_address_under_anothers_signature_is_not_taken() {
+    let mut network = Network::of_four();
+    network.nodes.remove(&1);
+    network.start(0, 100, Some(network.signed(1, 100)));
+    network.run(30);
+    assert_eq!(network.ports_of(0), [1; 3]);
+}
+
+#[test]
+fn only_a_peer_that_was_asked_is_heard_on_where_another_is_and_once() {
+    let mut network = Network::of_four();
+    let (old, forged) = (network.signed(0, 100), network.signed(3, BYSTANDER));
+    network.inject(3, 1, Note::There(ValidatorId(0), old));
+    network.run(1);
+    assert_eq!(network.sent_to(100), 0);
+    network.nodes.remove(&1);
+    network.run(30);
+    network.inject(2, 1, Note::There(ValidatorId(0), forged));
+    (0..100).for_each(|_| network.inject(3, 1, Note::There(ValidatorId(0), old)));
+    network.inject(3, 1, Note::There(ValidatorId(4), old));
+    network.inject(3, 1, Note::Where(ValidatorId(4)));
+    network.run(30);
+    assert_eq!((network.sent_to(100), network.sent_to(BYSTANDER), network.ports_of(0)), (1, 0, vec![1; 3]));
+}
+
+#[test]
+fn a_key_that_runs_twice_stays_with_the_first_copy_until_that_stops_on_slow_links_too() {
+    for delay_ms in [100, 1_900] {
+        let mut network = Network::of_four();
+        network.delay = Duration::from_millis(delay_ms);
+        network.start(0, 100, Some(network.signed(0, 100)));
+        network.run(300);
+        assert_eq!(network.routes, 0);
+        assert_eq!(network.nodes[&100].entries().filter(|(_, entry)| entry.sends_elsewhere).count(), 3);
+        network.nodes.remove(&1);
+        network.run(30);
+        assert_eq!(network.ports_of(0), [100; 3]);
+    }
+}
+
+#[test]
+fn a_validator_that_moves_all_the_time_is_followed_once_in_six_seconds_at_most() {
+    let mut network = Network::of_four();
+    for port in 100..160 {
+        network.relocate(0, port);
+        network.run(1 + u32::from(port % 10 == 0) * 6);
+    }
+    assert!((1..=3 * 96 / 6).contains(&network.routes), "{}", network.routes);
+}
+
+#[test]
+fn among_many_a_validator_sends_a_few_notes_a_second() {
+    let mut network = Network::new(fixture::credulous_chain(120));
+    let before = network.sent.len();
+    assert!(before <= 3 * 120 * 119, "{before}");
+    network.run(60);
+    assert!(network.sent.len() - before <= 120 * 60 * 12, "{}", network.sent.len() - before);
+}
+
+#[test]
+fn the_longest_greeting_fits_and_a_name_that_could_mislead_is_refused() {
+    let (chain, address) = (fixture::chain(1), "[2001:db8::1]:7400".parse().unwrap());
+    let announcement = Announcement::sign(&chain, &fixture::key(0), address);
+    for (name, is_taken) in [("9".repeat(32), true), ("9".repeat(33), false), ("<b>\n".into(), false)] {
+        let (release, sends_to) = (release(&name), Some(address));
+        let note =
+            Note::Greeting(Greeting { release, announcement, sends_to, token: Some(1), echo: Some(2) });
+        assert!(tessel_protocol::encode(&note).len() <= NOTE_BYTES);
+        assert_eq!(Note::parse(&note.to_bytes()).is_some(), is_taken);
+    }
+}

@@ -1,0 +1,148 @@
+//! The thread that runs the [`Directory`], keeps what it learns on disk, and says what is amiss.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use tessel_network::Versions;
+use tessel_network::directory::{Announcement, Directory, Effect, TICK};
+use tessel_network::transport::Transport;
+use tessel_protocol::{ValidatorId, encode};
+
+use super::peers::reachable;
+use crate::files;
+
+/// A peer can move often, and each write is synced.
+const SAVE_EVERY: Duration = Duration::from_secs(2);
+const WARN_EVERY: Duration = Duration::from_secs(60);
+
+type Announcements = Vec<(ValidatorId, Announcement)>;
+
+pub(super) struct Greeter {
+    pub directory: Arc<Mutex<Directory>>,
+    pub transport: Arc<Transport>,
+    pub local: SocketAddr,
+    /// Holds the peers' announcements.
+    pub file: PathBuf,
+}
+
+/// Dropping it stops the thread, which then no longer holds the socket.
+pub(super) struct Running {
+    stopping: Arc<AtomicBool>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Greeter {
+    /// Takes up the announcements of earlier runs. Without them the peers are found again, so no damage is fatal.
+    pub fn recall(&self) {
+        let read = || anyhow::Ok(borsh::from_slice::<Announcements>(&files::read(&self.file)?)?);
+        match self.file.exists().then(read) {
+            Some(Ok(saved)) => {
+                saved.into_iter().for_each(|(peer, it)| _ = self.directory.lock().adopt(peer, Some(it)))
+            }
+            Some(Err(error)) => tracing::warn!("ignoring {}: {error:#}", self.file.display()),
+            None => {}
+        }
+    }
+
+    pub fn start(self) -> Result<Running> {
+        self.carry_out();
+        let stopping = Arc::new(AtomicBool::new(false));
+        let seen = Arc::clone(&stopping);
+        let thread = thread::Builder::new().name("greeter".into()).spawn(move || self.run(&seen))?;
+        Ok(Running { stopping, thread: Some(thread) })
+    }
+
+    fn run(&self, stopping: &AtomicBool) {
+        let (mut saved, mut save_at, mut warn_at) = (self.announcements(), Instant::now(), Instant::now());
+        // One that is new at its address is not sent to at once.
+        let settled_at = Instant::now() + WARN_EVERY / 2;
+        while !stopping.load(Relaxed) {
+            let now = Instant::now();
+            self.directory.lock().tick(now);
+            self.carry_out();
+            if save_at <= now {
+                self.save(&mut saved);
+                save_at = now + SAVE_EVERY;
+            }
+            if warn_at <= now && self.warn(settled_at <= now) {
+                warn_at = now + WARN_EVERY;
+            }
+            while let Some(patience) = TICK.checked_sub(now.elapsed())
+                && let Some((from, note)) = self.transport.next_note(patience)
+            {
+                self.directory.lock().receive(from, &note, Instant::now());
+                self.carry_out();
+            }
+        }
+        self.save(&mut saved);
+    }
+
+    fn carry_out(&self) {
+        let (effects, local) = (self.directory.lock().take_effects(), self.local);
+        for effect in effects {
+            match effect {
+                Effect::Send { to, address, note } => reachable(address, local)
+                    .into_iter()
+                    .for_each(|it| self.transport.send_note(to, it, &note)),
+                Effect::Route { peer, address } => match reachable(address, local) {
+                    Some(address) => self.transport.set_address(peer, address),
+                    None => tracing::warn!(%peer, "{local} cannot reach {address}; listen on IPv6"),
+                },
+            }
+        }
+    }
+
+    fn announcements(&self) -> Announcements {
+        self.directory.lock().entries().filter_map(|(peer, entry)| Some((peer, entry.announced?))).collect()
+    }
+
+    fn save(&self, saved: &mut Announcements) {
+        let known = self.announcements();
+        if known != *saved {
+            match files::overwrite(&self.file, &encode(&known)) {
+                Ok(()) => *saved = known,
+                Err(error) => tracing::warn!("the peers' addresses are not saved: {error:#}"),
+            }
+        }
+    }
+
+    /// Says whether there was anything to warn of.
+    fn warn(&self, is_settled: bool) -> bool {
+        let directory = self.directory.lock();
+        let releases = directory.entries().filter_map(|(peer, entry)| Some((peer, entry.release.as_ref()?)));
+        let mut unsuited = releases.filter(|(_, release)| !Versions::OWN.suits(release.wire));
+        let first = unsuited.next().map(|(peer, release)| (peer, release.clone(), 1 + unsuited.count()));
+        let elsewhere = directory.entries().filter(|(_, entry)| is_settled && entry.sends_elsewhere).count();
+        drop(directory);
+        if let Some((peer, release, peers)) = &first {
+            tracing::warn!(
+                peers,
+                "validator {peer} is incompatible: its release {} {}, and this one {}; upgrade the older of the two",
+                release.name,
+                release.wire,
+                Versions::OWN
+            );
+        }
+        if elsewhere > 0 {
+            tracing::warn!(
+                peers = elsewhere,
+                "peers send to another address than the one that this validator announces: check `address` in its \
+                 config, and that no copy of it still runs at the old one"
+            );
+        }
+        first.is_some() || elsewhere > 0
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.stopping.store(true, Relaxed);
+        self.thread.take().into_iter().for_each(|thread| drop(thread.join()));
+    }
+}
