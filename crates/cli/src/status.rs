@@ -1,8 +1,10 @@
 //! `tessel status`: how a node and its chain are doing, in words and as an exit status.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Result, ensure};
 use serde_json::json;
-use tessel_client::{NodeStatus, OwnVotes, Phase, Presence, Validators};
+use tessel_client::{NodeStatus, OwnVotes, Phase, Presence, Release, Validators};
 use tessel_protocol::{Chain, ValidatorId};
 
 use crate::printout::Printout;
@@ -54,6 +56,7 @@ impl Arguments {
         for presence in [Presence::Up, Presence::Silent, Presence::Unknown] {
             lines.extend(self.list(chain, &attendance, presence));
         }
+        lines.extend(self.releases(chain, &attendance));
         if status.validator.is_none() {
             lines.push(
                 "           A follower sees only who signs certificates. A validator can tell the rest."
@@ -63,6 +66,7 @@ impl Arguments {
 
         let mut json = json!(status);
         json["own_votes"] = json!(attendance.own_votes);
+        json["incompatible"] = json!(Vec::from_iter(attendance.incompatible()));
         for presence in Presence::ALL {
             json["presence"][presence.name()] = json!(Vec::from_iter(attendance.with(presence)));
         }
@@ -70,14 +74,41 @@ impl Arguments {
     }
 
     fn list(&self, chain: &Chain, attendance: &Validators, presence: Presence) -> Option<String> {
-        let mut names: Vec<_> = attendance.with(presence).map(|validator| named(chain, validator)).collect();
+        let label = if presence == Presence::Up { "not voting" } else { presence.name() };
+        self.names(chain, attendance.with(presence)).map(|names| format!("{label:<10} {names}"))
+    }
+
+    /// A line for each release that validators run, and who runs those that this node cannot talk with.
+    fn releases(&self, chain: &Chain, attendance: &Validators) -> Vec<String> {
+        let mut counts = BTreeMap::<_, usize>::new();
+        attendance
+            .validators
+            .iter()
+            .flat_map(|it| &it.release)
+            .for_each(|it| *counts.entry(it).or_default() += 1);
+        let mut counts = Vec::from_iter(counts);
+        counts.sort_by_key(|&(_, count)| std::cmp::Reverse(count));
+        let line = |(Release { name, writes, oldest, newest, .. }, count): (&Release, usize)| {
+            format!(
+                "release    {count} run {name:?}, which writes wire version {writes} and reads {oldest} to {newest}"
+            )
+        };
+        let incompatible = self.names(chain, attendance.incompatible());
+        let listed = counts.into_iter().take(if self.all { usize::MAX } else { LISTED_VALIDATORS });
+        listed
+            .map(line)
+            .chain(incompatible.map(|names| format!("           INCOMPATIBLE with this node are {names}")))
+            .collect()
+    }
+
+    fn names(&self, chain: &Chain, validators: impl Iterator<Item = ValidatorId>) -> Option<String> {
+        let mut names: Vec<_> = validators.map(|validator| named(chain, validator)).collect();
         let count = names.len();
         if !self.all && count > LISTED_VALIDATORS {
             names.truncate(LISTED_VALIDATORS);
             names.push(format!("and {} more, which --all names", count - LISTED_VALIDATORS));
         }
-        let label = if presence == Presence::Up { "not voting" } else { presence.name() };
-        (count > 0).then(|| format!("{label:<10} {count}: {}", names.join(", ")))
+        (count > 0).then(|| format!("{count}: {}", names.join(", ")))
     }
 }
 

@@ -13,4 +13,4 @@ pub use tessel_protocol::BlockPage;
 pub use transfer::{
     Batch, BatchStatus, FailureRequest, Inclusion, MAX_BATCH_TRANSFERS, Outcome, TransferStatus, Update,
 };
-pub use validators::{OwnVotes, Presence, ValidatorStatus, Validators};
+pub use validators::{OwnVotes, Presence, Release, ValidatorStatus, Validators};

@@ -75,6 +75,24 @@ pub struct ValidatorStatus {
     pub signed_round: Option<Round>,
     /// The last final block that it proposed.
     pub last_block: Option<Height>,
+    /// What it last said that it runs. Null until it has, and always at a follower.
+    pub release: Option<Release>,
+    /// The address that it has announced, if that has taken the place of the one in this node's peers file.
+    pub moved_to: Option<String>,
+}
+
+/// A release of Tessel, and the versions of the wire between validators that it speaks.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+pub struct Release {
+    pub name: String,
+    /// The version that it writes.
+    pub writes: u8,
+    /// The oldest version that it reads.
+    pub oldest: u8,
+    /// The newest version that it reads.
+    pub newest: u8,
+    /// Whether it and this node each read what the other writes.
+    pub compatible: bool,
 }
 
 /// Every validator, in the order of the genesis. It is the node's word, and up to a quarter of a slot old.
@@ -88,6 +106,11 @@ pub struct Validators {
 }
 
 impl Validators {
+    pub fn incompatible(&self) -> impl Iterator<Item = ValidatorId> {
+        let is_incompatible = |it: &&ValidatorStatus| it.release.as_ref().is_some_and(|it| !it.compatible);
+        self.validators.iter().filter(is_incompatible).map(|it| it.validator)
+    }
+
     pub fn with(&self, presence: Presence) -> impl Iterator<Item = ValidatorId> {
         self.validators.iter().filter(move |it| it.presence == presence).map(|it| it.validator)
     }

@@ -127,11 +127,13 @@ impl Directory {
             asked: Vec::new(),
             was_seen_twice: false,
         };
-        let peers = chain.validators().map(peer).collect();
+        let mut peers: Vec<_> = chain.validators().map(peer).collect();
+        peers[me.index()].entry =
+            Entry { announced: announcement, release: Some(release.clone()), ..Entry::default() };
         Self { chain, me, release, announcement, peers, effects: Vec::new() }
     }
 
-    /// An entry for each validator, in order. This one's own says nothing.
+    /// An entry for each validator, in order.
     pub fn entries(&self) -> impl Iterator<Item = (ValidatorId, &Entry)> {
         self.chain.validators().zip(self.peers.iter().map(|peer| &peer.entry))
     }
@@ -197,7 +199,7 @@ impl Directory {
     fn ask_after(&mut self, silent: ValidatorId) {
         let answers = |id: &ValidatorId| {
             let peer = &self.peers[id.index()];
-            peer.unanswered == 0 && peer.entry.release.is_some()
+            *id != self.me && peer.unanswered == 0 && peer.entry.release.is_some()
         };
         let asked = self.chain.validators().filter(answers).sample(&mut rand::rng(), ASKED_PEERS);
         asked.iter().for_each(|&id| self.tell(id, &Note::Where(silent)));

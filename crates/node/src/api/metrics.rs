@@ -154,6 +154,12 @@ fn add_attendance(registry: &mut Registry, api: &Api) {
     for each in OwnVotes::ALL {
         own.get_or_create(&[("state", each.name())]).set((each == state).into());
     }
+    let incompatible = ConstGauge::new(attendance.incompatible().count() as u64);
+    registry.register(
+        "incompatible_validators",
+        "Validators whose release cannot talk with this one",
+        incompatible,
+    );
     registry.register("own_votes", "1 for what becomes of this validator's votes", own);
     let share =
         f64::from(attendance.validators[me.index()].signed) / f64::from(attendance.certificates.max(1));

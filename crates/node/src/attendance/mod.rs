@@ -201,6 +201,8 @@ impl Attendance {
                 signed: peer.signatures.count_ones(),
                 signed_round: peer.signed.map(|(round, _)| round),
                 last_block: peer.last_block,
+                release: None,
+                moved_to: None,
             }
         };
         Validators {

@@ -125,6 +125,10 @@ impl Core {
         if let (Link::Peers(peers), false) = (&self.link, called.is_empty()) {
             peers.send(Recipients::Some(called), &Attendance::ping(), None);
         }
-        self.publisher.publish_validators(self.attendance.report(now, status));
+        let mut report = self.attendance.report(now, status);
+        if let Link::Peers(peers) = &self.link {
+            peers.describe(&mut report);
+        }
+        self.publisher.publish_validators(report);
     }
 }

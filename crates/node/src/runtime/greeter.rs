@@ -8,9 +8,10 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use tessel_network::Versions;
-use tessel_network::directory::{Announcement, Directory, Effect, TICK};
+use tessel_network::directory::{Announcement, Directory, Effect, Entry, TICK};
 use tessel_network::transport::Transport;
 use tessel_protocol::{ValidatorId, encode};
 
@@ -33,8 +34,15 @@ pub(super) struct Greeter {
 
 /// Dropping it stops the thread, which then no longer holds the socket.
 pub(super) struct Running {
-    stopping: Arc<AtomicBool>,
+    shared: Arc<Shared>,
     thread: Option<JoinHandle<()>>,
+}
+
+#[derive(Default)]
+struct Shared {
+    stopping: AtomicBool,
+    /// A copy, so that the core thread never waits while a signature is checked.
+    entries: ArcSwap<Vec<Entry>>,
 }
 
 impl Greeter {
@@ -52,20 +60,23 @@ impl Greeter {
 
     pub fn start(self) -> Result<Running> {
         self.carry_out();
-        let stopping = Arc::new(AtomicBool::new(false));
-        let seen = Arc::clone(&stopping);
+        let shared = Arc::new(Shared::default());
+        let seen = Arc::clone(&shared);
         let thread = thread::Builder::new().name("greeter".into()).spawn(move || self.run(&seen))?;
-        Ok(Running { stopping, thread: Some(thread) })
+        Ok(Running { shared, thread: Some(thread) })
     }
 
-    fn run(&self, stopping: &AtomicBool) {
+    fn run(&self, shared: &Shared) {
         let (mut saved, mut save_at, mut warn_at) = (self.announcements(), Instant::now(), Instant::now());
         // One that is new at its address is not sent to at once.
         let settled_at = Instant::now() + WARN_EVERY / 2;
-        while !stopping.load(Relaxed) {
+        while !shared.stopping.load(Relaxed) {
             let now = Instant::now();
             self.directory.lock().tick(now);
             self.carry_out();
+            shared
+                .entries
+                .store(Arc::new(self.directory.lock().entries().map(|(_, it)| it.clone()).collect()));
             if save_at <= now {
                 self.save(&mut saved);
                 save_at = now + SAVE_EVERY;
@@ -140,9 +151,16 @@ impl Greeter {
     }
 }
 
+impl Running {
+    /// What is known of each validator, in order.
+    pub fn entries(&self) -> Arc<Vec<Entry>> {
+        self.shared.entries.load_full()
+    }
+}
+
 impl Drop for Running {
     fn drop(&mut self) {
-        self.stopping.store(true, Relaxed);
+        self.shared.stopping.store(true, Relaxed);
         self.thread.take().into_iter().for_each(|thread| drop(thread.join()));
     }
 }

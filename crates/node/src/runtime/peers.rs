@@ -8,6 +8,7 @@ use std::{ops::ControlFlow, path::PathBuf, thread, time::Instant};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tessel_client::Validators;
 use tessel_network::directory::{Announcement, Directory};
 use tessel_network::transport::{Counters, Delivery, Setup, Transport, UdpWire};
 use tessel_network::{Release, Versions};
@@ -27,7 +28,7 @@ pub(super) struct Peers {
     transport: Arc<Transport>,
     chain: Arc<Chain>,
     others: Vec<ValidatorId>,
-    _greeter: Running,
+    greeter: Running,
 }
 
 impl Peers {
@@ -77,7 +78,18 @@ impl Peers {
                 .spawn(move || resolve(names, local, directory, look_up))?;
         }
         let others = chain.validators().filter(|&peer| peer != me).collect();
-        Ok(Self { transport, chain: Arc::clone(chain), others, _greeter: greeter.start()? })
+        Ok(Self { transport, chain: Arc::clone(chain), others, greeter: greeter.start()? })
+    }
+
+    /// Adds what each validator runs, and where it has moved to.
+    pub fn describe(&self, report: &mut Validators) {
+        for (status, entry) in report.validators.iter_mut().zip(self.greeter.entries().iter()) {
+            status.moved_to = entry.announced.map(|it| it.address.to_string());
+            status.release = entry.release.clone().map(|Release { name, wire }| {
+                let Versions { writes, oldest, newest } = wire;
+                tessel_client::Release { name, writes, oldest, newest, compatible: Versions::OWN.suits(wire) }
+            });
+        }
     }
 
     /// `heard` is the peer whose message the replica was handling, if any.
