@@ -16,7 +16,7 @@ use crate::printout::{Printout, read, save};
 pub enum Command {
     /// Show the marks above which the validator may still sign.
     Show(Home),
-    /// Write the record in the format of EIP-3076. Never start this copy of the validator again.
+    /// Write the record in the format of EIP-3076. This copy of the validator then refuses to start.
     Export {
         #[command(flatten)]
         home: Home,
@@ -59,13 +59,18 @@ impl Command {
         let mut signer = config.open_signer(&read_chain(&config.genesis)?.into())?;
         match self {
             Self::Show(_) => {}
-            Self::Export { file, .. } => save(Some(&file), &signer.export()?)?,
+            Self::Export { file, .. } => {
+                let history = signer.export()?;
+                // First, so that no crash leaves a history beside a copy that can still sign.
+                config.retirement().declare("its signing record was exported")?;
+                save(Some(&file), &history)?;
+            }
             Self::Import { file, .. } => {
                 signer.import(&Interchange::from_json(&String::from_utf8_lossy(&read(&file)?))?)?;
             }
             Self::Init { accept_risk, .. } => init(&config, &mut signer, accept_risk)?,
         }
-        let text = match signer.marks() {
+        let mut text = match signer.marks() {
             Some(Marks { source, target, proposal }) => format!(
                 "Validator {} signs only votes from source {source} or later to a target after {target} (as S5 numbers \
                  them), and proposals after round {proposal}.",
@@ -79,7 +84,12 @@ impl Command {
             }
             None => format!("Validator {} has no signing record.", signer.id()),
         };
-        Ok(Printout::new(text, json!({ "validator": signer.id(), "marks": signer.marks() })))
+        let retired = config.retirement().check().err().map(|why| why.to_string());
+        text.extend(retired.iter().map(|why| format!("\nBut {why}.")));
+        Ok(Printout::new(
+            text,
+            json!({ "validator": signer.id(), "marks": signer.marks(), "retired": retired }),
+        ))
     }
 }
 

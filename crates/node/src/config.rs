@@ -4,6 +4,7 @@
 //! config.toml
 //! validator.key         private to its owner
 //! data/signing-record   never copy it to a second machine that could run at the same time
+//! data/do-not-sign      if it is there, the validator refuses to start
 //! data/addresses        where peers have moved to, which they can tell again
 //! data/store/           blocks, certificates and snapshots, which peers can supply again
 //! ```
@@ -20,7 +21,7 @@ use tessel_signer::{FileMedium, Signer};
 use tessel_store::Store;
 
 use crate::founding::{ACCOUNTS_FILE, GENESIS_FILE, PEERS_FILE};
-use crate::{Keys, api, files};
+use crate::{Keys, Retirement, api, files};
 
 pub const CONFIG_FILE: &str = "config.toml";
 pub const KEY_FILE: &str = "validator.key";
@@ -176,6 +177,10 @@ impl Config {
 
     pub fn addresses_path(&self) -> PathBuf {
         self.data.join("addresses")
+    }
+
+    pub fn retirement(&self) -> Retirement {
+        Retirement(self.data.join("do-not-sign"))
     }
 
     pub fn record_path(&self) -> PathBuf {

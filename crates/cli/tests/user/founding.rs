@@ -59,6 +59,7 @@ fn a_validator_that_the_chain_needs_moves_with_its_history() {
     leaving.stop(Signal::SIGKILL);
     let marks = shell.json("signer export --home v1 history.json")["marks"].take();
     assert!(marks["source"].as_u64() > Some(0));
+    shell.fails("node --home v1", "must not sign, because its signing record was exported");
     fs::create_dir(shell.path("new")).unwrap();
     fs::rename(shell.path("v1/validator.key"), shell.path("new/validator.key")).unwrap();
     shell.ok(&format!("init --home new --network net --udp {0} --http {0}", addresses[1]));

@@ -119,6 +119,8 @@ impl Machine for Recorded {
             eprintln!("error: {error:#}");
             std::process::exit(2);
         }
+        // Twins are an attack, and an attacker would not stop for this.
+        out.retain(|output| self.recorder.shelf.is_some() || !matches!(output, Output::SignedElsewhere(_)));
         result
     }
 

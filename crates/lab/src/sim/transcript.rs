@@ -58,6 +58,7 @@ impl Transcript {
             Output::Skipped { header, .. } => format!("skipped {:?}", header.checkpoint()),
             Output::Failed(failed) => format!("failed {failed:?}"),
             Output::Evidence(evidence) => format!("evidence {}", evidence.charges.len()),
+            Output::SignedElsewhere(vote) => format!("signed elsewhere {vote:?}"),
             Output::Event(event) => format!("{event:?}"),
         };
         // Writing to a string cannot fail.

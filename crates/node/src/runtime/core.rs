@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use tessel_protocol::{Time, ValidatorId};
 use tessel_replica::{Input, Machine, Message, Output, Recipients, Status};
 
@@ -16,6 +16,7 @@ use super::{Clock, CoreInbox, Link};
 use crate::attendance::Attendance;
 use crate::cpu::cpu_time;
 use crate::handle::Publisher;
+use crate::retirement::Retirement;
 
 /// The longest sleep, and so how soon a jump of the clock is noticed.
 const MAX_SLEEP_MS: u64 = 250;
@@ -33,11 +34,12 @@ pub(super) struct Core {
     pub trace: Trace,
     pub log: Log,
     pub attendance: Attendance,
+    pub retirement: Retirement,
     pub status_due: Instant,
 }
 
 impl Core {
-    /// Runs until the inbox is closed or the disk fails.
+    /// Runs until the inbox is closed, the disk fails, or the key is seen to run twice.
     pub fn run(mut self) -> Result<()> {
         let served = self.serve();
         served.and(self.disk.finish())
@@ -82,6 +84,14 @@ impl Core {
         // Traced first, so that a kill cannot leave a vote at a peer that the trace knows nothing of.
         self.trace.record(now, &outputs);
         handled?;
+        for output in &outputs {
+            if let Output::SignedElsewhere(vote) = output {
+                let reason =
+                    format!("its key signed a vote in round {} on another machine", vote.target().round);
+                self.retirement.declare(&reason).unwrap_or_else(|error| tracing::error!("{error:#}"));
+                bail!(self.retirement.explain(&reason));
+            }
+        }
         let news: Vec<_> = outputs.into_iter().filter_map(|output| self.carry_out(heard, output)).collect();
         if !news.is_empty() || self.status_due <= Instant::now() {
             self.publish(now, news);

@@ -49,7 +49,7 @@ enum Link {
     Upstreams(Upstreams),
 }
 
-/// Runs a node as the whole of a process, logging to stderr, until SIGINT, SIGTERM or a disk failure.
+/// Runs a node as the whole of a process, logging to stderr, until SIGINT, SIGTERM, a disk failure, or a sign that its key runs twice.
 pub fn run(config: Config, hooks: Hooks) -> Result<()> {
     log::install(config.log);
     let mut node = Node::start(config, hooks)?;
@@ -118,6 +118,7 @@ impl Node {
             trace: Trace::open(config.trace.as_deref())?,
             attendance: Attendance::new(Arc::clone(&chain), Instant::now()),
             log: Log::new(chain),
+            retirement: config.retirement(),
             status_due: Instant::now(),
             machine,
             clock,
@@ -177,7 +178,12 @@ fn load(config: &Config) -> Result<Setup> {
     let chain = Arc::new(founding::read_chain(&config.genesis)?);
     let role = match &config.follower {
         Some(follower) => Role::Follower { upstreams: follower.upstreams.len() as u16 },
-        None => Role::Validator(config.open_signer(&chain)?),
+        None => {
+            // In this order, since an export holds the signer's lock until it has retired the folder.
+            let signer = config.open_signer(&chain)?;
+            config.retirement().check()?;
+            Role::Validator(signer)
+        }
     };
     let store = config.open_store(&chain)?;
     let state = load_state(config, &chain, &store)?;

@@ -44,6 +44,7 @@ impl Validator {
             }
             Action::Rejoin(floor) => {
                 self.signer.raise(floor)?;
+                self.has_rejoined = true;
                 self.note_resumed(cx, blocks, floor, false);
             }
             Action::Resume(floor) => self.note_resumed(cx, blocks, floor, true),

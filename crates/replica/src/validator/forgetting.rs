@@ -3,6 +3,9 @@
 //! Nothing on the disk need show it. But each vote that the record lacks went to its collectors, and
 //! most are in a certificate. One such signature is proof, and the record then counts as lost, since
 //! there may be more that nobody shows. Only this validator's key can make one, so no liar can.
+//!
+//! Once the validator has rejoined (L12), its marks cover every earlier life. A vote above them was then signed while
+//! this process ran, and not by it. So the key runs twice, and the host is told to stop.
 
 use rand::RngExt;
 use tessel_consensus::Input;
@@ -12,7 +15,7 @@ use super::Validator;
 use crate::chain::Blocks;
 use crate::context::Context;
 use crate::event::Event;
-use crate::interface::Step;
+use crate::interface::{Output, Step};
 use crate::message::Message;
 
 /// How many stored certificates a start looks at, from the record's last vote on.
@@ -60,6 +63,9 @@ impl Validator {
     fn give_up_record(&mut self, cx: &mut Context, proof: &Certificate) -> Step {
         self.signer.give_up_record(&proof.vote)?;
         cx.emit(Event::RecordLost { vote: proof.vote });
+        if self.has_rejoined {
+            cx.output(Output::SignedElsewhere(proof.vote));
+        }
         self.nonce = cx.rng.random();
         self.input(cx, Input::RecordLost);
         Ok(())

@@ -140,3 +140,31 @@ fn piece(header: Header, justified: tessel_protocol::Certificate) -> Message {
         JustifiedBlock { header, justified, finalized: None, body: None }.into(),
     )])
 }
+
+/// Whether the validator, shown its own signature on this vote, tells its host to stop.
+fn stops_at(node: &mut Starter, vote: Vote) -> bool {
+    let certificate = certificate(&node.bench.cx.chain, vote, [0, 1, 3]);
+    let best = Arc::new(Best { justified: Some(certificate), ..Best::default() });
+    let message = Message::Signal { signal: tessel_consensus::Signal::Certified, best: Some(best) };
+    node.validator.compare_with_record(&mut node.bench.cx, PEER, &message).unwrap();
+    node.advance();
+    std::mem::take(&mut node.signed_elsewhere)
+}
+
+#[test]
+fn only_a_vote_that_no_earlier_life_can_have_signed_stops_the_node() {
+    let mut node = Starter::new(Some(Marks::floor(Round(10), Round(10))));
+    // It goes on from an old record, and is then shown what it forgot.
+    node.hear(1..=3, Standing::Stalled(Round(START)));
+    assert!(node.may_sign());
+    assert!(!stops_at(&mut node, justify(START, START + 5, 0)));
+    assert!(node.validator.signer.record_is_behind());
+
+    node.hear(1..=3, Standing::Moving);
+    node.keep(START + 9);
+    assert!(node.may_sign());
+    for replayed in [justify(START, START + 5, 0), justify(START, START + 9, 0), finalize(START + 9, 0)] {
+        assert!(!stops_at(&mut node, replayed) && node.may_sign());
+    }
+    assert!(stops_at(&mut node, justify(START + 9, START + 10, 0)) && !node.may_sign());
+}

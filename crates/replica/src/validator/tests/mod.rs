@@ -13,7 +13,7 @@ use tessel_signer::{MemoryMedium, Signer};
 
 use super::Validator;
 use crate::event::Event;
-use crate::interface::{Recipients, Wait};
+use crate::interface::{Output, Recipients, Wait};
 use crate::message::{Message, PeerStatus, Request};
 use crate::notice::Notice;
 use crate::testing::{Bench, Ledger};
@@ -44,6 +44,7 @@ struct Starter {
     nonce: u64,
     asked: Vec<u16>,
     events: Vec<Event>,
+    signed_elsewhere: bool,
 }
 
 impl Starter {
@@ -66,8 +67,16 @@ impl Starter {
         record.into_iter().for_each(|marks| signer.raise(marks).unwrap());
         let validator = Validator::start(&mut bench.cx, &bench.blocks, signer).unwrap();
         let pool = Pool::new(&ledger.chain, PoolLimits::default(), ledger.state(0).clone(), Slot(0));
-        let mut starter =
-            Self { bench, pool, validator, tip, nonce: 0, asked: Vec::new(), events: Vec::new() };
+        let mut starter = Self {
+            bench,
+            pool,
+            validator,
+            tip,
+            nonce: 0,
+            asked: Vec::new(),
+            events: Vec::new(),
+            signed_elsewhere: false,
+        };
         starter.advance();
         starter
     }
@@ -83,6 +92,7 @@ impl Starter {
     fn route(&mut self) {
         let effects = self.bench.effects();
         self.events.extend(effects.events());
+        self.signed_elsewhere |= effects.outputs.iter().any(|it| matches!(it, Output::SignedElsewhere(_)));
         for sent in effects.sent() {
             if let (Recipients::Some(to), Message::Ask(Request::Status { nonce })) = sent {
                 (self.nonce, self.asked) = (*nonce, to.iter().map(|peer| peer.0).collect());
