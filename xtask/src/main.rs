@@ -2,6 +2,7 @@
 
 mod checker;
 mod fuzz;
+mod operate;
 mod proof;
 mod quick;
 mod refind;
@@ -71,6 +72,8 @@ enum Task {
         /// Run only these rows.
         rows: Vec<String>,
     },
+    /// Upgrade, move and double the validators of a chain under load, as an operator would. About ten minutes.
+    Operate(operate::Options),
     /// Check the proofs, and that their definitions are the spec's and the code's. Needs Coq.
     Proof,
     /// Test the TypeScript SDK, against a running chain too. Needs Node.js.
@@ -116,6 +119,7 @@ fn main() -> Result<()> {
         Task::Siege { rows } => shell::run(
             shell::cargo().args(["bench", "-p", "tessel-node", "--bench", "siege", "--"]).args(rows),
         ),
+        Task::Operate(options) => operate::run(&options),
         Task::Sdk => sdk::test(),
         Task::Proof => proof::check(&checker()?),
     }

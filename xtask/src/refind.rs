@@ -45,10 +45,10 @@ struct Finding {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Edit {
-    file: PathBuf,
-    replace: String,
-    with: String,
+pub struct Edit {
+    pub file: PathBuf,
+    pub replace: String,
+    pub with: String,
 }
 
 /// The part of explore.json that is read here.
@@ -101,11 +101,11 @@ fn findings() -> Result<Vec<Finding>> {
 }
 
 impl Edit {
-    fn apply(&self, root: &Path) -> Result<String> {
+    pub fn apply(&self, root: &Path) -> Result<String> {
         let source = fs::read_to_string(root.join(&self.file))?;
         ensure!(
             source.matches(&self.replace).count() == 1,
-            "{} no longer holds `{}` exactly once; update xtask/refind.toml",
+            "{} no longer holds `{}` exactly once; update the edit that quotes it, in xtask",
             self.file.display(),
             self.replace
         );

@@ -1,0 +1,106 @@
+//! Builds of `tessel` that really differ: an earlier commit, the present source, and the two releases that would change its wire.
+//!
+//! Those two are made up, by edits to a copy of the source. Their wire has each message backwards.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::Result;
+
+use crate::refind::Edit;
+use crate::replay::planted::copy_source;
+use crate::shell;
+
+pub struct Builds {
+    scratch: PathBuf,
+    source: PathBuf,
+}
+
+impl Builds {
+    pub fn new(scratch: &Path) -> Self {
+        Self { scratch: scratch.into(), source: scratch.join("source") }
+    }
+
+    /// `tessel` and `tessel-lab`.
+    pub fn present(&self) -> Result<(PathBuf, PathBuf)> {
+        copy_source(&self.source)?;
+        Ok((self.build("tessel", "present")?, self.build("tessel-lab", "lab")?))
+    }
+
+    pub fn of_commit(&self, commit: &str) -> Result<PathBuf> {
+        let archive = self.scratch.join("commit.tar");
+        shell::run(
+            Command::new("git").current_dir(shell::root()).args(["archive", commit, "-o"]).arg(&archive),
+        )?;
+        fs::remove_dir_all(&self.source)?;
+        fs::create_dir(&self.source)?;
+        // With the time of now, or Cargo would take the files for unchanged.
+        shell::run(Command::new("tar").current_dir(&self.source).arg("-xmf").arg(archive))?;
+        self.build("tessel", "earlier")
+    }
+
+    /// The release that reads the next wire, or the one after it, which writes it.
+    pub fn next(&self, writes: bool) -> Result<PathBuf> {
+        copy_source(&self.source)?;
+        for edit in edits(writes) {
+            fs::write(self.source.join(&edit.file), edit.apply(&self.source)?)?;
+        }
+        self.build("tessel", if writes { "writer" } else { "reader" })
+    }
+
+    fn build(&self, program: &str, name: &str) -> Result<PathBuf> {
+        println!("        building the {name} program");
+        let (target, copy, mut cargo) =
+            (self.scratch.join("target"), self.scratch.join(name), shell::cargo());
+        cargo.current_dir(&self.source).args([
+            "build",
+            "--quiet",
+            "--workspace",
+            "--bin",
+            program,
+            "--target-dir",
+        ]);
+        shell::run(cargo.arg(&target))?;
+        fs::copy(target.join("debug").join(program), &copy)?;
+        Ok(copy)
+    }
+}
+
+fn edits(writes: bool) -> [Edit; 4] {
+    let edit = |file: &str, replace: &str, with: &str| Edit {
+        file: file.into(),
+        replace: replace.into(),
+        with: with.into(),
+    };
+    let backwards = |version| {
+        format!("if {version} == 2 {{ message.iter().rev().copied().collect() }} else {{ message }}")
+    };
+    let (version, name) = if writes { (2, "\"next-writer\"") } else { (1, "\"next-reader\"") };
+    [
+        edit("crates/node/src/runtime/peers.rs", "env!(\"CARGO_PKG_VERSION\")", name),
+        edit(
+            "crates/network/src/version.rs",
+            "writes: 1, oldest: 1, newest: 1",
+            &format!("writes: {version}, oldest: 1, newest: 2"),
+        ),
+        edit(
+            "crates/network/src/transport/threads.rs",
+            "cut(priority, &message)",
+            &format!("cut(priority, &{})", backwards("crate::Versions::OWN.writes")),
+        ),
+        edit(
+            "crates/network/src/transport/intake.rs",
+            "version: opened.version, message",
+            &format!("version: opened.version, message: {}", backwards("opened.version")),
+        ),
+    ]
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_next_releases_still_fit_the_source() {
+        super::edits(true).iter().for_each(|edit| drop(edit.apply(&crate::shell::root()).unwrap()));
+    }
+}
