@@ -22,3 +22,8 @@ export { parseJson } from "./json.js";
 export { Forked, Problem } from "./nodes.js";
 export { verifyAccount, verifyFailure, verifyFeed, verifyFeedBlock, verifyReceipt } from "./proofs.js";
 export { Wallet } from "./wallet.js";
+
+// For a verifier that runs elsewhere, such as a contract, and must be handed the bytes that are hashed.
+export { addressOf, encode } from "./encoding.js";
+export * as formats from "./formats.js";
+export { checkpointOf, linkOf } from "./header.js";

@@ -1,5 +1,6 @@
 //! `cargo xtask`: everything that checks Tessel, behind one command.
 
+mod bridge;
 mod checker;
 mod fuzz;
 mod operate;
@@ -78,6 +79,8 @@ enum Task {
     Proof,
     /// Test the TypeScript SDK, against a running chain too. Needs Node.js.
     Sdk,
+    /// Test the bridge's contract and relayer on a real EVM, against a running chain. Needs Node.js.
+    Bridge,
     /// Fuzz every decoder with libFuzzer. Needs a C++ compiler.
     Fuzz {
         /// Run only these targets.
@@ -100,6 +103,7 @@ fn main() -> Result<()> {
             let checker = checker()?;
             shell::run(shell::cargo().args(["test", "--workspace"]))?;
             sdk::test_if_possible()?;
+            bridge::test_if_possible()?;
             proof::check_if_possible(&checker)?;
             spec::check(&checker, large, None)?;
             replay::random::check(&checker, &replay::random::Options::USUAL)?;
@@ -121,6 +125,7 @@ fn main() -> Result<()> {
         ),
         Task::Operate(options) => operate::run(&options),
         Task::Sdk => sdk::test(),
+        Task::Bridge => bridge::test(),
         Task::Proof => proof::check(&checker()?),
     }
 }

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 
 use crate::shell;
 
-const NEEDS_NODE: &str = "they need Node.js 20.19 or later, and npm";
+pub const NEEDS_NODE: &str = "they need Node.js 20.19 or later, and npm";
 
 fn npm() -> Command {
     let mut command = Command::new("npm");
@@ -39,6 +39,6 @@ pub fn test() -> Result<()> {
     ]))
 }
 
-fn has_npm() -> bool {
+pub fn has_npm() -> bool {
     npm().arg("--version").output().is_ok()
 }

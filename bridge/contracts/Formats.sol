@@ -1,0 +1,146 @@
+// SPDX-License-Identifier: Apache-2.0
+pragma solidity 0.8.39;
+
+// Tessel's encodings, as docs/formats.md gives them. Everything is read from the very bytes that are hashed or
+// signed, so no field can differ from what the validators saw.
+
+library Borsh {
+    function u32(bytes calldata data, uint256 offset) internal pure returns (uint256) {
+        uint256 word = uint32(bytes4(data[offset:offset + 4]));
+        word = ((word & 0xff00ff00) >> 8) | ((word & 0x00ff00ff) << 8);
+        return (word >> 16) | ((word & 0xffff) << 16);
+    }
+
+    function u64(bytes8 data) internal pure returns (uint64 word) {
+        word = uint64(data);
+        word = ((word & 0xff00ff00ff00ff00) >> 8) | ((word & 0x00ff00ff00ff00ff) << 8);
+        word = ((word & 0xffff0000ffff0000) >> 16) | ((word & 0x0000ffff0000ffff) << 16);
+        word = (word >> 32) | (word << 32);
+    }
+}
+
+/// A header's only field of varying length is its parent's certificate, so the fields after that are found
+/// from the end.
+library Headers {
+    error NotTheParent();
+    error NotTheNextHeight();
+    error NotTheParentsLink();
+    error BeatNotLater();
+    error BodyOverItsRoom();
+
+    function hash(bytes calldata header) internal pure returns (bytes32) {
+        return sha256(abi.encodePacked(hex"0d000000", "tessel/header", header));
+    }
+
+    function checkpoint(bytes calldata header) internal pure returns (bytes memory) {
+        return abi.encodePacked(header[:4], hash(header));
+    }
+
+    function height(bytes calldata header) internal pure returns (uint256) {
+        return Borsh.u32(header, 8);
+    }
+
+    function transfers(bytes calldata header) internal pure returns (bytes32 root, uint256 count) {
+        return (bytes32(header[header.length - 76:]), Borsh.u32(header, header.length - 80));
+    }
+
+    /// S2.
+    function checkExtends(bytes calldata header, bytes calldata parent, uint256 blocksPerSlot) internal pure {
+        bytes memory target = checkpoint(parent);
+        require(keccak256(header[14:50]) == keccak256(target), NotTheParent());
+        require(height(header) == height(parent) + 1, NotTheNextHeight());
+        bytes memory someJustifyVote = abi.encodePacked(hex"0100", parent[14:50], target);
+        require(keccak256(header[50:124]) == keccak256(someJustifyVote), NotTheParentsLink());
+        (uint256 beat, uint256 parentBeat) = (Borsh.u32(header, 4), Borsh.u32(parent, 4));
+        require(beat > parentBeat, BeatNotLater());
+        uint256 beats = beat - parentBeat;
+        if (beats > beat % blocksPerSlot + 1) beats = beat % blocksPerSlot + 1;
+        uint256 room = beats * (2_000_000 / blocksPerSlot) - 2_000;
+        require(Borsh.u32(header, header.length - 84) <= room, BodyOverItsRoom());
+    }
+}
+
+library Votes {
+    error NotAVote();
+    error VoteGoesBack();
+
+    /// S5: a double vote, or a surround vote.
+    function conflict(bytes calldata one, bytes calldata other) internal pure returns (bool) {
+        (uint256 from, uint256 to) = span(one);
+        (uint256 otherFrom, uint256 otherTo) = span(other);
+        if (to == otherTo) return keccak256(one) != keccak256(other);
+        return to > otherTo ? from < otherFrom : otherFrom < from;
+    }
+
+    function span(bytes calldata vote) private pure returns (uint256 from, uint256 to) {
+        bool justifies = vote[0] == 0;
+        require(justifies ? vote.length == 73 : vote[0] == 0x01 && vote.length == 37, NotAVote());
+        from = 2 * Borsh.u32(vote, 1);
+        to = justifies ? 2 * Borsh.u32(vote, 37) : from + 1;
+        require(from < to, VoteGoesBack());
+    }
+}
+
+struct Transfer {
+    bytes32 id;
+    bytes32 chain;
+    bytes32 from;
+    bytes32 to;
+    uint64 amount;
+    uint64 nonce;
+    uint64 tag;
+}
+
+library Transfers {
+    error NotATaggedTransfer();
+
+    function readTagged(bytes calldata transfer) internal pure returns (Transfer memory) {
+        require(transfer.length == 133 && transfer[124] == 0x01, NotATaggedTransfer());
+        return Transfer({
+            id: sha256(abi.encodePacked(hex"0f000000", "tessel/transfer", transfer)),
+            chain: bytes32(transfer[:32]),
+            from: bytes32(transfer[32:64]),
+            to: bytes32(transfer[64:96]),
+            amount: Borsh.u64(bytes8(transfer[96:104])),
+            nonce: Borsh.u64(bytes8(transfer[112:120])),
+            tag: Borsh.u64(bytes8(transfer[125:133]))
+        });
+    }
+}
+
+/// A leaf and a parent are hashed with different prefixes, so neither can pass for the other.
+library Tree {
+    error LeafOutsideTree();
+    error PathLength();
+
+    /// The root that `path` leads to from the transfer `id`, as leaf `index` of `count`.
+    function climb(bytes32 id, uint256 index, uint256 count, bytes32[] calldata path)
+        internal
+        view
+        returns (bytes32 node)
+    {
+        require(index < count, LeafOutsideTree());
+        uint256 usedBytes;
+        // In plain Solidity, the longest path takes a deposit over 100,000 gas.
+        assembly ("memory-safe") {
+            let input := mload(0x40)
+            mstore8(input, 0)
+            mstore(add(input, 1), id)
+            if iszero(staticcall(gas(), 0x02, input, 33, 0, 32)) { revert(0, 0) }
+            mstore8(input, 1)
+            for { let last := sub(count, 1) } last { last := shr(1, last) } {
+                // The last node of an odd level has no sibling.
+                if iszero(gt(xor(index, 1), last)) {
+                    let side := shl(5, and(index, 1))
+                    mstore(add(add(input, 1), side), mload(0))
+                    mstore(sub(add(input, 33), side), calldataload(add(path.offset, usedBytes)))
+                    if iszero(staticcall(gas(), 0x02, input, 65, 0, 32)) { revert(0, 0) }
+                    usedBytes := add(usedBytes, 32)
+                }
+                index := shr(1, index)
+            }
+            node := mload(0)
+        }
+        require(usedBytes / 32 == path.length, PathLength());
+    }
+}

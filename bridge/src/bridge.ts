@@ -1,0 +1,158 @@
+// A deployed Bridge.sol, spoken to in Tessel's own types.
+
+import { readFileSync } from "node:fs";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { Contract, ContractFactory, type ContractRunner, JsonRpcProvider, isError } from "ethers";
+import type { EventLog, Provider, Signer, TransactionReceipt, TransactionResponse } from "ethers";
+import { type Chain, type Evidence, type Receipt, checkpointOf, type formats } from "tessel-sdk";
+
+import { type Entry, acceptArguments, allegedFork, entriesOf, freezeArguments } from "./calldata.js";
+import { keyOf, pagesOf, payArguments } from "./calldata.js";
+import type { Artifact } from "./compile.js";
+
+const MINING_MS = 600_000;
+/** In one transaction. With the worst certificate of 1,200, that is well under 1.5 million gas. */
+const MAX_DESCENDANTS = 24;
+
+export const BUILT: Artifact = JSON.parse(readFileSync(new URL("../Bridge.json", import.meta.url), "utf8"));
+
+/** A receipt, less what only a file needs. */
+export type Proof = Omit<Receipt, "kind" | "version">;
+
+export interface Terms {
+  /** The Tessel address that takes deposits. */
+  vault: string;
+  delaySeconds: number;
+}
+
+/** The contract said no, and `reason` is the name of its error. */
+export class Refused extends Error {
+  override name = "Refused";
+
+  constructor(readonly reason: string) {
+    super(`the contract refused: ${reason}`);
+  }
+}
+
+/** A transaction passed its trial, and failed once mined. Somebody else's came first. */
+export class Reverted extends Error {
+  override name = "Reverted";
+}
+
+export function connect(rpc: string): JsonRpcProvider {
+  // With its cache, ethers would give two transactions in a row the same nonce.
+  return new JsonRpcProvider(rpc, undefined, { cacheTimeout: -1, batchMaxCount: 1 });
+}
+
+/** ethers' own `wait` can miss the block, and then sleeps until the next, which on a test chain never comes. */
+async function mined(sent: TransactionResponse): Promise<TransactionReceipt> {
+  const deadlineMs = Date.now() + MINING_MS;
+  for (let pauseMs = 5; Date.now() < deadlineMs; pauseMs = Math.min(2 * pauseMs, 1000)) {
+    const receipt = await sent.provider.getTransactionReceipt(sent.hash);
+    if (receipt?.status === 1) return receipt;
+    if (receipt) throw new Reverted(`transaction ${sent.hash} reverted`);
+    await sleep(pauseMs);
+  }
+  throw new Error(`transaction ${sent.hash} was not mined in ten minutes: replace it, with a higher fee`);
+}
+
+/** The transaction that creates a bridge. Its bytes fix everything that the bridge will ever believe. */
+export function creation(chain: Chain, terms: Terms, keysHash: string, { abi, bytecode } = BUILT) {
+  const genesis = [`0x${chain.id}`, chain.size, chain.genesis.blocks_per_slot, keysHash];
+  return new ContractFactory(abi, bytecode).getDeployTransaction(
+    genesis,
+    keyOf(terms.vault),
+    terms.delaySeconds,
+  );
+}
+
+export class Bridge {
+  readonly contract: Contract;
+  readonly provider: Provider;
+
+  constructor(
+    readonly chain: Chain,
+    readonly address: string,
+    runner: ContractRunner,
+  ) {
+    if (!runner.provider) throw new Error("the signer is connected to no chain");
+    [this.contract, this.provider] = [new Contract(address, BUILT.abi, runner), runner.provider];
+  }
+
+  /** Creates the contract, which believes nothing until `enroll` has run. */
+  static async create(chain: Chain, signer: Signer, terms: Terms, entries: Entry[], artifact = BUILT) {
+    const sent = await signer.sendTransaction(
+      await creation(chain, terms, pagesOf(entries).keysHash, artifact),
+    );
+    const created = await mined(sent);
+    return { bridge: new Bridge(chain, created.contractAddress as string, signer), created };
+  }
+
+  /** The bridge that transaction `hash` created. Throws unless it is this code, for this chain and these terms. */
+  static async check(chain: Chain, provider: Provider, terms: Terms, hash: string): Promise<Bridge> {
+    const { data } = await creation(chain, terms, pagesOf(entriesOf(chain.genesis)).keysHash);
+    const [sent, created] = [await provider.getTransaction(hash), await provider.getTransactionReceipt(hash)];
+    if (sent?.data !== data || created?.status !== 1 || !created.contractAddress)
+      throw new Error("that transaction did not create this contract for this genesis, vault and delay");
+    return new Bridge(chain, created.contractAddress, provider);
+  }
+
+  /** Brings the pages of keys that the contract still lacks. */
+  async enroll(entries: Entry[]): Promise<TransactionReceipt[]> {
+    const sent = [];
+    let through = 0;
+    for (const page of pagesOf(entries).pages) {
+      through += page[1].length;
+      if ((await this.read<bigint>("enrolled")) < through) sent.push(await this.send("enroll", ...page));
+    }
+    return sent;
+  }
+
+  /**
+   * Shows the contract a final block, unless it has that one already. A long proof goes in several
+   * transactions, so verify it first, or you may pay for its true end before its false start is refused.
+   */
+  async accept(finality: formats.Finality): Promise<TransactionReceipt | undefined> {
+    const known = await this.read<string>("hashAt", finality.header.height);
+    if (known === `0x${checkpointOf(finality.header).hash}`) return undefined;
+    const { descendants } = finality;
+    const joint = descendants[MAX_DESCENDANTS - 1];
+    if (joint && descendants.length > MAX_DESCENDANTS) {
+      await this.accept({ ...finality, header: joint, descendants: descendants.slice(MAX_DESCENDANTS) });
+      finality = { ...finality, descendants: descendants.slice(0, MAX_DESCENDANTS) };
+    }
+    return this.send("accept", ...acceptArguments(finality));
+  }
+
+  pay(proof: Proof): Promise<TransactionReceipt> {
+    return this.send("pay", ...payArguments(proof));
+  }
+
+  /** Does nothing if the evidence alleges no fork, or the contract is frozen already. */
+  async freeze(evidence: Evidence): Promise<void> {
+    const fork = allegedFork(this.chain, evidence);
+    if (fork && !(await this.read("frozen"))) await this.send("freeze", ...freezeArguments(...fork));
+  }
+
+  /** The heights and hashes that the contract accepted in these blocks of the EVM chain. */
+  async accepted(fromBlock: number, toBlock: number): Promise<[height: number, hash: string][]> {
+    const logs = (await this.contract.queryFilter("Accepted", fromBlock, toBlock)) as EventLog[];
+    return logs.map(({ args }) => [Number(args.height), args.hash.slice(2)]);
+  }
+
+  read<T>(name: string, ...args: unknown[]): Promise<T> {
+    return this.contract.getFunction(name).staticCall(...args);
+  }
+
+  /** Sends a transaction and waits until it is mined. What would be refused is not sent, and costs nothing. */
+  async send(name: string, ...args: unknown[]): Promise<TransactionReceipt> {
+    try {
+      return await mined(await this.contract.getFunction(name).send(...args));
+    } catch (error) {
+      // ethers gives this name to any failure of an estimate. Only one with data is surely the contract's.
+      if (!isError(error, "CALL_EXCEPTION") || !error.data || error.data === "0x") throw error;
+      throw new Refused(this.contract.interface.parseError(error.data)?.name ?? error.data);
+    }
+  }
+}

@@ -1,0 +1,82 @@
+// An example relayer: follows Tessel's feed, and carries each deposit to the contract.
+//
+// Paying once is the contract's work, so any number of relayers may run, and be killed at any time.
+// A relayer's file only keeps it from missing a deposit, or starting again from the genesis.
+
+import { existsSync, readFileSync, renameSync, writeFileSync } from "node:fs";
+
+import { ZeroAddress, getBytes } from "ethers";
+import { type Client, type Cursor, type Evidence, type FeedBlock, Forked } from "tessel-sdk";
+import { addressOf, transferId } from "tessel-sdk";
+
+import { type Bridge, type Proof, Refused, Reverted } from "./bridge.js";
+import { Tree } from "./tree.js";
+
+interface Progress {
+  bridge: string;
+  cursor: Cursor;
+  /** Deposits up to the cursor that are not yet paid, oldest first. */
+  waiting: Proof[];
+}
+
+export interface RelayOptions {
+  file: string;
+  /** The relayer pays the gas, so it leaves smaller deposits to their owners. */
+  leastAmount: bigint;
+  log: (line: string) => void;
+}
+
+/** Returns only once the bridge is frozen. */
+export async function relay(bridge: Bridge, client: Client, options: RelayOptions): Promise<void> {
+  const { file, leastAmount, log } = options;
+  const vault = addressOf(getBytes(await bridge.read<string>("vault")));
+  const progress: Progress = existsSync(file)
+    ? JSON.parse(readFileSync(file, "utf8"))
+    : { bridge: bridge.address, cursor: client.chain.firstCursor, waiting: [] };
+  if (progress.bridge !== bridge.address) throw new Error(`${file} belongs to the bridge ${progress.bridge}`);
+
+  try {
+    for await (const { block, cursor } of client.blocks(progress.cursor)) {
+      const deposits = await depositsIn(block, bridge, vault, leastAmount);
+      if (deposits.length > 0) await bridge.accept(block.finality);
+      progress.waiting.push(...deposits);
+      for (let next; (next = progress.waiting[0]) && (await settle(bridge, next, log));)
+        progress.waiting.shift();
+      progress.cursor = cursor;
+      writeFileSync(`${file}.new`, JSON.stringify(progress), { flush: true });
+      renameSync(`${file}.new`, file);
+    }
+  } catch (error) {
+    if (error instanceof Forked) await bridge.freeze(error.evidence as Evidence);
+    else if (!(error instanceof Refused && error.reason === "Frozen")) throw error;
+  }
+}
+
+async function depositsIn(block: FeedBlock, bridge: Bridge, vault: string, leastAmount: bigint) {
+  const deposits: Proof[] = [];
+  let tree: Tree | undefined;
+  for (const [index, transfer] of block.transfers.entries()) {
+    const { from, to, tag, amount } = transfer;
+    if (to !== vault || from === vault || !tag || BigInt(amount) < leastAmount) continue;
+    if ((await bridge.read("recipientOf", tag)) === ZeroAddress) continue;
+    tree ??= new Tree(block.transfers);
+    deposits.push({ transfer, index, path: tree.path(index), finality: block.finality });
+  }
+  return deposits;
+}
+
+/** Whether the deposit is now paid, by us or by anyone. */
+async function settle(bridge: Bridge, deposit: Proof, log: RelayOptions["log"]): Promise<boolean> {
+  try {
+    // The block is known already, unless the EVM chain has reorganized.
+    await bridge.accept(deposit.finality);
+    const { hash } = await bridge.pay(deposit);
+    log(`paid ${deposit.transfer.amount} for ${transferId(deposit.transfer)} in ${hash}`);
+    return true;
+  } catch (error) {
+    if (error instanceof Reverted) return false;
+    if (error instanceof Refused && error.reason === "TooEarly") return false;
+    if (error instanceof Refused && error.reason === "AlreadyPaid") return true;
+    throw error;
+  }
+}

@@ -1,0 +1,243 @@
+// The commands of README.md, with real nodes: deposits, a relayer that is killed, and a fork.
+
+import assert from "node:assert/strict";
+import { type ChildProcess, execFileSync, spawn, spawnSync } from "node:child_process";
+import { once } from "node:events";
+import { cpSync, existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+
+import { Chain, Client, type FeedBlock, type Receipt, Wallet } from "tessel-sdk";
+
+import { Bridge } from "../src/bridge.js";
+import { acceptArguments, entriesOf } from "../src/calldata.js";
+import { funded, startEvm } from "./evm.js";
+import { VAULT, noise } from "./forge.js";
+import { TESSEL, rustVerdict } from "./rust.js";
+import { outcome } from "./scene.js";
+
+const CLI = fileURLToPath(new URL("../src/cli.js", import.meta.url));
+const RECIPIENT = funded(9).address;
+/** Only so that a broken chain fails the tests instead of hanging them. */
+const signal = AbortSignal.timeout(300_000);
+
+const evm = await startEvm();
+const dir = mkdtempSync(join(tmpdir(), "tessel-bridge-"));
+const path = (name: string) => join(dir, name);
+const read = (name: string) => JSON.parse(readFileSync(path(name), "utf8"));
+const running = new Set<ChildProcess>();
+
+async function until(condition: () => boolean | Promise<boolean>): Promise<void> {
+  while (!(await condition())) await sleep(50, undefined, { signal });
+}
+
+function start(program: string, args: string[], env = process.env): ChildProcess {
+  const child = spawn(program, args, { env, stdio: "ignore" });
+  running.add(child);
+  return child;
+}
+
+async function stop(child: ChildProcess, how: NodeJS.Signals = "SIGTERM"): Promise<void> {
+  if (child.kill(how)) await once(child, "exit");
+}
+
+after(async () => {
+  await Promise.all([...running].map((child) => stop(child)));
+  rmSync(dir, { recursive: true });
+});
+
+/** Starts the devnet, or resumes it from what is on its disks. */
+async function startDevnet() {
+  rmSync(path("net/nodes.json"), { force: true });
+  const devnet = start(TESSEL, [
+    "devnet",
+    "--validators",
+    "4",
+    "--wallets",
+    "20",
+    "--slot-ms",
+    "1000",
+    "--dir",
+    path("net"),
+  ]);
+  await until(() => existsSync(path("net/nodes.json")) || devnet.exitCode !== null);
+  const urls: string[] = read("net/nodes.json");
+  return { devnet, urls, client: new Client(new Chain(read("net/genesis.json")), urls) };
+}
+
+let { devnet, urls, client } = await startDevnet();
+const { chain } = client;
+
+/** Each process that runs at once needs a wallet of its own for gas. */
+function environment(bridge: string, wallet: number) {
+  const [TESSEL_GENESIS, EVM_KEY] = [path("net/genesis.json"), funded(wallet).privateKey];
+  return { ...process.env, TESSEL_GENESIS, EVM_RPC: evm.rpc, EVM_KEY, BRIDGE: bridge };
+}
+
+const run = (bridge: string, ...args: string[]) =>
+  execFileSync(process.execPath, [CLI, ...args], {
+    env: environment(bridge, 1),
+    encoding: "utf8",
+    stdio: "pipe",
+  }).trim();
+const keepRunning = (bridge: Bridge, wallet: number, ...args: string[]) =>
+  start(process.execPath, [CLI, ...args], environment(bridge.address, wallet));
+
+async function deploy(delaySeconds: number): Promise<{ bridge: Bridge; tag: string }> {
+  const keys = entriesOf(chain.genesis);
+  const { bridge } = await Bridge.create(chain, evm.signer, { vault: VAULT, delaySeconds }, keys);
+  await bridge.enroll(keys);
+  await bridge.send("register", RECIPIENT);
+  return { bridge, tag: String(await bridge.read("tagOf", RECIPIENT)) };
+}
+
+async function deposit(wallet: number, amount: number, tag: string | null): Promise<Receipt> {
+  const payment = { chain: chain.id, to: VAULT, amount: String(amount), fee: "1", nonce: "0", tag };
+  const signed = Wallet.dev(wallet).sign({ ...payment, last_valid_slot: chain.slotNow() + 1000 });
+  const settlement = await client.send(signed, { signal });
+  assert.ok(settlement.paid);
+  return settlement.receipt;
+}
+
+test("a real receipt is paid once, and each alteration that Rust refuses is refused", async () => {
+  const terms = ["--vault", VAULT, "--delay", "0"];
+  const [, address, created] = /^BRIDGE=(\w+) BRIDGE_TX=(\w+)$/.exec(run("", "deploy", ...terms)) ?? [];
+  assert.ok(address && created);
+  assert.match(run("", "check", created, ...terms), /is ready/);
+  const [bridge, tag] = [new Bridge(chain, address, evm.signer), run(address, "register", RECIPIENT)];
+  const [receipt] = (await Promise.all([2, 3, 4].map((wallet) => deposit(wallet, 7, tag)))) as [Receipt];
+  assert.ok(rustVerdict(chain.genesis, receipt).valid);
+
+  const alterations: ((receipt: Receipt) => void)[] = [
+    ({ transfer }) => (transfer.amount = "8"),
+    ({ transfer }) => (transfer.fee = "2"),
+    ({ transfer }) => (transfer.nonce = "1"),
+    ({ transfer }) => (transfer.tag = "1"),
+    ({ transfer }) => (transfer.from = Wallet.dev(5).address),
+    ({ transfer }) => (transfer.chain = noise(transfer.chain)),
+    ({ transfer }) => transfer.last_valid_slot++,
+    (receipt) => (receipt.index ^= 1),
+    (receipt) => receipt.path.push(noise("")),
+    ({ finality }) => finality.header.round++,
+    ({ finality }) => finality.header.beat++,
+    ({ finality }) => finality.header.height++,
+    ({ finality }) => finality.header.transfers++,
+    ({ finality }) => (finality.header.state.root = noise("")),
+    ({ finality }) => finality.descendants.push(finality.header),
+    ({ finality }) => (finality.certificate.signers = finality.certificate.signers === "0f" ? "07" : "0f"),
+    ({ finality }) => (finality.certificate.signers = `1${finality.certificate.signers[1]}`),
+    ({ finality }) => (finality.certificate.signature = chain.genesis.validators[0]!.proof_of_possession),
+  ];
+  const redeem = async (proof: Receipt) => {
+    await bridge.send("accept", ...acceptArguments(proof.finality));
+    await bridge.pay(proof);
+  };
+  for (const alter of alterations) {
+    const altered = structuredClone(receipt);
+    alter(altered);
+    assert.ok(!rustVerdict(chain.genesis, altered).valid, String(alter));
+    // Once the true header is accepted, the contract no longer reads its certificate.
+    const before = await evm.provider.send("evm_snapshot", []);
+    assert.notEqual(await outcome(redeem(altered)), "succeeded", String(alter));
+    await evm.provider.send("evm_revert", [before]);
+  }
+
+  writeFileSync(path("receipt.json"), JSON.stringify(receipt));
+  run(address, "redeem", path("receipt.json"));
+  assert.throws(() => run(address, "redeem", path("receipt.json")), /AlreadyPaid/);
+  assert.equal(run(address, "balance", RECIPIENT), "7");
+});
+
+test("a relayer that is killed while deposits wait carries each once", async () => {
+  const { bridge, tag } = await deploy(3600);
+  const relayer = () =>
+    keepRunning(bridge, 2, "relay", ...urls, "--file", path("relay.json"), "--least", "10");
+  const first = relayer();
+  await Promise.all([deposit(5, 9, tag), deposit(6, 100_000, null), deposit(7, 100_000, "1")]);
+  await Promise.all([deposit(8, 10, tag), deposit(9, 200, tag), deposit(10, 3000, tag)]);
+  await until(() => existsSync(path("relay.json")) && read("relay.json").waiting.length === 3);
+  await stop(first, "SIGKILL");
+  assert.equal(await bridge.read("totalSupply"), 0n);
+
+  await evm.provider.send("evm_increaseTime", [3600]);
+  await evm.provider.send("evm_mine", []);
+  // One of them is paid behind its back.
+  await bridge.pay(read("relay.json").waiting[1]);
+  const second = relayer();
+  await until(() => read("relay.json").waiting.length === 0);
+  await stop(second);
+  assert.equal(await bridge.read("balanceOf", RECIPIENT), 3210n);
+});
+
+async function blocksUpTo(height: number): Promise<FeedBlock[]> {
+  const blocks = [];
+  for await (const { block } of client.blocks(chain.firstCursor, { signal }))
+    if (blocks.push(block) >= height) break;
+  return blocks;
+}
+
+test("a real fork freezes the bridge: by a watcher, by a relayer, and by hand", async (t) => {
+  const [watched, relayed, byHand, watchedLater] = [
+    await deploy(3600),
+    await deploy(0),
+    await deploy(0),
+    await deploy(0),
+  ];
+  // Every validator's disk is put back, so the same keys finalize two branches. The first is shown only to a contract.
+  await stop(devnet);
+  cpSync(path("net"), path("copy"), { recursive: true });
+  ({ devnet, urls, client } = await startDevnet());
+  const hidden = await deposit(11, 5000, watched.tag);
+  const hiddenBlocks = await blocksUpTo(hidden.finality.header.height);
+  await stop(devnet);
+  rmSync(path("net"), { recursive: true });
+  cpSync(path("copy"), path("net"), { recursive: true });
+  ({ devnet, urls, client } = await startDevnet());
+  const rival = await deposit(11, 1, null);
+  const blocks = await blocksUpTo(Math.max(rival.finality.header.height, hiddenBlocks.length) + 1);
+
+  // A liar is listed first. It confirms the hidden block, and has no evidence.
+  const liar = createServer(({ url }, response) =>
+    response.end(JSON.stringify(url === "/v1/evidence" ? { charges: [] } : hidden)),
+  );
+  await once(liar.listen(0, "127.0.0.1"), "listening");
+  t.after(() => liar.close().closeAllConnections());
+  const liarUrl = `http://127.0.0.1:${(liar.address() as AddressInfo).port}`;
+  await watched.bridge.accept(hidden.finality);
+  const watcher = keepRunning(watched.bridge, 3, "watch", liarUrl, urls[0]!);
+  await until(() => watcher.exitCode !== null);
+  assert.equal(await outcome(watched.bridge.pay(hidden)), "Frozen");
+
+  const files = Object.entries({ hidden: hiddenBlocks, shown: blocks }).flatMap(([side, own]) =>
+    own.map((block, i) => {
+      writeFileSync(path(`${side}-${i}.json`), JSON.stringify(block));
+      return path(`${side}-${i}.json`);
+    }),
+  );
+  const evidence = path("evidence.json");
+  const verified = spawnSync(TESSEL, [
+    "verify",
+    ...files,
+    "--genesis",
+    path("net/genesis.json"),
+    "--evidence",
+    evidence,
+  ]);
+  assert.ok(existsSync(evidence), `${verified.stdout}${verified.stderr}`);
+  assert.ok(rustVerdict(chain.genesis, read("evidence.json")).fork);
+  assert.match(run(byHand.bridge.address, "freeze", evidence), /frozen for good/);
+
+  // Now the nodes learn of it, and serve evidence of their own.
+  const others = [
+    keepRunning(relayed.bridge, 2, "relay", ...urls, "--file", path("forked.json")),
+    keepRunning(watchedLater.bridge, 4, "watch", urls[3]!),
+  ];
+  execFileSync(TESSEL, ["evidence", "--node", urls[0]!, "--submit", evidence], { stdio: "ignore" });
+  await until(() => others.every(({ exitCode }) => exitCode !== null));
+  for (const { bridge } of [relayed, byHand, watchedLater]) assert.equal(await bridge.read("frozen"), true);
+});

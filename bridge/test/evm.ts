@@ -1,0 +1,51 @@
+// A real EVM for each file of tests: anvil, with the rules and the cap on a transaction's gas of Osaka.
+
+import { spawn } from "node:child_process";
+import { createRequire } from "node:module";
+import { createInterface } from "node:readline";
+import { after } from "node:test";
+
+import { HDNodeWallet, JsonRpcSigner, type JsonRpcProvider, type TransactionRequest } from "ethers";
+
+import { connect } from "../src/bridge.js";
+
+const ANVIL = createRequire(import.meta.url).resolve("@foundry-rs/anvil/bin.mjs");
+
+/** The wallets that anvil funds. */
+export function funded(number: number): HDNodeWallet {
+  const phrase = "test test test test test test test test test test test junk";
+  return HDNodeWallet.fromPhrase(phrase, "", `m/44'/60'/0'/0/${number}`);
+}
+
+export interface Evm {
+  rpc: string;
+  provider: JsonRpcProvider;
+  signer: JsonRpcSigner;
+}
+
+/** Estimating gas runs a transaction some twenty times. This runs it once to learn of a refusal, and then sends it. */
+class QuickSigner extends JsonRpcSigner {
+  override async sendTransaction(request: TransactionRequest) {
+    const capped = { ...request, gasLimit: 2 ** 24 };
+    await this.call(capped);
+    return super.sendTransaction(capped);
+  }
+}
+
+export async function startEvm(hardfork = "osaka"): Promise<Evm> {
+  const args = [ANVIL, "--port", "0", "--hardfork", hardfork, "--enable-tx-gas-limit"];
+  const anvil = spawn(process.execPath, args, { stdio: ["ignore", "pipe", "inherit"] });
+  const rpc = await new Promise<string>((resolve, reject) => {
+    anvil.once("exit", () => reject(new Error("anvil did not start")));
+    createInterface(anvil.stdout).on("line", (line) => {
+      if (line.startsWith("Listening on ")) resolve(line.replace("Listening on ", "http://"));
+    });
+  });
+  const provider = connect(rpc);
+  process.once("exit", () => anvil.kill());
+  after(() => {
+    provider.destroy();
+    anvil.kill();
+  });
+  return { rpc, provider, signer: new QuickSigner(provider, funded(0).address) };
+}

@@ -1,0 +1,69 @@
+import assert from "node:assert/strict";
+
+import type { Receipt, Transfer } from "tessel-sdk";
+
+import { Bridge, Refused } from "../src/bridge.js";
+import { type Entry, acceptArguments, entriesOf } from "../src/calldata.js";
+import type { Artifact } from "../src/compile.js";
+import { type Evm, funded } from "./evm.js";
+import { Forge, VAULT, range } from "./forge.js";
+
+export const RECIPIENT = funded(9).address;
+/** A quorum is 7, and the bitmap has six spare bits. */
+export const forge = Forge.of(10);
+export const entries = entriesOf(forge.chain.genesis);
+
+/** A fresh bridge for `forge`, with a registered recipient, and the means to make others. */
+export class Scene {
+  bridge!: Bridge;
+  tag!: bigint;
+
+  private constructor(
+    readonly evm: Evm,
+    readonly artifact: Artifact | undefined,
+  ) {}
+
+  static async set(evm: Evm, artifact?: Artifact): Promise<Scene> {
+    return new Scene(evm, artifact).open(forge);
+  }
+
+  async create({ chain }: Forge, keys: Entry[], delaySeconds = 0): Promise<Bridge> {
+    return (await Bridge.create(chain, this.evm.signer, { vault: VAULT, delaySeconds }, keys, this.artifact))
+      .bridge;
+  }
+
+  async open(own: Forge, delaySeconds = 0): Promise<this> {
+    const keys = own === forge ? entries : entriesOf(own.chain.genesis);
+    this.bridge = await this.create(own, keys, delaySeconds);
+    await this.bridge.enroll(keys);
+    await this.bridge.send("register", RECIPIENT);
+    this.tag = await this.bridge.read("tagOf", RECIPIENT);
+    return this;
+  }
+
+  /** Five deposits, so that the tree has odd levels. The first has the changes. */
+  deposits(changes: Partial<Transfer> = {}): Transfer[] {
+    return range(5).map((i) => forge.deposit(this.tag, i === 0 ? changes : { nonce: String(i) }));
+  }
+
+  async redeem(receipt: Receipt): Promise<void> {
+    await this.bridge.send("accept", ...acceptArguments(receipt.finality));
+    await this.bridge.pay(receipt);
+  }
+
+  /** Something that must work before the attack proper, and so cannot be mistaken for its refusal. */
+  async first(step: Promise<unknown>): Promise<void> {
+    await assert.doesNotReject(step);
+  }
+}
+
+/** The name of the error with which the contract refused, or "succeeded". */
+export async function outcome(attempt: Promise<unknown>): Promise<string> {
+  try {
+    await attempt;
+    return "succeeded";
+  } catch (error) {
+    if (error instanceof Refused) return error.reason;
+    throw error;
+  }
+}
