@@ -18,6 +18,7 @@
 //! | Module | Holds |
 //! |---|---|
 //! | `message`, `event`, `limits`, `proof`, `peers`, `clock` | What nodes say to each other and of themselves, whom they trust, and when a clock has jumped |
+//! | `inbox` | The order in which a host hands over what waits |
 //! | `work` | The jobs, each a function of what it holds. Among them is the only test of a block's validity |
 //! | `interface`, `posting`, `notice`, `context` | What passes between the replica and its host, and between its parts |
 //! | `chain` | The blocks, the certificates, and what must be on disk first (S3, S4, S6, S7) |
@@ -39,6 +40,7 @@ mod dissemination;
 mod event;
 mod evidence;
 mod execution;
+pub mod inbox;
 mod interface;
 mod limits;
 mod mempool;

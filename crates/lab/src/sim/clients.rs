@@ -145,6 +145,14 @@ impl Simulation<'_> {
         self.plan_waking(row);
     }
 
+    /// The inbox had no room for a submission.
+    pub(super) fn turn_away(&mut self, at: Place, ticket: u64) {
+        let Some(node) = self.node(at) else { return };
+        let (me, Some(process)) = (node.instance.validator, &mut node.process) else { return };
+        process.desk.submitted.remove(&(ticket as u32));
+        self.reply(ticket as u32, me, None);
+    }
+
     /// Every client that waits at this desk loses its connection.
     pub(super) fn hang_up(&mut self, node: ValidatorId, desk: &mut Desk) {
         let waiting = std::mem::take(&mut desk.waiting).into_values().flatten();

@@ -108,7 +108,8 @@ impl Simulation<'_> {
         if paused {
             process.backlog.get_or_insert_with(VecDeque::new);
         } else if let Some(backlog) = process.backlog.take() {
-            backlog.into_iter().chain([Input::Tick]).for_each(|input| self.deliver(at, input));
+            backlog.into_iter().for_each(|arrived| self.arrive(at, arrived));
+            self.deliver(at, Input::Tick);
         }
     }
 

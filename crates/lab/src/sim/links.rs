@@ -22,6 +22,8 @@ use crate::scenario::Impairment;
 /// A message on its way, to any number of peers.
 pub struct Letter {
     pub message: Arc<Message>,
+    /// Its length when encoded.
+    pub bytes: u32,
     pub datagrams: Datagrams,
     /// How many of its datagrams each recipient has, where they are followed one by one.
     counted: RefCell<BTreeMap<ValidatorId, usize>>,
@@ -84,8 +86,8 @@ pub struct Uplink {
     outbox: Outbox<Posted>,
     /// When the sending thread next wakes, on the agenda.
     wakes_ms: Option<u64>,
-    /// Until when the core thread waits for the signer. What leaves before then counts as leaving then.
-    signed_ms: u64,
+    /// When the last step that sent anything ends. What leaves before then counts as leaving then.
+    held_ms: u64,
     /// What each peer will still take from an attacker. It is kept here, and for attackers only,
     /// since a quota for every pair of 1,200 validators would take 90 MB.
     quotas: Option<Vec<Quota>>,
@@ -99,7 +101,7 @@ impl Uplink {
             epoch,
             outbox: Outbox::new(validators, DEFAULT_PACE_MBIT_S, epoch),
             wakes_ms: None,
-            signed_ms: 0,
+            held_ms: 0,
             quotas,
         }
     }
@@ -118,14 +120,15 @@ impl Uplink {
 }
 
 impl Simulation<'_> {
-    /// Sends a message of a step that waited `signing_ms` for the signer's disk.
-    pub(super) fn send(&mut self, at: Place, Post { to, purpose, message }: Post, signing_ms: u64) {
+    /// Sends a message of a step that ends at `ended_ms`.
+    pub(super) fn send(&mut self, at: Place, Post { to, purpose, message }: Post, ended_ms: u64) {
         let Some(node) = self.nodes[at as usize].as_deref_mut() else { return };
         let Some(process) = &mut node.process else { return };
         if self.conditions.of(node.instance.validator).muted.covers(&message) {
             return;
         }
-        let Some(datagrams) = borsh::object_length(&*message).ok().and_then(datagrams) else { return };
+        let Ok(bytes) = borsh::object_length(&*message) else { return };
+        let Some(datagrams) = datagrams(bytes) else { return };
         let mut to = match to {
             Recipients::Everyone => {
                 self.chain.validators().filter(|&to| to != node.instance.validator).collect()
@@ -139,9 +142,9 @@ impl Simulation<'_> {
             to.shuffle(&mut self.rng);
         }
         let (priority, now) = (message.priority(), process.uplink.instant(self.agenda.now()));
-        let letter = Rc::new(Letter { message, datagrams, counted: RefCell::default() });
+        let letter = Rc::new(Letter { message, bytes: bytes as u32, datagrams, counted: RefCell::default() });
         process.uplink.outbox.push(to, priority, purpose, Posted(letter), now);
-        process.uplink.signed_ms = process.uplink.signed_ms.max(self.agenda.now() + signing_ms);
+        process.uplink.held_ms = ended_ms;
         self.transmit(at);
     }
 
@@ -158,7 +161,7 @@ impl Simulation<'_> {
         let Some(node) = self.nodes[at as usize].as_deref_mut() else { return };
         let Some(process) = &mut node.process else { return };
         let (uplink, now_ms, from) = (&mut process.uplink, self.agenda.now(), node.instance.validator);
-        let (now, leaves_ms) = (uplink.instant(now_ms), now_ms.max(uplink.signed_ms));
+        let (now, leaves_ms) = (uplink.instant(now_ms), now_ms.max(uplink.held_ms));
         while let Some(Departure { to: peer, frame, .. }) = uplink.outbox.pop(now) {
             node.sent_bytes += frame.letter.packet_bytes() as u64;
             let route = self.conditions.route(node.instance, peer);
@@ -174,7 +177,8 @@ impl Simulation<'_> {
             } else if frame.is_last
                 && let Some(us) = cross(link, letter.datagrams, &mut self.rng)
             {
-                let arrival = Happening::Arrival { to, from, message: Arc::clone(&letter.message) };
+                let (message, bytes) = (Arc::clone(&letter.message), letter.bytes);
+                let arrival = Happening::Arrival { to, from, message, bytes };
                 self.agenda.add(leaves_ms + us / 1_000 + 1, arrival);
             }
         }

@@ -57,7 +57,7 @@ impl Simulation<'_> {
     pub(super) fn watch_retention(&mut self, at: Place, input: &mut Input) {
         let Input::Message { from, message } = input else { return };
         let Some(node) = self.nodes[at as usize].as_deref_mut() else { return };
-        let Some(process) = node.process.as_mut().filter(|process| process.backlog.is_none()) else { return };
+        let Some(process) = node.process.as_mut() else { return };
         let me = node.instance.validator;
         if !self.plan.is_honest(*from)
             && self.plan.is_honest(me)

@@ -4,7 +4,7 @@
 //! BLS, shares add up, and a sum verifies only for its exact signers and message. Unlike BLS, it is
 //! easy to forge, so the simulated adversaries are trusted to sign only with the keys they are given.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 
 use anyhow::Result;
 use tessel_protocol::{
@@ -15,12 +15,27 @@ use tessel_protocol::{ValidatorId, WalletSignature, bls};
 use xxhash_rust::xxh3::xxh3_64;
 
 thread_local! {
-    static CHECKS: Cell<u64> = const { Cell::new(0) };
+    /// A run stays on one thread.
+    static DONE: RefCell<Arithmetic> = const { RefCell::new(Arithmetic::NONE) };
 }
 
-/// How many of validators' signatures this thread has checked. A run stays on one thread.
-pub fn checks() -> u64 {
-    CHECKS.get()
+/// What would have been done with validators' real keys.
+#[derive(Clone, Copy)]
+pub struct Arithmetic {
+    pub checks: u64,
+    /// Signers' keys that were added up for the checks, and shares that were added up.
+    pub keys: u64,
+    pub shares: u64,
+    pub signings: u64,
+}
+
+impl Arithmetic {
+    const NONE: Self = Self { checks: 0, keys: 0, shares: 0, signings: 0 };
+
+    pub fn of<T>(work: impl FnOnce() -> T) -> (T, Self) {
+        DONE.set(Self::NONE);
+        (work(), DONE.with_borrow(|done| *done))
+    }
 }
 
 /// One validator's key.
@@ -35,6 +50,7 @@ impl Key {
 
 impl SigningKey for Key {
     fn sign(&self, message: &[u8]) -> Share {
+        DONE.with_borrow_mut(|done| done.signings += 1);
         Share(padded(self.0.wrapping_mul(xxh3_64(message) | 1)))
     }
 }
@@ -43,12 +59,16 @@ struct Keys(Vec<Key>);
 
 impl Scheme for Keys {
     fn aggregate(&self, shares: &[&Share]) -> Option<Signature> {
+        DONE.with_borrow_mut(|done| done.shares += shares.len() as u64);
         let numbers = shares.iter().map(|share| u64::from_le_bytes(std::array::from_fn(|i| share.0[i])));
         numbers.reduce(u64::wrapping_add).map(|sum| Signature(padded(sum)))
     }
 
     fn verify(&self, signers: &Signers, message: &[u8], signature: &Signature) -> bool {
-        CHECKS.set(checks() + 1);
+        DONE.with_borrow_mut(|done| {
+            done.checks += 1;
+            done.keys += signers.count() as u64;
+        });
         let add = |sum: u64, signer: ValidatorId| Some(sum.wrapping_add(self.0.get(signer.index())?.0));
         let key = signers.iter().try_fold(0, add);
         key.is_some_and(|key| signature.0 == padded(key.wrapping_mul(xxh3_64(message) | 1)))

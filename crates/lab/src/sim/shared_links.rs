@@ -9,9 +9,9 @@ use std::sync::Arc;
 
 use rand::seq::SliceRandom;
 use tessel_protocol::ValidatorId;
-use tessel_replica::Input;
 
 use super::agenda::Agenda;
+use super::core::Arrived;
 use super::links::Letter;
 use super::{Happening, Place, Simulation};
 use crate::scenario::{Impairment, SharedLinks};
@@ -110,10 +110,8 @@ impl Simulation<'_> {
 
     pub(super) fn on_crossed(&mut self, flight: &Flight) {
         if flight.letter.completes(flight.peer) {
-            self.deliver(
-                flight.to,
-                Input::Message { from: flight.from, message: Arc::clone(&flight.letter.message) },
-            );
+            let (message, bytes) = (Arc::clone(&flight.letter.message), flight.letter.bytes);
+            self.arrive(flight.to, Arrived::Message { from: flight.from, message, bytes });
         }
     }
 }

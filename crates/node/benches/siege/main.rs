@@ -3,6 +3,7 @@
 //!
 //! Validators 0 to 398 collude. They sign every certificate and answer no request, so half of the signers are silent.
 
+mod costs;
 mod history;
 mod peers;
 mod rows;
@@ -34,7 +35,8 @@ impl Table {
 
 type Row = fn(&mut Table);
 
-const ROWS: [(&str, Row); 8] = [
+const ROWS: [(&str, Row); 9] = [
+    ("costs", costs::print),
     ("junk-votes", rows::junk_votes),
     ("parking", rows::parking),
     ("credit", rows::credit),

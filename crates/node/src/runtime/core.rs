@@ -5,10 +5,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use tessel_protocol::{Time, ValidatorId};
+use tessel_replica::inbox::{Mail, Next};
 use tessel_replica::{Input, Machine, Message, Output, Recipients, Status};
 
 use super::disk::Disk;
-use super::inbox::{Mail, Next};
+use super::inbox::Closed;
 use super::log::Log;
 use super::trace::Trace;
 use super::workers::Workers;
@@ -52,10 +53,10 @@ impl Core {
             }
             let sleep = self.machine.deadline().since((self.clock)()).clamp(1, MAX_SLEEP_MS);
             match self.inbox.next(Duration::from_millis(sleep)) {
-                Next::Input(input) => self.step(input)?,
-                Next::Mail(mail) => self.read(mail)?,
-                Next::Idle => self.publish((self.clock)(), Vec::new()),
-                Next::Closed => return Ok(()),
+                Ok(Some(Next::Input(input))) => self.step(input)?,
+                Ok(Some(Next::Mail(mail))) => self.read(mail)?,
+                Ok(None) => self.publish((self.clock)(), Vec::new()),
+                Err(Closed) => return Ok(()),
             }
         }
     }

@@ -30,19 +30,16 @@ use anyhow::{Context, Result, anyhow, bail};
 use tessel_ledger::State;
 use tessel_network::transport::Counters;
 use tessel_protocol::Chain;
-use tessel_replica::{Input, Replica, Role, Settings, Setup};
+use tessel_replica::{Replica, Role, Settings, Setup};
 use tessel_store::{Store, StoreError};
 use tokio::signal::unix::{SignalKind, signal};
 
-use self::{core::Core, disk::Disk, inbox::Inbox, log::Log, peers::Peers, trace::Trace};
+use self::{core::Core, disk::Disk, inbox::CoreInbox, log::Log, peers::Peers, trace::Trace};
 use self::{upstreams::Upstreams, workers::Workers};
 use crate::attendance::Attendance;
 use crate::handle::{self, Counter, Handle, Tip, Wiring};
 use crate::{Config, api, founding};
 pub use hooks::{Clock, Hooks, WrapMachine, WrapWire, now};
-
-/// A message is decoded on the core thread, where its sender is charged for the time.
-type CoreInbox = Inbox<Input, bytes::Bytes>;
 
 enum Link {
     Peers(Peers),
@@ -78,7 +75,7 @@ impl Node {
         let http = listener.local_addr()?;
         tracing::info!(chain = %chain.id(), height = tip.height.0, api = %http, "started");
         let peers = config.follower.as_ref().map_or(chain.size(), |follower| follower.upstreams.len());
-        let (inbox, counters) = (Arc::new(Inbox::new(peers)), Arc::new(Counters::default()));
+        let (inbox, counters) = (Arc::new(CoreInbox::new(peers)), Arc::new(Counters::default()));
         let (api_inbox, api_clock, api_counters) =
             (Arc::clone(&inbox), Arc::clone(&clock), Arc::clone(&counters));
         let (publisher, handle) = handle::connect(Wiring {

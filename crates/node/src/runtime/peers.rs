@@ -18,7 +18,6 @@ use tessel_replica::{Message, Recipients};
 use super::CoreInbox;
 use super::greeter::{Greeter, Running};
 use super::hooks::{LookUp, WrapWire};
-use super::inbox::Mail;
 use super::names::keep_resolving;
 use crate::Keys;
 use crate::config::ValidatorConfig;
@@ -104,8 +103,8 @@ impl Peers {
     }
 }
 
-fn mail(Delivery { from, priority, message, .. }: Delivery) -> Mail<Bytes> {
-    Mail { from, priority, bytes: message.len(), content: message }
+fn mail(Delivery { from, message, .. }: Delivery) -> (ValidatorId, Bytes) {
+    (from, message)
 }
 
 /// The address in the form that a socket bound to `local` can send to, if it has one.

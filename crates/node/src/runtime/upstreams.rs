@@ -7,13 +7,11 @@ use anyhow::Result;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tessel_client::Upstream;
-use tessel_network::Priority;
 use tessel_protocol::{Chain, Evidence, ValidatorId, encode};
 use tessel_replica::{MAX_ANSWER_BYTES, Message, Recipients, Request};
 use tokio::runtime::Handle;
 
 use super::CoreInbox;
-use super::inbox::Mail;
 use crate::config::FollowerConfig;
 
 /// Calls under way to one upstream, of each of the three kinds. Beyond that a message is lost, as a
@@ -82,7 +80,7 @@ impl Upstreams {
         let (chain, inbox) = (Arc::clone(&self.chain), Arc::clone(&self.inbox));
         self.runtime.spawn(async move {
             match exchange(&client, &chain, &message).await {
-                Ok(answer) => drop(inbox.post(answer.map(|answer| mail(to, answer)))),
+                Ok(answer) => drop(inbox.post(answer.map(|answer| (to, answer)))),
                 Err(error) => tracing::debug!(upstream = client.url(), %error, "no answer"),
             }
             calls.lock().remove(&encoded);
@@ -106,8 +104,4 @@ async fn exchange(
         }
         _ => Ok(None),
     }
-}
-
-fn mail(from: ValidatorId, answer: Bytes) -> Mail<Bytes> {
-    Mail { from, priority: Priority::Block, bytes: answer.len(), content: answer }
 }

@@ -1,0 +1,94 @@
+use tessel_network::MAX_MESSAGE_BYTES;
+
+use super::*;
+
+type Names = Inbox<&'static str, &'static str>;
+
+const NOW: Duration = Duration::ZERO;
+
+fn mail(from: u16, lane: Lane, content: &'static str) -> Mail<&'static str> {
+    Mail { from: ValidatorId(from), lane, bytes: 1_000, content }
+}
+
+/// Says how many messages found no room.
+fn post(inbox: &mut Names, mail: impl IntoIterator<Item = Mail<&'static str>>) -> usize {
+    mail.into_iter().map(|mail| usize::from(!inbox.post(mail, NOW))).sum()
+}
+
+/// Serves everything, at 10 ms for each message of validator 0 and nothing for the rest.
+fn serve(inbox: &mut Names) -> Vec<&'static str> {
+    let next = || match inbox.take(NOW)? {
+        Next::Input(name) => Some(name),
+        Next::Mail(mail) => {
+            inbox.charge(mail.from, Duration::from_millis(if mail.from.0 == 0 { 10 } else { 0 }), NOW);
+            Some(mail.content)
+        }
+    };
+    std::iter::from_fn(next).collect()
+}
+
+/// How much work goes before a shard, if each of 399 has sent ten messages that cost this much.
+fn ahead_of_a_shard(lane: Lane, cost: Duration) -> Duration {
+    let (mut inbox, mut ahead) = (Names::new(1_200), Duration::ZERO);
+    post(&mut inbox, (0..399).flat_map(|from| (0..10).map(move |_| mail(from, lane, "flood"))));
+    post(&mut inbox, [mail(500, Lane::Light, "shard")]);
+    while let Some(Next::Mail(Mail { from, content: "flood", .. })) = inbox.take(NOW) {
+        inbox.charge(from, cost, NOW);
+        ahead += cost;
+    }
+    ahead
+}
+
+#[test]
+fn the_nodes_own_news_is_served_first_and_history_last() {
+    let inbox = &mut Names::new(16);
+    post(inbox, [mail(1, Lane::History, "history"), mail(1, Lane::Signed, "vote")]);
+    inbox.push_client("transfer");
+    post(inbox, [mail(2, Lane::Light, "shard")]);
+    inbox.push_own("written");
+    assert_eq!(serve(inbox), ["written", "shard", "vote", "transfer", "history"]);
+    assert!(inbox.is_empty());
+}
+
+#[test]
+fn a_flood_of_costly_messages_soon_waits_behind_everything() {
+    for lane in [Lane::Light, Lane::Signed] {
+        let inbox = &mut Names::new(1_200);
+        post(inbox, (0..10).map(|_| mail(0, lane, "flood")));
+        post(inbox, [mail(1, Lane::History, "history")]);
+        assert_eq!(serve(inbox).iter().position(|&name| name == "history"), Some(1));
+    }
+}
+
+#[test]
+fn a_flood_fills_only_its_senders_queue() {
+    let inbox = &mut Names::new(16);
+    assert!(post(inbox, (0..10_000).map(|_| mail(0, Lane::Signed, "flood"))) > 9_000);
+    assert_eq!(post(inbox, [mail(1, Lane::Signed, "vote")]), 0);
+    assert_eq!((0..5_000).filter(|_| inbox.push_client("transfer")).count(), MAX_CLIENT_ENTRIES);
+}
+
+#[test]
+fn what_a_third_of_the_validators_park_takes_bounded_memory_and_none_of_an_answers_room() {
+    let (inbox, mut parked) = (&mut Names::new(1_200), 0);
+    for lane in [Lane::Light, Lane::Signed, Lane::History] {
+        let long = |from| Mail { bytes: MAX_MESSAGE_BYTES, ..mail(from, lane, "long") };
+        parked += 399 * 100 - post(inbox, (0..399).cycle().take(399 * 100).map(long));
+    }
+    assert!(parked * MAX_MESSAGE_BYTES < 64 << 20, "{parked} wait");
+    assert_eq!(post(inbox, (0..32).map(|_| Mail { bytes: 1_417, ..mail(500, Lane::History, "piece") })), 0);
+    assert_eq!(post(inbox, [mail(500, Lane::Signed, "vote")]), 0);
+}
+
+#[test]
+fn colluders_who_spend_their_credit_together_hold_a_shard_back_for_half_a_second_of_work_at_most() {
+    for lane in [Lane::Light, Lane::Signed] {
+        let ahead = ahead_of_a_shard(lane, Duration::from_millis(1));
+        assert!(ahead <= Duration::from_millis(500), "{ahead:?}");
+    }
+}
+
+#[test]
+fn no_forged_certificate_is_checked_while_a_shard_waits() {
+    assert_eq!(ahead_of_a_shard(Lane::Signed, Duration::from_millis(2)), Duration::ZERO);
+}
