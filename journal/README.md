@@ -74,3 +74,4 @@ order in which they were first committed, and each gives its date. They describe
 | [64](64-attacking-the-rounds.md) | How does the lab attack timers that are local? | Four roles that read ten choices, which a seed or a scenario makes. `sabotage` is the worst mix found | The mix was chosen before the timers' last change |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
+| [80](80-a-core-thread-that-takes-time.md) | How can the simulator starve a node, and what keeps forged certificates from holding up shards? | It runs the real inbox and charges each step, and a few attackers can stand for 399. A message's kind decides its lane | Yes. Votes still wait behind forgeries |

@@ -14,7 +14,7 @@ use crate::replay::planted::copy_source;
 use crate::shell;
 
 /// The search stops after the first batch that holds a failure.
-const BATCH_SEEDS: u64 = 500;
+const BATCH_SEEDS: u64 = 200;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -40,6 +40,9 @@ struct Finding {
     number: u32,
     name: String,
     guard: Option<String>,
+    /// No run can show it, so none is made.
+    #[serde(default)]
+    is_guard_only: bool,
     edit: Vec<Edit>,
 }
 
@@ -74,7 +77,7 @@ pub fn run(options: &Options) -> Result<()> {
     let mended = build(&scratch, &[], "mended")?;
     let is_chosen =
         |finding: &Finding| options.findings.is_empty() || options.findings.contains(&finding.number);
-    for Finding { number, name, guard, edit } in findings()?.into_iter().filter(is_chosen) {
+    for Finding { number, name, guard, is_guard_only, edit } in findings()?.into_iter().filter(is_chosen) {
         let broken = build(&scratch, &edit, "broken")?;
         if let Some(test) = guard {
             ensure!(
@@ -82,6 +85,9 @@ pub fn run(options: &Options) -> Result<()> {
                 "{test} does not fail with the fix of finding {number} taken out"
             );
             println!("guarded {number} by {test}");
+        }
+        if is_guard_only {
+            continue;
         }
         match search(&broken, &mended, options)? {
             Some(Failure { seed, violations }) => {

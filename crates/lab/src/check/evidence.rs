@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rayon::prelude::*;
-use tessel_protocol::{Chain, Time, ValidatorId, encode};
+use tessel_protocol::{Chain, Evidence, Time, ValidatorId, encode};
 
 use super::{FAULT_SLACK_MS, Findings, History, Promise, Run, finality::disk_replaced, quorums};
 use crate::record::Fact;
@@ -23,6 +23,9 @@ pub(super) fn check(
     let distinct: BTreeMap<_, _> = held().map(|(_, evidence)| (encode(evidence), evidence)).collect();
     let verdicts: BTreeMap<_, _> =
         distinct.into_par_iter().map(|(bytes, evidence)| (bytes, evidence.verify(chain))).collect();
+    let convinces = |evidence: &Evidence| {
+        evidence.proves_fork(chain) && evidence.culprits(chain).count() >= run.overlap()
+    };
     for (holder, evidence) in held() {
         match &verdicts[&encode(evidence)] {
             Ok(convicted) => culprits.extend(convicted.iter()),
@@ -33,7 +36,7 @@ pub(super) fn check(
                 continue;
             }
         }
-        if evidence.proves_fork(chain) && evidence.culprits(chain).count() >= run.overlap() {
+        if convinces(evidence) {
             convincing.insert(*holder);
         }
     }
@@ -55,7 +58,11 @@ pub(super) fn check(
             });
         }
     }
-    if history.halted && convincing.is_empty() {
+    // No node can keep what was on a disk that the scenario took from it.
+    let was_proved = |(holder, evidence): &(ValidatorId, Evidence)| {
+        run.is_honest(*holder) && evidence.verify(chain).is_ok() && convinces(evidence)
+    };
+    if history.halted && convincing.is_empty() && !run.record.discarded_evidence.iter().any(was_proved) {
         findings.violate(Promise::Evidence, || "a node stopped for a fork that no evidence proves".into());
     }
     for (who, &halt) in halts.iter().filter(|(who, _)| !convincing.contains(who) && run.is_recorded(**who)) {

@@ -31,6 +31,9 @@ const SHOWN_FAILURES: usize = 50;
 
 /// One seed in this many is drawn by `brink`. It is odd, so that odd and even seeds give up equal shares.
 const BRINK_SEEDS: u64 = 5;
+/// In one seed in this many, `mutate` weighs on a core thread like a third of a chain of full size.
+const SIEGE_SEEDS: u64 = 8;
+const FULL_SIZE: usize = 1_200;
 /// A block's shards take two hops, and mending them two more. The rest is for waiting and executing.
 const PROMPT_ON_LAN_MS: u64 = 400;
 const PROMPT_ON_WORLD_MS: u64 = 1_000;
@@ -89,6 +92,11 @@ pub fn scenario(seed: u64, unscripted: bool) -> Scenario {
     }
     scenario.expect.valid_within_ms =
         Some(if scenario.network == Network::Lan { PROMPT_ON_LAN_MS } else { PROMPT_ON_WORLD_MS });
+    if seed % SIEGE_SEEDS == 6 && scenario.byzantine.iter().any(|it| it.behaviour == Behaviour::Mutate) {
+        scenario.stands_for = (FULL_SIZE / scenario.validators) as u16;
+        // So many can hold each hop up for longer than that. The meter bounds how long.
+        scenario.expect.valid_within_ms = None;
+    }
     add_exchanges(scenario, seed, !unscripted)
 }
 

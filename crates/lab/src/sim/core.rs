@@ -2,6 +2,9 @@
 //!
 //! `cargo xtask siege costs` measures the costs, and journal/80 has the figures. An attacker's steps take no
 //! time, which favours it.
+//!
+//! A few attackers cannot keep a core busy, so a scenario may have each validator stand for many. The inbox is
+//! then as wide as for them all, and an attacker's messages and forgeries take as long as they would from each.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,8 +14,10 @@ use tessel_replica::inbox::{Inbox, Lane, Mail, Next};
 use tessel_replica::{Input, Message};
 
 use super::meter::Payer;
+use super::node::Process;
 use super::scheme::Arithmetic;
 use super::{Happening, Place, Simulation};
+use crate::record::Fact;
 
 /// Taking an input from the inbox, and the replica's step but for its signatures.
 const STEP_NS: u64 = 5_000;
@@ -23,23 +28,29 @@ const CHECK_NS: u64 = 1_000_000;
 const KEY_NS: u64 = 300;
 const SHARE_NS: u64 = 1_800;
 const SIGNING_NS: u64 = 300_000;
-
 /// The capacity of a paused process's socket. The rest are lost.
 const SOCKET_DATAGRAMS: usize = 2_048;
 
 /// What a step is taken for.
 pub enum Arrived {
-    Message {
-        from: ValidatorId,
-        message: Arc<Message>,
-        bytes: u32,
-    },
+    Message(Received),
     /// Anything else, with whoever caused the job that it is the result of.
     Input(Input, Option<Payer>),
 }
 
+pub struct Received {
+    pub from: ValidatorId,
+    pub message: Arc<Message>,
+    pub bytes: u32,
+    /// When it reached the node, on the agenda.
+    pub came_ms: u64,
+}
+
 pub struct Core {
-    inbox: Inbox<(Input, Option<Payer>), Arc<Message>>,
+    /// Each message is with the time that colluders had taken when it came.
+    inbox: Inbox<(Input, Option<Payer>), (Received, Duration)>,
+    /// How many of each peer's messages are in it.
+    waiting: Vec<u32>,
     /// When the last step ends, on the agenda.
     free_ns: u64,
     /// A [`Happening::CoreFree`] is on the agenda.
@@ -47,8 +58,9 @@ pub struct Core {
 }
 
 impl Core {
-    pub fn new(peers: usize) -> Self {
-        Self { inbox: Inbox::new(peers), free_ns: 0, is_awaited: false }
+    pub fn new(validators: usize, stands_for: u16) -> Self {
+        let inbox = Inbox::new(validators * usize::from(stands_for));
+        Self { inbox, waiting: vec![0; validators], free_ns: 0, is_awaited: false }
     }
 
     pub fn free_us(&self) -> u64 {
@@ -63,48 +75,22 @@ impl Core {
     fn time(&self, now_ms: u64) -> Duration {
         Duration::from_nanos(self.free_ns.max(now_ms * 1_000_000))
     }
-
-    /// Says whether there was room.
-    fn queue(&mut self, arrived: Arrived, now_ms: u64) -> bool {
-        match arrived {
-            Arrived::Message { from, message, bytes } => {
-                let mail = Mail { from, lane: Lane::of(&message), bytes: bytes as usize, content: message };
-                self.inbox.post(mail, Duration::from_millis(now_ms))
-            }
-            Arrived::Input(input @ Input::Submit { .. }, _) => self.inbox.push_client((input, None)),
-            Arrived::Input(input, payer) => {
-                self.inbox.push_own((input, payer));
-                true
-            }
-        }
-    }
-
-    fn take(&mut self, now_ms: u64) -> Option<Arrived> {
-        Some(match self.inbox.take(self.time(now_ms))? {
-            Next::Input((input, payer)) => Arrived::Input(input, payer),
-            Next::Mail(Mail { from, bytes, content, .. }) => {
-                Arrived::Message { from, message: content, bytes: bytes as u32 }
-            }
-        })
-    }
-
-    /// Lets a step's time pass. As in the node, its sender is charged for the work, and not for the signer's disk.
-    pub fn spend(&mut self, sender: Option<ValidatorId>, work: Duration, disk: Duration, now_ms: u64) {
-        let ended = self.time(now_ms) + work + disk;
-        self.free_ns = ended.as_nanos() as u64;
-        sender.into_iter().for_each(|sender| self.inbox.charge(sender, work, ended));
-    }
 }
 
-/// How long a step takes that reads so many bytes, and does this arithmetic.
-pub fn cost(bytes: u32, Arithmetic { checks, keys, shares, signings }: Arithmetic) -> Duration {
-    let signatures_ns = CHECK_NS * checks + KEY_NS * keys + SHARE_NS * shares + SIGNING_NS * signings;
-    Duration::from_nanos(STEP_NS + BYTE_NS * u64::from(bytes) + signatures_ns)
+/// What a step did that takes time.
+pub struct Effort {
+    pub sender: Option<ValidatorId>,
+    pub bytes: u32,
+    pub arithmetic: Arithmetic,
 }
 
 impl Simulation<'_> {
     pub(super) fn deliver(&mut self, at: Place, input: Input) {
         self.arrive(at, Arrived::Input(input, None));
+    }
+
+    pub(super) fn receive(&mut self, at: Place, from: ValidatorId, message: Arc<Message>, bytes: u32) {
+        self.arrive(at, Arrived::Message(Received { from, message, bytes, came_ms: self.agenda.now() }));
     }
 
     pub(super) fn arrive(&mut self, at: Place, arrived: Arrived) {
@@ -119,20 +105,45 @@ impl Simulation<'_> {
         else {
             return self.step(at, arrived);
         };
-        let ticket = match arrived {
-            Arrived::Input(Input::Submit { ticket, .. }, _) => Some(ticket),
-            _ => None,
-        };
-        if !core.queue(arrived, now_ms) {
-            self.tally.reach("finds the inbox full");
-            ticket.into_iter().for_each(|ticket| self.turn_away(at, ticket));
+        match arrived {
+            Arrived::Message(received) => self.post(at, received),
+            Arrived::Input(input @ Input::Submit { ticket, .. }, _) => {
+                if !core.inbox.push_client((input, None)) {
+                    self.turn_away(at, ticket);
+                }
+            }
+            Arrived::Input(input, payer) => core.inbox.push_own((input, payer)),
         }
         self.await_core(at);
     }
 
+    fn post(&mut self, at: Place, received: Received) {
+        let Some(node) = self.nodes[at as usize].as_deref_mut() else { return };
+        let Some(Process { core: Some(core), meter: Some(meter), .. }) = &mut node.process else { return };
+        let (me, from, is_honest) =
+            (node.instance.validator, received.from, self.is_honest[received.from.index()]);
+        // Honest validators would divide the same traffic among them.
+        let bytes = received.bytes as usize / if is_honest { usize::from(self.plan.stands_for) } else { 1 };
+        let mail = Mail {
+            from,
+            lane: Lane::of(&received.message),
+            bytes,
+            content: (received, meter.together.spent),
+        };
+        if core.inbox.post(mail, Duration::from_millis(self.agenda.now())) {
+            core.waiting[from.index()] += 1;
+        } else if !is_honest {
+            self.tally.reach("has no room for an attacker's message");
+        } else {
+            self.tally.reach("has no room for an honest peer's message");
+            let excess = meter.together.on_refused(core.waiting[from.index()]);
+            excess.into_iter().for_each(|words| self.note(me, Fact::Overspent(words)));
+        }
+    }
+
     fn await_core(&mut self, at: Place) {
         let Some(node) = self.nodes[at as usize].as_deref_mut() else { return };
-        let Some(core) = node.process.as_mut().and_then(|process| process.core.as_mut()) else { return };
+        let Some(Process { core: Some(core), .. }) = &mut node.process else { return };
         if !core.inbox.is_empty() && !std::mem::replace(&mut core.is_awaited, true) {
             self.agenda.add(core.free_ns / 1_000_000, Happening::CoreFree { at, life: node.life });
         }
@@ -141,20 +152,55 @@ impl Simulation<'_> {
     /// Serves the inbox until it is empty, or the millisecond is used up.
     pub(super) fn on_core_free(&mut self, at: Place, life: u16) {
         let now_ms = self.agenda.now();
-        while let Some(process) =
-            self.node(at).filter(|node| node.life == life).and_then(|node| node.process.as_mut())
-            && let Some(core) = &mut process.core
+        while let Some(node) = self.nodes[at as usize].as_deref_mut().filter(|node| node.life == life)
+            && let Some(Process { core: Some(core), meter: Some(meter), backlog, .. }) = &mut node.process
         {
-            // A paused process is woken by the tick that ends its pause.
-            if process.backlog.is_some() {
-                core.is_awaited = false;
-                return;
+            let (me, is_paused) = (node.instance.validator, backlog.is_some());
+            match (core.is_free(now_ms) && !is_paused).then(|| core.inbox.take(core.time(now_ms))).flatten() {
+                Some(Next::Input((input, payer))) => self.step(at, Arrived::Input(input, payer)),
+                Some(Next::Mail(Mail { from, lane, content: (received, spent), .. })) => {
+                    core.waiting[from.index()] -= 1;
+                    if self.is_honest[from.index()]
+                        && let Some(words) = meter.together.on_served(lane, spent, self.plan.slowdown)
+                    {
+                        self.note(me, Fact::Overspent(words));
+                    }
+                    self.step(at, Arrived::Message(received));
+                }
+                None => {
+                    core.is_awaited = false;
+                    // A pause ends with a tick, which takes this up again.
+                    return if !is_paused {
+                        self.await_core(at)
+                    };
+                }
             }
-            let Some(arrived) = core.is_free(now_ms).then(|| core.take(now_ms)).flatten() else {
-                core.is_awaited = false;
-                return self.await_core(at);
-            };
-            self.step(at, arrived);
+        }
+    }
+
+    /// Lets a step's time pass. As in the node, its sender is charged for the work, and not for the signer's disk.
+    pub(super) fn spend(&mut self, at: Place, Effort { sender, bytes, arithmetic }: Effort) {
+        let Some(node) = self.nodes[at as usize].as_deref_mut() else { return };
+        let Some(Process { core: Some(core), meter: Some(meter), .. }) = &mut node.process else { return };
+        let Arithmetic { checks, failed_checks, keys, shares, signings } = arithmetic;
+        let (many, now_ms) = (u64::from(self.plan.stands_for), self.agenda.now());
+        let is_hostile = sender.is_some_and(|sender| !self.is_honest[sender.index()]);
+        let reading_ns = (STEP_NS + BYTE_NS * u64::from(bytes)) * if is_hostile { many } else { 1 };
+        let checking_ns = CHECK_NS * (checks + (many - 1) * failed_checks) + KEY_NS * keys;
+        let work_ns = reading_ns + checking_ns + SHARE_NS * shares + SIGNING_NS * signings;
+        let work = Duration::from_nanos(work_ns * u64::from(self.plan.slowdown));
+        let syncs = if signings > 0 { node.disk.record.take_syncs() } else { 0 };
+        let ended = core.time(now_ms) + work + Duration::from_millis(u64::from(syncs) * node.sync_ms);
+        core.free_ns = ended.as_nanos() as u64;
+        sender.into_iter().for_each(|sender| core.inbox.charge(sender, work / many as u32, ended));
+        if is_hostile {
+            meter.together.spent += work;
+        }
+        if failed_checks > 0
+            && let Some(words) = meter.together.on_failed(&self.chain, failed_checks, now_ms)
+        {
+            let me = node.instance.validator;
+            self.note(me, Fact::Overspent(words));
         }
     }
 }

@@ -77,6 +77,11 @@ impl Simulation<'_> {
             self.stop(at);
         }
         let Some(node) = self.nodes[at as usize].as_deref_mut() else { return };
+        if matches!(action, Action::Wipe { .. } | Action::RestoreDisk { .. })
+            && let Ok(Some(evidence)) = node.disk.store(&self.chain).and_then(|store| store.evidence())
+        {
+            self.record.discarded_evidence.push((validator, evidence));
+        }
         match action {
             Action::Kill { .. } | Action::PowerLoss { .. } => {
                 node.disk.record.take_fuse();

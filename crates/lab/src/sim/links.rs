@@ -11,8 +11,8 @@ use std::time::{Duration, Instant};
 use rand::{Rng, seq::SliceRandom};
 use tessel_network::transport::{DEFAULT_PACE_MBIT_S, PACKET_OVERHEAD_BYTES, datagrams};
 use tessel_network::transport::{Datagrams, Departure, Outbox, Parcel, Purpose, Quota};
-use tessel_protocol::ValidatorId;
-use tessel_replica::{Message, Recipients};
+use tessel_protocol::{ValidatorId, encode};
+use tessel_replica::{Message, Recipients, inbox::Lane};
 
 use super::shared_links::Flight;
 use super::{Happening, Place, Simulation};
@@ -129,6 +129,7 @@ impl Simulation<'_> {
         }
         let Ok(bytes) = borsh::object_length(&*message) else { return };
         let Some(datagrams) = datagrams(bytes) else { return };
+        debug_assert_eq!(Lane::of(&message), Lane::of_encoded(&encode(&*message)), "{message:?}");
         let mut to = match to {
             Recipients::Everyone => {
                 self.chain.validators().filter(|&to| to != node.instance.validator).collect()

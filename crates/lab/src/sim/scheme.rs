@@ -23,6 +23,7 @@ thread_local! {
 #[derive(Clone, Copy)]
 pub struct Arithmetic {
     pub checks: u64,
+    pub failed_checks: u64,
     /// Signers' keys that were added up for the checks, and shares that were added up.
     pub keys: u64,
     pub shares: u64,
@@ -30,7 +31,7 @@ pub struct Arithmetic {
 }
 
 impl Arithmetic {
-    const NONE: Self = Self { checks: 0, keys: 0, shares: 0, signings: 0 };
+    const NONE: Self = Self { checks: 0, failed_checks: 0, keys: 0, shares: 0, signings: 0 };
 
     pub fn of<T>(work: impl FnOnce() -> T) -> (T, Self) {
         DONE.set(Self::NONE);
@@ -65,13 +66,15 @@ impl Scheme for Keys {
     }
 
     fn verify(&self, signers: &Signers, message: &[u8], signature: &Signature) -> bool {
-        DONE.with_borrow_mut(|done| {
-            done.checks += 1;
-            done.keys += signers.count() as u64;
-        });
         let add = |sum: u64, signer: ValidatorId| Some(sum.wrapping_add(self.0.get(signer.index())?.0));
         let key = signers.iter().try_fold(0, add);
-        key.is_some_and(|key| signature.0 == padded(key.wrapping_mul(xxh3_64(message) | 1)))
+        let is_good = key.is_some_and(|key| signature.0 == padded(key.wrapping_mul(xxh3_64(message) | 1)));
+        DONE.with_borrow_mut(|done| {
+            done.checks += 1;
+            done.failed_checks += u64::from(!is_good);
+            done.keys += signers.count() as u64;
+        });
+        is_good
     }
 
     fn verify_transfers(&self, batch: &[(Address, TransferId, WalletSignature)]) -> bool {

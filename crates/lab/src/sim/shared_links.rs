@@ -11,7 +11,6 @@ use rand::seq::SliceRandom;
 use tessel_protocol::ValidatorId;
 
 use super::agenda::Agenda;
-use super::core::Arrived;
 use super::links::Letter;
 use super::{Happening, Place, Simulation};
 use crate::scenario::{Impairment, SharedLinks};
@@ -111,7 +110,7 @@ impl Simulation<'_> {
     pub(super) fn on_crossed(&mut self, flight: &Flight) {
         if flight.letter.completes(flight.peer) {
             let (message, bytes) = (Arc::clone(&flight.letter.message), flight.letter.bytes);
-            self.arrive(flight.to, Arrived::Message { from: flight.from, message, bytes });
+            self.receive(flight.to, flight.from, message, bytes);
         }
     }
 }

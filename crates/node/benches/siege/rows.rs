@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use tessel_consensus::Signal;
 use tessel_network::{MAX_MESSAGE_BYTES, Priority};
 use tessel_protocol::{Certificate, SigningKey, ValidatorId, encode, fixture};
-use tessel_replica::{Best, MAX_PIECES, Message, Request, Source};
+use tessel_replica::{Best, MAX_PIECES, Message, Request, Source, inbox::Lane};
 
 use crate::Table;
 use crate::history::{Bodies, History};
@@ -72,15 +72,20 @@ pub fn junk_votes(table: &mut Table) {
     table.row("the longest step of the core thread", Some(longest), ms(50));
 }
 
-/// The colluders send the longest messages that there are, at every priority.
+/// The colluders send the longest messages that there are, to every lane of the inbox.
 pub fn parking(table: &mut Table) {
-    let (history, junk, mut mbit_s) = (History::new(300, Bodies::Empty), vec![0xff; MAX_MESSAGE_BYTES], 0.0);
+    let (history, mut mbit_s) = (History::new(300, Bodies::Empty), 0.0);
+    let junk = [(Priority::Urgent, 0), (Priority::Block, 3), (Priority::Bulk, 8)]
+        .map(|(priority, kind)| (priority, [&[kind][..], &[0xff; MAX_MESSAGE_BYTES - 1]].concat()));
+    assert_eq!(junk.each_ref().map(|it| Lane::of_encoded(&it.1)), [Lane::Signed, Lane::Light, Lane::History]);
     let usual = undisturbed(&history);
     let attacked = median(|| {
         let (world, took);
         world = World::behind(&history);
-        let priorities = [Priority::Urgent, Priority::Block, Priority::Bulk];
-        let park = |id| world.peers.send_bytes(id, priorities[rand::random_range(0..3)], &junk);
+        let park = |id| {
+            let (priority, junk) = &junk[rand::random_range(0..3)];
+            world.peers.send_bytes(id, *priority, junk)
+        };
         (took, mbit_s) = world.under_attack(4, park, || {
             sleep(ms(3_000));
             catch_up(&world, &history)

@@ -370,6 +370,18 @@ fn a_peer_that_asks_without_end_is_rationed_even_if_it_finds_nothing() {
 }
 
 #[test]
+fn requests_that_wait_cannot_overdraw_the_ration() {
+    let (mut bench, mut serving) = (Bench::new(), Serving::default());
+    let request = Request::Pieces { source: Source::Bodies, indices: (0..16).collect() };
+    let mut served = |at_once| {
+        (0..at_once).for_each(|_| serving.on_request(&mut bench.cx, &bench.blocks, ValidatorId(1), &request));
+        serve_all(&mut bench, &mut serving).0.len()
+    };
+    let (singly, together) = ((0..2_400).map(|_| served(1)).sum::<usize>(), served(100));
+    assert!((2_407..=2_409).contains(&(singly + together)), "{singly} and {together}");
+}
+
+#[test]
 fn a_body_that_many_ask_for_is_cut_into_shards_once() {
     let (mut bench, mut serving, body) = (Bench::new(), Serving::default(), Ledger::large_body(1));
     let source = Source::Shards {

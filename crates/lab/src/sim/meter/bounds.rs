@@ -1,6 +1,8 @@
 //! What one peer may cost an honest node. The figures are those of `docs/peer-protocol.md`, and none
 //! is taken from the code under test.
 
+use std::ops::RangeInclusive;
+
 use tessel_protocol::Chain;
 
 /// The slots whose blocks a node deals with at one time: five past, the present and the next.
@@ -74,8 +76,19 @@ impl Bound {
     /// Adds `amount` to a leaking bucket, and returns what it then holds. The bucket is the total
     /// that will have leaked by the time that it is empty.
     pub fn pour(self, bucket: &mut u64, amount: u64, now_ms: u64, slot_ms: u64) -> u64 {
-        let leaked = now_ms * self.per_slot / slot_ms;
-        *bucket = leaked.max(*bucket) + amount;
-        *bucket - leaked
+        self.pour_late(bucket, amount, now_ms..=now_ms, slot_ms)
+    }
+
+    /// The same for an amount that was due at the start of `waited_ms`.
+    pub fn pour_late(
+        self,
+        bucket: &mut u64,
+        amount: u64,
+        waited_ms: RangeInclusive<u64>,
+        slot_ms: u64,
+    ) -> u64 {
+        let leaked = |ms: &u64| ms * self.per_slot / slot_ms;
+        *bucket = leaked(waited_ms.start()).max(*bucket) + amount;
+        bucket.saturating_sub(leaked(waited_ms.end()))
     }
 }

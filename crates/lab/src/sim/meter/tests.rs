@@ -1,8 +1,9 @@
 use std::sync::Arc;
+use std::time::Duration;
 
 use tessel_consensus::Roster;
 use tessel_protocol::{Certificate, Round, Share, Signature, Signers, Time, Vote};
-use tessel_replica::{Best, Event, Source};
+use tessel_replica::{Best, Event, Source, inbox::Lane};
 
 use super::*;
 use crate::sim::{Funds, scheme::Founding};
@@ -87,4 +88,39 @@ fn a_request_excuses_one_answer() {
     let answer = Input::Message { from: PEER, message: Arc::new(Message::Pieces(Vec::new())) };
     assert!(meter.payer_of(&answer).is_none());
     assert!(meter.payer_of(&answer).is_some());
+}
+
+#[test]
+fn checks_that_piled_up_in_a_pause_count_from_when_their_messages_came() {
+    let chain = chain();
+    let is_reported = |each_slot: u64| {
+        let (mut meter, now_ms) = (Meter::default(), 1_000_000);
+        (0..now_ms).step_by(4_000).any(|came_ms| {
+            let cost =
+                Cost { peer: PEER, account: Account::Checks, amount: each_slot, waited_ms: now_ms - came_ms };
+            meter.charge(&chain, cost, now_ms).is_some()
+        })
+    };
+    assert_eq!([40, 60].map(is_reported), [false, true]);
+}
+
+#[test]
+fn colluders_may_each_forge_once_while_they_are_ignored_but_not_in_every_slot() {
+    let chain = chain();
+    let is_reported = |gap_slots: usize| {
+        let mut together = Together::default();
+        (0..4_096).step_by(gap_slots).any(|slot| together.on_failed(&chain, 399, 4_000 * slot).is_some())
+    };
+    assert_eq!([256, 1].map(is_reported), [false, true]);
+}
+
+#[test]
+fn a_shard_may_wait_for_less_of_the_colluders_time_than_a_vote() {
+    let is_reported = |(lane, ms): (Lane, u64)| {
+        let mut together = Together::default();
+        together.spent = Duration::from_millis(9_000 + ms);
+        together.on_served(lane, Duration::from_millis(9_000), 1).is_some()
+    };
+    let waits = [(Lane::Light, 500), (Lane::Light, 501), (Lane::Signed, 501), (Lane::Signed, 4_001)];
+    assert_eq!(waits.map(is_reported), [false, true, false, true]);
 }

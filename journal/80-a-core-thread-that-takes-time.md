@@ -1,0 +1,1 @@
+# A core thread that takes time
