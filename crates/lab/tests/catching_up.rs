@@ -4,9 +4,11 @@ use std::path::Path;
 
 use rayon::prelude::*;
 use tessel_lab::explore::{self, Findings};
+use tessel_lab::record::{Entry, Fact};
 use tessel_lab::report::Report;
-use tessel_lab::scenario::Scenario;
+use tessel_lab::scenario::{Action, Fault, Scenario};
 use tessel_lab::sim::{self, Funds};
+use tessel_protocol::Height;
 
 /// Simulates a scenario in which every promise must hold, and every one of these branches be reached.
 /// Also says whether a peer was distrusted.
@@ -76,8 +78,24 @@ fn the_chain_goes_on_after_blocks_that_are_final_at_once_and_after_a_lost_snapsh
         .par_iter()
         .for_each(|(name, branch)| {
             let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/outages").join(name);
-            simulate(&Scenario::read(&folder).unwrap(), 1, &[branch]);
+            simulate(&aim_at_a_snapshot(Scenario::read(&folder).unwrap(), 1), 1, &[branch]);
         });
+}
+
+/// Moves the power cuts to just after the three that are up have reported block 128, which has a snapshot.
+/// Saving that takes up to a second more, and any change of timing moves that moment.
+fn aim_at_a_snapshot(mut scenario: Scenario, seed: u64) -> Scenario {
+    let is_cut = |fault: &Fault| matches!(fault.action, Action::PowerLoss { .. });
+    let Some(first) = scenario.faults.iter().position(is_cut) else { return scenario };
+    let uncut = Scenario { faults: scenario.faults[..first].to_vec(), ..scenario.clone() };
+    let funds = Funds::new(uncut.funded_wallets()).unwrap();
+    let record = sim::run(&uncut, seed, &funds, None).unwrap().record;
+    let is_it = |entry: &&Entry| matches!(&entry.fact, Fact::Finalized(block) if block.height == Height(128));
+    let reported = record.entries.iter().filter(is_it).map(|entry| entry.at).max().unwrap();
+    for cut in scenario.faults.iter_mut().filter(|fault| is_cut(fault)) {
+        cut.at_s = (reported.since(record.start) + 1) as f64 / 1000.0;
+    }
+    scenario
 }
 
 /// Peers that apply many blocks at once save only the last snapshot among them. A node that had begun
