@@ -24,7 +24,8 @@ const USAGE = `usage: node dist/src/cli.js COMMAND
   relay URL... --file FILE [--least 1]      carry every deposit of that amount or more
   watch URL... [--from-block 0]             freeze the bridge if any of these nodes can prove a fork
 
-From the environment: TESSEL_GENESIS (a file), EVM_RPC (a URL), EVM_KEY (pays the gas), BRIDGE (its address).`;
+From the environment: TESSEL_GENESIS (a file), EVM_RPC (a URL), EVM_KEY (pays the gas), BRIDGE (its address).
+TESSEL_CHECKED_ID, the id of a chain whose genesis you have checked before, skips checking it again.`;
 
 function needed(value: string | undefined, name: string): string {
   if (value) return value;
@@ -46,7 +47,9 @@ async function main(): Promise<void> {
     delaySeconds: Number(needed(values.delay, "--delay")),
   });
 
-  const chain = new Chain(readJson(fromEnvironment("TESSEL_GENESIS")));
+  const chain = new Chain(readJson(fromEnvironment("TESSEL_GENESIS")), {
+    checkedId: process.env.TESSEL_CHECKED_ID,
+  });
   const provider = connect(fromEnvironment("EVM_RPC"));
   const signer = () => new Wallet(fromEnvironment("EVM_KEY"), provider);
   const open = async (runner = signer() as Wallet | typeof provider) => {

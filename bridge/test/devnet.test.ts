@@ -76,7 +76,14 @@ const { chain } = client;
 /** Each process that runs at once needs a wallet of its own for gas. */
 function environment(bridge: string, wallet: number) {
   const [TESSEL_GENESIS, EVM_KEY] = [path("net/genesis.json"), funded(wallet).privateKey];
-  return { ...process.env, TESSEL_GENESIS, EVM_RPC: evm.rpc, EVM_KEY, BRIDGE: bridge };
+  return {
+    ...process.env,
+    TESSEL_GENESIS,
+    EVM_RPC: evm.rpc,
+    EVM_KEY,
+    BRIDGE: bridge,
+    TESSEL_CHECKED_ID: bridge ? chain.id : undefined,
+  };
 }
 
 const run = (bridge: string, ...args: string[]) =>
