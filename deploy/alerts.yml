@@ -1,4 +1,5 @@
-# Example Prometheus rules for Tessel nodes, scraped as the job "tessel". The times suit slots of 4 s.
+# Prometheus rules for Tessel nodes, scraped as the job "tessel". The times suit slots of 4 s.
+# `cargo xtask monitoring` sees each of them fire, and stay quiet, on real nodes.
 groups:
   - name: tessel
     rules:
@@ -23,11 +24,29 @@ groups:
           summary: "{{ $labels.instance }} has finalized nothing for {{ $value }} slots. It is cut off, or the chain has stalled."
 
       - alert: TesselNotVoting
-        expr: increase(tessel_votes_signed_total[2m]) == 0 and on (instance) tessel_is_validator == 1
+        expr: >-
+          increase(tessel_votes_signed_total[2m]) == 0 and on (instance) tessel_is_validator == 1
+          unless on (instance) (tessel_own_votes{state="no_quorum"} == 1 or tessel_phase{phase="halted"} == 1)
         for: 3m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} has signed no vote for minutes. /v1/status says why."
+          summary: "{{ $labels.instance }} has signed no vote for minutes. `tessel status` says why."
+
+      - alert: TesselUnheard
+        expr: tessel_own_votes{state="unheard"} == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No peer answers {{ $labels.instance }}, so its votes are lost. Check its firewall and its address."
+
+      - alert: TesselValidatorsMissing
+        expr: >-
+          sum by (instance) (tessel_validators{presence=~"silent|up"})
+          > on (instance) (sum by (instance) (tessel_validators) - on (instance) tessel_quorum) / 2
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} finds {{ $value }} validators not voting, over half of what the chain can spare. `tessel status` names them."
 
       - alert: TesselNotCatchingUp
         expr: delta(tessel_height[5m]) == 0 and on (instance) tessel_phase{phase=~"starting|catching_up"} == 1
@@ -37,7 +56,7 @@ groups:
           summary: "{{ $labels.instance }} is behind, and makes no progress. Check that it can reach its peers."
 
       - alert: TesselSlowFinality
-        expr: histogram_quantile(0.9, rate(tessel_block_finality_seconds_bucket[10m])) > 4
+        expr: histogram_quantile(0.9, rate(tessel_block_finality_seconds_bucket[10m])) > on (instance) tessel_slot_seconds
         for: 10m
         labels: {severity: warning}
         annotations:
@@ -66,7 +85,7 @@ groups:
           summary: "{{ $labels.instance }} is turning clients away. Add followers, or raise the limits under [api]."
 
       - alert: TesselApiFailing
-        expr: increase(tessel_api_requests_total{status="500"}[10m]) > 0
+        expr: increase(tessel_api_failures_total[10m]) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} failed to answer, most likely on a read of its disk. See its log."

@@ -4,6 +4,7 @@ mod bridge;
 mod checker;
 mod fuzz;
 mod operate;
+mod package;
 mod proof;
 mod quick;
 mod refind;
@@ -75,6 +76,18 @@ enum Task {
     },
     /// Upgrade, move and double the validators of a chain under load, as an operator would. About ten minutes.
     Operate(operate::Options),
+    /// See each alert fire and stay quiet, and run the dashboard's queries, on real nodes. Needs Prometheus.
+    Monitoring {
+        /// Divide the slot, and every time in the rules, by this. With 1 the rules are used as they are.
+        #[arg(long, default_value_t = 4)]
+        speed: u32,
+    },
+    /// Build a Debian package and an OCI image, in target/package. Needs dpkg-dev and umoci.
+    Package {
+        /// Also run the package under systemd, and the image under runc. Needs root.
+        #[arg(long)]
+        check: bool,
+    },
     /// Check the proofs, and that their definitions are the spec's and the code's. Needs Coq.
     Proof,
     /// Test the TypeScript SDK, against a running chain too. Needs Node.js.
@@ -124,6 +137,12 @@ fn main() -> Result<()> {
             shell::cargo().args(["bench", "-p", "tessel-node", "--bench", "siege", "--"]).args(rows),
         ),
         Task::Operate(options) => operate::run(&options),
+        Task::Monitoring { speed } => shell::run(
+            shell::cargo()
+                .args(["test", "-p", "tessel-node", "--test", "monitoring", "--", "--nocapture"])
+                .env("TESSEL_SPEED", speed.to_string()),
+        ),
+        Task::Package { check } => package::build(check),
         Task::Sdk => sdk::test(),
         Task::Bridge => bridge::test(),
         Task::Proof => proof::check(&checker()?),

@@ -6,10 +6,11 @@
 mod stage;
 
 use std::process::Command;
+use std::time::Duration;
 
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use tessel_node::api::Limits;
-use tessel_protocol::{Beat, Round, SignedTransfer};
+use tessel_protocol::{Beat, Height, Round, SignedTransfer, fixture};
 use tessel_replica::Phase;
 
 use stage::Stage;
@@ -28,22 +29,34 @@ fn run(program: &str, arguments: &[&str], environment: &[(&str, &str)]) -> Strin
     printed
 }
 
-/// Opens the page, saves a screenshot, and returns the document as the script left it.
-fn browse(stage: &Stage, fragment: &str, name: &str, size: &str) -> String {
+/// Opens a page, saves a screenshot, and returns the document as the script left it.
+fn browse(stage: &Stage, path: &str, name: &str, size: &str) -> String {
     let profile = tempfile::tempdir().unwrap();
     let options = format!(
-        "--headless --no-sandbox --hide-scrollbars --virtual-time-budget=1400 --dump-dom --window-size={size} \
-         --screenshot={name}.png --user-data-dir={} {}/#{fragment}",
+        "--headless --no-sandbox --disable-background-networking --disable-component-update --hide-scrollbars \
+         --virtual-time-budget=1400 --dump-dom --window-size={size} --screenshot={name}.png --user-data-dir={} {}/{path}",
         profile.path().display(),
         stage.url
     );
-    run("chromium", &options.split(' ').collect::<Vec<_>>(), &[])
+    let page = run("chromium", &options.split(' ').collect::<Vec<_>>(), &[]);
+    assert!(!page.contains("The node does not answer"), "the script failed: {page}");
+    page
 }
 
-/// A chain with a round in each beat, one of them skipped, and with `down` validators that never vote. Returns its last transfer.
-fn play(validators: u16, down: usize, rounds: u32) -> (Stage, SignedTransfer) {
-    let (stage, mut random) = (Stage::new(validators, Limits::default()), StdRng::seed_from_u64(1));
-    let mut up: Vec<_> = (0..validators).collect();
+#[track_caller]
+fn assert_shows(page: &str, texts: &[&str]) {
+    texts.iter().for_each(|text| assert!(page.contains(text), "{text} is missing from {page}"));
+}
+
+fn play(validators: u16, down: usize, rounds: u32) -> (Stage, SignedTransfer, Vec<u16>) {
+    play_on(Stage::new(validators, Limits::default()), down, rounds)
+}
+
+/// A chain with a round in each beat, one of them skipped, and with `down` validators that never vote.
+/// Returns its last transfer, and the other validators.
+fn play_on(stage: Stage, down: usize, rounds: u32) -> (Stage, SignedTransfer, Vec<u16>) {
+    let mut random = StdRng::seed_from_u64(1);
+    let mut up: Vec<_> = stage.chain.validators().map(|validator| validator.0).collect();
     up[1..].shuffle(&mut random);
     up.truncate(up.len() - down);
     let mut transfers = (0..).map(|nonce| stage.payment(0, nonce));
@@ -61,10 +74,11 @@ fn play(validators: u16, down: usize, rounds: u32) -> (Stage, SignedTransfer) {
             beat_of(round),
             [proposed, justified, justified + random.random_range(100..220)],
         );
+        core.take_attendance(1, |peer| up.contains(&peer).then_some(true));
     }
     drop(transfers);
     stage.core().set_clock(stage.chain.time_of(beat_of(rounds)) + 600);
-    (stage, last.unwrap())
+    (stage, last.unwrap(), up)
 }
 
 /// Slot 0 belongs to the genesis.
@@ -72,9 +86,10 @@ fn beat_of(round: u32) -> Beat {
     Beat(round + 3)
 }
 
-fn cells(page: &str, class: &str) -> usize {
-    let grid = page.split("id=\"validators\"").nth(1).unwrap().split("</div>").next().unwrap();
-    grid.matches(&format!("class=\"{class}\"")).count()
+/// How many squares of the first grid are of each class.
+fn cells<const N: usize>(page: &str, classes: [&str; N]) -> [usize; N] {
+    let grid = page.split("class=\"grid").nth(1).unwrap().split("</div>").next().unwrap();
+    classes.map(|class| grid.matches(&format!("class=\"{class}\"")).count())
 }
 
 fn shows_alarm(page: &str) -> bool {
@@ -82,42 +97,142 @@ fn shows_alarm(page: &str) -> bool {
 }
 
 #[test]
-fn the_page_shows_a_small_chain_and_looks_things_up() {
-    let (stage, paid) = play(7, 1, 20);
-    let page = browse(&stage, &paid.transfer.id().to_string(), "page-7", "1320,860");
-    assert_eq!([cells(&page, "voted"), cells(&page, "recent"), cells(&page, "absent")], [5, 1, 1]);
-    for text in [">running<", ">no block<", "starts in 0.4 s", "6 of 7", "Download the receipt"] {
-        assert!(page.contains(text), "{text} is missing from {page}");
-    }
+fn the_page_shows_a_small_chain_and_who_is_missing_when_it_stalls() {
+    let (stage, _, up) = play(7, 1, 20);
+    let page = browse(&stage, "", "page-7", "1320,860");
+    assert_eq!(cells(&page, ["voting", "silent"]), [6, 1]);
+    assert_shows(
+        &page,
+        &[">running<", ">no block<", "starts in 0.4 s", "6 of 7", ">counted<", "/block/19\""],
+    );
     assert!(!shows_alarm(&page));
-    assert!(browse(&stage, &paid.transfer.from.to_string(), "page-phone", "500,1500").contains("Next nonce"));
-    assert!(browse(&stage, "tsl1mistake", "page-mistake", "1320,860").contains("typing mistake"));
 
     stage.core().convict([2], [2]);
     let page = browse(&stage, "", "page-offender", "1320,900");
-    assert!(page.contains("without causing a fork") && cells(&page, "culprit") == 1 && !shows_alarm(&page));
+    assert!(
+        page.contains("without causing a fork") && cells(&page, ["culprit"]) == [1] && !shows_alarm(&page)
+    );
+    assert_shows(
+        &browse(&stage, "validator/2", "validator-convicted", "1320,700"),
+        &[">convicted<", "votes that conflict"],
+    );
+
+    let others: Vec<_> = up.into_iter().filter(|peer| ![0, 2].contains(peer)).collect();
     stage.core().set_clock(stage.chain.time_of(beat_of(20)) + 7 * stage.chain.slot_ms());
-    assert!(browse(&stage, "", "page-stalled", "1320,900").contains("Nothing has been final for 7 slots"));
+    stage
+        .core()
+        .take_attendance(4, |peer| (peer == 2 || others[1..].contains(&peer)).then_some(peer != others[1]));
+    let page = browse(&stage, "", "page-stalled", "1320,900");
+    assert_shows(&page, &["Nothing has been final for 7 slots", "4 of 7", ">no quorum<"]);
+    assert_eq!(cells(&page, ["silent", "up"]), [2, 1]);
     stage.core().enter(Phase::CatchingUp);
-    assert!(browse(&stage, "", "page-behind", "1320,900").contains("answers for no transfers yet"));
+    assert_shows(&browse(&stage, "", "page-behind", "1320,900"), &["answers for no transfers yet"]);
 }
 
 #[test]
-fn the_page_shows_1200_validators_and_their_fork() {
-    let (stage, paid) = play(1_200, 60, 50);
-    let page = browse(&stage, &paid.transfer.id().to_string(), "page-1200", "1320,900");
-    assert_eq!([cells(&page, "voted"), cells(&page, "recent"), cells(&page, "absent")], [800, 340, 60]);
+fn a_block_a_transfer_and_an_account_each_have_a_page_that_links_to_the_others() {
+    let (stage, paid, _) = play(7, 1, 20);
+    let (transfer, account) =
+        (format!("transfer/{}", paid.transfer.id()), format!("account/{}", paid.transfer.from));
+    let header = stage.handle.store().final_header(Height(19)).unwrap().unwrap();
+    let (hash, proposer) =
+        (header.checkpoint().hash.to_string(), format!("/validator/{}\"", header.proposer));
+
+    let page = browse(&stage, "block/19", "block", "1320,900");
+    assert_shows(&page, &[&hash, &proposer, &account, "/block/18\"", "1 to 50 of", "/block/19?from=50"]);
+    assert!(
+        cells(&page, ["final", "absent"]) == [5, 2]
+            && !page.contains(&transfer)
+            && !page.contains("/block/20")
+    );
+    let page = browse(&stage, &format!("block/19?from={}", header.transfers - 1), "block-end", "500,1200");
+    assert!(page.contains(&transfer) && !page.contains("Later"));
+    assert_shows(
+        &browse(&stage, &transfer, "transfer", "1320,600"),
+        &["Download the receipt", &account, "/block/19\""],
+    );
+    let nonce = format!("Next nonce</dt><dd>{}<", paid.transfer.nonce + 1);
+    assert_shows(&browse(&stage, &account, "account", "500,900"), &[&nonce, "/proof\""]);
+
+    let pending = stage.payment(1, 0);
+    stage.run(stage.client.submit(&pending, Duration::ZERO)).unwrap();
+    let page = browse(&stage, &format!("transfer/{}", pending.transfer.id()), "transfer-pending", "1320,400");
+    assert!(page.contains(">pending<") && !page.contains("Download the receipt"));
+    assert_shows(&browse(&stage, "account/tsl1mistake", "account-mistake", "1320,400"), &["typing mistake"]);
+    assert_shows(
+        &browse(&stage, "block/20", "block-missing", "1320,400"),
+        &["no final block at that height"],
+    );
+    stage.core().prune();
+    assert_shows(
+        &browse(&stage, "block/3", "block-pruned", "1320,700"),
+        &["no longer holds them", "Who signed"],
+    );
+}
+
+#[test]
+fn hostile_names_and_addresses_stay_text() {
+    let (mut genesis, markup) = (fixture::genesis(7), "<img src=x onerror=alert(1)></a></bdi>");
+    let names = [
+        markup.into(),
+        "\u{202e}gnitov\n\u{7}".into(),
+        "W".repeat(10_000),
+        format!("a{}", "\u{35b}".repeat(300)),
+        String::new(),
+        "مدقق".into(),
+    ];
+    genesis.validators.iter_mut().zip(names).for_each(|(entry, name)| entry.name = name);
+    genesis.name = markup.repeat(99);
+    let (stage, ..) = play_on(Stage::of(genesis, Limits::default()), 2, 12);
+    let attack = "%3Cimg%20src=x%3E%E2%80%AE";
+    let paths = [
+        "".into(),
+        "validators".into(),
+        "validator/2".into(),
+        "validator/0".into(),
+        format!("block/{attack}?from={attack}"),
+        format!("account/{attack}"),
+        "transfer/..%2Fstatus".into(),
+        "validator/length".into(),
+    ];
+    for (number, path) in paths.iter().enumerate() {
+        let page = browse(&stage, path, &format!("hostile-{number}"), "1320,860");
+        // A title attribute holds a name as it is, and is no markup.
+        let outside_quotes: String = page.split('"').step_by(2).collect();
+        assert!(page.contains("&lt;img") && !outside_quotes.contains("<img"), "{page}");
+        assert!(
+            !page.contains('\u{202e}')
+                && !page.contains(&"W".repeat(49))
+                && !page.contains(&"\u{35b}".repeat(3)),
+            "{page}"
+        );
+    }
+}
+
+#[test]
+fn the_pages_show_1200_validators_and_their_fork() {
+    let (stage, _, up) = play(1_200, 60, 50);
+    let page = browse(&stage, "", "page-1200", "1320,860");
+    assert_eq!(cells(&page, ["voting", "silent"]), [1_140, 60]);
     assert!(!shows_alarm(&page));
+    assert_eq!(cells(&browse(&stage, "block/49", "block-1200", "1320,900"), ["final", "absent"]), [800, 400]);
+    assert_eq!(browse(&stage, "validators", "validators-1200", "1320,700").matches(">silent<").count(), 60);
+    assert_shows(
+        &browse(&stage, &format!("validator/{}", up[0]), "validator-1200", "1320,640"),
+        &[">voting<", "of the last 64"],
+    );
 
     stage.core().convict(0..800, 400..1_200);
     let page = browse(&stage, "", "page-fork", "1320,1120");
     assert!(shows_alarm(&page) && page.contains("400 of the 1,200 validators"), "{page}");
-    assert_eq!(cells(&page, "culprit"), 400);
+    assert_eq!(cells(&page, ["culprit"]), [400]);
+    let page = browse(&stage, "block/49", "block-fork", "1320,600");
+    assert!(shows_alarm(&page) && !page.contains(">final<"), "{page}");
 }
 
 #[test]
 fn schemathesis_finds_no_error_and_no_mismatch() {
-    let (stage, paid) = play(4, 0, 8);
+    let (stage, paid, _) = play(4, 0, 8);
     stage.core().convict([1], [1]);
     let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/schemathesis");
     let (settings, description) =

@@ -28,6 +28,8 @@ pub struct Metrics {
     proposals: Counter,
     invalid_blocks: Counter,
     distrusted: Counter,
+    /// Apart from `requests`, whose series begin at 1, so that Prometheus sees no rise at the first.
+    failures: Counter,
 }
 
 impl Metrics {
@@ -44,6 +46,7 @@ impl Metrics {
             proposals: counter("blocks_proposed", "Blocks that this validator proposed"),
             invalid_blocks: counter("invalid_blocks", "Proposed blocks that failed to execute"),
             distrusted: counter("peers_distrusted", "Times that a peer sent what no honest peer would"),
+            failures: counter("api_failures", "Requests that failed by the node's own fault"),
             requests: add(&mut registry, "api_requests", "HTTP requests", Family::default()),
             answers: add(&mut registry, "api_answers", "Answers to submitted transfers", Family::default()),
             finality: add(
@@ -58,6 +61,7 @@ impl Metrics {
 
     /// `route` must come from the router, so that a client cannot invent labels.
     pub fn count_request(&self, route: &str, status: StatusCode) {
+        self.failures.inc_by((status == StatusCode::INTERNAL_SERVER_ERROR).into());
         self.requests
             .get_or_create(&[("route", route.to_owned()), ("status", status.as_str().to_owned())])
             .inc();
@@ -118,6 +122,8 @@ fn readings(api: &Api) -> Result<Registry, Rejection> {
     for (name, help, value) in gauges {
         registry.register(name, help, ConstGauge::new(value));
     }
+    let slot_seconds = ConstGauge::new(api.node.chain().slot_duration().as_secs_f64());
+    registry.register("slot_seconds", "How long a slot lasts", slot_seconds);
     let phases = Labelled::<Gauge>::default();
     for (phase, name) in [
         (Phase::Starting, "starting"),

@@ -23,7 +23,7 @@ const PINGS_PER_CALL_IN_A_STALL: usize = 32;
 const QUESTIONS: u32 = 2;
 /// A peer may be quiet for a slot, and one more for each so many validators. Under load that spares nearly all pings.
 const VALIDATORS_PER_QUIET_SLOT: usize = 256;
-/// How long a signature, or any peer's answer, shows that votes get through. A node asks someone in every slot.
+/// How long a signature, or any peer's answer, shows that votes get through.
 const RECENT_SLOTS: u32 = 10;
 
 pub struct Attendance {
@@ -176,7 +176,16 @@ impl Attendance {
             };
         let mut due: Vec<_> = self.chain.validators().zip(&self.peers).filter_map(rank).collect();
         due.sort_unstable();
-        let called: Vec<_> = due.into_iter().take(pings).map(|(.., id)| id).collect();
+        // Before it takes itself for unheard, it asks the peer who is likeliest to answer.
+        let others = self
+            .chain
+            .validators()
+            .filter(|&id| id.index() != me && is_older(self.peers[id.index()].asked, now, slot));
+        let witness = others
+            .max_by_key(|id| self.peers[id.index()].seen)
+            .filter(|_| is_older(Some(self.answered), now, slot * (RECENT_SLOTS / 2)));
+        let due = due.into_iter().map(|(.., id)| id).filter(|&id| Some(id) != witness);
+        let called: Vec<_> = witness.into_iter().chain(due).take(pings).collect();
         called.iter().for_each(|peer| self.peers[peer.index()].ask(now, slot));
         Some(called)
     }
@@ -186,11 +195,11 @@ impl Attendance {
         let describe = |(validator, peer): (ValidatorId, &Peer)| {
             let is_me = status.validator == Some(validator);
             let presence = match status.validator {
+                _ if status.phase == Phase::Halted => Presence::Unknown,
                 _ if is_me && status.phase == Phase::Running => Presence::Voting,
                 _ if is_me => Presence::Up,
                 // It asks nobody, so what it knows goes stale.
                 None if is_older(peer.seen, now, slot * READY_WITHIN_SLOTS) => Presence::Unknown,
-                _ if status.phase == Phase::Halted => Presence::Unknown,
                 _ => peer.presence(now, slot),
             };
             let seen = if is_me { Some(now) } else { peer.seen };
@@ -214,11 +223,11 @@ impl Attendance {
 
     fn own_votes(&self, now: Instant, me: &Peer, status: &Status) -> OwnVotes {
         let is_recent = |time| !is_older(time, now, self.chain.slot_duration() * RECENT_SLOTS);
-        let is_stalled = self.is_stalled(status);
         match status.phase {
-            Phase::Running if !is_stalled && is_recent(me.signed.map(|(_, at)| at)) => OwnVotes::Counted,
+            // This comes first, since the certificates that it makes as a collector hold its vote in any case.
             Phase::Running if !is_recent(Some(self.answered)) && self.peers.len() > 1 => OwnVotes::Unheard,
-            Phase::Running if is_stalled => OwnVotes::NoQuorum,
+            Phase::Running if self.is_stalled(status) => OwnVotes::NoQuorum,
+            Phase::Running if is_recent(me.signed.map(|(_, at)| at)) => OwnVotes::Counted,
             Phase::Running => OwnVotes::Late,
             _ => OwnVotes::NotSigning,
         }

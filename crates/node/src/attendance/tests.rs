@@ -126,7 +126,7 @@ fn among_1200_a_stall_is_explained_in_a_minute_with_no_help_from_the_rules() {
 }
 
 #[test]
-fn among_1200_an_idle_chain_costs_four_pings_a_second_and_a_busy_one_none() {
+fn among_1200_an_idle_chain_costs_four_pings_a_second_and_a_busy_one_one_in_five_slots() {
     let mut it = Watcher::new(1_200);
     for round in 1..=110 {
         it.certify(round, 0..800);
@@ -141,7 +141,7 @@ fn among_1200_an_idle_chain_costs_four_pings_a_second_and_a_busy_one_none() {
         it.pings *= usize::from(second > 10);
         it.second(|_| Some(true));
     }
-    assert_eq!(it.pings, 0);
+    assert!(it.pings <= 5);
 }
 
 #[test]
@@ -151,12 +151,16 @@ fn a_validator_tells_votes_that_are_late_from_votes_that_are_lost() {
     assert_eq!(it.own_votes(), Some(OwnVotes::Counted));
     for round in 2..42 {
         it.certify(round, 1..4);
+        it.second(|_| Some(true));
+    }
+    assert_eq!(it.own_votes(), Some(OwnVotes::Late));
+    // As a collector it counts its own vote, though nobody else gets it.
+    for round in 42..82 {
+        it.certify(round, 0..3);
         it.second(|_| None);
     }
     assert_eq!(it.own_votes(), Some(OwnVotes::Unheard));
     it.hear([1], &pong(true));
-    assert_eq!(it.own_votes(), Some(OwnVotes::Late));
-    it.certify(42, 0..3);
     it.stall();
     assert_eq!(it.own_votes(), Some(OwnVotes::NoQuorum));
     it.status.phase = Phase::CatchingUp;

@@ -8,15 +8,17 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tessel_client::{Client, Verifier};
+use tessel_consensus::Signal;
 use tessel_ledger::{Draft, Executed, Origin, Pool, PoolLimits, State};
 use tessel_node::api::{Limits, Server};
+use tessel_node::attendance::Attendance;
 use tessel_node::devnet;
 use tessel_node::handle::{self, Handle, Publisher, Tip, Wiring};
 use tessel_protocol::{
     Beat, MAX_BODY_BYTES, Round, Slot, Time, Transfer, ValidatorId, Vote, Wallet, fixture,
 };
 use tessel_protocol::{Certificate, Chain, Evidence, Genesis, Header, Height, Offence, SignedTransfer};
-use tessel_replica::{Event, FinalBlock, Input, Output, Phase, Status};
+use tessel_replica::{Event, FinalBlock, Input, Message, Output, Phase, Status};
 use tessel_store::{Batch, MemoryEngine, Store};
 
 pub const WALLETS: u32 = 100;
@@ -45,14 +47,21 @@ pub struct Core {
     pub queue: Option<Vec<Input>>,
     /// Those who sign the next block's certificates.
     pub voters: Vec<u16>,
+    attendance: Attendance,
+    /// How far its clock is ahead of the real one.
+    waited: Duration,
 }
 
 impl Stage {
     pub fn new(validators: u16, limits: Limits) -> Self {
+        Self::of(Genesis { name: "staged".into(), ..fixture::genesis(validators) }, limits)
+    }
+
+    /// The same, with other names in the fixture's genesis.
+    pub fn of(genesis: Genesis, limits: Limits) -> Self {
         let state = State::new(devnet::accounts(WALLETS), 0).unwrap();
         let (supply, summary) = (u64::from(WALLETS) * devnet::FIRST_BALANCE, state.summary());
-        let genesis =
-            Genesis { supply, state: summary, name: "staged".into(), ..fixture::genesis(validators) };
+        let genesis = Genesis { supply, state: summary, ..genesis };
         let core = Core::new(Arc::new(Chain::new(genesis).unwrap()), state);
         let (chain, store, status, clock) =
             (core.chain.clone(), core.store.clone(), core.status.clone(), core.clock.clone());
@@ -130,6 +139,8 @@ impl Core {
             store: Store::new(Arc::new(MemoryEngine::default()), chain.id()).unwrap(),
             pool: Pool::new(&chain, PoolLimits::default(), state.clone(), Slot(0)),
             voters: (0..).take(chain.quorum()).collect(),
+            attendance: Attendance::new(chain.clone(), Instant::now()),
+            waited: Duration::ZERO,
             tip: None,
             clock: Arc::default(),
             publisher: OnceLock::new(),
@@ -307,6 +318,22 @@ impl Core {
         self.output(Output::Evidence(evidence.into()));
     }
 
+    /// Lets slots pass, in which the peers that are pinged say whether they can vote, or say nothing.
+    #[allow(dead_code, reason = "only the pages' tests use it")]
+    pub fn take_attendance(&mut self, slots: u32, answer: impl Fn(u16) -> Option<bool>) {
+        self.status.slot = self.chain.slot_at(Time(self.clock.load(Ordering::Relaxed)));
+        for _ in 0..4 * slots {
+            self.waited += self.chain.slot_duration() / 4;
+            let now = Instant::now() + self.waited;
+            let called = self.attendance.call(now, &self.status).unwrap();
+            for (peer, can_lead) in called.into_iter().filter_map(|peer| Some((peer, answer(peer.0)?))) {
+                let signal = Signal::Pong { sent: Time(0), can_lead };
+                self.attendance.on_message(now, peer, &Message::Signal { signal, best: None });
+            }
+            self.publisher.get().unwrap().publish_validators(self.attendance.report(now, &self.status));
+        }
+    }
+
     pub fn enter(&mut self, phase: Phase) {
         self.status.phase = phase;
         self.publish(Vec::new());
@@ -326,7 +353,8 @@ impl Core {
         self.output(Output::Event(event));
     }
 
-    fn output(&self, output: Output) {
+    fn output(&mut self, output: Output) {
+        self.attendance.on_output(Instant::now() + self.waited, &output, &self.status);
         self.publish(vec![output]);
     }
 

@@ -7,6 +7,7 @@ mod failures;
 mod node;
 mod page;
 mod pipeline;
+mod summary;
 pub(super) mod sync;
 mod transfers;
 
@@ -79,6 +80,7 @@ pub fn router(api: Arc<Api>) -> Router {
         .routes(routes!(blocks::feed))
         .routes(routes!(blocks::feed_stream))
         .routes(routes!(blocks::block))
+        .routes(routes!(summary::summary))
         .routes(routes!(node::status))
         .routes(routes!(node::rounds))
         .routes(routes!(node::validators))

@@ -1,0 +1,95 @@
+// What every page uses. Whatever the node sends goes in as text, never as markup.
+
+/** Where the node's routes begin, which behind a proxy need not be the host's root. */
+const ROOT = new URL(".", import.meta.url);
+const LONGEST_NAME = 48;
+/** As for /ready: no final block for longer than this is a stall. */
+const STALL_SLOTS = 5;
+
+export const $ = (id) => document.getElementById(id);
+export const urlOf = (path) => new URL(path, ROOT).href;
+export const count = (number) => number.toLocaleString("en");
+export const units = (digits) => count(BigInt(digits));
+export const duration = (ms) => (ms < 1000 ? `${Math.round(ms)} ms` : `${(ms / 1000).toFixed(ms < 10_000 ? 2 : 0)} s`);
+export const beatMs = (status) => status.slot_ms / status.blocks_per_slot;
+export const timeOf = (beat, status) => status.start + beat * beatMs(status);
+export const isStalled = (status) => status.slot - status.final_slot > STALL_SLOTS;
+export const signed = (bitmap, i) => !!bitmap && (parseInt(bitmap.substr(2 * (i >> 3), 2), 16) >> (i & 7)) % 2 === 1;
+
+export function ago(ms) {
+  const seconds = Math.floor(Math.max(0, ms) / 1000);
+  const [size, unit] = [[86_400, "days"], [3_600, "h"], [60, "min"]].find(([size]) => seconds >= 2 * size) ?? [1, "s"];
+  return `${count(Math.floor(seconds / size))} ${unit} ago`;
+}
+
+/** The API's words for a validator's presence: what the page calls it, its tone, and what it means. */
+export const PRESENCE = {
+  voting: ["voting", "good", "It voted, or said that it can."],
+  up: ["not voting", "busy", "It is heard, and is not known to vote. It may be starting, far behind, or without a signing record."],
+  silent: ["silent", "warn", "It does not answer. It is down, or cut off from this node."],
+  unknown: ["not known", "", "This node has no recent word of it. A follower sees only who signs certificates."],
+};
+
+/** What does not change, or seldom does. */
+export const known = { chain: null, validators: [], evidence: null, culprits: new Set() };
+
+/** Others chose these words, so nothing in them may hide, reorder or bury the text around them. */
+export function tamed(text, longest = LONGEST_NAME) {
+  const letters = [...text.replace(/[\p{C}\p{Zl}\p{Zp}]/gu, "\ufffd").replace(/(\p{M}{2})\p{M}+/gu, "$1")];
+  return letters.slice(0, longest).join("") + (letters.length > longest ? "…" : "");
+}
+export const nameOf = (i) => tamed(known.validators[i]?.name ?? "");
+
+export function element(tag, className, ...children) {
+  const made = document.createElement(tag);
+  if (className) made.className = className;
+  made.append(...children);
+  return made;
+}
+
+export const code = (text) => element("code", "", text);
+export const small = (...children) => element("small", "", ...children);
+export const link = (path, ...children) => Object.assign(element("a", "", ...children), { href: urlOf(path) });
+export const blockLink = (height) => link(`block/${height}`, count(height));
+/** The number comes first, since a name can imitate another. */
+export const validatorLink = (i) => link(`validator/${i}`, element("span", "quiet", `#${i} `), element("bdi", "", nameOf(i)));
+
+export function pill(text, tone) {
+  const made = element("span", "pill", text);
+  made.dataset.tone = tone;
+  return made;
+}
+
+/** Replaces only the children that differ, so that a link under the pointer or a selection outlives a refresh. */
+export function draw(parent, children) {
+  children.forEach((child, i) => {
+    const old = parent.childNodes[i];
+    if (!old) parent.append(child);
+    else if (old.isEqualNode(child)) return;
+    else if (old.nodeType === Node.ELEMENT_NODE && old.cloneNode().isEqualNode(child.cloneNode())) draw(old, [...child.childNodes]);
+    else old.replaceWith(child);
+  });
+  while (parent.childNodes.length > children.length) parent.lastChild.remove();
+}
+
+/** A square for each validator, which leads to its page. */
+export function grid(classOf) {
+  const size = known.validators.length;
+  const cell = (_, i) => Object.assign(link(`validator/${i}`, size <= 64 ? String(i) : ""), {
+    className: classOf(i), title: `#${i} ${nameOf(i)}`, tabIndex: size <= 64 ? 0 : -1,
+  });
+  const made = element("div", size > 200 ? "grid dense" : "grid", ...known.validators.map(cell));
+  made.style.setProperty("--columns", Math.max(8, Math.ceil(Math.sqrt(size * 2.08))));
+  return made;
+}
+
+export const legend = (entries) => element("ul", "legend", ...entries.map(([kind, ...text]) => element("li", "", element("i", kind), ...text)));
+
+/** The answer, be it a refusal. */
+export const ask = async (path) => (await fetch(urlOf(path), { signal: AbortSignal.timeout(5000) })).json();
+
+export async function get(path) {
+  const answer = await ask(path);
+  if (answer.code) throw new Error(answer.message);
+  return answer;
+}

@@ -1,0 +1,191 @@
+// A page for each block, transfer, account and validator, and the list of validators.
+
+import { $, PRESENCE, ago, ask, blockLink, code, count, draw, element, get, grid, known, legend, link, nameOf } from "./common.js";
+import { pill, signed, small, tamed, timeOf, units, validatorLink } from "./common.js";
+
+/** As many as /v1/blocks/{height}/summary lists. */
+const LISTED_TRANSFERS = 50;
+
+const title = (words, ...more) => element("div", "title wide", element("h2", "", ...[words].flat()), ...more);
+const card = (className, heading, ...children) =>
+  element("section", `card ${className}`, ...(heading ? [element("div", "heading", element("h2", "", heading[0]), ...heading.slice(1))] : []), ...children);
+const text = (...children) => element("p", "", ...children);
+const accountLink = (address) => link(`account/${address}`, code(address));
+const numbered = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
+
+function facts(rows) {
+  const given = Object.entries(rows).filter(([, value]) => value != null);
+  return element("dl", "", ...given.flatMap(([term, value]) => [element("dt", "", term), element("dd", "", ...[value].flat())]));
+}
+
+/** A column whose heading begins with a space holds numbers. */
+function table(id, headings, rows) {
+  const row = (tag, cells) => element("tr", "", ...cells.map((cell, i) => element(tag, headings[i][0] === " " ? "number" : "", cell)));
+  const body = element("tbody", "", ...rows.map((cells) => row("td", cells)));
+  return Object.assign(element("table", "", element("thead", "", row("th", headings)), body), { id });
+}
+
+function when(beat, status) {
+  const time = timeOf(beat, status);
+  return [`${new Date(time).toISOString().replace("T", " ").slice(0, 19)} UTC `, element("span", "quiet", `(${ago(status.time - time)})`)];
+}
+
+/** The page checks no signature, so it offers the file that does not need the node's word. */
+function proofCard(noun, href, file) {
+  const button = Object.assign(element("a", "button", `Download the ${noun}`), { href, download: file });
+  return card("", ["Check it yourself"],
+    text(`This page shows the node's word. The ${noun} is proof, for anyone who has the chain's genesis.`),
+    text(button), text(element("code", "command", `tessel verify ${file} --genesis genesis.json`)));
+}
+
+const sentence = (message) => `${tamed(message, 300).replace(/^./, (first) => first.toUpperCase())}.`;
+const problem = (noun, { code, message }) => [title(noun, pill(code.replaceAll("_", " "), "warn")), card("wide", null, text(sentence(message)))];
+
+/** An answer that cannot change is asked for once. */
+let settled = null;
+async function askUntil(path, isSettled) {
+  if (settled?.chain === known.chain) return settled.answer;
+  const answer = await ask(path);
+  if (isSettled(answer)) settled = { chain: known.chain, answer };
+  return answer;
+}
+
+async function block(height, status) {
+  const from = Math.min(2 ** 31, Math.max(0, parseInt(new URLSearchParams(location.search).get("from")) || 0));
+  const answer = await askUntil(`v1/blocks/${height}/summary?from=${from}`, (it) => it.header);
+  if (!answer.header) return problem("Block", answer);
+  const { header, hash, justified_by, finalized_by, transfers } = answer;
+  const steps = element("nav", "");
+  if (header.height > 1) steps.append(link(`block/${header.height - 1}`, "← Previous"));
+  if (header.height < status.height) steps.append(link(`block/${header.height + 1}`, "Next →"));
+
+  const pages = element("nav", "");
+  if (from > 0) pages.append(link(`block/${header.height}?from=${Math.max(0, from - LISTED_TRANSFERS)}`, "← Earlier"));
+  if (transfers?.length > 0) pages.append(`${count(from + 1)} to ${count(from + transfers.length)} of ${count(header.transfers)}`);
+  if (transfers && from + transfers.length < header.transfers) pages.append(link(`block/${header.height}?from=${from + LISTED_TRANSFERS}`, "Later →"));
+  const row = ({ id, transfer }) =>
+    [link(`transfer/${id}`, code(id)), accountLink(transfer.from), accountLink(transfer.to), units(transfer.amount), units(transfer.fee)];
+  const list = header.transfers === 0 ? text("It holds none.")
+    : transfers ? table("transfers", ["Id", "From", "To", " Amount", " Fee"], transfers.map(row))
+    : text("This node no longer holds them. An archive does.");
+
+  const kindOf = (i) => (signed(finalized_by, i) ? "final" : signed(justified_by, i) ? "justified" : "absent");
+  const total = (kind) => known.validators.filter((_, i) => kindOf(i) === kind).length;
+  const kinds = [["final", "to finalize"], ["justified", "to justify only"], ["absent", "neither"]];
+  return [
+    title(`Block ${count(header.height)}`, pill("final", "good"), steps),
+    card("", null, facts({
+      Time: when(header.beat, status),
+      Proposer: validatorLink(header.proposer),
+      Round: `${count(header.round)}, in slot ${count(Math.floor(header.beat / status.blocks_per_slot))}`,
+      Body: `${numbered(header.transfers, "transfer")} in ${numbered(header.body.bytes, "byte")}`,
+      Hash: code(hash),
+      Parent: header.height > 1 ? link(`block/${header.height - 1}`, code(header.parent.hash)) : "The genesis",
+      "State after it": [code(header.state.root), small(`${numbered(header.state.accounts, "account")}; ${units(header.state.burned)} burned so far`)],
+    })),
+    card("", ["Who signed"], grid(kindOf), legend(kinds.map(([kind, words]) => [kind, `${count(total(kind))} ${words}`])),
+      small(finalized_by ? "A certificate holds only the first quorum of votes." : "It is final by a later block's certificate.")),
+    card("wide", ["Transfers", pages], list),
+  ];
+}
+
+let receiptFile = null;
+async function transfer(id, status) {
+  const answer = await askUntil(`v1/transfers/${id}`, (it) => it.receipt);
+  const unpaid = { pending: "It is not paid yet. This page will say when it is.", expired: "The node says that it was not paid, and never will be." }[answer.status];
+  if (unpaid) return [title("Transfer", pill(answer.status, "warn")), card("wide", null, facts({ Id: code(answer.id), Meaning: unpaid }))];
+  if (!answer.receipt) return problem("Transfer", answer);
+  const { transfer, finality: { header } } = answer.receipt;
+  receiptFile ??= URL.createObjectURL(new Blob([JSON.stringify(answer.receipt)], { type: "application/json" }));
+  return [
+    title("Transfer", pill("final", "good")),
+    card("", null, facts({
+      Amount: [element("b", "", units(transfer.amount)), ` and a fee of ${units(transfer.fee)}`],
+      From: accountLink(transfer.from),
+      To: accountLink(transfer.to),
+      Tag: transfer.tag,
+      Block: blockLink(header.height),
+      Time: when(header.beat, status),
+      Nonce: transfer.nonce,
+      Id: code(answer.id),
+    })),
+    proofCard("receipt", receiptFile, "receipt.json"),
+  ];
+}
+
+async function account(address) {
+  const answer = await ask(`v1/accounts/${address}`);
+  if (!answer.account) return problem("Account", answer);
+  const { balance, nonce } = answer.account;
+  const isUsed = balance !== "0" || nonce !== "0";
+  return [
+    title("Account"),
+    card(isUsed ? "" : "wide", null, facts({
+      Address: code(answer.account.address),
+      Balance: element("b", "", units(balance)),
+      "Next nonce": [nonce, small("which is how many transfers it has sent")],
+      "As of": answer.height > 0 ? ["block ", blockLink(answer.height)] : "the genesis",
+    }), small("Pending transfers are not counted. A node keeps no list of an account's transfers: find one by its id.")),
+    ...(isUsed ? [proofCard("balance's proof", link(`v1/accounts/${answer.account.address}/proof`).href, "balance.json")] : []),
+  ];
+}
+
+const presencePill = ({ presence }) => pill(...PRESENCE[presence].slice(0, 2));
+const lastSeen = ({ seen_ms }) => (seen_ms === null ? "never" : ago(seen_ms));
+
+async function validator(number, status) {
+  const i = /^\d+$/.test(number) ? Number(number) : -1;
+  if (!known.validators[i]) return problem("Validator", { code: "not_found", message: `the validators are numbered from 0 to ${known.validators.length - 1}` });
+  const [{ validators, certificates }, rounds] = await Promise.all([get("v1/validators"), get("v1/rounds")]);
+  const [it, entry] = [validators[i], known.validators[i]];
+  const charge = known.evidence?.charges.find((charge) => charge.culprits.includes(i));
+  const offence = charge?.offence.kind === "votes" ? "It signed votes that conflict. " : "It signed two blocks for one round. ";
+  const certified = rounds.filter((round) => round.justified_by || round.finalized_by);
+  const mark = (round) => {
+    const kind = round.proposer === i ? "justified" : signed(round.justified_by, i) || signed(round.finalized_by, i) ? "final" : "absent";
+    const cell = round.height === null ? element("a", "") : link(`block/${round.height}`);
+    return Object.assign(cell, { className: kind, title: `round ${round.round}` });
+  };
+  const strip = element("div", "grid", ...certified.map(mark));
+  strip.style.setProperty("--columns", 12);
+  return [
+    title([element("span", "quiet", `#${i} `), element("bdi", "", nameOf(i))], presencePill(it), ...(charge ? [pill("convicted", "bad")] : []),
+      element("nav", "", link("validators", "All validators"))),
+    card("", null, facts({
+      Evidence: charge && [offence, Object.assign(link("v1/evidence", "Download the evidence"), { download: "evidence.json" })],
+      State: i === status.validator ? "It is this node." : PRESENCE[it.presence][2],
+      "Last seen": lastSeen(it),
+      Certificates: `${it.signed} of the last ${certificates}${it.signed_round === null ? "" : `, most lately of round ${count(it.signed_round)}`}`,
+      "Last block": it.last_block === null ? "none since this node started" : blockLink(it.last_block),
+      "Vote key": code(entry.vote_key),
+      "Network key": code(entry.network_key),
+    })),
+    card("", [`The last ${numbered(certified.length, "certified round")}`], strip,
+      legend([["final", "signed"], ["justified", "proposed"], ["absent", "neither"]]),
+      small("A certificate holds only the first quorum of votes, so a distant validator may be in none.")),
+  ];
+}
+
+async function validators(_, status) {
+  const { validators, certificates } = await get("v1/validators");
+  const rank = (it) => (known.culprits.has(it.validator) ? -1 : ["silent", "up", "unknown", "voting"].indexOf(it.presence));
+  const row = (it) => [
+    validatorLink(it.validator),
+    known.culprits.has(it.validator) ? pill("convicted", "bad") : presencePill(it),
+    lastSeen(it),
+    String(it.signed),
+    it.last_block === null ? "" : blockLink(it.last_block),
+  ];
+  const voting = validators.filter((it) => it.presence === "voting").length;
+  return [
+    title("Validators", pill(`${count(voting)} of ${count(status.validators)} voting; ${count(status.quorum)} are needed`, voting < status.quorum ? "warn" : "good")),
+    card("wide", null, table("list", ["Validator", "State", "Last seen", ` Of ${certificates} certificates`, " Last block"],
+      validators.toSorted((a, b) => rank(a) - rank(b)).map(row))),
+  ];
+}
+
+/** `subject` is one segment of the page's address, still encoded, so it cannot name another route. */
+export async function details(kind, subject, status) {
+  draw($("details"), await { block, transfer, account, validator, validators }[kind](subject, status));
+  return $("details").querySelector("h2").textContent;
+}

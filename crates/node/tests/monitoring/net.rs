@@ -1,0 +1,127 @@
+//! A devnet of whole nodes in this process, and the things that can go wrong with it.
+
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use tessel_client::{Client, Verifier};
+use tessel_network::transport::{Datagram, Wire};
+use tessel_node::devnet::{Devnet, Plan, free_addresses};
+use tessel_node::{Config, Hooks, Node};
+use tessel_protocol::{Certificate, Evidence, Height, Offence, SignedTransfer, Signers, Slot, Statement};
+use tessel_protocol::{SigningKey, Transfer, ValidatorId, Wallet, fixture};
+use tessel_store::{DiskEngine, Engine, Order};
+
+pub struct Net {
+    pub name: &'static str,
+    devnet: Devnet,
+    pub configs: Vec<Config>,
+    /// How long a datagram takes.
+    pub delay: Duration,
+    nodes: Vec<Option<(Node, Arc<AtomicBool>)>>,
+}
+
+struct Link {
+    queue: mpsc::Sender<(Instant, Vec<Datagram>)>,
+    is_muted: Arc<AtomicBool>,
+}
+
+impl Wire for Link {
+    fn send(&mut self, batch: Vec<Datagram>) {
+        if !self.is_muted.load(Relaxed) {
+            _ = self.queue.send((Instant::now(), batch));
+        }
+    }
+}
+
+impl Net {
+    pub fn found(folder: &Path, name: &'static str, validators: u16, slot: Duration) -> Self {
+        let (start, slot_ms) = (tessel_node::now(), slot.as_millis() as u32);
+        let plan = Plan { seed: rand::random(), validators, wallets: 10, start, slot_ms, blocks_per_slot: 4 };
+        let devnet = Devnet::derive(plan).unwrap();
+        let configs = devnet.write_local(&folder.join(name)).unwrap();
+        Self { name, devnet, configs, delay: Duration::ZERO, nodes: Vec::new() }
+    }
+
+    /// Adds a follower of the first validator.
+    pub fn with_follower(mut self, folder: &Path) -> Self {
+        let (folder, upstream) = (folder.join(self.name), format!("http://{}", self.configs[0].http));
+        let config = Config::follower(&folder, vec![upstream], free_addresses(1).unwrap()[0]);
+        self.configs.push(config.write(&folder.join("follower")).unwrap());
+        self
+    }
+
+    pub fn targets(&self) -> impl Iterator<Item = (String, String)> {
+        (0..).zip(&self.configs).map(|(number, it)| (format!("{}-{number}", self.name), it.http.to_string()))
+    }
+
+    pub fn start(&mut self, numbers: impl IntoIterator<Item = usize>) {
+        self.nodes.resize_with(self.configs.len(), || None);
+        for number in numbers {
+            let (delay, (queue, queued)) = (self.delay, mpsc::channel());
+            let link = Link { queue, is_muted: Arc::default() };
+            let is_muted = Arc::clone(&link.is_muted);
+            let wire = Box::new(move |mut socket: Box<dyn Wire>| -> Box<dyn Wire> {
+                thread::spawn(move || {
+                    for (sent, batch) in queued {
+                        thread::sleep(delay.saturating_sub(sent.elapsed()));
+                        socket.send(batch);
+                    }
+                });
+                Box::new(link)
+            });
+            let node = Node::start(self.configs[number].clone(), Hooks { wire, ..Hooks::default() });
+            self.nodes[number] = Some((node.unwrap(), is_muted));
+        }
+    }
+
+    pub fn stop(&mut self, number: usize) {
+        tokio::task::block_in_place(|| self.nodes[number] = None);
+    }
+
+    /// It goes on hearing the others, as behind a firewall that is wrong in one direction.
+    pub fn mute(&self, number: usize) {
+        self.nodes[number].as_ref().unwrap().1.store(true, Relaxed);
+    }
+
+    pub fn client(&self) -> Client {
+        let url = format!("http://{}", self.configs[0].http);
+        Client::new(&url, Verifier::new(Arc::clone(&self.devnet.chain))).unwrap()
+    }
+
+    pub fn payment(&self, nonce: u64) -> SignedTransfer {
+        let (wallet, to, chain) = (Wallet::dev(0), Wallet::dev(1).address(), self.devnet.chain.id());
+        let (from, last_valid_slot) = (wallet.address(), Slot(100_000));
+        wallet.sign(Transfer { chain, from, to, amount: 5, fee: 1, nonce, last_valid_slot, tag: None })
+    }
+
+    /// Evidence that this validator voted twice in a round.
+    pub fn double_vote(&self, culprit: ValidatorId) -> Evidence {
+        let (chain, key) = (&self.devnet.chain, self.devnet.plan.keys(culprit).vote_key());
+        let [first, second] = [0, 1].map(|branch| {
+            let vote = fixture::finalize(1, branch);
+            let share = key.sign(&chain.message(&Statement::Vote(vote)));
+            let signature = chain.scheme().aggregate(&[&share]).unwrap();
+            Certificate { vote, signers: Signers::of(chain.size(), [culprit]), signature }
+        });
+        let mut evidence = Evidence::new(chain);
+        evidence.add(&Offence::votes(first, second).verify(chain).unwrap(), chain);
+        evidence
+    }
+
+    /// Restarts the first validator with the nonces of a final block spoilt, which only the API reads.
+    pub fn damage(&mut self, height: Height) {
+        let header =
+            self.nodes[0].as_ref().unwrap().0.handle().store().final_header(height).unwrap().unwrap();
+        self.stop(0);
+        let engine = DiskEngine::open(&self.configs[0].data.join("store")).unwrap();
+        let suffix = [&header.checkpoint().hash.0[..], &[0]].concat();
+        let bodies = engine.scan(b"p".to_vec()..=b"q".to_vec(), Order::Ascending, 1_000).unwrap();
+        let (key, _) = bodies.into_iter().find(|(key, _)| key.ends_with(&suffix)).unwrap();
+        engine.write(vec![(key, Some(vec![0xff; 99].into()))]).unwrap();
+        drop(engine);
+        self.start([0]);
+    }
+}
