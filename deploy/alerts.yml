@@ -48,6 +48,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} finds {{ $value }} validators not voting, over half of what the chain can spare. `tessel status` names them."
 
+      - alert: TesselIncompatiblePeers
+        expr: tessel_incompatible_validators > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot talk with the release of {{ $value }} validators. Upgrade whichever is older."
+
       - alert: TesselNotCatchingUp
         expr: delta(tessel_height[5m]) == 0 and on (instance) tessel_phase{phase=~"starting|catching_up"} == 1
         for: 10m

@@ -27,7 +27,7 @@ const EXPECTED: [(&str, &[u16], &[&str]); 11] = [
     ("stalled", &[2, 3], &["Down"]),
     ("muted", &[0, 1, 2], &["SkippedRounds", "ValidatorsMissing"]),
     ("muted", &[3], &["SkippedRounds", "Unheard"]),
-    ("alone", &[0], &["NotCatchingUp", "NotVoting", "ValidatorsMissing"]),
+    ("alone", &[0], &["IncompatiblePeers", "NotCatchingUp", "NotVoting", "ValidatorsMissing"]),
     ("alone", &[1, 2], &["Down"]),
     ("slow", &[0, 1, 2], &["SlowFinality"]),
     ("offender", &[0, 1, 2, 3], &["NewOffender"]),
@@ -72,7 +72,7 @@ fn each_alert_fires_where_it_should_and_nowhere_else_and_each_panel_has_data() {
 }
 
 async fn misbehave(
-    [healthy, stalled, muted, offender, forked, ailing, ..]: &mut [Net; 8],
+    [healthy, stalled, muted, offender, forked, ailing, _, alone]: &mut [Net; 8],
     slot: Duration,
     time: Duration,
 ) {
@@ -81,6 +81,7 @@ async fn misbehave(
     let end = Instant::now() + time;
     [2, 3].into_iter().for_each(|number| stalled.stop(number));
     muted.mute(3);
+    alone.play_later_release(ValidatorId(2));
     offender.client().hand_in(&offender.double_vote(ValidatorId(1))).await.unwrap();
     assert!(forked.client().hand_in(&forked.double_vote(ValidatorId(0))).await.unwrap().halted);
     // A single failure must be enough.

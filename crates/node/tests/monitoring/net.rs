@@ -1,5 +1,6 @@
 //! A devnet of whole nodes in this process, and the things that can go wrong with it.
 
+use std::net::UdpSocket;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
@@ -7,7 +8,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use tessel_client::{Client, Verifier};
-use tessel_network::transport::{Datagram, Wire};
+use tessel_network::directory::{Directory, Effect, TICK};
+use tessel_network::transport::{Datagram, Setup, Transport, UdpWire, Wire};
+use tessel_network::{Release, Versions};
 use tessel_node::devnet::{Devnet, Plan, free_addresses};
 use tessel_node::{Config, Hooks, Node};
 use tessel_protocol::{Certificate, Evidence, Height, Offence, SignedTransfer, Signers, Slot, Statement};
@@ -84,6 +87,32 @@ impl Net {
     /// It goes on hearing the others, as behind a firewall that is wrong in one direction.
     pub fn mute(&self, number: usize) {
         self.nodes[number].as_ref().unwrap().1.store(true, Relaxed);
+    }
+
+    /// Plays a validator whose release speaks another wire. It greets the first validator for as long as the test runs.
+    pub fn play_later_release(&self, me: ValidatorId) {
+        let (chain, secret) = (&self.devnet.chain, &self.devnet.plan.keys(me).network_secret());
+        let udp = |number: usize| self.configs[number].validator.as_ref().unwrap().udp;
+        let socket = Arc::new(UdpSocket::bind(udp(me.index())).unwrap());
+        let (wire, counters) = (Box::new(UdpWire(Arc::clone(&socket))), Arc::default());
+        let setup = Setup { chain, me, secret, socket, wire, mbit_s: 1, counters, deliver: Box::new(drop) };
+        let transport = Transport::start(setup).unwrap();
+        let release = Release { name: "9.0.0".into(), wire: Versions { writes: 9, oldest: 9, newest: 9 } };
+        let mut directory = Directory::new(Arc::clone(chain), me, release, None, Instant::now());
+        directory.list(ValidatorId(0), udp(0));
+        thread::spawn(move || {
+            loop {
+                directory.tick(Instant::now());
+                if let Some((from, note)) = transport.next_note(TICK) {
+                    directory.receive(from, &note, Instant::now());
+                }
+                for effect in directory.take_effects() {
+                    if let Effect::Send { to, address, note } = effect {
+                        transport.send_note(to, address, &note);
+                    }
+                }
+            }
+        });
     }
 
     pub fn client(&self) -> Client {

@@ -60,6 +60,18 @@ export function pill(text, tone) {
   return made;
 }
 
+export const presencePill = ({ presence, release }) =>
+  (release?.compatible === false ? pill("incompatible", "bad") : pill(...PRESENCE[presence].slice(0, 2)));
+export const standingPill = (it) => (known.culprits.has(it.validator) ? pill("convicted", "bad") : presencePill(it));
+export const lastSeen = ({ seen_ms }) => (seen_ms === null ? "never" : ago(seen_ms));
+
+/** A column whose heading begins with a space holds numbers. */
+export function table(id, headings, rows) {
+  const row = (tag, cells) => element("tr", "", ...cells.map((cell, i) => element(tag, headings[i][0] === " " ? "number" : "", cell)));
+  const body = element("tbody", "", ...rows.map((cells) => row("td", cells)));
+  return Object.assign(element("table", "", element("thead", "", row("th", headings)), body), { id });
+}
+
 /** Replaces only the children that differ, so that a link under the pointer or a selection outlives a refresh. */
 export function draw(parent, children) {
   children.forEach((child, i) => {

@@ -1,7 +1,7 @@
 // A page for each block, transfer, account and validator, and the list of validators.
 
 import { $, PRESENCE, ago, ask, blockLink, code, count, draw, element, get, grid, known, legend, link, nameOf } from "./common.js";
-import { pill, signed, small, tamed, timeOf, units, validatorLink } from "./common.js";
+import { lastSeen, pill, presencePill, signed, small, standingPill, table, tamed, timeOf, units, validatorLink } from "./common.js";
 
 /** As many as /v1/blocks/{height}/summary lists. */
 const LISTED_TRANSFERS = 50;
@@ -16,13 +16,6 @@ const numbered = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" 
 function facts(rows) {
   const given = Object.entries(rows).filter(([, value]) => value != null);
   return element("dl", "", ...given.flatMap(([term, value]) => [element("dt", "", term), element("dd", "", ...[value].flat())]));
-}
-
-/** A column whose heading begins with a space holds numbers. */
-function table(id, headings, rows) {
-  const row = (tag, cells) => element("tr", "", ...cells.map((cell, i) => element(tag, headings[i][0] === " " ? "number" : "", cell)));
-  const body = element("tbody", "", ...rows.map((cells) => row("td", cells)));
-  return Object.assign(element("table", "", element("thead", "", row("th", headings)), body), { id });
 }
 
 function when(beat, status) {
@@ -71,7 +64,7 @@ async function block(height, status) {
 
   const kindOf = (i) => (signed(finalized_by, i) ? "final" : signed(justified_by, i) ? "justified" : "absent");
   const total = (kind) => known.validators.filter((_, i) => kindOf(i) === kind).length;
-  const kinds = [["final", "to finalize"], ["justified", "to justify only"], ["absent", "neither"]];
+  const kinds = [["final", "to finalize"], ["justified", "to justify only"], ["absent", "in neither certificate"]];
   return [
     title(`Block ${count(header.height)}`, pill("final", "good"), steps),
     card("", null, facts({
@@ -83,7 +76,7 @@ async function block(height, status) {
       Parent: header.height > 1 ? link(`block/${header.height - 1}`, code(header.parent.hash)) : "The genesis",
       "State after it": [code(header.state.root), small(`${numbered(header.state.accounts, "account")}; ${units(header.state.burned)} burned so far`)],
     })),
-    card("", ["Who signed"], grid(kindOf), legend(kinds.map(([kind, words]) => [kind, `${count(total(kind))} ${words}`])),
+    card("", ["Who signed"], grid(kindOf), legend(kinds.filter(([kind]) => total(kind) > 0).map(([kind, words]) => [kind, `${count(total(kind))} ${words}`])),
       small(finalized_by ? "A certificate holds only the first quorum of votes." : "It is final by a later block's certificate.")),
     card("wide", ["Transfers", pages], list),
   ];
@@ -130,9 +123,6 @@ async function account(address) {
   ];
 }
 
-const presencePill = ({ presence }) => pill(...PRESENCE[presence].slice(0, 2));
-const lastSeen = ({ seen_ms }) => (seen_ms === null ? "never" : ago(seen_ms));
-
 async function validator(number, status) {
   const i = /^\d+$/.test(number) ? Number(number) : -1;
   if (!known.validators[i]) return problem("Validator", { code: "not_found", message: `the validators are numbered from 0 to ${known.validators.length - 1}` });
@@ -157,6 +147,9 @@ async function validator(number, status) {
       "Last seen": lastSeen(it),
       Certificates: `${it.signed} of the last ${certificates}${it.signed_round === null ? "" : `, most lately of round ${count(it.signed_round)}`}`,
       "Last block": it.last_block === null ? "none since this node started" : blockLink(it.last_block),
+      Release: it.release && [tamed(it.release.name), small(`It writes wire version ${it.release.writes}, and reads ${it.release.oldest} to ${it.release.newest}.`,
+        it.release.compatible ? "" : " This node cannot talk with it: upgrade the older of the two.")],
+      "Moved to": it.moved_to && code(it.moved_to),
       "Vote key": code(entry.vote_key),
       "Network key": code(entry.network_key),
     })),
@@ -171,15 +164,16 @@ async function validators(_, status) {
   const rank = (it) => (known.culprits.has(it.validator) ? -1 : ["silent", "up", "unknown", "voting"].indexOf(it.presence));
   const row = (it) => [
     validatorLink(it.validator),
-    known.culprits.has(it.validator) ? pill("convicted", "bad") : presencePill(it),
+    standingPill(it),
     lastSeen(it),
+    tamed(it.release?.name ?? ""),
     String(it.signed),
     it.last_block === null ? "" : blockLink(it.last_block),
   ];
   const voting = validators.filter((it) => it.presence === "voting").length;
   return [
     title("Validators", pill(`${count(voting)} of ${count(status.validators)} voting; ${count(status.quorum)} are needed`, voting < status.quorum ? "warn" : "good")),
-    card("wide", null, table("list", ["Validator", "State", "Last seen", ` Of ${certificates} certificates`, " Last block"],
+    card("wide", null, table("list", ["Validator", "State", "Last seen", "Release", ` Of ${certificates} certificates`, " Last block"],
       validators.toSorted((a, b) => rank(a) - rank(b)).map(row))),
   ];
 }

@@ -1,12 +1,14 @@
 // The front page: how the chain is doing, round by round, and who is alive.
 
 import { $, PRESENCE, ago, beatMs, blockLink, count, draw, duration, element, get, grid, known, legend, link } from "./common.js";
-import { pill, small, timeOf, validatorLink } from "./common.js";
+import { lastSeen, pill, small, standingPill, table, timeOf, validatorLink } from "./common.js";
 
 const SHOWN_ROWS = 11;
 const RATE_SLOTS = 8;
 const HISTORY_ROUNDS = 48;
 const NAMED_VALIDATORS = 6;
+/** So few validators each get a row. */
+const TABLED_VALIDATORS = 8;
 
 const OWN_VOTES = {
   counted: ["counted", "good"],
@@ -115,8 +117,8 @@ function drawValidators(status, { validators }) {
 
   const entries = Object.entries(PRESENCE).map(([presence, [words]]) => [presence, words, those(presence).length]);
   entries.push(["culprit", "convicted", known.culprits.size]);
-  const named = ([presence, title]) => {
-    const all = those(presence);
+  const incompatible = validators.filter((it) => it.release?.compatible === false).map((it) => it.validator);
+  const named = ([title, all]) => {
     const names = all.slice(0, NAMED_VALIDATORS).map(validatorLink);
     if (all.length > names.length) names.push(link("validators", `and ${count(all.length - names.length)} more`));
     return all.length > 0 ? [element("p", "names", element("b", "", title), ...names)] : [];
@@ -124,8 +126,10 @@ function drawValidators(status, { validators }) {
   draw($("validators"), [
     grid((i) => (known.culprits.has(i) ? "culprit" : validators[i].presence)),
     legend(entries.filter(([, , number]) => number > 0).map(([kind, words, number]) => [kind, `${count(number)} ${words}`])),
-    ...[["silent", "Silent"], ["up", "Not voting"]].flatMap(named),
-    ...(isFollower ? [small("A follower sees only who signs certificates. A validator's page shows who is missing.")] : []),
+    ...(validators.length <= TABLED_VALIDATORS
+      ? [table("few", ["Validator", "State", " Last seen"], validators.map((it) => [validatorLink(it.validator), standingPill(it), lastSeen(it)]))]
+      : [["Silent", those("silent")], ["Not voting", those("up")], ["Incompatible", incompatible]].flatMap(named)),
+    ...(isFollower ? [small("A follower sees only who signs certificates. A validator can tell who is missing.")] : []),
   ]);
 }
 
