@@ -73,6 +73,7 @@ order in which they were first committed, and each gives its date. They describe
 | [63](63-models-without-a-clock.md) | How can TLC check that same function? | Its timers have names, and the model says which have run out | Yes. Progress is checked over two rounds only |
 | [64](64-attacking-the-rounds.md) | How does the lab attack timers that are local? | Four roles that read ten choices, which a seed or a scenario makes. `sabotage` is the worst mix found | The mix was chosen before the timers' last change |
 | [70](70-a-bridge.md) | How does a contract check a receipt of 1,200 validators, and stop at a fork? | Keys as code, absentees subtracted, tokens minted, and a delay for watchers. 971,000 gas for the worst block | Yes. A deposit has 0.6% of its gas to spare |
+| [73](73-who-is-alive.md) | How does an operator learn who is alive, with no all-to-all? | Listen, and ping the quiet in turn. Alerts are tested in a real Prometheus | Yes. Not run among 1,200 real nodes |
+| [80](80-a-core-thread-that-takes-time.md) | How can the simulator starve a node, and what keeps forged certificates from holding up shards? | It runs the real inbox and charges each step, and a few attackers can stand for 399. A message's kind decides its lane | Yes. Votes still wait behind forgeries |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
-| [80](80-a-core-thread-that-takes-time.md) | How can the simulator starve a node, and what keeps forged certificates from holding up shards? | It runs the real inbox and charges each step, and a few attackers can stand for 399. A message's kind decides its lane | Yes. Votes still wait behind forgeries |

@@ -607,3 +607,10 @@ All of these are **awaiting a second reader**. [Entry 80](80-a-core-thread-that-
 | The inbox's tests | Lanes for priorities, and shards before votes. The two floods run in both lanes | The order changed on purpose |
 | The siege's parked junk | Begins with the byte of each lane | All of it would have gone to the last lane |
 | `explore` | One seed in eight, if it has `mutate`, has it stand for a third of 1,200. Those have the bounds on colluders' time in place of the check that blocks are valid in time | So many may hold each hop up for 0.5 s. The tests' seeds are drawn as before |
+## The pages
+
+Awaiting a second reader.
+
+| Test | Change | Why |
+|---|---|---|
+| The two tests of the page in `node/tests/outside.rs` | Replaced by four. The grid's counts are of voting and silent validators, where they were of signers: 6 and 1 for 5, 1 and 1, and 1,140 and 60 for 800, 340 and 60. The signers are counted on the block's page. Look-ups go to their own pages | The grid showed the last certificates, which in a stall is wrong |
