@@ -19,7 +19,7 @@ export const signed = (bitmap, i) => !!bitmap && (parseInt(bitmap.substr(2 * (i 
 export function ago(ms) {
   const seconds = Math.floor(Math.max(0, ms) / 1000);
   const [size, unit] = [[86_400, "days"], [3_600, "h"], [60, "min"]].find(([size]) => seconds >= 2 * size) ?? [1, "s"];
-  return `${count(Math.floor(seconds / size))} ${unit} ago`;
+  return [count(Math.floor(seconds / size)), unit, "ago"].join("\u00a0");
 }
 
 /** The API's words for a validator's presence: what the page calls it, its tone, and what it means. */

@@ -27,17 +27,17 @@ function when(beat, status) {
 function proofCard(noun, href, file) {
   const button = Object.assign(element("a", "button", `Download the ${noun}`), { href, download: file });
   return card("", ["Check it yourself"],
-    text(`This page shows the node's word. The ${noun} is proof, for anyone who has the chain's genesis.`),
+    text(`This page shows the node's word. Anyone who has the chain's genesis can check the ${noun} offline.`),
     text(button), text(element("code", "command", `tessel verify ${file} --genesis genesis.json`)));
 }
 
 const sentence = (message) => `${tamed(message, 300).replace(/^./, (first) => first.toUpperCase())}.`;
 const problem = (noun, { code, message }) => [title(noun, pill(code.replaceAll("_", " "), "warn")), card("wide", null, text(sentence(message)))];
 
-/** An answer that cannot change is asked for once. */
+/** An answer that only a fork can change is asked for once. */
 let settled = null;
-async function askUntil(path, isSettled) {
-  if (settled?.chain === known.chain) return settled.answer;
+async function askUntil(path, status, isSettled) {
+  if (settled?.chain === known.chain && status.phase !== "halted") return settled.answer;
   const answer = await ask(path);
   if (isSettled(answer)) settled = { chain: known.chain, answer };
   return answer;
@@ -45,7 +45,7 @@ async function askUntil(path, isSettled) {
 
 async function block(height, status) {
   const from = Math.min(2 ** 31, Math.max(0, parseInt(new URLSearchParams(location.search).get("from")) || 0));
-  const answer = await askUntil(`v1/blocks/${height}/summary?from=${from}`, (it) => it.header);
+  const answer = await askUntil(`v1/blocks/${height}/summary?from=${from}`, status, (it) => it.header);
   if (!answer.header) return problem("Block", answer);
   const { header, hash, justified_by, finalized_by, transfers } = answer;
   const steps = element("nav", "");
@@ -84,7 +84,7 @@ async function block(height, status) {
 
 let receiptFile = null;
 async function transfer(id, status) {
-  const answer = await askUntil(`v1/transfers/${id}`, (it) => it.receipt);
+  const answer = await askUntil(`v1/transfers/${id}`, status, (it) => it.receipt);
   const unpaid = { pending: "It is not paid yet. This page will say when it is.", expired: "The node says that it was not paid, and never will be." }[answer.status];
   if (unpaid) return [title("Transfer", pill(answer.status, "warn")), card("wide", null, facts({ Id: code(answer.id), Meaning: unpaid }))];
   if (!answer.receipt) return problem("Transfer", answer);
@@ -119,7 +119,7 @@ async function account(address) {
       "Next nonce": [nonce, small("which is how many transfers it has sent")],
       "As of": answer.height > 0 ? ["block ", blockLink(answer.height)] : "the genesis",
     }), small("Pending transfers are not counted. A node keeps no list of an account's transfers: find one by its id.")),
-    ...(isUsed ? [proofCard("balance's proof", link(`v1/accounts/${answer.account.address}/proof`).href, "balance.json")] : []),
+    ...(isUsed ? [proofCard("proof", link(`v1/accounts/${answer.account.address}/proof`).href, "balance.json")] : []),
   ];
 }
 

@@ -13,7 +13,7 @@ const TABLED_VALIDATORS = 8;
 const OWN_VOTES = {
   counted: ["counted", "good"],
   late: ["late", "", "Peers hear this node, but a quorum votes sooner. That is usual for a distant validator."],
-  no_quorum: ["no quorum", "warn", "Peers hear this node, but too few of them vote."],
+  no_quorum: ["no quorum", "warn", "Peers hear this node, but nothing becomes final."],
   unheard: ["lost", "bad", "No peer answers this node. Check its firewall, and the address that the others have for it."],
   not_signing: ["none", "warn", "This node is not signing."],
 };
