@@ -223,6 +223,8 @@ fn the_pages_show_1200_validators_and_their_fork() {
     );
 
     stage.core().convict(0..800, 400..1_200);
+    stage.core().enter(Phase::Halted);
+    stage.core().take_attendance(1, |_| None);
     let page = browse(&stage, "", "page-fork", "1320,1120");
     assert!(shows_alarm(&page) && page.contains("400 of the 1,200 validators"), "{page}");
     assert_eq!(cells(&page, ["culprit"]), [400]);

@@ -113,10 +113,12 @@ function drawValidators(status, { validators }) {
   const voting = those("voting").length;
   const isFollower = status.validator === null;
   tile("voting", `${count(voting)} of ${count(status.validators)}`, `${isFollower ? "in recent certificates; " : ""}${count(status.quorum)} are needed`);
+  if (status.phase === "halted") tile("voting", "–", "a halted node asks nobody");
   $("voting").className = voting < status.quorum ? "short" : "";
 
-  const entries = Object.entries(PRESENCE).map(([presence, [words]]) => [presence, words, those(presence).length]);
-  entries.push(["culprit", "convicted", known.culprits.size]);
+  const classOf = (i) => (known.culprits.has(i) ? "culprit" : validators[i].presence);
+  const entries = Object.entries({ ...PRESENCE, culprit: ["convicted"] })
+    .map(([kind, [words]]) => [kind, words, validators.filter((_, i) => classOf(i) === kind).length]);
   const incompatible = validators.filter((it) => it.release?.compatible === false).map((it) => it.validator);
   const named = ([title, all]) => {
     const names = all.slice(0, NAMED_VALIDATORS).map(validatorLink);
@@ -124,11 +126,11 @@ function drawValidators(status, { validators }) {
     return all.length > 0 ? [element("p", "names", element("b", "", title), ...names)] : [];
   };
   draw($("validators"), [
-    grid((i) => (known.culprits.has(i) ? "culprit" : validators[i].presence)),
+    grid(classOf),
     legend(entries.filter(([, , number]) => number > 0).map(([kind, words, number]) => [kind, `${count(number)} ${words}`])),
     ...(validators.length <= TABLED_VALIDATORS
       ? [table("few", ["Validator", "State", " Last seen"], validators.map((it) => [validatorLink(it.validator), standingPill(it), lastSeen(it)]))]
-      : [["Silent", those("silent")], ["Not voting", those("up")], ["Incompatible", incompatible]].flatMap(named)),
+      : [["Convicted", [...known.culprits]], ["Silent", those("silent")], ["Not voting", those("up")], ["Incompatible", incompatible]].flatMap(named)),
     ...(isFollower ? [small("A follower sees only who signs certificates. A validator can tell who is missing.")] : []),
   ]);
 }
