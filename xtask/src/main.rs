@@ -5,6 +5,7 @@ mod checker;
 mod fuzz;
 mod operate;
 mod package;
+mod mutants;
 mod proof;
 mod quick;
 mod refind;
@@ -67,6 +68,8 @@ enum Task {
         /// Plant only the bugs whose name contains this.
         filter: Option<String>,
     },
+    /// Measure how many of cargo-mutants' changes the spec catches, and the tests. It takes hours of processor time.
+    Mutants(mutants::Options),
     /// Take the audits' fixes out one at a time, and see how soon `explore` finds each bug unscripted.
     Refind(refind::Options),
     /// Attack one real node of 1,200 with 399 colluders, and compare each figure with its target. Needs four idle cores.
@@ -90,6 +93,9 @@ enum Task {
     },
     /// Check the proofs, and that their definitions are the spec's and the code's. Needs Coq.
     Proof,
+    /// Write what the Rust makes of the small cases that `proof` compares.
+    #[command(hide = true)]
+    Cases { out: PathBuf },
     /// Test the TypeScript SDK, against a running chain too. Needs Node.js.
     Sdk,
     /// Test the bridge's contract and relayer on a real EVM, against a running chain. Needs Node.js.
@@ -132,6 +138,8 @@ fn main() -> Result<()> {
         Task::Compare(options) => replay::random::check(&checker()?, &options),
         Task::Traces => replay::fresh::check(&checker()?),
         Task::Planted { filter } => replay::planted::check(&checker()?, filter.as_deref()),
+        Task::Mutants(options) => mutants::run(&checker()?, &options),
+        Task::Cases { out } => proof::write_cases(&out),
         Task::Refind(options) => refind::run(&options),
         Task::Siege { rows } => shell::run(
             shell::cargo().args(["bench", "-p", "tessel-node", "--bench", "siege", "--"]).args(rows),

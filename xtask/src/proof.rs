@@ -4,6 +4,7 @@
 //! cases, and both the TLA+ and the Coq must give the same answers.
 
 use std::fs;
+use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
@@ -15,6 +16,7 @@ use crate::shell;
 
 /// In the order in which they need each other, each with how many theorems it prints the assumptions of.
 const FILES: [(&str, usize); 4] = [("Accountability", 3), ("Signing", 1), ("Cases", 0), ("Definitions", 1)];
+pub const TLA_CASES: &str = "Cases.tla";
 const LAST_ROUND: u32 = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -33,15 +35,12 @@ pub fn check_if_possible(checker: &Checker) -> Result<()> {
 
 pub fn check(checker: &Checker) -> Result<()> {
     let scratch = tempfile::tempdir()?;
-    let imports =
-        "From Coq Require Import List. Require Import Accountability Signing. Import ListNotations.";
+    write_cases(scratch.path())?;
     for (name, theorems) in FILES {
         let file = format!("{name}.v");
-        let text = match name {
-            "Cases" => format!("{imports}\n{}", Language::Coq.cases()?),
-            _ => fs::read_to_string(shell::root().join("spec/proof").join(&file))?,
-        };
-        fs::write(scratch.path().join(&file), text)?;
+        if name != "Cases" {
+            fs::copy(shell::root().join("spec/proof").join(&file), scratch.path().join(&file))?;
+        }
         let output = Command::new("coqc").current_dir(scratch.path()).arg(&file).output();
         let output = output.context("could not start coqc; install Coq 8.16 (Debian's package is coq)")?;
         let [assumptions, errors] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
@@ -49,7 +48,26 @@ pub fn check(checker: &Checker) -> Result<()> {
         let closed = assumptions.matches("Closed under the global context").count();
         ensure!(closed == theorems, "a theorem of {file} rests on something unproved:\n{assumptions}");
     }
-    let cases = format!("---- MODULE Cases ----\nEXTENDS Rules\n{}====\n", Language::Tla.cases()?);
+    ensure!(
+        agrees(checker, scratch.path())?,
+        "the TLA+ and the Rust differ; see target/spec/Definitions.log"
+    );
+    println!("proof: {} passed, 0 failed", FILES.iter().map(|(_, theorems)| theorems).sum::<usize>() + 1);
+    Ok(())
+}
+
+pub fn write_cases(out: &Path) -> Result<()> {
+    let imports =
+        "From Coq Require Import List. Require Import Accountability Signing. Import ListNotations.";
+    fs::create_dir_all(out)?;
+    fs::write(out.join("Cases.v"), format!("{imports}\n{}", Language::Coq.cases()?))?;
+    let module = format!("---- MODULE Cases ----\nEXTENDS Rules\n{}====\n", Language::Tla.cases()?);
+    Ok(fs::write(out.join(TLA_CASES), module)?)
+}
+
+/// Whether the TLA+ gives the answers that were written to this folder.
+pub fn agrees(checker: &Checker, cases: &Path) -> Result<bool> {
+    let cases = fs::read_to_string(cases.join(TLA_CASES))?;
     let config = "CONSTANTS N = 4 None = None Dropped = {}";
     let output = checker.run(&Model {
         module: "Definitions",
@@ -57,10 +75,8 @@ pub fn check(checker: &Checker) -> Result<()> {
         generated: Some(("Cases", &cases)),
         workers: 1,
     })?;
-    let log = checker::save_log("Definitions", &output)?;
-    ensure!(checker::completed(&output), "Rules.tla and the Rust differ; see {}", log.display());
-    println!("proof: {} passed, 0 failed", FILES.iter().map(|(_, theorems)| theorems).sum::<usize>() + 1);
-    Ok(())
+    checker::save_log("Definitions", &output)?;
+    Ok(checker::completed(&output))
 }
 
 impl Language {

@@ -11,7 +11,7 @@ use serde::Deserialize;
 use crate::shell;
 
 /// Test programs, by their names in a crate's tests/ folder: the store's `faults`, and the lab's long runs.
-const SLOW: [&str; 7] = ["faults", "audits", "catching_up", "drills", "halts", "links", "sim"];
+pub const SLOW: [&str; 7] = ["faults", "audits", "catching_up", "drills", "halts", "links", "sim"];
 
 #[derive(Deserialize)]
 struct Workspace {

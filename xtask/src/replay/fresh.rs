@@ -41,7 +41,11 @@ impl Lab {
         let mut cargo = shell::cargo();
         cargo.current_dir(source).args(["build", "--quiet", "--package", "tessel-lab", "--target-dir"]);
         shell::run(cargo.arg(target))?;
-        Ok(Self(target.join("debug/tessel-lab")))
+        Ok(Self::built_in(target))
+    }
+
+    pub fn built_in(target: &Path) -> Self {
+        Self(target.join("debug/tessel-lab"))
     }
 
     pub fn command(&self, runner: Runner, scenario: &Path) -> Command {

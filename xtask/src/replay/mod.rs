@@ -13,8 +13,8 @@ mod tampering;
 
 use anyhow::Result;
 
-use self::judging::{Judge, Verdict};
-pub use self::run::Run;
+pub use self::judging::{Judge, Verdict};
+pub use self::run::{Run, Trace};
 use crate::checker::Checker;
 
 /// `cargo xtask replay`: checks each trace against one node's spec, and then all against each other.

@@ -164,7 +164,7 @@ fn plant(bugs: &[Bug]) -> Result<BTreeMap<PathBuf, String>> {
 pub fn check(checker: &Checker, filter: Option<&str>) -> Result<()> {
     let (scratch, mut bugs) = (shell::target().join("planted"), Bug::all()?);
     let (copy, target, changed) = (scratch.join("source"), scratch.join("target"), plant(&bugs)?);
-    SOURCE.iter().try_for_each(|part| mirror(&shell::root().join(part), &copy.join(part), &changed))?;
+    copy_source_with(&copy, &changed)?;
     let (lab, driver) = (Lab::build(&copy, &target)?, random::build(&copy, &target)?);
     let sound = random::record(&mut Command::new(&driver), &scratch.join("runs/sound"), &Options::USUAL)?;
     let planted = Planted { lab, driver, sound };
@@ -182,7 +182,11 @@ pub fn check(checker: &Checker, filter: Option<&str>) -> Result<()> {
 }
 
 pub fn copy_source(copy: &Path) -> Result<()> {
-    SOURCE.iter().try_for_each(|part| mirror(&shell::root().join(part), &copy.join(part), &BTreeMap::new()))
+    copy_source_with(copy, &BTreeMap::new())
+}
+
+pub fn copy_source_with(copy: &Path, changed: &BTreeMap<PathBuf, String>) -> Result<()> {
+    SOURCE.iter().try_for_each(|part| mirror(&shell::root().join(part), &copy.join(part), changed))
 }
 
 /// Makes `to` a copy of `from`, but for the `changed` files. Files that are equal already are left alone, so Cargo

@@ -24,6 +24,10 @@ pub struct Options {
 
 impl Options {
     pub const USUAL: Self = Self { seeds: 4, first_seed: 0 };
+
+    pub fn arguments(&self) -> [String; 3] {
+        [self.first_seed, self.seeds, INPUTS as u64].map(|it| it.to_string())
+    }
 }
 
 /// Builds the driver, and returns where it is.
@@ -39,9 +43,7 @@ pub fn record(driver: &mut Command, out: &Path, options: &Options) -> Result<Vec
     if out.exists() {
         fs::remove_dir_all(out)?;
     }
-    shell::run(
-        driver.arg(out).args([options.first_seed, options.seeds, INPUTS as u64].map(|it| it.to_string())),
-    )?;
+    shell::run(driver.args(options.arguments()).arg(out))?;
     let mut folders = fs::read_dir(out)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
     folders.sort();
     folders.iter().map(|folder| Run::read(folder)).collect()

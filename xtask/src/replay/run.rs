@@ -26,23 +26,28 @@ pub struct Trace {
 }
 
 impl Run {
-    pub fn read(out: &Path) -> Result<Self> {
+    pub fn genesis(out: &Path) -> Result<Genesis> {
         let path = out.join("genesis.json");
         let genesis = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
-        let genesis: Genesis = serde_json::from_slice(&genesis).context("genesis.json is not a genesis")?;
+        serde_json::from_slice(&genesis).context("genesis.json is not a genesis")
+    }
+
+    pub fn read(out: &Path) -> Result<Self> {
+        let genesis = Self::genesis(out)?;
         let folder = out.join("traces");
         let entries = fs::read_dir(&folder).with_context(|| format!("cannot read {}", folder.display()))?;
         let mut files = entries.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
         files.retain(|file| file.extension().is_some_and(|extension| extension == "jsonl"));
         ensure!(!files.is_empty(), "{} holds no traces", folder.display());
         files.sort_by_key(|file| (file.as_os_str().len(), file.clone()));
-        let traces = files.into_iter().map(|file| Trace::read(file, &genesis)).collect::<Result<_>>()?;
+        let traces =
+            files.into_iter().map(|file| Trace::read(file, &genesis, usize::MAX)).collect::<Result<_>>()?;
         Ok(Self { genesis, traces })
     }
 }
 
 impl Trace {
-    fn read(file: PathBuf, genesis: &Genesis) -> Result<Self> {
+    pub fn read(file: PathBuf, genesis: &Genesis, most_lines: usize) -> Result<Self> {
         let text = fs::read_to_string(&file).with_context(|| format!("cannot read {}", file.display()))?;
         let name = file.file_name().unwrap_or_default().to_string_lossy();
         let validator = name.split('.').next().and_then(|number| number.parse().ok());
@@ -50,7 +55,9 @@ impl Trace {
             validator.with_context(|| format!("{} is not named after a validator", file.display()))?;
         let mut lines = Vec::new();
         // A node that was killed while writing leaves its last line unfinished.
-        for (line, number) in text.split_inclusive('\n').filter(|line| line.ends_with('\n')).zip(1..) {
+        for (line, number) in
+            text.split_inclusive('\n').filter(|line| line.ends_with('\n')).zip(1..=most_lines)
+        {
             let event = parse(line, genesis)
                 .with_context(|| format!("{}:{number} is not an event", file.display()))?;
             lines.extend(event.into_iter().flat_map(steps).map(|event| (number, event)));

@@ -1,7 +1,7 @@
 //! Gives the rules random inputs, and writes what they did as traces. `cargo xtask compare` runs this, and has TLC
 //! require the same of `spec/Validator.tla`.
 //!
-//! Usage: `random_inputs OUT FIRST_SEED SEEDS INPUTS`
+//! Usage: `random_inputs FIRST_SEED SEEDS INPUTS OUT`
 //!
 //! Inputs that are random throughout never get a validator past its start. So the driver plays a chain, a disk and
 //! peers that mostly make sense, with a different temper for each seed, and aims at the edges: the last millisecond
@@ -45,8 +45,8 @@ impl Scheme for Zeros {
 
 fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
-    let [out, first, seeds, inputs] = &arguments[..] else {
-        return Err("usage: random_inputs OUT FIRST_SEED SEEDS INPUTS".into());
+    let [first, seeds, inputs, out] = &arguments[..] else {
+        return Err("usage: random_inputs FIRST_SEED SEEDS INPUTS OUT".into());
     };
     let (first, seeds, inputs): (u64, u64, usize) = (first.parse()?, seeds.parse()?, inputs.parse()?);
     for (validators, slot_ms, blocks_per_slot, share) in CHAINS {
