@@ -60,8 +60,10 @@ OpenRecord(found) ==
     /\ UNCHANGED <<marks, unrecorded, sent>>
 
 (* The validator's own signature turns up on a vote that its record lacks.  *)
-LoseRecord ==
-    /\ phase # "down" /\ Must("only a record can be lost", record.exists)
+Denies(vote) == record.exists /\ TargetNumber(vote) > record.marks.target
+
+LoseRecord(vote) ==
+    /\ phase # "down" /\ Must("a record is given up only for a vote that it denies", Denies(vote))
     /\ record' = [record EXCEPT !.exists = FALSE] /\ phase' = "starting"
     /\ UNCHANGED <<marks, unrecorded, sent>>
 

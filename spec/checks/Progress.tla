@@ -9,17 +9,18 @@
 (* showing hidden certificates, and lead the round after.                   *)
 EXTENDS Cluster
 
-CONSTANTS Led,       \* The rounds with an honest leader, the last among them.
+CONSTANTS Leaders,   \* Those who may lead a round before the last. That one is 0's, since the honest are all alike.
           Restarts   \* How many there may be.
 
-VARIABLES offered,   \* Who has had the honest leader's block, and in which round.
+VARIABLES draw,      \* The leaders of the rounds before the last.
+          offered,   \* Who has had the honest leader's block, and in which round.
           restarts
 
-variables == <<nodes, signed, offered, restarts>>
+variables == <<nodes, signed, draw, offered, restarts>>
 
-Drawn(round) == IF round \in Led THEN (Rounds - round) % Cardinality(Honest) ELSE N - 1
+Drawn(round) == IF round \in DOMAIN draw THEN draw[round] ELSE IF round = Rounds THEN 0 ELSE N - 1
 
-Init == ClusterInit /\ offered = {} /\ restarts = 0
+Init == ClusterInit /\ draw \in [1 .. Rounds - 1 -> Leaders] /\ offered = {} /\ restarts = 0
 
 Proposed == {proposal.target : proposal \in UNION {signed[v].proposals : v \in Honest}}
 
@@ -63,11 +64,21 @@ Step == \E v \in Honest :
 (* Fairness: steps go on for as long as anything is owed or a timer runs.   *)
 (* TLC checks that they can, by looking for a deadlock.                     *)
 IsIdle == IsQuiet /\ \A v \in Honest : nodes[v].timers = Len(Timers) \/ nodes[v].round > Rounds
-Next   == (Step /\ variables' # variables) \/ (IsIdle /\ UNCHANGED variables)
+Next   == (Step /\ UNCHANGED draw /\ variables' # variables) \/ (IsIdle /\ UNCHANGED variables)
 Spec   == Init /\ [][Next]_variables /\ ([]<>IsIdle \/ []<><<TRUE>>_variables)
 
 IsFinal         == \A v \in Honest : nodes[v].finalized = Rounds
 FinalityResumes == <>IsFinal
+
+(* For longer pasts. No step can be undone, so every fair run comes to rest,*)
+(* and an invariant says the same for far less. It also lets TLC take two   *)
+(* validators that lead nothing for each other.                             *)
+Steps        == Init /\ [][Next]_variables
+IsFinalAtRest == IsIdle => IsFinal
+
+View ==
+    LET Of(v) == <<{round \in 1 .. Rounds : Leader(round) = v}, [nodes[v] EXCEPT !.me = 0], signed[v], {it[2] : it \in {it \in offered : it[1] = v}}>>
+    IN  <<restarts, {<<Of(v), Cardinality({w \in Honest : Of(w) = Of(v)})>> : v \in Honest}>>
 
 (* Must fail.                                                               *)
 NeverFinal == ~IsFinal

@@ -22,7 +22,7 @@ Definition Surrounds a b := SourceNumber a < SourceNumber b /\ TargetNumber b < 
 Definition Conflict a b := DoubleVote a b \/ Surrounds a b \/ Surrounds b a.
 
 Lemma checkpoint_eq_dec (a b : checkpoint) : {a = b} + {a <> b}.
-Proof. repeat decide equality. Qed.
+Proof. repeat decide equality. Defined.
 
 (** The same as a function, which `cargo xtask proof` runs beside the TLA+ and the Rust. *)
 Lemma vote_eq_dec (a b : vote) : {a = b} + {a <> b}.
@@ -111,6 +111,58 @@ Section Fork.
   Qed.
 End Fork.
 
+(** A fork as a function of the certified votes, which `cargo xtask proof` runs beside the TLA+. *)
+Definition same a b := if checkpoint_eq_dec a b then true else false.
+
+Fixpoint descends fuel votes root c :=
+  same root c || match fuel with
+                 | 0 => false
+                 | S fuel => existsb (fun v => match v with
+                                               | JustifyVote s t => same t c && (round s <? round t) && descends fuel votes root s
+                                               | FinalizeVote _ => false
+                                               end) votes
+                 end.
+
+Definition is_fork votes :=
+  let below a b := descends (round b) votes a b in
+  existsb (fun a => existsb (fun b => match a, b with
+                                      | FinalizeVote a, FinalizeVote b =>
+                                          below Genesis a && below Genesis b && negb (below a b) && negb (below b a)
+                                      | _, _ => false
+                                      end) votes) votes.
+
+Lemma same_is_equal a b : same a b = true <-> a = b.
+Proof. unfold same. destruct (checkpoint_eq_dec a b); intuition congruence. Qed.
+
+Section Certified.
+  Variables (N : nat) (signed : vote -> nat -> bool) (votes : list vote).
+  Hypothesis certified : forall v, In v votes <-> HasQuorum N signed v.
+
+  Lemma descends_is_Descends root fuel :
+    forall c, round c <= fuel -> descends fuel votes root c = true <-> Descends N signed root c.
+  Proof.
+    induction fuel as [|fuel IH]; intros c enough; simpl; rewrite orb_true_iff, same_is_equal; split.
+    - intros [-> | [=]]. constructor.
+    - destruct 1; [auto | lia].
+    - intros [-> | ([s t|] & held & found)%existsb_exists]; [constructor | | discriminate].
+      rewrite !andb_true_iff, same_is_equal, Nat.ltb_lt in found. destruct found as [[-> ?] ?].
+      apply link with s; [apply IH; [lia|] | | apply certified]; assumption.
+    - destruct 1 as [|s t]; [auto | right]. apply existsb_exists. exists (JustifyVote s t).
+      rewrite !andb_true_iff, same_is_equal, Nat.ltb_lt, certified, IH by lia. auto.
+  Qed.
+
+  Lemma is_fork_is_Fork : is_fork votes = true <-> exists a b, Fork N signed a b.
+  Proof.
+    unfold is_fork, Fork, Finalized, Justified. rewrite existsb_exists. split.
+    - intros ([|a] & a_held & ([|b] & b_held & found)%existsb_exists); try discriminate. exists a, b.
+      rewrite !andb_true_iff, !negb_true_iff, <- !not_true_iff_false, !descends_is_Descends in found by lia.
+      rewrite <- !certified. tauto.
+    - intros (a & b & fork). rewrite <- !certified in fork. exists (FinalizeVote a). split; [tauto|].
+      apply existsb_exists. exists (FinalizeVote b).
+      rewrite !andb_true_iff, !negb_true_iff, <- !not_true_iff_false, !descends_is_Descends by lia. tauto.
+  Qed.
+End Certified.
+
 (** [near] is a neighbour of [new] if no held vote's target lies strictly between theirs. *)
 Definition Between x low high := TargetNumber low < TargetNumber x < TargetNumber high.
 Definition Neighbour held new near :=
@@ -149,3 +201,4 @@ Qed.
 Print Assumptions accountable_safety.
 Print Assumptions neighbours_suffice.
 Print Assumptions conflicts_is_Conflict.
+Print Assumptions is_fork_is_Fork.

@@ -7,6 +7,12 @@ Sized(n) == INSTANCE Rules WITH N <- n
 
 ASSUME \A i \in DOMAIN Sizes : Quorums[i] = <<Sized(Sizes[i])!Quorum, Sized(Sizes[i])!Third>>
 ASSUME \A i, j \in DOMAIN Votes : Conflicts[i][j] = Conflict(Votes[i], Votes[j])
+ASSUME \A i, j \in DOMAIN Blocks : DoubleProposals[i][j] = Offence(Proposal(Genesis, Blocks[i]), Proposal(Genesis, Blocks[j]))
+ASSUME \A i \in DOMAIN Links : WellFormed[i] = (SourceNumber(Links[i]) < TargetNumber(Links[i]))
+ASSUME \A i \in DOMAIN Crowds : \A verdict \in {1, 2, 3} : Verified[i][verdict] = HasQuorum([signers |-> Crowds[i]])
+ASSUME \A i, j \in DOMAIN Crowds :
+          LET a == [signers |-> Crowds[i]]  b == [signers |-> Crowds[j]]
+          IN  Accused[i][j] = <<Culprits(a, b), Culprits(a, b) # {}, HasQuorum(a) /\ HasQuorum(b)>>
 ASSUME \A i \in DOMAIN SomeMarks, j \in DOMAIN Votes :
           /\ Permitted[i][j] = Permits(SomeMarks[i], Votes[j])
           /\ Raised[i][j] = Higher(SomeMarks[i], MarksOf(Votes[j]))

@@ -94,4 +94,39 @@ Proof.
   apply clean; right; auto.
 Qed.
 
+(** An offence and a step as functions, which `cargo xtask proof` runs beside the TLA+ and the Rust. *)
+Definition offends a b :=
+  match a, b with
+  | Vote a, Vote b => conflicts a b
+  | Proposal a, Proposal b => negb (same a b) && (round a =? round b)
+  | _, _ => false
+  end.
+
+Lemma offends_is_Offence a b : offends a b = true <-> Offence a b.
+Proof.
+  destruct a, b; simpl; try apply conflicts_is_Conflict; try easy.
+  now rewrite andb_true_iff, negb_true_iff, <- not_true_iff_false, same_is_equal, Nat.eqb_eq.
+Qed.
+
+Lemma message_eq_dec (a b : message) : {a = b} + {a <> b}.
+Proof. repeat decide equality. Defined.
+
+Inductive move := sign (m : message) | record (m : message) | send (m : message) | restart (saved : marks).
+
+Definition take '(State k u d r s) move :=
+  match move with
+  | sign m => if Permits k m then Some (State (Higher k (MarksOf m)) (m :: u) d r s) else None
+  | record m => if in_dec message_eq_dec m u then Some (State k u (Higher d (MarksOf m)) (m :: r) s) else None
+  | send m => if in_dec message_eq_dec m r then Some (State k u d r (m :: s)) else None
+  | restart saved => Some (State (Higher (Higher d saved) saved) [] (Higher d saved) r s)
+  end.
+
+Lemma take_is_Step x move y : take x move = Some y -> Step x y.
+Proof.
+  destruct x as [k u d r s], move as [m|m|m|saved]; simpl;
+    [destruct (Permits k m) eqn:? | destruct in_dec | destruct in_dec |]; intros [= <-]; now constructor.
+Qed.
+
 Print Assumptions never_slashable.
+Print Assumptions offends_is_Offence.
+Print Assumptions take_is_Step.

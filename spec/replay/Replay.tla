@@ -8,9 +8,10 @@ EXTENDS Node, Equal
 VARIABLES owed,     \* The events that must come next, to carry out the rules' actions.
           cutting,  \* The last block that the rules asked for.
           written,  \* The unreported blocks that were synced since the start.
-          stale     \* The valid blocks that went so long with no certificate that they may have been dropped.
+          stale,    \* The valid blocks that went so long with no certificate that they may have been dropped.
+          results   \* The beat of each block that it can build on, and the state that it really holds after it.
 
-ties == <<owed, cutting, written, stale>>
+ties == <<owed, cutting, written, stale, results>>
 
 PatienceRounds == 16
 
@@ -33,6 +34,10 @@ IsFaithful(view) ==
     IN  /\ Running /\ NotHalted
         /\ Must("the rules are told of every certificate",
                 memory.highest = [justified |-> rules.justified, finalized |-> rules.finalized, ended |-> rules.round - 1])
+        /\ Must("S3 a valid block with its certificate is justified",
+                \A link \in memory.valid \cap memory.certified :
+                    link.target \notin stale /\ link.source = memory.anchor => IsJustified(link.target))
+        /\ Must("S4 a justified block with a finalize certificate is final", \A block \in open : FinalizeVote(block) \notin memory.certified)
         /\ Must("the view has the record's marks", view.marks = IF record.exists THEN record.marks ELSE None)
         /\ Must("S8 the view has the round that is synced", view.synced_round = disk.highest.ended + 1)
         /\ Must("the view's head is the highest valid block that is justified",
@@ -114,12 +119,22 @@ Resumed(line) ==
     /\ GoOnAt(line.head, IF line.from_record THEN Resume(rules.floor) ELSE Rejoin(Higher(rules.floor, line.marks)))
     /\ Must("a start raises the marks to the floor", marks' = line.marks /\ line.head.round = rules.head)
 
-Proposed(line, step) ==
-    LET proposal == Proposal(line.parent, line.checkpoint) IN
+ProposalOf(line) == Proposal(line.parent, line.checkpoint)
+
+Proposed(line) ==
     /\ Must("a node proposes only what its rules decide", cutting = <<line.checkpoint.round, line.parent>>)
-    /\ CASE step = 1 -> SignProposal(proposal)
-         [] step = 2 -> SignerOnly(Record(proposal))
-         [] step = 3 -> SendOnce(proposal)
+    /\ SignProposal(ProposalOf(line))
+
+(* S2, S3. A block is valid by what was done, and not by the node's word.   *)
+Computed(line) ==
+    LET done == line.done IN
+    /\ Must("S3 a valid block was executed from its parent's state", done.parent \in DOMAIN results /\ results[done.parent].state = line.from)
+    /\ Must("S3 a valid block's header says what was executed, and what came of it", done = line.claimed)
+    /\ Must("S2 a valid block has a later beat than its parent, and keeps to its room",
+            done.beat > results[done.parent].beat /\ done.body.bytes <= Room(results[done.parent].beat, done.beat))
+
+WithResult(block, it) ==
+    (block :> [beat |-> it.beat, state |-> it.state]) @@ [old \in {old \in DOMAIN results : old.round >= disk.reported.round} |-> results[old]]
 
 Or(value, otherwise) == IF value = None THEN otherwise ELSE value
 
@@ -127,7 +142,8 @@ Happen(line) ==
     CASE line.event = "handled"       -> (IsGenuine(line.input) = TRUE) /\ UNCHANGED node
       [] line.event = "accepted"      -> Accept(line)
       [] line.event = "accepted_skip" -> AcceptSkip(line.round, line.signers)
-      [] line.event = "executed"      -> Execute(JustifyVote(line.parent, line.checkpoint))
+      [] line.event = "rooted"        -> Must("a state that is loaded is the one that its header names", line.state = line.claimed) /\ UNCHANGED node
+      [] line.event = "computed"      -> Computed(line) /\ Execute(JustifyVote(line.done.parent, line.checkpoint))
       [] line.event = "justified"     -> Justify(JustifyVote(line.parent, line.checkpoint))
       [] line.event = "finalized"     -> Finalize(line.checkpoint)
       [] line.event = "synced"        -> Sync(line.certificates, Or(line.skipped, 0), line.blocks, Or(line.anchored, disk.anchor), line.fork)
@@ -137,9 +153,11 @@ Happen(line) ==
       [] line.event = "voted"         -> SignVote(line.vote)
       [] line.event = "recorded"      -> SignerOnly(Record(line.vote))
       [] line.event = "sent"          -> SendOnce(line.vote)
-      [] line.event = "proposed"      -> Proposed(line, line.step)
+      [] line.event = "proposed"      -> Proposed(line)
+      [] line.event = "recorded_proposal" -> SignerOnly(Record(ProposalOf(line)))
+      [] line.event = "sent_proposal" -> IF ProposalOf(line) \in sent THEN UNCHANGED node ELSE SendOnce(ProposalOf(line))
       [] line.event = "resumed"       -> Resumed(line)
-      [] line.event = "record_lost"   -> SignerOnly(LoseRecord)
+      [] line.event = "record_lost"   -> SignerOnly(LoseRecord(line.vote))
       [] line.event = "started"       -> IF line.step = 1 THEN Stop ELSE Open(line)
       [] line.event = "disk_replaced" -> IF line.step = 1 THEN Stop ELSE ReplaceDisk
       [] line.event = "voted_to_skip" ->
@@ -151,25 +169,31 @@ Happen(line) ==
             /\ UNCHANGED node
       [] line.event \in {"begun", "signalled", "withheld", "asked", "distrusted"} -> UNCHANGED node
 
-Take(line) ==
-    /\ CASE line.event = "begun"   -> Begun(line)
-         [] line.event = "handled" -> Handled(line)
-         [] OTHER                  -> UNCHANGED rules
-    /\ Happen(line)
-    /\ Owe(line)
-    /\ cutting' = IF line.event = "proposed" /\ line.step = 3 THEN None
+Tie(line) ==
+    /\ cutting' = IF line.event = "proposed" THEN None
                   ELSE IF line.event # "handled" \/ \A action \in Range(line.actions) : action[1] # "Propose" THEN cutting
                   ELSE LET it == (CHOOSE action \in Range(line.actions) : action[1] = "Propose")[2] IN <<it.round, it.parent>>
     /\ written' = CASE line.event = "synced"  -> {block \in written \cup line.blocks : block.round >= disk.reported.round}
                     [] line.event = "started" -> {}
                     [] OTHER                  -> written \ stale
-    /\ stale' = CASE line.event = "executed" -> stale \ {line.checkpoint}
+    /\ stale' = CASE line.event = "computed" -> stale \ {line.checkpoint}
                   [] line.event = "handled" /\ line.input[1] = "Poll" ->
                         {link.target : link \in {link \in memory.valid :
                             link.target \in stale \/ (link.target.round + PatienceRounds < rules.round /\ link \notin memory.certified)}}
                   [] OTHER -> stale
+    /\ results' = CASE line.event = "computed" -> WithResult(line.checkpoint, line.done)
+                    [] line.event = "rooted"   -> WithResult(line.checkpoint, line)
+                    [] line.event = "started"  -> <<>>
+                    [] OTHER                   -> results
 
-Init == First /\ NodeInit /\ owed = <<>> /\ cutting = None /\ written = {} /\ stale = {}
+Take(line) ==
+    /\ CASE line.event = "begun"   -> Begun(line)
+         [] line.event = "handled" -> Handled(line)
+         [] OTHER                  -> UNCHANGED rules
+    /\ Happen(line) /\ Owe(line) /\ Tie(line)
+
+Untied == NodeInit /\ owed = <<>> /\ cutting = None /\ written = {} /\ stale = {} /\ results = <<>>
+Init   == First /\ Untied
 
 (* A test of this module tampers with a trace. Each change is a branch.     *)
 Branch ==

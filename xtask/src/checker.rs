@@ -10,6 +10,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
+use serde::de::DeserializeOwned;
 
 use crate::shell;
 
@@ -102,6 +103,33 @@ impl Checker {
 /// Whether TLC explored every state and found nothing wrong.
 pub fn completed(output: &str) -> bool {
     output.contains("Model checking completed. No error has been found.")
+}
+
+/// The values that a run printed, each as `PrintT("label " \o ToString(value))`. It must have printed some.
+pub fn printed<T: DeserializeOwned>(output: &str, label: &str) -> Result<Vec<T>> {
+    let prefix = format!("\"{label} ");
+    let values = output.lines().filter_map(|line| line.strip_prefix(&prefix)?.strip_suffix('"'));
+    let read = |value| serde_json::from_str(&as_json(value)).with_context(|| format!("cannot read {value}"));
+    let values = values.map(read).collect::<Result<Vec<T>>>()?;
+    ensure!(
+        completed(output) && !values.is_empty(),
+        "TLC gave no {label}; see {}",
+        save_log(label, output)?.display()
+    );
+    Ok(values)
+}
+
+/// A record becomes an object, and a set or a sequence a list.
+fn as_json(value: &str) -> String {
+    let swaps = [("\\", ""), ("{", "<<"), ("}", ">>"), ("[", "{ "), ("]", "}"), ("<<", "["), (">>", "]")];
+    let constants = [("None", "null"), ("TRUE", "true"), ("FALSE", "false")];
+    let text =
+        swaps.iter().chain(&constants).fold(value.to_owned(), |text, (from, to)| text.replace(from, to));
+    let quote_key = |part: &str| match part.strip_suffix(" |->").and_then(|part| part.rsplit_once(' ')) {
+        Some((before, key)) => format!("{before}{key:?}:"),
+        None => part.to_owned(),
+    };
+    text.split_inclusive(" |->").map(quote_key).collect()
 }
 
 /// Saves TLC's output under the build folder, and returns where.

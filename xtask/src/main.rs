@@ -3,9 +3,9 @@
 mod bridge;
 mod checker;
 mod fuzz;
+mod mutants;
 mod operate;
 mod package;
-mod mutants;
 mod proof;
 mod quick;
 mod refind;
@@ -56,6 +56,8 @@ enum Task {
     },
     /// Give the rules random inputs, and require the same outputs from spec/Validator.tla.
     Compare(replay::random::Options),
+    /// Give the rules the inputs of behaviours that TLC generates, and require the same outputs.
+    Behaviours,
     /// Replay the traces of a drill or a simulation against the spec.
     Replay {
         /// The run's --out folder.
@@ -93,9 +95,9 @@ enum Task {
     },
     /// Check the proofs, and that their definitions are the spec's and the code's. Needs Coq.
     Proof,
-    /// Write what the Rust makes of the small cases that `proof` compares.
+    /// For `mutants`: has the signer follow these behaviours, and writes the small cases that `proof` compares.
     #[command(hide = true)]
-    Cases { out: PathBuf },
+    Cases { behaviours: PathBuf, out: PathBuf },
     /// Test the TypeScript SDK, against a running chain too. Needs Node.js.
     Sdk,
     /// Test the bridge's contract and relayer on a real EVM, against a running chain. Needs Node.js.
@@ -123,9 +125,10 @@ fn main() -> Result<()> {
             shell::run(shell::cargo().args(["test", "--workspace"]))?;
             sdk::test_if_possible()?;
             bridge::test_if_possible()?;
-            proof::check_if_possible(&checker)?;
+            proof::check(&checker, false)?;
             spec::check(&checker, large, None)?;
             replay::random::check(&checker, &replay::random::Options::USUAL)?;
+            replay::generated::check(&checker)?;
             replay::fresh::check(&checker)
         }
         Task::Spec { large, filter } => spec::check(&checker()?, large, filter.as_deref()),
@@ -136,10 +139,14 @@ fn main() -> Result<()> {
             shell::conclude("replay", verdicts.iter().map(|verdict| verdict.rejection.is_none()))
         }
         Task::Compare(options) => replay::random::check(&checker()?, &options),
+        Task::Behaviours => replay::generated::check(&checker()?),
         Task::Traces => replay::fresh::check(&checker()?),
         Task::Planted { filter } => replay::planted::check(&checker()?, filter.as_deref()),
         Task::Mutants(options) => mutants::run(&checker()?, &options),
-        Task::Cases { out } => proof::write_cases(&out),
+        Task::Cases { behaviours, out } => {
+            serde_json::from_slice::<proof::Generated>(&std::fs::read(behaviours)?)?.follow()?;
+            proof::write_cases(&out)
+        }
         Task::Refind(options) => refind::run(&options),
         Task::Siege { rows } => shell::run(
             shell::cargo().args(["bench", "-p", "tessel-node", "--bench", "siege", "--"]).args(rows),
@@ -153,6 +160,6 @@ fn main() -> Result<()> {
         Task::Package { check } => package::build(check),
         Task::Sdk => sdk::test(),
         Task::Bridge => bridge::test(),
-        Task::Proof => proof::check(&checker()?),
+        Task::Proof => proof::check(&checker()?, true),
     }
 }

@@ -21,6 +21,8 @@ struct Module {
     name: String,
     /// Configuration that all its checks share.
     config: String,
+    /// The behaviour, if it is not that of `Init` and `Next`.
+    behaviour: Option<String>,
     /// What a check must satisfy, unless it is meant to violate something.
     invariants: String,
     /// A temporal property that it must satisfy too, under the fairness of the module's `Spec`.
@@ -74,7 +76,8 @@ fn run(checker: &Checker, module: &Module, check: &Check) -> Result<bool> {
             format!("SPECIFICATION Spec PROPERTY {property} INVARIANTS {}", module.invariants)
         }
         (wanted, _) => {
-            format!("INIT Init NEXT Next INVARIANTS {}", wanted.as_ref().unwrap_or(&module.invariants))
+            let behaviour = module.behaviour.as_deref().unwrap_or("INIT Init NEXT Next");
+            format!("{behaviour} INVARIANTS {}", wanted.as_ref().unwrap_or(&module.invariants))
         }
     };
     let config = format!(
@@ -121,12 +124,57 @@ fn outcome(output: &str, violates: Option<&str>) -> Option<String> {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
+    use walkdir::WalkDir;
+
     use super::outcome;
+    use crate::shell;
 
     const CLEAN: &str = "Model checking completed. No error has been found.\n\
                          90 states generated, 21 distinct states found, 0 states left on queue.";
     const VIOLATED: &str =
         "Error: Invariant NoFork is violated.\nState 1: <Initial predicate>\nState 2: <Next>";
+
+    /// The strings that come straight after any of these in a file.
+    fn quoted_after(file: &std::path::Path, marks: &[&str]) -> Vec<String> {
+        let text = fs::read_to_string(shell::root().join(file)).unwrap();
+        let rests = marks.iter().flat_map(|mark| text.split(mark).skip(1));
+        rests.filter_map(|rest| Some(rest.strip_prefix('"')?.split('"').next()?.to_owned())).collect()
+    }
+
+    /// `cargo xtask spec` and `planted` show that what is listed is caught.
+    #[test]
+    fn every_named_condition_and_numbered_rule_is_broken_somewhere() {
+        let broken = [
+            quoted_after("spec/checks/checks.toml".as_ref(), &["drop = ["]),
+            quoted_after("spec/replay/planted.toml".as_ref(), &["breaks = ", "name = "]),
+            quoted_after("spec/checks/Refusals.tla".as_ref(), &["Case("]),
+        ]
+        .concat();
+        let files =
+            WalkDir::new(shell::root().join("spec")).into_iter().flatten().map(|entry| entry.into_path());
+        let modules = files.filter(|file| file.extension().is_some_and(|extension| extension == "tla"));
+        let named = Vec::from_iter(
+            modules.flat_map(|it| quoted_after(&it, &["Rule(", "Must(", "Require(", "Same("])),
+        );
+        let whole = Vec::from_iter(named.iter().filter(|name| !broken.contains(name)));
+        assert!(
+            named.len() > 50 && whole.is_empty(),
+            "drop, plant a bug for, or refuse a trace by: {whole:#?}"
+        );
+
+        let pages = ["docs/protocol.md", "docs/liveness.md"]
+            .map(|page| fs::read_to_string(shell::root().join(page)).unwrap());
+        let is_number =
+            |word: &&str| word.strip_prefix(['S', 'L']).is_some_and(|rest| rest.parse::<u8>().is_ok());
+        let rules =
+            pages.iter().flat_map(|page| page.split(|c: char| !c.is_alphanumeric())).filter(is_number);
+        let whole = Vec::from_iter(
+            rules.filter(|rule| !broken.iter().any(|name| name.starts_with(&format!("{rule} ")))),
+        );
+        assert!(whole.is_empty(), "plant a bug in {whole:?}");
+    }
 
     #[test]
     fn only_the_expected_result_passes() {

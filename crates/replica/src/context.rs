@@ -82,8 +82,8 @@ impl Context {
     }
 
     pub fn send(&mut self, to: Recipients, message: impl Into<Arc<Message>>) {
-        let message = message.into();
-        self.trace(|| Detail::of_sending(&to, &message));
+        let (message, me) = (message.into(), self.peers.me());
+        self.trace(|| Detail::of_sending(me, &to, &message));
         self.output(Output::Send { to, message });
     }
 

@@ -57,7 +57,7 @@ mod validator;
 mod work;
 
 pub use chain::{Certificates, Observed};
-pub use event::{Detail, Durable, Event, TraceLine};
+pub use event::{Computation, Detail, Durable, Event, TraceLine};
 pub use interface::{Fault, FinalBlock, Input, Machine, Output, Phase, Recipients, Role};
 pub use interface::{Settings, Setup, Status, Wait};
 pub use limits::Limits;

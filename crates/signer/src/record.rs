@@ -79,9 +79,27 @@ impl Entry {
     }
 }
 
+/// A medium, with the first cell of its last write, and of the last one that a sync has followed. Traces go by
+/// this and not by what the record meant to do, so that replay sees a signature leave before its sync.
+struct Watched {
+    medium: Box<dyn Medium>,
+    written: Vec<u8>,
+    synced: Vec<u8>,
+}
+
+impl Watched {
+    fn write_at(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.medium.write_at(offset, bytes).map(|()| self.written = bytes[..CELL_BYTES].into())
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        self.medium.sync().map(|()| self.synced.clone_from(&self.written))
+    }
+}
+
 /// A history on a medium.
 pub(crate) struct Record {
-    medium: Box<dyn Medium>,
+    medium: Watched,
     /// The newest entry. Unless `trusted`, it is only what could be salvaged.
     entry: Entry,
     trusted: bool,
@@ -106,6 +124,7 @@ impl Record {
         let newest = entries.into_iter().max_by_key(|entry| entry.number);
         let trusted = newest.is_some_and(|entry| entry.is_last(&file));
         let entry = newest.unwrap_or(Entry { number: 0, chain, validator, history: History::default() });
+        let medium = Watched { medium, written: Vec::new(), synced: Vec::new() };
         let mut record = Self { medium, entry, trusted, poisoned: false };
         if trusted {
             // What was read may be only in the page cache, or in one copy. Its votes may be repeated
@@ -121,6 +140,11 @@ impl Record {
             return Err(SignerError::Poisoned);
         }
         (self.trusted && self.lacks().is_none()).then_some(&self.entry.history).ok_or(SignerError::NoRecord)
+    }
+
+    /// The history that this process last wrote and then synced.
+    pub fn synced(&self) -> Option<History> {
+        Some(Entry::from_cell(self.medium.synced.get(..CELL_BYTES)?).ok()??.history)
     }
 
     /// The marks of the vote for which this record was given up, if it was.

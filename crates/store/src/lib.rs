@@ -24,7 +24,7 @@ mod snapshot;
 mod store;
 mod transaction;
 
-pub use batch::Batch;
+pub use batch::{Batch, Step};
 pub use disk::DiskEngine;
 pub use engine::{Change, Engine, Key, Order};
 pub use error::StoreError;

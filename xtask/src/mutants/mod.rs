@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use self::running::Program;
 use self::weaving::Mutant;
-use self::witnesses::Witness;
+use self::witnesses::objection;
 use crate::checker::Checker;
 use crate::shell;
 
@@ -74,10 +74,11 @@ pub fn run(checker: &Checker, options: &Options) -> Result<()> {
         outcomes.insert(mutant.name.clone(), outcome);
         Ok(fs::write(&saved, serde_json::to_vec_pretty(&*outcomes)?)?)
     };
-    let witnesses = witnesses::all(&target, &scratch)?;
+    let witnesses = witnesses::all(checker, &target, &scratch)?;
     let open = Vec::from_iter(mutants.iter().filter(|mutant| outcome(mutant).spec.is_none()));
-    checker
-        .each(&open, |it| save(it, Outcome { spec: objection(checker, &witnesses, it)?, ..outcome(it) }))?;
+    checker.each(&open, |it| {
+        save(it, Outcome { spec: objection(checker, &witnesses, it.number)?, ..outcome(it) })
+    })?;
     let open = Vec::from_iter(open.into_iter().filter(|mutant| outcome(mutant).is_survival()));
     let tests = if open.is_empty() { Vec::new() } else { running::tests(checker, &programs)? };
     checker.each(&open, |mutant| save(mutant, Outcome { spec: None, test: failure(&tests, mutant)? }))?;
@@ -108,11 +109,6 @@ impl List {
         }
         found.is_some()
     }
-}
-
-fn objection(checker: &Checker, witnesses: &[Witness], mutant: &Mutant) -> Result<Option<String>> {
-    let mut objections = witnesses.iter().map(|witness| witness.objection(checker, mutant.number));
-    objections.find_map(Result::transpose).transpose().with_context(|| mutant.name.clone())
 }
 
 fn failure(tests: &[Program], mutant: &Mutant) -> Result<Option<String>> {

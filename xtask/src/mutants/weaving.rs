@@ -17,6 +17,8 @@ use crate::replay::planted::copy_source_with;
 use crate::shell;
 
 const TOOL: &str = "cargo-mutants@27.1.0";
+/// No node has these.
+const FOR_TESTS: [&str; 2] = ["crates/signer/src/memory.rs", "crates/consensus/src/spying.rs"];
 /// The variable with the number of the mutant to switch on.
 pub const SWITCH: &str = "TESSEL_MUTANT";
 /// The variable that names a file, to which each function adds its mutants' numbers when it is first called.
@@ -81,6 +83,7 @@ pub fn list(files: &[&String]) -> Result<Vec<Mutant>> {
     }
     let mut command = Command::new(program);
     command.current_dir(shell::root()).args(["mutants", "--workspace", "--list", "--json"]);
+    command.args(FOR_TESTS.iter().flat_map(|file| ["--exclude", file]));
     let output = command.args(files.iter().flat_map(|file| ["--file", file])).output()?;
     let mut mutants: Vec<Mutant> = serde_json::from_slice(&output.stdout)
         .with_context(|| format!("cargo-mutants failed:\n{}", String::from_utf8_lossy(&output.stderr)))?;
@@ -138,9 +141,8 @@ fn weave_file(source: &str, mutants: &[&Mutant]) -> Result<(String, BTreeMap<usi
     let (mut text, mut done, mut ranges) = (String::from("#![allow(warnings)] "), 0, BTreeMap::new());
     for (span, function) in functions {
         let whole = span.within(source);
-        let signature = whole.start + source[whole.clone()].find("fn ").context("a function has no `fn`")?;
-        let body =
-            signature + source[signature..].find('{').context("a function has no body")? + 1..whole.end - 1;
+        let body = whole.start + body_start(&source[whole.clone()]).context("a function has no body")?
+            ..whole.end - 1;
         ensure!(done <= body.start, "functions with mutants are nested, at line {}", span.start.line);
         let own: Vec<_> =
             mutants.iter().filter(|it| it.function.as_ref().is_some_and(|it| it.span == span)).collect();
@@ -162,6 +164,14 @@ fn weave_file(source: &str, mutants: &[&Mutant]) -> Result<(String, BTreeMap<usi
         done = body.end;
     }
     Ok((text + &source[done..], ranges))
+}
+
+/// A parameter's pattern may have braces too.
+fn body_start(function: &str) -> Option<usize> {
+    let signature = function.find("fn ")?;
+    let is_outside = |before: &str| before.matches('(').count() == before.matches(')').count();
+    let mut braces = function.match_indices('{').map(|(place, _)| place).filter(|&place| place > signature);
+    Some(braces.find(|&place| is_outside(&function[signature..place]))? + 1)
 }
 
 fn switch(numbers: String) -> String {

@@ -3,6 +3,7 @@
 //! Each is a program that writes the same files every time. Where a mutant leaves them as they were, the spec
 //! accepts them as it did, and TLC need not run.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -11,12 +12,13 @@ use anyhow::{Context, Result};
 
 use super::running::Program;
 use crate::checker::Checker;
-use crate::replay::fresh::{Lab, Runner};
+use crate::replay::fresh::{self, Lab, Runner};
 use crate::replay::random::Options;
 use crate::replay::{Judge, Run, Trace};
 use crate::{proof, shell};
 
-/// A changed trace is replayed this far past its first change. That can only miss a rejection.
+/// Of a scenario's traces, the one that changes first is replayed this far past the change. They are replayed together
+/// only if they have a new kind of event. These savings can only miss a rejection.
 const LINES_AFTER: usize = 2_500;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -31,12 +33,15 @@ pub struct Witness {
     program: Program,
     /// What it wrote with no mutant.
     sound: PathBuf,
+    events: BTreeSet<String>,
 }
 
 /// The cheapest first.
-pub fn all(target: &Path, scratch: &Path) -> Result<Vec<Witness>> {
+pub fn all(checker: &Checker, target: &Path, scratch: &Path) -> Result<Vec<Witness>> {
     let mut cases = Command::new(target.join("debug/xtask"));
-    cases.arg("cases");
+    let behaviours = scratch.join("signatures.json");
+    fs::write(&behaviours, serde_json::to_vec(&proof::Generated::by(checker)?)?)?;
+    cases.arg("cases").arg(behaviours);
     let mut driver = Command::new(target.join("debug/examples/random_inputs"));
     driver.args(Options::USUAL.arguments());
     let mut commands =
@@ -52,46 +57,79 @@ pub fn all(target: &Path, scratch: &Path) -> Result<Vec<Witness>> {
         let sound = scratch.join("sound").join(&name);
         _ = fs::remove_dir_all(&sound);
         let program = Program::measure(name.clone(), command, Some(&sound))?;
-        Ok(Witness { kind, program: program.with_context(|| format!("{name} fails with no mutant"))?, sound })
+        Ok(Witness {
+            events: events_of(&sound)?,
+            kind,
+            program: program.with_context(|| format!("{name} fails with no mutant"))?,
+            sound,
+        })
     };
     commands.into_iter().map(witness).collect()
 }
 
-impl Witness {
-    /// Why this check fails with the mutant, if it does.
-    pub fn objection(&self, checker: &Checker, mutant: usize) -> Result<Option<String>> {
-        if !self.program.reaches(mutant) {
-            return Ok(None);
+/// Why the first check to fail with the mutant does, if any does.
+pub fn objection(checker: &Checker, witnesses: &[Witness], mutant: usize) -> Result<Option<String>> {
+    let mut events = BTreeSet::new();
+    for witness in witnesses {
+        if !witness.program.reaches(mutant) {
+            events.extend(witness.events.clone());
+            continue;
         }
         let scratch = tempfile::tempdir()?;
         let out = scratch.path().join("out");
-        let succeeded = self.program.succeeds_with(mutant, Some(&out))?;
         // The lab also fails when its own checker objects, which is no merit of the spec's.
-        let why = match self.kind {
-            _ if !succeeded && !out.join("report.json").exists() => Some("stops or hangs".into()),
+        let has_ended =
+            witness.program.succeeds_with(mutant, Some(&out))? || out.join("report.json").exists();
+        let why = if has_ended { witness.judge(checker, &out)? } else { Some("fails or hangs".into()) };
+        if let Some(why) = why {
+            return Ok(Some(format!("{}: {why}", witness.program.name)));
+        }
+        events.extend(events_of(&out)?);
+    }
+    // As in `cargo xtask traces`.
+    let missed = witnesses
+        .iter()
+        .flat_map(|witness| &witness.events)
+        .find(|&event| !events.contains(event) && event != "distrusted");
+    Ok(missed.map(|event| format!("no scenario has the event {event}")))
+}
+
+impl Witness {
+    fn judge(&self, checker: &Checker, out: &Path) -> Result<Option<String>> {
+        match self.kind {
             Kind::Definitions => {
                 let is_same =
                     fs::read(out.join(proof::TLA_CASES))? == fs::read(self.sound.join(proof::TLA_CASES))?;
-                (!is_same && !proof::agrees(checker, &out)?).then(|| "the definitions differ".into())
+                Ok((!is_same && !proof::agrees(checker, out)?).then(|| "the definitions differ".into()))
             }
             Kind::Rules => {
                 let chains = fs::read_dir(&self.sound)?.flatten().map(|chain| chain.file_name());
                 let changes = chains.map(|chain| first_change(&self.sound.join(&chain), &out.join(&chain)));
                 let change = changes.collect::<Result<Vec<_>>>()?.into_iter().flatten().min();
-                change.map_or(Ok(None), |(line, file)| rejection(checker, Judge::Equal, &file, line + 1))?
+                change.map_or(Ok(None), |(line, file)| rejection(checker, Judge::Equal, &file, line + 1))
             }
-            Kind::Scenario => match first_change(&self.sound, &out)? {
-                Some((line, file)) => match rejection(checker, Judge::Node, &file, line + LINES_AFTER)? {
-                    None => {
-                        first_rejection(Run::read(&out).and_then(|run| Judge::Together.judge(checker, &run)))
-                    }
-                    rejection => rejection,
-                },
-                None => None,
-            },
-        };
-        Ok(why.map(|why| format!("{}: {why}", self.program.name)))
+            Kind::Scenario => {
+                let Some((line, file)) = first_change(&self.sound, out)? else { return Ok(None) };
+                let alone = rejection(checker, Judge::Node, &file, line + LINES_AFTER)?;
+                let has_news = !events_of(out)?.is_subset(&self.events);
+                let together =
+                    || first_rejection(Run::read(out).and_then(|run| Judge::Together.judge(checker, &run)));
+                Ok(alone.or_else(|| has_news.then(together)?))
+            }
+        }
     }
+}
+
+/// The kinds of event in a run's traces that Replay.tla has a case for.
+fn events_of(out: &Path) -> Result<BTreeSet<String>> {
+    let (cases, mut events) = (fresh::cases()?, BTreeSet::new());
+    for entry in fs::read_dir(out.join("traces")).into_iter().flatten().flatten() {
+        let trace = fs::read_to_string(entry.path())?;
+        let names = trace.lines().filter_map(|line| line.split_once("\"event\":\"")?.1.split('"').next());
+        events.extend(BTreeSet::from_iter(names).into_iter().map(String::from));
+    }
+    events.retain(|event| cases.contains(event) || event == "distrusted");
+    Ok(events)
 }
 
 /// The trace that changes soonest, and the line at which it does.

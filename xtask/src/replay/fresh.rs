@@ -115,12 +115,16 @@ fn kinds(run: &Run) -> BTreeSet<String> {
     kinds
 }
 
-/// Whether the runs have reached each case of Replay.tla.
-fn covers_everything(kinds: &BTreeSet<String>) -> Result<bool> {
+/// The kinds of event, input and action for which Replay.tla has a case.
+pub fn cases() -> Result<BTreeSet<String>> {
     let module = fs::read_to_string(shell::root().join("spec/replay/Replay.tla"))?;
     let cases = ["line.event = \"", "name = \"", "input[1] = \""].map(|before| module.split(before).skip(1));
-    let cases: BTreeSet<_> = cases.into_iter().flatten().filter_map(|rest| rest.split('"').next()).collect();
-    let missed: Vec<_> = cases.iter().filter(|case| !kinds.contains(**case)).collect();
+    Ok(cases.into_iter().flatten().filter_map(|rest| Some(rest.split('"').next()?.to_owned())).collect())
+}
+
+fn covers_everything(kinds: &BTreeSet<String>) -> Result<bool> {
+    let cases = cases()?;
+    let missed: Vec<_> = cases.iter().filter(|case| !kinds.contains(*case)).collect();
     match missed.is_empty() {
         true => println!("ok      all {} kinds of event, input and action occur", cases.len()),
         false => println!("FAILED  no run has any of {missed:?}"),

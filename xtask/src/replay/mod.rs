@@ -1,9 +1,10 @@
 //! Has TLC judge traces. `run` reads them, `spelling` writes them as TLA+, and `judging` runs TLC on them.
 //!
-//! The rest are commands. `random` makes traces from random inputs and `fresh` from scenarios. `tampering` and
-//! `planted` show that wrong ones are rejected.
+//! The rest are commands. `random` makes traces from random inputs, `generated` from TLC's behaviours and `fresh`
+//! from scenarios. `tampering` and `planted` show that wrong ones are rejected.
 
 pub mod fresh;
+pub mod generated;
 mod judging;
 pub mod planted;
 pub mod random;

@@ -20,8 +20,8 @@ use super::run::{Run, Trace};
 use crate::checker::Checker;
 use crate::shell;
 
-/// All that building the lab reads.
-const SOURCE: [&str; 4] = ["Cargo.toml", "Cargo.lock", "crates", "xtask"];
+/// All that building and testing the crates reads.
+const SOURCE: [&str; 7] = ["Cargo.toml", "Cargo.lock", "crates", "xtask", "docs", "scenarios", "spec"];
 /// The variable that names the bug to switch on.
 const SWITCH: &str = "TESSEL_PLANTED";
 

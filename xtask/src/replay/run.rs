@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use tessel_protocol::{Genesis, Offence, Proposal, Signers};
 
 /// Events that are only for logs and the status page.
-const IGNORED: [&str; 3] = ["seen", "invalid", "kept"];
+const IGNORED: [&str; 4] = ["seen", "executed", "invalid", "kept"];
 
 pub struct Run {
     pub genesis: Genesis,
@@ -91,7 +91,6 @@ fn parse(line: &str, genesis: &Genesis) -> Result<Option<Value>> {
 fn steps(event: Value) -> Vec<Value> {
     let count = match name_of(&event) {
         "started" | "disk_replaced" => 2,
-        "proposed" => 3,
         _ => return vec![event],
     };
     let numbered = |step: u8| {

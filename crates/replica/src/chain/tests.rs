@@ -81,7 +81,7 @@ fn s6_a_snapshot_is_reported_once_it_is_synced() {
     bench.offer(&header, &[]);
     bench.certify(header.link());
     bench.finalize(&header);
-    bench.blocks.skip_to(&bench.cx, Arc::new(header.clone()), ledger.state(1).clone());
+    bench.blocks.skip_to(&mut bench.cx, Arc::new(header.clone()), ledger.state(1).clone());
     let skipped = Event::Skipped { checkpoint: header.checkpoint(), height: Height(1) };
     assert!(!bench.effects().events().contains(&skipped));
     bench.sync();

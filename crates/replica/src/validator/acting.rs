@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tessel_consensus::{Action, Signal};
 use tessel_ledger::Pool;
-use tessel_protocol::{Marks, Round, ValidatorId, Vote};
+use tessel_protocol::{Marks, Round, Statement, ValidatorId, Vote};
 
 use super::{Validator, unless_refused};
 use crate::chain::Blocks;
@@ -70,7 +70,7 @@ impl Validator {
             cx.emit(Event::Voted { vote });
         }
         let Some(share) = unless_refused(self.signer.sign_vote(vote))? else { return Ok(()) };
-        if !again {
+        if !again && self.signer.has_synced(&Statement::Vote(vote)) {
             cx.emit(Event::Recorded { vote });
         }
         cx.emit(Event::Sent { vote });

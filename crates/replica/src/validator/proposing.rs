@@ -1,12 +1,12 @@
 //! Making a block, and signing it.
 
 use tessel_network::shards::Shard;
-use tessel_protocol::{Certificate, Header, Proposal, Round, ValidatorId};
+use tessel_protocol::{Certificate, Header, Proposal, Round, Statement, ValidatorId};
 
 use super::{Validator, unless_refused};
 use crate::chain::Blocks;
 use crate::context::Context;
-use crate::event::Event;
+use crate::event::{Detail, Event};
 use crate::interface::Step;
 use crate::notice::Notice;
 use crate::work::{Applied, Cut, Finished, Inputs, Task};
@@ -39,8 +39,13 @@ impl Validator {
             && let Some(signature) = unless_refused(self.signer.sign_proposal(valid.checkpoint()))?
         {
             let Header { beat, proposer, transfers, parent, .. } = header;
-            cx.emit(Event::Proposed { checkpoint: valid.checkpoint(), parent });
-            cx.emit(Event::Seen { checkpoint: valid.checkpoint(), beat, proposer, transfers });
+            let checkpoint = valid.checkpoint();
+            cx.emit(Event::Proposed { checkpoint, parent });
+            cx.trace(|| {
+                let is_synced = self.signer.has_synced(&Statement::Proposal(checkpoint));
+                is_synced.then_some(Detail::RecordedProposal { checkpoint, parent })
+            });
+            cx.emit(Event::Seen { checkpoint, beat, proposer, transfers });
             cx.notify(Notice::Signed { proposal: Box::new(Proposal { header, signature }), valid });
         }
         Ok(())

@@ -1,0 +1,124 @@
+------------------------------ MODULE Refusals ------------------------------
+(* Short false traces, for those conditions of a replay that no broken      *)
+(* variant drops and no planted bug breaks first. Replay.tla must take each *)
+(* line but the last, and refuse that by the condition that is named.       *)
+(* Duties are left out, and the rules are kept in step with the node.       *)
+EXTENDS Replay
+
+A == Checkpoint(1, 1)   \* A child of the genesis,
+B == Checkpoint(2, 2)   \* its child,
+X == Checkpoint(2, 3)   \* and another child of the genesis.
+ParentOf(block) == IF block = B THEN A ELSE Genesis
+LinkTo(block)   == JustifyVote(ParentOf(block), block)
+Three           == {0, 1, 2}
+
+Line(event, fields)    == <<[event |-> event] @@ fields>>
+At(event, block)       == Line(event, [checkpoint |-> block, parent |-> ParentOf(block)])
+Of(event, vote)        == Line(event, [vote |-> vote, signers |-> Three])
+With(lines, fields)    == <<fields @@ lines[1]>>
+Work(block)            == [parent |-> ParentOf(block), beat |-> block.round, body |-> [bytes |-> 0], state |-> block.hash]
+Executed(block, work)  == Line("computed", [checkpoint |-> block, from |-> work.parent.hash, done |-> work, claimed |-> work])
+Synced(fields)         == Line("synced", fields @@ [certificates |-> {}, skipped |-> None, blocks |-> {}, anchored |-> None, fork |-> FALSE])
+Accused(a, b, fields)  == Line("accused", fields @@ [offence |-> <<Of("", a)[1], Of("", b)[1]>>, culprits |-> Three, fork |-> TRUE])
+Resuming               == Line("resumed", [head |-> Genesis, from_record |-> TRUE, marks |-> NoMarks])
+Root                   == Line("rooted", [checkpoint |-> Genesis, beat |-> 0, state |-> 0, claimed |-> 0])
+Restarted(found) ==
+    LET line == found @@ [marks |-> NoMarks, anchored |-> Genesis, reported |-> Genesis, halted |-> FALSE]
+    IN  Line("started", [step |-> 1] @@ line) \o Line("started", [step |-> 2] @@ line)
+
+Starting == Restarted(<<>>) \o Root
+Signing  == Starting \o Resuming
+Valid(block)     == Executed(block, Work(block))
+Certified(block) == Of("accepted", LinkTo(block))
+Reached(block)   == Valid(block) \o Certified(block) \o At("justified", block)
+Final(block)     == Reached(block) \o Of("accepted", FinalizeVote(block)) \o At("finalized", block)
+Anchored(block, blocks) == Synced([certificates |-> {LinkTo(block), FinalizeVote(block)}, anchored |-> block, blocks |-> blocks])
+Signed(vote)       == Of("voted", vote) \o Of("recorded", vote) \o Of("sent", vote)
+Other            == JustifyVote(Genesis, Checkpoint(1, 4))
+
+Given(input) == Line("handled", [input |-> input, actions |-> <<>>])
+Polled(view) ==
+    Given(<<"Poll", view @@ [marks |-> NoMarks, synced_round |-> 1, head |-> [checkpoint |-> Genesis, is_kept |-> TRUE],
+                             justified |-> <<>>, proposed |-> None]>>)
+ShowingA == [head |-> [checkpoint |-> A, is_kept |-> FALSE], justified |-> <<[checkpoint |-> A, is_kept |-> FALSE]>>]
+Compared(fields) == Line("compared", fields @@ [at |-> 0, input |-> <<"Skipped", 0>>, actions |-> <<>>, deadline |-> 0, shown |-> <<>>])
+
+Case(name, lines) == [name |-> name, lines |-> lines]
+Cases == <<
+    Case("the actions are the spec's", Compared([actions |-> <<<<"Remind", 1>>>>])),
+    Case("the deadline is the spec's", Compared([deadline |-> 1])),
+    Case("what the rules show is the spec's", Compared([shown |-> [round |-> 2]])),
+
+    Case("S1 a certificate has a quorum", Starting \o With(Certified(A), [signers |-> {0, 1}])),
+    Case("S1 a skip certificate has a quorum", Starting \o Line("accepted_skip", [round |-> 1, signers |-> {0, 1}])),
+    Case("a state that is loaded is the one that its header names", Starting \o With(Root, [state |-> 1])),
+    Case("S2 a block's round is later than its parent's", Starting \o Valid(X) \o Executed(B, [parent |-> X, beat |-> 3] @@ Work(B))),
+    Case("S2 a valid block has a later beat than its parent, and keeps to its room",
+         Starting \o Executed(A, [body |-> [bytes |-> 500000]] @@ Work(A))),
+    Case("S3 a justified link has a justified source", Starting \o Certified(B) \o At("justified", B)),
+    Case("S4 a node never switches sides", Starting \o Final(A) \o Final(B) \o At("finalized", A)),
+
+    Case("a synced certificate was accepted", Starting \o Synced([certificates |-> {LinkTo(A)}])),
+    Case("S6 a synced anchor is final", Starting \o Reached(A) \o Synced([anchored |-> A])),
+    Case("S6 a reported block is final, with its proof synced", Starting \o Final(A) \o At("reported", A)),
+    Case("S6 a reported block is synced", Starting \o Final(A) \o Anchored(A, {}) \o At("reported", A)),
+    Case("S6 blocks are reported in order", Starting \o Reached(A) \o Final(B) \o Anchored(B, {A, B}) \o At("reported", B)),
+    Case("S6 a report is never taken back", Starting \o Reached(A) \o Final(B) \o Anchored(B, {A, B}) \o At("skipped", B) \o At("skipped", A)),
+    Case("S6 a start finds only what it verified", Starting \o Restarted([anchored |-> A])),
+    Case("S6 a start finds what was synced", Starting \o Final(A) \o Anchored(A, {A}) \o Restarted(<<>>)),
+
+    Case("S5 the accused messages conflict", Starting \o Accused(LinkTo(A), LinkTo(B), <<>>)),
+    Case("the culprits are those who signed both", Starting \o Accused(LinkTo(B), LinkTo(X), [culprits |-> {0, 1}])),
+    Case("a fork halts a node, and nothing less", Starting \o Accused(LinkTo(B), LinkTo(X), [fork |-> FALSE])),
+    Case("a halted node stays halted", Starting \o Synced([fork |-> TRUE]) \o Restarted(<<>>)),
+
+    Case("a start ends once", Signing \o Resuming),
+    Case("a start raises the marks to the floor", Starting \o With(Resuming, [marks |-> Marks(0, 1, 0)])),
+    Case("L12 nothing is signed until the start is complete", Starting \o Valid(A) \o Of("voted", LinkTo(A))),
+    Case("S3 a justify vote is for a valid child of its source", Signing \o Of("voted", LinkTo(A))),
+    Case("S3, S4 a vote's source is justified", Signing \o Of("voted", FinalizeVote(A))),
+    Case("S5 the marks permit what is signed", Signing \o Valid(A) \o Signed(LinkTo(A)) \o Of("voted", LinkTo(A))),
+    Case("only what was signed is recorded", Signing \o Of("recorded", LinkTo(A))),
+    Case("a record is given up only for a vote that it denies", Signing \o Valid(A) \o Signed(LinkTo(A)) \o Of("record_lost", LinkTo(A))),
+    Case("an honest validator is never slashable",
+         Signing \o Valid(A) \o Signed(LinkTo(A)) \o Line("disk_replaced", [step |-> 1]) \o Line("disk_replaced", [step |-> 2])
+         \o Signing \o Valid(Other.target) \o Signed(Other)),
+    Case("a node proposes only what its rules decide", Signing \o At("proposed", A)),
+    Case("S2 a proposal's parent is justified",
+         Signing \o With(Given(<<"Asked", 1>>), [actions |-> <<<<"Propose", [round |-> 2, parent |-> A]>>>>]) \o At("proposed", B)),
+    Case("S8 a skip vote is within a run of a synced certificate", Signing \o Line("voted_to_skip", [round |-> LongestRun + 1])),
+
+    Case("the rules are given only accepted certificates", Starting \o Given(<<"Certified", LinkTo(A)>>)),
+    Case("the rules are told of every certificate", Starting \o With(Certified(A), [is_untold |-> TRUE]) \o Polled(<<>>)),
+    Case("S3 a valid block with its certificate is justified", Starting \o Valid(A) \o Certified(A) \o Polled(<<>>)),
+    Case("S4 a justified block with a finalize certificate is final", Starting \o Reached(A) \o Of("accepted", FinalizeVote(A)) \o Polled(ShowingA)),
+    Case("the view has the record's marks", Starting \o Polled([marks |-> None])),
+    Case("the view's head is the highest valid block that is justified", Starting \o Reached(A) \o Polled(<<>>)),
+    Case("S3, S7 the view says whether the round's block is valid",
+         Starting \o Polled([proposed |-> [checkpoint |-> A, parent |-> Genesis, is_valid |-> TRUE]]))
+>>
+
+-----------------------------------------------------------------------------
+InStep(highest) ==
+    [floor |-> NoMarks, head |-> 0] @@ New(0, 0, [justified |-> highest.justified, finalized |-> highest.finalized, skipped |-> highest.ended])
+
+Begin == trace \in DOMAIN Cases /\ position = 1 /\ rules = InStep(NoRounds) /\ Untied
+
+Try ==
+    \E line \in {Cases[trace].lines[position]} :
+        /\ position' = position + 1 /\ UNCHANGED <<trace, owed>>
+        /\ IF line.event = "compared" THEN Handled(line) /\ UNCHANGED node
+           ELSE Happen(line) /\ rules' = IF "is_untold" \in DOMAIN line THEN rules ELSE InStep(memory'.highest)
+        /\ Tie(line)
+
+IsLast == position = Len(Cases[trace].lines)
+GoOnTrying == ~IsLast /\ Try
+
+Noted(name, holds) == IF holds THEN TRUE ELSE ~TLCSet(5, name)
+
+Nobody(round)  == 1
+Nobodies(beat) == <<1>>
+
+IsRefusedByName ==
+    IF ENABLED Try THEN ~IsLast ELSE IsLast /\ TLCGet(5) = Cases[trace].name
+=============================================================================
