@@ -26,10 +26,15 @@ Agree     == Cardinality(Reports) = Cardinality({report[1] : report \in Reports}
 IsConvictable(certificates) == \E a, b \in certificates : Conflict(a.vote, b.vote) /\ Cardinality(Culprits(a, b)) >= Third
 ForksAreAccountable == Agree \/ IsConvictable(Everyones({"accepted"}))
 
+(* A node's host pings too, to see who is alive, with a time that no clock  *)
+(* shows. That is no part of the rules, and is not traced.                  *)
+IsRollCall(input) == input[1] = "Signal" /\ input[2].signal[1] = "Ping" /\ input[2].signal[2] < 0
+
 Holds(line) ==
     CASE line.event = "received" ->
             LET from == IF line.input[1] = "Asked" THEN line.input[2] ELSE line.input[2].from
-            IN  Require("nothing is received from a node that it did not send", from \in Traced \ {Me} => <<Me, line.input>> \in Inputs[from])
+            IN  Require("nothing is received from a node that it did not send",
+                        from \in Traced \ {Me} /\ ~IsRollCall(line.input) => <<Me, line.input>> \in Inputs[from])
       [] line.event = "accepted" ->
             Require("a certificate's signers sent its vote", \A signer \in line.signers \cap Traced : line.vote \in VotesSent[signer])
       [] line.event = "accepted_skip" ->
