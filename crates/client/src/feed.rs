@@ -1,25 +1,31 @@
 //! Follows the chain block by block, so that a node can hide no deposit, and no fork.
 
-use std::time::Duration;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use futures_util::future::{BoxFuture, FutureExt, join_all, pending, select_all};
 use reqwest::Method;
-use tessel_protocol::{Cursor, Evidence, FeedBlock};
+use tessel_protocol::{Chain, Cursor, Evidence, FeedBlock, Time};
 use tokio::time::{sleep, timeout};
 
 use crate::endpoint::{Lines, success};
+use crate::pacer::{Pacer, Turn};
 use crate::{Client, Error, FeedReader, FeedUpdate, Verdict};
 
 /// A node that brings no block for this long is left for the next, if there is another.
+/// A node's pace is judged as often, and a block no older than this has caught up with the clock.
 const PATIENCE_SLOTS: u32 = 3;
-/// How long the nodes have to show evidence before the first block, and to take it after the last.
+/// Before the first block, a node has half a slot to answer, or this if that is longer.
+const MIN_GRACE: Duration = Duration::from_secs(1);
+/// How long the nodes have to take evidence.
 const EVIDENCE_TIME: Duration = Duration::from_secs(5);
 
 /// Every final block after a cursor, each verified to be whole and to follow the one before.
 pub struct Feed {
     nodes: Vec<Client>,
-    /// The node that is asked for blocks.
-    serving: usize,
+    pacer: Pacer,
+    turn: Turn,
+    /// Errors since the last block.
+    failures: u32,
     reader: FeedReader,
     link: Option<Link>,
     fork: Option<Evidence>,
@@ -33,7 +39,8 @@ struct Link {
 
 impl Feed {
     pub(crate) fn new(nodes: Vec<Client>, cursor: Cursor) -> Self {
-        Self { nodes, serving: 0, reader: FeedReader::new(cursor), link: None, fork: None }
+        let (pacer, reader) = (Pacer::new(nodes.len()), FeedReader::new(cursor));
+        Self { nodes, pacer, turn: Turn::default(), failures: 0, reader, link: None, fork: None }
     }
 
     /// The last block returned. A feed made from it, at any node, carries on from here.
@@ -41,14 +48,19 @@ impl Feed {
         self.reader.cursor().clone()
     }
 
-    /// Waits for the next block. After an error, the next call turns to the next node, with no gap or repeat.
+    /// Waits for the next block. After an error, the next call turns to another node, with no gap or repeat.
+    /// A feed that is behind also leaves a node that brings less than two blocks in the time of one beat.
     ///
     /// [`Error::Forked`] is final. Each call from then on hands the evidence to every node, and returns it.
     pub async fn next(&mut self) -> Result<FeedBlock, Error> {
+        let start = Instant::now();
         let error = match self.fork.clone() {
             Some(evidence) => Error::Forked(evidence.into()),
             None => match self.read().await {
-                Ok(block) => return Ok(block),
+                Ok(block) => {
+                    self.note_pace(&block, start.elapsed());
+                    return Ok(block);
+                }
                 Err(error) => error,
             },
         };
@@ -56,18 +68,37 @@ impl Feed {
             self.fork = Some(Evidence::clone(evidence));
             join_all(self.nodes.iter().map(|node| timeout(EVIDENCE_TIME, node.hand_in(evidence)))).await;
         }
-        self.serving = (self.serving + 1) % self.nodes.len();
+        self.failures = self.failures.saturating_add(1);
+        self.pacer.fail(std::mem::take(&mut self.turn).took + start.elapsed(), Instant::now());
         self.reader.change_node();
         Err(error)
     }
 
+    fn note_pace(&mut self, block: &FeedBlock, took: Duration) {
+        let (chain, serving) = (self.nodes[0].chain(), self.pacer.serving());
+        let patience = PATIENCE_SLOTS * chain.slot_duration();
+        self.failures = 0;
+        self.turn.covered += chain.beat_duration();
+        self.turn.took += took;
+        if self.turn.took < patience {
+            return;
+        }
+        let now = Time(UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
+        let turn = std::mem::take(&mut self.turn);
+        // At the clock, no node can be faster than the chain.
+        if chain.time_of(block.finality.header.beat) + patience < now {
+            self.pacer.judge(&turn, Instant::now());
+        }
+        if self.pacer.serving() != serving {
+            self.link = None;
+        }
+    }
+
     async fn read(&mut self) -> Result<FeedBlock, Error> {
-        let node = self.nodes[self.serving].clone();
-        let others: Vec<_> = (1..self.nodes.len())
-            .map(|step| self.nodes[(self.serving + step) % self.nodes.len()].clone())
-            .collect();
+        let mut others = self.nodes.clone();
+        let node = others.remove(self.pacer.serving());
         if self.link.is_none() {
-            ask_for_fork(&others).await?;
+            ask_for_fork(&others, grace(node.chain())).await?;
         }
         if !self.reader.is_searching() {
             let patience =
@@ -99,7 +130,11 @@ impl Feed {
             Some(link) => link,
             None => {
                 let path = format!("/v1/feed/stream?after={}", self.reader.cursor().height);
-                let response = success(node.endpoint().request(Method::GET, &path)).await?;
+                // A node opens a stream at once, even with no block for it. If none does in time, the links are slow.
+                let circuits = 1 + self.failures / self.nodes.len() as u32;
+                let wait = if others.is_empty() { Duration::MAX } else { circuits * grace(node.chain()) };
+                let opened = timeout(wait, success(node.endpoint().request(Method::GET, &path))).await;
+                let response = opened.map_err(|_| Error::Unreachable("it does not answer".into()))??;
                 Link { lines: Lines::new(response), lookout: look_out(others).boxed() }
             }
         };
@@ -118,9 +153,13 @@ impl Feed {
     }
 }
 
-/// Asks all at once, so that those which hang cost one wait between them.
-async fn ask_for_fork(nodes: &[Client]) -> Result<(), Error> {
-    let answers = join_all(nodes.iter().map(|node| timeout(EVIDENCE_TIME, node.fork()))).await;
+fn grace(chain: &Chain) -> Duration {
+    (chain.slot_duration() / 2).max(MIN_GRACE)
+}
+
+/// Asks all at once, so that those which hang cost one wait between them. The lookout hears slower ones.
+async fn ask_for_fork(nodes: &[Client], grace: Duration) -> Result<(), Error> {
+    let answers = join_all(nodes.iter().map(|node| timeout(grace, node.fork()))).await;
     answers.into_iter().flatten().flatten().next().map_or(Ok(()), |fork| Err(Error::Forked(fork.into())))
 }
 

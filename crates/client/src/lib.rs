@@ -5,7 +5,7 @@
 //! - A [`Pipeline`] carries any number of transfers over one connection, on which a block's
 //!   certificate travels once for many receipts.
 //! - A [`Feed`] follows the final blocks, and checks that nothing is missing from them. All that it
-//!   decides is in a [`FeedReader`], which does no IO.
+//!   decides about a block is in a [`FeedReader`], which does no IO.
 //! - [`Nodes`] are several clients, of which any may be down, slow or lying. A [`Failover`], which
 //!   does no IO either, decides when to call another.
 //! - An [`Upstream`] carries a follower's requests, within one budget of bytes for their answers.
@@ -18,6 +18,7 @@ mod error;
 mod failover;
 mod feed;
 mod nodes;
+mod pacer;
 mod pipeline;
 mod reader;
 mod types;
