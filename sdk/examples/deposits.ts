@@ -7,7 +7,7 @@
 
 import { existsSync, readFileSync } from "node:fs";
 
-import { Chain, Client, type Cursor, parseJson } from "../src/index.js";
+import { Client, type Cursor, loadChain } from "../src/index.js";
 import { save } from "./save.js";
 
 interface Books {
@@ -23,7 +23,7 @@ if (!genesisFile || !address || !booksFile || urls.length === 0) {
   process.exit(2);
 }
 
-const chain = new Chain(parseJson(readFileSync(genesisFile, "utf8")));
+const chain = loadChain(genesisFile);
 const client = new Client(chain, urls, { onTrouble: (url, trouble) => console.error(`${url}: ${trouble}`) });
 const books: Books = existsSync(booksFile)
   ? JSON.parse(readFileSync(booksFile, "utf8"))

@@ -11,6 +11,7 @@ import type { Wallet } from "./wallet.js";
 
 /** How long a node is asked to hold a request open while it has no news. */
 const WAIT_SLOTS = 3;
+const MAX_BATCH_TRANSFERS = 1000;
 
 export interface ClientOptions {
   /** Told of every refusal, error and false proof. The client then moves on to the next node. */
@@ -21,7 +22,7 @@ export interface ClientOptions {
 
 /** Without a signal, a call goes on until it has a verified answer. */
 interface Abortable {
-  signal?: AbortSignal;
+  signal?: AbortSignal | undefined;
 }
 
 /** How a transfer ended, for good. */
@@ -65,11 +66,24 @@ export class Client {
     payment: Omit<Transfer, "chain" | "from" | "fee">,
     { signal, maxFee }: Abortable & { maxFee?: bigint } = {},
   ): Promise<SignedTransfer> {
-    const { least, opening } = this.chain.genesis.fees;
-    const fee = BigInt(least) + ((await this.#hasAccount(payment.to, signal)) ? 0n : BigInt(opening));
+    const fee = await this.leastFee(payment.to, { signal });
     if (maxFee !== undefined && fee > maxFee) throw new RangeError(`the fee would be ${fee}, over ${maxFee}`);
-    const bid = maxFee !== undefined && maxFee > fee ? await this.#feeNow(maxFee, signal) : 0n;
+    const bid = maxFee !== undefined && maxFee > fee ? await this.feeNow(maxFee, { signal }) : 0n;
     return wallet.sign({ ...payment, chain: this.chain.id, fee: String(bid > fee ? bid : fee) });
+  }
+
+  /** The least that a transfer to this address must pay. A node that lies can add the opening fee to it. */
+  async leastFee(to: string, { signal }: Abortable = {}): Promise<bigint> {
+    const { least, opening } = this.chain.genesis.fees;
+    return BigInt(least) + ((await this.#hasAccount(to, signal)) ? 0n : BigInt(opening));
+  }
+
+  /** The fee that would get into a block. It is one node's word, and so never more than `most`. */
+  feeNow(most: bigint, { signal }: Abortable = {}): Promise<bigint> {
+    return this.#nodes.until(signal, async (ask) => {
+      const said = BigInt(parse(u64, (await ask("/v1/status")).fee_now));
+      return said < most ? said : most;
+    });
   }
 
   /**
@@ -99,6 +113,41 @@ export class Client {
       return { paid: false, proof: await this.#failureOf(signed.transfer, rivals, ask) };
     };
     return this.#nodes.until(signal, attempt, lastRound);
+  }
+
+  /**
+   * Submits transfers in batches, until one has been paid for each sender and nonce. `onReceipt` is told of each
+   * as it is verified. No failure is looked for, so give a signal.
+   */
+  async sendAll(
+    transfers: SignedTransfer[],
+    onReceipt: (receipt: Receipt) => void,
+    { signal }: Abortable = {},
+  ): Promise<void> {
+    const placeOf = ({ transfer }: SignedTransfer) => `${transfer.from} ${transfer.nonce}`;
+    const unpaid = new Set(transfers.map(placeOf));
+    const offer = async (ask: Ask, waitMs: number) => {
+      const due = transfers.filter((signed) => unpaid.has(placeOf(signed)));
+      while (due.length > 0) {
+        const batch = due.splice(0, MAX_BATCH_TRANSFERS);
+        const { transfers: answers } = await ask(`/v1/transfers/batch?wait_ms=${waitMs}`, {
+          transfers: batch,
+        });
+        ensure(Array.isArray(answers), "the answer is no batch");
+        for (const [at, signed] of batch.entries()) {
+          if (answers[at]?.status !== "finalized" || !unpaid.has(placeOf(signed))) continue;
+          onReceipt(this.#receiptOf(transferId(signed.transfer), answers[at]));
+          unpaid.delete(placeOf(signed));
+        }
+      }
+    };
+    // A turn counts only if it ends the work, or a node could keep its place by doling out receipts.
+    await this.#nodes.until(signal, async (ask, pending) => {
+      await offer(ask, 0);
+      pending();
+      await offer(ask, this.#waitMs);
+      return unpaid.size === 0 || undefined;
+    });
   }
 
   /** The receipt of a transfer that is, or will be, final. */
@@ -162,14 +211,6 @@ export class Client {
     const proof = verifyAccount(this.chain, await ask(`/v1/accounts/${address}/proof`));
     ensure(proof.account.address === address, "the proof is about another account");
     return proof;
-  }
-
-  /** One node's word, and so never more than `most`. */
-  #feeNow(most: bigint, signal: AbortSignal | undefined): Promise<bigint> {
-    return this.#nodes.until(signal, async (ask) => {
-      const said = BigInt(parse(u64, (await ask("/v1/status")).fee_now));
-      return said < most ? said : most;
-    });
   }
 
   /** A yes is proved. A no is one node's word. */

@@ -15,7 +15,7 @@ export function ensure(condition: unknown, otherwise: string): asserts condition
 }
 
 /** Appends the Borsh of a JSON value to `out`, or throws if it is not a `T`. */
-export type Type<T> = ((value: unknown, out: number[]) => void) & { json?: T };
+export type Type<T> = ((value: unknown, out: number[] & { isOutline?: true }) => void) & { json?: T };
 export type Json<Of> = Of extends { json?: infer T } ? T : never;
 
 export function encode<T>(type: Type<T>, value: T): Uint8Array {
@@ -26,6 +26,12 @@ export function encode<T>(type: Type<T>, value: T): Uint8Array {
 
 export function parse<T>(type: Type<T>, value: unknown): T {
   type(value, []);
+  return value as T;
+}
+
+/** `parse`, less the items of each `longList`. Parse those one by one, once it is proved that they belong. */
+export function outline<T>(type: Type<T>, value: unknown): T {
+  type(value, Object.assign([], { isOutline: true as const }));
   return value as T;
 }
 
@@ -67,15 +73,18 @@ export function kind<Name extends string>(name: Name): Type<Name> {
   return (value) => ensure(value === name, `expected the kind "${name}"`);
 }
 
-function unhex(value: unknown): Uint8Array {
-  const isHex = typeof value === "string" && value.length % 2 === 0 && /^[0-9a-f]*$/.test(value);
-  ensure(isHex, "expected lower-case hex");
+function unhex(value: unknown, maxBytes: number): Uint8Array {
+  ensure(
+    typeof value === "string" && value.length <= 2 * maxBytes,
+    `expected at most ${maxBytes} bytes in hex`,
+  );
+  ensure(value.length % 2 === 0 && /^[0-9a-f]*$/.test(value), "expected lower-case hex");
   return hexToBytes(value);
 }
 
 export function fixed(size: number): Type<string> {
   return (value, out) => {
-    const raw = unhex(value);
+    const raw = unhex(value, size);
     ensure(raw.length === size, `expected ${size} bytes`);
     append(raw, out);
   };
@@ -86,7 +95,9 @@ function counted(raw: Uint8Array, out: number[]): void {
   append(raw, out);
 }
 
-export const bytes: Type<string> = (value, out) => counted(unhex(value), out);
+export function bytes(maxBytes: number): Type<string> {
+  return (value, out) => counted(unhex(value, maxBytes), out);
+}
 
 export const text: Type<string> = (value, out) => {
   // Half of a surrogate pair has no UTF-8, and would be hashed as U+FFFD is.
@@ -137,12 +148,19 @@ export function optional<T>(type: Type<T>): Type<T | null | undefined> {
   };
 }
 
-export function list<T>(type: Type<T>): Type<T[]> {
+export function list<T>(type: Type<T>, maxItems = Infinity): Type<T[]> {
   return (value, out) => {
     ensure(Array.isArray(value), "expected an array");
+    ensure(value.length <= maxItems, `expected at most ${maxItems} items`);
     u32(value.length, out);
     for (const item of value) type(item, out);
   };
+}
+
+/** A list that can be long in a true proof, so that a false one could take seconds to parse. */
+export function longList<T>(type: Type<T>): Type<T[]> {
+  const whole = list(type);
+  return (value, out) => whole(out.isOutline && Array.isArray(value) ? [] : value, out);
 }
 
 type Fields = Record<string, Type<unknown>>;

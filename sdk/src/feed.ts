@@ -42,7 +42,7 @@ export class Feed {
       for (;;) {
         const serving = this.#pacer.node;
         lookout.check();
-        const steps = await this.#page(cursor);
+        const steps = await this.#page(cursor, lookout.silenceOf(serving));
         if (this.#inquest) await this.#inquire(this.#inquest, lookout);
         for (const step of steps) {
           await lookout.clear(serving);
@@ -76,11 +76,18 @@ export class Feed {
   }
 
   /** Gives one node a turn. Returns the verified blocks after `cursor` that it had, which may be none. */
-  async #page(cursor: Cursor): Promise<FeedStep[]> {
-    const startMs = performance.now();
-    const steps = await this.#nodes.once(this.#pacer.node, this.#signal, async (ask) => {
+  async #page(cursor: Cursor, silence: AbortSignal | undefined): Promise<FeedStep[]> {
+    let startMs = performance.now();
+    const signal = silence ? AbortSignal.any([silence, this.#signal ?? silence]) : this.#signal;
+    const turn = this.#nodes.once(this.#pacer.node, signal, async (ask) => {
       const verified = await this.#fetch(cursor, ask);
       return verified.length > 0 ? verified : undefined;
+    });
+    const steps = await turn.catch((error) => {
+      if (error !== silence?.reason) throw error;
+      // It rests as if it had been waited for.
+      startMs -= this.#timeoutMs;
+      return undefined;
     });
     const [chain, last] = [this.#chain, steps?.at(-1)?.block.finality.header];
     const coveredMs = (steps?.length ?? 0) * chain.beatMs;

@@ -1,6 +1,17 @@
 // The types of docs/formats.md. Amounts, nonces and tags stay strings of digits: use BigInt on them.
 
-import { type Json, address, bytes, fixed, hash, kind, list, optional, struct } from "./encoding.js";
+import {
+  type Json,
+  address,
+  bytes,
+  fixed,
+  hash,
+  kind,
+  list,
+  longList,
+  optional,
+  struct,
+} from "./encoding.js";
 import { text, time, u8, u16, u32, u64, variants, versioned } from "./encoding.js";
 
 export const PROOF_VERSION = 3;
@@ -8,6 +19,9 @@ const version = versioned(PROOF_VERSION);
 
 export const Hash = fixed(32);
 const Signature = fixed(96);
+const MAX_VALIDATORS = 2048;
+/** No tree has more than 2^32 leaves. */
+const Path = list(Hash, 32);
 
 export const Transfer = struct({
   chain: Hash,
@@ -67,7 +81,7 @@ export const Statement = variants({
 });
 export type Statement = Json<typeof Statement>;
 
-export const Certificate = struct({ vote: Vote, signers: bytes, signature: Signature });
+export const Certificate = struct({ vote: Vote, signers: bytes(MAX_VALIDATORS / 8), signature: Signature });
 export type Certificate = Json<typeof Certificate>;
 
 export const Header = struct({
@@ -84,7 +98,7 @@ export const Header = struct({
 });
 export type Header = Json<typeof Header>;
 
-const Finality = struct({ header: Header, descendants: list(Header), certificate: Certificate });
+const Finality = struct({ header: Header, descendants: longList(Header), certificate: Certificate });
 export type Finality = Json<typeof Finality>;
 
 export const Receipt = struct({
@@ -92,7 +106,7 @@ export const Receipt = struct({
   version,
   transfer: Transfer,
   index: u32,
-  path: list(Hash),
+  path: Path,
   finality: Finality,
 });
 export type Receipt = Json<typeof Receipt>;
@@ -102,7 +116,7 @@ export const AccountProof = struct({
   version,
   account: Account,
   number: u32,
-  path: list(Hash),
+  path: Path,
   finality: Finality,
 });
 export type AccountProof = Json<typeof AccountProof>;
@@ -121,7 +135,7 @@ export const FeedBlock = struct({
   version,
   finality: Finality,
   justification: Certificate,
-  transfers: list(Transfer),
+  transfers: longList(Transfer),
 });
 export type FeedBlock = Json<typeof FeedBlock>;
 
@@ -147,6 +161,6 @@ export const Evidence = struct({
   kind: kind("evidence"),
   version,
   chain: Hash,
-  charges: list(struct({ culprits: list(u16), offence: Offence })),
+  charges: list(struct({ culprits: list(u16, MAX_VALIDATORS), offence: Offence })),
 });
 export type Evidence = Json<typeof Evidence>;

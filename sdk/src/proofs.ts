@@ -4,28 +4,30 @@ import { hexToBytes } from "@noble/hashes/utils.js";
 
 import { slotClosedBy } from "./calendar.js";
 import type { Chain } from "./chain.js";
-import { encode, ensure, parse, same } from "./encoding.js";
+import { encode, ensure, outline, parse, same } from "./encoding.js";
 import { Account, AccountProof, Checkpoint, type Cursor, FailureProof, FeedBlock } from "./formats.js";
-import { FeedPage, type Finality, type Header, Receipt, Vote, transferId } from "./formats.js";
+import { FeedPage, type Finality, Header, Receipt, Vote, transferId } from "./formats.js";
 import { checkExtends, checkWellFormed, checkpointOf, linkOf } from "./header.js";
 import { climb, rootOver } from "./tree.js";
 
-/** S4. Returns the header that the certificate names. */
+/**
+ * S4. Returns the header that the certificate names. This parses the descendants, from that header backwards, so
+ * the first that is made up ends the work.
+ */
 function checkFinality(chain: Chain, { header, descendants, certificate }: Finality): Header {
-  let last = header;
-  for (const next of descendants) {
-    checkExtends(chain, next, last);
-    last = next;
-  }
+  const headers = [header, ...descendants];
+  const last = parse(Header, headers.at(-1));
   const finalizes = same(Vote, certificate.vote, { kind: "finalize", target: checkpointOf(last) });
   ensure(finalizes, "the certificate does not finalize the last header");
   chain.checkQuorum(certificate);
+  for (let at = descendants.length; at > 0; at--)
+    checkExtends(chain, headers[at]!, parse(Header, headers[at - 1]));
   return last;
 }
 
 /** `receipt.transfer` was paid. Check that it is the transfer that you mean. */
 export function verifyReceipt(chain: Chain, json: unknown): Receipt {
-  const receipt = parse(Receipt, json);
+  const receipt = outline(Receipt, json);
   const { transfer, index, path, finality } = receipt;
   ensure(transfer.chain === chain.id, "the transfer is for another chain");
   const root = climb(hexToBytes(transferId(transfer)), index, finality.header.transfers, path);
@@ -36,7 +38,7 @@ export function verifyReceipt(chain: Chain, json: unknown): Receipt {
 
 /** `proof.account` stood so after `proof.finality.header`, which may be old. */
 export function verifyAccount(chain: Chain, json: unknown): AccountProof {
-  const proof = parse(AccountProof, json);
+  const proof = outline(AccountProof, json);
   const { root, accounts } = proof.finality.header.state;
   ensure(
     climb(encode(Account, proof.account), proof.number, accounts, proof.path) === root,
@@ -48,7 +50,7 @@ export function verifyAccount(chain: Chain, json: unknown): AccountProof {
 
 /** `proof.transfer` was not paid, and never can be. */
 export function verifyFailure(chain: Chain, json: unknown): FailureProof {
-  const proof = parse(FailureProof, json);
+  const proof = outline(FailureProof, json);
   const { id, transfer, reason } = proof;
   ensure(transfer.chain === chain.id && id === transferId(transfer), "the proof is about another transfer");
   if (reason.kind === "expired") {
@@ -116,7 +118,7 @@ export function* checkFeedBlock(
   json: unknown,
   checkedHeaders: Set<string>,
 ): Generator<void, FeedStep> {
-  const block = parse(FeedBlock, json);
+  const block = outline(FeedBlock, json);
   const { finality, justification, transfers } = block;
   const { header, descendants } = finality;
   ensure(header.height === height, "the block is of another height");
@@ -131,11 +133,10 @@ export function* checkFeedBlock(
   }
   ensure(same(Vote, justification.vote, linkOf(last)), "the certificate does not justify the last header");
   chain.checkQuorum(justification);
+  ensure(transfers.length === header.transfers, "the transfers are not the block's");
+  // Hashing a transfer parses it.
   const root = rootOver(transfers.map((transfer) => hexToBytes(transferId(transfer))));
-  ensure(
-    transfers.length === header.transfers && root === header.transfers_root,
-    "the transfers are not the block's",
-  );
+  ensure(root === header.transfers_root, "the transfers are not the block's");
   const checkpoint = checkpointOf(header);
   checkedHeaders.delete(checkpoint.hash);
   const finalized_by = { justify: justification, finalize: finality.certificate };

@@ -1,39 +1,22 @@
-// The SDK and its examples against a running chain. TESSEL names the program, if it is not in target/debug.
+// The SDK and its examples against a running chain.
 
 import assert from "node:assert/strict";
 import { type ChildProcess, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
-import { tmpdir } from "node:os";
+import { existsSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
-import { after, before, test } from "node:test";
+import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { fileURLToPath } from "node:url";
 
-import { Chain, Client, type Transfer, Wallet, transferId } from "../src/index.js";
+import { Client, type Transfer, Wallet, Withdrawals, transferId } from "../src/index.js";
+import { chain, dir, genesis, here, nodes, read, signal, stop, tessel, until } from "./devnet.js";
 
-const here = (path: string) => fileURLToPath(new URL(path, import.meta.url));
-const tessel = process.env.TESSEL ?? here("../../../target/debug/tessel");
-const dir = mkdtempSync(join(tmpdir(), "tessel-sdk-"));
-const genesis = join(dir, "genesis.json");
-const read = (name: string) => JSON.parse(readFileSync(join(dir, name), "utf8"));
-/** Only so that a broken chain fails the tests instead of hanging them. */
-const signal = AbortSignal.timeout(300_000);
 /** Nothing listens there. It comes first, so that every client has to fail over. */
 const DEAD_NODE = "http://127.0.0.1:2";
-
-let devnet: ChildProcess;
-let chain: Chain;
-let client: Client;
-let urls: string[];
-
-async function until(condition: () => boolean): Promise<void> {
-  while (!condition()) await sleep(50, undefined, { signal });
-}
-
-async function stop(child: ChildProcess, how: NodeJS.Signals): Promise<void> {
-  if (child.kill(how)) await once(child, "exit");
-}
+/** Of a queue's journal, after those that open it and that hold the order. */
+const FIRST_SIGNED_ENTRY = "000000000002";
+const urls = [DEAD_NODE, ...nodes];
+const client = new Client(chain, urls);
 
 function example(name: string, ...args: string[]): ChildProcess {
   return spawn(process.execPath, [here(`../examples/${name}.js`), genesis, ...args, ...urls], {
@@ -59,25 +42,6 @@ function verifyOffline(proof: unknown): void {
   writeFileSync(join(dir, "proof.json"), JSON.stringify(proof));
   execFileSync(tessel, ["verify", join(dir, "proof.json"), "--genesis", genesis]);
 }
-
-before(async () => {
-  devnet = spawn(
-    tessel,
-    ["devnet", "--validators", "4", "--wallets", "20", "--slot-ms", "1000", "--dir", dir],
-    {
-      stdio: ["ignore", "ignore", "inherit"],
-    },
-  );
-  await until(() => existsSync(join(dir, "nodes.json")) || devnet.exitCode !== null);
-  urls = [DEAD_NODE, ...read("nodes.json")];
-  chain = new Chain(read("genesis.json"));
-  client = new Client(chain, urls);
-});
-
-after(async () => {
-  await stop(devnet, "SIGTERM");
-  rmSync(dir, { recursive: true });
-});
 
 test("a transfer is paid once, however often it is sent", async () => {
   const payee = Wallet.dev(100).address;
@@ -161,7 +125,9 @@ test("the withdrawal example pays once, though it is killed and run again", asyn
   assert.ok((await client.send(pay(9, { to: hotWallet, amount: "100", fee: "11" }), { signal })).paid);
   const withdraw = () => example("withdraw", key, customer, "30", order);
   const interrupted = withdraw();
-  await until(() => existsSync(order)).finally(() => stop(interrupted, "SIGKILL"));
+  await until(() => existsSync(join(`${key}.queue`, FIRST_SIGNED_ENTRY))).finally(() =>
+    stop(interrupted, "SIGKILL"),
+  );
   for (let run = 0; run < 2; run++) assert.deepEqual(await once(withdraw(), "exit", { signal }), [0, null]);
   verifyOffline(read("order.json.receipt"));
   assert.equal(
@@ -218,13 +184,6 @@ test("an order whose nonce another program used long ago ends, and is paid once 
   const [withdraw, customer] = [await hotWallet("shared", 14), Wallet.dev(107).address];
   const wallet = new Wallet(readFileSync(join(dir, "shared.key"), "utf8"));
   const rival = wallet.sign(pay(14, {}).transfer);
-  const order = wallet.sign({
-    ...rival.transfer,
-    to: customer,
-    amount: "30",
-    last_valid_slot: chain.slotNow(),
-  });
-  writeFileSync(join(dir, "shared-a"), JSON.stringify(order));
   const paid = await client.send(rival, { signal });
   assert.ok(paid.paid);
   const beyondSearch = paid.receipt.finality.header.height + 18 * chain.genesis.blocks_per_slot;
@@ -232,7 +191,8 @@ test("an order whose nonce another program used long ago ends, and is paid once 
     await sleep(250);
 
   assert.equal(await withdraw("a", customer, "30"), 1);
-  writeFileSync(join(dir, "shared.key.signed", `0-${transferId(rival.transfer)}`), "");
+  const queue = await Withdrawals.open(client, wallet, join(dir, "shared.key.queue"), { maxFee: 100n });
+  await queue.skip(transferId(rival.transfer), { signal });
   assert.equal(await withdraw("a", customer, "30"), 0);
   assert.equal(await balanceOf(customer), "30");
 });

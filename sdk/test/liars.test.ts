@@ -6,6 +6,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { isDeepStrictEqual } from "node:util";
 
 import { Client, type FeedBlock, Forked, Invalid, Wallet, parseJson } from "../src/index.js";
+import { verifyFeedBlock, verifyReceipt } from "../src/index.js";
 import { Nodes } from "../src/nodes.js";
 import { node } from "./node.js";
 import { chain, pinned } from "./pinned.js";
@@ -209,4 +210,40 @@ test("a node's word raises the fee only for a payer who sets a limit, and only u
   };
   const fees = [await feeAt("40"), await feeAt("40", 50n), await feeAt("40", 30n), await feeAt("0", 30n)];
   assert.deepEqual(fees, ["1", "40", "30", "1"]);
+});
+
+test("a false proof costs little to refuse, however long it is", () => {
+  const [receipt, block] = [pinned("final through a descendant"), pinned("three blocks").blocks[0]];
+  let reads = 0;
+  const counted = (item: unknown) =>
+    new Proxy(new Array(10_000).fill(item), { get: (items, key) => (reads++, Reflect.get(items, key)) });
+  const watched = (item: object) =>
+    new Array(10_000).fill(new Proxy(item, { ownKeys: (it) => (reads++, Reflect.ownKeys(it)) }));
+  const finality = { ...receipt.finality, descendants: watched(receipt.finality.descendants[0]) };
+  for (const verify of [
+    () => verifyReceipt(chain, { ...receipt, path: counted(chain.id) }),
+    () => verifyReceipt(chain, { ...receipt, finality }),
+    () => verifyFeedBlock(chain, chain.firstCursor, { ...block, transfers: watched(block.transfers[0]) }),
+  ]) {
+    reads = 0;
+    assert.throws(verify, Invalid);
+    assert.ok(reads < 20, `${reads} items were read`);
+  }
+  const certificate = { ...receipt.finality.certificate, signers: "00".repeat(257) };
+  assert.throws(
+    () => verifyReceipt(chain, { ...receipt, finality: { ...receipt.finality, certificate } }),
+    /at most 256 bytes/,
+  );
+});
+
+test("nodes that hang delay a feed's start by one short wait, and not until they time out", async (t) => {
+  const honest = await node(t, { "/v1/feed": pinned("three blocks"), "/": { code: "not_found" } });
+  for (const place of [0, 2]) {
+    const urls = (await Promise.all([node(t, {}), node(t, {})])).toSpliced(place, 0, honest);
+    const feed = new Client(chain, urls, { timeoutMs: 3_600_000 }).blocks(chain.firstCursor, {
+      signal: AbortSignal.timeout(60_000),
+    });
+    assert.equal((await feed.next()).value.cursor.height, 1);
+    await feed.return(undefined);
+  }
 });

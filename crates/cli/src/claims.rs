@@ -2,7 +2,7 @@
 //!
 //! A node that lags or lies can give two equal commands one nonce. If their last valid slots agreed too, the
 //! transfer would be paid once, and both would print its receipt. So each first claims its transfer, by
-//! creating a file named for it. The SDK's withdrawal example uses the same folder and the same names.
+//! creating a file named for it.
 
 use std::fs::{self, File};
 use std::io::{ErrorKind, Result};

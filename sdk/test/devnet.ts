@@ -1,0 +1,44 @@
+// A running chain. TESSEL names the program, if it is not in target/debug.
+
+import { type ChildProcess, spawn } from "node:child_process";
+import { once } from "node:events";
+import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+
+import { Chain } from "../src/index.js";
+
+export const here = (path: string) => fileURLToPath(new URL(path, import.meta.url));
+export const tessel = process.env.TESSEL ?? here("../../../target/debug/tessel");
+export const dir = mkdtempSync(join(tmpdir(), "tessel-sdk-"));
+export const genesis = join(dir, "genesis.json");
+export const read = (name: string) => JSON.parse(readFileSync(join(dir, name), "utf8"));
+/** Only so that a broken chain fails the tests instead of hanging them. */
+export const signal = AbortSignal.timeout(Number(process.env.TESSEL_GIVE_UP_MS ?? 300_000));
+
+export async function until(condition: () => boolean): Promise<void> {
+  while (!condition()) await sleep(50, undefined, { signal });
+}
+
+export async function stop(child: ChildProcess, how: NodeJS.Signals): Promise<void> {
+  if (child.kill(how)) await once(child, "exit");
+}
+
+// The examples note the chains that they have checked, and that must not outlive the tests.
+process.env.XDG_CACHE_HOME = dir;
+const devnet = spawn(
+  tessel,
+  ["devnet", "--validators", "4", "--wallets", "20", "--slot-ms", "1000", "--dir", dir],
+  { stdio: ["ignore", "ignore", "inherit"] },
+);
+after(async () => {
+  await stop(devnet, "SIGTERM");
+  rmSync(dir, { recursive: true });
+});
+await until(() => existsSync(join(dir, "nodes.json")) || devnet.exitCode !== null);
+
+export const nodes: string[] = read("nodes.json");
+export const chain = new Chain(read("genesis.json"));
