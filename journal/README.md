@@ -44,7 +44,7 @@ order in which they were first committed, and each gives its date. They describe
 | [34](34-fees.md) | What stops a proposer from opening accounts for nothing? | Fees in the genesis. Keys of low order get no account | Yes |
 | [35](35-getting-unstuck.md) | Can honest nodes always catch up? | Not from five states, now mended. Random scenarios shrink the limits to find more | Yes |
 | [36](36-one-spelling.md) | Can two verifiers disagree about a proof? | They did. Now each proof has one spelling, and what decodes has a bound | Yes |
-| [37](37-paying-once.md) | Can one transfer be counted for two orders? | It could, in the withdrawal example and in `tessel send` | Yes, for a key that is on one machine |
+| [37](37-paying-once.md) | Can one transfer be counted for two orders? | It could, in the withdrawal example and in `tessel send` | Yes, for a key that is on one machine. The example now uses [71](71-a-withdrawal-queue.md) |
 | [38](38-answers-and-their-cost.md) | What can a peer make a node do or send? | Only up to a written bound, which the simulator meters | Yes |
 | [39](39-scripting-the-audits.md) | Do the audits' attacks get round the fixes? | Only that of finding 3 did | That one was then mended in [40](40-forgetting-and-clocks.md), and again in [47](47-old-news.md) |
 | [40](40-forgetting-and-clocks.md) | How did honest validators come to sign conflicting votes? | By a creeping clock and by an old record. Now they keep pace with a quorum, and drop a record shown to be behind | In part: [43](43-clocks-that-go-back.md) mends five faults in it. [One case](../docs/protocol.md#starting) is left |
@@ -73,6 +73,8 @@ order in which they were first committed, and each gives its date. They describe
 | [63](63-models-without-a-clock.md) | How can TLC check that same function? | Its timers have names, and the model says which have run out | Yes. Progress is checked over two rounds only |
 | [64](64-attacking-the-rounds.md) | How does the lab attack timers that are local? | Four roles that read ten choices, which a seed or a scenario makes. `sabotage` is the worst mix found | The mix was chosen before the timers' last change |
 | [70](70-a-bridge.md) | How does a contract check a receipt of 1,200 validators, and stop at a fork? | Keys as code, absentees subtracted, tokens minted, and a delay for watchers. 971,000 gas for the worst block | Yes. A deposit has 0.6% of its gas to spare |
+| [71](71-a-withdrawal-queue.md) | How is each withdrawal paid once, whatever crashes or lies? | An order keeps one nonce, and each signature is saved in a numbered entry before it is sent | Yes. The journal only grows |
+| [72](72-clients-at-the-edges.md) | What did clients meet behind nginx, at their start, and from hostile nodes? | Batches through a proxy, a stated kind, a note of checked chains, and less work before a refusal | Yes |
 | [73](73-who-is-alive.md) | How does an operator learn who is alive, with no all-to-all? | Listen, and ping the quiet in turn. Alerts are tested in a real Prometheus | Yes. Not run among 1,200 real nodes |
 | [80](80-a-core-thread-that-takes-time.md) | How can the simulator starve a node, and what keeps forged certificates from holding up shards? | It runs the real inbox and charges each step, and a few attackers can stand for 399. A message's kind decides its lane | Yes. Votes still wait behind forgeries |
 

@@ -614,3 +614,14 @@ Awaiting a second reader.
 | Test | Change | Why |
 |---|---|---|
 | The two tests of the page in `node/tests/outside.rs` | Replaced by four. The grid's counts are of voting and silent validators, where they were of signers: 6 and 1 for 5, 1 and 1, and 1,140 and 60 for 800, 340 and 60. The signers are counted on the block's page. Look-ups go to their own pages | The grid showed the last certificates, which in a stall is wrong |
+
+## The withdrawal queue, and the kinds of proofs
+
+Awaiting a second reader. None was changed after a failure.
+
+| Test | Change | Why |
+|---|---|---|
+| SDK: `the withdrawal example pays once, though it is killed and run again` | It kills the example once the journal holds the signed transfer, where it waited for the order's file | That file is gone. The moment is the same |
+| SDK: `an order whose nonce another program used long ago…` | It no longer plants a signed order, and names the stranger with `skip`, not with a file. The exit statuses and the balance are the same | The queue signs nothing past a stranger's nonce. An order that was signed first is in `withdrawals.test.ts`, with a recent stranger |
+| The SDK's vectors and spellings, and `protocol/tests/spellings.rs` | A page of the feed is read whole, and from the cursor that the format page gives a file | Pages have a kind, and may start after height 1 |
+| The black box's `feed_is_whole` | Calls `history`, which is the old `feed` under another name | `feed` now judges a file |

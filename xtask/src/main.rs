@@ -102,6 +102,8 @@ enum Task {
     Sdk,
     /// Test the bridge's contract and relayer on a real EVM, against a running chain. Needs Node.js.
     Bridge,
+    /// Run every client through nginx over TLS, as docs/api.md sets it up. Needs nginx, openssl and Node.js.
+    Proxy,
     /// Fuzz every decoder with libFuzzer. Needs a C++ compiler.
     Fuzz {
         /// Run only these targets.
@@ -161,5 +163,6 @@ fn main() -> Result<()> {
         Task::Sdk => sdk::test(),
         Task::Bridge => bridge::test(),
         Task::Proof => proof::check(&checker()?, true),
+        Task::Proxy => sdk::through_proxy(),
     }
 }

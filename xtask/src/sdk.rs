@@ -39,6 +39,16 @@ pub fn test() -> Result<()> {
     ]))
 }
 
+/// Every client, through nginx with the configuration in docs/api.md.
+pub fn through_proxy() -> Result<()> {
+    shell::run(npm().args(["ci", "--no-audit", "--no-fund"]))?;
+    shell::run(npm().args(["run", "build"]))?;
+    // Debian keeps nginx where only root looks.
+    let path = format!("{}:/usr/sbin", std::env::var("PATH")?);
+    let test = ["test", "--workspace", "--test", "user", "--", "--ignored", "proxy::"];
+    shell::run(shell::cargo().args(test).env("PATH", path))
+}
+
 pub fn has_npm() -> bool {
     npm().arg("--version").output().is_ok()
 }

@@ -54,6 +54,10 @@ impl Endpoint {
         &self.url
     }
 
+    pub(crate) fn is_https(&self) -> bool {
+        Url::parse(&self.url).is_ok_and(|url| url.scheme() == "https")
+    }
+
     pub async fn status(&self) -> Result<NodeStatus, Error> {
         self.get("/v1/status").await
     }

@@ -4,4 +4,5 @@ mod cold;
 mod devnet;
 mod founding;
 mod offline;
+mod proxy;
 mod shell;

@@ -103,6 +103,11 @@ impl Shell {
 }
 
 impl Background {
+    /// Another program than `tessel`.
+    pub fn of(command: &mut Command) -> Self {
+        Self(command.stdout(Stdio::null()).spawn().unwrap())
+    }
+
     pub fn stop(mut self, signal: Signal) -> ExitStatus {
         kill(Pid::from_raw(self.0.id() as i32), signal).unwrap();
         self.0.wait().unwrap()

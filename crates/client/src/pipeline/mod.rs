@@ -3,6 +3,10 @@
 //! The request's body is a stream of signed transfers, one on each line, and the response is a
 //! stream of [`Update`]s that name them by line. Both stay open, so a transfer costs the node and
 //! the client one small table entry, and no socket.
+//!
+//! A node speaks no TLS, so an `https://` one is behind a proxy, and gets batches instead.
+
+mod batches;
 
 use std::collections::HashMap;
 use std::convert::Infallible;
@@ -133,7 +137,9 @@ struct Reader {
 
 impl Reader {
     async fn run(self, queue: mpsc::UnboundedReceiver<SignedTransfer>) {
-        let answer = match self.converse(queue).await {
+        let is_proxied = self.client.endpoint().is_https();
+        let ending = if is_proxied { self.send_batches(queue).await } else { self.converse(queue).await };
+        let answer = match ending {
             Ok(()) => return,
             Err(Error::Node(problem)) => Ok(Outcome::Refused(problem)),
             Err(error) => Err(error),

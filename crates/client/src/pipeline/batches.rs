@@ -1,0 +1,68 @@
+//! A pipeline's transfers as batches, for a node behind a proxy. Once an answer has begun, nginx passes on no
+//! more of its request, so a stream would never be heard again after its first few lines.
+
+use std::mem::take;
+use std::time::Duration;
+
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use tessel_protocol::SignedTransfer;
+use tokio::sync::mpsc;
+use tokio::time::{MissedTickBehavior, interval};
+
+use super::Reader;
+use crate::{Error, MAX_BATCH_TRANSFERS, Outcome};
+
+/// Requests leave this often and wait for a slot at most, which bounds how many connections are open.
+const TICKS_PER_SLOT: u32 = 32;
+
+type Lines = Vec<(u64, SignedTransfer)>;
+
+impl Reader {
+    /// A transfer is first sent with no wait, to hear that it is accepted, and then again until it is settled.
+    pub(super) async fn send_batches(
+        &self,
+        mut queue: mpsc::UnboundedReceiver<SignedTransfer>,
+    ) -> Result<(), Error> {
+        let slot = self.client.chain().slot_duration();
+        let mut ticks = interval(slot / TICKS_PER_SLOT);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (mut requests, mut numbers, mut waiting) = (FuturesUnordered::new(), 0.., Lines::new());
+        while !self.close_if_idle() {
+            tokio::select! {
+                Some(unsettled) = requests.next() => waiting.append(&mut unsettled?),
+                _ = ticks.tick() => {
+                    let queued = std::iter::from_fn(|| queue.try_recv().ok());
+                    let new = queued.zip(&mut numbers).map(|(signed, line)| (line, signed)).collect();
+                    for (lines, wait) in [(new, Duration::ZERO), (take(&mut waiting), slot)] {
+                        let batches = lines.chunks(MAX_BATCH_TRANSFERS);
+                        requests.extend(batches.map(|batch| self.send_batch(batch.to_vec(), wait)));
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns those that are not settled yet.
+    async fn send_batch(&self, lines: Lines, wait: Duration) -> Result<Lines, Error> {
+        let batch = Vec::from_iter(lines.iter().map(|&(_, signed)| signed));
+        let (mut unsettled, mut is_limited) = (Lines::new(), false);
+        for ((line, signed), outcome) in lines.into_iter().zip(self.client.submit_batch(&batch, wait).await?)
+        {
+            match outcome {
+                Outcome::Pending => self.accept(&[line]),
+                // A stream is slowed in this case, and not refused.
+                Outcome::Refused(problem) if problem.code == "rate_limited" => is_limited = true,
+                outcome => {
+                    self.take(line)?.settle(Ok(outcome));
+                    continue;
+                }
+            }
+            unsettled.push((line, signed));
+        }
+        if is_limited {
+            tokio::time::sleep(self.client.chain().beat_duration()).await;
+        }
+        Ok(unsettled)
+    }
+}
