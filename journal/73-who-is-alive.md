@@ -58,3 +58,9 @@ Each page has a real path, and all are one document whose script reads that path
 
 The image is made by umoci from the built program and its libraries, which needs no daemon, no root and no base image. The package never starts the unit, against Debian's habit:
 a validator that was stopped may have moved.
+
+## The guide, followed
+
+From a fresh clone, `cargo xtask package` took 2 min 23 s on many cores. Its package went into five fresh Debians under systemd-nspawn, which shared one loopback, so only the
+ports and the start differed from the guide. Four founded a chain, and the fifth followed it. Two of the four were stopped, and one lost its data. Both were silent after 9 s. The one
+without a record then showed as "not voting" at the others, said why itself, and step 5 of the runbook ended the stall. A password, a move and a lost store worked as written.

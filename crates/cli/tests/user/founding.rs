@@ -3,7 +3,8 @@ use std::{fs, net::SocketAddr, os::unix::fs::PermissionsExt};
 
 use nix::sys::signal::Signal;
 use tessel_node::devnet::free_addresses;
-use tessel_protocol::Address;
+use tessel_node::{Keys, founding::read_chain};
+use tessel_protocol::{Address, Certificate, Evidence, Offence, SigningKey, Statement, ValidatorId, fixture};
 
 use crate::shell::Shell;
 
@@ -186,12 +187,14 @@ fn the_status_names_the_dead_during_a_stall() {
     found(&shell, &addresses, -5);
     (0..4).for_each(|number| _ = shell.ok(&format!("signer init --home v{number} --accept-risk")));
     let start = |number| shell.start(&format!("node --home v{number}"));
-    let (mut nodes, here) = (Vec::from_iter((0..4).map(start)), format!("http://{}", addresses[0]));
+    let (mut nodes, here) = (vec![start(0)], format!("http://{}", addresses[0]));
     let shows = |exit, own_votes: &str, voting: &[u16], silent: &[u16]| {
         let (status, said) = shell.status(&here);
         (status, &said["own_votes"], &said["presence"]["voting"], &said["presence"]["silent"])
             == (exit, &own_votes.into(), &voting.into(), &silent.into())
     };
+    nodes[0].wait_until(|| shows(3, "not_signing", &[], &[1, 2, 3]));
+    nodes.extend((1..4).map(start));
     nodes[0].wait_until(|| shows(0, "counted", &[0, 1, 2, 3], &[]));
     nodes.truncate(2);
     nodes[0].wait_until(|| shows(4, "no_quorum", &[0, 1], &[2, 3]));
@@ -201,4 +204,23 @@ fn the_status_names_the_dead_during_a_stall() {
     nodes[0].wait_until(|| shows(4, "unheard", &[0], &[1, 2, 3]));
     nodes.extend([1, 3].map(start));
     nodes[0].wait_until(|| shows(0, "counted", &[0, 1, 3], &[2]));
+}
+
+#[test]
+fn the_status_of_a_halted_node_says_so() {
+    let shell = Shell::new();
+    let (_devnet, nodes) = crate::devnet::start(&shell, "--validators 1 --wallets 1 --slot-ms 500");
+    let chain = read_chain(&shell.path("net/genesis.json")).unwrap();
+    let key = Keys::read(&shell.path("net/validator-0/validator.key")).unwrap().vote_key();
+    let [first, second] = [0, 1].map(|branch| {
+        let vote = fixture::finalize(1, branch);
+        let signature =
+            chain.scheme().aggregate(&[&key.sign(&chain.message(&Statement::Vote(vote)))]).unwrap();
+        Certificate { vote, signers: chain.only(ValidatorId(0)), signature }
+    });
+    let mut evidence = Evidence::new(&chain);
+    evidence.add(&Offence::votes(first, second).verify(&chain).unwrap(), &chain);
+    shell.write("fork.json", serde_json::to_string(&evidence).unwrap());
+    shell.ok(&format!("evidence --submit fork.json --node {}", nodes[0]));
+    assert!(shell.exits(5, &format!("status --node {}", nodes[0])).contains("HALTED"));
 }
