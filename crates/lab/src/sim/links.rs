@@ -175,6 +175,11 @@ impl Simulation<'_> {
                 && let Some(host) = hosts.between(from, peer)
             {
                 hosts.offer(host, Flight { from, peer, to, link, letter }, &mut self.agenda);
+            } else if self.scenario.thin_links.as_ref().is_some_and(|thin| thin.validators.contains(peer)) {
+                if let Some(us) = link.draw_us(&mut self.rng) {
+                    let flight = Flight { from, peer, to, link, letter };
+                    self.agenda.add(leaves_ms + us / 1_000 + 1, Happening::Queued(flight.into()));
+                }
             } else if frame.is_last
                 && let Some(us) = cross(link, letter.datagrams, &mut self.rng)
             {
