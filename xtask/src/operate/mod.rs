@@ -101,9 +101,9 @@ fn relocate(mut network: Network, program: &Path) -> Result<()> {
     network.stop(absent)?;
     let began = Instant::now();
     network.stop(mover)?;
-    let (history, old_home) = (network.folder.join("history.json"), network.home(mover));
+    let history = network.folder.join("history.json");
     network.ask(&["signer", "export"], mover, &history)?;
-    ensure!(network.refusal(&old_home)?.contains("was exported"), "the old copy does not say why it refuses");
+    ensure!(network.refusal(mover)?.contains("was exported"), "the old copy does not say why it refuses");
     let (moved, address) = network.second_home(mover, true)?;
     network.ask(&["signer", "import"], moved, &history)?;
     network.start(moved, program)?;
@@ -158,7 +158,7 @@ fn double(mut network: Network, program: &Path) -> Result<()> {
     let began = Instant::now();
     wait_until("the first copy to stop", || network.has_failed(first))?;
     println!("        the first copy woke, and stopped itself after {:.1?}", began.elapsed());
-    for words in [network.log(first)?, network.refusal(&network.home(first))?] {
+    for words in [network.log(first)?, network.refusal(first)?] {
         ensure!(words.contains("on another machine"), "the first copy does not say why");
     }
     network.finish()

@@ -135,11 +135,14 @@ impl Network {
         )
     }
 
-    /// What a node says as it refuses to start. If it starts, it stops again at once.
-    pub fn refusal(&self, home: &Path) -> Result<String> {
-        let run = Command::new(&self.program).args(["node", "--supervised", "--home"]).arg(home).output()?;
-        ensure!(!run.status.success(), "the node in {} started", home.display());
-        Ok(String::from_utf8(run.stderr)?)
+    /// Starts a node that must refuse to, and returns what it says.
+    pub fn refusal(&mut self, node: usize) -> Result<String> {
+        let before = self.log(node)?.len();
+        self.start(node, &self.program.clone())?;
+        wait_until(&format!("node {node} to refuse to start"), || self.has_failed(node))?;
+        let words = self.log(node)?.split_off(before);
+        ensure!(!words.contains("started"), "node {node} started before it failed");
+        Ok(words)
     }
 
     pub fn start(&mut self, node: usize, program: &Path) -> Result<()> {
