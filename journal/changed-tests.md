@@ -625,3 +625,12 @@ Awaiting a second reader. None was changed after a failure.
 | SDK: `an order whose nonce another program used long ago…` | It no longer plants a signed order, and names the stranger with `skip`, not with a file. The exit statuses and the balance are the same | The queue signs nothing past a stranger's nonce. An order that was signed first is in `withdrawals.test.ts`, with a recent stranger |
 | The SDK's vectors and spellings, and `protocol/tests/spellings.rs` | A page of the feed is read whole, and from the cursor that the format page gives a file | Pages have a kind, and may start after height 1 |
 | The black box's `feed_is_whole` | Calls `history`, which is the old `feed` under another name | `feed` now judges a file |
+
+## The operators' drills
+
+Awaiting a second reader.
+
+| Test | Change | Why |
+|---|---|---|
+| `cargo xtask operate`: `refusal` | It keeps the node's input open, waits for it to fail, and requires that it never said "started" | With its input closed, the node ended itself by SIGTERM before it could say why it refused, and two new drills failed for that |
+| `a_validator_that_the_chain_needs_moves_with_its_history` | One assertion more: the exported copy refuses to start | That is new |

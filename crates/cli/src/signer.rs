@@ -33,6 +33,8 @@ pub enum Command {
     /// A validator with no record rejoins a live chain by itself, safely, and needs none of this. On a
     /// stalled chain nobody can tell what it signed before. It will sign nothing for a round that has
     /// ended, but a new vote may still conflict with a lost one, and that is a provable offence.
+    ///
+    /// Let the node catch up first. Otherwise it may find a later vote of its own, and need this once more.
     Init {
         #[command(flatten)]
         home: Home,

@@ -103,3 +103,17 @@ fn a_link_that_overflows_all_the_same_costs_no_slot() {
     assert!(drops.percent() > 10.0, "{drops}");
     assert_eq!(figures.missed_slots, 0);
 }
+
+#[test]
+fn a_validator_that_fetches_at_half_its_thin_link_does_not_overflow_it() {
+    let dropped = |fetch_mbit_s: u32| {
+        let scenario = serde_json::json!({"validators": 10, "duration_s": 60, "network": "world",
+            "load": {"per_second": 20, "wallets": 30000}, "limits": {"snapshot_gap_blocks": 16, "snapshot_interval_blocks": 16},
+            "thin_links": {"validators": [9], "mbit_s": 20, "queue_kb": 64, "fetch_mbit_s": fetch_mbit_s},
+            "faults": [{"at_s": 1, "do": "kill", "validators": [9]}, {"at_s": 36, "do": "restart", "validators": [9]}],
+            "expect": {"snapshot_taken": [9], "voting_at_end": [9]}});
+        run(&serde_json::from_value(scenario).unwrap()).drops.percent()
+    };
+    let (paced, usual) = (dropped(10), dropped(200));
+    assert!(paced < 5.0 && usual > 30.0, "{paced:.1}% and {usual:.1}%");
+}

@@ -73,6 +73,9 @@ pub struct ValidatorConfig {
     /// The pace at which shards are sent. Keep it under what the uplink can take.
     #[serde(default = "default_pace")]
     pub pace_mbit_s: u32,
+    /// The pace at which history is fetched. Keep it under half of what the downlink can take.
+    #[serde(default = "default_pace")]
+    pub fetch_mbit_s: u32,
 }
 
 fn default_pace() -> u32 {
@@ -90,7 +93,14 @@ impl Config {
     /// A validator whose network's shared files are in the folder `shared`.
     pub fn validator(shared: &Path, udp: SocketAddr, http: SocketAddr) -> Self {
         let (key, peers) = (KEY_FILE.into(), shared.join(PEERS_FILE));
-        let validator = ValidatorConfig { key, peers, udp, address: None, pace_mbit_s: default_pace() };
+        let validator = ValidatorConfig {
+            key,
+            peers,
+            udp,
+            address: None,
+            pace_mbit_s: default_pace(),
+            fetch_mbit_s: default_pace(),
+        };
         Self { validator: Some(validator), ..Self::without_role(shared, http) }
     }
 
@@ -138,6 +148,7 @@ impl Config {
         );
         if let Some(validator) = &config.validator {
             ensure!(validator.pace_mbit_s >= 10, "pace_mbit_s must be at least 10");
+            ensure!((5..=1_000).contains(&validator.fetch_mbit_s), "fetch_mbit_s must be from 5 to 1000");
             ensure!(
                 validator.address.is_none_or(Announcement::can_name),
                 "address must be this machine's public IP:PORT"

@@ -16,8 +16,7 @@ use crate::message::{MAX_PIECES, Piece, Request, Source};
 const RETRY_INTERVAL: Interval = Interval::from_millis(400);
 /// How long a request can be answered, and a peer's help counts.
 const REMEMBERED_SLOTS: u32 = 4;
-/// Requests are spaced so that all the answers come at 200 Mbit/s, the pace of shards, in bursts of this length.
-const BYTES_PER_MS: u64 = 25_000;
+/// Requests are spaced so that all the answers come at the pace, in bursts of this length.
 const BURST_MS: u64 = 8;
 /// Every other try of the same thing goes to one peer more, up to this many, since all else may wait for it.
 const MOST_EXTRA_PEERS: usize = 3;
@@ -78,6 +77,8 @@ struct Asked {
 
 #[derive(Default)]
 pub(super) struct Asking {
+    /// The pace. Nothing adapts it, since colluders can make answers as lossy and as late as they like.
+    bytes_per_ms: u64,
     /// Whether a certificate's signers are among the peers.
     asks_validators: bool,
     tried: BTreeMap<Key, Tried>,
@@ -92,8 +93,8 @@ pub(super) struct Asking {
 }
 
 impl Asking {
-    pub fn new(asks_validators: bool) -> Self {
-        Self { asks_validators, ..Self::default() }
+    pub fn new(asks_validators: bool, mbit_s: u32) -> Self {
+        Self { asks_validators, bytes_per_ms: 125 * u64::from(mbit_s.max(1)), ..Self::default() }
     }
 
     /// Sends the requests that are due, first for what has been tried least. Returns when more may be.
@@ -108,9 +109,10 @@ impl Asking {
         let mut due: Vec<_> = wants.iter().filter(is_due).collect();
         due.sort_by_cached_key(|want| self.tried.get(&want.key()).map(|tried| tried.times));
         let mut due = due.into_iter();
+        let pace = self.bytes_per_ms;
         // A clock that went back leaves a pause of a second at most.
-        self.paced_until = self.paced_until.clamp(now.0 * BYTES_PER_MS, (now.0 + 1_000) * BYTES_PER_MS);
-        while self.paced_until < (now.0 + BURST_MS) * BYTES_PER_MS {
+        self.paced_until = self.paced_until.clamp(now.0 * pace, (now.0 + 1_000) * pace);
+        while self.paced_until < (now.0 + BURST_MS) * pace {
             if let Some((key, peer, request, bytes)) = self.queue.pop_front() {
                 self.tried.entry(key).or_default().last_at = now;
                 self.paced_until += bytes;
@@ -124,7 +126,7 @@ impl Asking {
                     .min();
             }
         }
-        Some(Time(self.paced_until / BYTES_PER_MS))
+        Some(Time(self.paced_until / pace))
     }
 
     fn queue_try(&mut self, cx: &mut Context, blocks: &Blocks, want: &Want) {

@@ -95,9 +95,9 @@ pub struct CatchUp {
 }
 
 impl CatchUp {
-    pub fn new(policy: Policy) -> Self {
+    pub fn new(policy: Policy, mbit_s: u32) -> Self {
         let (polls, headers, bodies, gaps) = Default::default();
-        let asking = Asking::new(!policy.is_follower);
+        let asking = Asking::new(!policy.is_follower, mbit_s);
         Self { policy, asking, polls, headers, bodies, gaps, download: None, standstill: None, denials: None }
     }
 

@@ -33,7 +33,7 @@ impl Behind {
         bench.finalize(headers.last().unwrap());
         bench.sync();
         bench.effects();
-        Self { bench, catch_up: CatchUp::new(policy), headers }
+        Self { bench, catch_up: CatchUp::new(policy, 200), headers }
     }
 
     /// Far behind, with 99 peers.
@@ -139,8 +139,11 @@ fn a_body_is_taken_only_from_a_peer_that_was_asked_and_only_if_it_is_true() {
 /// Every other peer is silent, as half of a certificate's signers may be.
 #[test]
 fn one_try_brings_a_withheld_body_of_2_mb_and_no_peer_is_asked_for_more_than_16_shards() {
-    let mut node =
-        Behind { bench: Bench::new(), catch_up: CatchUp::new(Policy::validator(false)), headers: Vec::new() };
+    let mut node = Behind {
+        bench: Bench::new(),
+        catch_up: CatchUp::new(Policy::validator(false), 200),
+        headers: Vec::new(),
+    };
     node.bench.cx.peers = Peers::new(1_200, Some(ValidatorId(0)));
     let body = Body::new((0..MAX_BODY_BYTES).map(|at| (at % 251) as u8).collect());
     let header = Header { body: body.name(), ..fixture::header(&node.bench.cx.chain, None, 1) };
