@@ -4,9 +4,9 @@
 //! and replays fall in or behind the window, so neither can starve the peer that they imitate. A
 //! node that has just started has no window yet, and gets one from the peer's first live datagram.
 //!
-//! A peer that restarts with its clock set back looks like a replay. It is told the highest number
-//! seen from it, and carries on from there. If it has moved as well, that does not reach it. So the
-//! directory gets notes that look old too, from a budget of their own.
+//! A peer that restarts with its clock set back looks like a replay, and so does a copy of it that takes
+//! over from another. It is told the highest number seen from it, and carries on from there. If it has
+//! moved as well, that does not reach it. So the directory gets notes that look old too, from a budget of their own.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -133,7 +133,7 @@ impl Intake {
     fn admit(&mut self, from: ValidatorId, sequence: u64, priority: Priority, now: Instant) -> bool {
         let peer = &mut self.peers[from.index()];
         let freshness = peer.window.record(sequence);
-        if freshness == Freshness::Stale && peer.notices.try_spend(NOTICE_GAP, now) {
+        if freshness != Freshness::New && peer.notices.try_spend(NOTICE_GAP, now) {
             self.notices.push((from, Notice::Stale(peer.window.highest()).frame()));
         }
         if freshness != Freshness::New {
