@@ -7,8 +7,8 @@
 //!    anchors headers far ahead of their bodies.
 //! 3. **Applied** (S6): it is anchored, and the state after it can be loaded again.
 //!
-//! Headers, certificates and evidence are kept for ever, those of abandoned branches too, since a
-//! fork may come to light at any time. Only bodies, and the index into them, are ever pruned.
+//! Final headers, evidence and every certificate are kept for ever, since a fork may come to light at
+//! any time. An abandoned block leaves nothing else. Final bodies, and the index into them, are pruned.
 //!
 //! A [`Store`] lays all this out on an [`Engine`], an ordered map with atomic and synced writes.
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use common::{Block, World, write};
 use tessel_protocol::fixture::{finalize, justify};
 use tessel_protocol::{Certificate, ChainId, Evidence, Height, Round, SkipCertificate, Verified, Vote};
-use tessel_store::{MemoryEngine, Store, StoreError};
+use tessel_store::{Engine, MemoryEngine, Order, Store, StoreError};
 
 fn on_both_engines(test: impl Fn(&World, &Store, &[Block])) {
     let (world, folder) = (World::new(50), tempfile::tempdir().unwrap());
@@ -34,7 +34,7 @@ fn a_stored_block_is_not_found_until_it_is_applied() {
 }
 
 #[test]
-fn an_abandoned_block_loses_its_body_and_keeps_its_header_and_certificate() {
+fn an_abandoned_block_leaves_only_its_certificate() {
     on_both_engines(|world, store, blocks| {
         let [early, same_batch, late] =
             [(1, 3), (2, 4), (1, 5)].map(|(round, size)| world.block(None, round, size));
@@ -51,26 +51,31 @@ fn an_abandoned_block_loses_its_body_and_keeps_its_header_and_certificate() {
         .unwrap();
         for Block { header, .. } in [&early, &same_batch, &late] {
             assert_eq!(store.body(&header.checkpoint()).unwrap(), None);
-            assert_eq!(store.header(&header.checkpoint().hash).unwrap().as_ref(), Some(&**header));
+            assert_eq!(store.header(&header.checkpoint().hash).unwrap(), None);
         }
         assert_eq!(store.certificate(2).unwrap().unwrap().vote, early.header.link());
         assert_eq!(store.stored_after(Round(0)).unwrap().len(), 2);
     });
 }
 
-/// The threat model says what this can cost an archive.
 #[test]
-fn an_abandoned_block_leaves_its_keys_in_the_index() {
-    on_both_engines(|world, store, blocks| {
-        let abandoned = world.block(None, 1, 40);
-        let id = abandoned.transfers.ids().iter().find(|id| !blocks[0].transfers.ids().contains(id)).unwrap();
-        write(store, |batch| {
-            [&abandoned, &blocks[0]].into_iter().for_each(|block| block.store(batch));
-            world.finalize(&blocks[0], batch);
-        })
-        .unwrap();
-        assert_eq!(store.locate(id).unwrap(), [Height(1)]);
-    });
+fn a_store_has_the_same_keys_whether_or_not_blocks_were_abandoned() {
+    let world = World::new(50);
+    let blocks: Vec<_> = world.blocks(10).take(6).collect();
+    let keys = |abandons: bool| {
+        let engine = Arc::new(MemoryEngine::default());
+        let store = Store::new(engine.clone(), world.chain.id()).unwrap();
+        for (parent, block) in blocks.iter().zip(&blocks[1..]) {
+            world.commit(&store, parent, 99).unwrap();
+            for round in [block.header.round - 1, block.header.round].into_iter().filter(|_| abandons) {
+                write(&store, |batch| world.block(Some(parent), round.0, 40).store(batch)).unwrap();
+            }
+        }
+        world.commit(&store, &blocks[5], 99).unwrap();
+        let entries = engine.scan(vec![]..=vec![0xff], Order::Ascending, usize::MAX).unwrap();
+        entries.into_iter().map(|(key, _)| key).collect::<Vec<_>>()
+    };
+    assert_eq!(keys(true).len(), keys(false).len());
 }
 
 #[test]
@@ -86,7 +91,7 @@ fn a_batch_with_a_step_out_of_order_changes_nothing() {
 
         world.commit(store, &blocks[0], 9).unwrap();
         assert!(refused(&|batch| batch.anchor(world.block(None, 1, 0).header)));
-        assert!(refused(&|batch| batch.apply(first.clone())));
+        assert!(refused(&|batch| batch.apply(first.clone(), blocks[0].transfers.clone())));
     });
 }
 
@@ -153,7 +158,7 @@ fn a_skip_leaves_a_gap_and_keeps_what_came_before() {
             }
             batch.skip_to(blocks[7].header.clone(), blocks[7].state.clone());
             blocks[8].store(batch);
-            batch.apply(blocks[8].header.clone());
+            batch.apply(blocks[8].header.clone(), blocks[8].transfers.clone());
         })
         .unwrap();
         assert_eq!(world.audit(store, blocks).unwrap(), 9);

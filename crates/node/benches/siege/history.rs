@@ -112,7 +112,7 @@ impl History {
             batch.block(Arc::clone(header), body.clone(), Arc::clone(&executed.transfers));
             batch.anchor(Arc::clone(header));
             if !is_settled {
-                batch.apply(Arc::clone(header));
+                batch.apply(Arc::clone(header), Arc::clone(&executed.transfers));
             }
             if !is_settled && header.height == newest {
                 batch.snapshot(newest, executed.state.clone());

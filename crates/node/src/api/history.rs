@@ -92,7 +92,7 @@ impl History {
     pub(super) fn find(&self, tip: &Tip, id: &TransferId) -> Result<Option<Proof>, Rejection> {
         for height in self.store.locate(id)?.into_iter().filter(|&height| height <= tip.height) {
             let block = match self.block(tip, height) {
-                // The index also names blocks that were abandoned, and a later height may be the true one.
+                // The index holds only the start of each id, so a later height may be the true one.
                 Err(Rejection::Refused(Refusal::HistoryUnavailable)) => continue,
                 block => block?,
             };

@@ -211,7 +211,7 @@ impl Core {
         batch.block(stored.clone(), body, executed.transfers.clone());
         batch.certificate(justify.clone().verify(&self.chain).unwrap());
         batch.anchor(stored.clone());
-        batch.apply(stored);
+        batch.apply(stored, executed.transfers.clone());
         self.store.write(batch).unwrap();
         (self.status.finalized, self.status.height) = (header.checkpoint(), header.height);
         (self.status.round, self.status.final_beat) = (header.round + 1, header.beat);
@@ -251,7 +251,7 @@ impl Core {
         batch.anchor(stored.clone());
         match skip {
             true => batch.skip_to(stored.clone(), executed.state.clone()),
-            false => batch.apply(stored.clone()),
+            false => batch.apply(stored.clone(), executed.transfers.clone()),
         }
         self.store.write(batch).unwrap();
 

@@ -217,3 +217,29 @@ fn a_body_whose_header_came_long_before_its_round_is_sought_once_that_begins() {
     let is_sought = |effects: Effects| matches!(effects.notices[..], [Notice::Stalled(_)]);
     assert!((1_001..3_000).any(|ms| is_sought(rig.repair_after(ms))));
 }
+
+#[test]
+fn a_body_that_no_block_has_room_for_is_neither_relayed_nor_gathered() {
+    for (bytes, beats_since_final, is_relayed, is_gathered) in [
+        (498_000, 1, true, true),
+        (998_000, 1, true, false),
+        (1_998_000, 1, false, false),
+        (1_998_000, 4, true, true),
+    ] {
+        let (mut rig, body) = (Rig::new(), Body::new(vec![7; bytes].into()));
+        let beat = rig.bench.cx.chain.beat_at(rig.bench.cx.now) - 1;
+        let parent = Header { beat, ..rig.bench.child(None, rig.round.0 - 1, &[]) };
+        rig.bench.offer(&parent, &[]);
+        rig.bench.certify(parent.link());
+        rig.bench.finalize(&parent);
+        rig.bench.effects();
+        let child = fixture::header(&rig.bench.cx.chain, Some(&parent), rig.round.0);
+        let child =
+            Header { proposer: rig.leader, beat: beat + beats_since_final, body: body.name(), ..child };
+        rig.bench.cx.now = rig.bench.cx.chain.time_of(child.beat);
+        rig.propose(&child);
+        let effects = rig.shards(rig.leader, &body);
+        assert_eq!(!effects.sent().is_empty(), is_relayed, "{bytes} bytes");
+        assert_eq!(rebuilds(effects, &body), is_gathered, "{bytes} bytes");
+    }
+}

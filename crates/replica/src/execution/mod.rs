@@ -21,11 +21,12 @@ pub fn execute_blocks(cx: &mut Context, blocks: &Blocks) {
     };
     for block in blocks.ready().filter(is_due) {
         let header = Arc::clone(&block.header);
-        if let Some((execution, body)) =
-            blocks.start_child(&cx.chain, header.parent, header.beat).zip(block.body.clone())
-        {
+        if let Some(execution) = blocks.start_child(&cx.chain, header.parent, header.beat) {
             cx.notify(Notice::Executing(block.checkpoint));
-            cx.work(Task::Execute { execution, body, header });
+            cx.work(match block.body.clone() {
+                Some(body) => Task::Execute { execution, body, header },
+                None => Task::Replay { execution, store: blocks.store().clone(), header },
+            });
         }
     }
 }

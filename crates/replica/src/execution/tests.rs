@@ -2,6 +2,8 @@ use tessel_network::shards::Body;
 use tessel_protocol::Header;
 
 use super::*;
+use crate::chain::NEWEST_BLOCKS;
+use crate::interface::Output;
 use crate::testing::{Bench, Ledger};
 use crate::work::Outcome;
 
@@ -74,4 +76,71 @@ fn an_invalid_block_is_executed_once() {
     bench.blocks.on_invalid(&mut bench.cx, header.checkpoint());
     bench.offer(&header, &[]);
     assert!(run_blocks(&mut bench).is_empty());
+}
+
+/// A hundred justified blocks, none of them final, on a node with room for the fewest results.
+fn stalled() -> (Bench, Vec<Header>) {
+    let (mut bench, mut headers) = (Bench::new(), Vec::new());
+    bench.cx.limits.prefetch_bytes = 1;
+    for round in 1..=100 {
+        headers.push(bench.grow(headers.last(), round, &[Ledger::large_body(1)]));
+        bench.sync();
+    }
+    (bench, headers)
+}
+
+/// Works until all is done, with never more than a few blocks in memory. Returns how many were executed and reported.
+fn work(bench: &mut Bench) -> (usize, usize) {
+    let (mut executed, mut reported) = (0, 0);
+    loop {
+        bench.sync();
+        let has_body = |block: &Block| block.body.is_some() && block.header.body.size() > 0;
+        let in_memory = bench.blocks.iter().filter(|it| has_body(it) || it.executed().is_some());
+        assert!(in_memory.count() <= NEWEST_BLOCKS + 2);
+        reported += bench.effects().outputs.iter().filter(|it| matches!(it, Output::Reported(_))).count();
+        let outcomes = run_blocks(bench);
+        if outcomes.is_empty() {
+            return (executed, reported);
+        }
+        for outcome in outcomes {
+            let Outcome::Valid(valid) = outcome else { panic!("a valid block was not found valid") };
+            bench.blocks.on_valid(&mut bench.cx, valid);
+            executed += 1;
+        }
+    }
+}
+
+#[test]
+fn blocks_that_are_justified_and_not_final_leave_memory_and_stay_kept_and_are_all_reported_in_the_end() {
+    let (mut bench, headers) = stalled();
+    assert_eq!((work(&mut bench), bench.blocks.backlog_bytes()), ((0, 0), 0));
+    let mut bench = bench.restart();
+    bench.advance();
+    assert_eq!(work(&mut bench), (100, 0));
+    assert!(headers.iter().all(|header| bench.blocks.is_kept(header.checkpoint())));
+    bench.finalize(&headers[99]);
+    assert_eq!(work(&mut bench), (100 - NEWEST_BLOCKS, 100));
+}
+
+#[test]
+fn a_block_is_evicted_only_once_it_is_synced() {
+    let (mut bench, mut headers) = stalled();
+    (101..=110).for_each(|round| headers.push(bench.grow(headers.last(), round, &[Ledger::payment(1)])));
+    assert_eq!(bench.blocks.iter().filter(|block| block.executed().is_some()).count(), 10);
+}
+
+#[test]
+fn an_evicted_parent_is_executed_again_for_a_justified_block_but_not_on_a_leaders_word() {
+    let (mut bench, mut ledger) = (Bench::new(), Ledger::new());
+    bench.cx.limits.prefetch_bytes = 1;
+    let first = bench.grow(None, 1, &[Ledger::payment(1)]);
+    ledger.grow(1, &[Ledger::payment(1)]);
+    let late = ledger.child(1, 2, &[]);
+    let mut tip = bench.grow(Some(&first), 3, &[Ledger::payment(1)]);
+    (4..=20).for_each(|round| tip = bench.grow(Some(&tip), round, &[Ledger::payment(1)]));
+    bench.offer(&ledger.child(1, 21, &[]), &[]);
+    assert_eq!(work(&mut bench), (0, 0));
+    bench.offer(&late, &[]);
+    bench.certify(late.link());
+    assert!(work(&mut bench).0 >= 2 && bench.blocks.is_kept(late.checkpoint()));
 }

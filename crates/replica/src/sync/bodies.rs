@@ -107,7 +107,7 @@ fn next_blocks<'a>(cx: &Context, blocks: &'a Blocks, base: Height) -> Vec<&'a Bl
             blocks.iter().filter(|block| block.place == Place::Final).chain(unfinalized.into_iter().rev());
         let (window, mut bytes) = (base + 1..=base.max(executed) + cx.limits.window_blocks, 0);
         let unexecuted =
-            branch.filter(move |block| block.executed().is_none() && window.contains(&block.header.height));
+            branch.filter(move |block| !block.is_valid() && window.contains(&block.header.height));
         unexecuted.take_while(move |block| {
             let ahead = bytes;
             bytes += block.header.body.size() as u64;

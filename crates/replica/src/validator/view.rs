@@ -3,10 +3,7 @@
 use tessel_consensus::{Head, Justified, Proposed, View};
 use tessel_protocol::Marks;
 
-use crate::chain::{Block, Blocks, Place, Stage};
-
-/// Older justified blocks get no finalize vote, which would cost a sync each. They are final with the newer ones.
-const SHOWN_BLOCKS: usize = 4;
+use crate::chain::{Block, Blocks, NEWEST_BLOCKS, Place, Stage};
 
 pub(super) fn of(blocks: &Blocks, marks: Option<Marks>) -> View {
     let (checkpoint, header) = (blocks.head(), blocks.header(blocks.head()));
@@ -19,7 +16,8 @@ pub(super) fn of(blocks: &Blocks, marks: Option<Marks>) -> View {
     let valid =
         blocks.iter().rev().filter(|block| block.place == Place::Justified && block.executed().is_some());
     let describe = |&Block { checkpoint, .. }| Justified { checkpoint, is_kept: blocks.is_kept(checkpoint) };
-    let mut justified: Vec<_> = valid.take(SHOWN_BLOCKS).map(describe).collect();
+    // Older justified blocks get no finalize vote, which would cost a sync each. They are final with the newer ones.
+    let mut justified: Vec<_> = valid.take(NEWEST_BLOCKS).map(describe).collect();
     justified.reverse();
     let proposed = blocks.of_round(blocks.round()).find(|block| block.proposed).map(|block| Proposed {
         checkpoint: block.checkpoint,

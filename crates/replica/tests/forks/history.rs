@@ -111,9 +111,11 @@ impl Author {
     }
 
     pub fn store_block(&self, header: Arc<Header>, batch: &mut Batch) {
-        let nothing =
-            Draft::new(&self.state, &self.chain, self.chain.slot_of(header.beat)).finish().transfers;
-        batch.block(header, Default::default(), nothing);
+        batch.block(header.clone(), Default::default(), self.no_transfers(&header));
+    }
+
+    fn no_transfers(&self, header: &Header) -> Arc<tessel_ledger::Transfers> {
+        Draft::new(&self.state, &self.chain, self.chain.slot_of(header.beat)).finish().transfers
     }
 
     /// Stores the next block, in which the only account pays itself nothing.
@@ -150,7 +152,7 @@ impl Author {
                 batch.skip_to(header, self.state.clone());
             } else if height > skipped {
                 self.store_block(header.clone(), &mut batch);
-                batch.apply(header);
+                batch.apply(header.clone(), self.no_transfers(&header));
             }
         }
         store.write(batch).unwrap();

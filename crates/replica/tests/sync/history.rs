@@ -92,7 +92,7 @@ impl History {
             batch.block(header.clone(), body.clone(), executed.transfers.clone());
             if place < finals {
                 batch.anchor(header.clone());
-                batch.apply(header.clone());
+                batch.apply(header.clone(), executed.transfers.clone());
                 if self.limits.snapshot_before(header.height) == header.height {
                     batch.snapshot(header.height, executed.state.clone());
                 }

@@ -84,7 +84,7 @@ impl World {
         batch.certificate(self.certificate(block.header.link()));
         batch.certificate(self.certificate(Vote::Finalize { target: block.header.checkpoint() }));
         batch.anchor(block.header.clone());
-        batch.apply(block.header.clone());
+        batch.apply(block.header.clone(), block.transfers.clone());
     }
 
     /// Stores and applies a block, with a snapshot at every fourth, and keeps `keep` bodies.

@@ -33,7 +33,7 @@ pub struct Branch {
     blocks_left: u32,
     tip: Option<Arc<Header>>,
     state: State,
-    unfinalized: Vec<(Arc<Header>, State)>,
+    unfinalized: Vec<(Arc<Header>, Executed)>,
     store: Store,
     desk: Desk,
 }
@@ -101,15 +101,15 @@ impl Branch {
     fn add(&mut self, header: Header, body: Bytes, executed: Executed, is_final: bool) -> Result<()> {
         let (header, mut batch) = (Arc::new(header), Batch::default());
         batch.certificate(self.certify(header.link())?);
-        batch.block(Arc::clone(&header), body, executed.transfers);
+        batch.block(Arc::clone(&header), body, Arc::clone(&executed.transfers));
         (self.tip, self.state) = (Some(Arc::clone(&header)), executed.state.clone());
-        self.unfinalized.push((Arc::clone(&header), executed.state));
+        self.unfinalized.push((Arc::clone(&header), executed));
         if is_final {
             batch.certificate(self.certify(Vote::Finalize { target: header.checkpoint() })?);
-            for (header, state) in self.unfinalized.drain(..) {
+            for (header, Executed { state, transfers }) in self.unfinalized.drain(..) {
                 let height = header.height;
                 batch.anchor(Arc::clone(&header));
-                batch.apply(header);
+                batch.apply(header, transfers);
                 if self.limits.snapshot_before(height) == height {
                     batch.snapshot(height, state);
                 }

@@ -1,0 +1,1 @@
+# An hour without finality
