@@ -5,7 +5,7 @@
 (* may arrive at any time.                                                  *)
 EXTENDS Signer, TLC
 
-VARIABLES parent,  \* The parent of each checkpoint that it ever saw justified.
+VARIABLES parent,  \* The parent of each checkpoint that it ever saw justified, or trusted to be.
           memory,  \* What a crash loses.
           disk     \* What is synced, and so what a crash cannot lose.
 
@@ -44,9 +44,11 @@ NodeInit == SignerInit /\ parent = (Genesis :> Genesis) /\ disk = EmptyDisk /\ m
 IsJustified(checkpoint) == checkpoint \in DOMAIN parent
 Link(checkpoint) == JustifyVote(parent[checkpoint], checkpoint)
 
+(* Before a trusted checkpoint, only the genesis is known to be an ancestor.*)
 RECURSIVE Extends(_, _)
 Extends(block, ancestor) ==
-    IF block.round <= ancestor.round THEN block = ancestor ELSE Extends(parent[block], ancestor)
+    IF block.round <= ancestor.round THEN block = ancestor
+    ELSE IF IsJustified(block) THEN Extends(parent[block], ancestor) ELSE ancestor = Genesis
 
 (* S7. The checkpoint's certificate, its block and its unfinalized          *)
 (* ancestors are synced.                                                    *)
@@ -95,10 +97,30 @@ Finalize(checkpoint) ==
     /\ Must("S4 a node never switches sides", Extends(checkpoint, memory.anchor))
     /\ Remember([memory EXCEPT !.anchor = checkpoint])
 
+(* S6. A new node may take a checkpoint as final on its operator's word.    *)
+Trust(link) ==
+    /\ Running /\ NotHalted
+    /\ Must("S6 only a new node trusts a checkpoint", memory.anchor = Genesis)
+    /\ Must("S6 a trusted checkpoint has both its certificates", {link, FinalizeVote(link.target)} \subseteq memory.certified)
+    /\ parent' = (link.target :> link.source) @@ parent
+    /\ memory' = [memory EXCEPT !.anchor = link.target]
+    /\ UNCHANGED <<signer, disk>>
+
+(* Then it fills in the headers before that one. A child carries the link's *)
+(* certificate, and a conflict with that halts the node like any other.     *)
+Backfill(link) ==
+    /\ Running /\ NotHalted
+    /\ Must("S6 only an ancestor of the anchor is filled in", Extends(memory.anchor, link.target))
+    /\ Must("S6 a link that is filled in conflicts with no certificate", Contradicted(memory.certified, link) = {})
+    /\ parent' = (link.target :> link.source) @@ parent
+    /\ memory' = [memory EXCEPT !.certified = @ \cup {link}]
+    /\ UNCHANGED <<signer, disk>>
+
 (* S2. Each header carries the certificate that justified its parent.       *)
 RECURSIVE Carried(_)
 Carried(block) ==
-    IF parent[block].round <= disk.anchor.round THEN {} ELSE {Link(parent[block])} \cup Carried(parent[block])
+    IF parent[block].round <= disk.anchor.round \/ ~IsJustified(parent[block]) THEN {}
+    ELSE {Link(parent[block])} \cup Carried(parent[block])
 
 (* A write ends. An anchor is written with the headers before it.           *)
 Sync(certified, skipped, blocks, anchor, halted) ==

@@ -146,6 +146,8 @@ Happen(line) ==
       [] line.event = "computed"      -> Computed(line) /\ Execute(JustifyVote(line.done.parent, line.checkpoint))
       [] line.event = "justified"     -> Justify(JustifyVote(line.parent, line.checkpoint))
       [] line.event = "finalized"     -> Finalize(line.checkpoint)
+      [] line.event = "trusted"       -> Trust(JustifyVote(line.parent, line.checkpoint))
+      [] line.event = "backfilled"    -> Backfill(JustifyVote(line.parent, line.checkpoint))
       [] line.event = "synced"        -> Sync(line.certificates, Or(line.skipped, 0), line.blocks, Or(line.anchored, disk.anchor), line.fork)
       [] line.event = "reported"      -> Report(line.checkpoint)
       [] line.event = "skipped"       -> SkipTo(line.checkpoint)

@@ -1,5 +1,6 @@
 //! The `tessel` program. Each command has a module, and ends in a [`Printout`].
 
+mod checkpoint;
 mod claims;
 mod cold;
 mod compare;
@@ -63,6 +64,7 @@ enum Command {
     #[command(subcommand)]
     Keys(keys::Command),
     Genesis(genesis::Arguments),
+    Checkpoint(checkpoint::Arguments),
     Init(node::Init),
     Node(node::Run),
     #[command(subcommand)]
@@ -83,6 +85,7 @@ impl Command {
             Self::Wallet(command) => command.run(),
             Self::Keys(command) => command.run(),
             Self::Genesis(arguments) => arguments.run(),
+            Self::Checkpoint(arguments) => block_on(arguments.run()),
             Self::Init(arguments) => arguments.run(),
             Self::Node(arguments) => arguments.run(format),
             Self::Signer(command) => command.run(),

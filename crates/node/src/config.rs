@@ -16,7 +16,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tessel_network::directory::Announcement;
-use tessel_protocol::Chain;
+use tessel_protocol::{Chain, TrustedCheckpoint, Verified};
 use tessel_signer::{FileMedium, Signer};
 use tessel_store::Store;
 
@@ -40,6 +40,8 @@ pub struct Config {
     /// Keeps every body, and catches up by blocks for as long as any peer has them.
     #[serde(default)]
     pub archive: bool,
+    /// A file from `tessel checkpoint`. A new node starts there, and fills in the earlier headers afterwards.
+    pub checkpoint: Option<PathBuf>,
     /// Threads that check signatures and execute blocks. If absent, one for each core, from 2 to 4.
     pub workers: Option<usize>,
     /// A file to which every event is appended as a line of JSON.
@@ -117,6 +119,7 @@ impl Config {
             http,
             keep_bodies: None,
             archive: false,
+            checkpoint: None,
             workers: None,
             trace: None,
             log: LogFormat::Text,
@@ -146,6 +149,10 @@ impl Config {
             !config.archive || config.keep_bodies.is_none(),
             "an archive keeps every body: remove keep_bodies"
         );
+        ensure!(
+            !config.archive || config.checkpoint.is_none(),
+            "an archive starts at the genesis: remove checkpoint"
+        );
         if let Some(validator) = &config.validator {
             ensure!(validator.pace_mbit_s >= 10, "pace_mbit_s must be at least 10");
             ensure!((5..=1_000).contains(&validator.fetch_mbit_s), "fetch_mbit_s must be from 5 to 1000");
@@ -172,8 +179,22 @@ impl Config {
         let of_validator =
             self.validator.iter_mut().flat_map(|validator| [&mut validator.key, &mut validator.peers]);
         let paths = [&mut self.genesis, &mut self.accounts, &mut self.data].into_iter();
-        paths.chain(&mut self.trace).chain(of_validator).for_each(|path| *path = home.join(&path));
+        paths
+            .chain(&mut self.trace)
+            .chain(&mut self.checkpoint)
+            .chain(of_validator)
+            .for_each(|path| *path = home.join(&path));
         self
+    }
+
+    pub fn trusted_checkpoint(&self, chain: &Chain) -> Result<Option<Verified<TrustedCheckpoint>>> {
+        let Some(path) = &self.checkpoint else { return Ok(None) };
+        let read = || {
+            anyhow::Ok(serde_json::from_str::<TrustedCheckpoint>(&files::read_text(path)?)?.verify(chain)?)
+        };
+        read().map(Some).with_context(|| {
+            format!("{} is no checkpoint of this chain: make one with `tessel checkpoint`", path.display())
+        })
     }
 
     pub fn store_path(&self) -> PathBuf {

@@ -87,6 +87,8 @@ pub struct NodeStatus {
     pub known_round: Round,
     /// It holds every final block from this height on. An archive says 1.
     pub history_start: Height,
+    /// The first height whose header it has checked. Above 1, it still relies on a trusted checkpoint.
+    pub headers_start: Height,
     /// How many transfers from this node's clients await a block.
     pub pending: usize,
     /// How many validators this node holds evidence against.

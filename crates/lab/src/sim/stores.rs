@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tessel_protocol::{Checkpoint, Header};
+use tessel_protocol::{Checkpoint, Header, TrustedCheckpoint, ValidatorId, Verified};
 
 use super::{Place, Simulation};
 use crate::check::execute;
@@ -41,6 +41,16 @@ impl Simulation<'_> {
             read().inspect_err(|error| self.note(me, Fact::Unreadable(format!("{error:#}")))).ok()?;
         unshelved.into_iter().for_each(|block| _ = self.shelf.keep(block));
         Some(bodies)
+    }
+
+    /// The last final block of the first other honest validator that has one.
+    pub(super) fn checkpoint_for(&self, me: ValidatorId) -> Option<Verified<TrustedCheckpoint>> {
+        self.plan.from_checkpoint.as_ref().filter(|group| group.contains(me))?;
+        let mut others = self.plan.ids().filter(|&other| other != me && self.plan.is_honest(other));
+        let of = |other: ValidatorId| {
+            self.nodes[other.index()].as_ref()?.disk.store(&self.chain).ok()?.checkpoint().ok()?
+        };
+        others.find_map(of)?.verify(&self.chain).ok()
     }
 
     pub(super) fn list_bodies(&mut self) {

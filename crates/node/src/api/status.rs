@@ -1,6 +1,7 @@
 //! The core's status, in the API's words.
 
 use tessel_client::{NodeStatus, Phase};
+use tessel_protocol::{Height, Round};
 use tessel_replica::Phase as Core;
 
 use super::Rejection;
@@ -47,6 +48,7 @@ pub fn of(node: &Handle) -> Result<NodeStatus, Rejection> {
         height,
         known_height: status.anchored.max(height),
         known_round,
+        headers_start: node.store().first_final_after(Round(0))?.map_or(Height(1), |oldest| oldest.height),
         history_start: node.store().history_start()?,
         pending: status.pending,
         culprits: node.evidence().map_or(0, |evidence| evidence.culprits(chain).count()),

@@ -187,7 +187,8 @@ fn load(config: &Config) -> Result<Setup> {
     let usual = Settings::default();
     let keep_bodies = config.keep_bodies.or(usual.keep_bodies).filter(|_| !config.archive);
     let fetch_mbit_s = config.validator.as_ref().map_or(usual.fetch_mbit_s, |it| it.fetch_mbit_s);
-    let settings = Settings { keep_bodies, fetch_mbit_s, is_traced: config.trace.is_some(), ..usual };
+    let checkpoint = config.trusted_checkpoint(&chain)?;
+    let settings = Settings { keep_bodies, checkpoint, fetch_mbit_s, is_traced: config.trace.is_some(), ..usual };
     Ok(Setup { chain, role, store, state, seed: rand::random(), settings })
 }
 

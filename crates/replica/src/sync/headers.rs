@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tessel_protocol::{Certificate, Round, ValidatorId, Vote};
+use tessel_protocol::{Beat, Certificate, Round, ValidatorId, Vote};
 
 use super::CatchUp;
 use super::asking::Want;
@@ -31,6 +31,8 @@ pub(super) struct Headers {
     checking: BTreeMap<ValidatorId, Vec<Round>>,
     /// Whose blocks have the worker that is kept for urgent jobs. A node that is far behind has no other use for it.
     urgent: Option<ValidatorId>,
+    /// Where the hole before a trusted checkpoint ended as this beat began.
+    backfilling: Option<(Beat, Round)>,
 }
 
 impl Headers {
@@ -52,10 +54,25 @@ impl Headers {
         let between = |&round: &Round| {
             here.range(anchored..round).last().unwrap_or(&anchored).0 + 1..=round.min(reach).0
         };
-        let rounds: BTreeSet<_> = missing.iter().flat_map(between).collect();
+        self.want(missing.iter().flat_map(between).collect(), is_near(cx, blocks))
+    }
+
+    /// One window of the hole in each beat, which leaves the processors to the present.
+    pub fn wants_earlier(&mut self, cx: &Context, blocks: &Blocks) -> Vec<Want> {
+        let beat = cx.chain.beat_at(cx.now);
+        self.backfilling =
+            self.backfilling.filter(|(began, _)| *began == beat).or(blocks.hole().map(|end| (beat, end)));
+        let Some((_, end)) = self.backfilling.filter(|_| blocks.queued_writes() <= cx.limits.queued_writes)
+        else {
+            return Vec::new();
+        };
+        let rounds = (end - cx.limits.window_blocks).0.max(1)..=end.0;
+        self.want(rounds.filter(|&round| blocks.lacks_earlier(cx, Round(round))).collect(), false)
+    }
+
+    fn want(&self, rounds: BTreeSet<u32>, with_bodies: bool) -> Vec<Want> {
         let rounds: Vec<_> = rounds.into_iter().filter(|&round| !self.is_unchecked(Round(round))).collect();
-        let (source, stripe) =
-            (Source::Headers { with_bodies: is_near(cx, blocks) }, |round| round / MAX_PIECES as u32);
+        let (source, stripe) = (Source::Headers { with_bodies }, |round| round / MAX_PIECES as u32);
         let stripes = rounds.chunk_by(|&one, &next| stripe(one) == stripe(next));
         stripes.map(|rounds| Want::all(source, stripe(rounds[0]), rounds.to_vec(), COPIES)).collect()
     }
@@ -86,7 +103,8 @@ impl Headers {
             return Ok(());
         }
         let held = blocks.get(&link.target());
-        let lacks_header = held.is_none() && header.round > blocks.anchor().checkpoint.round;
+        let lacks_header = (held.is_none() && header.round > blocks.anchor().checkpoint.round)
+            || blocks.lacks_earlier(cx, header.round);
         let lacks_body = lacks_header || held.is_some_and(|held| !held.is_whole());
         let body = body.clone().filter(|_| with_body && lacks_body);
         let finalized = if is_skipped || certificates.knows(&finalize)? { None } else { finalized.clone() };
@@ -99,10 +117,15 @@ impl Headers {
     }
 
     /// The newest go first, since they name the snapshot, which can then be fetched while the rest are checked.
+    /// Nothing waits for those before the anchor, so they go last.
     fn check_next(&mut self, cx: &mut Context, blocks: &Blocks) -> Step {
         let recent = blocks.certificates().finalized_round() - cx.limits.snapshot_gap_blocks;
+        let old = recent.min(blocks.anchor().checkpoint.round);
         while self.checking.len() < CHECKS_AT_ONCE {
-            let in_turn = || self.waiting.range(recent..).rev().chain(self.waiting.range(..recent));
+            let in_turn = || {
+                let needed = self.waiting.range(recent..).rev().chain(self.waiting.range(old..recent));
+                needed.chain(self.waiting.range(..old).rev())
+            };
             let Some(from) =
                 in_turn().map(|(_, (from, _))| *from).find(|from| !self.checking.contains_key(from))
             else {

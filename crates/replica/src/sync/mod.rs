@@ -109,6 +109,7 @@ impl CatchUp {
         wants.extend(self.download.iter().flat_map(Download::wants));
         let bases = self.bases(cx, blocks, snapshot);
         wants.extend(self.bodies_wanted(cx, blocks, &bases));
+        wants.extend(self.headers.wants_earlier(cx, blocks));
         self.asking.ask_for(cx, blocks, &wants).map_or(next_poll, |due| due.min(next_poll))
     }
 

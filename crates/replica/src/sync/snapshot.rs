@@ -150,9 +150,10 @@ impl CatchUp {
     /// A node that will take up a snapshot checks few finalize certificates. It will give no receipts from
     /// most of these blocks, and they are final through their descendants (S4).
     pub(super) fn is_skipped(&self, cx: &Context, blocks: &Blocks, header: &Header) -> bool {
-        let finalized = blocks.certificates().finalized_round();
+        let (finalized, root) = (blocks.certificates().finalized_round(), blocks.root().checkpoint.round);
         !self.policy.is_archive
-            && finalized > blocks.root().checkpoint.round + cx.limits.snapshot_gap_blocks
+            && (finalized > root + cx.limits.snapshot_gap_blocks
+                || (blocks.hole().is_some() && header.round < root))
             && header.round < finalized
             && !header.height.0.is_multiple_of(TOLERATED_DESCENDANTS)
     }

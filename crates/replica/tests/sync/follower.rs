@@ -51,7 +51,7 @@ impl Engine for Disk {
 pub struct Follower<'a> {
     history: &'a History,
     upstreams: u16,
-    keep_bodies: Option<u32>,
+    pub settings: Settings,
     pub disk: Arc<Disk>,
     pub store: Store,
     pub replica: Replica,
@@ -77,11 +77,12 @@ impl<'a> Follower<'a> {
         let disk =
             Arc::new(Disk { engine: MemoryEngine::default(), writes_left: u32::MAX.into(), reads: 0.into() });
         let store = Store::new(disk.clone(), history.chain.id()).unwrap();
+        let settings = Settings { keep_bodies, limits: history.limits, ..Settings::default() };
         Self {
-            replica: start(history, &store, upstreams, keep_bodies, now),
+            replica: start(history, &store, upstreams, settings.clone(), now),
             history,
             upstreams,
-            keep_bodies,
+            settings,
             disk,
             store,
             now,
@@ -96,7 +97,7 @@ impl<'a> Follower<'a> {
     pub fn restart(&mut self) {
         self.disk.writes_left.store(u32::MAX, Relaxed);
         self.agenda.clear();
-        self.replica = start(self.history, &self.store, self.upstreams, self.keep_bodies, self.now);
+        self.replica = start(self.history, &self.store, self.upstreams, self.settings.clone(), self.now);
     }
 
     pub fn height(&self) -> u32 {
@@ -169,9 +170,8 @@ impl<'a> Follower<'a> {
     }
 }
 
-fn start(history: &History, store: &Store, upstreams: u16, keep_bodies: Option<u32>, now: Time) -> Replica {
+fn start(history: &History, store: &Store, upstreams: u16, settings: Settings, now: Time) -> Replica {
     let state = store.load_state(&history.chain, || Ok(history.genesis.clone())).unwrap();
-    let settings = Settings { keep_bodies, limits: history.limits, ..Settings::default() };
     let (chain, role) = (Arc::clone(&history.chain), Role::Follower { upstreams });
     Replica::new(Setup { chain, role, store: store.clone(), state, seed: now.0, settings }, now).unwrap()
 }

@@ -1,0 +1,43 @@
+//! A checkpoint for a new node to start from.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use serde_json::json;
+use tessel_protocol::{Height, TrustedCheckpoint};
+
+use crate::printout::{Printout, save};
+use crate::remote::Remote;
+
+/// Print a node's last final block, for a new node to start from. Ask a node that you trust.
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    remote: Remote,
+    /// The block at this height, or the next that has a finalize certificate. Use it to compare nodes.
+    #[arg(long)]
+    height: Option<u32>,
+    /// Save it, for `checkpoint` in the new node's config.toml.
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+}
+
+impl Arguments {
+    pub async fn run(self) -> Result<Printout> {
+        let client = self.remote.connect_to_first().await?;
+        let height = match self.height {
+            Some(height) => Height(height),
+            None => client.endpoint().status().await?.height,
+        };
+        let block = client.block(height).await?.context("the node has no final block at that height")?;
+        let header = block.finality.descendants.last().unwrap_or(&block.finality.header);
+        let trusted = TrustedCheckpoint::new(header.clone(), block.finalization()).verify(client.chain())?;
+        save(self.out.as_deref(), &*trusted)?;
+        let (height, checkpoint) = (header.height, header.checkpoint());
+        let text = format!(
+            "height {height}, round {}, block {}\nBefore you trust it, have other operators run this with --height {height}.",
+            checkpoint.round, checkpoint.hash
+        );
+        Ok(Printout::new(text, json!(*trusted)))
+    }
+}

@@ -1,0 +1,76 @@
+//! S6: starting from a trusted checkpoint, and filling in the headers before it, newest first.
+//!
+//! Each header names its parent, so no peer can fill in another history. Their certificates come in as all others
+//! do, so a fork in the hole is found as soon as the hole is filled that far.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tessel_protocol::{Header, Height, Round, TrustedCheckpoint, Verified};
+
+use super::disk::Synced;
+use super::{Blocks, Tip};
+use crate::context::Context;
+use crate::event::Event;
+use crate::interface::Step;
+
+/// The final headers that are missing, from the genesis on.
+pub(super) struct Hole {
+    /// The first header after it.
+    oldest: Arc<Header>,
+    /// Justified headers of the rounds just before, which wait for their children.
+    waiting: BTreeMap<Round, Arc<Header>>,
+}
+
+impl Hole {
+    pub fn before(oldest: Arc<Header>) -> Option<Self> {
+        (oldest.height > Height(1)).then_some(Self { oldest, waiting: BTreeMap::new() })
+    }
+}
+
+impl Blocks {
+    /// A node that has no certificate yet starts from the checkpoint. Any other only compares it with what it has.
+    pub fn trust(&mut self, cx: &mut Context, trusted: &Verified<TrustedCheckpoint>) -> Step {
+        let is_new = self.certificates.recent().next().is_none() && !self.is_halted;
+        trusted.certificates().try_for_each(|certificate| self.accept(cx, certificate))?;
+        let header = Arc::new(trusted.header.clone());
+        if is_new && let Some(hole) = Hole::before(Arc::clone(&header)) {
+            let checkpoint = header.checkpoint();
+            cx.emit(Event::Trusted { checkpoint, parent: header.parent });
+            self.disk.batch_then(Synced::Anchored(checkpoint)).trust(Arc::clone(&header));
+            (self.anchor, self.hole) = (Tip::new(&cx.chain, Some(header)), Some(hole));
+        }
+        Ok(())
+    }
+
+    /// The round of the newest final header that is missing.
+    pub fn hole(&self) -> Option<Round> {
+        self.hole.as_ref().map(|hole| hole.oldest.parent.round)
+    }
+
+    /// Whether this round's header would be taken now, to fill the hole.
+    pub fn lacks_earlier(&self, cx: &Context, round: Round) -> bool {
+        self.hole.as_ref().is_some_and(|Hole { oldest, waiting }| {
+            (oldest.parent.round - cx.limits.window_blocks..=oldest.parent.round).contains(&round)
+                && !waiting.contains_key(&round)
+        })
+    }
+
+    /// Takes a justified header that [is lacking](Self::lacks_earlier), whose certificates have been accepted.
+    pub(super) fn backfill(&mut self, cx: &mut Context, header: Arc<Header>) {
+        let Some(Hole { oldest, waiting }) = self.hole.as_mut().filter(|_| !self.is_halted) else { return };
+        waiting.insert(header.round, header);
+        while let Some(parent) = waiting.remove(&oldest.parent.round)
+            && oldest.extends(&cx.chain, Some(&parent))
+            && (parent.height > Height(1) || parent.extends(&cx.chain, None))
+        {
+            cx.emit(Event::Backfilled { checkpoint: oldest.parent, parent: parent.parent });
+            self.disk.batch().backfill(Arc::clone(&parent));
+            *oldest = parent;
+        }
+        waiting.split_off(&oldest.round);
+        self.hole.take_if(|hole| hole.oldest.height == Height(1));
+        // No block may become final for a long time, and only that would leave these to the store.
+        self.certificates.forget_before(Round(0));
+    }
+}

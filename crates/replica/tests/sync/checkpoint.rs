@@ -1,0 +1,135 @@
+//! S6: starting from a trusted checkpoint.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use tessel_protocol::{Header, Height, ProofError, Round, Slot, TrustedCheckpoint, Vote, fixture};
+use tessel_replica::{Best, Limits, Machine, Phase, Request, Source};
+
+use crate::follower::{Follower, PRUNING};
+use crate::history::History;
+use crate::{MINUTE_MS, certified, small};
+
+fn checkpoint(history: &History, height: usize) -> TrustedCheckpoint {
+    let until = History { blocks: history.blocks[..height].to_vec(), ..history.clone() };
+    until.store().checkpoint().unwrap().unwrap()
+}
+
+fn trust(node: &mut Follower, history: &History, height: usize) {
+    node.settings.checkpoint = Some(checkpoint(history, height).verify(&history.chain).unwrap());
+    node.restart();
+}
+
+fn headers_start(node: &Follower) -> u32 {
+    node.store.first_final_after(Round(0)).unwrap().unwrap().height.0
+}
+
+fn asks_before(request: &Request, round: u32) -> bool {
+    matches!(request, Request::Pieces { source: Source::Headers { .. }, indices } if indices[0] < round)
+}
+
+/// Two branches that share ten blocks. The other one is finalized in round 21, which ours skips, and then stops.
+fn fork() -> (History, History) {
+    let mut ours = History::new(small(), 10, |_| true);
+    let mut other = ours.clone();
+    (11..=60).for_each(|pair| ours.add(2 * pair, true));
+    other.add(21, true);
+    (ours, other)
+}
+
+#[test]
+fn it_serves_with_none_of_the_old_headers_and_then_fills_them_all_in_at_a_window_a_beat() {
+    let history = History::new(Limits { window_blocks: 16, ..small() }, 1_004, |height| height % 7 != 2);
+    let (upstream, mut node) = (history.store(), Follower::new(&history, 1, Some(2)));
+    trust(&mut node, &history, 1_002);
+    node.run(5_000, |_, request| history.answer(&upstream, request).filter(|_| !asks_before(request, 980)));
+    assert_eq!((node.replica.status().phase, node.height()), (Phase::Running, 1_004));
+    assert!(headers_start(&node) >= 980 && node.store.history_start().unwrap() == Height(1_001));
+    node.reported.iter().for_each(|block| _ = block.receipt(0).unwrap().verify(&history.chain).unwrap());
+
+    node.run(10_000, |_, request| history.answer(&upstream, request));
+    assert!((790..900).contains(&headers_start(&node)));
+    node.run(MINUTE_MS, |_, request| history.answer(&upstream, request));
+    for header in history.blocks.iter().map(|block| &*block.header) {
+        assert_eq!(node.store.final_header(header.height).unwrap().as_ref(), Some(header));
+        assert!(node.store.certificate_for(header.link()).unwrap().is_some());
+    }
+}
+
+#[test]
+fn it_prunes_while_the_hole_is_open() {
+    let history = History::new(small(), 140, |_| true);
+    let upstream = History { blocks: Vec::new(), ..history.clone() }.store();
+    let mut node = Follower::starting_at(history.chain.start_of(Slot(100)), &history, 1, Some(2));
+    trust(&mut node, &history, 100);
+    for slot in 100..=140 {
+        history.publish(&upstream, Slot(slot));
+        node.run(4_000, |_, request| {
+            history.answer(&upstream, request).filter(|_| !asks_before(request, 90))
+        });
+    }
+    assert_eq!((node.height(), node.store.history_start().unwrap()), (140, Height(129)));
+}
+
+#[test]
+fn the_power_may_fail_after_any_write() {
+    let history = History::new(small(), 44, |_| true);
+    let upstream = history.store();
+    for writes in 0.. {
+        let mut node = Follower::new(&history, 1, PRUNING);
+        trust(&mut node, &history, 42);
+        node.disk.writes_left.store(writes, Relaxed);
+        node.run(MINUTE_MS / 2, |_, request| history.answer(&upstream, request));
+        assert_eq!((node.height(), headers_start(&node)), (44, 1), "cut after {writes} writes");
+        if node.disk.writes_left.load(Relaxed) < writes {
+            return assert!(writes > 10);
+        }
+    }
+}
+
+#[test]
+fn a_fork_inside_the_hole_is_proved_once_the_hole_is_filled_that_far() {
+    let (ours, other) = fork();
+    let (upstream, mut node) = (ours.store(), Follower::new(&ours, 1, PRUNING));
+    trust(&mut node, &ours, 60);
+    let finalize = Vote::Finalize { target: other.blocks[10].header.checkpoint() };
+    node.tell(
+        0,
+        certified(Best { finalized: Some(fixture::quorum(&ours.chain, finalize)), ..Best::default() }),
+    );
+    node.run(MINUTE_MS, |_, request| ours.answer(&upstream, request).filter(|_| !asks_before(request, 40)));
+    assert_eq!(node.replica.status().phase, Phase::Running);
+    node.run(MINUTE_MS, |_, request| ours.answer(&upstream, request));
+    assert!(node.store.evidence().unwrap().unwrap().proves_fork(&ours.chain));
+}
+
+#[test]
+fn a_checkpoint_of_another_branch_gives_evidence_and_no_report_to_a_new_node_and_halts_an_old_one() {
+    let (ours, other) = fork();
+    for is_new in [true, false] {
+        let (upstream, mut node) = (ours.store(), Follower::new(&ours, 1, PRUNING));
+        node.run(if is_new { 0 } else { MINUTE_MS }, |_, request| ours.answer(&upstream, request));
+        let height = node.height();
+        trust(&mut node, &other, 11);
+        node.run(MINUTE_MS, |_, request| ours.answer(&upstream, request));
+        assert_eq!((node.replica.status().phase, node.height()), (Phase::Halted, height));
+        assert!(node.store.evidence().unwrap().unwrap().proves_fork(&ours.chain));
+    }
+}
+
+#[test]
+fn a_checkpoint_needs_its_own_two_certificates_from_a_quorum() {
+    let history = History::new(small(), 3, |_| true);
+    let [earlier, good] = [2, 3].map(|height| checkpoint(&history, height));
+    let changed = |change: &dyn Fn(&mut TrustedCheckpoint)| {
+        let mut changed = good.clone();
+        change(&mut changed);
+        changed.verify(&history.chain).err()
+    };
+    let not_justified = Some(ProofError::NotJustified);
+    assert_eq!(changed(&|it| it.header = Header { transfers: 9, ..good.header.clone() }), not_justified);
+    assert_eq!(
+        changed(&|it| it.finalized_by.finalize = earlier.finalized_by.finalize.clone()),
+        not_justified
+    );
+    assert!(changed(&|it| it.finalized_by.justify.signers = tessel_protocol::Signers::none(1)).is_some());
+}
