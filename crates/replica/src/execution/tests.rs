@@ -1,5 +1,5 @@
 use tessel_network::shards::Body;
-use tessel_protocol::Header;
+use tessel_protocol::{Header, Round};
 
 use super::*;
 use crate::chain::NEWEST_BLOCKS;
@@ -143,4 +143,21 @@ fn an_evicted_parent_is_executed_again_for_a_justified_block_but_not_on_a_leader
     bench.offer(&late, &[]);
     bench.certify(late.link());
     assert!(work(&mut bench).0 >= 2 && bench.blocks.is_kept(late.checkpoint()));
+}
+
+#[test]
+fn blocks_that_are_never_justified_leave_memory_after_16_rounds_and_the_disk_once_another_is_final() {
+    let mut bench = Bench::new();
+    for round in 1..=100 {
+        let header = offer(&mut bench, round, &[Ledger::large_body(1)]);
+        bench.execute(&header);
+        bench.skip(round);
+        bench.blocks.enter(bench.blocks.round());
+        bench.sync();
+    }
+    assert_eq!(bench.blocks.iter().count(), 16);
+    let last = bench.grow(None, 101, &[]);
+    bench.finalize(&last);
+    bench.sync();
+    assert_eq!(bench.blocks.store().stored_after(Round(0)).unwrap(), [last]);
 }

@@ -6,8 +6,10 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use rand::seq::IndexedRandom;
 use tessel_protocol::{Interval, Signers, Time, ValidatorId};
 
+use super::serving::WAITING_REQUESTS;
 use crate::chain::Blocks;
 use crate::context::Context;
 use crate::message::{MAX_PIECES, Piece, Request, Source};
@@ -158,16 +160,27 @@ impl Asking {
         earlier_tries: usize,
     ) -> Vec<ValidatorId> {
         let mut peers = cx.some_peers(DRAWN_PEERS * requests + want.avoided.len());
-        peers.retain(|peer| !want.avoided.contains(peer));
         if earlier_tries.is_multiple_of(2) {
+            // Among a thousand peers, a draw would miss the few that are known to answer.
+            let is_free =
+                |peer: &ValidatorId| cx.peers.trusts(*peer) && !peers.contains(peer) && self.has_room(*peer);
+            let free: Vec<_> = self.helpers.keys().copied().filter(is_free).collect();
+            peers.extend(free.sample(&mut cx.rng, requests.min(free.len())));
             peers
                 .sort_by_cached_key(|peer| (!self.helpers.contains_key(peer), self.asked.contains_key(peer)));
         }
+        peers.retain(|peer| !want.avoided.contains(peer));
         if earlier_tries % 4 != 3 {
             self.put_signers_first(&mut peers, blocks, want.holders.as_ref());
         }
         peers.truncate(requests);
         peers
+    }
+
+    fn has_room(&self, peer: ValidatorId) -> bool {
+        self.asked
+            .get(&peer)
+            .is_none_or(|asked| asked.iter().filter(|it| it.room > 0).count() < WAITING_REQUESTS)
     }
 
     pub fn put_signers_first(&self, peers: &mut [ValidatorId], blocks: &Blocks, holders: Option<&Signers>) {
@@ -182,6 +195,19 @@ impl Asking {
         let room = if let Request::Pieces { indices, .. } = &request { indices.len() } else { MAX_PIECES };
         self.asked.entry(peer).or_default().push_back(Asked { request: request.clone(), at: cx.now, room });
         cx.ask(peer, request);
+    }
+
+    /// The peers that have left a poll unanswered for a slot, and answered no other. `None` if nobody has answered any.
+    pub fn unreachable(&self, cx: &Context) -> Option<Vec<ValidatorId>> {
+        let is_poll = |it: &&Asked| matches!(it.request, Request::Poll { .. });
+        let has_answered =
+            |asked: &VecDeque<Asked>| asked.iter().filter(is_poll).any(|it| it.room < MAX_PIECES);
+        let is_overdue = |it: &Asked| cx.now.distance_to(it.at) >= cx.chain.slot_duration();
+        let silent = self
+            .asked
+            .iter()
+            .filter(|(_, asked)| !has_answered(asked) && asked.iter().find(is_poll).is_some_and(is_overdue));
+        self.asked.values().any(has_answered).then(|| silent.map(|(peer, _)| *peer).collect())
     }
 
     /// The request that a peer's piece answers, if there is one that has not had all its pieces.

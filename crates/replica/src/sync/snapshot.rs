@@ -1,13 +1,13 @@
 //! When to pass over bodies by a snapshot, and fetching it page by page.
 //!
 //! Peers save their state at fixed heights. They also serve it at their last final block, which leaves no
-//! bodies to fetch and execute afterwards. That is of use only while the chain stands still, which is just
+//! bodies to fetch and execute afterwards. That is of use only if the chain has stood still, which is just
 //! when it may be waiting for this node.
 
 use std::sync::Arc;
 
 use tessel_ledger::{Chunk, Page, State};
-use tessel_protocol::{Checkpoint, Header, Height, Time, ValidatorId, Vote};
+use tessel_protocol::{Beat, Checkpoint, Header, Height, Time, ValidatorId, Vote};
 
 use super::CatchUp;
 use super::asking::Want;
@@ -46,6 +46,8 @@ pub(super) struct Download {
     block: Checkpoint,
     /// By index. Empty once they have gone to a worker.
     pages: Vec<Option<Page>>,
+    /// The chain had stood still there, so peers keep this state for a while after it moves on.
+    was_overdue: bool,
     lacking: usize,
     /// When the last sixteenth was complete.
     stage_at: Time,
@@ -88,12 +90,14 @@ impl CatchUp {
         let newest = if takes_last { last.height } else { cx.limits.snapshot_before(last.height) };
         // Peers keep two saved ones, so one that was begun can be finished after the next appears. But they may
         // have passed over this one, and a chain that waits for this node brings no other.
-        let is_kept =
-            |height: Height| height.0.is_multiple_of(interval) && last.height < height + 2 * interval;
-        let begun = self
-            .download
-            .as_ref()
-            .filter(|it| it.lacking == 0 || (!it.is_stalled(cx) && is_kept(it.header.height)));
+        let is_kept = |&Download { ref header, was_overdue, .. }: &Download| match header.height {
+            height if height.0.is_multiple_of(interval) => last.height < height + 2 * interval,
+            _ => {
+                was_overdue && blocks.certificates().finalized_round() <= header.round + cx.limits.near_blocks
+            }
+        };
+        let begun =
+            self.download.as_ref().filter(|it| it.lacking == 0 || (!it.is_stalled(cx) && is_kept(it)));
         let height = begun.map_or(newest, |begun| begun.header.height);
         Some(height).filter(|&height| is_wanted && height > root && !holds_all_up_to(blocks, height))
     }
@@ -121,6 +125,7 @@ impl CatchUp {
                 header: Arc::clone(header),
                 block: header.checkpoint(),
                 pages: vec![None; lacking],
+                was_overdue: is_overdue(cx, header.beat),
                 lacking,
                 stage_at,
                 state: None,
@@ -179,6 +184,11 @@ impl CatchUp {
             download.state = state;
         }
     }
+}
+
+/// Whether a last final block of this beat shows that the chain stands still.
+pub(super) fn is_overdue(cx: &Context, beat: Beat) -> bool {
+    cx.now >= cx.chain.time_of(beat) + PATIENCE_SLOTS * cx.chain.slot_duration()
 }
 
 /// The highest block that has a finalize certificate, though the headers before it may still be on their way.

@@ -58,8 +58,10 @@ impl Behind {
 
     /// Leaves out what is asked for ahead, on the word of the clock.
     fn asked_for_pieces(&mut self, after_ms: u64) -> Vec<(ValidatorId, Vec<u32>)> {
+        let justified = self.bench.blocks.certificates().justified_round();
         let pieces = |(peer, request)| match request {
             Request::Pieces { source: Source::Headers { with_bodies: true }, .. } => None,
+            Request::Pieces { source: Source::Headers { .. }, indices } if indices[0] > justified.0 => None,
             Request::Pieces { indices, .. } => Some((peer, indices)),
             _ => None,
         };
@@ -243,6 +245,79 @@ fn a_validator_that_has_heard_nothing_for_a_while_asks_for_the_rounds_that_may_h
     assert!(ahead(0).is_empty());
     assert_eq!(ahead(19_000), (23..=50).collect());
     assert_eq!(ahead(1_000_000), (23..=86).collect());
+}
+
+#[test]
+fn after_a_long_silence_every_round_is_asked_for_at_once_but_only_of_peers_that_answer_no_poll() {
+    let mut node = Behind::among_many();
+    let ask = |node: &mut Behind, after_ms| {
+        let (mut peers, mut rounds) = (BTreeSet::new(), 0);
+        for (peer, request) in node.fetch(after_ms) {
+            match request {
+                Request::Poll { .. } if peer.0 < 30 => {
+                    _ = node.receive(peer, [Piece::Best(Default::default())])
+                }
+                Request::Pieces { source: Source::Headers { with_bodies: false }, indices } => {
+                    peers.insert(peer.0);
+                    rounds += indices.len();
+                }
+                _ => {}
+            }
+        }
+        (peers.first().copied(), rounds)
+    };
+    assert_eq!(ask(&mut node, 1_200_000).1, 2_048 - 76);
+    (0..16).for_each(|_| _ = ask(&mut node, 500));
+    assert!((0..20).all(|_| matches!(ask(&mut node, 500), (Some(30..), 1_972))));
+}
+
+#[test]
+fn a_state_at_which_the_chain_stood_still_is_served_and_fetched_for_a_while_after_it_moves_on() {
+    let (mut bench, mut serving) = (Bench::new(), Serving::default());
+    let mut tip = None;
+    for (round, stands_slots) in [(1, 0), (2, 3), (5, 0)] {
+        let header = bench.grow(tip.as_ref(), round, &[Ledger::payment(1)]);
+        bench.finalize(&header);
+        bench.sync();
+        bench.at(round + stands_slots, 0);
+        serving.keep_standstill(&bench.cx, &bench.blocks);
+        tip = Some(header);
+    }
+    let mut is_served = |height, slot| {
+        bench.at(slot, 0);
+        serving.keep_standstill(&bench.cx, &bench.blocks);
+        let request = Request::Pieces { source: Source::Pages { height: Height(height) }, indices: vec![0] };
+        serving.on_request(&mut bench.cx, &bench.blocks, ValidatorId(1), &request);
+        let Some(Outcome::Served { to, served: Ok(served) }) = bench.effects().run_jobs().pop() else {
+            panic!()
+        };
+        let is_served = served.answer.is_some();
+        serving.on_served(&mut bench.cx, &bench.blocks, to, served);
+        is_served
+    };
+    assert_eq!([is_served(1, 5), is_served(2, 8), is_served(2, 9)], [false, true, false]);
+
+    let mut node = Behind::among_many();
+    node.bench.cx.limits.snapshot_gap_blocks = 4;
+    node.bench.at(20, 0);
+    node.catch_up.fetch(&mut node.bench.cx, &node.bench.blocks, Some(Height(10)));
+    let next = fixture::header(&node.bench.cx.chain, node.headers.last(), 11);
+    node.bench.offer(&next, &[]);
+    node.bench.certify(next.link());
+    node.bench.finalize(&next);
+    node.bench.at(21, 0);
+    assert_eq!(node.catch_up.snapshot_wanted(&node.bench.cx, &node.bench.blocks), Some(Height(10)));
+}
+
+#[test]
+fn among_a_thousand_peers_the_one_that_has_helped_is_asked_first_until_it_has_enough_to_do() {
+    let mut node = Behind::new(40, Policy::validator(false));
+    node.bench.cx.peers = Peers::new(10_000, Some(ValidatorId(0)));
+    let (helper, indices) = node.asked_for_pieces(0).swap_remove(0);
+    node.receive(helper, shards(&Ledger::payment(1), &indices));
+    node.bench.cx.limits = Limits::default();
+    let asked = (0..20).flat_map(|_| node.asked_for_pieces(8));
+    assert_eq!(asked.filter(|(peer, _)| *peer == helper).count(), 16);
 }
 
 #[test]
