@@ -634,3 +634,12 @@ Awaiting a second reader.
 |---|---|---|
 | `cargo xtask operate`: `refusal` | It keeps the node's input open, waits for it to fail, and requires that it never said "started" | With its input closed, the node ended itself by SIGTERM before it could say why it refused, and two new drills failed for that |
 | `a_validator_that_the_chain_needs_moves_with_its_history` | One assertion more: the exported copy refuses to start | That is new |
+## Abandoned blocks, and asking far ahead
+
+Awaiting a second reader. All three were changed with the behaviour that they pinned.
+
+| Test | Change | Why |
+|---|---|---|
+| `an_abandoned_block_leaves_its_keys_in_the_index` | Replaced by `a_store_has_the_same_keys_whether_or_not_blocks_were_abandoned` | It recorded the flaw |
+| `an_abandoned_block_loses_its_body_and_keeps_its_header_and_certificate` | Now `…leaves_only_its_certificate`: the header must be gone | Evidence needs only certificates |
+| The helper `asked_for_pieces` in `sync/tests.rs` | It leaves out requests for rounds above the highest certificate too | It is meant to leave out what is asked on the word of the clock, and knew those by their asking for bodies. The far ones ask for none, which failed `what_does_not_come_is_asked_for_again…` |

@@ -35,7 +35,9 @@ pub struct Config {
     pub data: PathBuf,
     /// Where the HTTP API listens.
     pub http: SocketAddr,
-    /// How many of the latest blocks keep their bodies. If absent, 86,400: a day at a block a second.
+    /// Final blocks keep their bodies for at least this long. If absent, 24.
+    pub keep_hours: Option<u16>,
+    /// A number of blocks in place of that, for tests.
     pub keep_bodies: Option<u32>,
     /// Keeps every body, and catches up by blocks for as long as any peer has them.
     #[serde(default)]
@@ -117,6 +119,7 @@ impl Config {
             accounts: shared.join(ACCOUNTS_FILE),
             data: "data".into(),
             http,
+            keep_hours: None,
             keep_bodies: None,
             archive: false,
             checkpoint: None,
@@ -146,8 +149,8 @@ impl Config {
             "workers must be from 2 to 64"
         );
         ensure!(
-            !config.archive || config.keep_bodies.is_none(),
-            "an archive keeps every body: remove keep_bodies"
+            !config.archive || (config.keep_hours, config.keep_bodies) == (None, None),
+            "an archive keeps every body: remove keep_hours and keep_bodies"
         );
         ensure!(
             !config.archive || config.checkpoint.is_none(),
@@ -185,6 +188,13 @@ impl Config {
             .chain(of_validator)
             .for_each(|path| *path = home.join(&path));
         self
+    }
+
+    /// How many final blocks keep their bodies, unless all do. A beat has one block at most.
+    pub fn kept_bodies(&self, chain: &Chain) -> Option<u32> {
+        let beats =
+            chain.beat_at(chain.genesis().start + 3_600_000 * u64::from(self.keep_hours.unwrap_or(24)));
+        (!self.archive).then_some(self.keep_bodies.unwrap_or(beats.0))
     }
 
     pub fn trusted_checkpoint(&self, chain: &Chain) -> Result<Option<Verified<TrustedCheckpoint>>> {

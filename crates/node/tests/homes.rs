@@ -87,3 +87,13 @@ fn a_config_with_a_mistake_is_refused() {
         assert!(Config::parse(&text).unwrap_err().to_string().contains(complaint), "{text}");
     }
 }
+
+#[test]
+fn bodies_are_kept_for_the_same_time_however_many_blocks_a_slot_has() {
+    let mut config = Config::follower("".as_ref(), Vec::new(), ([127, 0, 0, 1], 1).into());
+    for (keep_hours, blocks_per_slot, blocks) in [(None, 4, 86_400), (None, 1, 21_600), (Some(2), 4, 7_200)] {
+        let genesis = tessel_protocol::Genesis { blocks_per_slot, ..tessel_protocol::fixture::genesis(1) };
+        config.keep_hours = keep_hours;
+        assert_eq!(config.kept_bodies(&tessel_protocol::Chain::new(genesis).unwrap()), Some(blocks));
+    }
+}

@@ -156,3 +156,26 @@ fn a_frozen_node_does_not_stop_a_payment_and_foreign_evidence_is_refused() {
     shell.fails(&format!("evidence {both} --submit foreign.json"), "the evidence is for another chain");
     assert!(devnet.stop(Signal::SIGTERM).success());
 }
+
+#[test]
+fn a_follower_starts_from_a_checkpoint_and_checks_the_history_before_it() {
+    let shell = Shell::new();
+    let (_devnet, nodes) = start(&shell, "--validators 1 --wallets 2 --slot-ms 500");
+    until(|| shell.status(&nodes[0]).1["height"].as_u64() > Some(3));
+    let trusted = shell.json(&format!("checkpoint --node {} --out checkpoint.json", nodes[0]));
+    let address = tessel_node::devnet::free_addresses(1).unwrap()[0];
+    shell.ok(&format!("init --home new --network net --http {address} --follow {}", nodes[0]));
+    let config =
+        format!("checkpoint = '../checkpoint.json'\ntrace = 'trace'\n{}", shell.read("new/config.toml"));
+    shell.write("new/config.toml", config);
+
+    let mut forged = trusted.clone();
+    forged["header"]["transfers"] = 1.into();
+    shell.write("checkpoint.json", forged);
+    shell.fails("node --home new", "no checkpoint of this chain");
+    shell.write("checkpoint.json", trusted);
+    let (mut follower, url) = (shell.start("node --home new"), format!("http://{address}"));
+    follower.wait_until(|| shell.answers(&url));
+    shell.ok(&format!("send --node {url} --from dev:0 --to dev:1 --amount 5"));
+    until(|| shell.status(&url).1["headers_start"] == 1 && shell.read("new/trace").contains("backfilled"));
+}

@@ -185,9 +185,8 @@ fn load(config: &Config) -> Result<Setup> {
     let store = config.open_store(&chain)?;
     let state = load_state(config, &chain, &store)?;
     let usual = Settings::default();
-    let keep_bodies = config.keep_bodies.or(usual.keep_bodies).filter(|_| !config.archive);
+    let (keep_bodies, checkpoint) = (config.kept_bodies(&chain), config.trusted_checkpoint(&chain)?);
     let fetch_mbit_s = config.validator.as_ref().map_or(usual.fetch_mbit_s, |it| it.fetch_mbit_s);
-    let checkpoint = config.trusted_checkpoint(&chain)?;
     let settings = Settings { keep_bodies, checkpoint, fetch_mbit_s, is_traced: config.trace.is_some(), ..usual };
     Ok(Setup { chain, role, store, state, seed: rand::random(), settings })
 }
