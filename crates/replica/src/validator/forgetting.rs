@@ -33,7 +33,7 @@ impl Validator {
     }
 
     /// The record may have been put back without the store. Peers will not send what the store has.
-    pub(super) fn compare_store_with_record(&mut self, cx: &mut Context, blocks: &Blocks) -> Step {
+    pub fn compare_store_with_record(&mut self, cx: &mut Context, blocks: &Blocks) -> Step {
         let Some(marks) = self.signer.marks() else { return Ok(()) };
         let later = blocks.store().certificates_from(marks.target + 1, SEARCHED_CERTIFICATES)?;
         let proof = later.iter().chain(blocks.certificates().recent()).find(|it| self.belies_record(it));

@@ -44,7 +44,7 @@ fn it_serves_with_none_of_the_old_headers_and_then_fills_them_all_in_at_a_window
     node.run(5_000, |_, request| history.answer(&upstream, request).filter(|_| !asks_before(request, 980)));
     assert_eq!((node.replica.status().phase, node.height()), (Phase::Running, 1_004));
     assert!(headers_start(&node) >= 980 && node.store.history_start().unwrap() == Height(1_001));
-    node.reported.iter().for_each(|block| _ = block.receipt(0).unwrap().verify(&history.chain).unwrap());
+    node.reported.iter().for_each(|block| block.receipt(0).unwrap().verify(&history.chain).unwrap());
 
     node.run(10_000, |_, request| history.answer(&upstream, request));
     assert!((790..900).contains(&headers_start(&node)));
