@@ -33,6 +33,7 @@ Certified(block) == Of("accepted", LinkTo(block))
 Reached(block)   == Valid(block) \o Certified(block) \o At("justified", block)
 Final(block)     == Reached(block) \o Of("accepted", FinalizeVote(block)) \o At("finalized", block)
 Anchored(block, blocks) == Synced([certificates |-> {LinkTo(block), FinalizeVote(block)}, anchored |-> block, blocks |-> blocks])
+Trusted(block)     == Certified(block) \o Of("accepted", FinalizeVote(block)) \o At("trusted", block)
 Signed(vote)       == Of("voted", vote) \o Of("recorded", vote) \o Of("sent", vote)
 Other            == JustifyVote(Genesis, Checkpoint(1, 4))
 
@@ -57,6 +58,12 @@ Cases == <<
          Starting \o Executed(A, [body |-> [bytes |-> 500000]] @@ Work(A))),
     Case("S3 a justified link has a justified source", Starting \o Certified(B) \o At("justified", B)),
     Case("S4 a node never switches sides", Starting \o Final(A) \o Final(B) \o At("finalized", A)),
+
+    Case("S6 only a new node trusts a checkpoint", Starting \o Final(A) \o Trusted(B)),
+    Case("S6 a trusted checkpoint has both its certificates", Starting \o Certified(B) \o At("trusted", B)),
+    Case("S6 only an ancestor of the anchor is filled in", Starting \o Trusted(B) \o At("backfilled", X)),
+    Case("S6 a link that is filled in conflicts with no certificate",
+         Starting \o Trusted(B) \o Of("accepted", Other) \o At("backfilled", A)),
 
     Case("a synced certificate was accepted", Starting \o Synced([certificates |-> {LinkTo(A)}])),
     Case("S6 a synced anchor is final", Starting \o Reached(A) \o Synced([anchored |-> A])),

@@ -1,0 +1,43 @@
+# Trusted checkpoints, and two round trips fewer
+
+**The problem.** S6 has a new node check a certificate for each block, at over a millisecond each: ten hours of processor for a year.
+
+**The design.** The operator gives a file with one header and its two certificates. The node anchors it, and is then a node that is far behind, which takes a snapshot as any other.
+The earlier headers come by the same requests and checks as later ones, 512 rounds a beat, and link up by their hashes. The hole is read off the store, so a kill loses nothing.
+
+| Question | Answer |
+|---|---|
+| Why a file, and not a hash? | A hash needs a phase in which the node has nothing to check against, and still takes a header and two certificates to end |
+| Why both certificates? | Any branch that passes the block without holding it has a link that conflicts with one of them. So a false checkpoint gives evidence |
+| What may it report? | The checkpoint's descendants, and those of its ancestors that it has filled in |
+| What if the history conflicts? | A header cannot, since its child names it. A certificate can: it is compared with its neighbours as it comes, so a fork in the hole is proved when the hole is filled that far |
+| What may a validator sign? | Nothing new. Its head is the genesis until it has a snapshot, and L12 goes by the head |
+| Why only an empty store? | There would be several holes, and blocks that S7 keeps could lie in one |
+
+Real processes on loopback, on three busy cores: four validators with real signatures, 400,000 accounts and empty blocks. One run.
+
+| A chain of 1,000,000 blocks, or 11.6 days | Follower | Validator with no record |
+|---|---|---|
+| From the start until it serves | 4.6 s | 5.8 s, and signs after 7.8 s |
+| The same after `kill -9` with the hole open | 1.5 s | Signs after 7.9 s |
+| Headers filled in a second | 504 to 513 | 509 to 513 |
+
+**Extrapolated:** that a year is no slower to start from, since nothing before the first receipt depends on the height, and that its hole takes 17 hours. At the peak a node also
+executes up to 255 blocks after the snapshot. Certificates of 1,200 validators cost a third more to check. Holes were filled to the genesis only on short chains, in the tests.
+
+## Far behind
+
+[Entry 53](53-pulling-pieces.md) left `far-behind` late on half its seeds. Its traces showed two causes:
+
+1. **The first round trip only learned how far behind the node was,** and its processors idled through it. Now it asks for every round that its clock allows, but only
+   of peers that answer no poll. So a chain that has merely stopped pays nothing.
+2. **The state that it was fetching vanished** as soon as the chain moved on, so it began again with a saved snapshot, and 200 bodies after that. Now peers serve a state at
+   which the chain stood for two slots for four slots more, and the asker keeps to it.
+
+| Seconds until every validator has a new final block | Seed 2 | Seed 3 |
+|---|---|---|
+| Before | 21.3 | 20.2 |
+| With the first mend | 20.5 | 18.3 |
+| With both | 13.0 | 12.9 |
+
+Among 1,200, the best of eight peers drawn at random was seldom one that was known to answer. Those are now added to the draw, for up to 16 requests each. Colluders who answer for headers and not for pages would undo that gain.
