@@ -607,6 +607,7 @@ All of these are **awaiting a second reader**. [Entry 80](80-a-core-thread-that-
 | The inbox's tests | Lanes for priorities, and shards before votes. The two floods run in both lanes | The order changed on purpose |
 | The siege's parked junk | Begins with the byte of each lane | All of it would have gone to the last lane |
 | `explore` | One seed in eight, if it has `mutate`, has it stand for a third of 1,200. Those have the bounds on colluders' time in place of the check that blocks are valid in time | So many may hold each hop up for 0.5 s. The tests' seeds are drawn as before |
+
 ## The pages
 
 Awaiting a second reader.
@@ -634,6 +635,7 @@ Awaiting a second reader.
 |---|---|---|
 | `cargo xtask operate`: `refusal` | It keeps the node's input open, waits for it to fail, and requires that it never said "started" | With its input closed, the node ended itself by SIGTERM before it could say why it refused, and two new drills failed for that |
 | `a_validator_that_the_chain_needs_moves_with_its_history` | One assertion more: the exported copy refuses to start | That is new |
+
 ## Abandoned blocks, and asking far ahead
 
 Awaiting a second reader. All three were changed with the behaviour that they pinned.

@@ -187,7 +187,8 @@ fn load(config: &Config) -> Result<Setup> {
     let usual = Settings::default();
     let (keep_bodies, checkpoint) = (config.kept_bodies(&chain), config.trusted_checkpoint(&chain)?);
     let fetch_mbit_s = config.validator.as_ref().map_or(usual.fetch_mbit_s, |it| it.fetch_mbit_s);
-    let settings = Settings { keep_bodies, checkpoint, fetch_mbit_s, is_traced: config.trace.is_some(), ..usual };
+    let settings =
+        Settings { keep_bodies, checkpoint, fetch_mbit_s, is_traced: config.trace.is_some(), ..usual };
     Ok(Setup { chain, role, store, state, seed: rand::random(), settings })
 }
 
