@@ -11,6 +11,7 @@ pub mod clock;
 pub mod conditions;
 pub mod drill;
 pub mod explore;
+pub mod growth;
 pub mod load;
 pub mod messages;
 pub mod record;

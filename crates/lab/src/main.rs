@@ -4,7 +4,7 @@ use std::{path::PathBuf, process::ExitCode};
 
 use clap::Parser;
 use tessel_lab::{
-    drill, explore, load, recovery,
+    drill, explore, growth, load, recovery,
     scenario::{DEFAULT_WALLETS, Scenario},
     sim, workload,
 };
@@ -54,6 +54,8 @@ enum Command {
     },
     /// Send the generator's traffic to a development chain that is running, and verify every receipt
     Load(load::Options),
+    /// Measure what millions of accounts cost real nodes: waits, blocks, a restart and writes. Takes 14 minutes
+    Growth(growth::Options),
     /// One validator of a drill
     #[command(hide = true)]
     Validator(drill::validator::Options),
@@ -78,6 +80,7 @@ fn run(command: Command) -> anyhow::Result<bool> {
         Command::Merge(options) => drill::merge::run(options),
         Command::Accounts { file, wallets } => drill::write_accounts(&file, wallets).map(|()| true),
         Command::Load(options) => load::run(options),
+        Command::Growth(options) => growth::run(&options),
         Command::Validator(options) => drill::validator::run(options).map(|()| true),
         Command::Workload { scenario, seed } => {
             workload::write_csv(Scenario::read(&scenario)?.rows(seed), std::io::stdout().lock())?;

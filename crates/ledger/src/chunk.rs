@@ -64,6 +64,11 @@ impl State {
         Some(Chunk { index, accounts, path: self.tree.path(first, CHUNK_LEVEL) })
     }
 
+    /// The root of each chunk. A [`merkle::Tree`] over them has the state's root, and the chunks' paths.
+    pub fn chunk_roots(&self) -> Vec<Hash> {
+        self.tree.roots(CHUNK_LEVEL)
+    }
+
     /// The state that `summary` commits to, from all its chunks or pages in order. They need not have been verified.
     pub fn from_chunks<const LEVEL: u32>(
         summary: &StateSummary,

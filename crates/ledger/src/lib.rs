@@ -18,7 +18,7 @@ mod transfers;
 mod tree;
 
 pub use chunk::{Chunk, Page, Subtree};
-pub use draft::{Draft, Executed};
+pub use draft::{Draft, Executed, Replay};
 pub use pool::{Forward, Origin, Pool, PoolLimits};
 pub use refusal::{InvalidBlock, Refusal};
 pub use state::{State, StateError};

@@ -4,7 +4,7 @@ use std::fmt;
 
 use tessel_protocol::{Account, AccountNumber, Address, Hash, StateSummary};
 
-use crate::directory::Directory;
+use crate::directory::{Directory, Entry, fingerprint};
 use crate::tree::{Change, Tree};
 
 /// Accounts are loaded in batches, so that no second copy of them all is ever needed.
@@ -40,7 +40,7 @@ impl State {
 
     pub(crate) fn load(mut accounts: impl Iterator<Item = Account>, burned: u64) -> Result<Self, StateError> {
         let mut state = Self { tree: Tree::default(), directory: Directory::default(), burned };
-        let mut supply = burned;
+        let (mut supply, mut entries) = (burned, Vec::new());
         loop {
             let mut changes = Vec::new();
             for account in accounts.by_ref().take(LOAD_BATCH_ACCOUNTS) {
@@ -51,19 +51,23 @@ impl State {
                 changes.push((state.new_number(changes.len()).ok_or(StateError::TooManyAccounts)?, account));
             }
             if changes.is_empty() {
-                return Ok(state);
+                break;
             }
-            state = state.with(&changes, burned);
-            for (number, Account { address, .. }) in changes {
-                if state
-                    .directory
-                    .candidates(&address)
-                    .any(|other| other != number && state.owns(other, &address))
-                {
-                    return Err(StateError::RepeatedAddress(address));
-                }
-            }
+            state.tree = state.tree.with(&changes);
+            entries.extend(changes.iter().map(entry));
         }
+        entries.sort_unstable();
+        entries.chunk_by(|a, b| a.0 == b.0).try_for_each(|alike| state.check_distinct(alike))?;
+        Ok(Self { directory: state.directory.with(&entries), ..state })
+    }
+
+    /// Two accounts can have one address only if they have one fingerprint.
+    fn check_distinct(&self, alike: &[Entry]) -> Result<(), StateError> {
+        let address = |&(_, number): &Entry| self.tree.get(number).map(|account| account.address);
+        let mut pairs = (1..alike.len()).flat_map(|late| (0..late).map(move |early| (early, late)));
+        let repeated =
+            pairs.find_map(|(a, b)| address(&alike[a]).filter(|&it| Some(it) == address(&alike[b])));
+        repeated.map_or(Ok(()), |address| Err(StateError::RepeatedAddress(address)))
     }
 
     /// The number of the next new account but `skipped`, unless the numbers have run out.
@@ -73,12 +77,9 @@ impl State {
 
     pub(crate) fn with(&self, changes: &[Change], burned: u64) -> Self {
         let new = &changes[changes.partition_point(|&(number, _)| number < self.tree.len())..];
-        let directory = self.directory.with(new.iter().map(|(number, account)| (&account.address, *number)));
-        Self { tree: self.tree.with(changes), directory, burned }
-    }
-
-    fn owns(&self, number: AccountNumber, address: &Address) -> bool {
-        self.tree.get(number).is_some_and(|account| account.address == *address)
+        let mut entries: Vec<_> = new.iter().map(entry).collect();
+        entries.sort_unstable();
+        Self { tree: self.tree.with(changes), directory: self.directory.with(&entries), burned }
     }
 
     pub fn summary(&self) -> StateSummary {
@@ -99,6 +100,10 @@ impl State {
     pub fn path(&self, number: AccountNumber) -> Vec<Hash> {
         self.tree.path(number, 0)
     }
+}
+
+fn entry((number, account): &Change) -> Entry {
+    (fingerprint(&account.address), *number)
 }
 
 impl fmt::Debug for State {

@@ -78,6 +78,15 @@ impl Node {
         }
         Some(Self::page(accounts))
     }
+
+    fn gather(&self, depth: u32, hashes: &mut Vec<Hash>) {
+        match &self.content {
+            Content::Halves(left, right) if depth > 0 => {
+                [left].into_iter().chain(right).for_each(|half| half.gather(depth - 1, hashes));
+            }
+            _ => hashes.push(self.hash),
+        }
+    }
 }
 
 impl Tree {
@@ -87,6 +96,13 @@ impl Tree {
 
     pub fn root(&self) -> Hash {
         self.root.as_ref().map_or(Hash::ZERO, |root| root.hash)
+    }
+
+    /// The roots of the subtrees of a level, which is not below a page's.
+    pub fn roots(&self, level: u32) -> Vec<Hash> {
+        let mut roots = Vec::new();
+        self.root.iter().for_each(|root| root.gather(level_for(self.len).saturating_sub(level), &mut roots));
+        roots
     }
 
     /// This tree with accounts replaced or appended. New numbers must follow on with no gap.

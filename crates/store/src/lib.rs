@@ -13,6 +13,7 @@
 //! A [`Store`] lays all this out on an [`Engine`], an ordered map with atomic and synced writes.
 
 mod batch;
+mod chunks;
 mod disk;
 mod engine;
 mod error;

@@ -11,7 +11,7 @@ use crate::batch::Step;
 use crate::transaction::{Tips, Transaction};
 use crate::{Batch, DiskEngine, Engine, StoreError, key, snapshot};
 
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 
 /// A handle that any thread may read through. Reads see only what is synced.
 #[derive(Clone)]
@@ -19,6 +19,7 @@ pub struct Store {
     engine: Arc<dyn Engine>,
     writer: Arc<Mutex<Writer>>,
     pub(crate) chain: ChainId,
+    pub(crate) trees: Arc<snapshot::Trees>,
 }
 
 /// What writes share. They take turns.
@@ -45,7 +46,8 @@ impl Store {
                 engine.write(first.map(|(key, value)| (key.into(), Some(value.into()))).into())?;
             }
         }
-        Ok(Self { engine, writer: Arc::new(Mutex::new(Writer { threaded, saving: None })), chain })
+        let writer = Arc::new(Mutex::new(Writer { threaded, saving: None }));
+        Ok(Self { engine, writer, chain, trees: Arc::default() })
     }
 
     pub(crate) fn engine(&self) -> &(dyn Engine + 'static) {

@@ -4,44 +4,14 @@
 mod common;
 
 use std::io::{BufRead, BufReader};
-use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
-use bytes::Bytes;
-use common::{Block, World, write};
-use tessel_store::{Change, Engine, Key, MemoryEngine, Order, Store, StoreError};
-
-/// Keeps a copy of the disk as it was after each write.
-#[derive(Default)]
-struct Filmed {
-    now: MemoryEngine,
-    frames: Mutex<Vec<MemoryEngine>>,
-}
-
-impl Engine for Filmed {
-    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
-        self.now.get(key)
-    }
-
-    fn scan(
-        &self,
-        range: RangeInclusive<Key>,
-        order: Order,
-        limit: usize,
-    ) -> Result<Vec<(Key, Bytes)>, StoreError> {
-        self.now.scan(range, order, limit)
-    }
-
-    fn write(&self, changes: Vec<Change>) -> Result<(), StoreError> {
-        self.now.write(changes)?;
-        self.frames.lock().unwrap().push(self.now.clone());
-        Ok(())
-    }
-}
+use common::{Block, Filmed, World, write};
+use tessel_store::{Store, StoreError};
 
 #[test]
 fn a_crash_between_any_two_writes_leaves_a_store_that_goes_on_and_leaks_no_chunk() {

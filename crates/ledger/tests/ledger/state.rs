@@ -37,6 +37,9 @@ fn chunks_verify_alone_and_rebuild_the_state() {
         let chunks: Vec<_> = (0..).map_while(|index| state.chunk(index)).collect();
         assert_eq!(chunks.len(), Chunk::count(&summary) as usize);
         assert!(chunks.iter().all(|chunk| chunk.verify(&summary)));
+        let above = merkle::Tree::new(state.chunk_roots());
+        assert_eq!(above.root(), summary.root);
+        assert!(chunks.iter().all(|chunk| above.path(chunk.index) == chunk.path));
         let pages: Vec<_> = chunks.iter().flat_map(Chunk::pages).collect();
         assert_eq!(pages.len(), Page::count(&summary) as usize);
         assert!(pages.iter().all(|page| page.verify(&summary)));

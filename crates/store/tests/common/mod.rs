@@ -2,7 +2,8 @@
 
 #![allow(dead_code, reason = "each test and benchmark uses its own share of this")]
 
-use std::sync::Arc;
+use std::ops::RangeInclusive;
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use tessel_ledger::{Draft, Origin, Pool, PoolLimits, State, Transfers};
@@ -10,7 +11,7 @@ use tessel_protocol::{Account, Address, Certificate, Chain, Genesis, Hash, Heade
 use tessel_protocol::{
     BodyRef, SignedTransfer, Slot, Time, Transfer, Verified, Vote, WalletSignature, fixture,
 };
-use tessel_store::{Batch, Store, StoreError};
+use tessel_store::{Batch, Change, Engine, Key, MemoryEngine, Order, Store, StoreError};
 
 #[derive(Clone)]
 pub struct Block {
@@ -135,4 +136,32 @@ pub fn write(store: &Store, fill: impl FnOnce(&mut Batch)) -> Result<(), StoreEr
     let mut batch = Batch::default();
     fill(&mut batch);
     store.write(batch)
+}
+
+/// Keeps a copy of the disk as it was after each write.
+#[derive(Default)]
+pub struct Filmed {
+    pub now: MemoryEngine,
+    pub frames: Mutex<Vec<MemoryEngine>>,
+}
+
+impl Engine for Filmed {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
+        self.now.get(key)
+    }
+
+    fn scan(
+        &self,
+        range: RangeInclusive<Key>,
+        order: Order,
+        limit: usize,
+    ) -> Result<Vec<(Key, Bytes)>, StoreError> {
+        self.now.scan(range, order, limit)
+    }
+
+    fn write(&self, changes: Vec<Change>) -> Result<(), StoreError> {
+        self.now.write(changes)?;
+        self.frames.lock().unwrap().push(self.now.clone());
+        Ok(())
+    }
 }
