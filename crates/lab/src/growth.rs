@@ -3,6 +3,7 @@
 //! The generator's traffic, drawn from all the accounts, runs until just before the second snapshot. One
 //! node is then killed, with as much to replay as it can have. The third snapshot is of an idle chain.
 
+use std::collections::HashMap;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -29,6 +30,7 @@ use crate::{clock, wallets::Wallets};
 const QUIET_BLOCKS: u32 = 12;
 /// Writes are added up over stretches of this many blocks, which a snapshot does not outlast.
 const STRETCH_BLOCKS: u32 = 32;
+const DAY_MS: u64 = 86_400_000;
 const POLL_GAP: Duration = Duration::from_millis(50);
 const PATIENCE: Duration = Duration::from_secs(900);
 
@@ -82,7 +84,8 @@ pub fn run(options: &Options) -> Result<bool> {
         let watcher = scope.spawn(move || ends.map(written).collect::<Result<Vec<_>>>());
         let waits = Spread::of(pay(&scenario, options.seed, chain, wallets, urls.clone())?);
         println!("{} accounts, {} transfers\nwait: {waits}", options.accounts, waits.count);
-        println!("from a block's beat until it was final: {}", Spread::of(finality_ms(options)?));
+        let [executing, finality] = block_times_ms(options)?;
+        println!("a block, from seen to executed: {executing}\nfrom its beat until it was final: {finality}");
         println!("peak memory: {} MB", watched.read("status", "VmHWM:")? * 1_024 / 1_000_000);
 
         let (height, began) = (watched.reach(&runtime, 1)?, Instant::now());
@@ -156,16 +159,28 @@ fn pay(
     Ok(waits)
 }
 
-/// For each node and each block with transfers. It spans building, executing, storing and both votes.
-fn finality_ms(options: &Options) -> Result<Vec<u64>> {
-    let mut all = Vec::new();
+/// For each node and each block with transfers: from its header's arrival until it was executed, which spans
+/// its shards, signatures and hashing, and from its beat until it was final.
+fn block_times_ms(options: &Options) -> Result<[Spread; 2]> {
+    let (mut executing, mut finality) = (Vec::new(), Vec::new());
     for number in 0..options.validators.into() {
-        let log = fs::read_to_string(log_file(&options.out, number))?;
-        let loaded = log.lines().filter(|line| !line.contains("transfers=0 "));
-        all.extend(loaded.filter_map(|line| line.split_once("after_ms=")?.1.trim().parse::<u64>().ok()));
+        let (log, mut seen) = (fs::read_to_string(log_file(&options.out, number))?, HashMap::new());
+        for line in log.lines().filter(|it| !it.contains("transfers=0 ") && !it.contains("transfers: 0 ")) {
+            let block = |event| Some((line.split_once(event)?.1.split_once('}')?.0, time_of_day_ms(line)?));
+            seen.extend(block("event=Seen {"));
+            let executed = block("event=Executed {").and_then(|(block, at)| Some((seen.remove(block)?, at)));
+            executing.extend(executed.map(|(seen, at)| (at + DAY_MS - seen) % DAY_MS));
+            finality.extend(line.split_once("after_ms=").and_then(|(_, ms)| ms.parse::<u64>().ok()));
+        }
     }
-    ensure!(!all.is_empty(), "the nodes' logs show no final block with transfers");
-    Ok(all)
+    ensure!(!executing.is_empty() && !finality.is_empty(), "the nodes' logs show no block with transfers");
+    Ok([executing, finality].map(Spread::of))
+}
+
+fn time_of_day_ms(line: &str) -> Option<u64> {
+    let mut parts = line.split_once('T')?.1.split_once('Z')?.0.split(':');
+    let seconds = parts.try_fold(0.0, |sum, part| Some(60.0 * sum + part.parse::<f64>().ok()?))?;
+    Some((1_000.0 * seconds) as u64)
 }
 
 fn log_file(out: &Path, number: usize) -> PathBuf {
@@ -177,7 +192,7 @@ impl Node {
         let (endpoint, mut command) = (Endpoint::new(url)?, Command::new(&options.program));
         let log = File::options().append(true).create(true).open(log_file(&options.out, number))?;
         command.args(["node", "--home"]).arg(devnet::home(&options.out, ValidatorId(number as u16)));
-        let process = command.stdout(Stdio::null()).stderr(log).spawn();
+        let process = command.env("RUST_LOG", "tessel=debug").stdout(Stdio::null()).stderr(log).spawn();
         Ok(Self { process: process.context("cannot start the program")?, endpoint })
     }
 

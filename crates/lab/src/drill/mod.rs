@@ -47,6 +47,9 @@ pub struct Options {
     /// The seed of the workload and the keys [default: random, or with --start drawn from that]
     #[arg(long)]
     seed: Option<u64>,
+    /// Run with this many validators in place of the scenario's, as on a machine with few cores
+    #[arg(long)]
+    validators: Option<usize>,
     /// Where validators keep their disks [default: a folder in OUT, removed at the end]
     #[arg(long, value_name = "FOLDER")]
     data: Option<PathBuf>,
@@ -75,7 +78,11 @@ pub struct Options {
 
 /// Returns whether every promise held. One of many hosts cannot tell, and returns true.
 pub fn run(options: Options) -> Result<bool> {
-    let scenario = Scenario::read(&options.scenario)?;
+    let mut scenario = Scenario::read(&options.scenario)?;
+    if let Some(validators) = options.validators {
+        scenario.validators = validators;
+        scenario.validate()?;
+    }
     let (_, most) = getrlimit(Resource::RLIMIT_NOFILE)?;
     setrlimit(Resource::RLIMIT_NOFILE, most, most)?;
     let accounts = accounts(options.accounts.as_deref(), scenario.funded_wallets())?;
