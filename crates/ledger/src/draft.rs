@@ -39,28 +39,6 @@ pub struct Executed {
     pub transfers: Arc<Transfers>,
 }
 
-/// Blocks that this node checked before it stored them, executed one after another. Hashing is most of
-/// what a block costs, so only the last state is hashed. Check it against its header.
-pub struct Replay(Draft);
-
-impl Replay {
-    pub fn new(start: &State, chain: &Chain) -> Self {
-        Self(Draft::new(start, chain, Slot(0)))
-    }
-
-    pub fn push(&mut self, slot: Slot, body: &[u8]) -> Result<(), InvalidBlock> {
-        let executed =
-            Compact::read_all(slot, body).try_for_each(|compact| self.0.execute(&compact?).map(drop));
-        self.0.list.clear();
-        self.0.ids.clear();
-        executed
-    }
-
-    pub fn finish(self) -> State {
-        self.0.finish().state
-    }
-}
-
 impl Executed {
     /// Whether the header commits to exactly this outcome.
     pub fn matches(&self, header: &Header) -> bool {

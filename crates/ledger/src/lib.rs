@@ -13,13 +13,15 @@ mod directory;
 mod draft;
 mod pool;
 mod refusal;
+mod replay;
 mod state;
 mod transfers;
 mod tree;
 
 pub use chunk::{Chunk, Page, Subtree};
-pub use draft::{Draft, Executed, Replay};
+pub use draft::{Draft, Executed};
 pub use pool::{Forward, Origin, Pool, PoolLimits};
 pub use refusal::{InvalidBlock, Refusal};
+pub use replay::Replay;
 pub use state::{State, StateError};
 pub use transfers::Transfers;
