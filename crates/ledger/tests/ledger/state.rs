@@ -1,7 +1,7 @@
-use tessel_ledger::{Chunk, Page, State, StateError};
-use tessel_protocol::{Account, Hash, encode, merkle};
+use tessel_ledger::{Chunk, Origin, Page, Replay, State, StateError};
+use tessel_protocol::{Account, Hash, MAX_BODY_BYTES, Transfer, encode, merkle};
 
-use crate::fixture::{accounts, address};
+use crate::fixture::{Node, RICH_BALANCE, accounts, address};
 
 #[test]
 fn the_tree_has_the_protocols_shape_at_every_size() {
@@ -79,4 +79,27 @@ fn a_padded_chunk_does_not_decode() {
         borsh::from_slice::<Chunk>(&encode(&chunk)).is_ok()
     };
     assert!(decodes(256, 28) && !decodes(257, 28) && !decodes(256, 29));
+}
+
+/// Wallets open accounts, pay those again, pay themselves, and spend what they were just paid.
+#[test]
+fn a_replay_ends_in_the_state_that_executing_each_block_does() {
+    let mut node = Node::new(3, RICH_BALANCE);
+    let (mut replay, fee) = (Replay::new(node.state.clone()), node.chain.fees().with_opening());
+    for new in 3..40 {
+        for (from, to, amount) in
+            [(new - 1, new, RICH_BALANCE - 1_000 * u64::from(new)), (0, new, 5), (1, 1, 9)]
+        {
+            let transfer = node.transfer(from, to, amount, node.state.get(from).unwrap().nonce);
+            node.admit(Transfer { fee, ..transfer }, Origin::Client).unwrap();
+        }
+        let mut draft = node.draft();
+        let body = node.pool.fill(&mut draft, MAX_BODY_BYTES);
+        assert_eq!(draft.transfers(), 3);
+        replay.push(draft.slot(), &body).unwrap();
+        node.settle(&draft.finish());
+    }
+    let state = replay.finish().unwrap();
+    assert_eq!(state.summary(), node.state.summary());
+    assert_eq!(state.find(&address(39)), Some((39, node.state.get(39).unwrap())));
 }
