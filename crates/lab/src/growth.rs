@@ -159,15 +159,16 @@ fn pay(
     Ok(waits)
 }
 
-/// For each node and each block with transfers: from its header's arrival until it was executed, which spans
-/// its shards, signatures and hashing, and from its beat until it was final.
+/// For each node and each block with transfers: from its header's arrival until a node other than its leader had
+/// executed it, which spans its shards, signatures and hashing, and from its beat until it was final.
 fn block_times_ms(options: &Options) -> Result<[Spread; 2]> {
     let (mut executing, mut finality) = (Vec::new(), Vec::new());
     for number in 0..options.validators.into() {
         let (log, mut seen) = (fs::read_to_string(log_file(&options.out, number))?, HashMap::new());
+        let own = format!("proposer: {:?},", ValidatorId(number as u16));
         for line in log.lines().filter(|it| !it.contains("transfers=0 ") && !it.contains("transfers: 0 ")) {
             let block = |event| Some((line.split_once(event)?.1.split_once('}')?.0, time_of_day_ms(line)?));
-            seen.extend(block("event=Seen {"));
+            seen.extend(block("event=Seen {").filter(|_| !line.contains(&own)));
             let executed = block("event=Executed {").and_then(|(block, at)| Some((seen.remove(block)?, at)));
             executing.extend(executed.map(|(seen, at)| (at + DAY_MS - seen) % DAY_MS));
             finality.extend(line.split_once("after_ms=").and_then(|(_, ms)| ms.parse::<u64>().ok()));
