@@ -13,14 +13,14 @@ order in which they were first committed, and each gives its date. They describe
 | [03](03-one-core-for-node-and-simulator.md) | How does the simulator run the production code? | One state machine with no IO, and slow work as jobs | Yes. The simulator still had its own outbox until [38](38-answers-and-their-cost.md) |
 | [04](04-body-format.md) | How do 12,000 transfers fit in a block? | Account numbers and short integers, at 75 bytes each | Yes |
 | [05](05-pool.md) | What does a pool keep when nonces come in any order? | Everything, and it prefers what can run only when room is short | Its invariants later found a lost renewal. [Entry 57](57-by-fee-and-age.md) replaces its turns and its time limit |
-| [06](06-state-tree.md) | How are many versions of the state held at once? | A persistent tree, keyed by account number | Yes. Accounts were free to open until [34](34-fees.md) |
+| [06](06-state-tree.md) | How are many versions of the state held at once? | A persistent tree, keyed by account number | Yes. Accounts were free to open until [34](34-fees.md), and [76](76-room-to-grow.md) replaced the directory |
 | [07](07-signing-record.md) | How does the signing record survive a torn write? | Two pairs of stamped cells, and no record when in doubt | The format does. That the survey covers an old copy does not: see [40](40-forgetting-and-clocks.md) |
 | [08](08-allocator.md) | Which allocator keeps memory flat? | jemalloc, from one rough comparison | Yes |
 | [09](09-long-messages.md) | How do megabytes travel without a second transport? | As erasure-coded fragments, completed on request | No. [53](53-pulling-pieces.md) replaced long messages |
 | [10](10-sealed-datagrams.md) | How are datagrams sealed with no handshake? | Static keys, a nonce from chance and the clock, and one replay window for each peer | Yes. [36](36-one-spelling.md) tightened which keys are accepted |
 | [11](11-shard-layout.md) | Into how many shards is a part cut, and who relays them? | Four standard deviations to spare, and a shuffle that is read one place at a time | Yes, unless links are shared: see [29](29-pacing.md) |
 | [12](12-api.md) | How do 12,000 clients wait, and can they delay votes? | On a stream of receipts, with limits that charge each client for its work | Yes, with the corrections in its last section |
-| [13](13-storage-engine.md) | Which engine stores the blocks and the index of transfers? | fjall, with a twelfth of the writes of a B-tree | Yes. A snapshot lost to a power cut was mishandled until [35](35-getting-unstuck.md) |
+| [13](13-storage-engine.md) | Which engine stores the blocks and the index of transfers? | fjall, with a twelfth of the writes of a B-tree | Yes. A snapshot lost to a power cut was mishandled until [35](35-getting-unstuck.md), and each was a whole state until [76](76-room-to-grow.md) |
 | [14](14-independent-check.md) | Do the promises hold for someone who knows only the documents? | Yes, after the faults that it lists were mended | As far as it tests. Its only attack by validators is a doubled key, and it passed with all sixteen findings present. It has five more stories since |
 | [15](15-judging-from-outside.md) | How is a drill on hundreds of hosts run and judged? | With no controller, and by replaying the receipts | No controller, yes. Receipts were not enough: see [32](32-executing-again.md) |
 | [16](16-overload.md) | What happens when processors are short? | A collapse, until proposers kept blocks to what they can check in time | Yes. [31](31-checking-by-turn.md) found another cause of backlog |
