@@ -10,7 +10,7 @@ CONSTANTS Leader(_), Sample(_)
 
 CollectorCount == 4
 LongestRun     == 8
-StalledRounds  == 16
+StalledRounds  == 8
 MostProbes     == 8
 
 Range(list)       == {list[i] : i \in DOMAIN list}
@@ -41,7 +41,6 @@ Asking(now) ==
      answers     |-> [validator \in {} |-> None],
      ask_at      |-> now,
      last_signed |-> None,     \* The last round in which an earlier life can have signed.
-     skipped     |-> None,     \* The one round that it has voted to skip.
      has_store   |-> FALSE,    \* By S8, a record that is ahead of the certificates has lost its store.
      has_record  |-> FALSE]
 
@@ -177,7 +176,7 @@ Votes(s, view, marks) ==
         ELSE CastAll(IF isFit THEN Await(s, opens) ELSE s, marks, view.justified, None)
 
 -----------------------------------------------------------------------------
-(* L8. Upon the round's end, or a block that its lock bars, vote to skip.   *)
+(* L8. Upon the round's end, or marks that bar its block, vote to skip.     *)
 (* L9. Upon its leader being absent, do so at once, and vote to skip the    *)
 (* absent leaders after it too.                                             *)
 IsSilent(s, round) ==
@@ -192,6 +191,8 @@ OnAsked(s, from) ==
     LET rounds == {round \in s.round .. s.round + LongestRun - 1 : Leader(round) = from}
     IN  IF rounds = {} THEN s ELSE PollAtOnce([s EXCEPT !.silent_leaders = [round \in rounds |-> 0] @@ @])
 
+ForgetStarters(s) == [s EXCEPT !.silent_leaders = [round \in {round \in DOMAIN @ : @[round] > 0} |-> @[round]]]
+
 SkipVote(round, to, again) == <<"Skip", [round |-> round, to |-> to, again |-> again]>>
 
 RECURSIVE CastSkips(_, _, _)
@@ -203,20 +204,22 @@ SkipRun(s, wasBehind) ==
     LET limit  == s.round + LongestRun - 1
         last   == CHOOSE round \in s.round .. limit :
                      (\A ahead \in s.round + 1 .. round : IsAbsent(s, ahead)) /\ (round = limit \/ ~IsAbsent(s, round + 1))
-        marked == [(IF last < limit THEN AwaitAbsence(s, last + 1) ELSE s) EXCEPT !.skipping = last, !.skipped = s.round]
-        own    == IF s.skipping = None THEN CastSkips(marked, s.round, IF wasBehind /\ MaySign(s) THEN limit ELSE s.round) ELSE marked
+        marked == [(IF last < limit THEN AwaitAbsence(s, last + 1) ELSE s) EXCEPT !.skipping = last]
+        own    == IF s.skipping = None THEN CastSkips(marked, s.round, IF wasBehind THEN limit ELSE s.round) ELSE marked
     IN  IF last > s.round /\ last # s.skipping THEN CastSkips(own, last, last) ELSE own
 
-Skip(before, view) ==
+Skip(before, view, marks) ==
     LET s         == [before EXCEPT !.attended = before.round]
         wasBehind == s.round > before.attended + LongestRun
-        isBarred  == view.proposed # None /\ view.marks # None /\ 2 * view.proposed.parent.round < view.marks.source
+        link      == JustifyVote(view.proposed.parent, view.proposed.checkpoint)
+        isBarred  == IF view.proposed = None THEN s.round <= marks.proposal
+                     ELSE s.justifying = None /\ ~(IsWellFormed(link) /\ Permits(marks, link))
         early     == AwaitAbsence(Await(s, End(s, view)), s.round)
-        Try(t)    == IF MaySign(s) \/ s.skipped \in {None, s.round} THEN SkipRun(t, wasBehind) ELSE t  \* L12
     IN  IF s.round > view.synced_round THEN before
+        ELSE IF marks = None THEN s
         ELSE IF Rule("L8 no skip vote before the round's end", s.skipping # None \/ wasBehind \/ isBarred \/ HasCome(s, "end", End(s, view)))
-             THEN Try(s)
-        ELSE IF IsAbsent(s, s.round) THEN Upon(early, "call", CallDue(s), Try(early)) ELSE early
+             THEN SkipRun(s, wasBehind)
+        ELSE IF IsAbsent(s, s.round) THEN Upon(early, "call", CallDue(s), SkipRun(early, wasBehind)) ELSE early
 
 -----------------------------------------------------------------------------
 (* L7. Upon half a second without an answer, repeat whatever is unanswered, *)
@@ -313,18 +316,23 @@ Ask(s, view) ==
 
 Enough(s)     == IF s.has_record THEN Max(1, (2 * N) \div 3) ELSE Quorum
 LastSigned(s) == s.round + LongestRun
-Above(head, ended) == Marks(2 * head, 2 * ended, ended)
+Above(head, voted, led) == Marks(2 * head, 2 * voted, led)
+
+(* A resumer sits out the round that it finds. On slow links it may vote.   *)
+ResumedAbove(s) ==
+    Above(s.head, IF Rule("L12 a resumer casts no vote in the round that it finds", HasSlowLinks(s)) THEN s.round - 1 ELSE s.round,
+                  IF Rule("L12 a resumer does not lead the round that it finds", FALSE) THEN s.round - 1 ELSE s.round)
 
 GoOn(s, view) ==
     LET bounded == IF s.last_signed = None /\ Cardinality(Recorded(s)) >= Enough(s)
                    THEN [s EXCEPT !.last_signed = LastSigned(s)] ELSE s
         isNeeded == /\ Rule("L12 only a record is resumed from", s.has_record)
                     /\ Rule("L12 resuming needs a stalled quorum", Cardinality(Stalled(s)) + 1 >= Quorum)
-        Signing(how, floor) == Act([bounded EXCEPT !.floor = floor, !.has_record = TRUE, !.has_store = TRUE, !.is_stalled = @ \/ isNeeded],
-                                   <<how, floor>>)
+        needed   == IF isNeeded THEN ForgetStarters([bounded EXCEPT !.is_stalled = TRUE]) ELSE bounded
+        Signing(how, floor) == Act([needed EXCEPT !.floor = floor, !.has_record = TRUE, !.has_store = TRUE], <<how, floor>>)
     IN  IF ~view.head.is_kept THEN Ask(bounded, view)
-        ELSE IF bounded.last_signed # None /\ s.head >= bounded.last_signed THEN Signing("Rejoin", Above(s.head, s.head))
-        ELSE IF isNeeded THEN Signing("Resume", Above(s.head, s.round - 1))
+        ELSE IF bounded.last_signed # None /\ s.head >= bounded.last_signed THEN Signing("Rejoin", Above(s.head, s.head, s.head))
+        ELSE IF isNeeded THEN Signing("Resume", ResumedAbove(s))
         ELSE Ask(bounded, view)
 
 Start(s, view) == IF MaySign(s) THEN NoticeStall(s, view) ELSE GoOn(NoticeStall(s, view), view)
@@ -333,9 +341,10 @@ Start(s, view) == IF MaySign(s) THEN NoticeStall(s, view) ELSE GoOn(NoticeStall(
 (* A poll applies every rule whose time has come, in this order.            *)
 Poll(s, view) ==
     LET started == Start(CountPause([s EXCEPT !.wake = s.now + SlotLength], view), view)
-        marks   == IF view.marks = None THEN started.floor ELSE Higher(view.marks, started.floor)
-        signed  == IF MaySign(started) /\ started.has_record THEN Lead(Votes(started, view, marks), view, marks) ELSE started
-    IN  Probe(Repeat(Skip(TellLeaders(Announce(signed)), view)), view)
+        marks   == IF ~MaySign(started) \/ ~started.has_record THEN None
+                   ELSE IF view.marks = None THEN started.floor ELSE Higher(view.marks, started.floor)
+        signed  == IF marks = None THEN started ELSE Lead(Votes(started, view, marks), view, marks)
+    IN  Probe(Repeat(Skip(TellLeaders(Announce(signed)), view, marks)), view)
 
 OnSignal(s, from, signal, forged) ==
     CASE signal[1] = "Call"      -> OnCall(s, from, signal[2])

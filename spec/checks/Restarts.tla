@@ -70,9 +70,12 @@ Answers ==
 
 (* The case that docs/protocol.md leaves open. The disk is an old copy, a   *)
 (* quorum is stalled, and nobody has shown what was forgotten. Even then,   *)
-(* it can only contradict what is above their heads or their certificates.  *)
+(* it can only contradict what rests on a block above their heads, or on a  *)
+(* certificate above theirs. On slow links, a vote in their round too.      *)
 IsLeft(message) ==
-    LET IsBelow(standing) == standing[1] = "Stalled" /\ (message.source.round > standing[2] \/ message.target.round >= rules.round)
+    LET IsBelow(standing) == /\ standing[1] = "Stalled"
+                             /\ \/ message.source.round > standing[2] \/ Needs(message) >= rules.round
+                                \/ HasSlowLinks(rules) /\ message.kind = "justify" /\ message.target.round = rules.round
     IN  /\ disk = "old" /\ "the case that is left" \notin Dropped
         /\ Cardinality({peer \in Peers \cap DOMAIN rules.answers : IsBelow(rules.answers[peer])}) + Cardinality(Byzantine) + 1 >= Quorum
 
@@ -111,10 +114,11 @@ NeverBack == ~(disk = "empty" /\ signed # {} /\ \E message \in Later : IsAllowed
 
 (* Replacements. The last three are for broken variants.                    *)
 Always(s, timer, time) == TRUE
+Slow(s)                == TRUE
 Unchanged(s, time)     == s
 Nobody(round)          == 1
 Nobodies(beat)         == <<1>>
 OneSooner(s)           == s.round + LongestRun - 1
 OneFewer(s)            == Quorum - 1
-NoSource(head, ended)  == Marks(0, 2 * ended, ended)
+NoSource(head, voted, led) == Marks(0, 2 * voted, led)
 =============================================================================

@@ -2,18 +2,15 @@
 //!
 //! A block needs every honest vote if the rest abstain, and S5 bars whoever is locked above its parent.
 
-use tessel_protocol::{Beat, INLINE_BODY_BYTES, Interval, MAX_BODY_BYTES, Marks, Round, ValidatorId};
+use tessel_protocol::{Beat, INLINE_BODY_BYTES, MAX_BODY_BYTES, Marks, Round, ValidatorId};
 
 use crate::entering::Lead;
 use crate::{Action, Consensus, Signal, View};
 
-/// With a longer hop than this, the links are slow.
-const SLOW_HOP: Interval = Interval::from_millis(500);
-
 impl Consensus {
     pub(crate) fn lead(&mut self, view: &View, marks: Marks) {
         let (round, parent) = (self.present.round, view.head.checkpoint);
-        let is_unused = marks.proposal < round && marks.target < 2 * u64::from(round.0);
+        let is_unused = marks.proposal < round && marks.target < round.number();
         if self.leader(round) != self.me || !is_unused || !self.can_lead() {
             return;
         }
@@ -69,7 +66,7 @@ impl Consensus {
     /// Voters allow time for a usual block. On slow links their spare hops cover a larger one, and it takes that
     /// to carry the load. But after a skip there, finality comes first, and a small block saves it a hop.
     fn most_bytes(&self) -> usize {
-        match (self.hop() > self.chain.duration_of(SLOW_HOP), self.present.follows_skip()) {
+        match (self.has_slow_links(), self.present.follows_skip()) {
             (false, _) => self.usual_bytes(),
             (true, false) => MAX_BODY_BYTES,
             (true, true) => INLINE_BODY_BYTES,

@@ -5,8 +5,8 @@
 //! - **Rejoin,** with any disk. Had an earlier life signed in round R, it held a certificate of the round before (S8).
 //!   One of its signers is honest and has answered since, and that one's own certificate is at most [`LONGEST_RUN`]
 //!   rounds lower. So the answers bound R, and a head of that round is above all that was ever signed.
-//! - **Resume,** from the record, if a quorum is stalled and so may need this validator. Only the case that
-//!   `docs/protocol.md` names is left open by that.
+//! - **Resume,** from the record, if a quorum is stalled and so may need this validator. It sits out the round that it
+//!   finds, so only the cases that `docs/protocol.md` names are left open by that.
 
 use std::collections::BTreeMap;
 
@@ -16,8 +16,8 @@ use crate::{Action, Consensus, LONGEST_RUN, Standing, View};
 
 const ASK_INTERVAL: Interval = Interval::from_millis(1_000);
 /// So many rounds with no new final block, or no new head, are a stall too: colluders may be helping to skip, and never to finalize.
-/// A third of the leaders get such a run by chance once in two years.
-const STALLED_ROUNDS: u32 = 16;
+/// A third of the leaders get such a run by chance in one round of 6,561.
+const STALLED_ROUNDS: u32 = 8;
 
 pub(crate) struct Start {
     phase: Phase,
@@ -26,7 +26,7 @@ pub(crate) struct Start {
     /// The round of the head, whether it may be about to rise, and whether there is a record with its store, at the last poll.
     head: Option<Round>,
     is_executing: bool,
-    has_record: bool,
+    has_store: bool,
 }
 
 enum Phase {
@@ -40,7 +40,6 @@ struct Asking {
     ask_at: Time,
     /// The last round in which an earlier life can have signed, once enough have answered.
     last_signed: Option<Round>,
-    skipped: Option<Round>,
 }
 
 impl Start {
@@ -50,23 +49,14 @@ impl Start {
             is_stalled: true,
             head: None,
             is_executing: false,
-            has_record: false,
-        }
-    }
-
-    /// A validator that is starting votes to skip one round only. If it went on, a chain that needs its
-    /// other votes would never stall.
-    pub fn may_skip(&mut self, round: Round) -> bool {
-        match &mut self.phase {
-            Phase::Asking(asking) => *asking.skipped.get_or_insert(round) == round,
-            Phase::Signing(_) => true,
+            has_store: false,
         }
     }
 }
 
 impl Phase {
     fn asking(ask_at: Time) -> Self {
-        Self::Asking(Asking { answers: BTreeMap::new(), ask_at, last_signed: None, skipped: None })
+        Self::Asking(Asking { answers: BTreeMap::new(), ask_at, last_signed: None })
     }
 }
 
@@ -89,7 +79,7 @@ impl Consensus {
 
     /// What this validator answers to one that is starting. While it is starting too, it is no part of any progress.
     pub fn standing(&self) -> Standing {
-        match self.start.head.filter(|_| self.start.has_record) {
+        match self.start.head.filter(|_| self.start.has_store) {
             None => Standing::NoRecord,
             Some(_) if !self.start.is_stalled && self.may_sign() => Standing::Moving,
             // After a restart, blocks that it keeps above its head are still being executed again.
@@ -104,7 +94,7 @@ impl Consensus {
     }
 
     pub(crate) fn start_over(&mut self) {
-        (self.start.phase, self.start.has_record) = (Phase::asking(self.now), false);
+        (self.start.phase, self.start.has_store) = (Phase::asking(self.now), false);
         (self.finalizing, self.present.justifying) = (None, None);
         self.poll_at_once();
     }
@@ -134,7 +124,7 @@ impl Consensus {
             self.ask(view, is_stuck);
             return None;
         };
-        (self.start.phase, self.start.has_record) = (Phase::Signing(floor), true);
+        (self.start.phase, self.start.has_store) = (Phase::Signing(floor), true);
         Some(view.marks.unwrap_or_default().join(floor))
     }
 
@@ -149,8 +139,8 @@ impl Consensus {
             || round > head.min(self.finalized) + STALLED_ROUNDS;
         self.start.is_executing = view.is_executing;
         // An answer vouches for the certificates too. By S8, a record that is ahead of them has lost its store.
-        self.start.has_record =
-            view.marks.is_some_and(|marks| marks.target / 2 <= view.synced_round.0.into());
+        self.start.has_store =
+            view.marks.is_some_and(|marks| marks.target < (view.synced_round + 1).number());
         has_lasted || round > self.finalized + STALLED_ROUNDS
     }
 
@@ -159,6 +149,7 @@ impl Consensus {
     }
 
     fn go_on(&mut self, view: &View) -> Option<Marks> {
+        let is_slow = self.has_slow_links();
         let Phase::Asking(asking) = &mut self.start.phase else { return None };
         let (head, round, quorum) = (view.head.checkpoint.round, self.present.round, self.chain.quorum());
         // Where a quorum is over two thirds, colluders who vote and never answer could keep a validator out for good.
@@ -169,19 +160,22 @@ impl Consensus {
         }
         let stalled = asking.answers.values().filter(|standing| is_stalled_by(standing, head)).count();
         let is_needed = stalled + 1 >= quorum && view.marks.is_some();
-        // Either way the head may still be finalized: an earlier life that did so would have been in a later round.
-        let above = |ended: Round| Marks {
-            source: 2 * u64::from(head.0),
-            target: 2 * u64::from(ended.0),
-            proposal: ended,
-        };
+        // Either way a block of the last round may still be finalized. Only in a fork could that contradict a vote.
+        let above =
+            |voted: Round, led| Marks { source: head.number(), target: voted.number(), proposal: led };
+        // On slow links promise 5 leaves no time to wait the round out. A vote in it is new, or the same as before,
+        // unless its leader has signed two blocks.
+        let sat_out = if is_slow { round - 1 } else { round };
         let (floor, action): (_, fn(_) -> _) = match asking.last_signed {
             _ if !view.head.is_kept => return None,
-            Some(last) if head >= last => (above(head), Action::Rejoin),
-            _ if is_needed => (above(round - 1), Action::Resume),
+            Some(last) if head >= last => (above(head, head), Action::Rejoin),
+            _ if is_needed => (above(sat_out, round), Action::Resume),
             _ => return None,
         };
-        self.start.is_stalled |= is_needed;
+        if is_needed {
+            self.start.is_stalled = true;
+            self.forget_starters();
+        }
         self.act(action(floor));
         Some(floor)
     }

@@ -35,7 +35,7 @@ impl Consensus {
 
     fn link_to_justify(&mut self, view: &View, marks: Marks) -> Option<Vote> {
         let block = view.proposed.filter(|block| block.is_valid)?;
-        let link = Vote::Justify { source: block.parent, target: block.checkpoint };
+        let link = block.link();
         // In a round that began with a justify certificate, a vote for anything but that block's child would
         // forfeit the vote to finalize it, perhaps while it is still being fetched.
         let lowest_parent = if self.present.follows_skip() { self.finalized } else { self.present.promise };

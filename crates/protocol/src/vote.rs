@@ -25,6 +25,13 @@ pub enum Vote {
     Finalize { target: Checkpoint },
 }
 
+impl Round {
+    /// S5: the number of a checkpoint in this round. A finalize vote's target has the odd number after it.
+    pub fn number(self) -> u64 {
+        2 * u64::from(self.0)
+    }
+}
+
 impl Vote {
     pub fn target(&self) -> Checkpoint {
         match *self {
@@ -45,8 +52,8 @@ impl Vote {
 
     /// S5: the numbering that puts both kinds of vote on one line.
     pub fn span(&self) -> Span {
-        let number = |checkpoint: Checkpoint| 2 * u64::from(checkpoint.round.0);
-        Span { source: number(self.source()), target: number(self.target()) + u64::from(self.is_finalize()) }
+        let target = self.target().round.number() + u64::from(self.is_finalize());
+        Span { source: self.source().round.number(), target }
     }
 
     /// S2: a link must go forward in time.
@@ -106,7 +113,7 @@ pub struct Marks {
 impl Marks {
     /// Marks that allow nothing in `round` or before it, and no link from before `source`.
     pub fn floor(source: Round, round: Round) -> Self {
-        Self { source: 2 * u64::from(source.0), target: 2 * u64::from(round.0) + 1, proposal: round }
+        Self { source: source.number(), target: round.number() + 1, proposal: round }
     }
 
     /// S5: whether `vote` is safe to sign.

@@ -1,6 +1,6 @@
 //! All that a transcript can make happen.
 
-use tessel_consensus::{Input, Proposed, Signal, Standing};
+use tessel_consensus::{Input, LONGEST_RUN, Proposed, Signal, Standing};
 use tessel_protocol::fixture::{checkpoint, finalize, justify};
 use tessel_protocol::{Round, Share, Time, ValidatorId};
 
@@ -79,12 +79,10 @@ impl Stage {
 
     fn change_the_node(&mut self, words: &[&str]) -> bool {
         match *words {
-            ["it", "starts"] => self.start(),
-            // A start that a stalled quorum has already answered.
+            ["it", "starts"] => self.start_after(self.node.finalized),
             ["it", "is", "running"] => {
                 let watched = std::mem::take(&mut self.watched);
-                self.start();
-                self.answer(1, 800, Standing::Stalled(self.node.finalized));
+                self.rejoin();
                 self.watched = watched;
             }
             ["the", "clock", "is", "set", way @ ("back" | "ahead"), seconds] => {
@@ -178,6 +176,20 @@ impl Stage {
             _ => return false,
         }
         true
+    }
+
+    /// Starts nine rounds back, and catches up with a live chain.
+    fn rejoin(&mut self) {
+        let (last, is_disk_slow) =
+            (self.node.finalized, std::mem::replace(&mut self.node.is_disk_slow, true));
+        self.node.blocks.values_mut().for_each(|block| block.is_kept = false);
+        self.start_after(last - (LONGEST_RUN + 1));
+        self.answer(1, 800, Standing::Moving);
+        self.poll();
+        self.certify(finalize(last.0, 0));
+        self.poll();
+        self.node.blocks.values_mut().for_each(|block| block.is_kept = true);
+        self.node.is_disk_slow = is_disk_slow;
     }
 
     fn answer(&mut self, first: u32, last: u32, standing: Standing) {

@@ -78,8 +78,7 @@ impl Stage {
         Time(self.now.0.saturating_add_signed(self.skew_ms))
     }
 
-    pub fn start(&mut self) {
-        let finalized = self.node.finalized;
+    pub fn start_after(&mut self, finalized: Round) {
         let highest = Highest { justified: finalized, finalized, skipped: Round(0) };
         self.rules = Consensus::new(Arc::clone(&self.chain), self.me, self.clock(), highest);
     }

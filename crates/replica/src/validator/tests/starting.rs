@@ -18,10 +18,12 @@ fn on_a_live_chain_it_waits_for_a_kept_block_nine_rounds_on_whatever_its_record(
         let mut node = Starter::new(record);
         node.hear(1..=3, Moving);
         node.keep(SAFE - 1);
+        node.bench.finalize(&node.tip);
+        node.sync();
         node.see(SAFE);
         assert_eq!((node.validator.wait(), node.marks()), (Some(Wait::Rejoining), record));
         node.sync();
-        let (head, last) = (node.tip.checkpoint(), 2 * u64::from(SAFE));
+        let (head, last) = (node.tip.checkpoint(), Round(SAFE).number());
         let marks = Marks { source: last, target: last, proposal: Round(SAFE) };
         assert!(node.events.contains(&Event::Resumed { marks, from_record: false, head }));
         assert_eq!(
@@ -70,8 +72,8 @@ fn on_a_stalled_chain_it_goes_on_from_its_record_and_leaves_that_as_it_is() {
     node.bench.skip(START + 3);
     node.sync();
     node.hear(1..=2, STALLED);
-    let marks =
-        Marks { source: 2 * u64::from(START), target: 2 * u64::from(START + 3), proposal: Round(START + 3) };
+    let found = Round(START + 4);
+    let marks = Marks { source: Round(START).number(), target: found.number(), proposal: found };
     assert!(node.events.contains(&Event::Resumed { marks, from_record: true, head: node.tip.checkpoint() }));
     assert!(node.may_sign() && node.marks() == RECORD);
     assert!(node.validator.signer.denies(&fixture::finalize(20, 0)), "an old copy can still be found out");
@@ -132,8 +134,9 @@ fn it_first_keeps_the_head_of_those_who_are_stalled_and_waits_for_none_that_only
 fn a_jump_of_the_clock_neither_stops_its_votes_nor_lets_it_vote_for_a_block_that_seems_early() {
     let mut node = Starter::new(RECORD);
     node.hear(1..=2, STALLED);
+    node.bench.skip(START + 1);
     node.bench.at(10, 0);
-    let block = node.bench.child(Some(&node.tip), START + 1, &[]);
+    let block = node.bench.child(Some(&node.tip), START + 2, &[]);
     node.bench.offer(&block, &[]);
     node.bench.execute(&block);
     node.sync();
