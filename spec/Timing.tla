@@ -55,6 +55,7 @@ StruckTime(s)    == MostHops * (StruckHop(s) - LeastHop)
 Struck(s) ==
     Min(s.strikes + (IF s.now > s.entered + BeatLength + MostHops * Hop(s) + SlotLength THEN OverdueStrikes ELSE 1), MostStrikes)
 
+IsWary(s)      == s.round < s.wary_until
 FollowsSkip(s) == s.promise + 1 < s.round
 
 TimeToSend(bytes) == Scaled((Min(bytes, UsualBytes) * 400) \div 1000000)
@@ -65,20 +66,22 @@ TimeToFetch(s, view) ==
 (* L3. What a leader waits for, and how much its block may hold.            *)
 FetchPatience(s, view) == TimeToFetch(s, view) + RoundHops * Hop(s)
 
-LeadersWait(s) == WaitHops * (IF s.revealed > s.finalized THEN Hop(s) ELSE StruckHop(s))
+LeadersWait(s) == WaitHops * (IF IsWary(s) THEN Hop(s) ELSE StruckHop(s))
 
 NextBeat(s, view) ==
     LET byClock == When(s, TimeOf(view.head.beat + 1))
     IN  IF view.head.checkpoint = Genesis THEN byClock ELSE Min(byClock, s.entered + BeatLength + EarlyInterval)
 
-MostBytes(s) == IF ~HasSlowLinks(s) THEN UsualBytes ELSE IF FollowsSkip(s) THEN InlineBytes ELSE SlotBytes - HeaderBytes
+MostBytes(s) == IF ~HasSlowLinks(s) THEN UsualBytes ELSE IF FollowsSkip(s) /\ ~IsWary(s) THEN InlineBytes ELSE SlotBytes - HeaderBytes
 
 RoomAt(s, parent, beat) == Min(Room(parent, beat), MostBytes(s))
 
-RoomiestBeat(s, parent) ==
-    LET present == Max(BeatAt(s.clock), parent + 1)
-        eve     == EveOf(present)
-    IN  IF RoomAt(s, parent, eve) >= RoomAt(s, parent, present) /\ MostBytes(s) > InlineBytes THEN eve ELSE present
+Date(s, view) ==
+    LET parent  == view.head.beat
+        latest  == Max(BeatAt(Since(s.clock, s.now - s.entered)), parent + 1)
+        eve     == EveOf(latest)
+        isShort == view.waiting_bytes > RoomAt(s, parent, latest) /\ MostBytes(s) > InlineBytes
+    IN  IF isShort /\ RoomAt(s, parent, eve) >= RoomAt(s, parent, latest) THEN eve ELSE latest
 
 (* L8. The round's end. Its timer stands still while a block is executed.   *)
 CallDue(s) == s.entered + Min(Hop(s), CallInterval)

@@ -11,6 +11,7 @@ CONSTANTS Leader(_), Sample(_)
 CollectorCount == 4
 LongestRun     == 8
 StalledRounds  == 8
+WaryRounds     == 16
 MostProbes     == 8
 
 Range(list)       == {list[i] : i \in DOMAIN list}
@@ -49,7 +50,7 @@ New(me, clock, highest) ==
         round     == Max(justified, highest.skipped) + 1
     IN  Present(round, justified, clock) @@ Asking(clock) @@
         [me |-> me, clock |-> clock, now |-> clock, wake |-> clock, actions |-> <<>>,
-         justified |-> justified, justified_at |-> clock, finalized |-> highest.finalized, revealed |-> 0,  \* L2
+         justified |-> justified, justified_at |-> clock, finalized |-> highest.finalized, wary_until |-> 0, \* L2
          finalizing |-> None, shares |-> <<>>, has_news |-> FALSE, repeat_at |-> None,                      \* L5 to L7
          attended |-> round, silent_leaders |-> <<>>,                                                       \* L9
          open |-> <<>>, answered |-> 0, hop |-> 0, last_sent |-> None, strikes |-> 0,                       \* L10, L11
@@ -109,7 +110,7 @@ OnCertified(s, vote) ==
         final == IF vote.kind = "justify" THEN s
                  ELSE [s EXCEPT !.finalized = round, !.finalizing = IF @ # None /\ @.target.round <= round THEN None ELSE @]
         known == IF round <= s.justified THEN final
-                 ELSE [final EXCEPT !.justified = round, !.justified_at = s.now, !.revealed = IF round < s.round THEN round ELSE @]
+                 ELSE [final EXCEPT !.justified = round, !.justified_at = s.now, !.wary_until = IF round < s.round THEN round + WaryRounds ELSE @]
     IN  IF IsKnown(s, vote) THEN s
         ELSE PassOn(IF round >= s.round THEN Enter(known, round + 1, Max(0, s.strikes - 1)) ELSE known, round)
 
@@ -124,7 +125,7 @@ TellLeaders(s) ==
 (* no honest lock can be higher.                                            *)
 Propose(s, view) ==
     LET head == view.head.checkpoint
-        beat == RoomiestBeat(s, view.head.beat)
+        beat == Date(s, view)
         cut  == Upon(s, "beat", NextBeat(s, view),
                      Say([s EXCEPT !.lead = "proposed"],
                          <<"Propose", [round |-> s.round, beat |-> beat, parent |-> head,
@@ -172,6 +173,7 @@ Votes(s, view, marks) ==
                  /\ IsWellFormed(link) /\ Permits(marks, link)
                  /\ IF FollowsSkip(s) THEN block.parent.round >= s.finalized
                     ELSE Rule("L4 after a justified block, only its child", block.parent.round >= s.promise)
+                 /\ FollowsSkip(s) \/ HasSlowLinks(s) \/ block.beat = view.head.beat + 1 \/ opens <= s.entered + Hop(s)
     IN  IF isFit /\ HasCome(s, "beat", opens) THEN CastAll(s, marks, view.justified, link)
         ELSE CastAll(IF isFit THEN Await(s, opens) ELSE s, marks, view.justified, None)
 

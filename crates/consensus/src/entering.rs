@@ -9,6 +9,9 @@ use tessel_protocol::{Round, Time, Vote};
 
 use crate::{Action, Consensus, Signal};
 
+/// Colluders who hide certificates do so in one round of three.
+const WARY_ROUNDS: u32 = 16;
+
 /// All that is forgotten when a round ends.
 pub(crate) struct Present {
     pub round: Round,
@@ -67,7 +70,7 @@ impl Consensus {
         // Honest validators finalize only what is justified, so either kind of certificate shows that.
         if round > self.justified {
             if round < self.present.round {
-                self.revealed = round;
+                self.wary_until = round + WARY_ROUNDS;
             }
             (self.justified, self.justified_at) = (round, self.now);
         }
@@ -84,6 +87,10 @@ impl Consensus {
             self.enter(round + 1);
             self.pass_on(round);
         }
+    }
+
+    pub(crate) fn is_wary(&self) -> bool {
+        self.present.round < self.wary_until
     }
 
     fn enter(&mut self, round: Round) {

@@ -26,7 +26,7 @@ impl Consensus {
             && self.has_come(self.next_beat(view))
         {
             self.present.lead = Lead::Proposed;
-            let (beat, room) = self.roomiest_beat(view.head.beat);
+            let (beat, room) = self.date(view);
             self.say(Action::Propose { round, beat, parent, most_bytes: room });
         }
     }
@@ -53,20 +53,24 @@ impl Consensus {
                     || (self.has_come(self.justified_at + self.fetch_patience(view)) && !view.is_executing)))
     }
 
-    /// The present beat, or the last one of the slot before if that has as much room: its room would be lost.
-    fn roomiest_beat(&self, parent: Beat) -> (Beat, usize) {
-        let present = self.chain.beat_at(self.clock).max(parent + 1);
+    /// The block's beat and room. It is dated by the round's start (L4), after a skip too, since voters may have entered
+    /// by a justify certificate. If more is waiting than that has room for, the last beat of the slot before will do
+    /// as well: its room would be lost.
+    fn date(&self, view: &View) -> (Beat, usize) {
+        let (parent, waited) = (view.head.beat, self.now.duration_since(self.present.entered));
+        let latest = self.chain.beat_at(self.clock - waited).max(parent + 1);
         let room = |beat| self.chain.room(parent, beat).min(self.most_bytes());
-        let eve = self.chain.eve_of(present);
-        let is_roomier = room(eve) >= room(present) && self.most_bytes() > INLINE_BODY_BYTES;
-        let beat = if is_roomier { eve } else { present };
+        let eve = self.chain.eve_of(latest);
+        let is_short = view.waiting_bytes > room(latest) && self.most_bytes() > INLINE_BODY_BYTES;
+        let beat = if is_short && room(eve) >= room(latest) { eve } else { latest };
         (beat, room(beat))
     }
 
     /// Voters allow time for a usual block. On slow links their spare hops cover a larger one, and it takes that
     /// to carry the load. But after a skip there, finality comes first, and a small block saves it a hop.
+    /// That is no use against colluders, who can put a skip before every honest round.
     fn most_bytes(&self) -> usize {
-        match (self.has_slow_links(), self.present.follows_skip()) {
+        match (self.has_slow_links(), self.present.follows_skip() && !self.is_wary()) {
             (false, _) => self.usual_bytes(),
             (true, false) => MAX_BODY_BYTES,
             (true, true) => INLINE_BODY_BYTES,

@@ -107,7 +107,7 @@ impl Consensus {
     /// How long a leader waits after a skip (L3). On slow links promise 5 leaves no time for the measured hop,
     /// and only hidden certificates call for it. So that counts only once one has turned up.
     pub(crate) fn leaders_wait(&self) -> Duration {
-        WAIT_HOPS * if self.revealed > self.finalized { self.hop() } else { self.struck_hop() }
+        WAIT_HOPS * if self.is_wary() { self.hop() } else { self.struck_hop() }
     }
 
     /// A leader's call comes with the certificate that starts its round, give or take. Until then an old probe

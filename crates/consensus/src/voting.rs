@@ -41,7 +41,11 @@ impl Consensus {
         let lowest_parent = if self.present.follows_skip() { self.finalized } else { self.present.promise };
         // A quorum's clocks keep blocks from running ahead of time, which would expire transfers early.
         let opens = self.when(self.chain.time_of(block.beat)) - self.chain.duration_of(EARLY_INTERVAL);
+        // A block uses up the room of all beats up to its own. One that is dated by the end of a round that its leader
+        // has dragged out would leave the next leader none to make up for that. A wrong clock must cost one quick round at most.
+        let is_prompt = block.beat == view.head.beat + 1 || opens <= self.present.entered + self.hop();
         let is_due = block.parent.round >= lowest_parent
+            && (is_prompt || self.present.follows_skip() || self.has_slow_links())
             && self.present.round <= view.synced_round
             && marks.permit(&link)
             && self.has_come(opens);

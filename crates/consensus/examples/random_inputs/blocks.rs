@@ -24,6 +24,7 @@ impl Driver {
     /// A round as it usually goes, with a poll at each step.
     pub fn good_round(&mut self) {
         let round = self.rules.round();
+        self.view.waiting_bytes = self.pick(&[0, 512, 498_000, 498_001, 998_000, 5_000_000]);
         self.signal(self.rules.leader(round), Signal::Call(round));
         self.offer();
         self.pass(1_200);

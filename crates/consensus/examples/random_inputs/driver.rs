@@ -65,6 +65,7 @@ impl Driver {
             head,
             justified: Vec::new(),
             proposed: None,
+            waiting_bytes: 0,
             is_executing: false,
         };
         Self {
@@ -208,12 +209,12 @@ impl Driver {
     /// As an import of a history does.
     fn shift_marks(&mut self) {
         let round = self.rules.round();
-        let mut number = |distances| 2 * u64::from(self.near(round - 1, distances).0);
+        let mut number = |distances| self.near(round - 1, distances).number();
         let (source, target) = (number(&[1, 2]), number(&[1]) + 1);
         let higher = match self.pick(&[0, 1, 2, 3]) {
             0 => Marks { source, ..Marks::default() },
             1 => Marks { target, ..Marks::default() },
-            2 => Marks { target: 2 * u64::from(round.0), ..Marks::default() },
+            2 => Marks { target: round.number(), ..Marks::default() },
             _ => Marks { proposal: round, ..Marks::default() },
         };
         self.view.marks = self.view.marks.map(|marks| marks.join(higher));

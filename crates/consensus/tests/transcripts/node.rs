@@ -15,6 +15,7 @@ pub struct Node {
     pub blocks: BTreeMap<Round, Head>,
     pub finalized: Round,
     pub proposed: BTreeMap<Round, Proposed>,
+    pub waiting_bytes: usize,
     pub is_executing: bool,
     /// While this is set, nothing more is synced.
     pub is_disk_slow: bool,
@@ -30,6 +31,7 @@ impl Node {
             blocks: BTreeMap::from([(checkpoint.round, head)]),
             finalized: checkpoint.round,
             proposed: BTreeMap::new(),
+            waiting_bytes: 0,
             is_executing: false,
             is_disk_slow: false,
             synced_round: checkpoint.round + 1,
@@ -64,6 +66,7 @@ impl Node {
                 .collect(),
             proposed: proposed
                 .map(|&it| Proposed { is_valid: it.is_valid && is_kept(it.parent.round), ..it }),
+            waiting_bytes: self.waiting_bytes,
             is_executing: self.is_executing,
         }
     }

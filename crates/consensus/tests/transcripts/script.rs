@@ -52,6 +52,7 @@ impl Stage {
             }
             ["watch", ref words @ ..] => self.watched = words.iter().map(|&word| word.into()).collect(),
             ["it", "leads", round] => self.me = self.leader(round),
+            [count, "bytes", "are", "waiting"] => self.node.waiting_bytes = number(count) as usize,
             ["it", "has", "no", "record"] => self.node.marks = None,
             ["it", "has", "proposed", "in", round] => {
                 self.node.marks.as_mut().unwrap().proposal = Round(number(round))

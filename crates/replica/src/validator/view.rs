@@ -5,7 +5,10 @@ use tessel_protocol::Marks;
 
 use crate::chain::{Block, Blocks, NEWEST_BLOCKS, Place, Stage};
 
-pub(super) fn of(blocks: &Blocks, marks: Option<Marks>) -> View {
+/// What a transfer between two known accounts takes in a body.
+const USUAL_TRANSFER_BYTES: usize = 75;
+
+pub(super) fn of(blocks: &Blocks, marks: Option<Marks>, waiting: usize) -> View {
     let (checkpoint, header) = (blocks.head(), blocks.header(blocks.head()));
     let head = Head {
         checkpoint,
@@ -33,6 +36,7 @@ pub(super) fn of(blocks: &Blocks, marks: Option<Marks>) -> View {
         head,
         justified,
         proposed,
+        waiting_bytes: waiting * USUAL_TRANSFER_BYTES,
         is_executing,
     }
 }

@@ -29,6 +29,8 @@ const SHARDS_PER_SPARE: usize = 10;
 #[derive(Default)]
 pub struct Lead {
     round: Round,
+    /// When the first honest validator was seen in the round.
+    entered: Option<Time>,
     tactics: Tactics,
     /// Those who have yet to get the call, and the header.
     uncalled: Vec<ValidatorId>,
@@ -53,6 +55,7 @@ impl Tactic for Lead {
                 hand.honest().into_iter().filter(|it| tactics.trickle && !waiting.contains(it)).collect();
             *self = Self {
                 round,
+                entered: None,
                 tactics,
                 uncalled: hand.honest(),
                 waiting,
@@ -70,7 +73,8 @@ impl Tactic for Lead {
         let entered = self
             .uncalled
             .extract_if(.., |&mut it| hand.timers_of(it).is_some_and(|it| it.round >= self.round));
-        let entered = entered.collect();
+        let entered: Vec<_> = entered.collect();
+        self.entered = self.entered.or(entered.first().map(|_| hand.now));
         hand.send(entered, Message::Signal { signal: Signal::Call(self.round), best: None });
         self.propose(hand);
         self.trickle(hand);
@@ -138,7 +142,14 @@ impl Lead {
     fn make(&self, hand: &Hand) -> Option<(Header, Bytes)> {
         let parent = self.parent(hand);
         let mut header = hand.empty_child(parent, self.round)?;
-        header.beat = header.beat.max(hand.chain.beat_at(hand.now + self.lead_ms(hand)));
+        let mut time = hand.now + self.lead_ms(hand);
+        if parent.round + 1 == self.round {
+            // The latest date that still gets every honest vote (L4).
+            let hops = hand.honest().into_iter().filter_map(|it| Some(hand.timers_of(it)?.hop));
+            let latest = self.entered.unwrap_or(hand.now) + hops.min().unwrap_or_default();
+            time = time.min(latest + hand.chain.scaled(EARLY_MS - MARGIN_MS));
+        }
+        header.beat = hand.chain.beat_at(time).max(hand.header(parent)?.beat + 1);
         let (room, slot) =
             (hand.chain.room(hand.header(parent)?.beat, header.beat), hand.chain.slot_of(header.beat));
         let bytes = match self.tactics.block {

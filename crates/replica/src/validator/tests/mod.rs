@@ -83,7 +83,7 @@ impl Starter {
 
     fn advance(&mut self) {
         self.route();
-        self.validator.poll(&mut self.bench.cx, &self.bench.blocks);
+        self.validator.poll(&mut self.bench.cx, &self.bench.blocks, &self.pool);
         self.route();
         self.validator.check().unwrap();
     }
