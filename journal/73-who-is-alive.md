@@ -39,6 +39,11 @@ The tests in `node/src/attendance` count pings among 1,200 with made-up peers. T
 
 So an idle chain of 1,200 makes up to 19,200 pings a slot and as many answers, beside about 98,000 vote deliveries. **None of this has run among 1,200 real nodes.**
 
+It has once among 100, nearly idle on `world`, on two overloaded cores, watched from three of them every 2 s. All 100 showed as voting, the distant ones too. One that was killed
+was silent after 11 to 13 s, and 33 more, which stalled the chain, after 12 to 14 s. Nobody was counted silent beyond those.
+
+**What we missed:** the pings reach the receiver's rules, and so its trace. That broke `cargo xtask traces`, until replay was taught to pass over them.
+
 ## What a real Prometheus found
 
 `cargo xtask monitoring` failed three ways in its first run.
@@ -48,8 +53,8 @@ So an idle chain of 1,200 makes up to 19,200 pings a slot and as many answers, b
 - **`TesselApiFailing` missed a single failure.** Its series was born at 1, so `increase` saw no rise. It has a counter of its own now, which starts at 0.
 - A halted node counted itself as a missing validator.
 
-Two rules were changed beforehand: slow finality is measured against the chain's own slot, and "not voting" no longer fires at every validator in a stall.
-Grafana is not among Debian's packages, so the dashboard's queries are tested and its looks are not.
+It then passed at four times the speed, and with the rules as they are, in 13 minutes. Two rules were changed beforehand: slow finality is measured against the chain's own slot, and "not voting" no longer fires at every validator in a stall.
+Grafana is not among Debian's packages, so the dashboard's queries are tested and its looks are not. Once, by hand, its JSON passed a type check against @grafana/schema 13.2.3.
 
 ## Pages and packages
 
