@@ -90,10 +90,13 @@ impl CatchUp {
         let newest = if takes_last { last.height } else { cx.limits.snapshot_before(last.height) };
         // Peers keep two saved ones, so one that was begun can be finished after the next appears. But they may
         // have passed over this one, and a chain that waits for this node brings no other.
+        let is_settled = self.standstill.is_some_and(|it| !it.is_new(cx));
         let is_kept = |&Download { ref header, was_overdue, .. }: &Download| match header.height {
             height if height.0.is_multiple_of(interval) => last.height < height + 2 * interval,
             _ => {
-                was_overdue && blocks.certificates().finalized_round() <= header.round + cx.limits.near_blocks
+                was_overdue
+                    && is_settled
+                    && blocks.certificates().finalized_round() <= header.round + cx.limits.near_blocks
             }
         };
         let begun =
