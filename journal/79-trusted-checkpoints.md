@@ -22,8 +22,11 @@ Real processes on loopback, on three busy cores: four validators with real signa
 | The same after `kill -9` with the hole open | 1.5 s | Signs after 7.9 s |
 | Headers filled in a second | 504 to 513 | 509 to 513 |
 
-**Extrapolated:** that a year is no slower to start from, since nothing before the first receipt depends on the height, and that its hole takes 17 hours. At the peak a node also
-executes up to 255 blocks after the snapshot. Certificates of 1,200 validators cost a third more to check. Holes were filled to the genesis only on short chains, in the tests.
+At height 31,536,128, a year, they served after 4.8 and 6.9 s. That chain had only its last 10,000 blocks, so their holes stayed open there.
+In the simulator, 121 random scenarios with a wiped disk were given checkpoints, 113 took one, and none broke a promise.
+
+**Extrapolated:** that peers with a year's store serve as fast, and that its hole takes 17 hours. At the peak a node also
+executes up to 255 blocks after the snapshot. Certificates of 1,200 validators cost more to check. Holes were filled to the genesis only on short chains, in the tests.
 
 ## Far behind
 
@@ -41,3 +44,10 @@ executes up to 255 blocks after the snapshot. Certificates of 1,200 validators c
 | With both | 13.0 | 12.9 |
 
 Among 1,200, the best of eight peers drawn at random was seldom one that was known to answer. Those are now added to the draw, for up to 16 requests each. Colluders who answer for headers and not for pages would undo that gain.
+
+**The siege's slowest row is still missed:** 13.1 to 13.9 s in four runs on three busy cores, against 15.1 s before and a target of 12.4 s. Every page is needed, and half of those asked are
+silent, so the state takes three passes. **A mistake on the way:** far headers could come a second before any poll's answer, so the node aimed at a block that was not the last. On `world` that
+took 19 s for 3 s, in one run of four. Now polls go with them. Preferring helpers on two tries in a row was tried once, before that mend, and took 33 s.
+
+**A third that restarts together** (8 of 33, simulated at the peak, after a minute away, one seed) was level after 4.3 to 4.8 s. It signed within 0.11 s of the certificate that L12 waits for, at 5.3 s.
+So catching up added nothing there. The simulator takes no time to load the state, which on a real host means executing up to 255 blocks before the first question.

@@ -638,10 +638,11 @@ Awaiting a second reader.
 
 ## Abandoned blocks, and asking far ahead
 
-Awaiting a second reader. All three were changed with the behaviour that they pinned.
+Awaiting a second reader. All were changed with the behaviour that they pinned.
 
 | Test | Change | Why |
 |---|---|---|
 | `an_abandoned_block_leaves_its_keys_in_the_index` | Replaced by `a_store_has_the_same_keys_whether_or_not_blocks_were_abandoned` | It recorded the flaw |
 | `an_abandoned_block_loses_its_body_and_keeps_its_header_and_certificate` | Now `…leaves_only_its_certificate`: the header must be gone | Evidence needs only certificates |
 | The helper `asked_for_pieces` in `sync/tests.rs` | It leaves out requests for rounds above the highest certificate too | It is meant to leave out what is asked on the word of the clock, and knew those by their asking for bodies. The far ones ask for none, which failed `what_does_not_come_is_asked_for_again…` |
+| The helper `polled` there | It leaves out polls that ask for no bodies, and a new test counts those | After a long silence one goes with every eighth far request, which failed the count of three in `an_informant_is_polled_once…` |

@@ -51,9 +51,14 @@ impl Behind {
         self.bench.effects().asked()
     }
 
+    /// Leaves out the polls that go with far requests, which ask for no bodies.
     fn polled(&mut self, after_ms: u64) -> Vec<ValidatorId> {
         let asked = self.fetch(after_ms).into_iter();
-        asked.filter_map(|(peer, request)| matches!(request, Request::Poll { .. }).then_some(peer)).collect()
+        asked
+            .filter_map(|(peer, request)| {
+                matches!(request, Request::Poll { bodies_after: Some(_), .. }).then_some(peer)
+            })
+            .collect()
     }
 
     /// Leaves out what is asked for ahead, on the word of the clock.
@@ -266,7 +271,8 @@ fn after_a_long_silence_every_round_is_asked_for_at_once_but_only_of_peers_that_
         }
         (peers.first().copied(), rounds)
     };
-    assert_eq!(ask(&mut node, 1_200_000).1, 2_048 - 76);
+    let polls = node.fetch(1_200_000).into_iter().filter(|it| matches!(it.1, Request::Poll { .. }));
+    assert_eq!((polls.count(), ask(&mut node, 500).1), (3 + 16, 2_048 - 76));
     (0..16).for_each(|_| _ = ask(&mut node, 500));
     assert!((0..20).all(|_| matches!(ask(&mut node, 500), (Some(30..), 1_972))));
 }
