@@ -43,6 +43,9 @@ executes up to 255 blocks after the snapshot. Certificates of 1,200 validators c
 | With the first mend | 20.5 | 18.3 |
 | With both | 13.0 | 12.9 |
 
+With the simulator's inbox, seeds 11 to 13 took 12.4, 19.0 and 18.7 s. After the last mend below, seeds 1 and 12 took 16.1 and 16.6 s: in each, one or two of the ten still fell back on a saved snapshot.
+Seeds 14 to 17, which were not looked at before, took 12.5, 14.2, 12.8 and 13.2 s.
+
 Among 1,200, the best of eight peers drawn at random was seldom one that was known to answer. Those are now added to the draw, for up to 16 requests each. Colluders who answer for headers and not for pages would undo that gain.
 
 **The siege's slowest row is still missed:** 13.1 to 13.9 s in four runs on three busy cores, against 15.1 s before and a target of 12.4 s. Every page is needed, and half of those asked are
