@@ -10,6 +10,7 @@
 EXTENDS Validator
 
 CONSTANTS Honest,
+          Slots,    \* How many slots it may take.
           Draws,    \* Each number's digits are the leaders of the rounds, over and over.
           Begins,   \* When the fault may begin, and
           Lengths,  \* how long it may last.
@@ -124,8 +125,9 @@ Feed(v, input) ==
         /\ inputs' = Tail(inputs) /\ UNCHANGED <<plan, now, old>>
 
 (* Whoever is shown a certificate for a block that it lacks asks for that.  *)
-Receive(v, from, message) ==
-    LET node == nodes[v]  highest == message.highest
+Receive(place) ==
+    LET v == network[place].to  from == network[place].from  message == network[place].message
+        node == nodes[v]  highest == message.highest
         next == [node EXCEPT !.justified = (@ \cup {highest.justified} \cup {blocks[round].parent : round \in message.blocks \cap DOMAIN blocks}) \ {0},
                              !.finalized = (@ \cup {highest.finalized}) \ {0}, !.skipped = Max(@, highest.skipped),
                              !.held = @ \cup message.blocks]
@@ -140,8 +142,7 @@ Receive(v, from, message) ==
                   ELSE IF ~(Ancestry(highest.justified) \subseteq next.held) THEN [asks |-> "blocks"] @@ Blank ELSE None
     IN  /\ nodes' = [nodes EXCEPT ![v] = [next EXCEPT !.has_changed = @ \/ \E field \in {"justified", "finalized", "skipped", "held"} : next[field] # node[field]]]
         /\ inputs' = [i \in DOMAIN news |-> <<v, news[i]>>]
-        /\ network' = (CHOOSE rest \in {SubSeq(network, 1, i - 1) \o SubSeq(network, i + 1, Len(network))
-                                         : i \in {Least({i \in DOMAIN network : network[i].at = now})}} : TRUE)
+        /\ network' = SubSeq(network, 1, place - 1) \o SubSeq(network, place + 1, Len(network))
                       \o (IF answer = None THEN <<>> ELSE Letters(v, {from} \ {v}, answer))
         /\ UNCHANGED <<plan, now, blocks, old>>
 
@@ -166,20 +167,17 @@ HasResumed == old # None /\ \A v \in Honest : Reported(nodes[v]) > old
 Next ==
     IF inputs # <<>> THEN Feed(inputs[1][1], inputs[1][2])
     ELSE IF old = None /\ now = Healed THEN Heal
-    ELSE LET arrived == SelectSeq(network, LAMBDA letter : letter.at = now)
+    ELSE LET arrived == {place \in DOMAIN network : network[place].at = now}
              due     == {v \in Honest : DueAt(v) = now}
-         IN  IF arrived # <<>> THEN Receive(arrived[1].to, arrived[1].from, arrived[1].message)
+         IN  IF arrived # {} THEN \E place \in {Least(arrived)} : Receive(place)
              ELSE IF due # {} THEN Wake(Least(due))
              ELSE ~HasResumed /\ Wait
 
 (* Time passes only until then.                                             *)
-Within(slots)   == now <= Healed + slots * SlotLength
-WithinFiveSlots == Within(5)
-WithinSixSlots  == Within(6)
-WithinTwoSlots  == Within(2)
+IsInTime == now <= Healed + Slots * SlotLength
 
 (* Replacements for broken variants.                                        *)
-Never(s)        == s
+NoRepeat(s)      == s
 NoProbe(s, view) == s
 Nobody(s, round) == FALSE
 =============================================================================

@@ -1,7 +1,7 @@
 ----------------------------- MODULE Definitions -----------------------------
 (* `cargo xtask proof` writes what the Rust makes of some small cases as the*)
 (* module Cases. Rules.tla must give the same, and so must Definitions.v.   *)
-EXTENDS Cases
+EXTENDS Cases, Headers
 
 Sized(n) == INSTANCE Rules WITH N <- n
 
@@ -13,6 +13,9 @@ ASSUME \A i \in DOMAIN Crowds : \A verdict \in {1, 2, 3} : Verified[i][verdict] 
 ASSUME \A i, j \in DOMAIN Crowds :
           LET a == [signers |-> Crowds[i]]  b == [signers |-> Crowds[j]]
           IN  Accused[i][j] = <<Culprits(a, b), Culprits(a, b) # {}, HasQuorum(a) /\ HasQuorum(b)>>
+ASSUME \A i \in DOMAIN SomeHeaders :
+          LET header == SomeHeaders[i][1]
+          IN  SomeHeaders[i][2] = <<IsWellFormedHeader(header), Continues(header, SomeParent), Continues(header, None)>>
 ASSUME \A i \in DOMAIN SomeMarks, j \in DOMAIN Votes :
           /\ Permitted[i][j] = Permits(SomeMarks[i], Votes[j])
           /\ Raised[i][j] = Higher(SomeMarks[i], MarksOf(Votes[j]))

@@ -69,6 +69,10 @@ impl Checker {
 
     /// Runs TLC to the end, and returns what it printed.
     pub fn run(&self, model: &Model) -> Result<String> {
+        self.run_with(model, &[])
+    }
+
+    pub fn run_with(&self, model: &Model, flags: &[&str]) -> Result<String> {
         // TLC keeps its states, and unpacks its own modules, under names that two runs would share.
         let folder = tempfile::tempdir()?;
         copy_modules(&shell::root().join("spec"), folder.path())?;
@@ -91,6 +95,7 @@ impl Checker {
             .args(["tlc2.TLC", "-checkpoint", "0", "-workers", &workers.to_string()])
             // The flag turns the check off. Only a model with fairness must always have a next step.
             .args((!model.config.contains("SPECIFICATION")).then_some("-deadlock"))
+            .args(flags)
             .arg(model.module)
             .output()
             .context("could not start Java")?;

@@ -9,6 +9,9 @@ use serde::Deserialize;
 use crate::checker::{self, Checker, Model};
 use crate::shell;
 
+/// A walk comes to rest well within this.
+const WALK_STEPS: &str = "200";
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct List {
@@ -41,6 +44,8 @@ struct Check {
     drop: Vec<String>,
     /// The invariant to which TLC must find a counterexample.
     violates: Option<String>,
+    /// Where there are too many states, TLC takes this many random walks.
+    walks: Option<u32>,
     #[serde(default)]
     large: bool,
 }
@@ -88,8 +93,14 @@ fn run(checker: &Checker, module: &Module, check: &Check) -> Result<bool> {
     );
     let started = Instant::now();
     // An invariant's counterexample is found early.
-    let workers = if check.violates.is_some() && check.violates != module.property { 1 } else { 8 };
-    let output = checker.run(&Model { module: &module.name, config: &config, generated: None, workers })?;
+    let is_short = check.violates.is_some() && check.violates != module.property;
+    let workers = if is_short || check.walks.is_some() { 1 } else { 8 };
+    let model = Model { module: &module.name, config: &config, generated: None, workers };
+    let output = match check.walks {
+        Some(walks) => checker
+            .run_with(&model, &["-simulate", &format!("num={walks}"), "-depth", WALK_STEPS, "-seed", "1"]),
+        None => checker.run(&model),
+    }?;
     let title = title(module, check);
     let log = checker::save_log(&title, &output)?;
     let seconds = started.elapsed().as_secs_f64();
@@ -117,6 +128,11 @@ fn outcome(output: &str, violates: Option<&str>) -> Option<String> {
         None if checker::completed(output) => {
             let totals = output.lines().rfind(|line| line.contains("distinct states found"))?;
             Some(format!("{} states", totals.split(", ").nth(1)?.split(' ').next()?))
+        }
+        // Random walks end with no verdict of their own.
+        None if output.contains("Running Random Simulation") && !output.contains("Error:") => {
+            let (_, count) = output.rsplit_once("Progress: ").filter(|_| output.contains("Finished in"))?;
+            Some(format!("{} states walked", count.split(' ').next()?))
         }
         None => None,
     }

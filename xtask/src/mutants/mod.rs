@@ -10,6 +10,7 @@ mod witnesses;
 use std::collections::BTreeMap;
 use std::fs;
 use std::sync::Mutex;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
@@ -24,9 +25,15 @@ use crate::shell;
 pub struct Options {
     /// Try only the mutants of these areas of spec/replay/mutants.toml.
     areas: Vec<String>,
-    /// Keep what the last run caught, and try only the rest.
+    /// Keep the last run's verdicts, and give only its survivors to the tests again.
     #[arg(long)]
     resume: bool,
+    /// With --resume: hold those that the spec missed to it again, if their names contain this.
+    #[arg(long)]
+    again: Option<String>,
+    /// How many seconds of tests each mutant gets, the quickest first.
+    #[arg(long, default_value_t = 60)]
+    test_seconds: u64,
 }
 
 #[derive(Deserialize)]
@@ -75,13 +82,21 @@ pub fn run(checker: &Checker, options: &Options) -> Result<()> {
         Ok(fs::write(&saved, serde_json::to_vec_pretty(&*outcomes)?)?)
     };
     let witnesses = witnesses::all(checker, &target, &scratch)?;
-    let open = Vec::from_iter(mutants.iter().filter(|mutant| outcome(mutant).spec.is_none()));
+    let is_untried = |mutant: &&Mutant| match outcomes.lock().unwrap().get(&mutant.name) {
+        Some(earlier) => {
+            earlier.spec.is_none() && options.again.as_ref().is_some_and(|it| mutant.name.contains(it))
+        }
+        None => true,
+    };
+    let open = Vec::from_iter(mutants.iter().filter(is_untried));
     checker.each(&open, |it| {
         save(it, Outcome { spec: objection(checker, &witnesses, it.number)?, ..outcome(it) })
     })?;
-    let open = Vec::from_iter(open.into_iter().filter(|mutant| outcome(mutant).is_survival()));
-    let tests = if open.is_empty() { Vec::new() } else { running::tests(checker, &programs)? };
-    checker.each(&open, |mutant| save(mutant, Outcome { spec: None, test: failure(&tests, mutant)? }))?;
+    let open = Vec::from_iter(mutants.iter().filter(|mutant| outcome(mutant).is_survival()));
+    let budget = Duration::from_secs(options.test_seconds);
+    let tests = if open.is_empty() { Vec::new() } else { running::tests(checker, &programs, budget / 4)? };
+    checker
+        .each(&open, |mutant| save(mutant, Outcome { spec: None, test: failure(&tests, mutant, budget)? }))?;
 
     for (area, files) in &list.areas {
         let is_here = |it: &&Mutant| files.iter().any(|file| it.file.starts_with(file.trim_end_matches('*')));
@@ -111,8 +126,10 @@ impl List {
     }
 }
 
-fn failure(tests: &[Program], mutant: &Mutant) -> Result<Option<String>> {
+fn failure(tests: &[Program], mutant: &Mutant, mut budget: Duration) -> Result<Option<String>> {
     for test in tests.iter().filter(|test| test.reaches(mutant.number)) {
+        let Some(left) = budget.checked_sub(test.took) else { break };
+        budget = left;
         if !test.succeeds_with(mutant.number, None)? {
             return Ok(Some(test.name.clone()));
         }

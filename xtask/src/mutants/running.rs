@@ -15,24 +15,26 @@ use crate::{quick, shell};
 
 /// Those whose tests are run. The others' need real processes, and a busy machine could fail one by itself.
 const PACKAGES: [&str; 5] = ["protocol", "signer", "consensus", "replica", "lab"];
-/// A test that takes longer with no mutant is left out.
-const LONGEST_TEST: Duration = Duration::from_secs(20);
 
 /// A program with its arguments, which succeeds with no mutant.
 pub struct Program {
     pub name: String,
     command: Command,
     reached: BTreeSet<usize>,
-    took: Duration,
+    pub took: Duration,
 }
 
 impl Program {
     /// Runs it once, to see how long it takes and which mutants it comes to. `None` if it fails.
-    pub fn measure(name: String, command: Command, last: Option<&Path>) -> Result<Option<Self>> {
+    pub fn measure(
+        name: String,
+        command: Command,
+        last: Option<&Path>,
+        most: Duration,
+    ) -> Result<Option<Self>> {
         let (reached, started) = (tempfile::NamedTempFile::new()?, Instant::now());
         let mut program = Self { name, command, reached: BTreeSet::new(), took: Duration::ZERO };
-        let is_sound =
-            program.bounded(LONGEST_TEST).args(last).env(REACHED, reached.path()).status()?.success();
+        let is_sound = program.bounded(most).args(last).env(REACHED, reached.path()).status()?.success();
         program.reached = fs::read_to_string(reached)?.split_whitespace().flat_map(str::parse).collect();
         program.took = started.elapsed();
         Ok(is_sound.then_some(program))
@@ -87,7 +89,11 @@ pub fn build(copy: &Path, target: &Path) -> Result<Vec<(String, PathBuf, PathBuf
 }
 
 /// Each test by itself, the quickest first.
-pub fn tests(checker: &Checker, programs: &[(String, PathBuf, PathBuf)]) -> Result<Vec<Program>> {
+pub fn tests(
+    checker: &Checker,
+    programs: &[(String, PathBuf, PathBuf)],
+    longest: Duration,
+) -> Result<Vec<Program>> {
     let mut names = Vec::new();
     for program in programs {
         let list = Command::new(&program.1).arg("--list").output().context("could not list the tests")?;
@@ -99,7 +105,7 @@ pub fn tests(checker: &Checker, programs: &[(String, PathBuf, PathBuf)]) -> Resu
     let tests = checker.each(&names, |((program, path, folder), name)| {
         let mut command = Command::new(path);
         command.current_dir(folder).args(["--exact", name]);
-        let test = Program::measure(format!("{program} {name}"), command, None)?;
+        let test = Program::measure(format!("{program} {name}"), command, None, longest)?;
         if test.is_none() {
             println!("left out, since it is slow or fails with no mutant: {program} {name}");
         }

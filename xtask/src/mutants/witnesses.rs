@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 
@@ -56,7 +57,7 @@ pub fn all(checker: &Checker, target: &Path, scratch: &Path) -> Result<Vec<Witne
     let witness = |(kind, name, command): (Kind, String, Command)| {
         let sound = scratch.join("sound").join(&name);
         _ = fs::remove_dir_all(&sound);
-        let program = Program::measure(name.clone(), command, Some(&sound))?;
+        let program = Program::measure(name.clone(), command, Some(&sound), Duration::from_secs(60))?;
         Ok(Witness {
             events: events_of(&sound)?,
             kind,

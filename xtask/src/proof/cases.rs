@@ -62,7 +62,7 @@ impl Language {
         if self == Self::Tla {
             tables.push(("Links", self.list(&links, |link| self.vote(link))));
             tables.push(("WellFormed", self.list(&links, |link| self.truth(link.is_well_formed()))));
-            tables.extend(self.crowds(&chain));
+            tables.extend(self.crowds(&chain).into_iter().chain(super::headers::tables(&chain)));
         }
         let define = |(name, value): (&str, String)| match self {
             Self::Tla => format!("{name} == {value}\n"),

@@ -5,6 +5,7 @@
 //! signer, which both the real one (`signing`) and Coq's must follow.
 
 mod cases;
+mod headers;
 mod signing;
 
 use std::fs;
@@ -71,7 +72,9 @@ pub fn write_cases(out: &Path) -> Result<()> {
 /// Whether the TLA+ gives the answers that were written to this folder.
 pub fn agrees(checker: &Checker, cases: &Path) -> Result<bool> {
     let cases = fs::read_to_string(cases.join(TLA_CASES))?;
-    let config = &format!("CONSTANTS N = {VALIDATORS} None = None Dropped = {{}}");
+    let config = &format!(
+        "CONSTANTS N = {VALIDATORS} Epoch = 0 SlotLength = 4000 BeatsPerSlot = 4 None = None Dropped = {{}}"
+    );
     let output = checker.run(&Model {
         module: "Definitions",
         config,

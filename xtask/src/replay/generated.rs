@@ -18,7 +18,7 @@ use crate::checker::{self, Checker, Model};
 use crate::shell;
 
 const PLANS: &str = r#"Draws = {1} Begins = {3100} Lengths = {6000} Faults = {"deaf", "mute", "restarted"}
-    Slow = 1999 SlowLinks = {0, 6}"#;
+    Slots = 5 Slow = 1999 SlowLinks = {0, 6}"#;
 /// More than any of these behaviours comes to.
 const DRAWN_ROUNDS: u32 = 200;
 
