@@ -9,7 +9,7 @@ ASSUME \A i \in DOMAIN Sizes : Quorums[i] = <<Sized(Sizes[i])!Quorum, Sized(Size
 ASSUME \A i, j \in DOMAIN Votes : Conflicts[i][j] = Conflict(Votes[i], Votes[j])
 ASSUME \A i, j \in DOMAIN Blocks : DoubleProposals[i][j] = Offence(Proposal(Genesis, Blocks[i]), Proposal(Genesis, Blocks[j]))
 ASSUME \A i \in DOMAIN Links : WellFormed[i] = (SourceNumber(Links[i]) < TargetNumber(Links[i]))
-ASSUME \A i \in DOMAIN Crowds : \A verdict \in {1, 2, 3} : Verified[i][verdict] = HasQuorum([signers |-> Crowds[i]])
+ASSUME \A i \in DOMAIN Crowds : LET isQuorum == HasQuorum([signers |-> Crowds[i]]) IN Verified[i] = <<isQuorum, isQuorum, isQuorum, Crowds[i] # {}>>
 ASSUME \A i, j \in DOMAIN Crowds :
           LET a == [signers |-> Crowds[i]]  b == [signers |-> Crowds[j]]
           IN  Accused[i][j] = <<Culprits(a, b), Culprits(a, b) # {}, HasQuorum(a) /\ HasQuorum(b)>>

@@ -37,7 +37,10 @@ Next ==
        /\ \/ \E vote \in {FinalizeVote(Checkpoint(1, 0))} : LoseRecord(vote) /\ Did("lose", vote) /\ lacks' = MarksOf(vote) /\ UNCHANGED ended
           \/ \E how \in {"see_certificate", "see_skip"} : ended < Rounds /\ ended' = ended + 1 /\ Did(how, ended') /\ UNCHANGED <<signer, lacks>>
 
-View == <<phase, marks, unrecorded, record.exists, record.marks, ended, lacks, Last>>
+(* A crash while signing leaves the state as any other does, so the names of*)
+(* the last three steps are kept too.                                       *)
+View == <<phase, marks, unrecorded, record.exists, record.marks, ended, lacks, Last,
+          [i \in 1 .. Min(3, Len(steps)) |-> steps[Len(steps) + 1 - i].does]>>
 
 (* The rules, and not the signer, hold back a start that has a record.      *)
 Refused == IF phase = "starting" /\ record.exists THEN {} ELSE {message \in Messages \ record.signed : ~ENABLED Sign(message, ended)}

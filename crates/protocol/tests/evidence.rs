@@ -198,3 +198,23 @@ fn a_fork_among_1200_names_400_in_under_16_kb() {
     evidence.charges[0].culprits = chain.validators().collect();
     assert!(serde_json::to_string(&evidence).unwrap().len() <= 16_000);
 }
+
+#[test]
+fn only_two_genuine_quorums_make_evidence_between_two_chains() {
+    let chain = chain(7);
+    let (ours, theirs) = quorums(&chain, finalize(1, 0), finalize(1, 1));
+    let forged = Certificate { signature: ours.signature, ..theirs.clone() };
+    let few = certificate(&chain, theirs.vote, [2]);
+    let is_evidence = |theirs| Evidence::between(&[&ours], [theirs], &chain).is_some();
+    assert_eq!([&theirs, &forged, &few].map(is_evidence), [true, false, false]);
+}
+
+#[test]
+fn a_second_proof_of_a_fork_that_names_nobody_new_is_out_of_form() {
+    let chain = chain(7);
+    let (first, second) = quorums(&chain, finalize(1, 0), finalize(1, 1));
+    let mut evidence = Evidence::of(Offence::votes(first, second), &chain);
+    assert_eq!(evidence.check_form(&chain), Ok(()));
+    evidence.charges.push(Charge { culprits: Vec::new(), ..evidence.charges[0].clone() });
+    assert_eq!(evidence.check_form(&chain), Err(EvidenceError::Idle));
+}

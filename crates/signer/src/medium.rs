@@ -57,3 +57,14 @@ impl Medium for FileMedium {
         self.0.sync_data()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::{File, FileMedium, Medium};
+
+    /// Only a power cut shows a sync that was left out. But the kernel refuses one of this file.
+    #[test]
+    fn a_sync_reaches_the_kernel() {
+        assert!(FileMedium(File::open("/dev/null").unwrap()).sync().is_err());
+    }
+}

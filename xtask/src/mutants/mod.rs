@@ -30,7 +30,7 @@ pub struct Options {
     resume: bool,
     /// With --resume: hold those that the spec missed to it again, if their names contain this.
     #[arg(long)]
-    again: Option<String>,
+    again: Vec<String>,
     /// How many seconds of tests each mutant gets, the quickest first.
     #[arg(long, default_value_t = 60)]
     test_seconds: u64,
@@ -83,9 +83,7 @@ pub fn run(checker: &Checker, options: &Options) -> Result<()> {
     };
     let witnesses = witnesses::all(checker, &target, &scratch)?;
     let is_untried = |mutant: &&Mutant| match outcomes.lock().unwrap().get(&mutant.name) {
-        Some(earlier) => {
-            earlier.spec.is_none() && options.again.as_ref().is_some_and(|it| mutant.name.contains(it))
-        }
+        Some(earlier) => earlier.spec.is_none() && options.again.iter().any(|it| mutant.name.contains(it)),
         None => true,
     };
     let open = Vec::from_iter(mutants.iter().filter(is_untried));

@@ -88,7 +88,12 @@ impl Language {
             let skip = SkipCertificate { round: Round(1), signers: crowd.clone(), signature: SIGNATURE };
             let together =
                 Certificate::verify_all(vec![signed(0, crowd)], chain).is_some_and(|all| all.len() == 1);
-            let verdicts = [signed(0, crowd).verify(chain).is_ok(), together, skip.verify(chain).is_some()];
+            let verdicts = [
+                signed(0, crowd).verify(chain).is_ok(),
+                together,
+                skip.verify(chain).is_some(),
+                signed(0, crowd).check_signature(chain).is_ok(),
+            ];
             self.list(&verdicts, |&verdict| self.truth(verdict))
         };
         let accused = |a, b| {

@@ -1,5 +1,6 @@
 //! One of four validators that has just started, with its chain and no other part around it.
 
+mod acting;
 mod forgetting;
 mod starting;
 

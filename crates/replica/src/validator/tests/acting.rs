@@ -1,0 +1,80 @@
+//! Around the rules: what they are told, and what is done with their actions.
+
+use tessel_consensus::{Action, Input, Signal};
+use tessel_protocol::{Evidence, Time};
+use tessel_signer::SignerError;
+
+use super::*;
+use crate::event::Detail;
+use crate::validator::unless_refused;
+
+const PEER: ValidatorId = ValidatorId(1);
+
+impl Starter {
+    /// The messages that an action leads to.
+    fn sent_for(&mut self, action: Action) -> Vec<(Recipients, Message)> {
+        self.validator.act(&mut self.bench.cx, &self.bench.blocks, &self.pool, action).unwrap();
+        self.bench.effects().sent().into_iter().map(|(to, message)| (to.clone(), message.clone())).collect()
+    }
+}
+
+#[test]
+fn a_halted_validator_does_nothing_and_has_no_deadline() {
+    let mut starter = Starter::new(Some(Marks::default()));
+    let activity = |it: &mut Starter| {
+        (it.sent_for(Action::Announce(Signal::Certified)).len(), it.validator.deadline(&it.bench.blocks))
+    };
+    assert_eq!(activity(&mut starter), (1, Some(starter.validator.rules.deadline())));
+    starter.bench.blocks.on_accused(Arc::new(Evidence::new(&starter.bench.cx.chain)), true);
+    assert_eq!(activity(&mut starter), (0, None));
+}
+
+#[test]
+fn a_peer_gets_only_its_share_of_answers() {
+    let mut starter = Starter::new(Some(Marks::default()));
+    let pong = Action::Answer(PEER, Signal::Pong { sent: Time(1), can_lead: true });
+    let answers: usize = (0..100).map(|_| starter.sent_for(pong.clone()).len()).sum();
+    assert!((1..100).contains(&answers), "{answers} answers");
+}
+
+#[test]
+fn a_skip_vote_shows_the_head_to_the_next_leader() {
+    let mut starter = Starter::new(Some(Marks::default()));
+    starter.see(START + 1);
+    for round in (START + 2..START + 12).map(Round) {
+        let next = Vec::from_iter(Some(starter.validator.rules.leader(round + 1)).filter(|&it| it != ME));
+        let sent = starter.sent_for(Action::Skip { round, to: Vec::new(), again: true });
+        assert!(matches!(&sent[0], (Recipients::Some(to), Message::Justified { .. }) if *to == next));
+    }
+}
+
+#[test]
+fn transfers_go_to_the_leaders_of_the_first_rounds_whose_blocks_are_unseen() {
+    let mut starter = Starter::new(Some(Marks::default()));
+    for round in START + 1..START + 9 {
+        let header = starter.bench.child(Some(&starter.tip), round, &[]);
+        starter.bench.offer(&header, &[]);
+        let leaders = [1, 2].map(|ahead| starter.validator.rules.leader(header.round + ahead));
+        let others = leaders.into_iter().filter(|&leader| leader != ME).collect();
+        assert_eq!(starter.validator.coming_leaders(&starter.bench.blocks), (header.round + 1, others));
+        starter.see(round);
+    }
+}
+
+#[test]
+fn only_a_question_with_a_nonce_tells_the_rules_that_its_asker_is_starting() {
+    let mut starter = Starter::new(Some(Marks::default()));
+    starter.bench.cx.is_traced = true;
+    let inputs = |nonce| {
+        starter.validator.on_question(&mut starter.bench.cx, PEER, nonce);
+        let Event::Detail(detail) = starter.bench.effects().events().pop()? else { return None };
+        if let Detail::Handled(handled) = *detail { Some(handled.input) } else { None }
+    };
+    assert_eq!([0, 7].map(inputs), [None, Some(Input::Asked(PEER))]);
+}
+
+#[test]
+fn a_refusal_costs_a_vote_and_a_failed_disk_stops_the_node() {
+    assert!(matches!(unless_refused::<()>(Err(SignerError::NoRecord)), Ok(None)));
+    assert!(unless_refused::<()>(Err(SignerError::Poisoned)).is_err());
+}
