@@ -61,7 +61,7 @@ LastOf(rounds, count) ==
 ViewOf(node) ==
     LET kept == Kept(node)  head == Top(kept)  final == Reported(node)  round == node.rules.round
     IN  [marks |-> node.marks, synced_round |-> round, is_executing |-> FALSE, waiting_bytes |-> 0,
-         head |-> [checkpoint |-> Block(head), beat |-> IF head = 0 THEN 0 ELSE blocks[head].beat, bytes |-> 0, is_kept |-> TRUE],
+         head |-> [checkpoint |-> Block(head), beat |-> IF head = 0 THEN BeatsPerSlot - 1 ELSE blocks[head].beat, bytes |-> 0, is_kept |-> TRUE],
          justified |-> LastOf({other \in kept : other > final}, 4),
          proposed |-> IF round \notin node.held THEN None
                       ELSE [checkpoint |-> Block(round), parent |-> Link(round).source, beat |-> blocks[round].beat, bytes |-> 0,
@@ -93,7 +93,7 @@ Sent(v, name, it) ==
       [] name = "Tell"     -> Letters(v, it.to, Signal(v, it.signal))
       [] name = "Answer"   -> Letters(v, {it[1]} \ {v}, Signal(v, it[2]))
       [] name = "Propose"  -> Letters(v, Honest, Offer(it.round, it.parent.round))
-      [] name = "Remind"   -> Letters(v, Honest \ {v}, Offer(it, blocks[it].parent))
+      [] name = "Remind"   -> Letters(v, Honest \ {v}, Offer(it, blocks'[it].parent))
       [] name = "Ask"      -> Letters(v, it, [asks |-> "status"] @@ Blank)
       [] name = "Certify"  -> Letters(v, {v}, [highest |-> [Blank.highest EXCEPT ![IF it.vote.kind = "justify" THEN "justified" ELSE "finalized"] = it.vote.target.round]] @@ Blank)
       [] name = "CertifySkip" -> Letters(v, {v}, [highest |-> [Blank.highest EXCEPT !.skipped = it.round]] @@ Blank)
@@ -119,9 +119,9 @@ Init ==
 Feed(v, input) ==
     \E s \in {Handle(nodes[v].rules, now, input, {})} :
         /\ nodes' = [nodes EXCEPT ![v].rules = [s EXCEPT !.actions = <<>>], ![v].marks = MarksAfter(@, s.actions)]
-        /\ network' = network \o AllSent(v, s.actions)
         /\ blocks' = blocks @@ [round \in {action[2].round : action \in {action \in Range(s.actions) : action[1] = "Propose"}} |->
                         LET it == (CHOOSE action \in Range(s.actions) : action[1] = "Propose")[2] IN [parent |-> it.parent.round, beat |-> it.beat]]
+        /\ network' = network \o AllSent(v, s.actions)
         /\ inputs' = Tail(inputs) /\ UNCHANGED <<plan, now, old>>
 
 (* Whoever is shown a certificate for a block that it lacks asks for that.  *)

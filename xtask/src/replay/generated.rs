@@ -17,7 +17,7 @@ use super::{Judge, Run, Trace};
 use crate::checker::{self, Checker, Model};
 use crate::shell;
 
-const PLANS: &str = r#"Draws = {1} Begins = {3100} Lengths = {6000} Faults = {"deaf", "mute", "restarted"}
+const PLANS: &str = r#"Draws = {1} Begins = {7100} Lengths = {6000} Faults = {"deaf", "mute", "restarted"}
     Slots = 5 Slow = 1999 SlowLinks = {0, 6}"#;
 /// More than any of these behaviours comes to.
 const DRAWN_ROUNDS: u32 = 200;
