@@ -43,6 +43,9 @@ struct Finding {
     /// No run can show it, so none is made.
     #[serde(default)]
     is_guard_only: bool,
+    /// Only the seeds in which attackers stand for a third of 1,200 are run. The rest count all the same.
+    #[serde(default)]
+    is_siege: bool,
     edit: Vec<Edit>,
 }
 
@@ -77,7 +80,9 @@ pub fn run(options: &Options) -> Result<()> {
     let mended = build(&scratch, &[], "mended")?;
     let is_chosen =
         |finding: &Finding| options.findings.is_empty() || options.findings.contains(&finding.number);
-    for Finding { number, name, guard, is_guard_only, edit } in findings()?.into_iter().filter(is_chosen) {
+    for Finding { number, name, guard, is_guard_only, is_siege, edit } in
+        findings()?.into_iter().filter(is_chosen)
+    {
         let broken = build(&scratch, &edit, "broken")?;
         if let Some(test) = guard {
             ensure!(
@@ -89,7 +94,7 @@ pub fn run(options: &Options) -> Result<()> {
         if is_guard_only {
             continue;
         }
-        match search(&broken, &mended, options)? {
+        match search(&broken, &mended, is_siege, options)? {
             Some(Failure { seed, violations }) => {
                 let count = seed - options.first_seed + 1;
                 println!("found   {number} ({name}) after {count} seeds, by seed {seed}");
@@ -145,11 +150,11 @@ fn build(scratch: &Path, edits: &[Edit], name: &str) -> Result<PathBuf> {
 }
 
 /// The first seed that fails with the fix out, and passes with it in.
-fn search(broken: &Path, mended: &Path, options: &Options) -> Result<Option<Failure>> {
+fn search(broken: &Path, mended: &Path, is_siege: bool, options: &Options) -> Result<Option<Failure>> {
     let end = options.first_seed + options.seeds;
     for first in (options.first_seed..end).step_by(BATCH_SEEDS as usize) {
-        for failure in explore(broken, first, BATCH_SEEDS.min(end - first))? {
-            if explore(mended, failure.seed, 1)?.is_empty() {
+        for failure in explore(broken, first, BATCH_SEEDS.min(end - first), is_siege)? {
+            if explore(mended, failure.seed, 1, is_siege)?.is_empty() {
                 return Ok(Some(failure));
             }
             println!("        seed {} fails with every fix in, and is not counted", failure.seed);
@@ -158,13 +163,14 @@ fn search(broken: &Path, mended: &Path, options: &Options) -> Result<Option<Fail
     Ok(None)
 }
 
-fn explore(program: &Path, first: u64, seeds: u64) -> Result<Vec<Failure>> {
+fn explore(program: &Path, first: u64, seeds: u64, is_siege: bool) -> Result<Vec<Failure>> {
     let out = program.with_extension("out");
     if out.exists() {
         fs::remove_dir_all(&out)?;
     }
     let mut lab = Command::new(program);
     lab.args(["explore", "--unscripted", "--first-seed", &first.to_string(), "--seeds", &seeds.to_string()]);
+    lab.args(is_siege.then_some("--sieges"));
     let output = lab.arg("--out").arg(&out).output().context("could not start tessel-lab")?;
     let failed = || format!("{lab:?} failed:\n{}", String::from_utf8_lossy(&output.stderr));
     let explored: Explored =

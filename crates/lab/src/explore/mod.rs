@@ -48,6 +48,9 @@ pub struct Options {
     /// Draw no Byzantine behaviour but `mutate`, whatever the seed
     #[arg(long)]
     unscripted: bool,
+    /// Of these seeds, run only those in which the attackers stand for a third of 1,200
+    #[arg(long)]
+    sieges: bool,
     /// Where explore.json goes, and each scenario that failed or was late, which `sim` replays from the same seed
     #[arg(long)]
     out: PathBuf,
@@ -101,14 +104,15 @@ pub fn scenario(seed: u64, unscripted: bool) -> Scenario {
 }
 
 /// Returns whether every promise held in every scenario.
-pub fn run(&Options { seeds, first_seed, unscripted, ref out }: &Options) -> Result<bool> {
+pub fn run(&Options { seeds, first_seed, unscripted, sieges, ref out }: &Options) -> Result<bool> {
     let draw = |seed| scenario(seed, unscripted);
     let (funds, progress) = (Funds::new(WALLETS)?, ProgressBar::new(seeds));
     fs::create_dir_all(out).with_context(|| format!("cannot make {}", out.display()))?;
     let findings = (first_seed..first_seed.saturating_add(seeds))
         .into_par_iter()
-        .map(|seed| examine(&draw(seed), seed, &funds))
         .inspect(|_| progress.inc(1))
+        .filter(|&seed| !sieges || draw(seed).stands_for > 1)
+        .map(|seed| examine(&draw(seed), seed, &funds))
         .try_reduce(Findings::default, |a, b| Ok(a.and(b)))?;
     progress.finish_and_clear();
     let failed = findings.failures.iter().map(|failure| &failure.seed).take(SHOWN_FAILURES);
