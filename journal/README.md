@@ -81,6 +81,6 @@ order in which they were first committed, and each gives its date. They describe
 | [76](76-room-to-grow.md) | How do restarts, blocks and writes stay small with millions of accounts? | Snapshots are patches to chunks, a start adds the blocks up, and addresses are in a trie | Yes. A start still hashes every account |
 | [78](78-an-hour-without-finality.md) | What bounds memory while nothing is final? | Older blocks are executed again from the disk, and only applied ones are indexed | Yes. Reports then lag by a thirtieth of the stall |
 | [79](79-trusted-checkpoints.md) | How does a node join an old chain, or return from far behind? | From a header and its two certificates, filling in the rest backward; far headers are asked for at once | Yes. The siege's slowest row is still late |
-| [80](80-a-core-thread-that-takes-time.md) | How can the simulator starve a node, and what keeps forged certificates from holding up shards? | It runs the real inbox and charges each step, and a few attackers can stand for 399. A message's kind decides its lane | Yes. Votes still wait behind forgeries |
+| [80](80-a-core-thread-that-takes-time.md) | How can the simulator starve a node, and what keeps forged certificates from holding up shards? | It runs the real inbox and charges each step, and a few attackers can stand for 399. A message's kind decides its lane | Mostly. Votes still wait behind forgeries, and two seeds hold a shard too long |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.

@@ -600,7 +600,7 @@ All of these are **awaiting a second reader**. [Entry 80](80-a-core-thread-that-
 | Test or check | Change | Why |
 |---|---|---|
 | `no-snapshot`, and its test | It failed, by never losing a snapshot. The test now finds when block 128 is reported in a run with no cut, and cuts the power 1 ms later. The scenario's own cuts are 20 ms later | They were aimed by hand at 5 ms after that block, which now comes later. The same branch must still be reached |
-| An honest block is valid in time | Not owed by a validator that holds a skip certificate for its round, if an honest validator voted for that skip before the block was proposed | No delay of the block can have caused such a vote, and nobody executes a skipped round's block. Seeds 51009655, 51009835, 51013164 |
+| An honest block is valid in time | Not owed by a validator that holds a skip certificate for its round, if an honest validator voted to skip that round or a later one before the block was proposed | No delay of the block can have caused such a vote, and nobody executes a skipped round's block. Seeds 51009655, 51009835, 51013164 |
 | Checks on the core thread, for each peer | They count from when their message reached the node. The bound is the same | Four minutes of an honest peer's certificates were charged to the moment at which a pause ended. Seed 51008371 |
 | Who may tell everyone of a certificate | Also a validator whose certificate has no other honest signer | Five attackers of seven chose their own collector. Under a third cannot. Seed 51016613 |
 | A halt leaves evidence | Evidence on a disk that the scenario then took away counts, and is verified like any other | The only honest node had stored it. Seed 51004340 |
