@@ -44,18 +44,33 @@ A peer is charged afterwards, so each colluder gets one message through, whateve
 | **A message's kind decides its lane, and what cannot cost a check goes first** | A shard waited 6 and 4 ms in two runs of the same attack |
 
 **Not mended:** a vote or a header still waits behind those forgeries, once in 256 slots. **Not measured on a real node:** a flood in the shards' own lane, which only the credit bounds.
-**Calculated:** among 1,200, one check puts an honest leader in debt, and a flood could then hold its next messages for about a second.
+**Calculated:** among 1,200, one check puts an honest leader in debt, and a flood could then hold its next messages for about a second. And the honest voter whose share
+completes a spoiled quorum is charged for the whole search, which can keep it in debt for half an hour.
 
 ## What `explore` finds again
 
-@@REFIND@@
+`cargo xtask refind`, once, before the later changes to starting and fetching. The audits' findings had `--first-seed 81000000 --seeds 2400`, and the three attacks
+`--first-seed 83000000 --seeds 6000`, of which about one in eleven is a siege. Every entry applies and builds.
+
+| Finding | After seeds | Seen as |
+|---|---|---|
+| 17, the junk vote | 1,199 | Too many checks fail on the core thread |
+| 18, parking. Long messages are gone, so it is the inbox's room that goes to whoever comes first | 7 | An honest peer finds no room |
+| 19, credit spent together | **Missed,** with only the pooling out. Then 583 on the same seeds, by hand, with shards behind signed messages again as well | Colluders take 0.51 s ahead of a shard, which is barely over the bound |
+| 1 | Its guard fails | No run can show it, since nothing is executed before its header |
+| 2 | **Missed** | Only a near round's leader can now send junk. Whether any seed can still show it is not known |
+| 4, 7, 10 | 1 each | A resumer's marks are too low; no recovery; an announcement by one who does not collect |
+| 5 | 184, but **doubtful** | A late transfer. That also happens with every fix in, and it is no conflicting vote |
+| 6 | 736 | No recovery |
+| 8 | **Missed** | It took 2,396 seeds in entry 41, so this search was too short to tell |
+| 9, 13, 16 | 182, 1,250, 130 | Too many replies; an honest block is late; too low a fee |
 
 **A wrong guess: that forging at random would find the junk vote.** It was missed in 2,000 seeds, and with more forgeries in over 3,400. A victim checks only the first forgery, and that was
 probably nearly always of another kind. Now a crowd's plan chooses its one forgery. That, and the three checks, were written with the attacks in sight.
 
 **Open, with every mend in.** Of 365 scenarios in `explore --sieges --first-seed 84000000 --seeds 4000`, three fail. In 84000478 and 84000878 colluders took 0.65 and 1.01 s
-ahead of an honest message in the shards' lane. Its sender was probably in debt, but they were not traced. 84002966 breaks `inclusion`, and so do 81000577 and 81001063 with `--unscripted`,
-in which restarted validators do not vote for a minute.
+ahead of an honest message in the shards' lane. Its sender was probably in debt, but they were not traced. 84002966 breaks `inclusion`, and so do 83002894, 81000577 and 81001063 with `--unscripted`.
+In the last two, restarted validators do not vote for a minute.
 
 ## Seven seeds that failed
 
