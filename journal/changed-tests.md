@@ -646,3 +646,11 @@ Awaiting a second reader. All were changed with the behaviour that they pinned.
 | `an_abandoned_block_loses_its_body_and_keeps_its_header_and_certificate` | Now `…leaves_only_its_certificate`: the header must be gone | Evidence needs only certificates |
 | The helper `asked_for_pieces` in `sync/tests.rs` | It leaves out requests for rounds above the highest certificate too | It is meant to leave out what is asked on the word of the clock, and knew those by their asking for bodies. The far ones ask for none, which failed `what_does_not_come_is_asked_for_again…` |
 | The helper `polled` there | It leaves out polls that ask for no bodies, and a new test counts those | After a long silence one goes with every eighth far request, which failed the count of three in `an_informant_is_polled_once…` |
+
+## The slow chain of `cargo xtask monitoring`
+
+Awaiting a second reader.
+
+| Test | Change | Why |
+|---|---|---|
+| `each_alert_fires_where_it_should_and_nowhere_else_and_each_panel_has_data` | The slow chain has 4 validators and hops of 0.45 slots, for 3 and a third. The test now first requires that most of its blocks take over a slot. The rule, and the alerts expected, are the same | It failed once the rules for starting and for a block's date had changed. Only 3 of that chain's 29 blocks then took over a slot, which is the rule's very threshold, so it no longer made the fault |

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
-use tessel_client::Outcome;
+use tessel_client::{Outcome, RoundSummary};
 use tessel_protocol::{Height, ValidatorId};
 use tokio::time::sleep;
 
@@ -29,7 +29,7 @@ const EXPECTED: [(&str, &[u16], &[&str]); 11] = [
     ("muted", &[3], &["SkippedRounds", "Unheard"]),
     ("alone", &[0], &["IncompatiblePeers", "NotCatchingUp", "NotVoting", "ValidatorsMissing"]),
     ("alone", &[1, 2], &["Down"]),
-    ("slow", &[0, 1, 2], &["SlowFinality"]),
+    ("slow", &[0, 1, 2, 3], &["SlowFinality"]),
     ("offender", &[0, 1, 2, 3], &["NewOffender"]),
     ("forked", &[0], &["Fork", "NewOffender"]),
     ("ailing", &[0], &["ApiFailing", "ApiOverloaded"]),
@@ -56,8 +56,8 @@ fn each_alert_fires_where_it_should_and_nowhere_else_and_each_panel_has_data() {
             net.configs[0].api.waiting_per_client = 1;
             net
         }),
-        launch("slow", 3, &|mut net| {
-            net.delay = slot / 3;
+        launch("slow", 4, &|mut net| {
+            net.delay = slot * 9 / 20;
             net
         }),
         launch("alone", 3, &|net| net),
@@ -72,12 +72,16 @@ fn each_alert_fires_where_it_should_and_nowhere_else_and_each_panel_has_data() {
 }
 
 async fn misbehave(
-    [healthy, stalled, muted, offender, forked, ailing, _, alone]: &mut [Net; 8],
+    [healthy, stalled, muted, offender, forked, ailing, slow, alone]: &mut [Net; 8],
     slot: Duration,
     time: Duration,
 ) {
     // Prometheus must first see all of them well.
     sleep(15 * slot).await;
+    let rounds: Vec<RoundSummary> = slow.client().endpoint().get("/v1/rounds").await.unwrap();
+    let times = Vec::from_iter(rounds.iter().filter_map(|round| round.finalized_ms));
+    let late = times.iter().filter(|&&ms| ms > slot.as_millis() as i64).count();
+    assert!(2 * late > times.len(), "the slow chain is not slow: its blocks took {times:?} ms");
     let end = Instant::now() + time;
     [2, 3].into_iter().for_each(|number| stalled.stop(number));
     muted.mute(3);
