@@ -79,6 +79,7 @@ order in which they were first committed, and each gives its date. They describe
 | [74](74-versions-and-moves.md) | How does the wire change, and a validator move, with 1,200 operators? | A release writes one version and reads several. A signed address is taken when a token comes back from it and the old one is silent | Yes. Drilled on seven processes only |
 | [75](75-doubled-keys-and-thin-links.md) | When should a node stop for its own signature, and what does fetching do to a thin link? | For a vote above its marks, once it has rejoined. It overflows the link and still catches up, so the pace is a setting | Yes |
 | [76](76-room-to-grow.md) | How do restarts, blocks and writes stay small with millions of accounts? | Snapshots are patches to chunks, a start adds the blocks up, and addresses are in a trie | Yes. A start still hashes every account |
+| [77](77-thin-blocks-in-a-backlog.md) | Why are some blocks nearly empty while transfers wait? | The leader proposes before it has the next nonces, or has checked them | Yes. Not mended |
 | [78](78-an-hour-without-finality.md) | What bounds memory while nothing is final? | Older blocks are executed again from the disk, and only applied ones are indexed | Yes. Reports then lag by a thirtieth of the stall |
 | [79](79-trusted-checkpoints.md) | How does a node join an old chain, or return from far behind? | From a header and its two certificates, filling in the rest backward; far headers are asked for at once | Yes. The siege's slowest row is still late |
 | [80](80-a-core-thread-that-takes-time.md) | How can the simulator starve a node, and what keeps forged certificates from holding up shards? | It runs the real inbox and charges each step, and a few attackers can stand for 399. A message's kind decides its lane | Mostly. Votes still wait behind forgeries, and two seeds hold a shard too long |
