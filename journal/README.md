@@ -70,7 +70,7 @@ order in which they were first committed, and each gives its date. They describe
 | [60](60-whoever-holds-most.md) | How does the API serve each client whatever the others do? | Whoever holds most of a full quota gives way, and work takes turns by client | Yes. Many addresses still get many shares |
 | [61](61-keys-at-rest.md) | How are keys kept off a networked machine, or off its disk? | Three commands and one mnemonic for wallets; one EIP-2335 keystore for a validator | Yes |
 | [62](62-one-function.md) | How is the code held to the spec, so that a missing vote fails too? | Both are one function from an input to outputs, compared on random inputs and on real traces | Yes |
-| [63](63-models-without-a-clock.md) | How can TLC check that same function? | Its timers have names, and the model says which have run out | Yes. Progress is checked over two rounds only |
+| [63](63-models-without-a-clock.md) | How can TLC check that same function? | Its timers have names, and the model says which have run out | Yes. [82](82-a-model-with-a-clock.md) adds a model with a clock, and longer pasts |
 | [64](64-attacking-the-rounds.md) | How does the lab attack timers that are local? | Four roles that read ten choices, which a seed or a scenario makes. `sabotage` is the worst mix found | The mix was chosen before the timers' last change |
 | [70](70-a-bridge.md) | How does a contract check a receipt of 1,200 validators, and stop at a fork? | Keys as code, absentees subtracted, tokens minted, and a delay for watchers. 971,000 gas for the worst block | Yes. A deposit has 0.6% of its gas to spare |
 | [71](71-a-withdrawal-queue.md) | How is each withdrawal paid once, whatever crashes or lies? | An order keeps one nonce, and each signature is saved in a numbered entry before it is sent | Yes. The journal only grows |
@@ -83,5 +83,7 @@ order in which they were first committed, and each gives its date. They describe
 | [78](78-an-hour-without-finality.md) | What bounds memory while nothing is final? | Older blocks are executed again from the disk, and only applied ones are indexed | Yes. Reports then lag by a thirtieth of the stall |
 | [79](79-trusted-checkpoints.md) | How does a node join an old chain, or return from far behind? | From a header and its two certificates, filling in the rest backward; far headers are asked for at once | Yes. The siege's slowest row is still late |
 | [80](80-a-core-thread-that-takes-time.md) | How can the simulator starve a node, and what keeps forged certificates from holding up shards? | It runs the real inbox and charges each step, and a few attackers can stand for 399. A message's kind decides its lane | Mostly. Votes still wait behind forgeries, and two seeds hold a shard too long |
+| [81](81-a-thousand-mutants.md) | How much of the code do the spec and the tests really hold? | All of cargo-mutants' changes in one build, each held to the spec and then to the tests. Events now come from the work itself | Yes. The spec says little of the replica's bookkeeping |
+| [82](82-a-model-with-a-clock.md) | How can TLC check five slots, and drive the real code? | One run for each plan of faults and delays, on the whole function. It found a late restart | Yes. Nobody in it is Byzantine |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
