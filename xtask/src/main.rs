@@ -70,7 +70,7 @@ enum Task {
         /// Plant only the bugs whose name contains this.
         filter: Option<String>,
     },
-    /// Measure how many of cargo-mutants' changes the spec catches, and the tests. It takes hours of processor time.
+    /// Measure how many of cargo-mutants' changes the spec catches, and the tests. Half an hour on four cores.
     Mutants(mutants::Options),
     /// Take the audits' fixes out one at a time, and see how soon `explore` finds each bug unscripted.
     Refind(refind::Options),

@@ -6,7 +6,7 @@ use tessel_signer::SignerError;
 
 use super::*;
 use crate::event::Detail;
-use crate::validator::unless_refused;
+use crate::validator::{unless_refused, view};
 
 const PEER: ValidatorId = ValidatorId(1);
 
@@ -77,4 +77,13 @@ fn only_a_question_with_a_nonce_tells_the_rules_that_its_asker_is_starting() {
 fn a_refusal_costs_a_vote_and_a_failed_disk_stops_the_node() {
     assert!(matches!(unless_refused::<()>(Err(SignerError::NoRecord)), Ok(None)));
     assert!(unless_refused::<()>(Err(SignerError::Poisoned)).is_err());
+}
+
+#[test]
+fn the_rules_are_shown_about_how_many_bytes_the_pool_would_take() {
+    let bytes = view::of(&Bench::new().blocks, None, 1_000).waiting_bytes;
+    assert!(
+        (64_000..128_000).contains(&bytes),
+        "each transfer has a signature and little else, and not {bytes}"
+    );
 }
