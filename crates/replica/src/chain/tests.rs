@@ -1,3 +1,5 @@
+mod edges;
+
 use std::sync::Arc;
 
 use tessel_protocol::{BodyRef, Evidence, Time, ValidatorId, Vote, fixture};

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use tessel_protocol::{Certificate, Evidence, ValidatorId, fixture};
 use tessel_store::{Batch, Step};
 
-use super::advancing::PATIENCE_ROUNDS;
-use super::*;
+use crate::chain::advancing::PATIENCE_ROUNDS;
+use crate::chain::*;
 use crate::event::Event;
 use crate::message::Best;
 use crate::notice::Notice;
