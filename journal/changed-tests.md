@@ -654,3 +654,14 @@ Awaiting a second reader.
 | Test | Change | Why |
 |---|---|---|
 | `each_alert_fires_where_it_should_and_nowhere_else_and_each_panel_has_data` | The slow chain has 4 validators and hops of 0.45 slots, for 3 and a third. The test now first requires that most of its blocks take over a slot. The rule, and the alerts expected, are the same | It failed once the rules for starting and for a block's date had changed. Only 3 of that chain's 29 blocks then took over a slot, which is the rule's very threshold, so it no longer made the fault |
+
+## Checks of the spec
+
+Awaiting a second reader.
+
+| Test | Change | Why |
+|---|---|---|
+| The planted bug "forgetting the skip certificate on restart" | `limping.json` keeps its five restarts, and has ten more in 80 more seconds. The bug, the seed and the rule that it must break are the same | The bug shows only if a skip certificate is the highest when the node stops. Once the rules for starting had changed, none of the five stops fell there, so the bug had no effect |
+| `Progress`, in checks.toml | `Led` is now `Leaders`, which gives the same leaders | So that any may lead the past |
+| `Together.tla` | A ping whose time no clock showed need not be in its sender's trace | The host sends those to see who is alive, outside the rules. They failed `cargo xtask traces` |
+| The planted bug "believing any signature" | Now only a certificate's is believed. The scenario and the rule are the same | Forged evidence was believed too, and once it came first every trace was rejected for accusing the honest, before the rule that this bug is for |
