@@ -14,7 +14,7 @@ a wallet's four nodes frozen, the SDK's p99 was 26 s. The prototype of rounds ha
 | Question | Chosen | Rejected |
 |---|---|---|
 | How long to wait on "pending"? | A block's interval and 3/16 of a slot, from the genesis: 1.75 s or 4.75 s | A flat 1.5 s would resend most transfers at one block a slot. A learned percentile can be stretched by the very node that it is to catch |
-| How to tell frozen from pending? | The first request does not wait, so 1 s of silence is enough. It costs each payment a second request | One long request, after which a frozen node costs the whole 4.75 s |
+| How to tell frozen from pending? | The first request does not wait, so 0.6 s of silence is enough. (It was 1 s, and the figures below are of that. With a third frozen, 0.6 s took 0.4 s off the p99.) It costs each payment a second request | One long request, after which a frozen node costs the whole 4.75 s |
 | Who has worked? | Only the node that was called last | Whoever brings the receipt. A censor has it as soon as the node that did the work |
 | When to move home? | Whenever the home makes the client call another, to the node with the fewest such strikes in a row | A rate of failures for each node: one slow block delays thousands of calls at once, and makes every node look alike. Staying while the others' records are worse: a node could serve one call in a hundred |
 

@@ -14,7 +14,7 @@ const MAX_GROWTH: u64 = 4;
 /// How long after calling a node to call another too. Only the genesis sets it, so no node can stretch it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Patience {
-    /// While the node has said nothing. One that works answers at once.
+    /// While the node has said nothing. One that works answers at once, and this is two round trips across the Earth.
     pub silent_ms: u64,
     /// Once it has said "pending": the gap between two blocks, and the time to finalize one.
     pub pending_ms: u64,
@@ -28,7 +28,7 @@ impl Patience {
     }
 
     pub fn new(slot_ms: u64, blocks_per_slot: u64) -> Self {
-        let silent_ms = (slot_ms / 4).max(MIN_SILENCE_MS);
+        let silent_ms = (3 * slot_ms / 20).max(MIN_SILENCE_MS);
         let pending_ms = (slot_ms / blocks_per_slot + 3 * slot_ms / 16).max(silent_ms);
         Self { silent_ms, pending_ms, pause_ms: slot_ms / 2 }
     }

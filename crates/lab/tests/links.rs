@@ -59,6 +59,9 @@ fn simulate(name: &str, change: impl FnOnce(&mut Scenario)) -> Figures {
 fn on_the_slowest_promised_links_each_block_is_final_within_three_slots() {
     let Outcome { figures, finality_ms, .. } = run(&light("slow-links"));
     assert!(finality_ms <= 3 * SLOT_MS, "{finality_ms} ms");
+    // The report counts from the start of the beat in which a block's round began.
+    let from_beat = &figures.block_finality_ms;
+    assert!(from_beat.p50 <= 3 * SLOT_MS && from_beat.max <= 3 * SLOT_MS + SLOT_MS / 4, "{from_beat:?}");
     assert!(figures.wait_ms.max <= 6 * SLOT_MS, "{:?}", figures.wait_ms);
 }
 
