@@ -46,7 +46,7 @@ impl Consensus {
         share: Share,
         again: bool,
     ) {
-        if self.is_settled(key) && again && crate::on("answer") {
+        if self.is_settled(key) && again {
             self.act(Action::Answer(from, Signal::Certified));
         }
         if !self.is_open(key) {
@@ -92,7 +92,7 @@ impl Consensus {
     /// A new certificate of `round` has come. Its collectors pass it on even if it came from another, who may have
     /// told nobody else.
     pub(crate) fn pass_on(&mut self, round: Round) {
-        self.collector.has_news |= crate::on("pass-on") && self.roster.collectors(round).contains(&self.me);
+        self.collector.has_news |= self.roster.collectors(round).contains(&self.me);
         self.poll_at_once();
     }
 

@@ -90,7 +90,7 @@ impl Consensus {
     }
 
     pub(crate) fn is_wary(&self) -> bool {
-        crate::on("wary") && self.present.round < self.wary_until
+        self.present.round < self.wary_until
     }
 
     fn enter(&mut self, round: Round) {
@@ -102,9 +102,7 @@ impl Consensus {
         if self.present.step == Step::Entered {
             self.present.step = Step::Waiting;
             let to = self.others(self.roster.collectors(self.present.round - 1));
-            if crate::on("tell") {
-                self.act(Action::Tell { to, signal: Signal::Certified });
-            }
+            self.act(Action::Tell { to, signal: Signal::Certified });
         }
     }
 }

@@ -35,7 +35,7 @@ impl Consensus {
         self.hear(from);
         if round == self.present.round && from == self.leader(round) && self.present.lead == Lead::Silent {
             self.present.lead = Lead::Called;
-            if crate::on("call-voids") && self.now <= self.present.entered + 2 * self.hop() {
+            if self.now <= self.present.entered + 2 * self.hop() {
                 self.forget_skip_votes();
             }
         }
@@ -58,14 +58,10 @@ impl Consensus {
     /// as well: its room would be lost.
     fn date(&self, view: &View) -> (Beat, usize) {
         let (parent, waited) = (view.head.beat, self.now.duration_since(self.present.entered));
-        let latest = self
-            .chain
-            .beat_at(if crate::on("prompt") { self.clock - waited } else { self.clock })
-            .max(parent + 1);
+        let latest = self.chain.beat_at(self.clock - waited).max(parent + 1);
         let room = |beat| self.chain.room(parent, beat).min(self.most_bytes());
         let eve = self.chain.eve_of(latest);
-        let is_short =
-            crate::on("eve") && view.waiting_bytes > room(latest) && self.most_bytes() > INLINE_BODY_BYTES;
+        let is_short = view.waiting_bytes > room(latest) && self.most_bytes() > INLINE_BODY_BYTES;
         let beat = if is_short && room(eve) >= room(latest) { eve } else { latest };
         (beat, room(beat))
     }
@@ -74,9 +70,8 @@ impl Consensus {
     /// to carry the load. But after a skip there, finality comes first, and a small block saves it a hop.
     /// That is no use against colluders, who can put a skip before every honest round.
     fn most_bytes(&self) -> usize {
-        match (self.has_slow_links(), crate::on("small") && self.present.follows_skip() && !self.is_wary()) {
+        match (self.has_slow_links(), self.present.follows_skip() && !self.is_wary()) {
             (false, _) => self.usual_bytes(),
-            (true, false) if !crate::on("large") => self.usual_bytes(),
             (true, false) => MAX_BODY_BYTES,
             (true, true) => INLINE_BODY_BYTES,
         }

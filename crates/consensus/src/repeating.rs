@@ -27,7 +27,7 @@ impl Consensus {
         if !self.repeat_at.is_some_and(|due| self.has_come(due)) {
             return;
         }
-        if has_proposed && crate::on("remind") {
+        if has_proposed {
             self.act(Action::Remind(round));
         }
         for vote in votes.into_iter().flatten() {
@@ -35,7 +35,7 @@ impl Consensus {
         }
         if let Step::Skipping(last) = step {
             self.act(Action::Skip { round, to: self.more_collectors(round), again: true });
-            if last > round && crate::on("repeat-run") {
+            if last > round {
                 self.act(Action::Skip {
                     round: last,
                     to: self.roster.collectors(last).into_iter().collect(),
@@ -50,12 +50,8 @@ impl Consensus {
 
     fn more_collectors(&self, round: Round) -> Vec<ValidatorId> {
         let mut collectors = self.roster.collectors(round);
-        collectors.extend(
-            self.roster
-                .sample(self.chain.beat_at(self.clock))
-                .into_iter()
-                .take(if crate::on("more-collectors") { COLLECTORS as usize } else { 0 }),
-        );
+        collectors
+            .extend(self.roster.sample(self.chain.beat_at(self.clock)).into_iter().take(COLLECTORS as usize));
         collectors.into_iter().collect()
     }
 }

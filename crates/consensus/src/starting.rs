@@ -189,11 +189,7 @@ impl Consensus {
             return;
         }
         let is_slow = self.now >= self.began(view) + self.chain.duration_of(ASK_INTERVAL);
-        let sample = if is_slow && crate::on("ask-sample") {
-            self.roster.sample(self.chain.beat_at(self.clock))
-        } else {
-            Vec::new()
-        };
+        let sample = if is_slow { self.roster.sample(self.chain.beat_at(self.clock)) } else { Vec::new() };
         let Phase::Asking(asking) = &mut self.start.phase else { return };
         let is_wanted = |peer: &ValidatorId| match asking.answers.get(peer) {
             answer if view.marks.is_some() && (is_stuck || sample.contains(peer)) => {

@@ -51,13 +51,8 @@ impl Consensus {
     /// Colluders can hold a skip up only until the longest honest timer, so this raises none above that.
     pub(crate) fn strike(&mut self) {
         let longest = self.chain.beat_duration() + MOST_HOPS * self.hop() + self.chain.slot_duration();
-        let strikes = if crate::on("overdue") && self.now > self.present.entered + longest {
-            OVERDUE_STRIKES
-        } else {
-            1
-        };
-        self.strikes =
-            (self.strikes + strikes).min(if crate::on("strikes") { MOST_STRIKES } else { FREE_STRIKES });
+        let strikes = if self.now > self.present.entered + longest { OVERDUE_STRIKES } else { 1 };
+        self.strikes = (self.strikes + strikes).min(MOST_STRIKES);
     }
 
     pub(crate) fn forgive(&mut self) {
@@ -89,8 +84,7 @@ impl Consensus {
     }
 
     pub(crate) fn usual_bytes(&self) -> usize {
-        (crate::knob("USUAL", USUAL_BYTES as u64) as usize)
-            .max(MAX_SLOT_BYTES / self.chain.beats_per_slot() as usize)
+        USUAL_BYTES.max(MAX_SLOT_BYTES / self.chain.beats_per_slot() as usize)
     }
 
     fn time_to_send(&self, bytes: usize) -> Duration {
@@ -101,13 +95,6 @@ impl Consensus {
     /// The time for anyone to get the highest justified block once it has heard of it, and as long again to execute it.
     fn time_to_fetch(&self, view: &View) -> Duration {
         let is_held = view.head.checkpoint.round >= self.justified;
-        if crate::knob("NOFETCH", 0) > 0 {
-            return self.hop()
-                + self.time_to_send(if is_held { view.head.bytes } else { self.usual_bytes() });
-        }
-        if !crate::on("fetch-time") {
-            return Duration::ZERO;
-        }
         FETCH_HOPS * self.hop()
             + 2 * self.time_to_send(if is_held { view.head.bytes } else { self.usual_bytes() })
     }
@@ -120,9 +107,6 @@ impl Consensus {
     /// How long a leader waits after a skip (L3). On slow links promise 5 leaves no time for the measured hop,
     /// and only hidden certificates call for it. So that counts only once one has turned up.
     pub(crate) fn leaders_wait(&self) -> Duration {
-        if !crate::on("wait") {
-            return Duration::ZERO;
-        }
         WAIT_HOPS * if self.is_wary() { self.hop() } else { self.struck_hop() }
     }
 
@@ -137,11 +121,7 @@ impl Consensus {
         let by_clock = self.when(self.chain.time_of(view.head.beat + 1));
         let at_most =
             self.present.entered + self.chain.beat_duration() + self.chain.duration_of(EARLY_INTERVAL);
-        if view.head.checkpoint == self.chain.origin() || !crate::on("clock-behind") {
-            by_clock
-        } else {
-            by_clock.min(at_most)
-        }
+        if view.head.checkpoint == self.chain.origin() { by_clock } else { by_clock.min(at_most) }
     }
 
     /// When an honest leader has proposed at the latest, whatever the one before it did.
@@ -157,10 +137,7 @@ impl Consensus {
     pub(crate) fn end(&self, view: &View) -> Time {
         let body = self.time_to_send(view.proposed.map_or(0, |block| block.bytes));
         let paused = if view.is_executing { self.chain.slot_duration() } else { self.present.paused };
-        self.proposed_by(view)
-            + ROUND_HOPS * self.hop()
-            + body * u32::from(crate::on("body-time"))
-            + paused * u32::from(crate::on("pause"))
+        self.proposed_by(view) + ROUND_HOPS * self.hop() + body + paused
     }
 
     pub(crate) fn count_pause(&mut self, view: &View) {

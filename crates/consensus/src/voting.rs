@@ -19,7 +19,7 @@ impl Consensus {
         let highest = link.map_or(self.present.promise, |link| link.source().round.max(self.present.promise));
         for block in &view.justified {
             let (vote, round) = (Vote::Finalize { target: block.checkpoint }, block.checkpoint.round);
-            if self.finalized < round && (round <= highest || !crate::on("promise")) && marks.permit(&vote) {
+            if self.finalized < round && round <= highest && marks.permit(&vote) {
                 if !block.is_kept {
                     return; // S7. The disk is at work, and a later vote must not overtake this one.
                 }
@@ -45,7 +45,7 @@ impl Consensus {
         // has dragged out would leave the next leader none to make up for that. A wrong clock must cost one quick round at most.
         let is_prompt = block.beat == view.head.beat + 1 || opens <= self.present.entered + self.hop();
         let is_due = block.parent.round >= lowest_parent
-            && (is_prompt || !crate::on("prompt") || self.present.follows_skip() || self.has_slow_links())
+            && (is_prompt || self.present.follows_skip() || self.has_slow_links())
             && self.present.round <= view.synced_round
             && marks.permit(&link)
             && self.has_come(opens);

@@ -21,9 +21,7 @@ pub(super) fn code(bytes: usize) -> Code {
 /// five. Of `m` shards, `0.6 m` then arrive, give or take `0.49 √m`. This is the least `m`, from
 /// twice `needed` up, that leaves four such deviations to spare: `0.6 m - 2 √m ≥ needed`.
 fn total(needed: usize) -> usize {
-    static R: std::sync::LazyLock<usize> =
-        std::sync::LazyLock::new(|| std::env::var("K_RATE").map_or(2, |v| v.parse().unwrap()));
-    let mut total = *R * needed;
+    let mut total = 2 * needed;
     while (3 * total - 5 * needed).pow(2) < 100 * total {
         total += 1;
     }

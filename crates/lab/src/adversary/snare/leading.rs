@@ -143,7 +143,7 @@ impl Lead {
         let parent = self.parent(hand);
         let mut header = hand.empty_child(parent, self.round)?;
         let mut time = hand.now + self.lead_ms(hand);
-        if parent.round + 1 == self.round && tessel_consensus::on("prompt") {
+        if parent.round + 1 == self.round {
             // The latest date that still gets every honest vote (L4).
             let hops = hand.honest().into_iter().filter_map(|it| Some(hand.timers_of(it)?.hop));
             let latest = self.entered.unwrap_or(hand.now) + hops.min().unwrap_or_default();
@@ -161,7 +161,7 @@ impl Lead {
             Block::Small => SMALL_BYTES,
             Block::Medium => 8 * SMALL_BYTES,
             Block::Full if hand.chain.beats_per_slot() == 1 => room,
-            Block::Full => room.min(tessel_consensus::knob("USUAL", FULL_BYTES as u64) as usize),
+            Block::Full => room.min(FULL_BYTES),
         };
         let Some(state) = state_after(hand, parent).filter(|_| bytes > 0) else {
             return Some((header, Bytes::new()));
