@@ -188,13 +188,6 @@ AbsentFrom(s, round)   == s.silent_leaders[round] + 2 * Hop(s)
 IsAbsent(s, round)     == IsSilent(s, round) /\ HasCome(s, "absent", AbsentFrom(s, round))
 AwaitAbsence(s, round) == IF IsSilent(s, round) THEN Await(s, AbsentFrom(s, round)) ELSE s
 
-(* One that is starting cannot lead, and its question says so.              *)
-OnAsked(s, from) ==
-    LET rounds == {round \in s.round .. s.round + LongestRun - 1 : Leader(round) = from}
-    IN  IF rounds = {} THEN s ELSE PollAtOnce([s EXCEPT !.silent_leaders = [round \in rounds |-> 0] @@ @])
-
-ForgetStarters(s) == [s EXCEPT !.silent_leaders = [round \in {round \in DOMAIN @ : @[round] > 0} |-> @[round]]]
-
 SkipVote(round, to, again) == <<"Skip", [round |-> round, to |-> to, again |-> again]>>
 
 RECURSIVE CastSkips(_, _, _)
@@ -234,7 +227,6 @@ Repeat(s) ==
         Again(vote) == Only(vote # None, <<"Vote", [vote |-> vote, to |-> MoreCollectors(s, vote.target.round), again |-> TRUE]>>)
         repeats == Only(s.lead = "proposed", <<"Remind", s.round>>) \o Again(s.finalizing) \o Again(s.justifying)
                    \o Only(s.skipping # None, SkipVote(s.round, MoreCollectors(s, s.round), TRUE))
-                   \o Only(s.skipping \notin {None, s.round}, SkipVote(s.skipping, Collectors(s.skipping), TRUE))
         next == s.now + RepeatInterval
     IN  IF s.lead # "proposed" /\ s.finalizing = None /\ s.justifying = None /\ s.skipping = None THEN [s EXCEPT !.repeat_at = None]
         ELSE IF s.repeat_at = None THEN s
@@ -291,8 +283,7 @@ OnAnswer(s, from, standing) ==
 
 StartOver(s) == PollAtOnce([Asking(s.now) @@ s EXCEPT !.finalizing = None, !.justifying = None])
 
-Began(s, view)    == Max(s.entered, NextBeat(s, view))
-StallsAt(s, view) == Began(s, view) + SlotLength + StruckTime(s)
+StallsAt(s, view) == Max(s.entered, NextBeat(s, view)) + SlotLength + StruckTime(s)
 
 NoticeStall(s, view) ==
     LET head == view.head.checkpoint.round
@@ -307,11 +298,10 @@ Recorded(s) == {peer \in DOMAIN s.answers : Rule("L12 only those with a record c
 Stalled(s)  == {peer \in DOMAIN s.answers : /\ s.answers[peer][1] = "Stalled"
                                             /\ Rule("L12 a stall counts once its head is held", s.answers[peer][2] <= s.head)}
 
-(* A chain that has stopped is asked again, and a slow one by a sample.     *)
+(* Only a chain that has stopped is asked again.                            *)
 Ask(s, view) ==
-    LET again == IF ~s.has_record THEN {}
-                 ELSE IF HasCome(s, "stall", StallsAt(s, view)) \/ s.round > s.finalized + StalledRounds THEN Validators
-                 ELSE IF HasCome(s, "slow", Began(s, view) + AskInterval) THEN Range(Sample(BeatAt(s.clock))) ELSE {}
+    LET isStuck == HasCome(s, "stall", StallsAt(s, view)) \/ s.round > s.finalized + StalledRounds
+        again == IF s.has_record /\ isStuck THEN Validators ELSE {}
         to   == ((again \ Stalled(s)) \cup (IF s.last_signed = None THEN Validators \ Recorded(s) ELSE {})) \ {s.me}
         next == Await([s EXCEPT !.ask_at = s.now + AskInterval], s.now + AskInterval)
     IN  Upon(s, "ask", s.ask_at, IF to = {} THEN next ELSE Act(next, <<"Ask", to>>))
@@ -330,8 +320,8 @@ GoOn(s, view) ==
                    THEN [s EXCEPT !.last_signed = LastSigned(s)] ELSE s
         isNeeded == /\ Rule("L12 only a record is resumed from", s.has_record)
                     /\ Rule("L12 resuming needs a stalled quorum", Cardinality(Stalled(s)) + 1 >= Quorum)
-        needed   == IF isNeeded THEN ForgetStarters([bounded EXCEPT !.is_stalled = TRUE]) ELSE bounded
-        Signing(how, floor) == Act([needed EXCEPT !.floor = floor, !.has_record = TRUE, !.has_store = TRUE], <<how, floor>>)
+        Signing(how, floor) == Act([bounded EXCEPT !.floor = floor, !.has_record = TRUE, !.has_store = TRUE, !.is_stalled = @ \/ isNeeded],
+                                   <<how, floor>>)
     IN  IF ~view.head.is_kept THEN Ask(bounded, view)
         ELSE IF bounded.last_signed # None /\ s.head >= bounded.last_signed THEN Signing("Rejoin", Above(s.head, s.head, s.head))
         ELSE IF isNeeded THEN Signing("Resume", ResumedAbove(s))
@@ -363,7 +353,6 @@ Handle(before, clock, input, forged) ==
           [] input[1] = "Skipped"    -> OnSkipped(s, input[2])
           [] input[1] = "Signal"     -> OnSignal(s, input[2].from, input[2].signal, forged)
           [] input[1] = "Answer"     -> OnAnswer(s, input[2].from, input[2].standing)
-          [] input[1] = "Asked"      -> OnAsked(s, input[2])
           [] input[1] = "RecordLost" -> StartOver(s)
 
 (* When the clock shows this, the validator must be polled.                 *)

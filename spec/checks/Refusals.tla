@@ -92,7 +92,7 @@ Cases == <<
          \o Signing \o Valid(Other.target) \o Signed(Other)),
     Case("a node proposes only what its rules decide", Signing \o At("proposed", A)),
     Case("S2 a proposal's parent is justified",
-         Signing \o With(Given(<<"Asked", 1>>), [actions |-> <<<<"Propose", [round |-> 2, parent |-> A]>>>>]) \o At("proposed", B)),
+         Signing \o With(Given(<<"Skipped", 0>>), [actions |-> <<<<"Propose", [round |-> 2, parent |-> A]>>>>]) \o At("proposed", B)),
     Case("S8 a skip vote is within a run of a synced certificate", Signing \o Line("voted_to_skip", [round |-> LongestRun + 1])),
 
     Case("the rules are given only accepted certificates", Starting \o Given(<<"Certified", LinkTo(A)>>)),

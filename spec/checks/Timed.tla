@@ -135,7 +135,7 @@ Receive(place) ==
         news == Only(highest.justified \notin node.justified \cup {0}, <<"Certified", Link(highest.justified)>>)
                 \o Only(highest.finalized \notin node.finalized \cup {0}, <<"Certified", FinalizeVote(Block(highest.finalized))>>)
                 \o Only(highest.skipped >= node.rules.round, <<"Skipped", highest.skipped>>)
-                \o message.inputs \o Only(message.asks = "status", <<"Asked", from>>)
+                \o message.inputs
         answer == IF message.asks = "status"
                   THEN With(node, [inputs |-> <<<<"Answer", [from |-> v, standing |-> Standing(node.rules)]>>>>] @@ Blank)
                   ELSE IF message.asks = "blocks" THEN With(node, [blocks |-> Ancestry(Top(Kept(node)))] @@ Blank)

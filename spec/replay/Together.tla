@@ -12,11 +12,10 @@ Everyones(events)          == UNION {LinesOf(validator, events) : validator \in 
 InputOf(from, line) ==
     CASE line.event = "signalled" -> <<"Signal", [from |-> from, signal |-> line.signal]>>
       [] line.event = "answered"  -> <<"Answer", [from |-> from, standing |-> line.standing]>>
-      [] line.event = "asked"     -> <<"Asked", from>>
 
 Inputs == TLCEval([from \in Traced |->
     UNION {{<<to, InputOf(from, line)>> : to \in IF line.to = None THEN Traced ELSE line.to \cap Traced}
-           : line \in LinesOf(from, {"signalled", "answered", "asked"})}])
+           : line \in LinesOf(from, {"signalled", "answered"})}])
 
 VotesSent == TLCEval([from \in Traced |-> {line.vote : line \in LinesOf(from, {"sent"})}])
 SkipsSent == TLCEval([from \in Traced |-> {line.round : line \in LinesOf(from, {"voted_to_skip"})}])
@@ -32,7 +31,7 @@ IsRollCall(input) == input[1] = "Signal" /\ input[2].signal[1] = "Ping" /\ input
 
 Holds(line) ==
     CASE line.event = "received" ->
-            LET from == IF line.input[1] = "Asked" THEN line.input[2] ELSE line.input[2].from
+            LET from == line.input[2].from
             IN  Require("nothing is received from a node that it did not send",
                         from \in Traced \ {Me} /\ ~IsRollCall(line.input) => <<Me, line.input>> \in Inputs[from])
       [] line.event = "accepted" ->

@@ -19,10 +19,10 @@ impl Consensus {
     }
 
     pub(crate) fn repeat(&mut self) {
-        let (round, step, has_proposed) =
-            (self.present.round, self.present.step, self.present.lead == Lead::Proposed);
+        let (round, has_proposed) = (self.present.round, self.present.lead == Lead::Proposed);
+        let is_skipping = matches!(self.present.step, Step::Skipping(_));
         let votes = [self.finalizing, self.present.justifying];
-        let is_unanswered = has_proposed || votes != [None; 2] || matches!(step, Step::Skipping(_));
+        let is_unanswered = has_proposed || votes != [None; 2] || is_skipping;
         self.repeat_at.take_if(|_| !is_unanswered);
         if !self.repeat_at.is_some_and(|due| self.has_come(due)) {
             return;
@@ -33,15 +33,8 @@ impl Consensus {
         for vote in votes.into_iter().flatten() {
             self.act(Action::Vote { vote, to: self.more_collectors(vote.target().round), again: true });
         }
-        if let Step::Skipping(last) = step {
+        if is_skipping {
             self.act(Action::Skip { round, to: self.more_collectors(round), again: true });
-            if last > round {
-                self.act(Action::Skip {
-                    round: last,
-                    to: self.roster.collectors(last).into_iter().collect(),
-                    again: true,
-                });
-            }
         }
         let next = self.now + self.chain.duration_of(REPEAT_INTERVAL);
         self.repeat_at = Some(next);

@@ -132,7 +132,8 @@ impl Consensus {
     /// strikes add does not count, or colluders could drag a round into a stall.
     fn notice_stall(&mut self, view: &View) -> bool {
         let (head, round) = (view.head.checkpoint.round, self.present.round);
-        let has_lasted = self.has_come(self.began(view) + self.chain.slot_duration() + self.struck_time());
+        let began = self.present.entered.max(self.next_beat(view));
+        let has_lasted = self.has_come(began + self.chain.slot_duration() + self.struck_time());
         let is_new = self.start.head.replace(head).is_some_and(|last| last != head);
         self.start.is_stalled = (self.start.is_stalled && !is_new)
             || has_lasted
@@ -142,10 +143,6 @@ impl Consensus {
         self.start.has_store =
             view.marks.is_some_and(|marks| marks.target < (view.synced_round + 1).number());
         has_lasted || round > self.finalized + STALLED_ROUNDS
-    }
-
-    fn began(&self, view: &View) -> Time {
-        self.present.entered.max(self.next_beat(view))
     }
 
     fn go_on(&mut self, view: &View) -> Option<Marks> {
@@ -172,29 +169,22 @@ impl Consensus {
             _ if is_needed => (above(sat_out, round), Action::Resume),
             _ => return None,
         };
-        if is_needed {
-            self.start.is_stalled = true;
-            self.forget_starters();
-        }
+        self.start.is_stalled |= is_needed;
         self.act(action(floor));
         Some(floor)
     }
 
-    /// Asks until enough have answered. After that, only a chain that has stopped is worth asking again. A round that is
-    /// merely slow is worth a sample: the questions of a third that restarts would otherwise keep it slow.
+    /// Asks until enough have answered. After that, only a chain that has stopped is worth asking again: the questions
+    /// of a third that restarts would keep a slow one slow.
     fn ask(&mut self, view: &View, is_stuck: bool) {
-        let Phase::Asking(asking) = &self.start.phase else { return };
-        let (ask_at, head) = (asking.ask_at, view.head.checkpoint.round);
+        let Phase::Asking(Asking { ask_at, .. }) = self.start.phase else { return };
         if !self.has_come(ask_at) {
             return;
         }
-        let is_slow = self.now >= self.began(view) + self.chain.duration_of(ASK_INTERVAL);
-        let sample = if is_slow { self.roster.sample(self.chain.beat_at(self.clock)) } else { Vec::new() };
+        let head = view.head.checkpoint.round;
         let Phase::Asking(asking) = &mut self.start.phase else { return };
         let is_wanted = |peer: &ValidatorId| match asking.answers.get(peer) {
-            answer if view.marks.is_some() && (is_stuck || sample.contains(peer)) => {
-                !answer.is_some_and(|it| is_stalled_by(it, head))
-            }
+            answer if view.marks.is_some() && is_stuck => !answer.is_some_and(|it| is_stalled_by(it, head)),
             Some(Standing::Moving | Standing::Stalled(_)) => false,
             Some(Standing::NoRecord) | None => asking.last_signed.is_none(),
         };

@@ -18,8 +18,7 @@ const BATCH_LINES: usize = 15_000;
 /// The draw is given for this many rounds after a trace's last.
 const DRAWN_AHEAD: u32 = 64;
 /// What Together.tla looks at, besides what the rules were sent.
-const SHARED: [&str; 11] = [
-    "asked",
+const SHARED: [&str; 10] = [
     "signalled",
     "answered",
     "sent",
@@ -152,7 +151,7 @@ fn shared_part(trace: &Trace) -> Trace {
         let input = &event["input"];
         let event = match name_of(event) {
             name if SHARED.contains(&name) => event.clone(),
-            _ if ["Signal", "Answer", "Asked"].iter().all(|name| input[name].is_null()) => continue,
+            _ if ["Signal", "Answer"].iter().all(|name| input[name].is_null()) => continue,
             _ => serde_json::json!({ "event": "received", "input": input }),
         };
         if seen.insert(event.to_string()) {

@@ -83,11 +83,10 @@ impl Driver {
         let anyone = self.everyone()[0];
         let coming = self.rules.round() + self.pick(&[0, 1, 2]);
         let from = self.pick(&[anyone, self.rules.leader(round), self.rules.leader(coming)]);
-        match self.pick(&[0, 1, 2, 3, 4, 4, 4, 5, 5, 6, 6, 6, 7]) {
+        match self.pick(&[0, 1, 2, 3, 4, 4, 4, 5, 5, 6]) {
             kind @ 0..=3 => self.vote(from, kind, round),
             4 => self.signal(from, Signal::Call(round)),
             5 => self.signal(from, Signal::Ping(self.clock - 7)),
-            6 => self.give(Input::Asked(from)),
             _ => self.signal(from, Signal::Certified),
         }
     }

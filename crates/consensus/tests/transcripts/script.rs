@@ -147,7 +147,6 @@ impl Stage {
                 let signal = Signal::Vote { vote: finalize(FIRST.0, 0), share: SHARE, again: false };
                 self.give(Input::Signal { from: self.leader(leads), signal });
             }
-            ["the", "leader", "of", leads, "is", "starting"] => self.give(Input::Asked(self.leader(leads))),
             ["a", "peer", "pings"] => {
                 self.give(Input::Signal { from: ValidatorId(1), signal: Signal::Ping(Time(0)) })
             }

@@ -1,11 +1,10 @@
 //! Around the rules: what they are told, and what is done with their actions.
 
-use tessel_consensus::{Action, Input, Signal};
+use tessel_consensus::{Action, Signal};
 use tessel_protocol::{Evidence, Time};
 use tessel_signer::SignerError;
 
 use super::*;
-use crate::event::Detail;
 use crate::validator::{unless_refused, view};
 
 const PEER: ValidatorId = ValidatorId(1);
@@ -59,18 +58,6 @@ fn transfers_go_to_the_leaders_of_the_first_rounds_whose_blocks_are_unseen() {
         assert_eq!(starter.validator.coming_leaders(&starter.bench.blocks), (header.round + 1, others));
         starter.see(round);
     }
-}
-
-#[test]
-fn only_a_question_with_a_nonce_tells_the_rules_that_its_asker_is_starting() {
-    let mut starter = Starter::new(Some(Marks::default()));
-    starter.bench.cx.is_traced = true;
-    let inputs = |nonce| {
-        starter.validator.on_question(&mut starter.bench.cx, PEER, nonce);
-        let Event::Detail(detail) = starter.bench.effects().events().pop()? else { return None };
-        if let Detail::Handled(handled) = *detail { Some(handled.input) } else { None }
-    };
-    assert_eq!([0, 7].map(inputs), [None, Some(Input::Asked(PEER))]);
 }
 
 #[test]
