@@ -48,7 +48,6 @@ HopOf(sent, now) == (Since(now, sent) * 11) \div 20
 MeasuredHop(s)   == IF s.open = <<>> THEN s.hop ELSE Max(s.hop, Min(HopOf(s.open[1].sent, s.now), MostHop))
 StruckHop(s)     == Min(Scaled(150 + 75 * Max(0, s.strikes - FreeStrikes)), MostHop)
 Hop(s)           == Max(MeasuredHop(s), StruckHop(s))
-HasSlowLinks(s)  == Hop(s) > SlowHop
 StruckTime(s)    == MostHops * (StruckHop(s) - LeastHop)
 
 (* The strikes after a skip. A round that was far overdue counts for more.  *)
@@ -72,7 +71,7 @@ NextBeat(s, view) ==
     LET byClock == When(s, TimeOf(view.head.beat + 1))
     IN  IF view.head.checkpoint = Genesis THEN byClock ELSE Min(byClock, s.entered + BeatLength + EarlyInterval)
 
-MostBytes(s) == IF ~HasSlowLinks(s) THEN UsualBytes ELSE IF FollowsSkip(s) /\ ~IsWary(s) THEN InlineBytes ELSE SlotBytes - HeaderBytes
+MostBytes(s) == IF Hop(s) <= SlowHop THEN UsualBytes ELSE IF FollowsSkip(s) /\ ~IsWary(s) THEN InlineBytes ELSE SlotBytes - HeaderBytes
 
 RoomAt(s, parent, beat) == Min(Room(parent, beat), MostBytes(s))
 

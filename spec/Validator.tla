@@ -173,7 +173,7 @@ Votes(s, view, marks) ==
                  /\ IsWellFormed(link) /\ Permits(marks, link)
                  /\ IF FollowsSkip(s) THEN block.parent.round >= s.finalized
                     ELSE Rule("L4 after a justified block, only its child", block.parent.round >= s.promise)
-                 /\ FollowsSkip(s) \/ HasSlowLinks(s) \/ block.beat = view.head.beat + 1 \/ opens <= s.entered + Hop(s)
+                 /\ FollowsSkip(s) \/ s.is_stalled \/ block.beat = view.head.beat + 1 \/ opens <= s.entered + Hop(s)
     IN  IF isFit /\ HasCome(s, "beat", opens) THEN CastAll(s, marks, view.justified, link)
         ELSE CastAll(IF isFit THEN Await(s, opens) ELSE s, marks, view.justified, None)
 
@@ -308,11 +308,12 @@ Ask(s, view) ==
 
 Enough(s)     == IF s.has_record THEN Max(1, (2 * N) \div 3) ELSE Quorum
 LastSigned(s) == s.round + LongestRun
-Above(head, voted, led) == Marks(2 * head, 2 * voted, led)
+Above(head, target, led) == Marks(2 * head, target, led)
 
-(* A resumer sits out the round that it finds. On slow links it may vote.   *)
+(* A resumer may vote in the round that it finds, and sign nothing else     *)
+(* there or before.                                                         *)
 ResumedAbove(s) ==
-    Above(s.head, IF Rule("L12 a resumer casts no vote in the round that it finds", HasSlowLinks(s)) THEN s.round - 1 ELSE s.round,
+    Above(s.head, 2 * s.round - (IF Rule("L12 a resumer finalizes no block of an earlier round", FALSE) THEN 2 ELSE 1),
                   IF Rule("L12 a resumer does not lead the round that it finds", FALSE) THEN s.round - 1 ELSE s.round)
 
 GoOn(s, view) ==
@@ -323,7 +324,7 @@ GoOn(s, view) ==
         Signing(how, floor) == Act([bounded EXCEPT !.floor = floor, !.has_record = TRUE, !.has_store = TRUE, !.is_stalled = @ \/ isNeeded],
                                    <<how, floor>>)
     IN  IF ~view.head.is_kept THEN Ask(bounded, view)
-        ELSE IF bounded.last_signed # None /\ s.head >= bounded.last_signed THEN Signing("Rejoin", Above(s.head, s.head, s.head))
+        ELSE IF bounded.last_signed # None /\ s.head >= bounded.last_signed THEN Signing("Rejoin", Above(s.head, 2 * s.head, s.head))
         ELSE IF isNeeded THEN Signing("Resume", ResumedAbove(s))
         ELSE Ask(bounded, view)
 

@@ -71,11 +71,10 @@ Answers ==
 (* The case that docs/protocol.md leaves open. The disk is an old copy, a   *)
 (* quorum is stalled, and nobody has shown what was forgotten. Even then,   *)
 (* it can only contradict what rests on a block above their heads, or on a  *)
-(* certificate above theirs. On slow links, a vote in their round too.      *)
+(* certificate above theirs.                                                *)
 IsLeft(message) ==
     LET IsBelow(standing) == /\ standing[1] = "Stalled"
-                             /\ \/ message.source.round > standing[2] \/ Needs(message) >= rules.round
-                                \/ HasSlowLinks(rules) /\ message.kind = "justify" /\ message.target.round = rules.round
+                             /\ message.source.round > standing[2] \/ Needs(message) >= rules.round
     IN  /\ disk = "old" /\ "the case that is left" \notin Dropped
         /\ Cardinality({peer \in Peers \cap DOMAIN rules.answers : IsBelow(rules.answers[peer])}) + Cardinality(Byzantine) + 1 >= Quorum
 
@@ -107,18 +106,23 @@ View ==
     IN  <<record, signed, disk, IF MaySign(rules) THEN <<rules.floor>> ELSE <<rules.round, rules.last_signed>>,
           {<<Of(peer), Cardinality({other \in Validators : Of(other) = Of(peer)})>> : peer \in Validators}>>
 
-NeverSlashable == \A a \in signed, b \in Later : Offence(a, b) => ~IsAllowed(b)
+(* The rest of that case: the leader of the round that it has resumed in    *)
+(* has signed two blocks.                                                   *)
+IsSecondBlock(a, b) ==
+    /\ disk = "old" /\ "the case that is left" \notin Dropped /\ a.kind = "justify" /\ b.kind = "justify"
+    /\ a.target.round = b.target.round /\ rules.floor.proposal = a.target.round
+
+NeverSlashable == \A a \in signed, b \in Later : Offence(a, b) /\ IsAllowed(b) => IsSecondBlock(a, b)
 
 (* Must fail: a validator that lost its disk does get to vote again.        *)
 NeverBack == ~(disk = "empty" /\ signed # {} /\ \E message \in Later : IsAllowed(message))
 
 (* Replacements. The last three are for broken variants.                    *)
 Always(s, timer, time) == TRUE
-Slow(s)                == TRUE
 Unchanged(s, time)     == s
 Nobody(round)          == 1
 Nobodies(beat)         == <<1>>
 OneSooner(s)           == s.round + LongestRun - 1
 OneFewer(s)            == Quorum - 1
-NoSource(head, voted, led) == Marks(0, 2 * voted, led)
+NoSource(head, target, led) == Marks(0, target, led)
 =============================================================================

@@ -5,8 +5,8 @@
 //! - **Rejoin,** with any disk. Had an earlier life signed in round R, it held a certificate of the round before (S8).
 //!   One of its signers is honest and has answered since, and that one's own certificate is at most [`LONGEST_RUN`]
 //!   rounds lower. So the answers bound R, and a head of that round is above all that was ever signed.
-//! - **Resume,** from the record, if a quorum is stalled and so may need this validator. It sits out the round that it
-//!   finds, so only the cases that `docs/protocol.md` names are left open by that.
+//! - **Resume,** from the record, if a quorum is stalled and so may need this validator. It does not lead the round that it
+//!   finds, nor vote in an earlier one. Only the case that `docs/protocol.md` names is left open by that.
 
 use std::collections::BTreeMap;
 
@@ -146,7 +146,6 @@ impl Consensus {
     }
 
     fn go_on(&mut self, view: &View) -> Option<Marks> {
-        let is_slow = self.has_slow_links();
         let Phase::Asking(asking) = &mut self.start.phase else { return None };
         let (head, round, quorum) = (view.head.checkpoint.round, self.present.round, self.chain.quorum());
         // Where a quorum is over two thirds, colluders who vote and never answer could keep a validator out for good.
@@ -157,16 +156,14 @@ impl Consensus {
         }
         let stalled = asking.answers.values().filter(|standing| is_stalled_by(standing, head)).count();
         let is_needed = stalled + 1 >= quorum && view.marks.is_some();
-        // Either way a block of the last round may still be finalized. Only in a fork could that contradict a vote.
-        let above =
-            |voted: Round, led| Marks { source: head.number(), target: voted.number(), proposal: led };
-        // On slow links promise 5 leaves no time to wait the round out. A vote in it is new, or the same as before,
-        // unless its leader has signed two blocks.
-        let sat_out = if is_slow { round - 1 } else { round };
         let (floor, action): (_, fn(_) -> _) = match asking.last_signed {
             _ if !view.head.is_kept => return None,
-            Some(last) if head >= last => (above(head, head), Action::Rejoin),
-            _ if is_needed => (above(sat_out, round), Action::Resume),
+            // The head may still be finalized: an earlier life that passed over it would have been in a later round.
+            Some(last) if head >= last => {
+                (Marks { target: head.number(), ..Marks::floor(head, head) }, Action::Rejoin)
+            }
+            // It may have led this round. A vote in it is new, or the same as before, unless the leader has signed two blocks.
+            _ if is_needed => (Marks { proposal: round, ..Marks::floor(head, round - 1) }, Action::Resume),
             _ => return None,
         };
         self.start.is_stalled |= is_needed;

@@ -17,8 +17,6 @@ use crate::{Consensus, View};
 
 /// What a message takes between most places on Earth.
 const LEAST_HOP: Interval = Interval::from_millis(150);
-/// With a longer hop than this, the links are slow.
-const SLOW_HOP: Interval = Interval::from_millis(500);
 /// Enough for the delays of promise 5.
 pub(crate) const MOST_HOP: Interval = Interval::from_millis(2_200);
 /// A third of the leaders get so many strikes by chance in one round of 256. They lengthen nothing.
@@ -72,10 +70,6 @@ impl Consensus {
     /// What a message is taken to need.
     pub fn hop(&self) -> Duration {
         self.measured_hop().max(self.struck_hop())
-    }
-
-    pub(crate) fn has_slow_links(&self) -> bool {
-        self.hop() > self.chain.duration_of(SLOW_HOP)
     }
 
     /// What strikes have added to the length of a round.

@@ -42,10 +42,11 @@ impl Consensus {
         // A quorum's clocks keep blocks from running ahead of time, which would expire transfers early.
         let opens = self.when(self.chain.time_of(block.beat)) - self.chain.duration_of(EARLY_INTERVAL);
         // A block uses up the room of all beats up to its own. One that is dated by the end of a round that its leader
-        // has dragged out would leave the next leader none to make up for that. A wrong clock must cost one quick round at most.
+        // has dragged out would leave the next leader none to make up for that. But an honest leader may enter late,
+        // or clocks be wrong, so this must neither cost two rounds in a row nor hold up one that is not being skipped.
         let is_prompt = block.beat == view.head.beat + 1 || opens <= self.present.entered + self.hop();
         let is_due = block.parent.round >= lowest_parent
-            && (is_prompt || self.present.follows_skip() || self.has_slow_links())
+            && (is_prompt || self.present.follows_skip() || self.is_stalled())
             && self.present.round <= view.synced_round
             && marks.permit(&link)
             && self.has_come(opens);

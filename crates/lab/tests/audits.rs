@@ -209,3 +209,14 @@ fn junk_that_waits_does_not_delay_an_honest_leaders_block() {
         assert!(but_for_stalls(&report).is_empty(), "seed {seed}: {:?}", report.violations);
     });
 }
+
+/// Two rules that were safe among like links each held up a round that only the slow validators' timers could end.
+#[test]
+fn neither_a_blocks_date_nor_a_restart_makes_quick_validators_wait_for_slow_timers() {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/audits");
+    let runs = [("slow-leaders", 1), ("quick-resumer", 1), ("quick-resumer", 2), ("ended-twice", 1308)];
+    runs.into_par_iter().for_each(|(name, seed)| {
+        let report = run(&Scenario::read(&folder.join(name)).unwrap(), seed, |_| {});
+        assert_eq!(report.violations, [], "{name}, seed {seed}");
+    });
+}

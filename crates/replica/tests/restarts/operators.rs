@@ -8,7 +8,7 @@ use tessel_store::{MemoryEngine, Store};
 use super::*;
 
 /// The victim has rejoined, and its vote is in each of the last thirty certificates.
-fn veteran(size: u16) -> (Attack, Arc<Chain>, State) {
+pub fn veteran(size: u16) -> (Attack, Arc<Chain>, State) {
     let genesis = State::new(vec![Account { address: Address([1; 32]), balance: 0, nonce: 0 }], 0).unwrap();
     let founded = Genesis { state: genesis.summary(), ..fixture::genesis(size) };
     let chain = Arc::new(Chain::with_scheme(founded, Box::new(Credulous)).unwrap());
@@ -26,7 +26,7 @@ fn tell(attack: &mut Attack, standing: Standing) {
     }
 }
 
-fn restart(attack: &mut Attack, seed: u64) {
+pub fn restart(attack: &mut Attack, seed: u64) {
     attack.victim.restart(seed);
     attack.shown = Round(0);
     attack.victim.take(Input::Tick).unwrap();
@@ -45,7 +45,7 @@ fn init(chain: &Arc<Chain>, disk: &Disk) {
 }
 
 /// Shows the blocks and certificates up to `last`, and no proposal.
-fn show(attack: &mut Attack, last: Round) {
+pub fn show(attack: &mut Attack, last: Round) {
     for (&round, best) in attack.world.ended.range(attack.shown..=last) {
         if let Some((header, certificate)) = attack.world.blocks.iter().find(|(it, _)| it.round == round) {
             let (certificate, header) = (certificate.clone().into(), header.clone().into());

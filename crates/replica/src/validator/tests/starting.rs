@@ -73,7 +73,7 @@ fn on_a_stalled_chain_it_goes_on_from_its_record_and_leaves_that_as_it_is() {
     node.sync();
     node.hear(1..=2, STALLED);
     let found = Round(START + 4);
-    let marks = Marks { source: Round(START).number(), target: found.number(), proposal: found };
+    let marks = Marks { source: Round(START).number(), target: found.number() - 1, proposal: found };
     assert!(node.events.contains(&Event::Resumed { marks, from_record: true, head: node.tip.checkpoint() }));
     assert!(node.may_sign() && node.marks() == RECORD);
     assert!(node.validator.signer.denies(&fixture::finalize(20, 0)), "an old copy can still be found out");
@@ -134,9 +134,8 @@ fn it_first_keeps_the_head_of_those_who_are_stalled_and_waits_for_none_that_only
 fn a_jump_of_the_clock_neither_stops_its_votes_nor_lets_it_vote_for_a_block_that_seems_early() {
     let mut node = Starter::new(RECORD);
     node.hear(1..=2, STALLED);
-    node.bench.skip(START + 1);
     node.bench.at(10, 0);
-    let block = node.bench.child(Some(&node.tip), START + 2, &[]);
+    let block = node.bench.child(Some(&node.tip), START + 1, &[]);
     node.bench.offer(&block, &[]);
     node.bench.execute(&block);
     node.sync();

@@ -1,0 +1,68 @@
+//! Old disks on a stalled chain, outside the words of the one case that `docs/protocol.md` leaves open.
+
+use tessel_protocol::Vote;
+
+use super::operators::{restart, show, veteran};
+use super::*;
+
+/// Every peer shows every certificate that there is, and is stalled at the highest justified block.
+fn all_show_everything(
+    attack: &mut Attack,
+    skipped: Option<Arc<tessel_replica::Best>>,
+) -> Result<(), String> {
+    let standing = Standing::Stalled(attack.world.head());
+    let best = Arc::new(tessel_replica::Best {
+        justified: attack.world.blocks.last().map(|(_, certificate)| certificate.clone()),
+        skipped: skipped.and_then(|best| best.skipped.clone()),
+        ..Default::default()
+    });
+    for (from, answer) in attack.world.answers(attack.victim.nonce, standing) {
+        let Message::Status(mut status) = answer else { unreachable!() };
+        (status.best, status.standing) = (Arc::clone(&best), standing);
+        attack.victim.hear(from, Message::Status(status))?;
+    }
+    Ok(())
+}
+
+fn wait(attack: &mut Attack, ms: u64) -> Result<(), String> {
+    (0..ms / 100).try_for_each(|_| {
+        attack.victim.clock = attack.victim.clock + 100;
+        attack.victim.take(Input::Tick)
+    })
+}
+
+fn go_to(attack: &mut Attack, is_apt: impl Fn(&World, Round) -> bool) -> Result<Round, String> {
+    while attack.world.head() + 1 != attack.world.round() || !is_apt(&attack.world, attack.world.round()) {
+        attack.end_round_with_the_victims_vote()?;
+        show(attack, attack.world.round() - 1);
+    }
+    Ok(attack.world.round())
+}
+
+/// Round R - 1 is both skipped and justified. Nobody lies or signs two blocks, and no certificate is kept back.
+fn resume_after_a_round_that_ended_twice(answers_take_ms: u64) -> Result<(), String> {
+    let (mut attack, ..) = veteran(12);
+    let twice = go_to(&mut attack, |world, it| {
+        [it, it + 1].map(|it| world.roster.leader(it) != VICTIM) == [true; 2]
+    })?;
+    let copy = attack.victim.disk.copy();
+    attack.world.skip(1, &attack.victim.signed, &mut attack.rng);
+    let skipped = Arc::clone(&attack.world.ended[&twice]);
+    attack.lead_on()?;
+    let is_over = |it: &Statement| matches!(it, Statement::Vote(Vote::Justify { target, .. }) if target.round == twice + 1);
+    assert!(attack.victim.signed.iter().any(is_over));
+
+    attack.world.justify(twice, false, &[], &mut attack.rng);
+    attack.victim.disk = copy;
+    restart(&mut attack, 100);
+    wait(&mut attack, answers_take_ms)?;
+    attack.shown = twice;
+    show(&mut attack, twice);
+    all_show_everything(&mut attack, Some(skipped))
+}
+
+#[test]
+fn a_resumer_does_not_finalize_a_block_that_it_voted_to_pass_over() {
+    resume_after_a_round_that_ended_twice(100).unwrap();
+    resume_after_a_round_that_ended_twice(1_500).unwrap();
+}
