@@ -29,9 +29,11 @@ impl Hole {
 }
 
 impl Blocks {
-    /// A node that has no certificate yet starts from the checkpoint. Any other only compares it with what it has.
+    /// A node with no certificate and no block starts from the checkpoint. Any other only compares it with what it has.
     pub fn trust(&mut self, cx: &mut Context, trusted: &Verified<TrustedCheckpoint>) -> Step {
-        let is_new = self.certificates.recent().next().is_none() && !self.is_halted;
+        let is_new = self.certificates.recent().next().is_none()
+            && self.store.stored_after(Round(0))?.is_empty()
+            && !self.is_halted;
         trusted.certificates().try_for_each(|certificate| self.accept(cx, certificate))?;
         let header = Arc::new(trusted.header.clone());
         if is_new && let Some(hole) = Hole::before(Arc::clone(&header)) {

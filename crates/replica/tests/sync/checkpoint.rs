@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use tessel_protocol::{Header, Height, ProofError, Round, Slot, TrustedCheckpoint, Vote, fixture};
 use tessel_replica::{Best, Limits, Machine, Phase, Request, Source};
+use tessel_store::Batch;
 
 use crate::follower::{Follower, PRUNING};
 use crate::history::History;
@@ -66,6 +67,23 @@ fn it_prunes_while_the_hole_is_open() {
         node.run(4_000, |_, request| {
             history.answer(&upstream, request).filter(|_| !asks_before(request, 90))
         });
+    }
+    assert_eq!((node.height(), node.store.history_start().unwrap()), (140, Height(129)));
+}
+
+/// A validator stores a proposal before any certificate for it exists, and may stop just then.
+#[test]
+fn a_store_that_holds_one_block_and_no_certificate_can_prune() {
+    let history = History::new(small(), 140, |_| true);
+    let upstream = History { blocks: Vec::new(), ..history.clone() }.store();
+    let mut node = Follower::starting_at(history.chain.start_of(Slot(100)), &history, 1, Some(2));
+    let (first, mut batch) = (history.blocks[0].clone(), Batch::default());
+    batch.block(first.header, first.body, first.executed.transfers);
+    node.store.write(batch).unwrap();
+    trust(&mut node, &history, 100);
+    for slot in 100..=140 {
+        history.publish(&upstream, Slot(slot));
+        node.run(4_000, |_, request| history.answer(&upstream, request));
     }
     assert_eq!((node.height(), node.store.history_start().unwrap()), (140, Height(129)));
 }

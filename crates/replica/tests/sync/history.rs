@@ -14,8 +14,8 @@ use tessel_store::{Batch, MemoryEngine, Store};
 #[derive(Clone)]
 pub struct Block {
     pub header: Arc<Header>,
-    body: Bytes,
-    executed: Executed,
+    pub body: Bytes,
+    pub executed: Executed,
     /// It has a finalize certificate of its own. Every block has a justify certificate.
     finalized: bool,
 }
