@@ -19,6 +19,9 @@ use crate::work::{CheckedSegment, Segment, Task};
 /// They are small, and all else waits for the last of them, so each is asked of several peers at once.
 const COPIES: usize = 3;
 const CHECKS_AT_ONCE: usize = 4;
+/// Only this many of the hole's newest stripes are asked for: half of what a follower's link takes. A skipped
+/// round is asked for until the hole closes past it, so older stripes would crowd out the one that all wait for.
+const BACKFILL_REQUESTS: usize = 8;
 /// A node that lacks fewer rounds than this asks for small bodies together with their headers, unless
 /// it would pass over them by a snapshot.
 pub(super) const NEAR_ROUNDS: u32 = 76;
@@ -67,7 +70,9 @@ impl Headers {
             return Vec::new();
         };
         let rounds = (end - cx.limits.window_blocks).0.max(1)..=end.0;
-        self.want(rounds.filter(|&round| blocks.lacks_earlier(cx, Round(round))).collect(), false)
+        let wants =
+            self.want(rounds.filter(|&round| blocks.lacks_earlier(cx, Round(round))).collect(), false);
+        wants.into_iter().rev().take(BACKFILL_REQUESTS).collect()
     }
 
     fn want(&self, rounds: BTreeSet<u32>, with_bodies: bool) -> Vec<Want> {

@@ -56,6 +56,25 @@ fn it_serves_with_none_of_the_old_headers_and_then_fills_them_all_in_at_a_window
     }
 }
 
+/// A skipped round has no header, so it is asked for until the hole has closed past it.
+#[test]
+fn skipped_rounds_do_not_fill_a_followers_link() {
+    let mut history = History::new(Limits::default(), 0, |_| true);
+    (1..=1_500).filter(|round| round % 16 != 3).for_each(|round| history.add(round, true));
+    let upstream = history.store();
+    for round_trip_ms in [20, 100, 600] {
+        let mut node = Follower::new(&history, 1, PRUNING);
+        (node.most_calls, node.round_trips_ms) = (16, vec![round_trip_ms]);
+        trust(&mut node, &history, history.blocks.len());
+        node.run(MINUTE_MS / 2, |_, request| history.answer(&upstream, request));
+        assert_eq!(
+            (node.height() as usize, headers_start(&node)),
+            (history.blocks.len(), 1),
+            "{round_trip_ms} ms"
+        );
+    }
+}
+
 #[test]
 fn it_prunes_while_the_hole_is_open() {
     let history = History::new(small(), 140, |_| true);

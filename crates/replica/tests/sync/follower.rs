@@ -58,6 +58,10 @@ pub struct Follower<'a> {
     pub now: Time,
     /// The round trip to each upstream.
     pub round_trips_ms: Vec<u64>,
+    /// As on a real link: with this many requests for pieces under way to an upstream, more are lost.
+    pub most_calls: usize,
+    /// Those under way, each with its upstream and when it ends.
+    calls: Vec<(ValidatorId, Request, Time)>,
     /// Inputs on their way, by time of arrival.
     agenda: BTreeMap<Time, Vec<Input>>,
     worker_free: Time,
@@ -87,6 +91,8 @@ impl<'a> Follower<'a> {
             store,
             now,
             round_trips_ms: vec![50; upstreams.into()],
+            most_calls: usize::MAX,
+            calls: Vec::new(),
             agenda: BTreeMap::new(),
             worker_free: now,
             reported: Vec::new(),
@@ -151,6 +157,7 @@ impl<'a> Follower<'a> {
                 }
                 Output::Reported(block) => self.reported.push(block),
                 Output::Send { to: Recipients::One(peer), message } => match &*message {
+                    Message::Ask(request) if !self.call(peer, request) => {}
                     Message::Ask(request) => {
                         if let Some(answer) = upstream(peer.0, request) {
                             let arrival = self.now + self.round_trips_ms[peer.index()];
@@ -163,6 +170,19 @@ impl<'a> Follower<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Says whether the link takes a request. One that finds nothing takes a round trip too.
+    fn call(&mut self, peer: ValidatorId, request: &Request) -> bool {
+        if self.most_calls == usize::MAX || !matches!(request, Request::Pieces { .. }) {
+            return true;
+        }
+        self.calls.retain(|&(.., end)| end > self.now);
+        let mut under_way = self.calls.iter().filter(|(to, ..)| *to == peer);
+        let is_taken = under_way.clone().count() < self.most_calls && under_way.all(|it| it.1 != *request);
+        let end = self.now + self.round_trips_ms[peer.index()];
+        self.calls.extend(is_taken.then(|| (peer, request.clone(), end)));
+        is_taken
     }
 
     fn schedule(&mut self, at: Time, input: Input) {
