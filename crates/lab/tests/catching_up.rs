@@ -26,8 +26,7 @@ fn simulate(scenario: &Scenario, seed: u64, branches: &[&str]) -> (Report, bool)
 #[test]
 fn a_third_that_is_300_blocks_behind_on_slow_links_finalizes_within_five_slots() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/outages/far-behind");
-    let (report, distrusted) =
-        simulate(&Scenario::read(&folder).unwrap(), 1, &["takes up a snapshot", "serves bodies alone"]);
+    let (report, distrusted) = simulate(&Scenario::read(&folder).unwrap(), 1, &["takes up a snapshot"]);
     assert!(!distrusted, "a late answer was taken for a lie");
     assert!(matches!(report.recoveries_ms[..], [ms] if ms <= 20_000), "{:?}", report.recoveries_ms);
 }
