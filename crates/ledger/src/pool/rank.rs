@@ -111,7 +111,7 @@ impl Sender {
         let next = || {
             let rivals = entries.range(Key::rivals(number, self.ahead.nonce));
             let payable = rivals.filter(|(_, entry)| self.ahead.can_pay(&entry.signed.transfer));
-            let (&key, entry) = payable.min_by_key(|(_, entry)| entry.bid().fee)?;
+            let (&key, entry) = payable.min_by_key(|(_, entry)| entry.bid())?;
             self.ahead.nonce = self.ahead.nonce.checked_add(1)?;
             self.ahead.balance -= entry.signed.transfer.amount + entry.signed.transfer.fee;
             self.floor = self.floor.max(entry.bid());

@@ -228,3 +228,14 @@ fn no_accepted_transfer_leaves_without_a_word_or_stays_unpaid_for_no_reason() {
         }
     }
 }
+
+#[test]
+fn the_rival_that_counts_as_paid_is_the_one_that_a_block_takes() {
+    let mut node = Node::with_limits(200, 10_000, SMALL);
+    (0..99).for_each(|nonce| offer(&mut node, PEER, 1, nonce, 50).unwrap());
+    let emptying = Transfer { fee: 50, ..node.transfer(1, 0, 9_950, 0) };
+    node.pool.admit_since(node.verified(emptying), PEER, Time(0), node.now).unwrap();
+    forwarded(&mut node, 1);
+    (10..80).for_each(|wallet| _ = offer(&mut node, Origin::Peer(ValidatorId(2)), wallet, 0, 1));
+    assert_eq!(senders(&node.build(MAX_BODY_BYTES)), Vec::from_iter([1].into_iter().chain(10..80)));
+}
