@@ -32,7 +32,7 @@ impl Pool {
         require(peers.len() <= self.limits.peers, "is over its limit for peers")?;
         require(self.client_len() <= self.limits.clients, "is over its limit for clients")?;
         require(self.outbox.is_consistent(), "has an outbox whose indices disagree")?;
-        require(self.outbox.len() <= self.client_len(), "forwards more than its clients gave it")
+        require(self.outbox.len() <= self.len(), "forwards more than it holds")
     }
 
     fn check_entry(&self, key: Key, entry: &Entry) -> Result<(), &'static str> {
@@ -53,7 +53,6 @@ impl Pool {
         )?;
         require(self.rooms.of(entry.origin).files(key, entry), "is not filed by its origin and rank")?;
         require(sender.valid_until <= transfer.last_valid_slot, "would outlive its last slot")?;
-        require(is_clients || !self.outbox.contains(key.arrival), "is a peer's, and is being forwarded")?;
         let payable =
             transfer.nonce == account.nonce && transfer.cost().is_some_and(|cost| cost <= account.balance);
         require(

@@ -239,3 +239,17 @@ fn the_rival_that_counts_as_paid_is_the_one_that_a_block_takes() {
     (10..80).for_each(|wallet| _ = offer(&mut node, Origin::Peer(ValidatorId(2)), wallet, 0, 1));
     assert_eq!(senders(&node.build(MAX_BODY_BYTES)), Vec::from_iter([1].into_iter().chain(10..80)));
 }
+
+/// Otherwise one validator could keep a node's room full, and its `fee_now` high, with fees that no leader can collect.
+#[test]
+fn a_peers_transfer_is_forwarded_if_a_clients_runs_only_behind_it() {
+    let (mut node, mut leader) = (Node::new(3, RICH_BALANCE), Node::new(3, RICH_BALANCE));
+    for (nonce, origin) in (0..).zip([PEER, Origin::Client, PEER, Origin::Client, PEER]) {
+        offer(&mut node, origin, 1, nonce, 1_000).unwrap();
+    }
+    offer(&mut node, PEER, 2, 0, 1_000).unwrap();
+    forwarded(&mut node, 1).into_iter().for_each(|transfer| leader.admit(transfer, PEER).unwrap());
+    assert_eq!(senders(&leader.build(MAX_BODY_BYTES)), [1; 4]);
+    offer(&mut node, Origin::Client, 1, 0, 1_000).unwrap();
+    assert!(forwarded(&mut node, 2).iter().map(|transfer| transfer.nonce).eq(0..4));
+}
