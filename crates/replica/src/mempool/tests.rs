@@ -150,3 +150,23 @@ fn a_transfer_is_forwarded_with_its_age_and_a_full_batch_fits_one_datagram() {
     assert!(matches!(first, Message::Transfers { waited_cs, .. } if *waited_cs == [30; 7]));
     assert!(borsh::to_vec(first).unwrap().len() <= tessel_network::MAX_SHORT_MESSAGE_BYTES);
 }
+
+#[test]
+fn a_peer_whose_signature_is_false_has_no_more_of_its_transfers_checked() {
+    let (mut mempool, mut bench) = mempool();
+    let genuine = transfer(&bench, 0);
+    let forged = |nonce| SignedTransfer { transfer: Transfer { nonce, ..genuine.transfer }, ..genuine };
+    let forgeries: Vec<_> = (1..3_000).map(forged).collect();
+    mempool.on_transfers(&mut bench.cx, &bench.blocks, Phase::Running, PEER, 7, (&forgeries, &[]));
+    let mut checks = 0;
+    for slot in 0..4 {
+        bench.at(slot, 0);
+        mempool.check_next(&mut bench.cx);
+        if let Some(Outcome::Transfers(checked)) = bench.effects().run_jobs().pop() {
+            checks += checked.len();
+            // The bench takes any signature.
+            mempool.on_checked(&mut bench.cx, checked.into_iter().map(|(peer, _)| (peer, None)).collect());
+        }
+    }
+    assert_eq!(checks, 1_024);
+}

@@ -58,6 +58,12 @@ impl Unchecked {
         }
     }
 
+    pub fn drop_all_of(&mut self, peer: ValidatorId) {
+        for (place, offered) in self.lines.remove(&peer).unwrap_or_default() {
+            self.bids.remove(&bid(peer, place, &offered));
+        }
+    }
+
     /// About `count` transfers, each with its peer.
     pub fn take(&mut self, count: usize) -> (Vec<ValidatorId>, Vec<Offered>) {
         let (share, mut taken) = ((count / 4).div_ceil(self.lines.len().max(1)), Vec::new());
