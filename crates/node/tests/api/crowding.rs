@@ -147,3 +147,12 @@ fn behind_a_trusted_proxy_each_client_has_its_own_rate_and_connections() {
     let chains = ["192.0.2.3", "192.0.2.1", "192.0.2.3", "192.0.2.4, 192.0.2.1", "192.0.2.2", "192.0.2.4"];
     assert_eq!(chains.map(ask), [200, 429, 200, 429, 503, 200]);
 }
+
+#[test]
+fn a_batch_that_is_read_and_refused_is_paid_for() {
+    let stage = Stage::new(4, Limits { points_per_second: NonZeroU32::new(2).unwrap(), ..Limits::default() });
+    let batch = Batch { transfers: vec![stage.payment(0, 0); 2_000] };
+    let send = || at(1).post(format!("{}/v1/transfers/batch", stage.url)).json(&batch);
+    assert_eq!(status_of(&stage, send()), 413);
+    assert_eq!(get(&stage, 1, "/v1/status"), 429);
+}

@@ -17,6 +17,7 @@ use super::{Called, JSON, Shared, Wait, body_of, to_json, with_proof};
 use crate::api::callers::{Caller, with_claim};
 use crate::api::extract::{self, MAX_TRANSFER_BYTES, Path, Query};
 use crate::api::mailbox::{self, Answer, Letter};
+use crate::api::quota::Claim;
 use crate::api::{Api, Rejection};
 
 /// Waiting is the default, so that the plainest request ends with a receipt.
@@ -24,6 +25,7 @@ const DEFAULT_WAIT: Duration = Duration::from_secs(30);
 /// Even a request that does not wait for finality waits this long to hear whether it was accepted.
 const ADMISSION_WAIT: Duration = Duration::from_secs(10);
 const MAX_BATCH_BYTES: usize = 1_000_000;
+const USUAL_TRANSFER_BYTES: usize = 400;
 
 /// Submit a transfer, and wait for its receipt.
 ///
@@ -59,11 +61,10 @@ pub async fn submit_batch(
     Query(wait): Query<Wait>,
     body: Body,
 ) -> Result<Response, Rejection> {
-    let Batch { transfers } = extract::json(&caller, body, MAX_BATCH_BYTES).await?;
-    if transfers.len() > MAX_BATCH_TRANSFERS {
-        return Err(Rejection::TooLarge(MAX_BATCH_TRANSFERS, "transfers"));
-    }
-    let room = caller.reserve(transfers.len() * size_of::<(TransferId, Letter)>())?;
+    let text = extract::bytes(&caller, body, MAX_BATCH_BYTES).await?;
+    let points = (text.len() / USUAL_TRANSFER_BYTES) as u32;
+    // Reading it is most of a batch's cost, so one that is turned down pays as if it had been taken.
+    let (transfers, room) = read_batch(&caller, text).inspect_err(|_| caller.charge(points))?;
 
     let ids: Vec<_> = transfers.iter().map(|signed| signed.transfer.id()).collect();
     let letters = submit_and_wait(&api, &caller, transfers, wait.or(DEFAULT_WAIT)).await?;
@@ -114,6 +115,17 @@ pub async fn transfer(
             "this node holds no such transfer, pending or in the blocks that it keeps; sending it again is safe",
         )),
     }
+}
+
+/// A batch's transfers, and room for their answers.
+fn read_batch(caller: &Caller, text: Bytes) -> Result<(Vec<SignedTransfer>, Claim), Rejection> {
+    let Batch { transfers } = extract::parse(&text)?;
+    drop(text);
+    if transfers.len() > MAX_BATCH_TRANSFERS {
+        return Err(Rejection::TooLarge(MAX_BATCH_TRANSFERS, "transfers"));
+    }
+    let room = caller.reserve(transfers.len() * size_of::<(TransferId, Letter)>())?;
+    Ok((transfers, room))
 }
 
 /// An answer for each transfer: at least the first, and the last if it comes within `wait`.
