@@ -64,7 +64,7 @@ order in which they were first committed, and each gives its date. They describe
 | [54](54-three-small-mends.md) | What else could 399 do to one node? | Freeze it with junk votes, hold its shards back, mute it by names, and aim it at a bystander | Yes. Forged certificates can hold a shard for 0.7 s, once |
 | [55](55-timers.md) | How are timers made that a third cannot turn? | One deadline, from a hop that is measured by a common sample or raised by strikes, and capped | Yes. A third that is honest and slow, beside a Byzantine third, is the weak spot |
 | [56](56-room-and-starting.md) | How large may a block be, and when may a starter sign, with no timetable? | By the beats since its parent; and nine rounds after a quorum's answers, or in a stall | Yes. The case that is left is easier to reach than it was |
-| [57](57-by-fee-and-age.md) | Who goes first when blocks or pools are full? | The higher fee, if it will be paid, and then the longer wait | Yes. Paying more still waits 6 s, not 4.3 |
+| [57](57-by-fee-and-age.md) | Who goes first when blocks or pools are full? | The higher fee, if it will be paid, and then the longer wait | Yes, and [86](86-fees-that-are-never-paid.md) changes which fees are believed |
 | [58](58-a-busy-wallet-among-1200.md) | Why did a busy wallet fall behind among 1,200? | The proposer's inbox takes only ten of a peer's datagrams at once | Yes. With a least share for each peer, it waits 3 to 6 s among 1,200 at twice the peak |
 | [59](59-auditing-the-rounds.md) | What did the audits of the rounds find? | A halt by three colluders, a way to spoil honest rounds, and three faults around the signing record | Mended, one of them in part |
 | [60](60-whoever-holds-most.md) | How does the API serve each client whatever the others do? | Whoever holds most of a full quota gives way, and work takes turns by client | Yes. Many addresses still get many shares |
@@ -85,5 +85,6 @@ order in which they were first committed, and each gives its date. They describe
 | [80](80-a-core-thread-that-takes-time.md) | How can the simulator starve a node, and what keeps forged certificates from holding up shards? | It runs the real inbox and charges each step, and a few attackers can stand for 399. A message's kind decides its lane | Mostly. Votes still wait behind forgeries, and two seeds hold a shard too long |
 | [81](81-a-thousand-mutants.md) | How much of the code do the spec and the tests really hold? | All of cargo-mutants' changes in one build, each held to the spec and then to the tests. Events now come from the work itself | Yes. The spec says little of the replica's bookkeeping |
 | [82](82-a-model-with-a-clock.md) | How can TLC check five slots, and drive the real code? | One run for each plan of faults and delays, on the whole function. It found a late restart | Yes. Nobody in it is Byzantine |
+| [86](86-fees-that-are-never-paid.md) | What may a fee buy before it is paid? | As many nonces as twice what its wallet lately paid. Beyond that, its peer's equal share | Yes. Credit counts nonces, not fees |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.

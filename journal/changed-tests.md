@@ -665,3 +665,20 @@ Awaiting a second reader.
 | `Progress`, in checks.toml | `Led` is now `Leaders`, which gives the same leaders | So that any may lead the past |
 | `Together.tla` | A ping whose time no clock showed need not be in its sender's trace | The host sends those to see who is alive, outside the rules. They failed `cargo xtask traces` |
 | The planted bug "believing any signature" | Now only a certificate's is believed. The scenario and the rule are the same | Forged evidence was believed too, and once it came first every trace was rejected for accusing the honest, before the rule that this bug is for |
+
+## Forwarding a peer's transfer
+
+A second reader, who did not write the change, **accepts both.**
+
+| Test | Change | Verdict |
+|---|---|---|
+| `Pool::check`: "is a peer's, and is being forwarded" | Deleted | It forbade the mend itself. No weaker form holds between calls, since the client's transfer may leave before the peer's that it ran behind. `a_peers_transfer_is_forwarded_if_a_clients_runs_only_behind_it` now pins which are not forwarded: a later nonce, and another wallet's |
+| `Pool::check`: the outbox's length | At most the pool's, for its clients' | Forced by the same. It is weaker: it would see a leak later. What a round sends is still bounded by the allowance, which peers' transfers spend too |
+
+## Credit
+
+Awaiting a second reader.
+
+| Test | Change | Why |
+|---|---|---|
+| The four older tests in `mempool/unchecked.rs` | Their helper offers each transfer as earned. Their assertions are the same | Only those go by fee now. So `a_busy_wallet_that_pays_more_gets_most_of_a_batch…` no longer speaks for a wallet without credit, which beside a backlog of earned transfers is sure only of its turn at three eighths. Three new tests cover claims |

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::{Arc, Weak};
 
 use rayon::prelude::*;
+use serde_json::json;
 use tessel_consensus::Signal;
 use tessel_lab::check::{Promise, Violation};
 use tessel_lab::report::Report;
@@ -219,4 +220,27 @@ fn neither_a_blocks_date_nor_a_restart_makes_quick_validators_wait_for_slow_time
         let report = run(&Scenario::read(&folder.join(name)).unwrap(), seed, |_| {});
         assert_eq!(report.violations, [], "{name}, seed {seed}");
     });
+}
+
+/// Ten validators that check 5,000 signatures a second, of which a wallet that starts with the attack needs 500. When the
+/// highest claims were checked first it waited 6.6 s, or for ever.
+#[test]
+fn fees_that_are_never_paid_do_not_starve_a_busy_wallet() {
+    let busy = json!({"client": 1, "first_wallet": 100, "per_second": 500, "fee": 100, "nodes": [0]});
+    let parked = json!({"client": 9, "first_wallet": 110, "wallets": 10, "per_second": 8000, "fee": 1000, "first_nonce": 1});
+    let claimants = json!([{"validators": ["7-9"], "behaviour": "claim"}]);
+    for (crowds, byzantine) in [(json!([busy, parked]), json!([])), (json!([busy]), claimants)] {
+        let scenario = json!({"validators": 10, "duration_s": 8, "drain_s": 8, "slowdown": 8, "network": "world",
+            "second_node": "never", "wallets": 200, "load": {"per_second": 20, "wallets": 100},
+            "crowds": crowds, "byzantine": byzantine});
+        let mut claims = 0;
+        let report = run(&serde_json::from_value(scenario).unwrap(), 1, |deed| {
+            if let Some(Message::Transfers { transfers, .. }) = deed.message() {
+                claims += transfers.iter().filter(|signed| signed.transfer.fee == 1_000).count();
+            }
+        });
+        let waits = &report.whole.clients[&1].wait_ms;
+        assert!(claims > 8 * 5_000, "only {claims} claims were made");
+        assert!(waits.count == 4_000 && waits.max < 4_000 && report.violations.is_empty(), "{waits:?}");
+    }
 }

@@ -29,6 +29,7 @@ pub struct Draft {
     changes: Changes,
     list: Vec<Transfer>,
     ids: Vec<TransferId>,
+    senders: Vec<AccountNumber>,
     bytes: usize,
 }
 
@@ -59,6 +60,7 @@ impl Draft {
             changes,
             list: Vec::new(),
             ids: Vec::new(),
+            senders: Vec::new(),
             bytes: 0,
         }
     }
@@ -92,7 +94,7 @@ impl Draft {
         let mut changes: Vec<_> = self.changes.accounts.into_iter().collect();
         changes.sort_unstable_by_key(|&(number, _)| number);
         let state = self.state.with(&changes, self.state.summary().burned + self.changes.burned);
-        Executed { state, transfers: Arc::new(Transfers::new(self.slot, self.list, self.ids)) }
+        Executed { state, transfers: Arc::new(Transfers::new(self.slot, self.list, self.ids, self.senders)) }
     }
 
     fn run(
@@ -159,6 +161,7 @@ impl Draft {
         let id = transfer.id();
         self.list.push(transfer);
         self.ids.push(id);
+        self.senders.push(compact.from);
         Ok((transfer, id))
     }
 

@@ -1,9 +1,10 @@
 //! A block's transfers in full, and the tree that receipts are read from.
 
 use std::collections::{HashMap, HashSet, hash_map::Entry};
-use std::{fmt, sync::OnceLock};
+use std::fmt;
+use std::sync::{Arc, OnceLock};
 
-use tessel_protocol::{Account, ChainId, Hash, Slot, Transfer, TransferId, merkle};
+use tessel_protocol::{Account, AccountNumber, ChainId, Hash, Slot, Transfer, TransferId, merkle};
 
 use crate::compact::{Compact, Recipient, read_number, write_number};
 use crate::{InvalidBlock, State};
@@ -12,16 +13,24 @@ pub struct Transfers {
     slot: Slot,
     list: Vec<Transfer>,
     ids: Vec<TransferId>,
+    /// Each transfer's, sorted.
+    pub(crate) senders: Arc<[AccountNumber]>,
     tree: merkle::Tree,
     /// Positions, sorted by id. Made on first use, since a vote does not wait for it.
     by_id: OnceLock<Vec<u32>>,
 }
 
 impl Transfers {
-    pub(crate) fn new(slot: Slot, mut list: Vec<Transfer>, ids: Vec<TransferId>) -> Self {
+    pub(crate) fn new(
+        slot: Slot,
+        mut list: Vec<Transfer>,
+        ids: Vec<TransferId>,
+        mut senders: Vec<AccountNumber>,
+    ) -> Self {
+        senders.sort_unstable();
         list.shrink_to_fit();
         let tree = merkle::Tree::new(ids.iter().map(|id| merkle::leaf(&[&id.0])).collect());
-        Self { slot, list, ids, tree, by_id: OnceLock::new() }
+        Self { slot, list, ids, senders: senders.into(), tree, by_id: OnceLock::new() }
     }
 
     /// The slot of the block, without which its body cannot be read.
@@ -84,7 +93,7 @@ impl Transfers {
         later: &State,
     ) -> Result<Self, InvalidBlock> {
         let account = |number| later.get(number).ok_or(InvalidBlock::UnknownAccount);
-        let (mut senders, mut list) = (HashMap::new(), Vec::new());
+        let (mut senders, mut list, mut numbers) = (HashMap::new(), Vec::new(), Vec::new());
         for compact in Compact::read_all(slot, body) {
             let compact = compact?;
             let sender = match senders.entry(compact.from) {
@@ -99,10 +108,11 @@ impl Transfers {
                 Recipient::New(address) => address,
             };
             list.push(compact.expand(chain, sender, to));
+            numbers.push(compact.from);
             sender.nonce = sender.nonce.checked_add(1).ok_or(InvalidBlock::Exhausted)?;
         }
         let ids = list.iter().map(Transfer::id).collect();
-        nonces.is_empty().then(|| Self::new(slot, list, ids)).ok_or(InvalidBlock::Malformed)
+        nonces.is_empty().then(|| Self::new(slot, list, ids, numbers)).ok_or(InvalidBlock::Malformed)
     }
 }
 

@@ -36,11 +36,13 @@ fn a_batch_of_transfers_is_bounded() {
         batch: 0,
         transfers: vec![signed; count],
         waited_cs: Vec::new(),
+        due: 0,
     });
     holds_at_most(64, |count| Message::Transfers {
         batch: 0,
         transfers: Vec::new(),
         waited_cs: vec![0; count],
+        due: 0,
     });
 }
 

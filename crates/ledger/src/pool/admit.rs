@@ -40,7 +40,8 @@ impl Pool {
         let displaced = self.displaced_rival(number, &transfer)?;
         let key = Key { sender: number, nonce: transfer.nonce, arrival: self.arrivals };
         self.arrivals += 1;
-        let sender = self.senders.entry(number).or_insert(Sender::new(account.into(), self.progress_ms));
+        let newcomer = || Sender::new(account.into(), self.progress_ms, self.credits.of(number));
+        let sender = self.senders.entry(number).or_insert_with(newcomer);
         sender.valid_until = sender.valid_until.min(transfer.last_valid_slot);
         // It may outbid one that runs.
         sender.is_stale |= transfer.nonce < sender.ahead.nonce;
@@ -48,7 +49,8 @@ impl Pool {
             true => Rank::Far { gap: 0 },
             false => sender.rank_waiting(&transfer, Bid { fee: Reverse(transfer.fee), since }),
         };
-        self.insert(key, Entry { id, signed, origin, rank, runnable: false, since, offered: now });
+        let earned = sender.has_earned(transfer.nonce);
+        self.insert(key, Entry { id, signed, origin, rank, runnable: false, earned, since, offered: now });
         self.run_ahead(number);
         self.make_room(key).inspect_err(|_| _ = self.remove(key))?;
         if let Some(rival) = displaced {
@@ -146,6 +148,8 @@ impl Pool {
         }
         let victim = room.victim(key, newcomer, limit);
         let refusal = match self.entries.get(&victim).filter(|entry| entry.runnable) {
+            // No fee would help it, until earlier nonces are paid.
+            Some(entry) if !entry.earned && room.has_too_many_unearned(limit) => Refusal::Busy,
             Some(_) => Refusal::Outbid { needed: self.fee_for_room(room).max(self.fee_now()) },
             None if victim == key => Refusal::Busy,
             None => Refusal::Stalled,

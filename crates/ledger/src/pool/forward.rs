@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use tessel_protocol::{Chain, Interval, Round, SignedTransfer, Time, ValidatorId};
 
-use super::unsent::{Outgoing, Unsent};
+use super::rank::Rank;
+use super::unsent::Unsent;
 use super::{Entry, Key, Pool};
 
 /// Transfers take up to 197 bytes each, so these fit one datagram.
@@ -28,6 +29,8 @@ pub struct Forward {
     pub transfers: Vec<SignedTransfer>,
     /// When each was sent by its client.
     pub since: Vec<Time>,
+    /// A bit for each, from the lowest, which is set if this node expects it to run.
+    pub due: u64,
 }
 
 impl Forward {
@@ -74,7 +77,7 @@ pub(super) struct Outbox {
     round: Round,
     /// These get their places in the queue only as they are sent, so that a better one can pass them.
     unsent: Unsent,
-    queue: BTreeMap<u64, Outgoing>,
+    queue: BTreeMap<u64, Key>,
     /// From a transfer's arrival to its place in the queue.
     places: BTreeMap<u64, u64>,
     next_place: u64,
@@ -117,10 +120,9 @@ impl Outbox {
     fn line_up(&mut self, to: ValidatorId) {
         let Some(lane) = self.lanes.get(&to) else { return };
         let queued = self.queue.range(lane.cursor..).take(TRANSFERS_PER_BATCH).count();
-        for (arrival, outgoing) in std::iter::from_fn(|| self.unsent.pop()).take(TRANSFERS_PER_BATCH - queued)
-        {
-            self.places.insert(arrival, self.next_place);
-            self.queue.insert(self.next_place, outgoing);
+        for key in std::iter::from_fn(|| self.unsent.pop()).take(TRANSFERS_PER_BATCH - queued) {
+            self.places.insert(key.arrival, self.next_place);
+            self.queue.insert(self.next_place, key);
             self.next_place += 1;
         }
     }
@@ -157,7 +159,7 @@ impl Outbox {
     }
 
     /// A leader's next datagram. Repeats come first, since later nonces depend on them.
-    fn next_for(&mut self, to: ValidatorId, now: Time) -> Option<Forward> {
+    fn next_for(&mut self, to: ValidatorId, now: Time, entries: &BTreeMap<Key, Entry>) -> Option<Forward> {
         self.line_up(to);
         let lane = self.lanes.get_mut(&to)?;
         loop {
@@ -169,9 +171,9 @@ impl Outbox {
                     (self.next_batch, std::mem::replace(&mut lane.cursor, last + 1)..last + 1, 0)
                 }
             };
-            let (transfers, since): (Vec<_>, _) =
-                self.queue.range(places.clone()).map(|(_, (signed, since))| (**signed, *since)).unzip();
-            if transfers.is_empty() {
+            let held: Vec<_> =
+                self.queue.range(places.clone()).filter_map(|(_, key)| entries.get(key)).collect();
+            if held.is_empty() {
                 continue;
             }
             if repeats < MAX_REPEATS {
@@ -180,7 +182,10 @@ impl Outbox {
                     Unacknowledged { places, repeats, due: now + self.first_wait * (1 << repeats) },
                 );
             }
-            return Some(Forward { to, batch, transfers, since });
+            let (transfers, since) = held.iter().map(|entry| (*entry.signed, entry.since)).unzip();
+            let due =
+                held.iter().rfold(0, |bits, entry| bits << 1 | u64::from(matches!(entry.rank, Rank::Due(_))));
+            return Some(Forward { to, batch, transfers, since, due });
         }
     }
 }
@@ -192,7 +197,9 @@ impl Pool {
         if outbox.next_burst().is_some_and(|due| due <= now) {
             outbox.last_burst = now;
             for to in outbox.lanes.keys().copied().collect::<Vec<_>>() {
-                burst.extend(std::iter::from_fn(|| outbox.next_for(to, now)).take(BATCHES_PER_BURST));
+                burst.extend(
+                    std::iter::from_fn(|| outbox.next_for(to, now, &self.entries)).take(BATCHES_PER_BURST),
+                );
             }
         }
         burst

@@ -48,6 +48,11 @@ impl Pool {
         self.fees.least.max(for_blocks).max(for_room)
     }
 
+    /// Whether a fee is above what the crowd pays.
+    pub fn is_dear(&self, fee: u64) -> bool {
+        fee > self.fees.least && Some(fee) >= self.market.latest.max(self.market.previous)
+    }
+
     pub(super) fn fee_for_room(&self, room: &Room) -> u64 {
         match room.worst_runnable() {
             Some((Rank::Due(bid), _)) => bid.fee.0.saturating_add(1),

@@ -2,7 +2,7 @@
 //!
 //! The higher fee comes first, and then the longer wait. But a fee is only a claim until it is paid.
 //! So a transfer ranks no higher than the nonces before it, and one that cannot run is taken at its
-//! word only as far as its sender has lately been paying.
+//! word only within its sender's credit.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -25,7 +25,7 @@ impl Bid {
 /// The lesser comes first. A gap is how many of the sender's nonces must be paid before this one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Rank {
-    /// It can run, or at its sender's pace soon will.
+    /// It can run, or is earned and so soon will.
     Due(Bid),
     Far {
         gap: u64,
@@ -68,8 +68,8 @@ pub(super) struct Sender {
     floor: Bid,
     /// [`Pool::progress_ms`] when its account last changed, or it joined the pool.
     pub moved_ms: u64,
-    /// How many of its nonces were paid up to then, halved for each slot's time.
-    pub pace: u32,
+    /// The widest gap at which its transfers are earned.
+    pub credit: u32,
     /// None of its transfers has an earlier last valid slot.
     pub valid_until: Slot,
     pub is_idle: bool,
@@ -81,18 +81,22 @@ pub(super) struct Sender {
 }
 
 impl Sender {
-    pub fn new(account: Means, moved_ms: u64) -> Self {
+    pub fn new(account: Means, moved_ms: u64, credit: u32) -> Self {
         Self {
             account,
             ahead: account,
             floor: Bid::BEST,
             moved_ms,
-            pace: 0,
+            credit,
             valid_until: Slot(u32::MAX),
             is_idle: false,
             is_waiting: false,
             is_stale: false,
         }
+    }
+
+    pub fn has_earned(&self, nonce: u64) -> bool {
+        nonce.saturating_sub(self.account.nonce) <= self.credit.into()
     }
 
     /// The rank of a transfer that is not runnable.
@@ -102,7 +106,7 @@ impl Sender {
             return Rank::Resting { gap };
         }
         self.is_waiting = true;
-        let is_near = transfer.nonce > self.ahead.nonce && gap <= 2 * u64::from(self.pace);
+        let is_near = transfer.nonce > self.ahead.nonce && self.has_earned(transfer.nonce);
         if is_near && self.ahead.covers(transfer) { Rank::Due(bid) } else { Rank::Far { gap } }
     }
 
@@ -136,7 +140,7 @@ impl Pool {
         let Some(sender) = self.senders.get_mut(&number) else { return };
         for (key, rank) in sender.run(number, &self.entries) {
             if let Some(entry) = self.entries.get_mut(&key) {
-                self.rooms.refile(key, entry, rank, true);
+                self.rooms.refile(key, entry, rank, true, sender.has_earned(key.nonce));
             }
         }
     }
@@ -144,14 +148,14 @@ impl Pool {
     /// Works out afresh the ranks of each stale sender's transfers.
     pub(super) fn rank_again(&mut self) {
         for (&number, sender) in self.senders.iter_mut().filter(|(_, sender)| sender.is_stale) {
-            let Sender { account, moved_ms, pace, is_idle, .. } = *sender;
-            *sender = Sender { pace, is_idle, ..Sender::new(account, moved_ms) };
+            let Sender { account, moved_ms, credit, is_idle, .. } = *sender;
+            *sender = Sender { is_idle, ..Sender::new(account, moved_ms, credit) };
             let mut runnable = sender.run(number, &self.entries).into_iter().peekable();
             for (&key, entry) in self.entries.range_mut(Key::all_of(number)) {
                 let (transfer, runs) = (&entry.signed.transfer, runnable.next_if(|&(next, _)| next == key));
                 let rank = runs.map_or_else(|| sender.rank_waiting(transfer, entry.bid()), |(_, rank)| rank);
                 sender.valid_until = sender.valid_until.min(transfer.last_valid_slot);
-                self.rooms.refile(key, entry, rank, runs.is_some());
+                self.rooms.refile(key, entry, rank, runs.is_some(), sender.has_earned(key.nonce));
             }
         }
     }

@@ -1,8 +1,9 @@
 //! The clients' and the peers' transfers in order of rank, and so which goes when there are too many.
 //!
-//! A quarter of each room is kept for transfers that cannot run: that is how a busy wallet looks to a
-//! node that lacks its earlier nonces. Beyond that they give way to runnable ones, which cost their
-//! senders a fee. Among them, the origin with the most loses its worst, so floods displace each other.
+//! Only a transfer that can run and is earned may take any room by its fee. When a room is full, a quarter is for
+//! those that can run and are not earned, as a wallet's are when it starts with a burst. Another is for those that
+//! cannot run: that is how a busy wallet looks to a node that lacks its earlier nonces. Neither kind need
+//! cost its sender anything, so among them the origin with the most loses its worst, and floods displace each other.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,26 +12,80 @@ use super::{Entry, Key, Origin};
 
 pub(super) type Place = (Rank, Key);
 
+/// Transfers of one kind, by their origins.
+#[derive(Default)]
+struct Shares {
+    places: BTreeMap<Origin, BTreeSet<Place>>,
+    by_load: BTreeSet<(usize, Origin)>,
+    len: usize,
+}
+
+impl Shares {
+    fn load(&self, origin: Origin) -> usize {
+        self.places.get(&origin).map_or(0, BTreeSet::len)
+    }
+
+    /// The worst of the origin that has the most.
+    fn worst(&self) -> Option<Place> {
+        self.places.get(&self.by_load.last()?.1)?.last().copied()
+    }
+
+    fn edit(&mut self, origin: Origin, change: impl Fn(&mut BTreeSet<Place>) -> bool) {
+        let held = self.places.entry(origin).or_default();
+        let before = held.len();
+        change(held);
+        let after = held.len();
+        self.len = self.len + after - before;
+        self.by_load.remove(&(before, origin));
+        if after == 0 {
+            self.places.remove(&origin);
+        } else {
+            self.by_load.insert((after, origin));
+        }
+    }
+
+    fn contains(&self, origin: Origin, place: Place) -> bool {
+        self.places.get(&origin).is_some_and(|places| places.contains(&place))
+    }
+
+    fn is_consistent(&self) -> bool {
+        self.by_load.len() == self.places.len()
+            && self.by_load.iter().map(|(load, _)| load).sum::<usize>() == self.len
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Room {
     runnable: BTreeSet<Place>,
-    waiting: BTreeMap<Origin, BTreeSet<Place>>,
-    by_load: BTreeSet<(usize, Origin)>,
-    waiting_len: usize,
+    /// Those of them that are not earned.
+    unearned: Shares,
+    /// Those that cannot run and are [`Rank::Due`], and the others. Apart, so that a flood of the
+    /// second kind through every origin leaves a busy wallet more than an equal share.
+    near: Shares,
+    far: Shares,
 }
 
 impl Room {
     pub fn len(&self) -> usize {
-        self.runnable.len() + self.waiting_len
+        self.runnable.len() + self.waiting_len()
     }
 
-    /// How many transfers that cannot run are held for an origin.
+    fn waiting_len(&self) -> usize {
+        self.near.len + self.far.len
+    }
+
+    /// How many transfers are held as an origin's share.
     pub fn load(&self, origin: Origin) -> usize {
-        self.waiting.get(&origin).map_or(0, BTreeSet::len)
+        self.unearned.load(origin) + self.near.load(origin) + self.far.load(origin)
     }
 
+    pub fn has_too_many_unearned(&self, limit: usize) -> bool {
+        self.unearned.len > limit / 4
+    }
+
+    /// Whether a wallet's next transfer gets in only by its fee.
     pub fn is_full_of_runnable(&self, limit: usize) -> bool {
-        self.len() >= limit && self.waiting_len <= limit / 4
+        self.len() >= limit && self.waiting_len() <= limit / 4 && !self.has_too_many_unearned(limit)
     }
 
     pub fn worst_runnable(&self) -> Option<Place> {
@@ -38,47 +93,50 @@ impl Room {
     }
 
     /// Which transfer goes, now that the one at `key` has taken the room over its `limit`. Equal
-    /// ranks sort by nonce, so it is the last of some sender's, on which no other here depends.
+    /// ranks sort by nonce, so it is the last that some origin gave of its sender's.
     pub fn victim(&self, key: Key, newcomer: &Entry, limit: usize) -> Key {
-        let waiting = self.by_load.last().and_then(|(_, origin)| self.waiting.get(origin)?.last());
+        let waiting = if self.near.len > self.far.len { self.near.worst() } else { self.far.worst() };
+        let unearned = self.unearned.worst().filter(|_| self.has_too_many_unearned(limit));
         let offer = if newcomer.runnable { newcomer.rank } else { Rank::Due(newcomer.bid()) };
         let follows = |other: Key| other.sender == key.sender && other.nonce > key.nonce;
-        match (waiting, self.runnable.last()) {
-            (Some(&(Rank::Resting { .. }, worst)), _) => worst,
-            (Some(&(_, worst)), _) if self.waiting_len > limit / 4 => worst,
-            (_, Some(&(rank, worst))) if offer < rank || follows(worst) => worst,
-            (Some(&(_, worst)), _) if !newcomer.runnable => worst,
+        match (waiting, unearned, self.worst_runnable()) {
+            (Some((Rank::Resting { .. }, worst)), ..) => worst,
+            (Some((_, worst)), ..) if self.waiting_len() > limit / 4 => worst,
+            (_, Some((_, worst)), _) if worst.sender == key.sender && worst.nonce < key.nonce => key,
+            (_, Some((_, worst)), _) => worst,
+            (.., Some((rank, worst))) if offer < rank || follows(worst) => worst,
+            (Some((_, worst)), ..) if !newcomer.runnable => worst,
             _ => key,
         }
     }
 
-    fn edit(&mut self, entry: &Entry, change: impl FnOnce(&mut BTreeSet<Place>) -> bool) {
+    fn edit(&mut self, entry: &Entry, change: impl Fn(&mut BTreeSet<Place>) -> bool) {
         if entry.runnable {
             change(&mut self.runnable);
-            return;
         }
-        let held = self.waiting.entry(entry.origin).or_default();
-        let before = held.len();
-        change(held);
-        let after = held.len();
-        self.waiting_len = self.waiting_len + after - before;
-        self.by_load.remove(&(before, entry.origin));
-        if after == 0 {
-            self.waiting.remove(&entry.origin);
-        } else {
-            self.by_load.insert((after, entry.origin));
+        match (entry.runnable, entry.rank) {
+            (true, _) if entry.earned => {}
+            (true, _) => self.unearned.edit(entry.origin, change),
+            (false, Rank::Due(_)) => self.near.edit(entry.origin, change),
+            (false, _) => self.far.edit(entry.origin, change),
         }
     }
 
     pub fn is_consistent(&self) -> bool {
-        self.by_load.len() == self.waiting.len()
-            && self.by_load.iter().map(|(load, _)| load).sum::<usize>() == self.waiting_len
+        [&self.unearned, &self.near, &self.far].into_iter().all(Shares::is_consistent)
+            && self.unearned.len <= self.runnable.len()
     }
 
     /// Whether the transfer is filed under its origin, and as what it is.
     pub fn files(&self, key: Key, entry: &Entry) -> bool {
-        let places = if entry.runnable { Some(&self.runnable) } else { self.waiting.get(&entry.origin) };
-        places.is_some_and(|places| places.contains(&(entry.rank, key)))
+        let (origin, place) = (entry.origin, (entry.rank, key));
+        match (entry.runnable, entry.rank) {
+            (true, _) => {
+                self.runnable.contains(&place) && self.unearned.contains(origin, place) != entry.earned
+            }
+            (false, Rank::Due(_)) => self.near.contains(origin, place),
+            (false, _) => self.far.contains(origin, place),
+        }
     }
 }
 
@@ -105,10 +163,10 @@ impl Rooms {
         self.of_mut(entry.origin).edit(entry, |places| places.remove(&(entry.rank, key)));
     }
 
-    pub fn refile(&mut self, key: Key, entry: &mut Entry, rank: Rank, runnable: bool) {
-        if (entry.rank, entry.runnable) != (rank, runnable) {
+    pub fn refile(&mut self, key: Key, entry: &mut Entry, rank: Rank, runnable: bool, earned: bool) {
+        if (entry.rank, entry.runnable, entry.earned) != (rank, runnable, earned) {
             self.remove(key, entry);
-            (entry.rank, entry.runnable) = (rank, runnable);
+            (entry.rank, entry.runnable, entry.earned) = (rank, runnable, earned);
             self.insert(key, entry);
         }
     }
@@ -120,7 +178,8 @@ impl Rooms {
 
     /// Every transfer of a client, best first.
     pub fn of_clients(&self) -> impl Iterator<Item = Place> {
-        merge(self.clients.runnable.iter(), self.clients.waiting.values().flatten())
+        let Room { runnable, near, far, .. } = &self.clients;
+        merge(runnable.iter(), near.places.values().chain(far.places.values()).flatten())
     }
 }
 

@@ -22,6 +22,7 @@ impl Pool {
         }
         self.allowance.paid(before - self.client_len());
         self.market.paid(block.transfers.list());
+        self.credits.paid(&block.transfers);
         self.move_to(block.state.clone(), Refusal::NonceUsed)
     }
 
@@ -36,6 +37,7 @@ impl Pool {
             self.progress_ms += self.slot_ms;
             self.allowance.next_slot();
             self.market.next_slot();
+            self.credits.next_slot();
         }
         self.slot = slot;
     }
@@ -48,10 +50,11 @@ impl Pool {
             let slots = (self.progress_ms - sender.moved_ms) / self.slot_ms;
             let has_moved = account != sender.account;
             if has_moved {
-                let paid =
-                    u32::try_from(account.nonce.saturating_sub(sender.account.nonce)).unwrap_or(u32::MAX);
-                sender.pace = (sender.pace >> slots.min(31)).saturating_add(paid);
                 (sender.account, sender.moved_ms) = (account, self.progress_ms);
+            }
+            if has_moved || sender.credit > 0 {
+                let credit = self.credits.of(number);
+                sender.is_stale |= std::mem::replace(&mut sender.credit, credit) != credit;
             }
             let is_idle = !has_moved && slots >= IDLE_SLOTS;
             if has_moved || is_idle != sender.is_idle || sender.valid_until <= self.slot {

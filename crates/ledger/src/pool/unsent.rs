@@ -1,18 +1,13 @@
 //! The transfers that are to be forwarded, and have not been sent to anyone yet, best first.
 
-use std::collections::BTreeMap;
-
-use tessel_protocol::{SignedTransfer, Time, Verified};
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::rooms::Place;
 use super::{Entry, Key};
 
-/// A transfer, and when its client sent it.
-pub(super) type Outgoing = (Verified<SignedTransfer>, Time);
-
 #[derive(Default)]
 pub(super) struct Unsent {
-    line: BTreeMap<Place, Outgoing>,
+    line: BTreeSet<Place>,
     /// By arrival in the pool.
     places: BTreeMap<u64, Place>,
 }
@@ -32,7 +27,7 @@ impl Unsent {
 
     pub fn push(&mut self, key: Key, entry: &Entry) {
         self.places.insert(key.arrival, (entry.rank, key));
-        self.line.insert((entry.rank, key), (entry.signed.clone(), entry.since));
+        self.line.insert((entry.rank, key));
     }
 
     pub fn remove(&mut self, arrival: u64) {
@@ -41,10 +36,10 @@ impl Unsent {
         }
     }
 
-    /// The best transfer, with its arrival.
-    pub fn pop(&mut self) -> Option<(u64, Outgoing)> {
-        let ((_, key), outgoing) = self.line.pop_first()?;
+    /// The best transfer.
+    pub fn pop(&mut self) -> Option<Key> {
+        let (_, key) = self.line.pop_first()?;
         self.places.remove(&key.arrival);
-        Some((key.arrival, outgoing))
+        Some(key)
     }
 }

@@ -253,3 +253,70 @@ fn a_peers_transfer_is_forwarded_if_a_clients_runs_only_behind_it() {
     offer(&mut node, Origin::Client, 1, 0, 1_000).unwrap();
     assert!(forwarded(&mut node, 2).iter().map(|transfer| transfer.nonce).eq(0..4));
 }
+
+/// Has wallet 1 pay `count` transfers elsewhere, so that all this pool knows of them is the final block.
+fn earn_credit(node: &mut Node, count: u64) {
+    let mut elsewhere = Node::new(200, 10_000);
+    (0..count).for_each(|nonce| offer(&mut elsewhere, PEER, 1, nonce, 1).unwrap());
+    node.settle(&elsewhere.step().0);
+}
+
+/// Half of the room is out of their reach.
+#[test]
+fn wallets_that_are_emptied_at_the_last_moment_have_kept_nobody_out() {
+    for squatters in
+        [vec![Origin::Client], vec![PEER], (1..9).map(|id| Origin::Peer(ValidatorId(id))).collect()]
+    {
+        let mut node = Node::with_limits(200, 10_000, SMALL);
+        earn_credit(&mut node, 15);
+        let honest =
+            if squatters == [Origin::Client] { Origin::Client } else { Origin::Peer(ValidatorId(0)) };
+        let squat = |node: &mut Node| {
+            for (wallet, &origin) in (100..).zip(&squatters) {
+                (0..100).for_each(|nonce| _ = offer(node, origin, wallet, nonce, 50));
+            }
+        };
+        squat(&mut node);
+        assert_eq!(node.pool.fee_now(), 1);
+        (15..35).for_each(|nonce| offer(&mut node, honest, 1, nonce, 1).unwrap());
+        (10..30).for_each(|wallet| offer(&mut node, honest, wallet, 0, 1).unwrap());
+        squat(&mut node);
+        for (wallet, &origin) in (100..).zip(&squatters) {
+            node.admit(Transfer { fee: 51, ..node.transfer(wallet, 0, 9_949, 0) }, origin).unwrap();
+        }
+        assert_eq!(senders(&node.build(MAX_BODY_BYTES)).iter().filter(|&&wallet| wallet < 100).count(), 40);
+    }
+}
+
+#[test]
+fn a_wallet_without_credit_has_its_origins_share_whatever_another_claims() {
+    let mut node = Node::with_limits(200, 10_000, SMALL);
+    (0..100).for_each(|nonce| offer(&mut node, PEER, 2, nonce, 50).unwrap());
+    (0..40).for_each(|nonce| offer(&mut node, Origin::Peer(ValidatorId(2)), 1, nonce, 1).unwrap());
+}
+
+#[test]
+fn parked_transfers_from_every_origin_leave_room_for_a_busy_wallet_that_waits_for_a_block() {
+    let mut node = Node::with_limits(200, 10_000, SMALL);
+    earn_credit(&mut node, 20);
+    (25..55).for_each(|nonce| offer(&mut node, PEER, 1, nonce, 1).unwrap());
+    for id in 1..50 {
+        (1..9).for_each(|nonce| {
+            _ = offer(&mut node, Origin::Peer(ValidatorId(id)), 100 + u32::from(id), nonce, 50)
+        });
+    }
+    assert!((25..55).all(|nonce| node.pool.contains(&paying(&node, 1, nonce, 1).id())));
+}
+
+#[test]
+fn credit_is_twice_what_was_paid_and_lasts_two_slots() {
+    let mut node = Node::new(200, 10_000);
+    earn_credit(&mut node, 20);
+    let credits = [(); 3].map(|()| {
+        let credit =
+            (1..99).filter(|&gap| node.pool.is_earned(1, gap, &paying(&node, 1, 20 + gap, 1))).count();
+        node.step();
+        credit
+    });
+    assert_eq!(credits, [40, 40, 0]);
+}

@@ -62,7 +62,7 @@ fn forward_in(mempool: &mut Mempool, bench: &mut Bench, slot: u32, next: Validat
 }
 
 fn receive(mempool: &mut Mempool, bench: &mut Bench, phase: Phase, signed: SignedTransfer) -> Effects {
-    mempool.on_transfers(&mut bench.cx, &bench.blocks, phase, PEER, 7, (&[signed], &[0]));
+    mempool.on_transfers(&mut bench.cx, &bench.blocks, phase, PEER, 7, (&[signed], &[0], 1));
     mempool.check_next(&mut bench.cx);
     bench.effects()
 }
@@ -157,7 +157,7 @@ fn a_peer_whose_signature_is_false_has_no_more_of_its_transfers_checked() {
     let genuine = transfer(&bench, 0);
     let forged = |nonce| SignedTransfer { transfer: Transfer { nonce, ..genuine.transfer }, ..genuine };
     let forgeries: Vec<_> = (1..3_000).map(forged).collect();
-    mempool.on_transfers(&mut bench.cx, &bench.blocks, Phase::Running, PEER, 7, (&forgeries, &[]));
+    mempool.on_transfers(&mut bench.cx, &bench.blocks, Phase::Running, PEER, 7, (&forgeries, &[], 0));
     let mut checks = 0;
     for slot in 0..4 {
         bench.at(slot, 0);
@@ -169,4 +169,43 @@ fn a_peer_whose_signature_is_false_has_no_more_of_its_transfers_checked() {
         }
     }
     assert_eq!(checks, 1_024);
+}
+
+/// An honest node forwards what its clients park, and says that it is not due. A Byzantine one says what it likes.
+#[test]
+fn fees_that_cannot_be_paid_do_not_keep_a_busy_wallet_from_being_checked() {
+    for (floods, due, least_checked) in [(60, 0, 700), (3, u64::MAX, 250)] {
+        let (mut mempool, mut bench) = mempool();
+        let [honest, parked] = [1, 1_000].map(|tip| transfer(&bench, tip));
+        let mut send = |peer, like: SignedTransfer, due| {
+            let at = |nonce| SignedTransfer { transfer: Transfer { nonce, ..like.transfer }, ..like };
+            for chunk in Vec::from_iter((1..1_000).map(at)).chunks(7) {
+                mempool.on_transfers(
+                    &mut bench.cx,
+                    &bench.blocks,
+                    Phase::Running,
+                    peer,
+                    7,
+                    (chunk, &[], due),
+                );
+            }
+        };
+        (0..floods).for_each(|peer| send(ValidatorId(2 + peer), parked, due));
+        send(PEER, honest, u64::MAX);
+        mempool.check_next(&mut bench.cx);
+        let Some(Outcome::Transfers(checked)) = bench.effects().run_jobs().pop() else { panic!("no check") };
+        assert!(checked.iter().filter(|(peer, _)| *peer == PEER).count() >= least_checked);
+    }
+}
+
+#[test]
+fn a_node_says_which_of_its_clients_transfers_it_expects_to_run() {
+    let (mut mempool, mut bench) = mempool();
+    let sign = |nonce| Wallet::dev(0).sign(Transfer { nonce, ..transfer(&bench, 0).transfer });
+    let batch = [0, 1, 3].map(|nonce| sign(nonce).verify(&bench.cx.chain).unwrap()).into();
+    mempool.submit(&mut bench.cx, Phase::Running, 1, batch);
+    bench.at(0, 300);
+    mempool.aim(&bench.cx, &bench.blocks, Round(1), &[PEER]);
+    mempool.forward(&mut bench.cx, &bench.blocks);
+    assert!(matches!(bench.effects().sent()[..], [(_, Message::Transfers { due: 0b011, .. })]));
 }

@@ -2,97 +2,172 @@
 //!
 //! After a lost slot there are more than it can check in time. A busy wallet's nonces come through
 //! every node, and each is of use only if all before it are checked too. So each peer's transfers wait
-//! in the order of their *nonce gaps*, a gap being how many of the sender's nonces must be paid first,
-//! and when room is short the widest gaps go. Nothing here is known to be genuine, so what one
+//! by their [`Standing`] and then their *nonce gaps*, a gap being how many of the sender's nonces must be paid
+//! first, and when room is short the last go. Nothing here is known to be genuine, so what one
 //! peer sends never displaces what a peer with less has sent.
 //!
-//! Most of each batch goes by fee and age, as the block will. But those are only claims, so the rest is
-//! drawn evenly from all peers, by gap.
+//! A quarter of each batch is drawn evenly from all peers. Half of the rest is for earned transfers, by fee
+//! and age, as the block will take them. Any other fee is a mere claim. However high, it buys its peer
+//! only an equal turn at the other half. What one kind leaves goes to the next.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 
-use tessel_protocol::{SignedTransfer, Time, ValidatorId};
+use tessel_protocol::{Address, SignedTransfer, Time, Transfer, ValidatorId};
 
 /// The most that wait, from one peer and in all.
 const MOST_TRANSFERS_PER_PEER: usize = 8_192;
 const MOST_TRANSFERS: usize = 65_536;
 
+/// What speaks for a transfer. The lesser comes first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Standing {
+    /// It is within its sender's credit, and the first with its nonce.
+    Earned,
+    /// Its peer expects it to run, and it offers more than the crowd pays.
+    Dear,
+    /// Its peer expects it to run.
+    Due,
+    Far,
+}
+
 /// A transfer, and since when it is said to have waited.
 type Offered = (SignedTransfer, Time);
-/// By nonce gap, and then by arrival.
-type Line = BTreeMap<(u64, u64), Offered>;
+/// By standing, nonce gap and arrival.
+type Place = (Standing, u64, u64);
 /// By fee, age, and the place in some peer's line.
-type Bid = (Reverse<u64>, Time, (u64, u64), ValidatorId);
+type Bid = (Reverse<u64>, Time, Place, ValidatorId);
+type Batch = Vec<(ValidatorId, Offered)>;
 
-fn bid(peer: ValidatorId, place: (u64, u64), (signed, since): &Offered) -> Bid {
+fn bid(peer: ValidatorId, place: Place, (signed, since): &Offered) -> Bid {
     (Reverse(signed.transfer.fee), *since, place, peer)
 }
 
 #[derive(Default)]
 pub struct Unchecked {
-    lines: BTreeMap<ValidatorId, Line>,
-    bids: BTreeSet<Bid>,
+    lines: BTreeMap<ValidatorId, BTreeMap<Place, Offered>>,
+    len: usize,
     arrivals: u64,
+    /// Those of the earned transfers.
+    bids: BTreeSet<Bid>,
+    nonces: HashSet<(Address, u64)>,
+    /// For each standing, the peer that last had a turn. There may be more peers than a batch has places.
+    served: BTreeMap<Standing, ValidatorId>,
 }
 
 impl Unchecked {
     pub fn len(&self) -> usize {
-        self.bids.len()
+        self.len
     }
 
     pub fn is_empty(&self) -> bool {
-        self.bids.is_empty()
+        self.len == 0
     }
 
     pub fn has_room(&self, peer: ValidatorId, count: usize) -> bool {
-        self.lines.get(&peer).map_or(0, Line::len) + count <= MOST_TRANSFERS_PER_PEER
+        self.lines.get(&peer).map_or(0, BTreeMap::len) + count <= MOST_TRANSFERS_PER_PEER
     }
 
-    pub fn push(&mut self, peer: ValidatorId, gap: u64, transfer: Offered) {
-        self.bids.insert(bid(peer, (gap, self.arrivals), &transfer));
-        self.lines.entry(peer).or_default().insert((gap, self.arrivals), transfer);
-        self.arrivals += 1;
-        if self.len() > MOST_TRANSFERS {
+    pub fn has_earned_rival(&self, transfer: &Transfer) -> bool {
+        self.nonces.contains(&(transfer.from, transfer.nonce))
+    }
+
+    pub fn push(&mut self, peer: ValidatorId, standing: Standing, gap: u64, offered: Offered) {
+        let place = (standing, gap, self.arrivals);
+        if standing == Standing::Earned {
+            self.bids.insert(bid(peer, place, &offered));
+            self.nonces.insert((offered.0.transfer.from, offered.0.transfer.nonce));
+        }
+        self.lines.entry(peer).or_default().insert(place, offered);
+        (self.len, self.arrivals) = (self.len + 1, self.arrivals + 1);
+        if self.len > MOST_TRANSFERS {
             self.shorten(MOST_TRANSFERS - MOST_TRANSFERS / 8);
         }
     }
 
     pub fn drop_all_of(&mut self, peer: ValidatorId) {
-        for (place, offered) in self.lines.remove(&peer).unwrap_or_default() {
-            self.bids.remove(&bid(peer, place, &offered));
-        }
+        self.cut(peer, 0);
     }
 
     /// About `count` transfers, each with its peer.
     pub fn take(&mut self, count: usize) -> (Vec<ValidatorId>, Vec<Offered>) {
-        let (share, mut taken) = ((count / 4).div_ceil(self.lines.len().max(1)), Vec::new());
-        for (&peer, line) in &mut self.lines {
-            for (place, offered) in std::iter::from_fn(|| line.pop_first()).take(share) {
-                self.bids.remove(&bid(peer, place, &offered));
-                taken.push((peer, offered));
-            }
+        let (share, mut batch) = ((count / 4).div_ceil(self.lines.len().max(1)), Batch::new());
+        for peer in Vec::from_iter(self.lines.keys().copied()) {
+            let firsts = Vec::from_iter(self.lines[&peer].keys().take(share).copied());
+            batch.extend(firsts.into_iter().filter_map(|place| self.remove(peer, place)));
         }
-        let by_bid = count.saturating_sub(taken.len()).max(count / 2);
-        for (_, _, place, peer) in std::iter::from_fn(|| self.bids.pop_first()).take(by_bid) {
-            taken.extend(self.lines.get_mut(&peer).and_then(|line| Some((peer, line.remove(&place)?))));
-        }
-        self.lines.retain(|_, line| !line.is_empty());
-        taken.sort_by_key(|&(peer, _)| peer);
-        taken.into_iter().unzip()
+        let rest = count.saturating_sub(batch.len()).max(count / 2);
+        let (half, full) = (batch.len() + rest / 2, batch.len() + rest);
+        self.take_by_bid(&mut batch, half);
+        self.take_in_turn(Standing::Dear, &mut batch, full);
+        self.take_by_bid(&mut batch, full);
+        self.take_in_turn(Standing::Due, &mut batch, full);
+        self.take_in_turn(Standing::Far, &mut batch, full);
+        batch.sort_by_key(|&(peer, _)| peer);
+        batch.into_iter().unzip()
     }
 
-    /// Cuts the longest lines to one length, so that at most `room` transfers are left.
-    fn shorten(&mut self, mut room: usize) {
-        let mut lines: Vec<_> = self.lines.iter_mut().collect();
-        lines.sort_by_key(|(_, line)| line.len());
-        for (left, (&peer, line)) in (1..=lines.len()).rev().zip(lines) {
-            while line.len() > room / left
-                && let Some((place, offered)) = line.pop_last()
-            {
-                self.bids.remove(&bid(peer, place, &offered));
+    fn take_by_bid(&mut self, batch: &mut Batch, full: usize) {
+        while batch.len() < full
+            && let Some((.., place, peer)) = self.bids.pop_first()
+        {
+            batch.extend(self.remove(peer, place));
+        }
+    }
+
+    fn take_in_turn(&mut self, standing: Standing, batch: &mut Batch, full: usize) {
+        let mut turns: VecDeque<_> = self.lines.keys().copied().collect();
+        turns.rotate_left(turns.partition_point(|peer| Some(peer) <= self.served.get(&standing)));
+        while batch.len() < full
+            && let Some(peer) = turns.pop_front()
+        {
+            let first = self.lines.get(&peer).and_then(|line| line.range((standing, 0, 0)..).next());
+            if let Some((&place, _)) = first.filter(|(place, _)| place.0 == standing) {
+                batch.extend(self.remove(peer, place));
+                self.served.insert(standing, peer);
+                turns.push_back(peer);
             }
-            room -= line.len();
+        }
+    }
+
+    fn remove(&mut self, peer: ValidatorId, place: Place) -> Option<(ValidatorId, Offered)> {
+        let line = self.lines.get_mut(&peer)?;
+        let offered = line.remove(&place)?;
+        if line.is_empty() {
+            self.lines.remove(&peer);
+        }
+        if place.0 == Standing::Earned {
+            self.bids.remove(&bid(peer, place, &offered));
+            self.nonces.remove(&(offered.0.transfer.from, offered.0.transfer.nonce));
+        }
+        self.len -= 1;
+        Some((peer, offered))
+    }
+
+    /// Drops the end of a peer's line.
+    fn cut(&mut self, peer: ValidatorId, length: usize) {
+        while let Some(line) = self.lines.get(&peer).filter(|line| line.len() > length)
+            && let Some((&place, _)) = line.last_key_value()
+        {
+            self.remove(peer, place);
+        }
+    }
+
+    /// Cuts the longest lines to one length, so that at most `room` transfers are left. Earned ones are cut only
+    /// if they fill half of it: among 1,200 peers an equal share would be no use to a busy wallet.
+    fn shorten(&mut self, room: usize) {
+        let spares_earned = self.bids.len() <= room / 2;
+        let measure = |(&peer, line): (&ValidatorId, &BTreeMap<Place, Offered>)| {
+            let spared = if spares_earned { line.range(..(Standing::Dear, 0, 0)).count() } else { 0 };
+            (line.len() - spared, spared, peer)
+        };
+        let mut lines: Vec<_> = self.lines.iter().map(measure).collect();
+        lines.sort_unstable();
+        let mut room = room - lines.iter().map(|&(_, spared, _)| spared).sum::<usize>();
+        for (left, (length, spared, peer)) in (1..=lines.len()).rev().zip(lines) {
+            let kept = length.min(room / left);
+            self.cut(peer, spared + kept);
+            room -= kept;
         }
     }
 }
@@ -107,11 +182,21 @@ mod tests {
     }
 
     fn offer_paying(unchecked: &mut Unchecked, peer: u16, gaps: impl Iterator<Item = u64>, fee: u64) {
+        offer_as(unchecked, peer, Standing::Earned, gaps, fee);
+    }
+
+    fn offer_as(
+        unchecked: &mut Unchecked,
+        peer: u16,
+        standing: Standing,
+        gaps: impl Iterator<Item = u64>,
+        fee: u64,
+    ) {
         let mut signed =
             <SignedTransfer as borsh::BorshDeserialize>::deserialize(&mut &[0; 256][..]).unwrap();
         for gap in gaps {
             (signed.transfer.nonce, signed.transfer.fee) = (gap, fee);
-            unchecked.push(ValidatorId(peer), gap, (signed, Time(0)));
+            unchecked.push(ValidatorId(peer), standing, gap, (signed, Time(0)));
         }
     }
 
@@ -147,6 +232,24 @@ mod tests {
         let mut nonces: Vec<_> = take(&mut unchecked, 50_000).into_iter().map(|(_, nonce)| nonce).collect();
         nonces.sort_unstable();
         assert!(nonces.into_iter().eq(0..50_000), "a gap makes all that follows it useless");
+    }
+
+    #[test]
+    fn a_claimed_fee_buys_an_equal_turn_among_claimants_however_many_they_are() {
+        let mut unchecked = Unchecked::default();
+        (0..1_000).for_each(|peer| offer_as(&mut unchecked, peer, Standing::Dear, 1..50, u64::MAX));
+        offer_as(&mut unchecked, 1_000, Standing::Dear, 1..50, 2);
+        let taken: Vec<_> = (0..10).flat_map(|_| take(&mut unchecked, 1_024)).collect();
+        assert!((0..=1_000).all(|peer| (15..=16).contains(&taken.iter().filter(|it| it.0 == peer).count())));
+    }
+
+    #[test]
+    fn claims_leave_what_is_earned_its_room_and_its_part_of_each_batch() {
+        let mut unchecked = Unchecked::default();
+        offer(&mut unchecked, 0, 0..2_000);
+        (1..1_200).for_each(|peer| offer_as(&mut unchecked, peer, Standing::Dear, 1..100, u64::MAX));
+        let taken = (0..8).flat_map(|_| take(&mut unchecked, 1_024));
+        assert!(taken.filter(|it| it.0 == 0).map(|it| it.1).eq(0..2_000));
     }
 
     #[test]
