@@ -65,7 +65,7 @@ async function depositsIn(block: FeedBlock, bridge: Bridge, vault: string, least
   return deposits;
 }
 
-/** Whether the deposit is now paid, by us or by anyone. */
+/** Whether we are done with the deposit: it is paid, by us or by anyone, or it cannot be. */
 async function settle(bridge: Bridge, deposit: Proof, log: RelayOptions["log"]): Promise<boolean> {
   try {
     // The block is known already, unless the EVM chain has reorganized.
@@ -77,6 +77,9 @@ async function settle(bridge: Bridge, deposit: Proof, log: RelayOptions["log"]):
     if (error instanceof Reverted) return false;
     if (error instanceof Refused && error.reason === "TooEarly") return false;
     if (error instanceof Refused && error.reason === "AlreadyPaid") return true;
-    throw error;
+    if (!(error instanceof Refused && error.reason === "UnknownTag")) throw error;
+    // A reorganization has dropped the registration. It may never come back, and others wait behind this one.
+    log(`left ${transferId(deposit.transfer)} to its owner: its tag is not registered any more`);
+    return true;
   }
 }
