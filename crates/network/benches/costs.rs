@@ -88,7 +88,7 @@ impl Wire for Counting {
 fn broadcast(chain: &Chain) -> std::io::Result<()> {
     let (socket, sink) = (Arc::new(UdpSocket::bind("127.0.0.1:0")?), UdpSocket::bind("127.0.0.1:0")?);
     let (sender, sent) = mpsc::channel();
-    let wire = Box::new(Counting(UdpWire(Arc::clone(&socket)), sender));
+    let wire = Box::new(Counting(UdpWire::new(Arc::clone(&socket)), sender));
     let setup = Setup {
         chain,
         me: ME,

@@ -30,7 +30,7 @@ fn network(validators: u16) -> [End; 3] {
             me: ValidatorId(me),
             secret: &secret(me),
             socket: Arc::clone(&socket),
-            wire: Box::new(UdpWire(Arc::clone(&socket))),
+            wire: Box::new(UdpWire::new(Arc::clone(&socket))),
             mbit_s: 200,
             counters: Arc::default(),
             deliver: Box::new(move |batch| batch.into_iter().for_each(|one| drop(sender.send(one)))),
@@ -82,4 +82,18 @@ fn answers_go_on_only_to_an_address_that_shows_that_it_hears() {
     bystander.set_read_timeout(Some(PATIENCE)).unwrap();
     let lengths = std::iter::repeat_with(|| bystander.recv(&mut [0; 1_500]).unwrap());
     assert!(lengths.take_while(|&length| length != 335).all(|length| length < 50), "more than probes came");
+}
+
+/// Only a real interface can hold datagrams back, so this shows that they do not share a socket with votes.
+#[test]
+fn a_note_to_an_address_that_is_not_proved_leaves_by_another_socket() {
+    let ([end, ..], [present, named]) =
+        (network(3), [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap()));
+    end.transport.set_address(ValidatorId(1), present.local_addr().unwrap());
+    let shares_the_socket = [present, named].map(|socket| {
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        end.transport.send_note(ValidatorId(1), socket.local_addr().unwrap(), b"hello");
+        socket.recv_from(&mut [0; 2_000]).unwrap().1 == end.socket.local_addr().unwrap()
+    });
+    assert_eq!(shares_the_socket, [true, false]);
 }

@@ -29,7 +29,7 @@ pub fn start(site: &Site, config: &Config, me: ValidatorId) -> Result<()> {
     };
     let victims: Vec<_> = chain.validators().filter(|&peer| peer != me).map(locate).collect::<Result<_>>()?;
     for thread in 0..THREADS {
-        let mut wire = UdpWire(UdpSocket::bind((site.layout.listen(me.into()).ip(), 0))?.into());
+        let mut wire = UdpWire::new(UdpSocket::bind((site.layout.listen(me.into()).ip(), 0))?.into());
         let victims: Vec<_> = victims.iter().copied().skip(thread).step_by(THREADS).collect();
         let (chain, seals) = (Arc::clone(&chain), Arc::clone(&seals));
         std::thread::spawn(move || {
@@ -69,5 +69,5 @@ fn volley(seals: &Seals, frames: &[bytes::Bytes], (to, address): (ValidatorId, S
     let replays: Vec<_> = sealed.iter().rev().take(8).cloned().collect();
     let in_anothers_name = |datagram: &Vec<u8>| [&[datagram[0] ^ 1], &datagram[1..]].concat();
     sealed.extend(replays.iter().map(in_anothers_name).chain(replays.clone()));
-    sealed.into_iter().map(|bytes| Datagram { to, address, bytes }).collect()
+    sealed.into_iter().map(|bytes| Datagram { to, address, bytes, is_unproved: false }).collect()
 }

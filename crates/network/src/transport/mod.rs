@@ -67,6 +67,8 @@ pub struct Datagram {
     pub to: ValidatorId,
     pub address: SocketAddr,
     pub bytes: Vec<u8>,
+    /// The address is not the peer's present one, and there may be nobody there.
+    pub is_unproved: bool,
 }
 
 /// Where datagrams go. It is the socket, unless a test puts something in between.

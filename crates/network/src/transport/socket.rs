@@ -29,18 +29,49 @@ pub(super) fn enlarge_buffers(socket: &UdpSocket) {
 }
 
 /// The socket as a [`Wire`].
-pub struct UdpWire(pub Arc<UdpSocket>);
+pub struct UdpWire {
+    socket: Arc<UdpSocket>,
+    /// For addresses that any validator may have named. While Linux looks for a neighbour that does not exist, it holds
+    /// datagrams against their socket's buffer for seconds. So this one has a buffer of its own, and never waits.
+    unproved: Option<UdpSocket>,
+}
+
+impl UdpWire {
+    pub fn new(socket: Arc<UdpSocket>) -> Self {
+        Self { socket, unproved: None }
+    }
+
+    fn send_unproved(&mut self, datagram: &Datagram) -> io::Result<usize> {
+        let socket = match &self.unproved {
+            Some(socket) => socket,
+            None => {
+                let mut address = self.socket.local_addr()?;
+                address.set_port(0);
+                let socket = UdpSocket::bind(address)?;
+                socket.set_nonblocking(true)?;
+                self.unproved.insert(socket)
+            }
+        };
+        socket.send_to(&datagram.bytes, datagram.address)
+    }
+}
 
 impl Wire for UdpWire {
-    fn send(&mut self, batch: Vec<Datagram>) {
+    fn send(&mut self, mut batch: Vec<Datagram>) {
+        for datagram in batch.extract_if(.., |datagram| datagram.is_unproved) {
+            if let Err(error) = self.send_unproved(&datagram) {
+                tracing::debug!(%error, address = %datagram.address, "a note could not be sent");
+            }
+        }
         let mut rest = &batch[..];
         while !rest.is_empty() {
             // An error belongs to the first datagram, which is lost as it might be further on.
-            let sent =
-                system::send(&self.0, &rest[..rest.len().min(BATCH_DATAGRAMS)]).unwrap_or_else(|error| {
+            let sent = system::send(&self.socket, &rest[..rest.len().min(BATCH_DATAGRAMS)]).unwrap_or_else(
+                |error| {
                     tracing::debug!(%error, address = %rest[0].address, "a datagram could not be sent");
                     1
-                });
+                },
+            );
             rest = &rest[sent.max(1)..];
         }
     }

@@ -145,7 +145,8 @@ impl Shared {
     fn send_all(&self, mut wire: Box<dyn Wire>) {
         while !self.stopping.load(Relaxed) {
             let seal = |(to, address, frame): (_, _, Bytes)| {
-                Some(Datagram { to, address, bytes: self.seals.seal(to, &frame)? })
+                let is_unproved = self.paths.lock().address(to) != Some(address);
+                Some(Datagram { to, address, bytes: self.seals.seal(to, &frame)?, is_unproved })
             };
             let batch: Vec<_> = self.address(self.due_frames()).into_iter().filter_map(seal).collect();
             if !batch.is_empty() {

@@ -49,7 +49,7 @@ impl Peers {
         let deliver = Box::new(move |batch: Vec<_>| {
             tallies.unread_messages.add(inbox.post(batch.into_iter().map(mail)))
         });
-        let (wire, mbit_s) = (wrap(Box::new(UdpWire(Arc::clone(&socket)))), config.pace_mbit_s);
+        let (wire, mbit_s) = (wrap(Box::new(UdpWire::new(Arc::clone(&socket)))), config.pace_mbit_s);
         let transport =
             Arc::new(Transport::start(Setup { chain, me, secret, socket, wire, mbit_s, counters, deliver })?);
 

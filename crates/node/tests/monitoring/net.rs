@@ -94,7 +94,7 @@ impl Net {
         let (chain, secret) = (&self.devnet.chain, &self.devnet.plan.keys(me).network_secret());
         let udp = |number: usize| self.configs[number].validator.as_ref().unwrap().udp;
         let socket = Arc::new(UdpSocket::bind(udp(me.index())).unwrap());
-        let (wire, counters) = (Box::new(UdpWire(Arc::clone(&socket))), Arc::default());
+        let (wire, counters) = (Box::new(UdpWire::new(Arc::clone(&socket))), Arc::default());
         let setup = Setup { chain, me, secret, socket, wire, mbit_s: 1, counters, deliver: Box::new(drop) };
         let transport = Transport::start(setup).unwrap();
         let release = Release { name: "9.0.0".into(), wire: Versions { writes: 9, oldest: 9, newest: 9 } };
