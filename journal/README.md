@@ -85,6 +85,9 @@ order in which they were first committed, and each gives its date. They describe
 | [80](80-a-core-thread-that-takes-time.md) | How can the simulator starve a node, and what keeps forged certificates from holding up shards? | It runs the real inbox and charges each step, and a few attackers can stand for 399. A message's kind decides its lane | Mostly. Votes still wait behind forgeries, and two seeds hold a shard too long |
 | [81](81-a-thousand-mutants.md) | How much of the code do the spec and the tests really hold? | All of cargo-mutants' changes in one build, each held to the spec and then to the tests. Events now come from the work itself | Yes. The spec says little of the replica's bookkeeping |
 | [82](82-a-model-with-a-clock.md) | How can TLC check five slots, and drive the real code? | One run for each plan of faults and delays, on the whole function. It found a late restart | Yes. Nobody in it is Byzantine |
+| [83](83-the-round-that-a-resumer-finds.md) | What may a validator sign in the round that it resumes in? | A vote for its block, and nothing else. Sitting it out broke promise 5 | Yes. The case that is left is narrower, and still real |
+| [84](84-room-under-attack.md) | Why did attackers cost more at the peak, and so much beside slow validators? | They dated blocks late, and met small hasty blocks. A code of rate one third did better among 40, and was not taken | Yes |
+| [85](85-each-clause-switched-off.md) | Which clauses of the rules are needed? | All but three, which are gone | Yes |
 | [86](86-fees-that-are-never-paid.md) | What may a fee buy before it is paid? | As many nonces as twice what its wallet lately paid. Beyond that, its peer's equal share | Yes. Credit counts nonces, not fees |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
