@@ -89,5 +89,6 @@ order in which they were first committed, and each gives its date. They describe
 | [84](84-room-under-attack.md) | Why did attackers cost more at the peak, and so much beside slow validators? | They dated blocks late, and met small hasty blocks. A code of rate one third did better among 40, and was not taken | Yes |
 | [85](85-each-clause-switched-off.md) | Which clauses of the rules are needed? | All but three, which are gone | Yes |
 | [86](86-fees-that-are-never-paid.md) | What may a fee buy before it is paid? | As many nonces as twice what its wallet lately paid. Beyond that, its peer's equal share | Yes. Credit counts nonces, not fees |
+| [87](87-twenty-bugs.md) | How many of a stranger's bugs does the spec catch? | 16 of 20, and the tests the rest. All four misses were in the replica | Three have a scenario now. Replay still cannot see a stale answer to a start |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.

@@ -1,5 +1,5 @@
 //! A proposer of bad blocks: shards that each prove their place and yet do not fit together, a body
-//! that is not transfers, or a header that claims the wrong state.
+//! that is not transfers, or a header that claims the wrong state or the wrong transfers.
 
 use bytes::Bytes;
 use rand::RngExt;
@@ -24,7 +24,8 @@ impl Tactic for Misfit {
         match (self.proposals + hand.me.index()) % 3 {
             0 => header.body = spread_noise(hand, &header, true),
             1 => header.body = spread_noise(hand, &header, false),
-            _ => header.state.burned += 1,
+            _ if (self.proposals - 1) % 6 < 3 => header.state.burned += 1,
+            _ => header.transfers_root.0[0] ^= 1,
         }
         instead(output, hand.propose(header))
     }
