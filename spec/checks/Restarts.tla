@@ -99,18 +99,21 @@ Next ==
     \/ ~MaySign(rules) /\ (Learn \/ Answers) /\ UNCHANGED <<record, synced, signed, disk>>
     \/ ~MaySign(rules) /\ \E head \in 0 .. rules.round - 1 : GoOnAt(head)
 
+IsQuorumStalled ==
+    Cardinality({peer \in Peers \cap DOMAIN rules.answers : rules.answers[peer][1] = "Stalled"}) + Cardinality(Byzantine) + 1 >= Quorum
+
 (* All that L12 goes by. Peers have no names.                               *)
 View ==
     LET Of(peer) == <<IF peer \in Peers THEN synced[peer] ELSE None,
                       IF MaySign(rules) \/ peer \notin DOMAIN rules.answers THEN None ELSE rules.answers[peer]>>
-    IN  <<record, signed, disk, IF MaySign(rules) THEN <<rules.floor>> ELSE <<rules.round, rules.last_signed>>,
+    IN  <<record, signed, disk, IF MaySign(rules) THEN <<rules.floor, IsQuorumStalled>> ELSE <<rules.round, rules.last_signed>>,
           {<<Of(peer), Cardinality({other \in Validators : Of(other) = Of(peer)})>> : peer \in Validators}>>
 
 (* The rest of that case: the leader of the round that it has resumed in    *)
 (* has signed two blocks.                                                   *)
 IsSecondBlock(a, b) ==
     /\ disk = "old" /\ "the case that is left" \notin Dropped /\ a.kind = "justify" /\ b.kind = "justify"
-    /\ a.target.round = b.target.round /\ rules.floor.proposal = a.target.round
+    /\ a.target.round = b.target.round /\ rules.floor.proposal = a.target.round /\ IsQuorumStalled
 
 NeverSlashable == \A a \in signed, b \in Later : Offence(a, b) /\ IsAllowed(b) => IsSecondBlock(a, b)
 

@@ -75,7 +75,7 @@ fn a_store_has_the_same_keys_whether_or_not_blocks_were_abandoned() {
         let entries = engine.scan(vec![]..=vec![0xff], Order::Ascending, usize::MAX).unwrap();
         entries.into_iter().map(|(key, _)| key).collect::<Vec<_>>()
     };
-    assert_eq!(keys(true).len(), keys(false).len());
+    assert_eq!(keys(true), keys(false));
 }
 
 #[test]

@@ -59,10 +59,16 @@ pub(super) fn check(
         }
     }
     // No node can keep what was on a disk that the scenario took from it.
-    let was_proved = |(holder, evidence): &(ValidatorId, Evidence)| {
-        run.is_honest(*holder) && evidence.verify(chain).is_ok() && convinces(evidence)
-    };
-    if history.halted && convincing.is_empty() && !run.record.discarded_evidence.iter().any(was_proved) {
+    let mut was_proved = false;
+    for (holder, evidence) in run.record.discarded_evidence.iter().filter(|it| run.is_honest(it.0)) {
+        let is_just = evidence.verify(chain).is_ok_and(|named| !named.iter().any(|it| run.is_honest(it)));
+        if !is_just {
+            let detail = || format!("validator {holder}'s lost disk held false evidence");
+            findings.violate(Promise::NoFalseAccusation, detail);
+        }
+        was_proved |= is_just && convinces(evidence);
+    }
+    if history.halted && convincing.is_empty() && !was_proved {
         findings.violate(Promise::Evidence, || "a node stopped for a fork that no evidence proves".into());
     }
     for (who, &halt) in halts.iter().filter(|(who, _)| !convincing.contains(who) && run.is_recorded(**who)) {

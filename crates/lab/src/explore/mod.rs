@@ -37,6 +37,8 @@ const FULL_SIZE: usize = 1_200;
 /// A block's shards take two hops, and mending them two more. The rest is for waiting and executing.
 const PROMPT_ON_LAN_MS: u64 = 400;
 const PROMPT_ON_WORLD_MS: u64 = 1_000;
+/// The meter lets a third of a chain of full size hold each of those four hops up for half a second.
+const SIEGE_DELAY_MS: u64 = 4 * 500;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -97,8 +99,7 @@ pub fn scenario(seed: u64, unscripted: bool) -> Scenario {
         Some(if scenario.network == Network::Lan { PROMPT_ON_LAN_MS } else { PROMPT_ON_WORLD_MS });
     if seed % SIEGE_SEEDS == 6 && scenario.byzantine.iter().any(|it| it.behaviour == Behaviour::Mutate) {
         scenario.stands_for = (FULL_SIZE / scenario.validators) as u16;
-        // So many can hold each hop up for longer than that. The meter bounds how long.
-        scenario.expect.valid_within_ms = None;
+        scenario.expect.valid_within_ms = scenario.expect.valid_within_ms.map(|ms| ms + SIEGE_DELAY_MS);
     }
     add_exchanges(scenario, seed, !unscripted)
 }

@@ -27,11 +27,11 @@ fn serve(inbox: &mut Names) -> Vec<&'static str> {
     std::iter::from_fn(next).collect()
 }
 
-/// How much work goes before a shard, if each of 399 has sent ten messages that cost this much.
-fn ahead_of_a_shard(lane: Lane, cost: Duration) -> Duration {
+/// How much work goes before an honest message, if each of 399 has sent ten in `lane` that cost this much.
+fn ahead_of(honest: Lane, lane: Lane, cost: Duration) -> Duration {
     let (mut inbox, mut ahead) = (Names::new(1_200), Duration::ZERO);
     post(&mut inbox, (0..399).flat_map(|from| (0..10).map(move |_| mail(from, lane, "flood"))));
-    post(&mut inbox, [mail(500, Lane::Light, "shard")]);
+    post(&mut inbox, [mail(500, honest, "honest")]);
     while let Some(Next::Mail(Mail { from, content: "flood", .. })) = inbox.take(NOW) {
         inbox.charge(from, cost, NOW);
         ahead += cost;
@@ -81,14 +81,16 @@ fn what_a_third_of_the_validators_park_takes_bounded_memory_and_none_of_an_answe
 }
 
 #[test]
-fn colluders_who_spend_their_credit_together_hold_a_shard_back_for_half_a_second_of_work_at_most() {
-    for lane in [Lane::Light, Lane::Signed] {
-        let ahead = ahead_of_a_shard(lane, Duration::from_millis(1));
-        assert!(ahead <= Duration::from_millis(500), "{ahead:?}");
+fn colluders_who_spend_their_credit_together_hold_a_shard_or_a_vote_back_for_half_a_second_of_work_at_most() {
+    for honest in [Lane::Light, Lane::Signed] {
+        for lane in [Lane::Light, Lane::Signed] {
+            let ahead = ahead_of(honest, lane, Duration::from_millis(1));
+            assert!(ahead <= Duration::from_millis(500), "{honest:?} behind {lane:?}: {ahead:?}");
+        }
     }
 }
 
 #[test]
 fn no_forged_certificate_is_checked_while_a_shard_waits() {
-    assert_eq!(ahead_of_a_shard(Lane::Signed, Duration::from_millis(2)), Duration::ZERO);
+    assert_eq!(ahead_of(Lane::Light, Lane::Signed, Duration::from_millis(2)), Duration::ZERO);
 }

@@ -337,7 +337,7 @@ fn an_informant_is_polled_once_and_never_in_place_of_a_peer_drawn_at_random() {
         polled.extend(peers);
     }
     assert!(polled.len() > 85);
-    assert_eq!(node.polled(499), []);
+    assert!(!node.fetch(499).iter().any(|(_, request)| matches!(request, Request::Poll { .. })));
     assert_eq!(node.polled(1).len(), 3);
 }
 
