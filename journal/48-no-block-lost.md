@@ -1,4 +1,4 @@
-# 48. No final block is lost
+# No final block is lost
 
 ## The problem
 

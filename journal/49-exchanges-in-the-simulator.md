@@ -1,4 +1,4 @@
-# 49. Followers and feeds in the simulator
+# Followers and feeds in the simulator
 
 ## The problem
 

@@ -1,4 +1,4 @@
-# 52. Rounds, or windows
+# Rounds, or windows
 
 **The problem.** A slot had one leader and one block. The healthy wait of 4.4 s was nearly all spent waiting for the next slot, and under a third could
 [keep the lead for good](46-audits.md#the-fifth-round-on-819ff04). Three patches to the roll call had each only moved the timing. With a third of the leaders bad, no tuning of

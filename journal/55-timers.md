@@ -1,4 +1,4 @@
-# 55. Timers that a third cannot turn
+# Timers that a third cannot turn
 
 **The problem.** The prototype's skeleton held under attack, and its timers did not. They doubled, and went by the time from a vote to its certificate, which
 a leader can stretch. A third could stop finality for an hour. Too long, and each bad leader costs that much. Too short, and colluders help to skip every honest one.

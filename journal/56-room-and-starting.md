@@ -1,4 +1,4 @@
-# 56. Room without a timetable, and starting without a clock
+# Room without a timetable, and starting without a clock
 
 ## Room
 

@@ -1,4 +1,4 @@
-# 59. What two audits of the rounds found
+# What two audits of the rounds found
 
 Both were of 1d500ec, for about twenty minutes each: one for capture and halts, and one for promise 4 and wrong answers. Neither found a false proof, a lost block or a way to keep the lead.
 

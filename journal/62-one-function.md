@@ -1,4 +1,4 @@
-# 62. The rules as one function, in two languages
+# The rules as one function, in two languages
 
 **The problem.** The spec said what a validator *may* do, and replay checked that. So it accepted a trace in which a node never voted.
 Of 19 small bugs planted to test it, it caught 4, and 1 of the 8 in the liveness rules. Four commits changed the rules and not the spec.

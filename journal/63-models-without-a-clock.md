@@ -1,4 +1,4 @@
-# 63. Model-checking the function itself
+# Model-checking the function itself
 
 **The problem.** Progress was checked on a model of its own, and restarts on another, with nothing to tie either to the code. But the
 [function](62-one-function.md) that equals the code has times in milliseconds, probes and tallies, and TLC cannot enumerate those.

@@ -13,14 +13,14 @@ order in which they were first committed, and each gives its date. They describe
 | [03](03-one-core-for-node-and-simulator.md) | How does the simulator run the production code? | One state machine with no IO, and slow work as jobs | Yes. The simulator still had its own outbox until [38](38-answers-and-their-cost.md) |
 | [04](04-body-format.md) | How do 12,000 transfers fit in a block? | Account numbers and short integers, at 75 bytes each | Yes |
 | [05](05-pool.md) | What does a pool keep when nonces come in any order? | Everything, and it prefers what can run only when room is short | Its invariants later found a lost renewal. [Entry 57](57-by-fee-and-age.md) replaces its turns and its time limit |
-| [06](06-state-tree.md) | How are many versions of the state held at once? | A persistent tree, keyed by account number | Yes. Accounts were free to open until [34](34-fees.md), and [76](76-room-to-grow.md) replaced the directory |
+| [06](06-state-tree.md) | How are many versions of the state held at once? | A persistent tree, keyed by account number | Yes. Accounts were free to open until [34](34-fees.md), and [71](71-room-to-grow.md) replaced the directory |
 | [07](07-signing-record.md) | How does the signing record survive a torn write? | Two pairs of stamped cells, and no record when in doubt | The format does. That the survey covers an old copy does not: see [40](40-forgetting-and-clocks.md) |
 | [08](08-allocator.md) | Which allocator keeps memory flat? | jemalloc, from one rough comparison | Yes |
 | [09](09-long-messages.md) | How do megabytes travel without a second transport? | As erasure-coded fragments, completed on request | No. [53](53-pulling-pieces.md) replaced long messages |
 | [10](10-sealed-datagrams.md) | How are datagrams sealed with no handshake? | Static keys, a nonce from chance and the clock, and one replay window for each peer | Yes. [36](36-one-spelling.md) tightened which keys are accepted |
 | [11](11-shard-layout.md) | Into how many shards is a part cut, and who relays them? | Four standard deviations to spare, and a shuffle that is read one place at a time | Yes, unless links are shared: see [29](29-pacing.md) |
 | [12](12-api.md) | How do 12,000 clients wait, and can they delay votes? | On a stream of receipts, with limits that charge each client for its work | Yes, with the corrections in its last section |
-| [13](13-storage-engine.md) | Which engine stores the blocks and the index of transfers? | fjall, with a twelfth of the writes of a B-tree | Yes. A snapshot lost to a power cut was mishandled until [35](35-getting-unstuck.md), and each was a whole state until [76](76-room-to-grow.md) |
+| [13](13-storage-engine.md) | Which engine stores the blocks and the index of transfers? | fjall, with a twelfth of the writes of a B-tree | Yes. A snapshot lost to a power cut was mishandled until [35](35-getting-unstuck.md), and each was a whole state until [71](71-room-to-grow.md) |
 | [14](14-independent-check.md) | Do the promises hold for someone who knows only the documents? | Yes, after the faults that it lists were mended | As far as it tests. Its only attack by validators is a doubled key, and it passed with all sixteen findings present. It has five more stories since |
 | [15](15-judging-from-outside.md) | How is a drill on hundreds of hosts run and judged? | With no controller, and by replaying the receipts | No controller, yes. Receipts were not enough: see [32](32-executing-again.md) |
 | [16](16-overload.md) | What happens when processors are short? | A collapse, until proposers kept blocks to what they can check in time | Yes. [31](31-checking-by-turn.md) found another cause of backlog |
@@ -44,7 +44,7 @@ order in which they were first committed, and each gives its date. They describe
 | [34](34-fees.md) | What stops a proposer from opening accounts for nothing? | Fees in the genesis. Keys of low order get no account | Yes |
 | [35](35-getting-unstuck.md) | Can honest nodes always catch up? | Not from five states, now mended. Random scenarios shrink the limits to find more | Yes |
 | [36](36-one-spelling.md) | Can two verifiers disagree about a proof? | They did. Now each proof has one spelling, and what decodes has a bound | Yes |
-| [37](37-paying-once.md) | Can one transfer be counted for two orders? | It could, in the withdrawal example and in `tessel send` | Yes, for a key that is on one machine. The example now uses [71](71-a-withdrawal-queue.md) |
+| [37](37-paying-once.md) | Can one transfer be counted for two orders? | It could, in the withdrawal example and in `tessel send` | Yes, for a key that is on one machine. The example now uses [66](66-a-withdrawal-queue.md) |
 | [38](38-answers-and-their-cost.md) | What can a peer make a node do or send? | Only up to a written bound, which the simulator meters | Yes |
 | [39](39-scripting-the-audits.md) | Do the audits' attacks get round the fixes? | Only that of finding 3 did | That one was then mended in [40](40-forgetting-and-clocks.md), and again in [47](47-old-news.md) |
 | [40](40-forgetting-and-clocks.md) | How did honest validators come to sign conflicting votes? | By a creeping clock and by an old record. Now they keep pace with a quorum, and drop a record shown to be behind | In part: [43](43-clocks-that-go-back.md) mends five faults in it. [One case](../docs/protocol.md#starting) is left |
@@ -64,31 +64,31 @@ order in which they were first committed, and each gives its date. They describe
 | [54](54-three-small-mends.md) | What else could 399 do to one node? | Freeze it with junk votes, hold its shards back, mute it by names, and aim it at a bystander | Yes. Forged certificates can hold a shard for 0.7 s, once |
 | [55](55-timers.md) | How are timers made that a third cannot turn? | One deadline, from a hop that is measured by a common sample or raised by strikes, and capped | Yes. A third that is honest and slow, beside a Byzantine third, is the weak spot |
 | [56](56-room-and-starting.md) | How large may a block be, and when may a starter sign, with no timetable? | By the beats since its parent; and nine rounds after a quorum's answers, or in a stall | Yes. The case that is left is easier to reach than it was |
-| [57](57-by-fee-and-age.md) | Who goes first when blocks or pools are full? | The higher fee, if it will be paid, and then the longer wait | Yes, and [86](86-fees-that-are-never-paid.md) changes which fees are believed |
+| [57](57-by-fee-and-age.md) | Who goes first when blocks or pools are full? | The higher fee, if it will be paid, and then the longer wait | Yes, and [81](81-fees-that-are-never-paid.md) changes which fees are believed |
 | [58](58-a-busy-wallet-among-1200.md) | Why did a busy wallet fall behind among 1,200? | The proposer's inbox takes only ten of a peer's datagrams at once | Yes. With a least share for each peer, it waits 3 to 6 s among 1,200 at twice the peak |
 | [59](59-auditing-the-rounds.md) | What did the audits of the rounds find? | A halt by three colluders, a way to spoil honest rounds, and three faults around the signing record | Mended, one of them in part |
 | [60](60-whoever-holds-most.md) | How does the API serve each client whatever the others do? | Whoever holds most of a full quota gives way, and work takes turns by client | Yes. Many addresses still get many shares |
 | [61](61-keys-at-rest.md) | How are keys kept off a networked machine, or off its disk? | Three commands and one mnemonic for wallets; one EIP-2335 keystore for a validator | Yes |
 | [62](62-one-function.md) | How is the code held to the spec, so that a missing vote fails too? | Both are one function from an input to outputs, compared on random inputs and on real traces | Yes |
-| [63](63-models-without-a-clock.md) | How can TLC check that same function? | Its timers have names, and the model says which have run out | Yes. [82](82-a-model-with-a-clock.md) adds a model with a clock, and longer pasts |
+| [63](63-models-without-a-clock.md) | How can TLC check that same function? | Its timers have names, and the model says which have run out | Yes. [77](77-a-model-with-a-clock.md) adds a model with a clock, and longer pasts |
 | [64](64-attacking-the-rounds.md) | How does the lab attack timers that are local? | Four roles that read ten choices, which a seed or a scenario makes. `sabotage` is the worst mix found | The mix was chosen before the timers' last change |
-| [70](70-a-bridge.md) | How does a contract check a receipt of 1,200 validators, and stop at a fork? | Keys as code, absentees subtracted, tokens minted, and a delay for watchers. 971,000 gas for the worst block | Yes. A deposit has 0.6% of its gas to spare |
-| [71](71-a-withdrawal-queue.md) | How is each withdrawal paid once, whatever crashes or lies? | An order keeps one nonce, and each signature is saved in a numbered entry before it is sent | Yes. The journal only grows |
-| [72](72-clients-at-the-edges.md) | What did clients meet behind nginx, at their start, and from hostile nodes? | Batches through a proxy, a stated kind, a note of checked chains, and less work before a refusal | Yes |
-| [73](73-who-is-alive.md) | How does an operator learn who is alive, with no all-to-all? | Listen, and ping the quiet in turn. Alerts are tested in a real Prometheus | Yes. Not run among 1,200 real nodes |
-| [74](74-versions-and-moves.md) | How does the wire change, and a validator move, with 1,200 operators? | A release writes one version and reads several. A signed address is taken when a token comes back from it and the old one is silent | Yes. Drilled on seven processes only |
-| [75](75-doubled-keys-and-thin-links.md) | When should a node stop for its own signature, and what does fetching do to a thin link? | For a vote above its marks, once it has rejoined. It overflows the link and still catches up, so the pace is a setting | Yes |
-| [76](76-room-to-grow.md) | How do restarts, blocks and writes stay small with millions of accounts? | Snapshots are patches to chunks, a start adds the blocks up, and addresses are in a trie | Yes. A start still hashes every account |
-| [77](77-thin-blocks-in-a-backlog.md) | Why are some blocks nearly empty while transfers wait? | The leader proposes before it has the next nonces, or has checked them | Yes. Not mended |
-| [78](78-an-hour-without-finality.md) | What bounds memory while nothing is final? | Older blocks are executed again from the disk, and only applied ones are indexed | Yes. Reports then lag by a thirtieth of the stall |
-| [79](79-trusted-checkpoints.md) | How does a node join an old chain, or return from far behind? | From a header and its two certificates, filling in the rest backward; far headers are asked for at once | Yes. The siege's slowest row is still late |
-| [80](80-a-core-thread-that-takes-time.md) | How can the simulator starve a node, and what keeps forged certificates from holding up shards? | It runs the real inbox and charges each step, and a few attackers can stand for 399. A message's kind decides its lane | Mostly. Votes still wait behind forgeries, and two seeds hold a shard too long |
-| [81](81-a-thousand-mutants.md) | How much of the code do the spec and the tests really hold? | All of cargo-mutants' changes in one build, each held to the spec and then to the tests. Events now come from the work itself | Yes. The spec says little of the replica's bookkeeping |
-| [82](82-a-model-with-a-clock.md) | How can TLC check five slots, and drive the real code? | One run for each plan of faults and delays, on the whole function. It found a late restart | Yes. Nobody in it is Byzantine |
-| [83](83-the-round-that-a-resumer-finds.md) | What may a validator sign in the round that it resumes in? | A vote for its block, and nothing else. Sitting it out broke promise 5 | Yes. The case that is left is narrower, and still real |
-| [84](84-room-under-attack.md) | Why did attackers cost more at the peak, and so much beside slow validators? | They dated blocks late, and met small hasty blocks. A code of rate one third did better among 40, and was not taken | Yes |
-| [85](85-each-clause-switched-off.md) | Which clauses of the rules are needed? | All but three, which are gone | Yes |
-| [86](86-fees-that-are-never-paid.md) | What may a fee buy before it is paid? | As many nonces as twice what its wallet lately paid. Beyond that, its peer's equal share | Yes. Credit counts nonces, not fees |
-| [87](87-twenty-bugs.md) | How many of a stranger's bugs does the spec catch? | 16 of 20, and the tests the rest. All four misses were in the replica | Three have a scenario now. Replay still cannot see a stale answer to a start |
+| [65](65-a-bridge.md) | How does a contract check a receipt of 1,200 validators, and stop at a fork? | Keys as code, absentees subtracted, tokens minted, and a delay for watchers. 971,000 gas for the worst block | Yes. A deposit has 0.6% of its gas to spare |
+| [66](66-a-withdrawal-queue.md) | How is each withdrawal paid once, whatever crashes or lies? | An order keeps one nonce, and each signature is saved in a numbered entry before it is sent | Yes. The journal only grows |
+| [67](67-clients-at-the-edges.md) | What did clients meet behind nginx, at their start, and from hostile nodes? | Batches through a proxy, a stated kind, a note of checked chains, and less work before a refusal | Yes |
+| [68](68-who-is-alive.md) | How does an operator learn who is alive, with no all-to-all? | Listen, and ping the quiet in turn. Alerts are tested in a real Prometheus | Yes. Not run among 1,200 real nodes |
+| [69](69-versions-and-moves.md) | How does the wire change, and a validator move, with 1,200 operators? | A release writes one version and reads several. A signed address is taken when a token comes back from it and the old one is silent | Yes. Drilled on seven processes only |
+| [70](70-doubled-keys-and-thin-links.md) | When should a node stop for its own signature, and what does fetching do to a thin link? | For a vote above its marks, once it has rejoined. It overflows the link and still catches up, so the pace is a setting | Yes |
+| [71](71-room-to-grow.md) | How do restarts, blocks and writes stay small with millions of accounts? | Snapshots are patches to chunks, a start adds the blocks up, and addresses are in a trie | Yes. A start still hashes every account |
+| [72](72-thin-blocks-in-a-backlog.md) | Why are some blocks nearly empty while transfers wait? | The leader proposes before it has the next nonces, or has checked them | Yes. Not mended |
+| [73](73-an-hour-without-finality.md) | What bounds memory while nothing is final? | Older blocks are executed again from the disk, and only applied ones are indexed | Yes. Reports then lag by a thirtieth of the stall |
+| [74](74-trusted-checkpoints.md) | How does a node join an old chain, or return from far behind? | From a header and its two certificates, filling in the rest backward; far headers are asked for at once | Yes. The siege's slowest row is still late |
+| [75](75-a-core-thread-that-takes-time.md) | How can the simulator starve a node, and what keeps forged certificates from holding up shards? | It runs the real inbox and charges each step, and a few attackers can stand for 399. A message's kind decides its lane | Mostly. Votes still wait behind forgeries, and two seeds hold a shard too long |
+| [76](76-a-thousand-mutants.md) | How much of the code do the spec and the tests really hold? | All of cargo-mutants' changes in one build, each held to the spec and then to the tests. Events now come from the work itself | Yes. The spec says little of the replica's bookkeeping |
+| [77](77-a-model-with-a-clock.md) | How can TLC check five slots, and drive the real code? | One run for each plan of faults and delays, on the whole function. It found a late restart | Yes. Nobody in it is Byzantine |
+| [78](78-the-round-that-a-resumer-finds.md) | What may a validator sign in the round that it resumes in? | A vote for its block, and nothing else. Sitting it out broke promise 5 | Yes. The case that is left is narrower, and still real |
+| [79](79-room-under-attack.md) | Why did attackers cost more at the peak, and so much beside slow validators? | They dated blocks late, and met small hasty blocks. A code of rate one third did better among 40, and was not taken | Yes |
+| [80](80-each-clause-switched-off.md) | Which clauses of the rules are needed? | All but three, which are gone | Yes |
+| [81](81-fees-that-are-never-paid.md) | What may a fee buy before it is paid? | As many nonces as twice what its wallet lately paid. Beyond that, its peer's equal share | Yes. Credit counts nonces, not fees |
+| [82](82-twenty-bugs.md) | How many of a stranger's bugs does the spec catch? | 16 of 20, and the tests the rest. All four misses were in the replica | Three have a scenario now. Replay still cannot see a stale answer to a start |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.

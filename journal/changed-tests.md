@@ -595,7 +595,7 @@ Awaiting a second reader.
 
 ## When the simulator's core thread began to take time
 
-All of these are **awaiting a second reader**. [Entry 80](80-a-core-thread-that-takes-time.md) has the traces behind the first five.
+All of these are **awaiting a second reader**. [Entry 75](75-a-core-thread-that-takes-time.md) has the traces behind the first five.
 
 | Test or check | Change | Why |
 |---|---|---|
@@ -676,11 +676,17 @@ A second reader, who did not write the change, **accepts both.**
 | `Pool::check`: the outbox's length | At most the pool's, for its clients' | Forced by the same. It is weaker: it would see a leak later. What a round sends is still bounded by the allowance, which peers' transfers spend too |
 
 ## Credit
-## The blocks of `misfit_shards`
 
 Awaiting a second reader.
 
 | Test | Change | Why |
 |---|---|---|
 | The four older tests in `mempool/unchecked.rs` | Their helper offers each transfer as earned. Their assertions are the same | Only those go by fee now. So `a_busy_wallet_that_pays_more_gets_most_of_a_batch…` no longer speaks for a wallet without credit, which beside a backlog of earned transfers is sure only of its turn at three eighths. Three new tests cover claims |
-| Every scenario with `misfit_shards` or `lie` | Every second header that had a wrong state now has a wrong root of its transfers instead. The first is as it was | No test had failed. [A node that did not check that root](87-twenty-bugs.md) passed every replay |
+
+## The blocks of `misfit_shards`
+
+Awaiting a second reader.
+
+| Test | Change | Why |
+|---|---|---|
+| Every scenario with `misfit_shards` or `lie` | Every second header that had a wrong state now has a wrong root of its transfers instead. The first is as it was | No test had failed. [A node that did not check that root](82-twenty-bugs.md) passed every replay |

@@ -1,6 +1,6 @@
 //! An honest node's core thread: the node's own inbox before it, and the time that each step takes.
 //!
-//! `cargo xtask siege costs` measures the costs, and journal/80 has the figures. An attacker's steps take no
+//! `cargo xtask siege costs` measures the costs, and journal/75 has the figures. An attacker's steps take no
 //! time, which favours it.
 //!
 //! A few attackers cannot keep a core busy, so a scenario may have each validator stand for many. The inbox is

@@ -3,7 +3,7 @@
 //! It believes only what a validator itself sent or signed, so nobody can speak for or against another.
 //! Most of that comes anyway: certificates name a quorum, shards come from every relay under load, and in a stall
 //! the rules ping a sample. Whoever stays quiet is pinged in turn, at a rate that does not grow with the chain.
-//! `journal/73-who-is-alive.md` has the options and the figures.
+//! `journal/68-who-is-alive.md` has the options and the figures.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};

@@ -42,7 +42,7 @@ the source: one reads a wire on which every message is backwards, and one writes
 |---|---|---|---|
 | Upgrade, through both, one validator at a time | 0 of 53 | 1.1 s, 1.7 s | A validator that was then put back two releases, and its peers, named each other as incompatible |
 | Move, with one peer down | 0 of 19 | 1.9 s, 5.0 s | Its vote counted 16.3 s after it stopped. The absent peer knew 9.3 s after its start, and a wiped one 8.3 s |
-| [Double](75-doubled-keys-and-thin-links.md) | 0 of 25 | 2.0 s, 4.9 s | The first copy stopped itself 0.4 s after a peer that still sent to it had started |
+| [Double](70-doubled-keys-and-thin-links.md) | 0 of 25 | 2.0 s, 4.9 s | The first copy stopped itself 0.4 s after a peer that still sent to it had started |
 
 All three were run again after the mend below. With `--from` a commit that differed in 95 files, the upgrade went through four builds and missed 0 of 79 slots, with waits of 1.4 s and 5.2 s.
 The move took 17.5 s, and the first copy stopped after 1.0 s. No slot was missed in either.

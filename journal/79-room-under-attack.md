@@ -1,4 +1,4 @@
-# 84. Room under attack, and a third that is slow
+# Room under attack, and a third that is slow
 
 ## At the peak
 

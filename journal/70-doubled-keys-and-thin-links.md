@@ -22,7 +22,7 @@ The replica only says so, and the node stops. So simulations are as they were, a
 and removing it is a deliberate act. Removing the whole data folder removes it too.
 
 **It is no guard against conviction.** Two copies can conflict before either sees a certificate, and one that hears nobody sees none.
-What mostly keeps a second copy from signing is that [peers stay with the first](74-versions-and-moves.md#addresses).
+What mostly keeps a second copy from signing is that [peers stay with the first](69-versions-and-moves.md#addresses).
 
 **`tessel signer init` does not insist that the node has caught up,** and should not. The command cannot tell offline, and a founder who comes late has rightly an empty store.
 Nor does safety rest on it: the node resumes only at a head as high as a quorum's, and gives the new record up if it meets a later vote of its own. Run too early, it only has to be run again.

@@ -1,4 +1,4 @@
-# 83. The round that a resumer finds
+# The round that a resumer finds
 
 **The problem.** [Entry 56](56-room-and-starting.md) left two things. One random scenario in 20,000 had old disks sign twice with nobody lying: everyone restarted in a round, and its leader
 proposed again. And a colluder could keep a needed starter out for up to 91 s, by helping to skip sixteen rounds that each took longer than the last.

@@ -1,6 +1,6 @@
-# 87. Twenty bugs from someone who had not read the spec
+# Twenty bugs from someone who had not read the spec
 
-**The problem.** The spec's authors chose the bugs in [planted.toml](../spec/replay/planted.toml), and improved their checks on [the mutants](81-a-thousand-mutants.md). Neither says what share of
+**The problem.** The spec's authors chose the bugs in [planted.toml](../spec/replay/planted.toml), and improved their checks on [the mutants](76-a-thousand-mutants.md). Neither says what share of
 a stranger's mistakes the spec catches. So a reader who wrote neither the spec nor the rules listed twenty from `docs/protocol.md`, `docs/liveness.md` and the code, before opening `spec/`. The list was not changed afterwards.
 
 **The spec alone caught 16 of 20,** at 219e590: all 13 in the rules, the signer and `protocol`, and 3 of the 7 in the replica. The replica's own tests caught the other four.

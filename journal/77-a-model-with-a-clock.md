@@ -1,4 +1,4 @@
-# 82. A model with a clock, and behaviours that drive the code
+# A model with a clock, and behaviours that drive the code
 
 **The problem.** [No model had time in it](63-models-without-a-clock.md), so none checked the five slots, or used L6, L7 and L9 to L11. Progress had one round of past.
 And only random inputs drove the real code, so no validator there ever answered another.
@@ -36,4 +36,4 @@ The walks are weak. Without the promise (L5) they did find a run that never fina
 TLC prints values, and a few replacements make them JSON. The inputs of `Timed` go to the real rules, whose traces the spec then judges like any others.
 
 For the signer, TLC prints one behaviour for each state and way into it, with what must then be refused. The real signer follows all 1,304 on a disk that keeps only what is synced, and Coq's follows those
-with no lost disk. The first 373 had no crash between signing and recording: TLC had reached each such state by a shorter way. [Mutants](81-a-thousand-mutants.md) of the signer's error paths showed that.
+with no lost disk. The first 373 had no crash between signing and recording: TLC had reached each such state by a shorter way. [Mutants](76-a-thousand-mutants.md) of the signer's error paths showed that.

@@ -1,4 +1,4 @@
-# 81. A thousand mutants in one build
+# A thousand mutants in one build
 
 **The problem.** [Only `crates/consensus` had been mutated](62-one-function.md#mutants), by hand, and the rules had changed since. Nobody knew how much of the signer or the replica the spec holds.
 
