@@ -25,6 +25,8 @@ pub struct Layout {
     pub seed: u64,
     /// When slot 0 starts.
     pub genesis: Time,
+    /// See [`crate::clock::set_back`].
+    pub clock_behind_ms: u64,
     pub hosts: Vec<String>,
     pub base_port: u16,
     /// The machines' own network supplies the delays of the scenario's `network`.

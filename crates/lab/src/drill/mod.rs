@@ -33,9 +33,10 @@ use self::{host::Host, layout::Layout, site::Site};
 use crate::scenario::{Action, Behaviour, Scenario};
 use crate::{clock, report, wallets::Wallets};
 
-/// With a given start time, the genesis is this many slots earlier. The chain is live as soon
-/// after that as a quorum is up.
-const WARM_UP_SLOTS: u64 = 60;
+/// What the lab's clock shows at a given start time, so that the seed alone draws the leaders.
+const NOMINAL_START: Time = Time(1_750_000_000_000);
+/// The genesis is this many slots earlier. Validators that are up by then begin with the same round in every run.
+const WARM_UP_SLOTS: u64 = 5;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -44,7 +45,7 @@ pub struct Options {
     /// Where to write the report, or on one of many hosts this host's record
     #[arg(long)]
     out: PathBuf,
-    /// The seed of the workload and the keys [default: random, or with --start drawn from that]
+    /// The seed of the workload and the keys, and with --start of the leaders [default: random, or with --start drawn from that]
     #[arg(long)]
     seed: Option<u64>,
     /// Run with this many validators in place of the scenario's, as on a machine with few cores
@@ -88,6 +89,7 @@ pub fn run(options: Options) -> Result<bool> {
     let accounts = accounts(options.accounts.as_deref(), scenario.funded_wallets())?;
     let wallets = Arc::new(Wallets::new(accounts.iter().map(|account| account.address).collect()));
     let site = Arc::new(options.site(scenario)?);
+    clock::set_back(site.layout.clock_behind_ms);
     if options.start.is_none() {
         clear(&options.out)?;
     }
@@ -98,7 +100,7 @@ pub fn run(options: Options) -> Result<bool> {
     let host = Host { site: Arc::clone(&site), chain: Arc::clone(&devnet.chain), wallets };
     drop(devnet);
 
-    let end = host.run(options.start(), resumed);
+    let end = host.run(options.start.map(|_| NOMINAL_START), resumed);
     if options.data.is_none() && (end.is_ok() || options.start.is_none()) {
         fleet::remove(&site.data)?;
     }
@@ -132,9 +134,11 @@ impl Options {
             scenario: layout::digest(&scenario),
             validators: scenario.validators,
             seed: self.seed.or(self.start().map(drawn)).unwrap_or_else(|| rand::random::<u32>().into()),
-            genesis: self
-                .start()
-                .map_or_else(clock::now, |start| start - WARM_UP_SLOTS * u64::from(scenario.slot_ms)),
+            genesis: match self.start {
+                Some(_) => NOMINAL_START - WARM_UP_SLOTS * u64::from(scenario.slot_ms),
+                None => clock::now(),
+            },
+            clock_behind_ms: self.start().map_or(0, |start| start.since(NOMINAL_START)),
             hosts,
             base_port: self.base_port,
             real_network: self.real_network,

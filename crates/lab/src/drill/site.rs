@@ -85,7 +85,10 @@ impl Site {
         // The genesis is written last, so if it is there the homes are.
         let genesis = fs::read(self.data.join(founding::GENESIS_FILE)).ok();
         if let Some(json) = &genesis {
-            let same = serde_json::from_slice(json).is_ok_and(|known| *devnet.chain.genesis() == known);
+            // Two drills with one seed have one genesis, and differ in their layouts.
+            let earlier = fs::read(self.file()).ok().and_then(|json| serde_json::from_slice(&json).ok());
+            let same = serde_json::from_slice(json).is_ok_and(|known| *devnet.chain.genesis() == known)
+                && earlier.is_none_or(|site: Self| site.layout == self.layout);
             ensure!(
                 same,
                 "{} holds another drill's data; empty it, or name another folder",
