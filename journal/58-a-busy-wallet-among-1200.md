@@ -23,6 +23,11 @@ of *n* in `Queues::post` in `inbox.rs`, in `Allowance::new` in `pool/renew.rs`, 
 So the more a node sends again, the worse it does, until the inbox lends room. The transport's quota, 2,500 datagrams a second with 10,000
 at once, is far from being reached. Nothing here was run with 1,200 validators.
 
+**We then built only half of that.** The inbox got a least share of 50 kB, and did not lend, since the simulator showed no need: its core is never kept from a processor.
+On 60 hosts, a wallet at 2,000 a second waited 17 s where others waited 3 (run 24). Block after block held exactly 238 of its transfers, which is 34 datagrams, or 50 kB.
+A node turns to the next leader when a block arrives, and that is when the leader's host is busiest. The inbox now lends. Three drills on one machine, with the share of 1,200, did not show
+the fault, so a test of the inbox counts what is lost. Colluders who keep 8 MB waiting at a leader can stop the lending.
+
 **The allowance** was a wrong guess for this wallet, which had a record of being paid. It is a real limit for one that starts with a burst
 and meets a dead leader: among 1,200 it would be forwarded again 64 at first, and twice as many in each slot after. So a node may now also
 forward again as many runnable transfers as its clients lately sent in one slot.

@@ -18,6 +18,10 @@ use crate::message::Message;
 const SHARED_BYTES: usize = 16 << 20;
 /// However many peers there are, each has room for two answers of history.
 const LEAST_SHARE_BYTES: usize = 50_000;
+/// A busy wallet's node fills that in 10 ms, and its transfers are of use only up to the first that is lost. So a peer
+/// may have the first of these waiting, as long as less than the second waits in all.
+const LENT_BYTES: usize = 1 << 20;
+const LENDING_BYTES: usize = 8 << 20;
 /// Roughly what a message takes in a queue besides its content.
 const ENTRY_BYTES: usize = 128;
 const MAX_CLIENT_ENTRIES: usize = 1_024;
@@ -107,12 +111,14 @@ pub struct Inbox<I, M> {
     clients: VecDeque<I>,
     peers: Vec<Peer<M>>,
     line: BTreeSet<Place>,
+    /// The weight of all the mail.
+    bytes: usize,
 }
 
 impl<I, M> Inbox<I, M> {
     pub fn new(peers: usize) -> Self {
         let peers = (0..peers).map(|_| Peer { clear_at_us: 0, waiting: None }).collect();
-        Self { own: VecDeque::new(), clients: VecDeque::new(), peers, line: BTreeSet::new() }
+        Self { own: VecDeque::new(), clients: VecDeque::new(), peers, line: BTreeSet::new(), bytes: 0 }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -135,9 +141,10 @@ impl<I, M> Inbox<I, M> {
         let waiting =
             peer.waiting.get_or_insert_with(|| Waiting { queues: Default::default(), place: None }.into());
         let (queue, bytes) = &mut waiting.queues[mail.lane as usize];
-        let fits = *bytes < share;
+        let fits = *bytes < share || *bytes < LENT_BYTES && self.bytes < LENDING_BYTES;
         if fits {
             *bytes += mail.bytes + ENTRY_BYTES;
+            self.bytes += mail.bytes + ENTRY_BYTES;
             queue.push_back(mail);
             self.line_up(from, now);
         }
@@ -164,6 +171,7 @@ impl<I, M> Inbox<I, M> {
         let (queue, bytes) = queues.iter_mut().find(|(queue, _)| !queue.is_empty())?;
         let mail = queue.pop_front()?;
         *bytes -= mail.bytes + ENTRY_BYTES;
+        self.bytes -= mail.bytes + ENTRY_BYTES;
         self.line_up(from, now);
         Some(mail)
     }
