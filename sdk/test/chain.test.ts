@@ -8,7 +8,8 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { Client, type Transfer, Wallet, Withdrawals, transferId } from "../src/index.js";
+import { Client, FolderJournal, type Transfer, Wallet, Withdrawals, transferId } from "../src/index.js";
+import { Books } from "../src/withdrawals/books.js";
 import { chain, dir, genesis, here, nodes, read, signal, stop, tessel, until } from "./devnet.js";
 
 /** Nothing listens there. It comes first, so that every client has to fail over. */
@@ -180,19 +181,38 @@ test("equal orders are each paid once, though their runs are killed at random", 
   assert.equal(await balanceOf(customer), "90");
 });
 
-test("an order whose nonce another program used long ago ends, and is paid once that transfer is named", async () => {
-  const [withdraw, customer] = [await hotWallet("shared", 14), Wallet.dev(107).address];
-  const wallet = new Wallet(readFileSync(join(dir, "shared.key"), "utf8"));
-  const rival = wallet.sign(pay(14, {}).transfer);
-  const paid = await client.send(rival, { signal });
-  assert.ok(paid.paid);
-  const beyondSearch = paid.receipt.finality.header.height + 18 * chain.genesis.blocks_per_slot;
-  while ((await client.account(wallet.address, { signal })).finality.header.height < beyondSearch)
-    await sleep(250);
+for (const [name, funder, isSigned] of [
+  ["shared", 14, false],
+  ["outrun", 15, true],
+] as const) {
+  test(`${isSigned ? "a signed" : "an"} order whose nonce another program used long ago ends, and is paid once that transfer is named`, async () => {
+    const [withdraw, customer] = [await hotWallet(name, funder), Wallet.dev(93 + funder).address];
+    const wallet = new Wallet(readFileSync(join(dir, `${name}.key`), "utf8"));
+    const journal = await FolderJournal.open(join(dir, `${name}.key.queue`));
+    const queue = await Withdrawals.open(client, wallet, journal, { maxFee: 100n });
+    const rival = wallet.sign(pay(funder, {}).transfer);
+    if (isSigned) {
+      const [id, terms] = [join(dir, `${name}-a`), { to: customer, amount: "30" }];
+      const signed = wallet.sign({
+        ...rival.transfer,
+        ...terms,
+        fee: "11",
+        last_valid_slot: chain.slotNow(),
+      });
+      await new Books(journal).commit(() => [
+        { kind: "ordered", order: { id, ...terms } },
+        { kind: "signed", id, signed },
+      ]);
+    }
+    const paid = await client.send(rival, { signal });
+    assert.ok(paid.paid);
+    const beyondSearch = paid.receipt.finality.header.height + 18 * chain.genesis.blocks_per_slot;
+    while ((await client.account(wallet.address, { signal })).finality.header.height < beyondSearch)
+      await sleep(250);
 
-  assert.equal(await withdraw("a", customer, "30"), 1);
-  const queue = await Withdrawals.open(client, wallet, join(dir, "shared.key.queue"), { maxFee: 100n });
-  await queue.skip(transferId(rival.transfer), { signal });
-  assert.equal(await withdraw("a", customer, "30"), 0);
-  assert.equal(await balanceOf(customer), "30");
-});
+    assert.equal(await withdraw("a", customer, "30"), 1);
+    await queue.skip(transferId(rival.transfer), { signal });
+    assert.equal(await withdraw("a", customer, "30"), 0);
+    assert.equal(await balanceOf(customer), "30");
+  });
+}

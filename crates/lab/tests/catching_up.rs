@@ -26,9 +26,18 @@ fn simulate(scenario: &Scenario, seed: u64, branches: &[&str]) -> (Report, bool)
 #[test]
 fn a_third_that_is_300_blocks_behind_on_slow_links_finalizes_within_five_slots() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/outages/far-behind");
-    let (report, distrusted) = simulate(&Scenario::read(&folder).unwrap(), 1, &["takes up a snapshot"]);
-    assert!(!distrusted, "a late answer was taken for a lie");
-    assert!(matches!(report.recoveries_ms[..], [ms] if ms <= 20_000), "{:?}", report.recoveries_ms);
+    let stood_still = Scenario::read(&folder).unwrap();
+    // Peers keep the state at which the chain stood still. If it has only just stopped, bodies are needed too.
+    let mut just_stopped = stood_still.clone();
+    just_stopped.faults[1].at_s = 1239.0;
+    let branches = ["takes up a snapshot", "serves bodies alone"];
+    [(stood_still, &branches[..1]), (just_stopped, &branches[..])].par_iter().for_each(
+        |(scenario, branches)| {
+            let (report, distrusted) = simulate(scenario, 1, branches);
+            assert!(!distrusted, "a late answer was taken for a lie");
+            assert!(matches!(report.recoveries_ms[..], [ms] if ms <= 20_000), "{:?}", report.recoveries_ms);
+        },
+    );
 }
 
 /// The first returns by blocks, and the second by a snapshot of seven chunks and the blocks after it.

@@ -176,6 +176,8 @@ impl Unchecked {
 mod tests {
     use super::*;
 
+    const STANDINGS: [Standing; 4] = [Standing::Earned, Standing::Dear, Standing::Due, Standing::Far];
+
     /// Has a peer send transfers with these gaps, which are also their nonces.
     fn offer(unchecked: &mut Unchecked, peer: u16, gaps: impl Iterator<Item = u64>) {
         offer_paying(unchecked, peer, gaps, 1);
@@ -207,11 +209,13 @@ mod tests {
 
     #[test]
     fn each_peers_narrowest_gaps_are_checked_first() {
-        let mut unchecked = Unchecked::default();
-        offer(&mut unchecked, 1, [900, 901, 2, 0].into_iter());
-        offer(&mut unchecked, 2, [902, 3, 1].into_iter());
-        assert_eq!(take(&mut unchecked, 4), [(1, 0), (1, 2), (2, 1), (2, 3)]);
-        assert_eq!(unchecked.len(), 3);
+        for standing in STANDINGS {
+            let mut unchecked = Unchecked::default();
+            offer_as(&mut unchecked, 1, standing, [900, 901, 2, 0].into_iter(), 1);
+            offer_as(&mut unchecked, 2, standing, [902, 3, 1].into_iter(), 1);
+            assert_eq!(take(&mut unchecked, 4), [(1, 0), (1, 2), (2, 1), (2, 3)], "{standing:?}");
+            assert_eq!(unchecked.len(), 3);
+        }
     }
 
     #[test]
@@ -226,12 +230,19 @@ mod tests {
 
     #[test]
     fn a_backlog_loses_only_its_far_end_however_late_a_peer_comes() {
-        let mut unchecked = Unchecked::default();
-        (0..100).for_each(|peer| offer(&mut unchecked, peer, (u64::from(peer)..100_000).step_by(100)));
-        assert!(unchecked.len() <= MOST_TRANSFERS);
-        let mut nonces: Vec<_> = take(&mut unchecked, 50_000).into_iter().map(|(_, nonce)| nonce).collect();
-        nonces.sort_unstable();
-        assert!(nonces.into_iter().eq(0..50_000), "a gap makes all that follows it useless");
+        for standing in STANDINGS {
+            let mut unchecked = Unchecked::default();
+            for peer in 0..100 {
+                offer_as(&mut unchecked, peer, standing, (u64::from(peer)..100_000).step_by(100), 1);
+            }
+            assert!(unchecked.len() <= MOST_TRANSFERS);
+            let mut nonces = Vec::from_iter(take(&mut unchecked, 50_000).into_iter().map(|(_, nonce)| nonce));
+            nonces.sort_unstable();
+            assert!(
+                nonces.into_iter().eq(0..50_000),
+                "{standing:?}: a gap makes all that follows it useless"
+            );
+        }
     }
 
     #[test]
@@ -254,11 +265,14 @@ mod tests {
 
     #[test]
     fn floods_displace_only_each_other() {
-        let mut unchecked = Unchecked::default();
-        offer(&mut unchecked, 0, 5_000..5_100);
-        (1..400).for_each(|peer| offer(&mut unchecked, peer, std::iter::repeat_n(0, 1_000)));
-        assert!(unchecked.len() <= MOST_TRANSFERS);
-        assert_eq!(take(&mut unchecked, usize::MAX).iter().filter(|(peer, _)| *peer == 0).count(), 100);
-        assert!(unchecked.is_empty());
+        for (honest, flood) in STANDINGS.into_iter().flat_map(|it| STANDINGS.map(|flood| (it, flood))) {
+            let mut unchecked = Unchecked::default();
+            offer_as(&mut unchecked, 0, honest, 5_000..5_100, 1);
+            (1..400).for_each(|peer| offer_as(&mut unchecked, peer, flood, std::iter::repeat_n(0, 1_000), 1));
+            assert!(unchecked.len() <= MOST_TRANSFERS);
+            let kept = take(&mut unchecked, usize::MAX).iter().filter(|(peer, _)| *peer == 0).count();
+            assert_eq!(kept, 100, "{honest:?} beside {flood:?}");
+            assert!(unchecked.is_empty());
+        }
     }
 }
