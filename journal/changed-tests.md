@@ -587,7 +587,7 @@ marks is on in the random attack, as the check always was.
 
 ## The exit status of `tessel status`
 
-Awaiting a second reader.
+A second reader finds it **forced, and as strict**. These tests no longer ask for exit 0, but two new ones pin 0, 3, 4 and 5.
 
 | Test | Change | Why |
 |---|---|---|
@@ -595,7 +595,14 @@ Awaiting a second reader.
 
 ## When the simulator's core thread began to take time
 
-All of these are **awaiting a second reader**. [Entry 75](75-a-core-thread-that-takes-time.md) has the traces behind the first five.
+[Entry 75](75-a-core-thread-that-takes-time.md) has the traces behind the first five. Their second readers found:
+
+- **As strict:** `no-snapshot`, which still fails if it loses no snapshot, and the siege's junk.
+- **Weaker, and forced:** the second, third and fourth. The second also takes a later round's skip certificate, and one early vote is enough, though the block's delay
+  may have caused the rest. The third allows a burst whatever leaks while it waits. Its rate is the same.
+- **Weaker without need, and put right in 93f894a.** False evidence on a lost disk was passed over, and is now a violation. The inbox's bound of 0.5 s was tested
+  only for a shard, which now goes first, and is tested for a vote too. A siege's blocks must again be valid in time, with 2 s more for four hops.
+  All 263 sieges of seeds 85000000 to 85002999 kept every promise.
 
 | Test or check | Change | Why |
 |---|---|---|
@@ -610,7 +617,7 @@ All of these are **awaiting a second reader**. [Entry 75](75-a-core-thread-that-
 
 ## The pages
 
-Awaiting a second reader.
+A second reader finds them **as strict**. Every text that was required still is, and every count is still exact.
 
 | Test | Change | Why |
 |---|---|---|
@@ -618,7 +625,8 @@ Awaiting a second reader.
 
 ## The withdrawal queue, and the kinds of proofs
 
-Awaiting a second reader. None was changed after a failure.
+None was changed after a failure. A second reader finds all **as strict but the second**: no test was left of a signed order behind an old stranger.
+It now runs both with and without one. No vector was dropped, or changed its mark.
 
 | Test | Change | Why |
 |---|---|---|
@@ -629,7 +637,7 @@ Awaiting a second reader. None was changed after a failure.
 
 ## The operators' drills
 
-Awaiting a second reader.
+A second reader finds both **as strict, or stricter**. The node must still fail, and say the same words.
 
 | Test | Change | Why |
 |---|---|---|
@@ -638,7 +646,8 @@ Awaiting a second reader.
 
 ## Abandoned blocks, and asking far ahead
 
-Awaiting a second reader. All were changed with the behaviour that they pinned.
+All were changed with the behaviour that they pinned. Their second readers found two **weaker without need, and put right in 93f894a**: the first compared only the number
+of keys, and `polled` hid polls from the check that none is sent. The rest are **as strict**, with the new test that counts far requests and their polls exactly.
 
 | Test | Change | Why |
 |---|---|---|
@@ -649,7 +658,7 @@ Awaiting a second reader. All were changed with the behaviour that they pinned.
 
 ## The slow chain of `cargo xtask monitoring`
 
-Awaiting a second reader.
+A second reader **accepts it**. The old test was wrong, since it did not make its fault. The new one does not try the rule near its threshold.
 
 | Test | Change | Why |
 |---|---|---|
@@ -657,7 +666,8 @@ Awaiting a second reader.
 
 ## Checks of the spec
 
-Awaiting a second reader.
+A second reader finds the planted bugs and `Progress` **as strict**. The narrower bug is no easier to catch. `Together.tla` is **weaker, and forced**: it would
+miss an invented ping, but only one with such a time.
 
 | Test | Change | Why |
 |---|---|---|
@@ -677,7 +687,8 @@ A second reader, who did not write the change, **accepts both.**
 
 ## Credit
 
-Awaiting a second reader.
+A second reader found them **weaker**: three of the four state what must hold whatever a transfer's standing. They now run with each, and the floods with each pair.
+The fourth's loss is forced, and is as described.
 
 | Test | Change | Why |
 |---|---|---|
@@ -685,8 +696,25 @@ Awaiting a second reader.
 
 ## The blocks of `misfit_shards`
 
-Awaiting a second reader.
+A second reader **accepts it**. It covers more kinds of bad block, and a wrong state half as often.
 
 | Test | Change | Why |
 |---|---|---|
 | Every scenario with `misfit_shards` or `lie` | Every second header that had a wrong state now has a wrong root of its transfers instead. The first is as it was | No test had failed. [A node that did not check that root](82-twenty-bugs.md) passed every replay |
+
+## Not listed when they were made
+
+These came between 9b6c5eb and f3507db, and were read by someone who made none of them.
+
+| Change | At least as strict? |
+|---|---|
+| The transcripts follow the new rules for starting, for a block's date and for a stall after 8 rounds. Those of deleted clauses are gone. `it is running` now rejoins, where it resumed | Yes, since 93f894a. Each is still exact. Two cases had been lost, and are back: whom a validator tells as it starts, and that a starter skips no round however long it lasts. `l12_no_record` now watches skips too |
+| The replica's validator tests expect the new floor, and one finalizes its block so that its chain still counts as live | Yes. The marks are still exact |
+| `Restarts` excuses a second block in the round that is found, and no longer every vote of that round | Stricter, since 93f894a. Until then it excused that block with no stalled quorum too, which the protocol's page does not |
+| `Timed` holds a restart on slow links to five slots, not six, but had fewer draws, moments and slow links | Nearly. 93f894a put them back, but for one draw at one moment |
+| `links.rs` bounds finality from the beat too, and tests a thin link | Stricter. Nothing was removed |
+| `snare` dates its block no later than L4 allows | Forced, or its blocks are refused. It does not use the later dates that a stalled round allows. With the old dates, the longest wait in `third-slow-snare`, seed 1, was 328 s, for 332 s |
+| Clients call a second node after 0.6 s of silence, not 1 s | Forced: the lab's clients are the real ones. No limit changed, so a bound on a wait behind a silent node is 0.4 s easier to meet |
+| The test of a third that is 300 blocks behind no longer required "serves bodies alone" (d9b9215) | **No.** That scenario needs no bodies now, but then nothing held a snapshot and the bodies after it to five slots. A second run, in which the chain stops only 1 s before the heal, requires both |
+| `refind` makes no search for finding 1, and replay goes by what a block was executed from | Yes. No run could show that finding, and its guard must still fail. Replay checks more |
+| `full-byzantine`, `full-power-loss`, `full-cut-off` and `full-fork` keep each wallet to one node (f3507db) | **Another workload, and not shown to be as hard.** It adds bursts and new wallets, but a wallet's nonces no longer come through many nodes. Their runs cannot replace earlier ones. They were not run for this reading |
