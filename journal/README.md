@@ -62,8 +62,8 @@ order in which they were first committed, and each gives its date. They describe
 | [52](52-rounds-or-windows.md) | How does a receipt come within two seconds? | By rounds that follow certificates, with a block in each second. Windows on the clock grid lost on real hosts | Yes. Byzantine leaders on slow links do more harm than before |
 | [53](53-pulling-pieces.md) | How does a node fetch what colluders want to keep from it, and should QUIC do it? | In pieces of one datagram, from hundreds of peers, with no timing of answers. quinn was slower under loss and on slow links | Yes. Far behind on slow links can still be late |
 | [54](54-three-small-mends.md) | What else could 399 do to one node? | Freeze it with junk votes, hold its shards back, mute it by names, and aim it at a bystander | Yes. Forged certificates can hold a shard for 0.7 s, once |
-| [55](55-timers.md) | How are timers made that a third cannot turn? | One deadline, from a hop that is measured by a common sample or raised by strikes, and capped | Yes. A third that is honest and slow, beside a Byzantine third, is the weak spot |
-| [56](56-room-and-starting.md) | How large may a block be, and when may a starter sign, with no timetable? | By the beats since its parent; and nine rounds after a quorum's answers, or in a stall | Yes. The case that is left is easier to reach than it was |
+| [55](55-timers.md) | How are timers made that a third cannot turn? | One deadline, from a hop that is measured by a common sample or raised by strikes, and capped | Yes. A third that is honest and slow, beside a Byzantine third, is the weak spot. [79](79-room-under-attack.md) narrows it |
+| [56](56-room-and-starting.md) | How large may a block be, and when may a starter sign, with no timetable? | By the beats since its parent; and nine rounds after a quorum's answers, or in a stall | Yes, as amended by [78](78-the-round-that-a-resumer-finds.md) and [79](79-room-under-attack.md) |
 | [57](57-by-fee-and-age.md) | Who goes first when blocks or pools are full? | The higher fee, if it will be paid, and then the longer wait | Yes, and [81](81-fees-that-are-never-paid.md) changes which fees are believed |
 | [58](58-a-busy-wallet-among-1200.md) | Why did a busy wallet fall behind among 1,200? | The proposer's inbox takes only ten of a peer's datagrams at once | Yes. With a least share for each peer, it waits 3 to 6 s among 1,200 at twice the peak |
 | [59](59-auditing-the-rounds.md) | What did the audits of the rounds find? | A halt by three colluders, a way to spoil honest rounds, and three faults around the signing record | Mended, one of them in part |
