@@ -66,3 +66,50 @@ fn a_resumer_does_not_finalize_a_block_that_it_voted_to_pass_over() {
     resume_after_a_round_that_ended_twice(100).unwrap();
     resume_after_a_round_that_ended_twice(1_500).unwrap();
 }
+
+/// Block P was justified after its round was skipped, and the earlier life locked on it. One of the stalled quorum
+/// shows that block and its certificate before the last answer comes, and no leader signs two blocks.
+fn resume_after_being_shown_the_lock(is_worker_slow: bool) -> Result<(), String> {
+    let (mut attack, ..) = veteran(12);
+    let p = go_to(&mut attack, |world, it| (0..3).all(|ahead| world.roster.leader(it + ahead) != VICTIM))?;
+    let copy = attack.victim.disk.copy();
+    let past_p = attack.world.proposal(p + 2, false);
+    attack.world.skip(1, &attack.victim.signed, &mut attack.rng);
+    let skipped = Arc::clone(&attack.world.ended[&p]);
+    attack.world.justify(p, false, &[], &mut attack.rng);
+    attack.lead_on()?;
+    let is_lock = |it: &Statement| matches!(it, Statement::Vote(vote) if vote.source().round == p);
+    assert!(attack.victim.signed.iter().any(is_lock));
+
+    attack.victim.disk = copy;
+    restart(&mut attack, 100);
+    let mut answers = attack.world.answers(attack.victim.nonce, Standing::Stalled(p - 1));
+    answers.truncate(7);
+    for (_, answer) in &mut answers {
+        let Message::Status(status) = answer else { unreachable!() };
+        status.best = Arc::clone(&skipped);
+    }
+    let (last, last_answer) = answers.pop().unwrap();
+    let member = answers[5].0;
+    answers.into_iter().try_for_each(|(from, answer)| attack.victim.hear(from, answer))?;
+
+    attack.victim.held_jobs = is_worker_slow.then(Vec::new);
+    let (header, certificate) = attack.world.blocks.last().cloned().unwrap();
+    let shown = Message::Justified { certificate: certificate.into(), header: header.into(), body: None };
+    attack.victim.hear(member, shown)?;
+    attack.victim.hear(last, last_answer)?;
+    for job in attack.victim.held_jobs.take().unwrap_or_default() {
+        attack.victim.take(Input::Done(job.run()))?;
+    }
+
+    attack.world.skip(1, &[], &mut attack.rng);
+    attack.shown = p + 1;
+    show(&mut attack, p + 1);
+    attack.victim.hear(COURIER, past_p)
+}
+
+#[test]
+fn a_resumer_keeps_to_a_lock_that_it_was_shown_and_is_still_executing() {
+    resume_after_being_shown_the_lock(false).expect("with a quick worker");
+    resume_after_being_shown_the_lock(true).expect("with a slow worker");
+}

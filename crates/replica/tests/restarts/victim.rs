@@ -7,7 +7,7 @@ use tessel_consensus::Signal;
 use tessel_ledger::State;
 use tessel_protocol::fixture::Credulous;
 use tessel_protocol::{Chain, Marks, Statement, Time, ValidatorId};
-use tessel_replica::{Event, Input, Machine, Message, Output, Replica, Request, Role, Setup};
+use tessel_replica::{Event, Input, Job, Machine, Message, Output, Replica, Request, Role, Setup};
 use tessel_signer::{MemoryMedium, Signer};
 use tessel_store::{Batch, MemoryEngine, Store};
 
@@ -35,6 +35,8 @@ pub struct Victim {
     /// While this is set, the store's next write waits, and a crash loses it.
     pub is_disk_slow: bool,
     unwritten: Option<Batch>,
+    /// While this is set, jobs wait in it.
+    pub held_jobs: Option<Vec<Job>>,
     /// The nonce of its last question to everyone.
     pub nonce: u64,
     pub signed: Vec<Statement>,
@@ -87,6 +89,7 @@ impl Victim {
             store,
             is_disk_slow,
             unwritten,
+            held_jobs: None,
             nonce,
             signed,
             rejoins,
@@ -111,7 +114,10 @@ impl Victim {
             self.replica.check()?;
             for output in outputs {
                 match output {
-                    Output::Work(job) => inputs.push_back(Input::Done(job.run())),
+                    Output::Work(job) => match &mut self.held_jobs {
+                        Some(held) => held.push(job),
+                        None => inputs.push_back(Input::Done(job.run())),
+                    },
                     Output::Write(batch) => self.unwritten = Some(batch),
                     Output::Send { message, .. } => self.on_sent(&message)?,
                     Output::Event(Event::Resumed { marks, .. }) => self.on_resumed(marks)?,
