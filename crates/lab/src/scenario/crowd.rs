@@ -21,6 +21,8 @@ pub struct Crowd {
     pub fee: u64,
     pub amount: u64,
     pub first_nonce: u64,
+    /// From each of a wallet's nonces to its next.
+    pub nonce_step: u64,
     /// Each transfer is sent to all of these. The default is its wallet's home node.
     pub nodes: Group,
 }
@@ -37,6 +39,7 @@ impl Default for Crowd {
             fee: 1,
             amount: 1,
             first_nonce: 0,
+            nonce_step: 1,
             nodes: Group::default(),
         }
     }
@@ -65,7 +68,7 @@ impl Crowd {
         (0..count).flat_map(move |i| {
             let at_ms = (ms(self.from_s) + (i as f64 * 1000.0 / self.per_second) as u64) as u32;
             let (turn, place) = (i / u64::from(self.wallets), i % u64::from(self.wallets));
-            let (from, nonce) = (self.first_wallet + place as u32, self.first_nonce + turn);
+            let (from, nonce) = (self.first_wallet + place as u32, self.first_nonce + turn * self.nonce_step);
             let home = (self.nodes.count() == 0)
                 .then_some(ValidatorId((from as usize % scenario.validators) as u16));
             self.nodes.iter().chain(home).map(move |node| Row {

@@ -1,5 +1,5 @@
 use tessel_ledger::{Forward, Origin};
-use tessel_protocol::{MAX_BODY_BYTES, Round, ValidatorId};
+use tessel_protocol::{MAX_BODY_BYTES, Round, Transfer, ValidatorId};
 
 use crate::fixture::{Node, RICH_BALANCE};
 
@@ -135,4 +135,30 @@ fn a_transfer_that_can_be_paid_is_renewed_though_a_peers_rival_came_first() {
         assert_eq!(count(&next_slot(&mut node), FIRST), 1);
         node.settle(&node.build(0));
     }
+}
+
+/// Wallet 1 pays the least fee through another node, which earns it credit. What it parks here is never paid.
+#[test]
+fn transfers_that_are_parked_within_credit_do_not_take_all_renewals() {
+    const PAID: u64 = 1_000;
+    let (mut node, mut elsewhere) = (Node::new(3, RICH_BALANCE), Node::new(3, RICH_BALANCE));
+    let (honest, mut renewed) = (node.transfer(2, 0, 1, 0), Vec::new());
+    for slot in 0..12 {
+        let next = (slot + 1) * PAID;
+        (next - PAID..next).for_each(|nonce| elsewhere.submit(1, nonce).unwrap());
+        node.settle(&elsewhere.step().0);
+        for (nonce, amount) in (next + 1..=next + PAID).flat_map(|nonce| [1, 2, 3, 4].map(|it| (nonce, it))) {
+            let parked =
+                Transfer { fee: 2, last_valid_slot: node.slot + 1, ..node.transfer(1, 0, amount, nonce) };
+            node.admit(parked, Origin::Client).unwrap();
+        }
+        node.admit(honest, Origin::Client).unwrap();
+        // These go to a leader that is dead.
+        node.pool.aim(Round(2 * node.slot.0), &[SECOND]);
+        node.drain();
+        node.pool.aim(Round(2 * node.slot.0 + 1), &[FIRST]);
+        node.pool.renew(&[]);
+        renewed.push(node.drain().iter().flat_map(|it| &it.transfers).any(|it| it.transfer == honest));
+    }
+    assert_eq!(renewed, [true; 12]);
 }
