@@ -325,7 +325,7 @@ GoOn(s, view) ==
                                    <<how, floor>>)
     IN  IF ~view.head.is_kept THEN Ask(bounded, view)
         ELSE IF bounded.last_signed # None /\ s.head >= bounded.last_signed THEN Signing("Rejoin", Above(s.head, 2 * s.head, s.head))
-        ELSE IF isNeeded THEN Signing("Resume", ResumedAbove(s))
+        ELSE IF isNeeded /\ ~view.is_executing THEN Signing("Resume", ResumedAbove(s))
         ELSE Ask(bounded, view)
 
 Start(s, view) == IF MaySign(s) THEN NoticeStall(s, view) ELSE GoOn(NoticeStall(s, view), view)

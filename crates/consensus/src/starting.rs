@@ -163,7 +163,10 @@ impl Consensus {
                 (Marks { target: head.number(), ..Marks::floor(head, head) }, Action::Rejoin)
             }
             // It may have led this round. A vote in it is new, or the same as before, unless the leader has signed two blocks.
-            _ if is_needed => (Marks { proposal: round, ..Marks::floor(head, round - 1) }, Action::Resume),
+            // A block that is being executed may be one that it was locked on.
+            _ if is_needed && !view.is_executing => {
+                (Marks { proposal: round, ..Marks::floor(head, round - 1) }, Action::Resume)
+            }
             _ => return None,
         };
         self.start.is_stalled |= is_needed;
