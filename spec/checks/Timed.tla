@@ -19,7 +19,7 @@ CONSTANTS Honest,
           SlowLinks \* How many links may be slow. Each way counts by itself.
 
 VARIABLES plan, now,
-          nodes,    \* For each honest validator: its rules, its marks, and the certificates and blocks that it holds.
+          nodes,    \* For each honest validator: its rules, its marks, the certificates and blocks that it holds, and whom it told "moving".
           network,  \* The messages on their way.
           inputs,   \* What one validator's rules must be given before anything else happens.
           blocks,   \* For each round with a block: its parent's round and its beat.
@@ -85,6 +85,9 @@ Letters(from, to, message) ==
 Offer(round, parent) == [highest |-> [Blank.highest EXCEPT !.justified = parent], blocks |-> {round} \cup (IF parent + 1 < round THEN {parent} \ {0} ELSE {})] @@ Blank
 Shown(head)          == [highest |-> [Blank.highest EXCEPT !.justified = head], blocks |-> {head} \ {0}] @@ Blank
 
+Status(v, node) == With(node, [inputs |-> <<<<"Answer", [from |-> v, standing |-> Standing(node.rules)]>>>>] @@ Blank)
+Misinformed(node) == IF Standing(node.rules)[1] = "Stalled" THEN node.askers ELSE {}
+
 Sent(v, name, it) ==
     CASE name = "Vote"     -> Letters(v, it.to, Signal(v, <<"Vote", [vote |-> it.vote, again |-> it.again]>>))
       [] name = "Skip"     -> Letters(v, {Leader(it.round + 1)} \ {v}, Shown(Top(Kept(nodes[v]))))
@@ -109,19 +112,19 @@ MarksAfter(marks, actions) ==
                                         [] name = "Rejoin" -> it [] OTHER -> NoMarks), Tail(actions))
 
 -----------------------------------------------------------------------------
-Started(v, node) == [node EXCEPT !.rules = New(v, now, Highest(node)), !.has_changed = TRUE]
+Started(v, node) == [node EXCEPT !.rules = New(v, now, Highest(node)), !.has_changed = TRUE, !.askers = {}]
 
 Init ==
     /\ plan \in Plans /\ now = Epoch /\ network = <<>> /\ inputs = <<>> /\ blocks = <<>> /\ old = None
-    /\ nodes = [v \in Honest |-> Started(v, [rules |-> None, has_changed |-> TRUE, marks |-> NoMarks,
+    /\ nodes = [v \in Honest |-> Started(v, [rules |-> None, has_changed |-> TRUE, marks |-> NoMarks, askers |-> {},
                                             justified |-> {}, finalized |-> {}, skipped |-> 0, held |-> {}])]
 
 Feed(v, input) ==
-    \E s \in {Handle(nodes[v].rules, now, input, {})} :
-        /\ nodes' = [nodes EXCEPT ![v].rules = [s EXCEPT !.actions = <<>>], ![v].marks = MarksAfter(@, s.actions)]
+    \E s \in {Handle(nodes[v].rules, now, input, {})} : \E told \in {Misinformed([nodes[v] EXCEPT !.rules = s])} :
+        /\ nodes' = [nodes EXCEPT ![v].rules = [s EXCEPT !.actions = <<>>], ![v].marks = MarksAfter(@, s.actions), ![v].askers = @ \ told]
         /\ blocks' = blocks @@ [round \in {action[2].round : action \in {action \in Range(s.actions) : action[1] = "Propose"}} |->
                         LET it == (CHOOSE action \in Range(s.actions) : action[1] = "Propose")[2] IN [parent |-> it.parent.round, beat |-> it.beat]]
-        /\ network' = network \o AllSent(v, s.actions)
+        /\ network' = network \o AllSent(v, s.actions) \o Letters(v, told, Status(v, nodes'[v]))
         /\ inputs' = Tail(inputs) /\ UNCHANGED <<plan, now, old>>
 
 (* Whoever is shown a certificate for a block that it lacks asks for that.  *)
@@ -137,10 +140,11 @@ Receive(place) ==
                 \o Only(highest.skipped >= node.rules.round, <<"Skipped", highest.skipped>>)
                 \o message.inputs
         answer == IF message.asks = "status"
-                  THEN With(node, [inputs |-> <<<<"Answer", [from |-> v, standing |-> Standing(node.rules)]>>>>] @@ Blank)
+                  THEN Status(v, node)
                   ELSE IF message.asks = "blocks" THEN With(node, [blocks |-> Ancestry(Top(Kept(node)))] @@ Blank)
                   ELSE IF ~(Ancestry(highest.justified) \subseteq next.held) THEN [asks |-> "blocks"] @@ Blank ELSE None
-    IN  /\ nodes' = [nodes EXCEPT ![v] = [next EXCEPT !.has_changed = @ \/ \E field \in {"justified", "finalized", "skipped", "held"} : next[field] # node[field]]]
+    IN  /\ nodes' = [nodes EXCEPT ![v] = [next EXCEPT !.askers = IF message.asks = "status" /\ Standing(node.rules) = <<"Moving">> THEN @ \cup {from} ELSE @,
+                                                   !.has_changed = @ \/ \E field \in {"justified", "finalized", "skipped", "held"} : next[field] # node[field]]]
         /\ inputs' = [i \in DOMAIN news |-> <<v, news[i]>>]
         /\ network' = SubSeq(network, 1, place - 1) \o SubSeq(network, place + 1, Len(network))
                       \o (IF answer = None THEN <<>> ELSE Letters(v, {from} \ {v}, answer))
@@ -180,4 +184,5 @@ IsInTime == now <= Healed + Slots * SlotLength
 NoRepeat(s)      == s
 NoProbe(s, view) == s
 Nobody(s, round) == FALSE
+NeverAgain(node) == {}
 =============================================================================

@@ -1,0 +1,39 @@
+//! What a validator tells those who are starting (L12).
+//!
+//! A chain that needs a starter may still be moving when it asks. The starter sees the stall a hop after the others,
+//! and asking again takes two more, which on slow links is more than five slots can spare. So "moving" is put right, once.
+
+use std::collections::BTreeMap;
+
+use tessel_consensus::Standing;
+use tessel_protocol::{Time, ValidatorId};
+
+use super::Validator;
+use crate::context::Context;
+
+/// After this long a stall is no news to the asker, which has either rejoined or asked again.
+const REMEMBERED_SLOTS: u32 = 5;
+
+/// Those who were last told "moving", each with its nonce and the time.
+pub(super) type Askers = BTreeMap<ValidatorId, (u64, Time)>;
+
+impl Validator {
+    /// A nonce of 0 is from a peer that is not starting.
+    pub fn answer(&mut self, cx: &Context, to: ValidatorId, nonce: u64) -> Standing {
+        let standing = self.rules.standing();
+        if standing == Standing::Moving && nonce != 0 {
+            self.askers.insert(to, (nonce, cx.now));
+        }
+        standing
+    }
+
+    /// Who is to be answered again, and to which nonce.
+    pub fn take_misinformed(&mut self, cx: &Context) -> Vec<(ValidatorId, u64)> {
+        if !matches!(self.rules.standing(), Standing::Stalled(_)) {
+            return Vec::new();
+        }
+        let oldest = cx.now - REMEMBERED_SLOTS * cx.chain.slot_duration();
+        let askers = std::mem::take(&mut self.askers).into_iter();
+        askers.filter(|&(_, (_, at))| at >= oldest).map(|(peer, (nonce, _))| (peer, nonce)).collect()
+    }
+}
