@@ -28,6 +28,16 @@ What the audit found in the fourth:
 
 The last costs six of the seven late runs. We paid it, since it gave a slashable vote with nobody lying.
 
+## Two more mends
+
+**A third audit** showed the forgotten block to a resumer, which resumed while a worker was still executing it, and later voted around its own lock. It now waits for that. `Restarts` could not see this,
+since its words for the open case were wider than the document's. They still are: it has no blocks, only rounds.
+
+**`Timed` then failed,** in a scope that we had not run since the last change of the rule. A needed starter was told "moving" 4 s before the others stalled. It saw the stall a hop later, asked again, and heard
+two hops after that: 6 s lost, and finality after 22 s. Asking earlier is the table's last row. Instead, whoever has answered "moving" now answers once more when it stalls. That needs no estimate of the hop, and costs nothing
+unless a round really lasts 4 s. All of `Timed` passes, and fails without it. Of a fresh draw of 300 restarts, 5 were late, by up to 3 s, for 11, by up to 6.6 s.
+In the longest, the round's leader had died while sending its block and was back at once. It answered pings, so the others waited out their timers.
+
 ## Wrong guesses
 
 - That sitting out closes the case for honest networks. A power cut can take the only copy of a certificate, and its holder's old disk then leads the next round twice:

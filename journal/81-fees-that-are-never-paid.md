@@ -47,9 +47,13 @@ The runs before had an earlier draft of the two adversaries. Those among 1,200 h
 
 **What failed.** At first a wallet's own later nonces, which could not run, pushed its earlier ones out of a full room. An old test caught that.
 
+**A later audit** parked transfers *within* a wallet's credit at an honest node. They took all of what it may forward again in a round, so an honest transfer whose first two leaders censored it waited until its own node led:
+56, 39 and 76 s among 64, for 5 (`scenarios/crowded/renewals`, seeds 1 to 3). Half of that allowance now goes first to transfers that can run, and the waits are as with no attack.
+
 **Left open.**
 
 - Credit counts nonces, and not fees. Whoever has paid for two full slots at the least fee may claim any fee for four slots' worth, which is more than a room. If it then voids them, its credit is gone in two slots.
+- Parked transfers can still crowd out the renewal of another wallet's later nonces, if those cannot run at that node.
 - A wallet's next nonce is always earned, and costs nothing if it expires before the leader's round. That takes a funded account for each place.
 - A validator can take a wallet's credit at a leader with forgeries in its name, for one batch, and is then distrusted.
 - A node still forwards its clients' runnable transfers by the fees that they claim, at 22,000 a second.

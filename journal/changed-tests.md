@@ -718,3 +718,11 @@ These came between 9b6c5eb and f3507db, and were read by someone who made none o
 | The test of a third that is 300 blocks behind no longer required "serves bodies alone" (d9b9215) | **No.** That scenario needs no bodies now, but then nothing held a snapshot and the bodies after it to five slots. A second run, in which the chain stops only 1 s before the heal, requires both |
 | `refind` makes no search for finding 1, and replay goes by what a block was executed from | Yes. No run could show that finding, and its guard must still fail. Replay checks more |
 | `full-byzantine`, `full-power-loss`, `full-cut-off` and `full-fork` keep each wallet to one node (f3507db) | **Another workload, and not shown to be as hard.** It adds bursts and new wallets, but a wallet's nonces no longer come through many nodes. Their runs cannot replace earlier ones. They were not run for this reading |
+
+## The journal of fjall, in debug builds
+
+Awaiting a second reader.
+
+| Test | Change | Why |
+|---|---|---|
+| `damage_to_any_file_gives_an_error_or_a_store_that_is_whole` | None to the test. fjall is now built without its debug assertions in tests too | The damage fell on a length in its journal, and tripped an assertion that no release build has. The test now sees what a node would do |

@@ -179,3 +179,28 @@ fn a_restarted_validator_reports_no_head_below_the_one_that_it_kept() {
     validator.poll(&mut bench.cx, &bench.blocks, &node.pool);
     assert_eq!(validator.rules().standing(), Stalled(Round(START + 1)));
 }
+
+#[test]
+fn whoever_was_lately_told_that_the_chain_is_moving_is_told_once_of_a_stall() {
+    let mut node = Starter::new(RECORD);
+    node.hear(1..=3, Moving);
+    let answer =
+        |node: &mut Starter, to, nonce| node.validator.answer(&node.bench.cx, ValidatorId(to), nonce);
+    for round in SAFE..SAFE + 22 {
+        node.keep(round);
+        node.bench.finalize(&node.tip);
+        node.sync();
+        node.pass(SLOT_MS / 4);
+        if round == SAFE + 1 {
+            assert_eq!(answer(&mut node, 1, 11), Moving);
+        }
+    }
+    for (to, nonce) in [(2, 21), (2, 22), (3, 0)] {
+        assert_eq!(answer(&mut node, to, nonce), Moving);
+    }
+    assert_eq!(node.validator.take_misinformed(&node.bench.cx), []);
+    node.pass(2 * SLOT_MS);
+    assert_eq!(node.validator.take_misinformed(&node.bench.cx), [(ValidatorId(2), 22)]);
+    assert!(matches!(answer(&mut node, 1, 12), Stalled(_)));
+    assert_eq!(node.validator.take_misinformed(&node.bench.cx), []);
+}
