@@ -69,7 +69,7 @@ impl Pool {
         since: Time,
         now: Time,
     ) -> Option<Result<(), Refusal>> {
-        let key = *self.keys.get(id)?;
+        let (key, _) = self.find(id)?;
         let entry = self.entries.get_mut(&key)?;
         let holder = entry.origin;
         if holder == Origin::Client {
@@ -92,8 +92,7 @@ impl Pool {
     /// The clients' transfers that have been dropped for better ones since this was last asked.
     pub fn take_evicted(&mut self) -> Vec<(TransferId, Refusal)> {
         let mut evicted = std::mem::take(&mut self.evicted);
-        let entry = |id| self.entries.get(self.keys.get(&id)?);
-        evicted.retain(|&(id, _)| entry(id).is_none_or(|entry| entry.origin != Origin::Client));
+        evicted.retain(|(id, _)| self.find(id).is_none_or(|(_, entry)| entry.origin != Origin::Client));
         evicted
     }
 

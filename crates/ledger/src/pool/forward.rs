@@ -8,7 +8,7 @@ use tessel_protocol::{Chain, Interval, Round, SignedTransfer, Time, ValidatorId}
 
 use super::rank::Rank;
 use super::unsent::Unsent;
-use super::{Entry, Key, Pool};
+use super::{Entries, Entry, Key, Pool};
 
 /// Transfers take up to 197 bytes each, so these fit one datagram.
 const TRANSFERS_PER_BATCH: usize = 7;
@@ -159,7 +159,7 @@ impl Outbox {
     }
 
     /// A leader's next datagram. Repeats come first, since later nonces depend on them.
-    fn next_for(&mut self, to: ValidatorId, now: Time, entries: &BTreeMap<Key, Entry>) -> Option<Forward> {
+    fn next_for(&mut self, to: ValidatorId, now: Time, entries: &Entries) -> Option<Forward> {
         self.line_up(to);
         let lane = self.lanes.get_mut(&to)?;
         loop {

@@ -39,7 +39,7 @@ impl Pool {
         let (transfer, is_clients) = (&entry.signed.transfer, entry.origin == Origin::Client);
         let account = self.state.get(key.sender).ok_or("has no account")?;
         let sender = self.senders.get(&key.sender).ok_or("has no sender")?;
-        require(self.keys.get(&entry.id) == Some(&key), "cannot be found by its id")?;
+        require(self.find(&entry.id).is_some_and(|(found, _)| found == key), "cannot be found by its id")?;
         require(
             (account.address, key.nonce) == (transfer.from, transfer.nonce),
             "is filed under another's key",

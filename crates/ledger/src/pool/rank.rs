@@ -5,11 +5,10 @@
 //! word only within its sender's credit.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 
 use tessel_protocol::{Account, AccountNumber, Slot, Time, Transfer};
 
-use super::{Entry, Key, Pool};
+use super::{Entries, Key, Pool};
 
 /// What a transfer offers. The lesser comes first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -111,7 +110,7 @@ impl Sender {
     }
 
     /// Counts as paid each transfer that can come next, the best of any rivals, and returns their ranks.
-    fn run(&mut self, number: AccountNumber, entries: &BTreeMap<Key, Entry>) -> Vec<(Key, Rank)> {
+    fn run(&mut self, number: AccountNumber, entries: &Entries) -> Vec<(Key, Rank)> {
         let next = || {
             let rivals = entries.range(Key::rivals(number, self.ahead.nonce));
             let payable = rivals.filter(|(_, entry)| self.ahead.can_pay(&entry.signed.transfer));

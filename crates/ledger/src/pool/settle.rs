@@ -16,7 +16,7 @@ impl Pool {
         self.enter(slot);
         let before = self.client_len();
         for id in block.transfers.ids() {
-            if let Some(&key) = self.keys.get(id) {
+            if let Some((key, _)) = self.find(id) {
                 self.remove(key);
             }
         }
@@ -71,9 +71,6 @@ impl Pool {
         };
         let failed = dead.into_iter().filter_map(tell).collect();
         self.rank_again();
-        if self.keys.capacity() > 4 * self.keys.len() {
-            self.keys.shrink_to(2 * self.keys.len());
-        }
         failed
     }
 }

@@ -50,6 +50,16 @@ struct Watch {
     waiters: Vec<Waiter>,
 }
 
+impl Watch {
+    fn add(&mut self, waiter: Waiter) {
+        // Nearly every transfer has one waiter, and a first push would make room for four.
+        if self.waiters.is_empty() {
+            self.waiters.reserve_exact(1);
+        }
+        self.waiters.push(waiter);
+    }
+}
+
 impl Desk {
     pub fn new(height: Height) -> Self {
         Self { files: Mutex::default(), height: watch::Sender::new(height) }
@@ -73,7 +83,7 @@ impl Desk {
     pub fn watch(&self, id: TransferId, waiter: Waiter) -> bool {
         let mut files = lock(&self.files);
         let watch = files.watched.entry(id).or_default();
-        watch.waiters.push(waiter);
+        watch.add(waiter);
         watch.held
     }
 
@@ -96,7 +106,7 @@ impl Desk {
                     waiter.accept();
                     let watch = files.watched.entry(signed.transfer.id()).or_default();
                     watch.held = true;
-                    watch.waiters.push(waiter);
+                    watch.add(waiter);
                 }
                 Err(refusal) if History::must_decide(refusal) => api.judge.refer(signed.transfer, waiter),
                 Err(refusal) => waiter.reject(refusal),
