@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use tessel_protocol::{Account, AccountNumber, SignedTransfer, Time, Transfer, TransferId, Verified};
 
-use super::rank::{Bid, Rank, Sender};
+use super::rank::{Bid, Gap, Rank, Sender};
 use super::{Entry, Key, Origin, Pool};
 use crate::Refusal;
 
@@ -46,7 +46,7 @@ impl Pool {
         // It may outbid one that runs.
         sender.is_stale |= transfer.nonce < sender.ahead.nonce;
         let rank = match sender.ahead.can_pay(&transfer) {
-            true => Rank::Far { gap: 0 },
+            true => Rank::Far { gap: Gap(0) },
             false => sender.rank_waiting(&transfer, Bid { fee: Reverse(transfer.fee), since }),
         };
         let earned = sender.has_earned(transfer.nonce);

@@ -12,6 +12,7 @@ use super::{Entries, Key, Pool};
 
 /// What a transfer offers. The lesser comes first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[repr(Rust, packed(4))]
 pub(super) struct Bid {
     pub fee: Reverse<u64>,
     pub since: Time,
@@ -21,17 +22,22 @@ impl Bid {
     const BEST: Self = Self { fee: Reverse(u64::MAX), since: Time(0) };
 }
 
-/// The lesser comes first. A gap is how many of the sender's nonces must be paid before this one.
+/// How many of the sender's nonces must be paid before this one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[repr(Rust, packed(4))]
+pub(super) struct Gap(pub u64);
+
+/// The lesser comes first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Rank {
     /// It can run, or is earned and so soon will.
     Due(Bid),
     Far {
-        gap: u64,
+        gap: Gap,
     },
     /// It cannot run, and its sender's account has not changed for long. It is not forwarded again.
     Resting {
-        gap: u64,
+        gap: Gap,
     },
 }
 
@@ -100,7 +106,7 @@ impl Sender {
 
     /// The rank of a transfer that is not runnable.
     pub fn rank_waiting(&mut self, transfer: &Transfer, bid: Bid) -> Rank {
-        let gap = transfer.nonce.saturating_sub(self.account.nonce);
+        let gap = Gap(transfer.nonce.saturating_sub(self.account.nonce));
         if self.is_idle && !self.account.can_pay(transfer) {
             return Rank::Resting { gap };
         }

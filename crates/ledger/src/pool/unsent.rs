@@ -38,8 +38,8 @@ impl Unsent {
 
     /// The best transfer.
     pub fn pop(&mut self) -> Option<Key> {
-        let (_, key) = self.line.pop_first()?;
-        self.places.remove(&key.arrival);
+        let (_, key @ Key { arrival, .. }) = self.line.pop_first()?;
+        self.places.remove(&arrival);
         Some(key)
     }
 }
