@@ -320,3 +320,13 @@ fn credit_is_twice_what_was_paid_and_lasts_two_slots() {
     });
     assert_eq!(credits, [40, 40, 0]);
 }
+
+#[test]
+fn an_id_that_only_begins_like_a_held_one_is_not_held() {
+    let mut node = Node::with_limits(200, 1_000, SMALL);
+    offer(&mut node, PEER, 1, 0, 1).unwrap();
+    let mut id = paying(&node, 1, 0, 1).id();
+    assert!(node.pool.contains(&id));
+    id.0[31] ^= 1;
+    assert!(!node.pool.contains(&id));
+}
