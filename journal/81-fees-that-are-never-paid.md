@@ -57,4 +57,27 @@ The runs before had an earlier draft of the two adversaries. Those among 1,200 h
 - A wallet's next nonce is always earned, and costs nothing if it expires before the leader's round. That takes a funded account for each place.
 - A validator can take a wallet's credit at a leader with forgeries in its name, for one batch, and is then distrusted.
 - A node still forwards its clients' runnable transfers by the fees that they claim, at 22,000 a second.
-- Not run: 399 claimants among 1,200, outsiders that void their transfers (a test of the pool has them), and real nodes. The index of what is not earned costs memory, which we did not measure.
+- Not run: 399 claimants among 1,200, outsiders that void their transfers (a test of the pool has them), and real nodes.
+
+## Memory in a long stall
+
+`tessel-lab drill scenarios/crowded/long-stall`, on six cores that builds and a second drill shared. The target is 256 MB, and **it is still missed.**
+
+**The report missed the peak.** It ended with the load, 4 s after the heal. The peak comes 10 to 20 s later, when each leader's room for peers has filled too. It now includes the drain.
+
+In jemalloc's profile the fullest node had 276 MB allocated, and up to 361 MB resident. Over the four nodes' peaks, the pool took 85 to 115 MB, of which the index of what is not earned was about 6.
+The state and its versions took 65 to 80, waiting requests 27 to 30, and bodies and shards 11 to 18. The lab's recorder was not among the twenty largest.
+
+- The allocator has one arena, and returns freed pages after 1 s, for 10. That alone gave about 296 MB. In the healthy first 10 s of two pairs of runs, the p99 wait was 50 to 60 ms longer with it, and processor time
+  4 to 8% more. That may be noise, and was not measured on quiet cores.
+- A waiting request no longer takes room for four: 13 MB less.
+- The pool's entries are boxed, its keys and ranks are packed, and it finds an id by its first eight bytes: about 25 MB less, by counting.
+
+| Seed | Before, sampled each 3 s: in the stall / with the drain | After, the same | After, the report's peak |
+|---|---|---|---|
+| 8102, used while building | 252 / 364 | 196 / 266 | **280** |
+| 9301 | 250 / 353 | 197 / 264 | **267** |
+| 9302 | Not run | 197 / 273 | **276**, and 323 with the allocator as it was |
+
+**Not chosen:** room for 27,000 of the peers' transfers, for 80,000. One run with seed 8102 peaked at 244 MB and held every promise. But it lowers a capacity, and no other crowd was run with it.
+Not tried: leaving the id, the chain and the sender's address out of each entry, which would save about 15 MB, and smaller nodes in the state's tree.
