@@ -1,10 +1,12 @@
 //! Whom to ask for what is wanted, how fast, and which answers are welcome.
 //!
 //! Nothing here waits for an answer, or times one. Whatever is still wanted is asked for again, of other
-//! peers, a fixed time later. So a silent peer costs that time and not a round trip, and there is no
-//! timer that colluders could stretch. On slow links the price is duplicates, which the pace bounds.
+//! peers, a fixed time later. So a silent peer costs that time and not a round trip. On slow links the price is
+//! duplicates, and a third that is far behind would drown in them. So a node that wants much asks only three times in a
+//! round trip, going by the hop that L10 measures, which colluders cannot stretch.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use rand::seq::IndexedRandom;
 use tessel_protocol::{Interval, Signers, Time, ValidatorId};
@@ -16,6 +18,8 @@ use crate::message::{MAX_PIECES, Piece, Request, Source};
 
 /// From the last request for something until it is asked for again: the longest round trip on Earth.
 const RETRY_INTERVAL: Interval = Interval::from_millis(400);
+/// With no more wants than this, duplicates cost little, and everything else may be waiting.
+pub(super) const FEW_WANTS: usize = 16;
 /// How long a request can be answered, and a peer's help counts.
 const REMEMBERED_SLOTS: u32 = 4;
 /// Requests are spaced so that all the answers come at the pace, in bursts of this length.
@@ -81,6 +85,8 @@ struct Asked {
 pub(super) struct Asking {
     /// The pace. Nothing adapts it, since colluders can make answers as lossy and as late as they like.
     bytes_per_ms: u64,
+    /// A third of a round trip.
+    pub patience: Duration,
     /// Whether a certificate's signers are among the peers.
     asks_validators: bool,
     tried: BTreeMap<Key, Tried>,
@@ -106,6 +112,7 @@ impl Asking {
             self.queue.clear();
         }
         let (now, retry) = (cx.now, cx.chain.duration_of(RETRY_INTERVAL));
+        let retry = if wants.len() > FEW_WANTS { retry.max(self.patience) } else { retry };
         let is_due =
             |want: &&Want| self.tried.get(&want.key()).is_none_or(|it| now.distance_to(it.last_at) >= retry);
         let mut due: Vec<_> = wants.iter().filter(is_due).collect();

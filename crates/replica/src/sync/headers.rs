@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tessel_protocol::{Beat, Certificate, Round, ValidatorId, Vote};
 
 use super::CatchUp;
-use super::asking::Want;
+use super::asking::{FEW_WANTS, Want};
 use crate::chain::{Blocks, Place};
 use crate::context::Context;
 use crate::interface::Step;
@@ -16,7 +16,7 @@ use crate::message::{JustifiedBlock, MAX_PIECES, Source};
 use crate::notice::Notice;
 use crate::work::{CheckedSegment, Segment, Task};
 
-/// They are small, and all else waits for the last of them, so each is asked of several peers at once.
+/// They are small, and all else waits for the last of them, so the last few stripes are asked of several peers at once.
 const COPIES: usize = 3;
 const CHECKS_AT_ONCE: usize = 4;
 /// Only this many of the hole's newest stripes are asked for: half of what a follower's link takes. A skipped
@@ -31,7 +31,8 @@ pub(super) struct Headers {
     /// Blocks that wait for a worker. One for each round: if it is false, it is asked for again.
     waiting: BTreeMap<Round, (ValidatorId, JustifiedBlock)>,
     /// A worker checks one peer's blocks together, so that a forger wastes only its own.
-    checking: BTreeMap<ValidatorId, Vec<Round>>,
+    /// Each is known by the rounds of its parent and of itself.
+    checking: BTreeMap<ValidatorId, Vec<(Round, Round)>>,
     /// Whose blocks have the worker that is kept for urgent jobs. A node that is far behind has no other use for it.
     urgent: Option<ValidatorId>,
     /// Where the hole before a trusted checkpoint ended as this beat began.
@@ -75,15 +76,22 @@ impl Headers {
         wants.into_iter().rev().take(BACKFILL_REQUESTS).collect()
     }
 
-    fn want(&self, rounds: BTreeSet<u32>, with_bodies: bool) -> Vec<Want> {
-        let rounds: Vec<_> = rounds.into_iter().filter(|&round| !self.is_unchecked(Round(round))).collect();
+    fn want(&self, mut rounds: BTreeSet<u32>, with_bodies: bool) -> Vec<Want> {
+        // A block that waits for its check says which rounds before it were skipped. If it lies, they are asked for then.
+        let waiting = self.waiting.values().map(|(_, block)| (block.header.parent.round, block.header.round));
+        for (parent, round) in waiting.chain(self.checking.values().flatten().copied()) {
+            let first = (parent + 1).clamp(round - MAX_PIECES as u32, round);
+            (first.0..=round.0).for_each(|round| _ = rounds.remove(&round));
+        }
+        let rounds = Vec::from_iter(rounds);
         let (source, stripe) = (Source::Headers { with_bodies }, |round| round / MAX_PIECES as u32);
         let stripes = rounds.chunk_by(|&one, &next| stripe(one) == stripe(next));
-        stripes.map(|rounds| Want::all(source, stripe(rounds[0]), rounds.to_vec(), COPIES)).collect()
+        let copies = if stripes.clone().count() > FEW_WANTS { 1 } else { COPIES };
+        stripes.map(|rounds| Want::all(source, stripe(rounds[0]), rounds.to_vec(), copies)).collect()
     }
 
     fn is_unchecked(&self, round: Round) -> bool {
-        self.waiting.contains_key(&round) || self.checking.values().any(|rounds| rounds.contains(&round))
+        self.waiting.contains_key(&round) || self.checking.values().flatten().any(|it| it.1 == round)
     }
 
     /// Queues what is new in a block. `is_skipped` says that its finalize certificate is not worth checking.
@@ -138,12 +146,13 @@ impl Headers {
             };
             let rounds: Vec<_> =
                 in_turn().filter(|(_, it)| it.0 == from).map(|(round, _)| *round).take(MAX_PIECES).collect();
-            let batch = rounds
+            let batch: Vec<_> = rounds
                 .iter()
                 .filter_map(|round| self.waiting.remove(round))
                 .map(|(_, block)| block)
                 .collect();
-            self.checking.insert(from, rounds);
+            self.checking
+                .insert(from, batch.iter().map(|it| (it.header.parent.round, it.header.round)).collect());
             let segment = news_in(blocks, batch)?;
             let is_urgent = self.urgent.is_none() && is_far(cx, blocks);
             self.urgent = self.urgent.or(is_urgent.then_some(from));

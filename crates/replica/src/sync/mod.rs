@@ -26,6 +26,8 @@ mod polls;
 mod serving;
 mod snapshot;
 
+use std::time::Duration;
+
 use tessel_protocol::{Height, Interval, Round, Time, ValidatorId};
 
 use self::asking::Asking;
@@ -99,6 +101,10 @@ impl CatchUp {
         let (polls, headers, bodies, gaps) = Default::default();
         let asking = Asking::new(!policy.is_follower, mbit_s);
         Self { policy, asking, polls, headers, bodies, gaps, download: None, standstill: None, denials: None }
+    }
+
+    pub fn set_hop(&mut self, hop: Duration) {
+        self.asking.patience = 2 * hop / 3;
     }
 
     /// Asks for whatever is missing, and returns when to look again. `snapshot` is from [`Self::snapshot_wanted`].
