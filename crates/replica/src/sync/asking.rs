@@ -83,7 +83,7 @@ struct Asked {
 
 #[derive(Default)]
 pub(super) struct Asking {
-    /// The pace. Nothing adapts it, since colluders can make answers as lossy and as late as they like.
+    /// The fastest pace. No answer adapts it, since colluders can make those as lossy and as late as they like.
     bytes_per_ms: u64,
     /// A third of a round trip.
     pub patience: Duration,
@@ -92,8 +92,8 @@ pub(super) struct Asking {
     tried: BTreeMap<Key, Tried>,
     /// The rest of the try that is under way, each request with its expected bytes.
     queue: VecDeque<(Key, ValidatorId, Request, u64)>,
-    /// When all that was asked for will have come at the pace, counted in bytes since time began.
-    paced_until: u64,
+    /// When all that was asked for will have come at the pace.
+    paced_until_us: u64,
     /// Oldest first.
     asked: BTreeMap<ValidatorId, VecDeque<Asked>>,
     /// When each peer last sent a piece of history.
@@ -112,19 +112,25 @@ impl Asking {
             self.queue.clear();
         }
         let (now, retry) = (cx.now, cx.chain.duration_of(RETRY_INTERVAL));
-        let retry = if wants.len() > FEW_WANTS { retry.max(self.patience) } else { retry };
+        let patience = if wants.len() > FEW_WANTS { self.patience } else { Duration::ZERO };
+        let retry = retry.max(patience);
+        // One try of everything is spread over that time. A burst would overflow a thin link, and then leave it idle.
+        let wanted_bytes: u64 = wants.iter().map(|want| want.requests as u64 * want.bytes).sum();
+        let pace = wanted_bytes
+            .checked_div(patience.as_millis() as u64)
+            .unwrap_or(u64::MAX)
+            .clamp(1, self.bytes_per_ms);
         let is_due =
             |want: &&Want| self.tried.get(&want.key()).is_none_or(|it| now.distance_to(it.last_at) >= retry);
         let mut due: Vec<_> = wants.iter().filter(is_due).collect();
         due.sort_by_cached_key(|want| self.tried.get(&want.key()).map(|tried| tried.times));
         let mut due = due.into_iter();
-        let pace = self.bytes_per_ms;
         // A clock that went back leaves a pause of a second at most.
-        self.paced_until = self.paced_until.clamp(now.0 * pace, (now.0 + 1_000) * pace);
-        while self.paced_until < (now.0 + BURST_MS) * pace {
+        self.paced_until_us = self.paced_until_us.clamp(1_000 * now.0, 1_000 * (now.0 + 1_000));
+        while self.paced_until_us < 1_000 * (now.0 + BURST_MS) {
             if let Some((key, peer, request, bytes)) = self.queue.pop_front() {
                 self.tried.entry(key).or_default().last_at = now;
-                self.paced_until += bytes;
+                self.paced_until_us += 1_000 * bytes / pace;
                 self.ask(cx, peer, request);
             } else if let Some(want) = due.next() {
                 self.queue_try(cx, blocks, want);
@@ -135,7 +141,7 @@ impl Asking {
                     .min();
             }
         }
-        Some(Time(self.paced_until / pace))
+        Some(Time(self.paced_until_us / 1_000))
     }
 
     fn queue_try(&mut self, cx: &mut Context, blocks: &Blocks, want: &Want) {
