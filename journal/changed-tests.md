@@ -721,8 +721,13 @@ These came between 9b6c5eb and f3507db, and were read by someone who made none o
 
 ## The journal of fjall, in debug builds
 
-Awaiting a second reader.
-
 | Test | Change | Why |
 |---|---|---|
 | `damage_to_any_file_gives_an_error_or_a_store_that_is_whole` | None to the test. fjall is now built without its debug assertions in tests too | The damage fell on a length in its journal, and tripped an assertion that no release build has. The test now sees what a node would do |
+
+A second reader **accepts it**. The test passes with `--release`. That alone shows little, since it passed with the assertions on too: the journal's layout,
+and so what the damage hits, differs between runs. So eight bytes were inverted at each of 200 places, at both ends of a small journal. With the assertions on, 34 tripped the one
+about lengths. In a release build none panicked, and each gave an error or a store that was whole up to an earlier point.
+
+Two gaps remain. Tests still check fjall for overflow, and one of the 200, a sequence number of all ones, panics only there. And the test seldom hits a batch's
+sequence number, which fjall's checksum leaves out.
