@@ -731,3 +731,10 @@ about lengths. In a release build none panicked, and each gave an error or a sto
 
 Two gaps remain. Tests still check fjall for overflow, and one of the 200, a sequence number of all ones, panics only there. And the test seldom hits a batch's
 sequence number, which fjall's checksum leaves out.
+## When a feed is owed proof
+
+Awaiting a second reader.
+
+| Check | Change | Why |
+|---|---|---|
+| An exchange that saw both sides of a fork has evidence in time | Through a node that prunes, a feed's time now runs from that node's halt. It ran from the conflict, if the node had evidence by the end of the run | In seed 54002277 it asked for proof at 545 s, which no node that the feed calls had until after 607 s. [The lab's page](../docs/lab.md#what-is-checked) already said that none is owed before |

@@ -111,9 +111,10 @@ impl<'a> Judge<'a> {
     /// the other side only once it was shown a block of it, or has had time to ask around.
     fn late_proof(&self) -> Option<String> {
         let (run, witness) = (self.run, self.witness);
-        let conflicts = self.sources.iter().filter(|&&node| self.can_prove(node)).filter_map(|&node| {
+        let conflicts = self.sources.iter().filter_map(|&node| {
             let replaced = disk_replaced(run, node);
-            self.first_conflict(run.reports(node).filter(|&(at, _)| at > replaced))
+            let conflict = self.first_conflict(run.reports(node).filter(|&(at, _)| at > replaced))?;
+            Some(conflict.max(self.can_prove_from(node)?))
         });
         let mut from = conflicts.min()?.max(self.settled);
         if self.plan.kind == ExchangeKind::Feed {
@@ -127,9 +128,14 @@ impl<'a> Judge<'a> {
     }
 
     /// A feed learns of certificates only with their blocks, and of forks that a node has found itself.
-    fn can_prove(&self, node: ValidatorId) -> bool {
+    fn can_prove_from(&self, node: ValidatorId) -> Option<Time> {
+        if self.plan.kind == ExchangeKind::Follower || self.is_archive(node) {
+            return Some(Time(0));
+        }
         let has_evidence = self.run.record.evidence.iter().any(|(holder, _)| *holder == node);
-        self.plan.kind == ExchangeKind::Follower || has_evidence || self.is_archive(node)
+        let mut own = self.run.record.entries.iter().filter(|entry| entry.validator == node);
+        let halt = own.find(|entry| matches!(entry.fact, Fact::Accused { fork: true, .. }));
+        has_evidence.then(|| halt.map_or(Time(0), |entry| entry.at))
     }
 
     fn is_archive(&self, node: ValidatorId) -> bool {
