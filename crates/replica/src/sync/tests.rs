@@ -6,7 +6,7 @@ use tessel_protocol::{Header, Height, MAX_BODY_BYTES, Round, ValidatorId, fixtur
 use super::{CatchUp, Freshness, Policy, Serving};
 use crate::interface::{Phase, Recipients};
 use crate::limits::Limits;
-use crate::message::{JustifiedBlock, Message, Piece, Request, Source};
+use crate::message::{JustifiedBlock, MAX_PIECES, Message, Piece, Request, Source};
 use crate::notice::Notice;
 use crate::peers::Peers;
 use crate::testing::{Bench, Ledger};
@@ -483,4 +483,25 @@ fn a_body_that_many_ask_for_is_cut_into_shards_once() {
         serve_all(&mut bench, &mut serving).1
     });
     assert_eq!(cuts, [1, 0, 0]);
+}
+
+#[test]
+fn on_slow_links_a_node_that_lacks_much_asks_for_it_evenly_and_three_times_in_a_round_trip() {
+    let asked_in_a_round_trip = |last_round, hop_ms| {
+        let mut node = Behind::among_many();
+        node.catch_up.set_hop(std::time::Duration::from_millis(hop_ms));
+        node.bench.certify(fixture::justify(last_round - 1, last_round, 0));
+        let is_for_headers = |(_, indices): &(_, Vec<u32>)| indices.len() == MAX_PIECES;
+        let steps = (0..380).map(|_| node.asked_for_pieces(10).into_iter().filter(is_for_headers).count());
+        steps.fold((0, 0), |(sum, most), count| (sum + count, count.max(most)))
+    };
+    let stripes = 100;
+    let (requests, most_at_once) = asked_in_a_round_trip(16 * (stripes + 1), 1_900);
+    assert!((5 * stripes / 2..=4 * stripes).contains(&(requests as u32)), "{requests}");
+    assert!(most_at_once <= 3, "{most_at_once}");
+    assert!(
+        asked_in_a_round_trip(16 * (stripes + 1), 100).0 as u32 > 9 * stripes,
+        "quick links lose no time"
+    );
+    assert!(asked_in_a_round_trip(32, 1_900).0 > 9 * 3, "nor do the last few");
 }
