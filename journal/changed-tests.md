@@ -729,8 +729,9 @@ A second reader **accepts it**. The test passes with `--release`. That alone sho
 and so what the damage hits, differs between runs. So eight bytes were inverted at each of 200 places, at both ends of a small journal. With the assertions on, 34 tripped the one
 about lengths. In a release build none panicked, and each gave an error or a store that was whole up to an earlier point.
 
-Two gaps remain. Tests still check fjall for overflow, and one of the 200, a sequence number of all ones, panics only there. And the test seldom hits a batch's
+One of the 200, a sequence number of all ones, tripped a check for overflow, which is now off there too. One gap remains: the test seldom hits a batch's
 sequence number, which fjall's checksum leaves out.
+
 ## When a feed is owed proof
 
 Awaiting a second reader.

@@ -503,5 +503,5 @@ fn on_slow_links_a_node_that_lacks_much_asks_for_it_evenly_and_three_times_in_a_
         asked_in_a_round_trip(16 * (stripes + 1), 100).0 as u32 > 9 * stripes,
         "quick links lose no time"
     );
-    assert!(asked_in_a_round_trip(32, 1_900).0 > 9 * 3, "nor do the last few");
+    assert!(asked_in_a_round_trip(16 * 8, 1_900).0 > 9 * 3 * 7, "nor do the last few");
 }
