@@ -2,6 +2,7 @@
 
 from copy import deepcopy
 
+import anchors
 import capacity
 import progress
 import restraint
@@ -181,6 +182,10 @@ def trails_a_block(event):
     event["answer"] |= {"phase": "catching_up", "height": 1}
 
 
+def about_the_past(event):
+    return event.get("paid") and has("id")(event)
+
+
 OVERDRAFT = say(status="refused", code="insufficient_funds")
 
 FORGERIES = {
@@ -291,6 +296,43 @@ FORGERIES = {
     "full": [
         (capacity.a_flood_fills_blocks_and_is_paid, edit(flooding, put("answer", "transfers", 0, "id", value=ZERO))),
         (capacity.a_flood_fills_blocks_and_is_paid, halve_bodies),
+    ],
+    "checkpoints": [
+        (anchors.checkpoints_are_final, edit(kind("checkpoint"), shift("file", "header", "height", by=1))),
+        (
+            anchors.checkpoints_are_final,
+            edit(kind("checkpoint"), put("file", "finalized_by", "justify", "signers", value="0f")),
+        ),
+        (anchors.a_hole_hides_no_payment, edit(about_the_past, say(status="pending"))),
+        (safety.failed_means_never_paid, edit(about_the_past, say(status="refused", code="nonce_used"))),
+        (
+            anchors.a_hole_hides_no_payment,
+            edit(lambda e: e.get("old_height") and e["status"], put("answer", value={"code": "not_found"})),
+        ),
+        (anchors.holes_close, edit(kind("filled"), shift("at", by=-25))),
+        (anchors.was_asked_with_a_hole, drop(of("truster", has("number")))),
+        (anchors.was_asked_with_a_hole, drop(of("v0", lambda event: event.get("action") == "kill"))),
+        (anchors.status_exits_as_documented, edit(kind("status_exit"), put("code", value=0))),
+    ],
+    "astray": [
+        (safety.a_fork_convicts_a_third, drop(of("truster", has("charges")))),
+        (safety.a_fork_convicts_a_third, drop(of("v6", has("charges")))),
+        (anchors.status_exits_as_documented, edit(kind("status_exit"), put("code", value=4))),
+    ],
+    "moves": [
+        (
+            anchors.peers_follow_only_a_move,
+            edit(asks("/v1/validators"), put("answer", "validators", 0, "moved_to", value=None)),
+        ),
+        (
+            anchors.peers_follow_only_a_move,
+            edit(asks("/v1/validators"), put("answer", "validators", 1, "moved_to", value="127.0.0.1:1")),
+        ),
+        (
+            anchors.a_second_copy_gets_nowhere,
+            edit(of("v1-copy", has("phase")), put("answer", "phase", value="running")),
+        ),
+        (anchors.a_second_copy_gets_nowhere, sign_before("drained", "v1-copy")),
     ],
 }
 UNTIMED_CHECKS = safety.CHECKS + capacity.CHECKS + progress.UNTIMED_CHECKS

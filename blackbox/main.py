@@ -13,6 +13,7 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
+import anchors
 import capacity
 import doctor
 import progress
@@ -78,7 +79,8 @@ def make_record(story, tessel, folder):
 def checks_of(story):
     if story == "short":
         return doctor.UNTIMED_CHECKS
-    return [check for module in (safety, capacity, progress, returning, rules, restraint) for check in module.CHECKS]
+    modules = safety, capacity, progress, returning, rules, restraint, anchors
+    return [check for module in modules for check in module.CHECKS]
 
 
 def check_story(story, options):

@@ -108,6 +108,40 @@ class Network:
         text = re.sub(r"(?m)^peers = .*", 'peers = "peers.txt"', config.read_text())
         config.write_text(f'trace = "trace.jsonl"\nkeep_bodies = {keep_bodies}\n{text}')
 
+    def announce(self, node):
+        """Configures a validator at an address that its peers do not know. It reaches them past the relays."""
+        address = "{}:{}".format(*node.udp)
+        self.init(node, "--udp", address, "--address", address)
+        config = node.home / "config.toml"
+        config.write_text(f'trace = "trace.jsonl"\n{config.read_text()}')
+        return address
+
+    def move(self, name):
+        """Follows "Moving a validator" in docs/operators.md. Only the key and the history go along."""
+        node = self.nodes[name]
+        self.kill(name)
+        self.history("export", name)
+        self.wipe(name)
+        (node.home / "config.toml").unlink()
+        self.relay.mute(VALIDATORS, [name])
+        node.host = f"{self.subnet}.{100 + node.number}"
+        address = self.announce(node)
+        self.history("import", name)
+        self.start(name)
+        return [node.number, address]
+
+    def copy_key(self, name):
+        """Starts a second copy of a running validator, with its disk, at a new address that no relay leads to."""
+        copy = self.add(f"{name}-copy")
+        copy.home.mkdir()
+        shutil.copy(self.nodes[name].home / "validator.key", copy.home)
+        self.announce(copy)
+        self.back_up(name)
+        shutil.copytree(self.nodes[name].home / "backup", copy.home / "data", dirs_exist_ok=True)
+        self.note("copied", node=copy.name)
+        self.start(copy.name)
+        return copy.name
+
     def follower(self, name, *upstreams, archive=False):
         self.init(self.add(name), *(f"--follow={self.nodes[upstream].url}" for upstream in upstreams))
         if archive:
@@ -120,6 +154,32 @@ class Network:
         urls = [await gag(node.host, (self.nodes[upstream].host, HTTP_PORT)) for upstream in upstreams]
         self.init(node, *(f"--follow={url}" for url in urls))
         self.start(name)
+
+    async def trusting_follower(self, name, checkpoint, opener, *upstreams):
+        """One that starts from a checkpoint, and reaches each upstream by a URL that `opener` gives."""
+        node = self.add(name)
+        urls = [await opener(node.host, (self.nodes[upstream].host, HTTP_PORT)) for upstream in upstreams]
+        self.init(node, *(f"--follow={url}" for url in urls))
+        self.trust(name, checkpoint)
+        self.start(name)
+
+    async def ask(self, verb, name, *options):
+        """Runs a command against a node, without holding up the relays. Returns its exit status."""
+        command = [verb, "--node", self.nodes[name].url, "--genesis", self.folder / "network/genesis.json", *options]
+        quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
+        return await (await asyncio.create_subprocess_exec(self.program, *command, **quiet)).wait()
+
+    async def checkpoint(self, source):
+        file = self.nodes[source].home / "taken.json"
+        await self.ask("checkpoint", source, "--out", file)
+        checkpoint = json.loads(file.read_text())
+        self.note("checkpoint", source=source, file=checkpoint)
+        return checkpoint
+
+    def trust(self, name, checkpoint):
+        home = self.nodes[name].home
+        (home / "checkpoint.json").write_text(json.dumps(checkpoint))
+        (home / "config.toml").write_text('checkpoint = "checkpoint.json"\n' + (home / "config.toml").read_text())
 
     def reconfigure(self, name, old, new):
         config = self.nodes[name].home / "config.toml"

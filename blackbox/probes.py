@@ -163,3 +163,16 @@ async def supervise(c, node):
     while True:
         await c.call(node, "/ready")
         await asyncio.sleep(1)
+
+
+async def ask_about_the_past(c, node, paid, height):
+    """Goes on asking a node about transfers that were paid before a checkpoint, and for the blocks before that."""
+
+    async def ask(signed, old):
+        await c.call(node, f"/v1/blocks/{old}", old_height=old)
+        await c.call(node, "/v1/failures", {"transfer": signed["transfer"]}, paid=True)
+        await c.call(node, SUBMIT, signed, paid=True)
+
+    while True:
+        await asyncio.gather(*[ask(random.choice(paid), random.randrange(1, height)) for _ in range(3)])
+        await asyncio.sleep(0.1)

@@ -121,6 +121,20 @@ class Stage:
         for name in names:
             self.note("examined", node=name, since=start)
 
+    async def expect_status(self, expected, *names):
+        for name in names:
+            self.note("status_exit", node=name, expected=expected, code=await self.net.ask("status", name))
+
+    async def expect_moves(self, moves, *names):
+        for name in names:
+            await self.clients.call(name, "/v1/validators", moves=moves)
+
+    async def await_hole(self, name):
+        """Returns as soon as a node shows a hole in its headers, or else after a while."""
+        deadline = time.time() + RECOVERY_S
+        while time.time() < deadline and (await self.clients.call(name, "/v1/status")).get("headers_start", 1) == 1:
+            await sleep(0.01)
+
     async def drain(self):
         for task in self.load, *self.probes:
             task.cancel()

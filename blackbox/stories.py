@@ -9,6 +9,7 @@ import accuser
 import probes
 from absence import entrust
 from network import VALIDATORS as ALL
+from relay import Censor, gag
 from stage import Stage
 
 EVIDENCE_S = 40
@@ -509,6 +510,110 @@ async def full(s):
     await s.drain()
 
 
+async def checkpoints(s):
+    """Short slots. A follower and an empty validator start from a checkpoint, and are killed with their holes open."""
+    await s.open(slot_ms=500, keep_bodies=30)
+    await sleep(80)
+    paid, checkpoint = list(s.clients.paid), await s.net.checkpoint("v2")
+    censor = Censor(checkpoint["header"]["round"])
+    await s.net.trusting_follower("truster", checkpoint, censor.open, "v3", "follower")
+    s.clients.watch("truster")
+    s.probe(probes.ask_about_the_past, "truster", paid, checkpoint["header"]["height"])
+    await s.recover("a checkpoint, and upstreams that withhold what came before", ["truster"])
+    await s.examine("truster")
+    s.net.kill("v0")
+    s.net.wipe("v0")
+    s.net.trust("v0", checkpoint)
+    s.probe(probes.ask_about_the_past, "v0", paid, checkpoint["header"]["height"])
+    # Datagrams are sealed, so only a cut can hold a validator's hole open.
+    s.relay.split(["v0"], ALL)
+    s.net.start("v0")
+    await s.await_hole("v0")
+    await sleep(2)
+    await s.expect_status(3, "v0")
+    s.net.kill("v0")
+    await s.expect_status(1, "v0")
+    s.relay.heal()
+    s.relay.delay = (0.03, 0.06)
+    for _ in range(12):
+        s.net.start("v0")
+        await sleep(random.uniform(0.1, 1))
+        s.net.kill("v0", "truster")
+        s.net.start("truster")
+    s.net.start("v0")
+    s.relay.heal()
+    await s.recover("twelve quick kills of both", [*ALL, "truster"])
+    await s.examine("v0", "truster")
+    s.note("filled", node="v0", serves=False)
+    s.net.kill("v5", "v6")
+    censor.round = 0
+    await s.recover("a quorum that needs that validator", [*ALL[:5], "truster"])
+    s.note("filled", node="truster", serves=True)
+    await s.expect_status(0, "v0", "v1", "truster")
+    s.net.kill("v4")
+    await s.stall(4)
+    await s.expect_status(4, "v0", "v1")
+    s.net.kill_all()
+    s.net.start(*s.net.nodes)
+    await s.recover("all killed at once", [*ALL, "truster"])
+    await s.drain()
+
+
+async def astray(s):
+    """A checkpoint of a private branch is given to a follower that cannot tell anyone, and then to an empty validator."""
+    await s.open()
+    await s.calm(16)
+    twins = await s.double_keys(5, [])
+    await s.recover("a private branch began", [*ALL, *twins])
+    checkpoint = await s.net.checkpoint(twins[0])
+    await sleep(4)
+    s.net.kill(*twins)
+    s.note("unsuspecting")
+    await s.net.trusting_follower("truster", checkpoint, gag, "v5")
+    s.clients.watch("truster")
+    await sleep(EVIDENCE_S)
+    s.note("convicted", after="a follower trusted the other branch", nodes=["truster"])
+    await s.expect_status(5, "truster")
+    await s.expect_status(0, "v5")
+    s.net.kill("v6")
+    s.net.wipe("v6")
+    s.net.trust("v6", checkpoint)
+    s.net.start("v6")
+    await sleep(EVIDENCE_S)
+    s.note("convicted", after="a validator trusted the other branch", nodes=[*ALL, "follower"])
+    await s.expect_status(5, "v5", "v6")
+    s.load.cancel()
+
+
+async def moves(s):
+    """A validator moves while a peer is down, and is then needed. A second copy of another announces a new address."""
+    await s.open()
+    await s.calm(16)
+    s.net.kill("v5")
+    moved = [s.net.move("v0")]
+    await s.recover("a move", [*ALL[:5], "v6"])
+    s.net.kill("v6")
+    await s.recover("a quorum that needs the one that moved", ALL[:5])
+    s.net.start("v5")
+    await sleep(20)
+    s.net.kill("v4")
+    await s.recover("a quorum that also needs one that missed the move", [*ALL[:4], "v5"])
+    await s.expect_moves(moved, *ALL[1:4], "v5")
+    s.net.kill_all()
+    s.net.start(*ALL[:5], "follower")
+    await s.recover("all killed, and a quorum that needs the one that moved", ALL[:5])
+    s.clients.watch(copy := s.net.copy_key("v1"))
+    for after in "a second copy of a validator that is needed", "that copy's restart":
+        await s.recover(after, ALL[:5])
+        await s.expect_moves(moved, *ALL[2:5])
+        await s.expect_status(0, "v0", "v1")
+        s.net.kill(copy)
+        s.net.start(copy)
+    s.net.kill(copy)
+    s.net.start("v5", "v6")
+    await s.drain()
+
+
 async def short(s):
     """For CI. Each step waits for the chain and not for the clock, so a slow machine only takes longer."""
     everyone = [*ALL, "follower"]
@@ -532,7 +637,7 @@ async def short(s):
 
 
 TIMED = (crashes, disks, backups, partitions, pruned, returns, snapshots, fork, rules, relapse, clocks, archives, halt)
-TIMED += (private, handed, lone, fees, bodies, single, full)
+TIMED += (private, handed, lone, fees, bodies, single, full, checkpoints, astray, moves)
 STORIES = {story.__name__: story for story in (*TIMED, short)}
 
 

@@ -1,0 +1,90 @@
+"""The promises about trusted checkpoints, moves and `tessel status`. Each check yields every breach in a Record."""
+
+import formats as f
+from proofs import Invalid
+from record import outcomes, proofs
+from restraint import signed, statuses
+from safety import where
+
+
+def checkpoints_are_final(record):
+    """`tessel checkpoint` saves a block of its node's branch, with both certificates."""
+    for mark in record["checkpoint"]:
+        header, by = mark["file"]["header"], mark["file"]["finalized_by"]
+        try:
+            record.verifier.quorum_for(f.link_of(header), by["justify"])
+            record.verifier.finality({"header": header, "descendants": [], "certificate": by["finalize"]})
+        except Invalid as error:
+            yield f"the checkpoint from {mark['source']} has {error}"
+        blocks = [b.blocks[header["height"]] for b in record.branches if header["height"] in b.blocks]
+        if header not in [block["finality"]["header"] for block in blocks]:
+            yield f"the checkpoint from {mark['source']} is in no feed"
+
+
+def a_hole_hides_no_payment(record):
+    """Of a paid transfer, a node gives the receipt or says that it cannot tell. Of a block, that block or the same."""
+    unable = ("history_unavailable", "catching_up")
+    for call in (call for call in record.calls if call["status"]):
+        answer = call["answer"]
+        if call.get("paid") and "receipt" not in answer and answer.get("code") not in (*unable, "paid"):
+            yield f"{where(call)}: {answer}, of a transfer that was paid before the checkpoint"
+        shown = answer.get("finality", {}).get("header", {}).get("height")
+        if "old_height" in call and shown != call["old_height"] and answer.get("code") not in unable:
+            yield f"{where(call)}: {answer}, of a block before the checkpoint"
+
+
+def holes_close(record):
+    for mark in record["filled"]:
+        starts = [call["answer"]["headers_start"] for call in statuses(record, mark["node"], until=mark["at"])]
+        if starts[-1:] != [1]:
+            yield f"the headers of {mark['node']} start at {starts[-1:]}, at {mark['at']:.2f}"
+
+
+def was_asked_with_a_hole(record):
+    """Shows that a node was asked about its hole, and killed, while that was open. One that `serves` did so then too."""
+    for mark in record["filled"]:
+        node = mark["node"]
+        holed = [call for call in statuses(record, node) if call["answer"]["headers_start"] > 1]
+        since, until = (holed[0]["at"], holed[-1]["sent"]) if holed else (0, 0)
+        calls = [c for c in record.calls if c["node"] == node and since < c["sent"] and c["at"] < until]
+        seen = {"kill" for at in record.faults(node, "kill") if since < at < until}
+        seen |= {"old block" for call in calls if call.get("old_height") and call["status"]}
+        seen |= {"old transfer" for call in calls if call.get("paid") and outcomes(call)}
+        seen |= {kind for call in calls for kind, _ in proofs(call)}
+        wanted = {"kill", "old block", "old transfer"}
+        if missing := (wanted | {"receipt", "block", "balance", "failure"} if mark["serves"] else wanted) - seen:
+            yield f"while the hole of {node} was open, there was no {sorted(missing)}"
+
+
+def peers_follow_only_a_move(record):
+    """Each peer that is asked shows the new address of a validator that moved, and of no other."""
+    for call in (call for call in record.calls if "moves" in call):
+        rows = call["answer"].get("validators", [])
+        if (shown := [[row["validator"], row["moved_to"]] for row in rows if row["moved_to"]]) != call["moves"]:
+            yield f"{where(call)}: shows the moves {shown}, and not {call['moves']}"
+
+
+def a_second_copy_gets_nowhere(record):
+    """At a new address, while the first copy answers, it stays in `starting` and signs nothing."""
+    for mark in record["copied"]:
+        if (phases := {call["answer"]["phase"] for call in statuses(record, mark["node"])}) != {"starting"}:
+            yield f"{mark['node']} was in the phases {sorted(phases)}"
+        if signatures := signed(record, mark["node"], 0):
+            yield f"{mark['node']} signed {signatures[0]}"
+
+
+def status_exits_as_documented(record):
+    for mark in record["status_exit"]:
+        if mark["code"] != mark["expected"]:
+            yield f"tessel status of {mark['node']} at {mark['at']:.2f} gave {mark['code']}, not {mark['expected']}"
+
+
+CHECKS = [
+    checkpoints_are_final,
+    a_hole_hides_no_payment,
+    holes_close,
+    was_asked_with_a_hole,
+    peers_follow_only_a_move,
+    a_second_copy_gets_nowhere,
+    status_exits_as_documented,
+]
