@@ -310,7 +310,7 @@ FORGERIES = {
             edit(lambda e: e.get("old_height") and e["status"], put("answer", value={"code": "not_found"})),
         ),
         (anchors.holes_close, edit(kind("filled"), shift("at", by=-25))),
-        (anchors.was_asked_with_a_hole, drop(of("truster", has("number")))),
+        (anchors.was_asked_with_a_hole, drop(of("truster", has("kind", "balance")))),
         (anchors.was_asked_with_a_hole, drop(of("v0", lambda event: event.get("action") == "kill"))),
         (anchors.status_exits_as_documented, edit(kind("status_exit"), put("code", value=0))),
     ],
