@@ -211,3 +211,39 @@ and a block that a lock bars, which need Byzantine leaders; and that a validator
 No story runs `tessel signer init`, and the command's own tests give it only homes that have no blocks. So it was tried by hand, with no load, on one of four real validators
 while another was down: with its record deleted, with an old record beside its store, and with an empty disk after it had caught up. Each time the chain stood still until
 `--accept-risk` was given, had gone on 5 s after the restart, and named nobody. The command refused without that flag, and while the node ran.
+
+## Checkpoints and moves
+
+A seventh reader, who wrote none of the node, compared the lists above with what the documents had come to promise by 86e8010, and added three stories.
+No older story, check or limit was changed. The new ones await a second reader.
+
+| Promise | Made in | Check, and its story |
+|---|---|---|
+| `tessel checkpoint` saves a final block with both its certificates | S6 | `checkpoints_are_final` |
+| A node with a hole serves as any other. Of what it lacks it says that it cannot tell, and never that a paid transfer is pending or failed | operators, API | `a_hole_hides_no_payment`, `was_asked_with_a_hole` and the general checks, in `checkpoints` |
+| It may be killed at any time, its hole closes, and a validator votes again | operators | `holes_close`, and `finality_resumes` with a quorum that needs it |
+| A checkpoint of another branch halts a follower or a validator, with evidence | operators | `a_fork_convicts_a_third`, in `astray` |
+| Peers follow a validator that moves, also one that was down meanwhile | operators | `peers_follow_only_a_move`, and `finality_resumes` with a quorum that needs both, in `moves` |
+| A second copy at a new address stays in `starting`, and does not displace the first | operators | `a_second_copy_gets_nowhere`, and the same two |
+| `tessel status` exits 0, 1, 3, 4 or 5 | operators | `status_exits_as_documented` |
+| Every proof has its `kind` | formats | `proofs_verify` and the vectors, as before |
+
+Every run, on release builds of 86e8010, with up to nine chains at a time on 12 cores of a machine with 32. Seeds were fixed beforehand. Transfers are those of
+one branch, a receipt counts each time that it was given, and kills include those that end a story.
+
+| Stories | Seed | Transfers paid | Receipts | Kills | Slowest recovery | Result |
+|---|---|---|---|---|---|---|
+| The 20 older ones, and `short` | 7105 | 126,414 | 78,384 | 362 | 12.0 s of 56, one-way cuts healed to delays of 1.5 to 1.8 s | All 944 passed |
+| The new ones | 7105 | 9,673 | 11,220 | 80 | 16.4 s of 11 | No breach. **One forgery went unnoticed,** since it left in the proofs of account 0. With that mended, the same record passes |
+| The new ones | 7106 | 9,460 | 11,059 | 80 | 16.4 s of 11 | All 159 passed |
+
+None of these runs found a fault in the node. **The 16.4 s are a wait for a snapshot.** The upstreams' last one was older than the checkpoint, and the story withholds the headers
+that lead back to it. So the follower waited for the next, which at a block a second can take 256 s. In one more run with nothing withheld, a follower served after 0.1 s.
+
+Still **not tested here**:
+
+- A validator that votes with its hole open. Only a cut holds that open, and once it had peers it closed within a second. The follower's stayed open for a minute.
+- A fork inside the hole, a checkpoint with false certificates, and one given to an archive or to a node that has a store.
+- That a node which sees its key run twice exits and writes `do-not-sign`. That addresses are kept on disk, since the validator that moved announces its own again.
+- Upgrades and versions of the wire; who is alive; the pages; TLS and proxies; `keep_hours`; the SDK's queue of withdrawals; the bridge; the package.
+- Fees that are never paid, and the new rules of L12 for a resumer's first round. `crashes` and `single` see those only as a chain that resumes.
