@@ -1,6 +1,7 @@
 //! Old disks on a stalled chain, outside the words of the one case that `docs/protocol.md` leaves open.
 
-use tessel_protocol::Vote;
+use tessel_protocol::{Certificate, Vote};
+use tessel_replica::{Best, JustifiedBlock, Phase, Piece};
 
 use super::operators::{restart, show, veteran};
 use super::*;
@@ -112,4 +113,84 @@ fn resume_after_being_shown_the_lock(is_worker_slow: bool) -> Result<(), String>
 fn a_resumer_keeps_to_a_lock_that_it_was_shown_and_is_still_executing() {
     resume_after_being_shown_the_lock(false).expect("with a quick worker");
     resume_after_being_shown_the_lock(true).expect("with a slow worker");
+}
+
+/// The same lock. Its block is shown by `show_lock`, which must leave the victim with work to finish.
+fn resume_with_the_lock_in_hand(
+    show_lock: impl FnOnce(&mut Attack, ValidatorId) -> Result<(), String>,
+) -> Result<(), String> {
+    let (mut attack, ..) = veteran(12);
+    let p = go_to(&mut attack, |world, it| (0..3).all(|ahead| world.roster.leader(it + ahead) != VICTIM))?;
+    let copy = attack.victim.disk.copy();
+    let past_p = attack.world.proposal(p + 2, false);
+    attack.world.skip(1, &attack.victim.signed, &mut attack.rng);
+    let skipped = Arc::clone(&attack.world.ended[&p]);
+    attack.world.justify(p, false, &[], &mut attack.rng);
+    attack.lead_on()?;
+
+    attack.victim.disk = copy;
+    restart(&mut attack, 100);
+    let mut answers = attack.world.answers(attack.victim.nonce, Standing::Stalled(p - 1));
+    answers.truncate(7);
+    for (_, answer) in &mut answers {
+        let Message::Status(status) = answer else { unreachable!() };
+        status.best = Arc::clone(&skipped);
+    }
+    let (last, last_answer) = answers.pop().unwrap();
+    let member = answers[5].0;
+    answers.into_iter().try_for_each(|(from, answer)| attack.victim.hear(from, answer))?;
+    show_lock(&mut attack, member)?;
+    attack.victim.hear(last, last_answer)?;
+
+    attack.victim.is_disk_slow = false;
+    for job in attack.victim.held_jobs.take().unwrap_or_default() {
+        attack.victim.take(Input::Done(job.run()))?;
+    }
+    wait(&mut attack, 100)?;
+    assert_eq!(attack.victim.replica.status().phase, Phase::Running, "it must resume in the end");
+    attack.world.skip(1, &[], &mut attack.rng);
+    attack.shown = p + 1;
+    show(&mut attack, p + 1);
+    attack.victim.hear(COURIER, past_p)
+}
+
+fn certified(best: Best) -> Message {
+    Message::Signal { signal: Signal::Certified, best: Some(best.into()) }
+}
+
+/// A certificate makes many blocks final at once. Nothing more is executed until the disk has them.
+fn resume_while_execution_waits_for_the_disk(is_disk_slow: bool) -> Result<(), String> {
+    resume_with_the_lock_in_hand(|attack, member| {
+        let (header, certificate) = attack.world.blocks.last().cloned().unwrap();
+        let finalized = Certificate { vote: Vote::Finalize { target: header.parent }, ..certificate.clone() };
+        attack.victim.is_disk_slow = is_disk_slow;
+        attack.victim.hear(member, certified(Best { finalized: Some(finalized), ..Best::default() }))?;
+        let (certificate, header) = (certificate.into(), header.into());
+        attack.victim.hear(member, Message::Justified { certificate, header, body: None })
+    })
+}
+
+#[test]
+fn a_resumer_keeps_to_a_lock_whose_execution_waits_for_the_disk() {
+    resume_while_execution_waits_for_the_disk(false).expect("with a quick disk");
+    resume_while_execution_waits_for_the_disk(true).expect("with one write under way");
+}
+
+/// The block comes as the answer to a poll, so a worker checks it before the chain hears of it.
+fn resume_while_the_lock_is_being_checked(is_worker_slow: bool) -> Result<(), String> {
+    resume_with_the_lock_in_hand(|attack, member| {
+        let (header, justified) = attack.world.blocks.last().cloned().unwrap();
+        attack
+            .victim
+            .hear(member, certified(Best { justified: Some(justified.clone()), ..Best::default() }))?;
+        attack.victim.held_jobs = is_worker_slow.then(Vec::new);
+        let block = JustifiedBlock { header, justified, finalized: None, body: None };
+        attack.victim.hear(member, Message::Pieces(vec![Piece::Block(block.into())]))
+    })
+}
+
+#[test]
+fn a_resumer_keeps_to_a_lock_that_it_was_shown_and_is_still_checking() {
+    resume_while_the_lock_is_being_checked(false).expect("with a quick worker");
+    resume_while_the_lock_is_being_checked(true).expect("with a slow worker");
 }
