@@ -29,7 +29,9 @@ pub(super) fn of(blocks: &Blocks, marks: Option<Marks>, waiting: usize) -> View 
         bytes: block.header.body.size(),
         is_valid: block.executed().is_some() && blocks.is_kept(block.header.parent),
     });
-    let is_executing = blocks.iter().any(|block| matches!(block.stage, Stage::Executing));
+    // While the disk holds execution up, the head may be about to rise just the same.
+    let is_executing =
+        !blocks.may_execute() || blocks.iter().any(|block| matches!(block.stage, Stage::Executing));
     View {
         marks,
         synced_round: blocks.certificates().synced_round(),
