@@ -165,3 +165,24 @@ fn damage_to_any_file_gives_an_error_or_a_store_that_is_whole() {
     }
     assert!(errors > 20);
 }
+
+/// fjall's checksum leaves out a batch's sequence number. With a higher one, an old batch hides the tips of all later ones.
+#[test]
+fn one_wrong_bit_in_a_sequence_number_does_not_give_the_state_of_another_height() {
+    /// In the first batch's number, which follows a tag and a count.
+    const DAMAGED_BYTE: usize = 7;
+    let (world, folder) = (World::new(100), tempfile::tempdir().unwrap());
+    let blocks: Vec<_> = world.blocks(5).take(10).collect();
+    let store = Store::open(folder.path(), world.chain.id()).unwrap();
+    blocks.iter().for_each(|block| world.commit(&store, block, 2).unwrap());
+    drop(store);
+    drop(Store::open(folder.path(), world.chain.id()).unwrap());
+
+    let is_journal = |file: &PathBuf| file.extension().is_some_and(|it| it == "jnl");
+    let journal = files_under(folder.path()).into_iter().find(is_journal).unwrap();
+    let mut bytes = fs::read(&journal).unwrap();
+    bytes[DAMAGED_BYTE] ^= 0x10;
+    fs::write(journal, bytes).unwrap();
+    let audit = Store::open(folder.path(), world.chain.id()).and_then(|store| world.audit(&store, &blocks));
+    assert!(matches!(audit, Err(StoreError::Damaged(_))), "{audit:?}");
+}
