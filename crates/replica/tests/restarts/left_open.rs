@@ -189,8 +189,10 @@ fn resume_while_the_lock_is_being_checked(is_worker_slow: bool) -> Result<(), St
     })
 }
 
+/// The second half is inside the case that is left. Anyone can send a block to check, so a resumer does not wait for that.
 #[test]
-fn a_resumer_keeps_to_a_lock_that_it_was_shown_and_is_still_checking() {
+fn a_fetched_lock_binds_a_resumer_only_once_it_is_checked() {
     resume_while_the_lock_is_being_checked(false).expect("with a quick worker");
-    resume_while_the_lock_is_being_checked(true).expect("with a slow worker");
+    let fault = resume_while_the_lock_is_being_checked(true).expect_err("the page can promise more now");
+    assert!(fault.contains("and then"), "{fault}");
 }
