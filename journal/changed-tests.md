@@ -739,3 +739,11 @@ Awaiting a second reader.
 | Check | Change | Why |
 |---|---|---|
 | An exchange that saw both sides of a fork has evidence in time | Through a node that prunes, a feed's time now runs from that node's halt. It ran from the conflict, if the node had evidence by the end of the run | In seed 54002277 it asked for proof at 545 s, which no node that the feed calls had until after 607 s. [The lab's page](../docs/lab.md#what-is-checked) already said that none is owed before |
+
+## A lock that a resumer is still checking
+
+Awaiting a second reader.
+
+| Test | Change | Why |
+|---|---|---|
+| `a_fetched_lock_binds_a_resumer_only_once_it_is_checked` | An audit wrote it to require no conflict with a slow worker, and it failed. It now requires the conflict, as the other tests of the case that is left do | The protocol's page said "shown", and now says "received and checked". Whoever can slow a check can as well delay the message. Waiting for checks would let anyone hold up a starter that the chain needs |
