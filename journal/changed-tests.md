@@ -734,16 +734,21 @@ sequence number, which fjall's checksum leaves out.
 
 ## When a feed is owed proof
 
-Awaiting a second reader.
-
 | Check | Change | Why |
 |---|---|---|
 | An exchange that saw both sides of a fork has evidence in time | Through a node that prunes, a feed's time now runs from that node's halt. It ran from the conflict, if the node had evidence by the end of the run | In seed 54002277 it asked for proof at 545 s, which no node that the feed calls had until after 607 s. [The lab's page](../docs/lab.md#what-is-checked) already said that none is owed before |
 
-## A lock that a resumer is still checking
+A second reader **accepts it. It is looser, and forced.** The seed fails the old check and passes the new one. The feed's only honest node keeps 22 bodies, and halts
+at 617.8 s, when a follower hands it the proof. So the old check excused the feed if the run ended before then, and blamed it for 545 s if the run went on. The page's sentence
+is older than the failure. Followers, and feeds that call an archive, are judged as before, and another check still bounds how late a node may halt.
 
-Awaiting a second reader.
+## A lock that a resumer is still checking
 
 | Test | Change | Why |
 |---|---|---|
 | `a_fetched_lock_binds_a_resumer_only_once_it_is_checked` | An audit wrote it to require no conflict with a slow worker, and it failed. It now requires the conflict, as the other tests of the case that is left do | The protocol's page said "shown", and now says "received and checked". Whoever can slow a check can as well delay the message. Waiting for checks would let anyone hold up a starter that the chain needs |
+
+A second reader finds it **truthfully described, but not as strict**. The test was right about the page as it stood, and the promise was narrowed to fit the code.
+Nor is it quite forced: waiting only for the checks that are under way when the quorum is complete would pass the old test, and is bounded. But that would shut no attacker out,
+since the same block can be held in the inbox or on the wire a moment longer. So it is **accepted as a stated limit, and not as a mend**. The half with a quick worker
+still requires no conflict, and the other half accepts only two conflicting signatures as its failure.
