@@ -1,0 +1,326 @@
+//! A validator or follower with a slow disk, workers that finish in any order, and power cuts at any write.
+//! It starts late or from a checkpoint. Once the chain stands still and needs it, it must be level and running.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+use bytes::Bytes;
+use rand::{RngExt, SeedableRng, rngs::SmallRng};
+use tessel_consensus::{Signal, Standing};
+use tessel_ledger::{Draft, Executed, Origin, Pool, PoolLimits, State};
+use tessel_network::shards;
+use tessel_protocol::fixture::{self, Credulous};
+use tessel_protocol::{Account, Address, Chain, Genesis, Header, Height, Marks, Round, SignedTransfer, Slot};
+use tessel_protocol::{Time, Transfer, ValidatorId, Vote, WalletSignature};
+use tessel_replica::{Best, Input, Job, Limits, Machine, Message, Output, PeerStatus, Phase, Recipients};
+use tessel_replica::{Replica, Request, Role, Settings, Setup, serve};
+use tessel_signer::{MemoryMedium, Signer};
+use tessel_store::{Batch, Change, Engine, Key, MemoryEngine, Order, Store, StoreError};
+
+const ME: ValidatorId = ValidatorId(3);
+
+struct Disk(MemoryEngine, AtomicU32);
+
+impl Engine for Disk {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
+        self.0.get(key)
+    }
+    fn scan(&self, range: RangeInclusive<Key>, order: Order, limit: usize) -> Result<Vec<(Key, Bytes)>, StoreError> {
+        self.0.scan(range, order, limit)
+    }
+    fn write(&self, changes: Vec<Change>) -> Result<(), StoreError> {
+        let left = self.1.load(Relaxed).checked_sub(1).ok_or(std::io::Error::other("no power"))?;
+        self.1.store(left, Relaxed);
+        self.0.write(changes)
+    }
+}
+
+struct Block {
+    header: Arc<Header>,
+    body: Bytes,
+    executed: Executed,
+    finalized: bool,
+}
+
+fn draw_blocks(chain: &Chain, genesis: &State, length: u32, rng: &mut SmallRng) -> Vec<Block> {
+    let (mut blocks, mut round, mut finalizing) = (Vec::<Block>::new(), 0, true);
+    let (run, emptiness) = (rng.random_range(2..length / 2 + 3), rng.random_range(0..10));
+    let tail = if rng.random() { 0 } else { rng.random_range(0..length) };
+    for height in 1..=length {
+        round += if rng.random_ratio(1, 12) { rng.random_range(2..6) } else { 1 };
+        finalizing ^= rng.random_ratio(1, run);
+        let parent = blocks.last();
+        let state = parent.map_or(genesis, |parent| &parent.executed.state);
+        let Account { address: from, nonce, .. } = state.get(0).unwrap();
+        let mut pool = Pool::new(chain, PoolLimits::default(), state.clone(), Slot(0));
+        let count = if rng.random_ratio(emptiness, 10) { 0 } else { [1, 1, 2, 12][rng.random_range(0..4)] };
+        for nonce in nonce..nonce + count {
+            let to = if rng.random_ratio(1, 4) { Address(rng.random()) } else { from };
+            let (amount, fee, last_valid_slot, tag) = (1, 100_000_000, Slot(round), None);
+            let transfer = Transfer { chain: chain.id(), from, to, amount, fee, nonce, last_valid_slot, tag };
+            let signed = SignedTransfer { transfer, signature: WalletSignature([0; 64]) };
+            pool.admit(signed.verify(chain).unwrap(), Origin::Client, Time(0)).unwrap();
+        }
+        let mut draft = Draft::new(state, chain, Slot(round));
+        let (body, executed) = (pool.fill(&mut draft, 100_000), draft.finish());
+        let header = Header {
+            body: shards::commit(&body),
+            transfers: executed.transfers.list().len() as _,
+            transfers_root: executed.transfers.root(),
+            state: executed.state.summary(),
+            ..fixture::header(chain, parent.map(|parent| &*parent.header), round)
+        };
+        let finalized = finalizing && height + tail <= length;
+        blocks.push(Block { header: header.into(), body, executed, finalized });
+    }
+    blocks
+}
+
+fn publish(store: &Store, chain: &Chain, limits: Limits, blocks: &[Block], keep: Option<u32>) {
+    let (last, mut batch) = (blocks.last().unwrap(), Batch::default());
+    let finalize = last.finalized.then(|| Vote::Finalize { target: last.header.checkpoint() });
+    for vote in [last.header.link()].into_iter().chain(finalize) {
+        batch.certificate(fixture::quorum(chain, vote).verify(chain).unwrap());
+    }
+    batch.block(last.header.clone(), last.body.clone(), last.executed.transfers.clone());
+    store.write(batch).unwrap();
+    let applied = store.applied().unwrap().map_or(0, |tip| tip.height.0 as usize);
+    for Block { header, executed, .. } in blocks[applied..].iter().filter(|_| last.finalized) {
+        let mut batch = Batch::default();
+        batch.anchor(header.clone());
+        batch.apply(header.clone(), executed.transfers.clone());
+        if limits.snapshot_before(header.height) == header.height {
+            batch.snapshot(header.height, executed.state.clone());
+        }
+        keep.into_iter().for_each(|keep| batch.prune(header.height - keep));
+        store.write(batch).unwrap();
+    }
+}
+
+#[expect(clippy::large_enum_variant, reason = "a test")]
+enum Due {
+    Input(Input),
+    Job(Job),
+    Write(Batch),
+    Save,
+}
+
+fn delay(rng: &mut SmallRng, most_ms: u64) -> u64 {
+    1 + if rng.random_ratio(1, 4) { rng.random_range(0..=most_ms) } else { rng.random_range(0..3) }
+}
+
+fn run(seed: u64, is_long: bool, seen: &mut BTreeMap<&'static str, u32>) {
+    let rng = &mut SmallRng::seed_from_u64(seed);
+    let account = Account { address: Address([1; 32]), balance: 1 << 60, nonce: 0 };
+    let genesis = State::new(vec![account], 0).unwrap();
+    let founded = Genesis { state: genesis.summary(), supply: account.balance, ..fixture::genesis(4) };
+    let chain = Arc::new(Chain::with_scheme(founded, Box::new(Credulous)).unwrap());
+    let limits = Limits::default().map(|_, least, most| match rng.random_range(0..5) {
+        _ if is_long => most,
+        0 => most,
+        _ => (least + rng.random_range(0..8)).min(most),
+    });
+    let length = if is_long { rng.random_range(1_100..2_600) } else { rng.random_range(2..120) };
+    let blocks = draw_blocks(&chain, &genesis, length, rng);
+    let keep_bodies = [None, Some(2), Some(20), Some(86_400)][rng.random_range(0..4)];
+    let is_validator = rng.random_ratio(3, 4);
+    let keeps = [None, rng.random::<bool>().then_some(3), rng.random::<bool>().then_some(3)];
+    let peers = keeps.map(|_| Store::new(Arc::new(MemoryEngine::default()), chain.id()).unwrap());
+    let (disk_ms, job_ms) = ([5, 500, 20_000][rng.random_range(0..3)], [5, 500, 20_000][rng.random_range(0..3)]);
+    let case = format!("seed {seed}, validator {is_validator}, keeping {keep_bodies:?}, {keeps:?}, {limits:?}");
+
+    let first = if rng.random_ratio(1, 4) { 1 } else { rng.random_range(1..=length as usize) };
+    let mut published = 0;
+    let mut now = chain.time_of(blocks[first - 1].header.beat);
+    let calm = chain.time_of(blocks[length as usize - 1].header.beat) + 40_000;
+    let (disk, record) = (Arc::new(Disk(MemoryEngine::default(), u32::MAX.into())), MemoryMedium::default());
+    let signer = || Signer::open(chain.clone(), ME, Box::new(Credulous), Box::new(record.clone())).unwrap();
+    signer().raise(Marks::default()).unwrap();
+    let mut settings = Settings { keep_bodies, limits, ..Settings::default() };
+    let (trusts, mut life) = (rng.random_ratio(1, 3), None::<(Replica, Store)>);
+    let (mut agenda, mut saving) = (BTreeMap::<Time, Vec<Due>>::new(), None);
+    let (mut reported, mut kept, mut away, mut deaf_to_bodies) = (0, BTreeSet::new(), [false; 3], false);
+    let last_final = blocks.iter().rposition(|it| it.finalized).map_or(0, |it| it as u32 + 1);
+    let mut turn = now;
+    let mut finished = None;
+    while finished.is_none_or(|at| now < at) {
+        let stormy = now < calm;
+        while published < blocks.len() && chain.time_of(blocks[published].header.beat) <= now {
+            published += 1;
+            (0..3).for_each(|it| publish(&peers[it], &chain, limits, &blocks[..published], keeps[it]));
+            let Block { header, body, finalized, .. } = &blocks[published - 1];
+            let finalize = Vote::Finalize { target: header.checkpoint() };
+            let justified = fixture::quorum(&chain, header.link());
+            let best = Best {
+                justified: Some(justified.clone()),
+                finalized: finalized.then(|| fixture::quorum(&chain, finalize)),
+                skipped: None,
+            };
+            let shown = Message::Justified {
+                certificate: justified.into(),
+                header: Header::clone(header).into(),
+                body: Some(body.clone()).filter(|_| header.body.is_inline()),
+            };
+            for message in [shown, Message::Signal { signal: Signal::Certified, best: Some(best.into()) }] {
+                if is_validator && life.is_some() && !away[0] && rng.random_ratio(7, 8) {
+                    let input = Input::Message { from: ValidatorId(0), message: message.into() };
+                    agenda.entry(now + delay(rng, 3_000)).or_default().push(Due::Input(input));
+                }
+            }
+        }
+        if now >= turn {
+            turn = now + 4_000;
+            away = away.map(|it| stormy && (it ^ rng.random_ratio(1, 8)));
+            deaf_to_bodies = stormy && (deaf_to_bodies ^ rng.random_ratio(1, if is_long { 900 } else { 20 }));
+            if !stormy {
+                disk.1.store(u32::MAX, Relaxed);
+            } else if rng.random_ratio(1, if is_long { 200 } else { 10 }) {
+                disk.1.store(rng.random_range(0..12), Relaxed);
+            }
+        }
+        let (replica, store) = life.get_or_insert_with(|| {
+            disk.1.store(u32::MAX, Relaxed);
+            (agenda, saving) = Default::default();
+            if trusts && (settings.checkpoint.is_none() || rng.random()) {
+                settings.checkpoint = peers[0].checkpoint().unwrap().map(|it| it.verify(&chain).unwrap());
+            }
+            let store = Store::new(disk.clone(), chain.id()).unwrap();
+            let state = store.load_state(&chain, || Ok(genesis.clone())).expect(&case);
+            let applied = store.applied().unwrap().map_or(0, |it| it.height.0);
+            assert!(applied >= reported, "it lost a reported block: {case}");
+            reported = applied;
+            let role = if is_validator { Role::Validator(signer()) } else { Role::Follower { upstreams: 3 } };
+            let (chain, settings) = (chain.clone(), settings.clone());
+            let setup = Setup { chain, role, store: store.clone(), state, seed: rng.random(), settings };
+            *seen.entry("starts").or_default() += 1;
+            (Replica::new(setup, now).expect(&case), store)
+        });
+        let next = blocks.get(published).map(|it| chain.time_of(it.header.beat));
+        let due = agenda.keys().next().copied().into_iter().chain(next).chain([replica.deadline(), turn]).min();
+        now = due.unwrap().max(now + 1);
+        let later = agenda.split_off(&(now + 1));
+        let arrived = std::mem::replace(&mut agenda, later).into_values().flatten();
+        let (disk_ms, job_ms) = if stormy { (disk_ms, job_ms) } else { (5, 5) };
+        let outcome = arrived.chain([Due::Input(Input::Tick)]).try_for_each(|due| {
+            let input = match due {
+                Due::Input(input) => input,
+                Due::Job(job) => Input::Done(job.run()),
+                Due::Save => return saving.take().map_or(Ok(()), |(at, state)| store.save_snapshot(at, state)),
+                Due::Write(batch) => {
+                    let joins = |step: &_| matches!(step, tessel_store::Step::SkipTo(..) | tessel_store::Step::Snapshot(..));
+                    if let Some((at, state)) = saving.take_if(|_| batch.steps().iter().any(joins)) {
+                        store.save_snapshot(at, state)?;
+                    }
+                    if let Some(snapshot) = store.write_but_for_snapshot(batch)? {
+                        saving = Some(snapshot);
+                        agenda.entry(now + delay(rng, disk_ms)).or_default().push(Due::Save);
+                    }
+                    Input::Written
+                }
+            };
+            let mut outputs = Vec::new();
+            replica.handle(now, input, &mut outputs).expect(&case);
+            replica.check().expect(&case);
+            for output in outputs {
+                match output {
+                    Output::Work(job) => agenda.entry(now + delay(rng, job_ms)).or_default().push(Due::Job(job)),
+                    Output::Write(it) => agenda.entry(now + delay(rng, disk_ms)).or_default().push(Due::Write(it)),
+                    Output::Reported(block) => {
+                        let truth = &blocks[reported as usize];
+                        assert_eq!(block.proof.header, *truth.header, "{case}");
+                        assert_eq!(block.state.summary(), truth.header.state, "{case}");
+                        reported += 1;
+                        kept.insert(reported);
+                        if reported % 16 == 0 {
+                            block.proof.to_proof().verify(&chain).expect(&case);
+                        }
+                    }
+                    Output::Skipped { header, state } => {
+                        assert!(header.height.0 > reported && header.height.0 <= last_final, "{case}");
+                        assert!(keep_bodies.is_some(), "an archive passed over bodies: {case}");
+                        reported = header.height.0;
+                        assert_eq!(state.summary(), blocks[reported as usize - 1].header.state, "{case}");
+                        *seen.entry("snapshots").or_default() += 1;
+                    }
+                    Output::Evidence(_) | Output::SignedElsewhere(_) => panic!("an accusation: {case}"),
+                    Output::Send { to, message } => {
+                        let Message::Ask(request) = &*message else { continue };
+                        let asked: Vec<_> = match to {
+                            Recipients::One(peer) => vec![peer.index()],
+                            _ => vec![0, 1, 2],
+                        };
+                        for peer in asked.into_iter().filter(|&peer| !away[peer]) {
+                            let mut answer = serve(&peers[peer], &chain, request).unwrap();
+                            if let (Some(Message::Status(status)), true) = (&answer, is_validator) {
+                                let head = &blocks[published - 1].header;
+                                let best = Best { justified: Some(fixture::quorum(&chain, head.link())), ..Best::clone(&status.best) };
+                                let standing = if published == blocks.len() { Standing::Stalled(head.round) } else { Standing::Moving };
+                                answer = Some(Message::Status(PeerStatus { best: best.into(), standing, ..status.clone() }));
+                            }
+                            let is_for_body = matches!(request, Request::Pieces { source, .. }
+                                if matches!(source, tessel_replica::Source::Shards { .. } | tessel_replica::Source::Bodies));
+                            let answers = match answer.filter(|_| !(deaf_to_bodies && is_for_body)) {
+                                Some(Message::Pieces(pieces)) if is_validator => {
+                                    pieces.into_iter().map(|it| Message::Pieces(vec![it])).collect()
+                                }
+                                answer => Vec::from_iter(answer),
+                            };
+                            for message in answers {
+                                let input = Input::Message { from: ValidatorId(peer as u16), message: message.into() };
+                                agenda.entry(now + 20 + delay(rng, 300)).or_default().push(Due::Input(input));
+                            }
+                        }
+                    }
+                    _ => {}
+                }
+            }
+            Ok(())
+        });
+        if let Err(error) = outcome {
+            assert!(matches!(error, StoreError::Io(_)), "{error}: {case}");
+            life = None;
+            continue;
+        }
+        let status = replica.status();
+        if !stormy && status.height.0 == last_final && status.phase == Phase::Running {
+            finished.get_or_insert(now + 100);
+        }
+        assert!(
+            now < calm + 2_000_000,
+            "stuck {:?} at {} of {last_final} ({length}), anchored {}, trusts {trusts}: {case}",
+            status.phase, status.height, status.anchored
+        );
+    }
+    let store = Store::new(disk.clone(), chain.id()).unwrap();
+    disk.1.store(u32::MAX, Relaxed);
+    let state = store.load_state(&chain, || Ok(genesis.clone())).expect(&case);
+    let start = store.history_start().unwrap().0;
+    for height in 1..=last_final {
+        let block = &blocks[height as usize - 1];
+        let is_owed = kept.contains(&height) && keep_bodies.is_none_or(|keep| height + keep > last_final);
+        if is_owed || height >= start {
+            assert_eq!(store.body(&block.header.checkpoint()).unwrap().as_ref(), Some(&block.body), "{case}");
+        }
+        for id in block.executed.transfers.ids().iter().filter(|_| height >= start) {
+            assert!(store.locate(id).unwrap().contains(&Height(height)), "{case}");
+            assert!(store.transfers(Height(height), &state).unwrap().is_some(), "{case}");
+        }
+    }
+    *seen.entry("from a checkpoint").or_default() += u32::from(settings.checkpoint.is_some());
+    *seen.entry("runs").or_default() += 1;
+    let _ = Round(0);
+}
+
+#[test]
+fn it_is_level_and_running_once_the_storm_is_over() {
+    let number = |name, or| std::env::var(name).map_or(or, |it| it.parse().unwrap());
+    let (first, mut seen, mut failed) = (number("FIRST_SEED", 0), BTreeMap::new(), Vec::new());
+    for seed in first..first + number("SEEDS", 50) {
+        let run = std::panic::AssertUnwindSafe(|| run(seed, number("LONG", 0) == 1, &mut seen));
+        failed.extend(std::panic::catch_unwind(run).err().map(|_| seed));
+    }
+    println!("{seen:?}");
+    assert_eq!(failed, [0; 0]);
+}
