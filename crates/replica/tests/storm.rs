@@ -12,8 +12,8 @@ use tessel_consensus::{Signal, Standing};
 use tessel_ledger::{Draft, Executed, Origin, Pool, PoolLimits, State};
 use tessel_network::shards;
 use tessel_protocol::fixture::{self, Credulous};
-use tessel_protocol::{Account, Address, Chain, Genesis, Header, Height, Marks, Round, SignedTransfer, Slot};
-use tessel_protocol::{Time, Transfer, ValidatorId, Vote, WalletSignature};
+use tessel_protocol::{Account, Address, Chain, Genesis, Header, Height, Marks, SignedTransfer, Slot};
+use tessel_protocol::{Certificate, Signature, Signers, Time, Transfer, ValidatorId, Vote, WalletSignature};
 use tessel_replica::{Best, Input, Job, Limits, Machine, Message, Output, PeerStatus, Phase, Recipients};
 use tessel_replica::{Replica, Request, Role, Settings, Setup, serve};
 use tessel_signer::{MemoryMedium, Signer};
@@ -35,6 +35,10 @@ impl Engine for Disk {
         self.1.store(left, Relaxed);
         self.0.write(changes)
     }
+}
+
+fn quorum(chain: &Chain, vote: Vote) -> Certificate {
+    Certificate { vote, signers: Signers::of(chain.size(), (0..3).map(ValidatorId)), signature: Signature([0; 96]) }
 }
 
 struct Block {
@@ -70,7 +74,10 @@ fn draw_blocks(chain: &Chain, genesis: &State, length: u32, rng: &mut SmallRng) 
             transfers: executed.transfers.list().len() as _,
             transfers_root: executed.transfers.root(),
             state: executed.state.summary(),
-            ..fixture::header(chain, parent.map(|parent| &*parent.header), round)
+            height: Height(height),
+            parent: parent.map_or(chain.origin(), |parent| parent.header.checkpoint()),
+            parent_certificate: parent.map(|parent| quorum(chain, parent.header.link())),
+            ..fixture::header(chain, None, round)
         };
         let finalized = finalizing && height + tail <= length;
         blocks.push(Block { header: header.into(), body, executed, finalized });
@@ -82,7 +89,7 @@ fn publish(store: &Store, chain: &Chain, limits: Limits, blocks: &[Block], keep:
     let (last, mut batch) = (blocks.last().unwrap(), Batch::default());
     let finalize = last.finalized.then(|| Vote::Finalize { target: last.header.checkpoint() });
     for vote in [last.header.link()].into_iter().chain(finalize) {
-        batch.certificate(fixture::quorum(chain, vote).verify(chain).unwrap());
+        batch.certificate(quorum(chain, vote).verify(chain).unwrap());
     }
     batch.block(last.header.clone(), last.body.clone(), last.executed.transfers.clone());
     store.write(batch).unwrap();
@@ -122,6 +129,8 @@ fn run(seed: u64, is_long: bool, seen: &mut BTreeMap<&'static str, u32>) {
         0 => most,
         _ => (least + rng.random_range(0..8)).min(most),
     });
+    // As in the defaults. These peers serve only saved snapshots, and a node that finds none ahead of it asks for ever.
+    let limits = Limits { snapshot_gap_blocks: limits.snapshot_gap_blocks.max(limits.snapshot_interval_blocks), ..limits };
     let length = if is_long { rng.random_range(1_100..2_600) } else { rng.random_range(2..120) };
     let blocks = draw_blocks(&chain, &genesis, length, rng);
     let keep_bodies = [None, Some(2), Some(20), Some(86_400)][rng.random_range(0..4)];
@@ -152,10 +161,10 @@ fn run(seed: u64, is_long: bool, seen: &mut BTreeMap<&'static str, u32>) {
             (0..3).for_each(|it| publish(&peers[it], &chain, limits, &blocks[..published], keeps[it]));
             let Block { header, body, finalized, .. } = &blocks[published - 1];
             let finalize = Vote::Finalize { target: header.checkpoint() };
-            let justified = fixture::quorum(&chain, header.link());
+            let justified = quorum(&chain, header.link());
             let best = Best {
                 justified: Some(justified.clone()),
-                finalized: finalized.then(|| fixture::quorum(&chain, finalize)),
+                finalized: finalized.then(|| quorum(&chain, finalize)),
                 skipped: None,
             };
             let shown = Message::Justified {
@@ -255,7 +264,7 @@ fn run(seed: u64, is_long: bool, seen: &mut BTreeMap<&'static str, u32>) {
                             let mut answer = serve(&peers[peer], &chain, request).unwrap();
                             if let (Some(Message::Status(status)), true) = (&answer, is_validator) {
                                 let head = &blocks[published - 1].header;
-                                let best = Best { justified: Some(fixture::quorum(&chain, head.link())), ..Best::clone(&status.best) };
+                                let best = Best { justified: Some(quorum(&chain, head.link())), ..Best::clone(&status.best) };
                                 let standing = if published == blocks.len() { Standing::Stalled(head.round) } else { Standing::Moving };
                                 answer = Some(Message::Status(PeerStatus { best: best.into(), standing, ..status.clone() }));
                             }
@@ -310,7 +319,6 @@ fn run(seed: u64, is_long: bool, seen: &mut BTreeMap<&'static str, u32>) {
     }
     *seen.entry("from a checkpoint").or_default() += u32::from(settings.checkpoint.is_some());
     *seen.entry("runs").or_default() += 1;
-    let _ = Round(0);
 }
 
 #[test]
