@@ -27,7 +27,12 @@ impl Engine for Disk {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
         self.0.get(key)
     }
-    fn scan(&self, range: RangeInclusive<Key>, order: Order, limit: usize) -> Result<Vec<(Key, Bytes)>, StoreError> {
+    fn scan(
+        &self,
+        range: RangeInclusive<Key>,
+        order: Order,
+        limit: usize,
+    ) -> Result<Vec<(Key, Bytes)>, StoreError> {
         self.0.scan(range, order, limit)
     }
     fn write(&self, changes: Vec<Change>) -> Result<(), StoreError> {
@@ -38,7 +43,11 @@ impl Engine for Disk {
 }
 
 fn quorum(chain: &Chain, vote: Vote) -> Certificate {
-    Certificate { vote, signers: Signers::of(chain.size(), (0..3).map(ValidatorId)), signature: Signature([0; 96]) }
+    Certificate {
+        vote,
+        signers: Signers::of(chain.size(), (0..3).map(ValidatorId)),
+        signature: Signature([0; 96]),
+    }
 }
 
 struct Block {
@@ -130,15 +139,20 @@ fn run(seed: u64, is_long: bool, seen: &mut BTreeMap<&'static str, u32>) {
         _ => (least + rng.random_range(0..8)).min(most),
     });
     // As in the defaults. These peers serve only saved snapshots, and a node that finds none ahead of it asks for ever.
-    let limits = Limits { snapshot_gap_blocks: limits.snapshot_gap_blocks.max(limits.snapshot_interval_blocks), ..limits };
+    let limits = Limits {
+        snapshot_gap_blocks: limits.snapshot_gap_blocks.max(limits.snapshot_interval_blocks),
+        ..limits
+    };
     let length = if is_long { rng.random_range(1_100..2_600) } else { rng.random_range(2..120) };
     let blocks = draw_blocks(&chain, &genesis, length, rng);
     let keep_bodies = [None, Some(2), Some(20), Some(86_400)][rng.random_range(0..4)];
     let is_validator = rng.random_ratio(3, 4);
     let keeps = [None, rng.random::<bool>().then_some(3), rng.random::<bool>().then_some(3)];
     let peers = keeps.map(|_| Store::new(Arc::new(MemoryEngine::default()), chain.id()).unwrap());
-    let (disk_ms, job_ms) = ([5, 500, 20_000][rng.random_range(0..3)], [5, 500, 20_000][rng.random_range(0..3)]);
-    let case = format!("seed {seed}, validator {is_validator}, keeping {keep_bodies:?}, {keeps:?}, {limits:?}");
+    let (disk_ms, job_ms) =
+        ([5, 500, 20_000][rng.random_range(0..3)], [5, 500, 20_000][rng.random_range(0..3)]);
+    let case =
+        format!("seed {seed}, validator {is_validator}, keeping {keep_bodies:?}, {keeps:?}, {limits:?}");
 
     let first = if rng.random_ratio(1, 4) { 1 } else { rng.random_range(1..=length as usize) };
     let mut published = 0;
@@ -207,7 +221,8 @@ fn run(seed: u64, is_long: bool, seen: &mut BTreeMap<&'static str, u32>) {
             (Replica::new(setup, now).expect(&case), store)
         });
         let next = blocks.get(published).map(|it| chain.time_of(it.header.beat));
-        let due = agenda.keys().next().copied().into_iter().chain(next).chain([replica.deadline(), turn]).min();
+        let due =
+            agenda.keys().next().copied().into_iter().chain(next).chain([replica.deadline(), turn]).min();
         now = due.unwrap().max(now + 1);
         let later = agenda.split_off(&(now + 1));
         let arrived = std::mem::replace(&mut agenda, later).into_values().flatten();
@@ -299,7 +314,9 @@ fn run(seed: u64, is_long: bool, seen: &mut BTreeMap<&'static str, u32>) {
         assert!(
             now < calm + 2_000_000,
             "stuck {:?} at {} of {last_final} ({length}), anchored {}, trusts {trusts}: {case}",
-            status.phase, status.height, status.anchored
+            status.phase,
+            status.height,
+            status.anchored
         );
     }
     let store = Store::new(disk.clone(), chain.id()).unwrap();
