@@ -115,7 +115,6 @@ fn publish(store: &Store, chain: &Chain, limits: Limits, blocks: &[Block], keep:
     }
 }
 
-#[expect(clippy::large_enum_variant, reason = "a test")]
 enum Due {
     Input(Input),
     Job(Job),
