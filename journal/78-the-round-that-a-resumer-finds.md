@@ -32,6 +32,8 @@ The last costs six of the seven late runs. We paid it, since it gave a slashable
 
 **A third audit** showed the forgotten block to a resumer, which resumed while a worker was still executing it, and later voted around its own lock. It now waits for that. `Restarts` could not see this,
 since its words for the open case were wider than the document's. They still are: it has no blocks, only rounds.
+A fourth audit found two more stages at which a block can be on its way to the head. We wait for the disk too, and not for a check that anyone can cause, and the protocol's page now promises less.
+No further patch belongs here: the limit is the head at the moment of resuming.
 
 **`Timed` then failed,** in a scope that we had not run since the last change of the rule. A needed starter was told "moving" 4 s before the others stalled. It saw the stall a hop later, asked again, and heard
 two hops after that: 6 s lost, and finality after 22 s. Asking earlier is the table's last row. Instead, whoever has answered "moving" now answers once more when it stalls. That needs no estimate of the hop, and costs nothing

@@ -752,3 +752,11 @@ A second reader finds it **truthfully described, but not as strict**. The test w
 Nor is it quite forced: waiting only for the checks that are under way when the quorum is complete would pass the old test, and is bounded. But that would shut no attacker out,
 since the same block can be held in the inbox or on the wire a moment longer. So it is **accepted as a stated limit, and not as a mend**. The half with a quick worker
 still requires no conflict, and the other half accepts only two conflicting signatures as its failure.
+
+## The storm's limits
+
+Awaiting a second reader.
+
+| Test | Change | Why |
+|---|---|---|
+| `replica/tests/storm.rs` | Its author narrowed it after a failure: the gap at which a snapshot is wanted is now never below the interval between snapshots | Below it, a node whose peers do not serve their last state asks for that for ever. The defaults, 512 and 256, rule that out, and real nodes cannot change them |
