@@ -755,8 +755,12 @@ still requires no conflict, and the other half accepts only two conflicting sign
 
 ## The storm's limits
 
-Awaiting a second reader.
-
 | Test | Change | Why |
 |---|---|---|
 | `replica/tests/storm.rs` | Its author narrowed it after a failure: the gap at which a snapshot is wanted is now never below the interval between snapshots | Below it, a node whose peers do not serve their last state asks for that for ever. The defaults, 512 and 256, rule that out, and real nodes cannot change them |
+
+A second reader finds it **truthfully described and harmless to real nodes, but looser, and not forced. It is not accepted as a mend.** Without the narrowing, one of the
+seeds 0 to 10,999 fails: in 5931, with a gap of 2 and an interval of 256, a validator stays at height 10 of 96, though every peer has every body. The defaults do rule that out, since a node
+that is more than 512 blocks behind always has a saved snapshot ahead of it. But the fault is the code's, in limits that `Limits::is_valid` allows and two of the lab's tests use, and the narrowing
+changes the limits of about half of the seeds. If `snapshot_wanted` takes the last state only when a saved snapshot is ahead too, which changes nothing at the defaults, all 11,000 seeds pass the old test.
+The commit's title, "Make the storm quicker", does not tell of the narrowing. Its other changes loosen no check.
