@@ -764,3 +764,11 @@ seeds 0 to 10,999 fails: in 5931, with a gap of 2 and an interval of 256, a vali
 that is more than 512 blocks behind always has a saved snapshot ahead of it. But the fault is the code's, in limits that `Limits::is_valid` allows and two of the lab's tests use, and the narrowing
 changes the limits of about half of the seeds. If `snapshot_wanted` takes the last state only when a saved snapshot is ahead too, which changes nothing at the defaults, all 11,000 seeds pass the old test.
 The commit's title, "Make the storm quicker", does not tell of the narrowing. Its other changes loosen no check.
+
+## The planted bug that forgets a skip certificate
+
+Awaiting a second reader.
+
+| Test | Change | Why |
+|---|---|---|
+| "forgetting the skip certificate on restart" | `limping.json` keeps all its faults, and goes on for 30 s. Proposals are muted, and the validator is then restarted once more. The bug, the seed and the rule that it must break are the same | For the second time, a change of timing left no stop after a skip, so the bug had no effect. Now there is one by construction |
