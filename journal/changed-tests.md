@@ -767,8 +767,8 @@ The commit's title, "Make the storm quicker", does not tell of the narrowing. It
 
 ## The planted bug that forgets a skip certificate
 
-Awaiting a second reader.
+A second reader **accepts it** as at least as strict. It still needs a skip within 8 s of the mute, and would fail, not pass, without one.
 
 | Test | Change | Why |
 |---|---|---|
-| "forgetting the skip certificate on restart" | `limping.json` keeps all its faults, and goes on for 30 s. Proposals are muted, and the validator is then restarted once more. The bug, the seed and the rule that it must break are the same | For the second time, a change of timing left no stop after a skip, so the bug had no effect. Now there is one by construction |
+| "forgetting the skip certificate on restart" | `limping.json` keeps all its faults, and goes on for 30 s. Proposals are muted, and the validator is then restarted once more. The bug, the seed and the rule that it must break are the same | For the second time, a change of timing left no stop after a skip, so the bug had no effect. Now the last stop follows 8 s in which rounds can only be skipped |
