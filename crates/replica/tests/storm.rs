@@ -137,11 +137,6 @@ fn run(seed: u64, is_long: bool, seen: &mut BTreeMap<&'static str, u32>) {
         0 => most,
         _ => (least + rng.random_range(0..8)).min(most),
     });
-    // As in the defaults. These peers serve only saved snapshots, and a node that finds none ahead of it asks for ever.
-    let limits = Limits {
-        snapshot_gap_blocks: limits.snapshot_gap_blocks.max(limits.snapshot_interval_blocks),
-        ..limits
-    };
     let length = if is_long { rng.random_range(1_100..2_600) } else { rng.random_range(2..120) };
     let blocks = draw_blocks(&chain, &genesis, length, rng);
     let keep_bodies = [None, Some(2), Some(20), Some(86_400)][rng.random_range(0..4)];

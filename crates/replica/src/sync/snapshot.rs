@@ -86,8 +86,10 @@ impl CatchUp {
         let is_far = !self.policy.is_archive && last.height > root + cx.limits.snapshot_gap_blocks;
         let is_wanted = is_far || self.gives_up_on_next_body(cx, blocks);
         let stands_still = self.standstill.is_none_or(|it| it.is_new(cx) || it.height == Some(last.height));
-        let takes_last = is_far && stands_still && !self.policy.is_follower;
-        let newest = if takes_last { last.height } else { cx.limits.snapshot_before(last.height) };
+        // With no saved one to fall back on, it would ask for the last state for ever if peers do not give it.
+        let saved = cx.limits.snapshot_before(last.height);
+        let takes_last = is_far && saved > root && stands_still && !self.policy.is_follower;
+        let newest = if takes_last { last.height } else { saved };
         // Peers keep two saved ones, so one that was begun can be finished after the next appears. But they may
         // have passed over this one, and a chain that waits for this node brings no other.
         let is_settled = self.standstill.is_some_and(|it| !it.is_new(cx));
