@@ -20,9 +20,13 @@ of a header. It also kept asking for skipped rounds while their neighbours waite
 | Before | We stopped the simulation after six minutes, where the others took two | 5.2 |
 | Asks three times in a round trip, by the hop of L10, and not for rounds that a waiting block says were skipped | 66, 61, 72 | 1.7 |
 | The same, if its operator has set `fetch_mbit_s` | 17, 13 | |
-| **The same with no setting, but each try is spread over the time until the next** | **20.3, 16.1, 16.3** | 1.6 |
+| The same with no setting, but each try is spread over the time until the next | 20.3, 16.1, 16.3 | 1.6 |
+| **The same, going only by probes that were answered** | **21.5, 17.3, 25.0** | |
 
 With wide links it recovers as soon as before, but for 1.3 s on one seed. We did not time the answers themselves, since colluders can make those late. They cannot stretch L10's hop.
+
+The runs on many hosts had the fourth row. It counted an unanswered probe with its age, and `cargo xtask siege` then never finished its row of 1,200 blocks on `world` with 30% lost. With the last row that takes 6.1 s.
+We did not trace why it stalled, so links that are both slow and that lossy may still do it.
 
 **It is still missed on real hosts:** 40 s with 40 validators on a host (run 32), and over 108 s with 100 (run 31). Each of the 400 must check 1,300 certificates (S6). From two traces we reckon that a host checked 2,500 a second, so we take
 the processors to be the limit now. We did not profile them. In run 32 the traced two then executed 212 blocks, since 20 s of asking one overloaded peer had made them give up on the newest state.

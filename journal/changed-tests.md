@@ -765,6 +765,8 @@ that is more than 512 blocks behind always has a saved snapshot ahead of it. But
 changes the limits of about half of the seeds. If `snapshot_wanted` takes the last state only when a saved snapshot is ahead too, which changes nothing at the defaults, all 11,000 seeds pass the old test.
 The commit's title, "Make the storm quicker", does not tell of the narrowing. Its other changes loosen no check.
 
+The code has since been mended in that way, and the test is as it was.
+
 ## The planted bug that forgets a skip certificate
 
 A second reader **accepts it** as at least as strict. It still needs a skip within 8 s of the mute, and would fail, not pass, without one.
