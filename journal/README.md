@@ -93,3 +93,10 @@ order in which they were first committed, and each gives its date. They describe
 | [83](83-overloaded-hosts.md) | Why did runs on many hosts go so much worse than simulations? | Slow hosts, duplicates on slow links, and live leaders taken for absent | The last is not mended |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
+
+## Bugs
+
+Each bug has a number and an entry: how it showed, its cause, its fix, its test, and what the fix cost. B1 to B63 were known at 1f00fe2.
+
+| | What went wrong | State |
+|---|---|---|

@@ -64,7 +64,9 @@ fn the_journals_index_lists_every_entry() {
 fn the_journals_entries_are_numbered_in_turn() {
     let paths = files_under(&root().join("journal"));
     let names = paths.map(|path| path.file_name().unwrap().to_string_lossy().into_owned());
-    let entries = names.filter(|name| !["README.md", "changed-tests.md"].contains(&name.as_str()));
+    // A bug's entry has the bug's number.
+    let is_exempt = |name: &str| name.starts_with('B') || ["README.md", "changed-tests.md"].contains(&name);
+    let entries = names.filter(|name| !is_exempt(name));
     for (number, name) in (1..).zip(entries) {
         assert!(name.starts_with(&format!("{number:02}-")), "journal/{name} should be number {number:02}");
     }
