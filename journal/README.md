@@ -100,3 +100,5 @@ Each bug has a number and an entry: how it showed, its cause, its fix, its test,
 
 | | What went wrong | State |
 |---|---|---|
+| [B9](B09-an-archive-forgets.md) | An archive with a new `config.toml` pruned its history | Fixed |
+| [B11](B11-saving-replaces-a-key.md) | Saving a receipt, a proof or an export replaced a key file | Fixed |

@@ -6,8 +6,9 @@ use anyhow::{Context, Result};
 use serde_json::json;
 use tessel_protocol::{Height, TrustedCheckpoint};
 
-use crate::printout::{Printout, save};
+use crate::printout::Printout;
 use crate::remote::Remote;
+use crate::saving::save;
 
 /// Print a node's last final block, for a new node to start from. Ask a node that you trust.
 #[derive(clap::Args)]

@@ -9,7 +9,8 @@ use serde_json::json;
 use tessel_node::{Keys, PASSWORD_FILE_VARIABLE, config::KEY_FILE, founding::parse_peers};
 use tessel_protocol::ValidatorEntry;
 
-use crate::printout::{Printout, save};
+use crate::printout::Printout;
+use crate::saving::{self, save};
 
 const ENTRY_FILE: &str = "entry.json";
 
@@ -71,6 +72,9 @@ impl Command {
         };
         parse_peers(&identity.address, 1)?;
         let (key_file, entry_file) = (identity.home.join(KEY_FILE), identity.home.join(ENTRY_FILE));
+        if identity.home.is_dir() {
+            saving::check::<Entry>(Some(&entry_file))?;
+        }
         if let Self::New(_) = self {
             Keys::generate().write(&key_file)?;
         }

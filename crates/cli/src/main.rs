@@ -13,6 +13,7 @@ mod node;
 mod printout;
 mod query;
 mod remote;
+mod saving;
 mod send;
 mod signer;
 mod status;

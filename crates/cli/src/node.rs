@@ -35,6 +35,9 @@ pub struct Init {
     /// Be a follower of the node with this API. Repeat it to name several.
     #[arg(long, value_name = "URL")]
     follow: Vec<String>,
+    /// Keep every block's transfers for ever.
+    #[arg(long)]
+    archive: bool,
 }
 
 impl Init {
@@ -46,7 +49,8 @@ impl Init {
         let mut text = format!("Wrote {}. Start the node with: tessel node --home {home}", file.display());
         if !self.follow.is_empty() {
             self.follow.iter().try_for_each(|url| Endpoint::new(url).map(drop))?;
-            Config::follower(&network, self.follow, self.http).write(&self.home)?;
+            Config { archive: self.archive, ..Config::follower(&network, self.follow, self.http) }
+                .write(&self.home)?;
             return Ok(Printout::new(text, json!({ "config": file, "validator": null })));
         }
         let keys = Keys::read(&self.home.join(KEY_FILE))
@@ -55,7 +59,7 @@ impl Init {
         let peers = founding::read_peers(&network.join(PEERS_FILE), &chain)?;
         let port = self.address.map_or(peers[me.index()].port(), |address| address.port());
         let udp = self.udp.unwrap_or(SocketAddr::from(([0, 0, 0, 0], port)));
-        let mut config = Config::validator(&network, udp, self.http);
+        let mut config = Config { archive: self.archive, ..Config::validator(&network, udp, self.http) };
         config.validator.iter_mut().for_each(|validator| validator.address = self.address);
         let mut signer = config.write(&self.home)?.open_signer(&chain)?;
         if now() < chain.genesis().start {

@@ -4,7 +4,6 @@ use std::io::{Write, stderr, stdout};
 use std::{fs, path::Path, process::ExitCode};
 
 use anyhow::{Context, Result};
-use serde::Serialize;
 use serde_json::{Value, json};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -65,11 +64,4 @@ fn printable(text: &str) -> String {
 
 pub fn read(path: &Path) -> Result<Vec<u8>> {
     fs::read(path).with_context(|| format!("cannot read {}", path.display()))
-}
-
-/// Writes a value as JSON, if a file was asked for.
-pub fn save(path: Option<&Path>, value: &impl Serialize) -> Result<()> {
-    let Some(path) = path else { return Ok(()) };
-    let json = serde_json::to_string_pretty(value)? + "\n";
-    fs::write(path, json).with_context(|| format!("cannot write {}", path.display()))
 }

@@ -9,8 +9,9 @@ use serde_json::json;
 use tessel_client::{Nodes, Outcome};
 use tessel_protocol::TransferId;
 
-use crate::printout::{Printout, read, save};
+use crate::printout::{Printout, read};
 use crate::remote::Remote;
+use crate::saving::{save, save_evidence};
 use crate::{explain, wallet};
 
 /// Show a wallet's final balance, with its proof checked.
@@ -68,7 +69,7 @@ impl Receipt {
             .context("the node knows nothing of this transfer, which does not prove that it failed")?;
         let text = match &outcome {
             Outcome::Finalized { receipt } => {
-                save(self.out.as_deref(), receipt)?;
+                save(self.out.as_deref(), &**receipt)?;
                 explain::receipt(receipt, client.chain())
             }
             Outcome::Pending => "Pending: it is not final yet.".into(),
@@ -103,11 +104,7 @@ impl Evidence {
         let Some(evidence) = client.evidence().await? else {
             return Ok(Printout::new("The node holds no evidence against anyone.", json!(null)));
         };
-        if let Some(path) = &self.out {
-            // Without indentation, which would more than double the size of a long list of culprits.
-            let json = serde_json::to_vec(&evidence)?;
-            std::fs::write(path, json).with_context(|| format!("cannot write {}", path.display()))?;
-        }
+        save_evidence(self.out.as_deref(), &evidence, client.chain())?;
         Ok(Printout::new(explain::evidence(&evidence, client.chain()), json!(evidence)))
     }
 }

@@ -11,7 +11,8 @@ use tessel_protocol::{
 
 use crate::compare::{self, Claims};
 use crate::explain;
-use crate::printout::{Printout, read, save};
+use crate::printout::{Printout, read};
+use crate::saving::save_evidence;
 
 /// Check a receipt, evidence, a balance proof, a failure proof or feed blocks, with no network.
 ///
@@ -74,7 +75,7 @@ impl Arguments {
             }
         }
         let (printout, evidence) = compare::compare(&all, &chain);
-        evidence.map_or(Ok(()), |evidence| save(self.evidence.as_deref(), &evidence))?;
+        evidence.map_or(Ok(()), |evidence| save_evidence(self.evidence.as_deref(), &evidence, &chain))?;
         Ok(printout)
     }
 }

@@ -1,12 +1,12 @@
 //! Wallets' key files, and the ways to name a wallet on the command line.
 
-use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use serde_json::json;
+use tessel_node::files::{self, Draft};
 use tessel_node::seed;
 use tessel_protocol::{Address, Wallet};
 
@@ -69,11 +69,14 @@ fn list(tree: &Tree, first: u32, count: u32, out: &Path) -> Result<Printout> {
     let end = first.checked_add(count).filter(|&end| end <= WALLETS);
     let indices = first..end.with_context(|| format!("a mnemonic's last wallet is {}", WALLETS - 1))?;
     let write = || {
-        let mut file = BufWriter::new(File::create_new(out)?);
+        ensure!(!out.exists(), "there is a file of that name");
+        let draft = Draft::new(out, files::PUBLIC)?;
+        let mut file = BufWriter::new(draft.file());
         for index in indices {
             writeln!(file, "{index},{}", tree.wallet(index)?.address())?;
         }
-        anyhow::Ok(file.into_inner()?.sync_all()?)
+        file.into_inner().map_err(|error| error.into_error())?;
+        Ok(draft.create()?)
     };
     write().with_context(|| format!("cannot create {}", out.display()))?;
     Ok(Printout::new(format!("Wrote {count} addresses to {}.", out.display()), json!({ "addresses": count })))

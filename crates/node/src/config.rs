@@ -7,6 +7,7 @@
 //! data/do-not-sign      if it is there, the validator refuses to start
 //! data/addresses        where peers have moved to, which they can tell again
 //! data/store/           blocks, certificates and snapshots, which peers can supply again
+//! data/store/archive    if it is there, the store is never pruned
 //! ```
 
 use std::net::SocketAddr;
@@ -25,6 +26,8 @@ use crate::{Keys, Retirement, api, files};
 
 pub const CONFIG_FILE: &str = "config.toml";
 pub const KEY_FILE: &str = "validator.key";
+const ARCHIVE_MARK: &str = "this store is an archive's, so it keeps every body. In config.toml, set archive = true, \
+                            or else prune_archive = true to lose its old bodies for good\n";
 
 /// In the file, a relative path starts at the file's own folder.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -42,6 +45,9 @@ pub struct Config {
     /// Keeps every body, and catches up by blocks for as long as any peer has them.
     #[serde(default)]
     pub archive: bool,
+    /// Lets a store that was an archive's be pruned. Without this it stays one, whatever `archive` says.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub prune_archive: bool,
     /// A file from `tessel checkpoint`. A new node starts there, and fills in the earlier headers afterwards.
     pub checkpoint: Option<PathBuf>,
     /// Threads that check signatures and execute blocks. If absent, one for each core, from 2 to 4.
@@ -122,6 +128,7 @@ impl Config {
             keep_hours: None,
             keep_bodies: None,
             archive: false,
+            prune_archive: false,
             checkpoint: None,
             workers: None,
             trace: None,
@@ -152,6 +159,7 @@ impl Config {
             !config.archive || (config.keep_hours, config.keep_bodies) == (None, None),
             "an archive keeps every body: remove keep_hours and keep_bodies"
         );
+        ensure!(!(config.archive && config.prune_archive), "give either archive or prune_archive");
         ensure!(
             !config.archive || config.checkpoint.is_none(),
             "an archive starts at the genesis: remove checkpoint"
@@ -195,6 +203,28 @@ impl Config {
         let beats =
             chain.beat_at(chain.genesis().start + 3_600_000 * u64::from(self.keep_hours.unwrap_or(24)));
         (!self.archive).then_some(self.keep_bodies.unwrap_or(beats.0))
+    }
+
+    /// The same for the store, which must be open. It remembers that it is an archive's, since a config is easily
+    /// written anew, and what it then prunes may be nowhere else. The mark is in its folder, so that a copy has it too.
+    pub(crate) fn bodies_kept_by_store(&self, chain: &Chain) -> Result<Option<u32>> {
+        let mark = self.store_path().join("archive");
+        match (mark.try_exists()?, self.archive) {
+            (false, true) => files::create(&mark, ARCHIVE_MARK.as_bytes(), files::PUBLIC)?,
+            (true, false) if self.prune_archive => {
+                let remove = std::fs::remove_file(&mark).and_then(|()| files::sync_name(&mark));
+                remove.with_context(|| format!("cannot remove {}", mark.display()))?;
+                tracing::warn!(
+                    "the store is an archive's no longer, and will be pruned; remove prune_archive"
+                );
+            }
+            (true, false) => {
+                tracing::warn!("{}", ARCHIVE_MARK.trim_end());
+                return Ok(None);
+            }
+            _ => {}
+        }
+        Ok(self.kept_bodies(chain))
     }
 
     pub fn trusted_checkpoint(&self, chain: &Chain) -> Result<Option<Verified<TrustedCheckpoint>>> {

@@ -1,7 +1,6 @@
 //! A validator's key file.
 
-use std::os::unix::fs::{MetadataExt, chown};
-use std::{env, fs, path::Path};
+use std::{env, path::Path};
 
 use anyhow::{Context, Result, bail, ensure};
 use tessel_network::NetworkSecret;
@@ -57,7 +56,7 @@ impl Keys {
     /// Creates the file, for its owner alone. It never replaces one.
     pub fn write(&self, path: &Path) -> Result<()> {
         match &self.0 {
-            Root::VoteKey(key) => write_keystore(path, key, &given_password()?),
+            Root::VoteKey(key) => seed::write_text(path, &sealed(key, &given_password()?)?),
             Root::Seed(seed) => seed::write(path, seed),
         }
     }
@@ -68,14 +67,7 @@ impl Keys {
         let Root::VoteKey(key) = Self::read(path)?.0 else {
             bail!("{} holds a seed and not a keystore, so it cannot have a password", path.display())
         };
-        // Through any link, or else the old file would stay behind under its old password.
-        let path = fs::canonicalize(path)?;
-        let (draft, old) = (path.with_added_extension("new"), path.metadata()?);
-        _ = fs::remove_file(&draft);
-        write_keystore(&draft, &key, &password)?;
-        // The node's user must still be able to read it when root has done this.
-        chown(&draft, Some(old.uid()), Some(old.gid()))?;
-        files::replace(&draft, &path)
+        files::rewrite(path, format!("{}\n", sealed(&key, &password)?).as_bytes())
     }
 
     pub fn vote_key(&self) -> bls::SecretKey {
@@ -115,8 +107,8 @@ impl Keys {
     }
 }
 
-fn write_keystore(path: &Path, key: &bls::SecretKey, password: &Password) -> Result<()> {
-    seed::write_text(path, &serde_json::to_string_pretty(&Keystore::seal(key, password)?)?)
+fn sealed(key: &bls::SecretKey, password: &Password) -> Result<String> {
+    Ok(serde_json::to_string_pretty(&Keystore::seal(key, password)?)?)
 }
 
 fn given_password() -> Result<Password> {

@@ -8,7 +8,7 @@ pub mod attendance;
 pub mod config;
 mod cpu;
 pub mod devnet;
-mod files;
+pub mod files;
 pub mod founding;
 pub mod handle;
 mod keys;

@@ -9,7 +9,7 @@ use tessel_protocol::{Address, Certificate, Evidence, Offence, SigningKey, State
 use crate::shell::Shell;
 
 /// Validators `v0`, `v1`, ... make their own keys, and one of them assembles `net/`.
-fn found(shell: &Shell, addresses: &[SocketAddr], starts_in_s: i64) {
+pub fn found(shell: &Shell, addresses: &[SocketAddr], starts_in_s: i64) {
     let mut entries = String::new();
     for (number, address) in addresses.iter().enumerate() {
         shell.ok(&format!("keys new --home v{number} --name v{number} --address {address}"));
@@ -210,6 +210,12 @@ fn the_status_names_the_dead_during_a_stall() {
 fn the_status_of_a_halted_node_says_so() {
     let shell = Shell::new();
     let (_devnet, nodes) = crate::devnet::start(&shell, "--validators 1 --wallets 1 --slot-ms 500");
+    prove_a_fork(&shell, &nodes[0]);
+    assert!(shell.exits(5, &format!("status --node {}", nodes[0])).contains("HALTED"));
+}
+
+/// Halts a devnet of one validator, by the evidence in `fork.json`.
+pub fn prove_a_fork(shell: &Shell, node: &str) {
     let chain = read_chain(&shell.path("net/genesis.json")).unwrap();
     let key = Keys::read(&shell.path("net/validator-0/validator.key")).unwrap().vote_key();
     let [first, second] = [0, 1].map(|branch| {
@@ -221,6 +227,5 @@ fn the_status_of_a_halted_node_says_so() {
     let mut evidence = Evidence::new(&chain);
     evidence.add(&Offence::votes(first, second).verify(&chain).unwrap(), &chain);
     shell.write("fork.json", serde_json::to_string(&evidence).unwrap());
-    shell.ok(&format!("evidence --submit fork.json --node {}", nodes[0]));
-    assert!(shell.exits(5, &format!("status --node {}", nodes[0])).contains("HALTED"));
+    shell.ok(&format!("evidence --submit fork.json --node {node}"));
 }

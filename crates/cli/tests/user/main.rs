@@ -2,6 +2,7 @@
 
 mod cold;
 mod devnet;
+mod files;
 mod founding;
 mod offline;
 mod proxy;

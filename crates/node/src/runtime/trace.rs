@@ -1,13 +1,17 @@
 //! The file of events that is replayed against the spec.
 
 use std::fs::{File, OpenOptions};
-use std::{io::Write, path::Path};
+use std::io::{Read, Write};
+use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tessel_protocol::Time;
 use tessel_replica::{Output, TraceLine};
 
 use crate::files;
+
+/// How every line begins.
+const OPENING: &[u8] = br#"{"at":"#;
 
 /// Appended to across restarts, and never synced: the node itself does not read it.
 pub(super) struct Trace(Option<File>);
@@ -17,7 +21,13 @@ impl Trace {
         let open = |path: &Path| {
             path.parent().map_or(Ok(()), files::create_folder)?;
             let file = OpenOptions::new().create(true).append(true).open(path);
-            file.with_context(|| format!("cannot open the trace {}", path.display()))
+            let file = file.with_context(|| format!("cannot open the trace {}", path.display()))?;
+            ensure!(
+                !path.is_file() || is_trace(path)?,
+                "{} is not a trace, and is left as it is; give `trace` another file",
+                path.display()
+            );
+            Ok(file)
         };
         path.map(open).transpose().map(Self)
     }
@@ -40,4 +50,11 @@ impl Trace {
             self.0 = None;
         }
     }
+}
+
+/// A power cut can leave a trace empty, cut short, or with zeros for what was not synced.
+fn is_trace(path: &Path) -> Result<bool> {
+    let mut start = Vec::new();
+    File::open(path)?.take(OPENING.len() as u64).read_to_end(&mut start)?;
+    Ok(OPENING.starts_with(&start) || start.iter().all(|&byte| byte == 0))
 }
