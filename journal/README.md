@@ -102,3 +102,4 @@ Each bug has a number and an entry: how it showed, its cause, its fix, its test,
 |---|---|---|
 | [B9](B09-an-archive-forgets.md) | An archive with a new `config.toml` pruned its history | Fixed |
 | [B11](B11-saving-replaces-a-key.md) | Saving a receipt, a proof or an export replaced a key file | Fixed |
+| [B34](B34-evidence-that-takes-memory.md) | Anyone could make a node take 840 MB by handing in "evidence" | Fixed |

@@ -83,6 +83,7 @@ impl Arguments {
 /// A file's bytes, its kind, and its check.
 fn open(path: &Path) -> Result<(Vec<u8>, &'static str, Check)> {
     let (file, name) = (read(path)?, path.display());
+    json::check_density(&file).with_context(|| format!("{name} is no proof"))?;
     let fields: Value = serde_json::from_slice(&file).with_context(|| format!("{name} is not JSON"))?;
     let said = fields.get("kind").with_context(|| format!("{name} is no proof, since it has no `kind`"))?;
     let unknown: Check = |_, _| bail!("its `kind` is none of {}", KINDS.map(|(kind, _)| kind).join(", "));

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tessel_network::directory::Announcement;
-use tessel_protocol::{Chain, TrustedCheckpoint, Verified};
+use tessel_protocol::{Chain, TrustedCheckpoint, Verified, json};
 use tessel_signer::{FileMedium, Signer};
 use tessel_store::Store;
 
@@ -229,9 +229,7 @@ impl Config {
 
     pub fn trusted_checkpoint(&self, chain: &Chain) -> Result<Option<Verified<TrustedCheckpoint>>> {
         let Some(path) = &self.checkpoint else { return Ok(None) };
-        let read = || {
-            anyhow::Ok(serde_json::from_str::<TrustedCheckpoint>(&files::read_text(path)?)?.verify(chain)?)
-        };
+        let read = || anyhow::Ok(json::read::<TrustedCheckpoint>(&files::read(path)?)?.verify(chain)?);
         read().map(Some).with_context(|| {
             format!("{} is no checkpoint of this chain: make one with `tessel checkpoint`", path.display())
         })

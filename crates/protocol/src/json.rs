@@ -3,16 +3,33 @@
 //! Serde's derived readers also take an array for an object, and a number for a variant's name. Two
 //! verifiers that differ on such a file disagree about what is proved. So a value is written out again,
 //! and must come out as it was given.
+//!
+//! Whoever wrote the text must not choose what it costs to read. So its values are counted before any is
+//! stored, and the two spellings are compared as text, one level at a time.
 
-use serde::Serialize;
+use std::collections::BTreeMap;
+
 use serde::de::{DeserializeOwned, Error as _};
+use serde::{Deserialize, Serialize};
+use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Error, Value};
+
+use crate::MAX_VALIDATORS;
+
+/// Our formats are mostly hashes, addresses and signatures. The densest, evidence of double votes, has a list
+/// or an object in every 75 bytes. None has a comma more often than every 30, but for one list of culprits.
+const BYTES_PER_CONTAINER: usize = 64;
+const BYTES_PER_COMMA: usize = 24;
+/// What a text of any length may hold besides.
+const SPARE_CONTAINERS: usize = 256;
+const SPARE_COMMAS: usize = 2 * MAX_VALIDATORS;
 
 /// Reads a `T` in the one spelling of `docs/formats.md`. Every struct in `T` must have
 /// `deny_unknown_fields`: its reader is then what refuses unknown and repeated fields, null ones too.
 pub fn read<T: DeserializeOwned + Serialize>(text: &[u8]) -> Result<T, Error> {
+    check_density(text)?;
     let value: T = serde_json::from_slice(text)?;
-    match misspelling(&serde_json::from_slice(text)?, &serde_json::to_value(&value)?) {
+    match misspelling(serde_json::from_slice(text)?, &to_raw_value(&value)?) {
         Some(path) => {
             Err(Error::custom(format!("the value at ${path} is not spelled as docs/formats.md says")))
         }
@@ -20,17 +37,55 @@ pub fn read<T: DeserializeOwned + Serialize>(text: &[u8]) -> Result<T, Error> {
     }
 }
 
-/// The path to the first place where the two differ. A field that is null may be left out.
-fn misspelling(given: &Value, proper: &Value) -> Option<String> {
-    match (given, proper) {
-        (Value::Object(fields), Value::Object(proper_fields)) => {
-            let left_out = proper_fields.keys().filter(|name| !fields.contains_key(*name));
-            let in_field = |name| Some(format!(".{name}{}", misspelling(&given[name], &proper[name])?));
-            fields.keys().chain(left_out).find_map(in_field)
+/// Refuses, without allocating, a text that has more values than any of our formats has at that length.
+/// Serde reads a tagged enum by way of a tree, in which the two bytes `[]` can take 128.
+pub fn check_density(text: &[u8]) -> Result<(), Error> {
+    let (mut containers, mut commas, mut in_string) = (0, 0, false);
+    let mut bytes = text.iter();
+    while let Some(byte) = bytes.next() {
+        match byte {
+            b'"' => in_string = !in_string,
+            b'\\' if in_string => _ = bytes.next(),
+            b'[' | b'{' if !in_string => containers += 1,
+            b',' if !in_string => commas += 1,
+            _ => {}
         }
-        (Value::Array(items), Value::Array(proper_items)) if items.len() == proper_items.len() => {
-            (0..items.len()).find_map(|at| Some(format!("[{at}]{}", misspelling(&given[at], &proper[at])?)))
-        }
-        _ => (given != proper).then(String::new),
     }
+    if containers > SPARE_CONTAINERS + text.len() / BYTES_PER_CONTAINER
+        || commas > SPARE_COMMAS + text.len() / BYTES_PER_COMMA
+    {
+        return Err(Error::custom("it holds too many values for its length"));
+    }
+    Ok(())
+}
+
+/// The path to the first place where the two differ. A field that is null may be left out.
+fn misspelling(given: &RawValue, proper: &RawValue) -> Option<String> {
+    let differ = Some(String::new());
+    match [given, proper].map(|it| it.get().bytes().next()) {
+        _ if given.get() == proper.get() => None,
+        [Some(b'{'), Some(b'{')] => both(given, proper).map_or(differ, in_fields),
+        [Some(b'['), Some(b'[')] => both(given, proper).map_or(differ, in_items),
+        [Some(b'{' | b'['), _] | [_, Some(b'{' | b'[')] => differ,
+        _ => differ.filter(|_| both::<Value>(given, proper).is_none_or(|[given, proper]| given != proper)),
+    }
+}
+
+fn both<'a, T: Deserialize<'a>>(given: &'a RawValue, proper: &'a RawValue) -> Option<[T; 2]> {
+    Some([serde_json::from_str(given.get()).ok()?, serde_json::from_str(proper.get()).ok()?])
+}
+
+fn in_fields([given, proper]: [BTreeMap<String, &RawValue>; 2]) -> Option<String> {
+    let left_out = proper.keys().filter(|name| !given.contains_key(*name));
+    given.keys().chain(left_out).find_map(|name| {
+        let [given, proper] = [&given, &proper].map(|it| it.get(name).copied().unwrap_or(RawValue::NULL));
+        Some(format!(".{name}{}", misspelling(given, proper)?))
+    })
+}
+
+fn in_items([given, proper]: [Vec<&RawValue>; 2]) -> Option<String> {
+    if given.len() != proper.len() {
+        return Some(String::new());
+    }
+    (0..given.len()).find_map(|at| Some(format!("[{at}]{}", misspelling(given[at], proper[at])?)))
 }

@@ -4,6 +4,8 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::num::NonZeroU32;
 
+use tessel_protocol::{Charge, Evidence, Header, Offence, Proposal, ValidatorId, fixture};
+
 use crate::*;
 
 #[test]
@@ -14,7 +16,7 @@ fn bad_requests_get_a_problem_that_says_what_is_wrong() {
         vec![serde_json::to_string(&stage.payment(0, 0)).unwrap(); 1_001].join(",")
     );
     let mistyped = stage.payment(0, 0).transfer.from.to_string().replacen("tsl1", "tsl1q", 1);
-    let cases: [(&str, Option<Vec<u8>>, u16, &str); 10] = [
+    let cases: [(&str, Option<Vec<u8>>, u16, &str); 11] = [
         ("/v1/transfers", Some(b"\xff\x00garbage".into()), 400, "not the JSON expected"),
         ("/v1/transfers", Some(b"{}".into()), 400, "missing field"),
         ("/v1/transfers", Some(vec![b' '; 2_001]), 413, "more than 2000 bytes"),
@@ -23,6 +25,7 @@ fn bad_requests_get_a_problem_that_says_what_is_wrong() {
         ("/v1/transfers/abc", None, 400, "32 bytes in lower-case hex"),
         (&format!("/v1/accounts/{mistyped}"), None, 400, "typing mistake"),
         ("/v1/sync", Some(vec![0xff; 9]), 400, "not a follower's request"),
+        ("/v1/evidence", Some(b"[0],".repeat(1 << 20)), 400, "too many values"),
         ("/v1/status", Some(Vec::new()), 405, "method"),
         ("/v2/anything", None, 404, "no such route"),
     ];
@@ -31,6 +34,24 @@ fn bad_requests_get_a_problem_that_says_what_is_wrong() {
         assert_eq!(status, expected, "{path}: {answer}");
         assert!(json(&answer)["message"].as_str().unwrap().contains(hint), "{path}: {answer}");
     }
+}
+
+/// Only the signatures are false, since true ones would take seconds to make. They are checked last.
+#[test]
+fn the_longest_evidence_among_1200_gets_as_far_as_its_signatures() {
+    let stage = Stage::new(1_200, Limits::default());
+    let headers = fixture::branch(&stage.chain, [u32::MAX / 8, u32::MAX / 8 + 1]);
+    let Proposal { header, signature } = fixture::proposal(&stage.chain, headers[1].clone());
+    let charge = |proposer: ValidatorId| {
+        let [first, second] = [10_000, 10_001].map(|transfers| {
+            Proposal { header: Header { proposer, transfers, ..header.clone() }, signature }.into()
+        });
+        Charge { culprits: vec![proposer], offence: Offence::Proposals { first, second } }
+    };
+    let evidence =
+        Evidence { charges: stage.chain.validators().map(charge).collect(), ..Evidence::new(&stage.chain) };
+    let (_, answer) = stage.run(raw(&stage, "/v1/evidence", Some(serde_json::to_vec(&evidence).unwrap())));
+    assert!(answer.contains("a proposal is not signed"), "{answer}");
 }
 
 #[test]
