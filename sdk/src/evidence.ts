@@ -46,17 +46,25 @@ function judgeProposals(chain: Chain, first: Proposal, second: Proposal): Verdic
 }
 
 /**
- * Whether the first charge that claims a fork proves it. That costs two signature checks, whereas a few
- * culprits could sign enough true charges against themselves to keep `verifyEvidence` busy for many slots.
+ * The first charge that claims a fork, as evidence by itself. Throws if it is false. That costs two signature checks,
+ * whereas a few culprits could sign enough true charges against themselves to keep `verifyEvidence` busy for many slots.
  */
-export function provesFork(chain: Chain, json: unknown): boolean {
+export function forkIn(chain: Chain, json: unknown): Evidence | undefined {
   const claimsQuorum = (certificate: Certificate) =>
     chain.members(certificate.signers).length >= chain.quorum;
-  for (const { offence } of parse(Evidence, json).charges) {
-    if (offence.kind === "votes" && claimsQuorum(offence.first) && claimsQuorum(offence.second))
-      return judgeVotes(chain, offence.first, offence.second).fork;
+  const evidence = parse(Evidence, json);
+  ensure(evidence.chain === chain.id, "the evidence is for another chain");
+  for (const { culprits: listed, offence } of evidence.charges) {
+    if (offence.kind !== "votes" || !claimsQuorum(offence.first) || !claimsQuorum(offence.second)) continue;
+    const { culprits } = judgeVotes(chain, offence.first, offence.second);
+    const convicted = new Set(culprits);
+    ensure(
+      listed.every((culprit) => convicted.has(culprit)),
+      "a culprit is listed that the signatures do not convict",
+    );
+    return { ...evidence, charges: [{ culprits, offence }] };
   }
-  return false;
+  return undefined;
 }
 
 /** The evidence that two of these quorum certificates make, one from each list, if any do. */

@@ -22,6 +22,7 @@ export class Feed {
   readonly #timeoutMs: number;
   readonly #signal: AbortSignal | undefined;
   readonly #pacer: Pacer;
+  readonly #lookout: Lookout;
   readonly #checkedHeaders = new Set<string>();
   /** Set once two blocks of one height are final. No block is yielded after that. */
   #inquest: Inquest | undefined;
@@ -33,17 +34,18 @@ export class Feed {
     this.#timeoutMs = timeoutMs;
     this.#signal = signal;
     this.#pacer = new Pacer(nodes.urls.length);
+    this.#lookout = new Lookout(nodes, timeoutMs, signal);
   }
 
   /** Every final block after `cursor`, until there is proof of a fork. That is then handed to every node. */
   async *follow(cursor: Cursor): AsyncGenerator<FeedStep> {
-    const lookout = new Lookout(this.#nodes, this.#timeoutMs, this.#signal);
+    const lookout = this.#lookout;
     try {
       for (;;) {
         const serving = this.#pacer.node;
         lookout.check();
         const steps = await this.#page(cursor, lookout.silenceOf(serving));
-        if (this.#inquest) await this.#inquire(this.#inquest, lookout);
+        if (this.#inquest) await this.#inquire(this.#inquest);
         for (const step of steps) {
           await lookout.clear(serving);
           this.#signal?.throwIfAborted();
@@ -60,7 +62,7 @@ export class Feed {
   }
 
   /** Searches one node after another, the one that showed the other branch first. It ends only by throwing. */
-  async #inquire(inquest: Inquest, lookout: Lookout): Promise<never> {
+  async #inquire(inquest: Inquest): Promise<never> {
     const blockAt = async (ask: Ask, height: number) => {
       try {
         return (await this.#verify(height, await ask(`/v1/blocks/${height}`))).block;
@@ -70,7 +72,7 @@ export class Feed {
       }
     };
     for (let node = inquest.witness; ; node = (node + 1) % this.#nodes.urls.length) {
-      lookout.check();
+      this.#lookout.check();
       await this.#nodes.once(node, this.#signal, (ask) => inquest.search((height) => blockAt(ask, height)));
     }
   }
@@ -104,7 +106,7 @@ export class Feed {
     );
     ensure(Array.isArray(blocks), "the answer is no page of blocks");
     const steps: FeedStep[] = [];
-    for (const json of blocks) {
+    for (const json of blocks.slice(0, PAGE_BLOCKS)) {
       const step = await this.#verify(cursor.height + 1, json);
       const ours = cursor.finalized_by;
       // Even a block that follows can leave the branch through which the cursor became final.
@@ -122,7 +124,7 @@ export class Feed {
     return steps;
   }
 
-  /** A true proof may hold any number of headers, so timers and the signal get a turn before each. */
+  /** A true proof may hold any number of headers, so timers, the signal and the lookout get a turn before each. */
   async #verify(height: number, json: unknown): Promise<FeedStep> {
     const checks = checkFeedBlock(this.#chain, height, json, this.#checkedHeaders);
     for (;;) {
@@ -130,6 +132,7 @@ export class Feed {
       if (check.done) return check.value;
       await new Promise((resume) => setTimeout(resume));
       this.#signal?.throwIfAborted();
+      this.#lookout.check();
     }
   }
 }

@@ -98,7 +98,7 @@ export const Header = struct({
 });
 export type Header = Json<typeof Header>;
 
-const Finality = struct({ header: Header, descendants: longList(Header), certificate: Certificate });
+export const Finality = struct({ header: Header, descendants: longList(Header), certificate: Certificate });
 export type Finality = Json<typeof Finality>;
 
 export const Receipt = struct({

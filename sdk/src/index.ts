@@ -31,3 +31,8 @@ export { type Block, Cancelled, type WithdrawalOptions, Withdrawals } from "./wi
 export { addressOf, encode } from "./encoding.js";
 export * as formats from "./formats.js";
 export { checkpointOf, linkOf } from "./header.js";
+
+// For a program that questions each node by itself, such as a bridge's watcher, within the client's own bounds.
+export { forkIn } from "./evidence.js";
+export { type Ask, Nodes } from "./nodes.js";
+export { verifyFinality } from "./proofs.js";

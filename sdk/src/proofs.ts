@@ -6,7 +6,7 @@ import { slotClosedBy } from "./calendar.js";
 import type { Chain } from "./chain.js";
 import { encode, ensure, outline, parse, same } from "./encoding.js";
 import { Account, AccountProof, Checkpoint, type Cursor, FailureProof, FeedBlock } from "./formats.js";
-import { FeedPage, type Finality, Header, Receipt, Vote, transferId } from "./formats.js";
+import { FeedPage, Finality, Header, Receipt, Vote, transferId } from "./formats.js";
 import { checkExtends, checkWellFormed, checkpointOf, linkOf } from "./header.js";
 import { climb, rootOver } from "./tree.js";
 
@@ -23,6 +23,13 @@ function checkFinality(chain: Chain, { header, descendants, certificate }: Final
   for (let at = descendants.length; at > 0; at--)
     checkExtends(chain, headers[at]!, parse(Header, headers[at - 1]));
   return last;
+}
+
+/** `finality.header` is final. However long the proof, this checks one signature. */
+export function verifyFinality(chain: Chain, json: unknown): Finality {
+  const finality = outline(Finality, json);
+  checkFinality(chain, finality);
+  return finality;
 }
 
 /** `receipt.transfer` was paid. Check that it is the transfer that you mean. */

@@ -142,7 +142,7 @@ test("the requests of a turn share one deadline", async (t) => {
   });
   const late = await new Nodes(chain, ["http://127.0.0.1:2"], 1000).once(0, undefined, async (ask) => {
     await ask("/first");
-    await ask("/second");
+    await assert.rejects(ask("/second"), /no answer within 1000 ms/);
     return signals[1]?.aborted;
   });
   assert.equal(late, true);

@@ -1,7 +1,16 @@
 import { once } from "node:events";
-import { type IncomingMessage, createServer } from "node:http";
+import { type IncomingMessage, type ServerResponse, createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import type { TestContext } from "node:test";
+
+/** The answer that begins, and never ends. */
+export const DRIP = Symbol("drip");
+
+function drip(response: ServerResponse): void {
+  response.write(" ");
+  const timer = setInterval(() => response.write(" "), 50);
+  response.on("close", () => clearInterval(timer));
+}
 
 /** A node that answers by the start of the path, and otherwise never. An answer may be a function of the request. */
 export async function node(t: TestContext, answers: Record<string, unknown>): Promise<string> {
@@ -9,6 +18,7 @@ export async function node(t: TestContext, answers: Record<string, unknown>): Pr
     const route = Object.keys(answers).find((start) => request.url?.startsWith(start));
     if (!route) return;
     const answer = answers[route];
+    if (answer === DRIP) return drip(response);
     response.end(JSON.stringify(typeof answer === "function" ? await answer(request) : answer));
   });
   await once(server.listen(0, "127.0.0.1"), "listening");

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use futures_util::future::{BoxFuture, FutureExt, join_all, pending, select_all};
+use futures_util::future::{BoxFuture, FutureExt, Shared, join_all, select_all};
 use reqwest::Method;
 use tessel_protocol::{Chain, Cursor, Evidence, FeedBlock, Time};
 use tokio::time::{sleep, timeout};
@@ -16,6 +16,8 @@ use crate::{Client, Error, FeedReader, FeedUpdate, Verdict};
 const PATIENCE_SLOTS: u32 = 3;
 /// Before the first block, a node has half a slot to answer, or this if that is longer.
 const MIN_GRACE: Duration = Duration::from_secs(1);
+/// The requests of one node's search for the culprits share this many graces, so it gains no time by prompting more.
+const SEARCH_GRACES: u32 = 5;
 /// How long the nodes have to take evidence.
 const EVIDENCE_TIME: Duration = Duration::from_secs(5);
 
@@ -27,20 +29,18 @@ pub struct Feed {
     /// Errors since the last block.
     failures: u32,
     reader: FeedReader,
-    link: Option<Link>,
+    link: Option<Lines>,
+    /// A node on one branch can serve it on time for ever, so all are asked for evidence. This outlives
+    /// each link, or a node could end the questions by hanging up.
+    lookout: Shared<BoxFuture<'static, Evidence>>,
     fork: Option<Evidence>,
-}
-
-struct Link {
-    lines: Lines,
-    /// A node on one branch can serve it on time for ever, so the others are asked for evidence.
-    lookout: BoxFuture<'static, Evidence>,
 }
 
 impl Feed {
     pub(crate) fn new(nodes: Vec<Client>, cursor: Cursor) -> Self {
         let (pacer, reader) = (Pacer::new(nodes.len()), FeedReader::new(cursor));
-        Self { nodes, pacer, turn: Turn::default(), failures: 0, reader, link: None, fork: None }
+        let lookout = look_out(nodes.clone()).boxed().shared();
+        Self { nodes, pacer, turn: Turn::default(), failures: 0, reader, link: None, lookout, fork: None }
     }
 
     /// The last block returned. A feed made from it, at any node, carries on from here.
@@ -56,7 +56,7 @@ impl Feed {
         let start = Instant::now();
         let error = match self.fork.clone() {
             Some(evidence) => Error::Forked(evidence.into()),
-            None => match self.read().await {
+            None => match self.read_unless_forked().await {
                 Ok(block) => {
                     self.note_pace(&block, start.elapsed());
                     return Ok(block);
@@ -94,6 +94,15 @@ impl Feed {
         }
     }
 
+    async fn read_unless_forked(&mut self) -> Result<FeedBlock, Error> {
+        let lookout = self.lookout.clone();
+        tokio::select! {
+            biased;
+            evidence = lookout => Err(Error::Forked(evidence.into())),
+            read = self.read() => read,
+        }
+    }
+
     async fn read(&mut self) -> Result<FeedBlock, Error> {
         let mut others = self.nodes.clone();
         let node = others.remove(self.pacer.serving());
@@ -101,19 +110,35 @@ impl Feed {
             ask_for_fork(&others, grace(node.chain())).await?;
         }
         if !self.reader.is_searching() {
-            let patience =
-                if others.is_empty() { Duration::MAX } else { PATIENCE_SLOTS * node.chain().slot_duration() };
-            let streamed = timeout(patience, self.stream(&node, others)).await;
+            let patience = self.if_there_is_another(PATIENCE_SLOTS * node.chain().slot_duration());
+            let streamed = timeout(patience, self.stream(&node)).await;
             let (link, block) = streamed.map_err(|_| Error::Unreachable("it brings no block".into()))??;
             if self.judge(&node, Some(&block))? == Verdict::Next {
                 self.link = Some(link);
                 return Ok(block);
             }
         }
+        let wait = self.if_there_is_another(self.circuits() * SEARCH_GRACES * grace(node.chain()));
+        let searched = timeout(wait, self.search(&node)).await;
+        searched.map_err(|_| Error::Unreachable("it is too slow to show who forked the chain".into()))?
+    }
+
+    /// Ends only with an error, which is at best [`Error::Forked`].
+    async fn search(&mut self, node: &Client) -> Result<FeedBlock, Error> {
         loop {
             let block = node.find(&format!("/v1/blocks/{}", self.reader.wanted())).await?;
-            self.judge(&node, block.as_ref())?;
+            self.judge(node, block.as_ref())?;
         }
+    }
+
+    /// The only node is never left.
+    fn if_there_is_another(&self, wait: Duration) -> Duration {
+        if self.nodes.len() > 1 { wait } else { Duration::MAX }
+    }
+
+    /// Waits grow by this factor: if no node answers in time, the links are slow.
+    fn circuits(&self) -> u32 {
+        1 + self.failures / self.nodes.len() as u32
     }
 
     fn judge(&mut self, node: &Client, block: Option<&FeedBlock>) -> Result<Verdict, Error> {
@@ -125,26 +150,20 @@ impl Feed {
     }
 
     /// The link is handed back only with a block, so a call that fails or is dropped leaves none half read.
-    async fn stream(&mut self, node: &Client, others: Vec<Client>) -> Result<(Link, FeedBlock), Error> {
+    async fn stream(&mut self, node: &Client) -> Result<(Lines, FeedBlock), Error> {
         let mut link = match self.link.take() {
             Some(link) => link,
             None => {
                 let path = format!("/v1/feed/stream?after={}", self.reader.cursor().height);
-                // A node opens a stream at once, even with no block for it. If none does in time, the links are slow.
-                let circuits = 1 + self.failures / self.nodes.len() as u32;
-                let wait = if others.is_empty() { Duration::MAX } else { circuits * grace(node.chain()) };
+                // A node opens a stream at once, even with no block for it.
+                let wait = self.if_there_is_another(self.circuits() * grace(node.chain()));
                 let opened = timeout(wait, success(node.endpoint().request(Method::GET, &path))).await;
                 let response = opened.map_err(|_| Error::Unreachable("it does not answer".into()))??;
-                Link { lines: Lines::new(response), lookout: look_out(others).boxed() }
+                Lines::new(response)
             }
         };
         loop {
-            let update = tokio::select! {
-                biased;
-                evidence = &mut link.lookout => return Err(Error::Forked(evidence.into())),
-                update = link.lines.next() => update?,
-            };
-            match update {
+            match link.next().await? {
                 FeedUpdate::Block { block } => return Ok((link, *block)),
                 FeedUpdate::Heartbeat => {}
                 FeedUpdate::Closed { problem } => return Err(Error::Node(problem)),
@@ -171,8 +190,5 @@ async fn look_out(nodes: Vec<Client>) -> Evidence {
             return evidence;
         }
     };
-    if nodes.is_empty() {
-        return pending().await;
-    }
     select_all(nodes.into_iter().map(|node| watch(node).boxed())).await.0
 }

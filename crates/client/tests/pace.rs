@@ -1,47 +1,72 @@
-//! A feed that is far behind, and nodes that serve true blocks slowly.
+//! A feed, and nodes that serve true blocks or evidence slowly.
 
 use std::io::{BufRead, BufReader, Write};
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{thread, time::Duration};
 
-use tessel_client::{FeedUpdate, Nodes, Verifier};
+use tessel_client::{Error, FeedUpdate, Nodes, Verifier};
 use tessel_protocol::fixture::{self, Credulous};
-use tessel_protocol::{Chain, Cursor, Genesis};
+use tessel_protocol::{Chain, Cursor, Evidence, FeedBlock, Genesis};
 
 const BLOCKS: u32 = 60;
 const SLOT: Duration = Duration::from_millis(100);
 
-/// A node that writes a line of the feed after each `gap`, and how many it has written.
-fn node(lines: Vec<String>, gap: Duration) -> (String, Arc<AtomicUsize>) {
-    let (listener, written) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(AtomicUsize::new(0)));
-    let made = (format!("http://{}", listener.local_addr().unwrap()), Arc::clone(&written));
+/// A node that hands each request's path and connection to `answer`.
+fn serve(answer: impl Fn(&str, TcpStream) + Clone + Send + 'static) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
     thread::spawn(move || {
-        for mut stream in listener.incoming().flatten() {
-            let head = BufReader::new(&stream).lines().map_while(Result::ok);
-            let head: String = head.take_while(|line| !line.is_empty()).collect();
-            let Some((_, rest)) = head.split_once("/v1/feed/stream?after=") else { continue };
-            let after: usize = rest.split(' ').next().unwrap().parse().unwrap();
-            _ = stream.write_all(b"HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n");
-            for _ in lines[after..].iter().take_while(|line| stream.write_all(line.as_bytes()).is_ok()) {
-                written.fetch_add(1, Relaxed);
-                thread::sleep(gap);
-            }
+        for stream in listener.incoming().flatten() {
+            let answer = answer.clone();
+            thread::spawn(move || {
+                let head = BufReader::new(&stream).lines().map_while(Result::ok);
+                let head: String = head.take_while(|line| !line.is_empty()).collect();
+                answer(head.split(' ').nth(1).unwrap_or_default(), stream);
+            });
         }
     });
-    made
+    url
+}
+
+fn say(mut stream: &TcpStream, body: &str) {
+    _ = write!(stream, "HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{body}");
+}
+
+/// A node that writes a line of the feed after each `gap`, and how many it has written.
+fn node(lines: Vec<String>, gap: Duration) -> (String, Arc<AtomicUsize>) {
+    let written = Arc::new(AtomicUsize::new(0));
+    let count = Arc::clone(&written);
+    let url = serve(move |path, mut stream| {
+        let Some(after) = path.strip_prefix("/v1/feed/stream?after=") else { return };
+        say(&stream, "");
+        let due = lines[after.parse().unwrap()..].iter();
+        for _ in due.take_while(|line| stream.write_all(line.as_bytes()).is_ok()) {
+            count.fetch_add(1, Relaxed);
+            thread::sleep(gap);
+        }
+    });
+    (url, written)
+}
+
+fn quick_chain() -> Arc<Chain> {
+    let genesis = Genesis { slot_ms: SLOT.as_millis() as u32, ..fixture::genesis(1) };
+    Arc::new(Chain::with_scheme(genesis, Box::new(Credulous)).unwrap())
+}
+
+fn blocks(chain: &Chain, rounds: impl IntoIterator<Item = u32>) -> Vec<FeedBlock> {
+    fixture::branch(chain, rounds).into_iter().map(|header| fixture::feed_block(chain, &[header])).collect()
+}
+
+fn line(block: FeedBlock) -> String {
+    serde_json::to_string(&FeedUpdate::Block { block: block.into() }).unwrap() + "\n"
 }
 
 #[tokio::test]
 async fn a_feed_leaves_a_node_that_doles_out_old_blocks() {
-    let genesis = Genesis { slot_ms: SLOT.as_millis() as u32, ..fixture::genesis(1) };
-    let chain = Arc::new(Chain::with_scheme(genesis, Box::new(Credulous)).unwrap());
-    let line = |header| {
-        let block = fixture::feed_block(&chain, &[header]).into();
-        serde_json::to_string(&FeedUpdate::Block { block }).unwrap() + "\n"
-    };
-    let lines: Vec<_> = fixture::branch(&chain, 1..=BLOCKS).into_iter().map(line).collect();
+    let chain = quick_chain();
+    let lines: Vec<_> = blocks(&chain, 1..=BLOCKS).into_iter().map(line).collect();
     // One block in a slot is soon enough never to try the feed's patience.
     let ((slow, doled), (fast, _)) = (node(lines.clone(), SLOT), node(lines, Duration::ZERO));
     let nodes = Nodes::new(&[slow, fast], &Verifier::new(Arc::clone(&chain))).unwrap();
@@ -64,4 +89,53 @@ async fn a_node_that_opens_no_stream_is_left_sooner_than_one_with_no_block() {
         Nodes::new(&urls, &Verifier::new(Arc::clone(&chain))).unwrap().feed(Cursor::genesis(&chain));
     let error = feed.next().await.unwrap_err().to_string();
     assert!(error.contains("it does not answer"), "{error}");
+}
+
+/// B33. The evidence takes longer to come than a feed waits for it before it opens a stream.
+#[tokio::test]
+async fn a_node_that_keeps_hanging_up_cannot_hide_a_fork_that_a_slow_node_proves() {
+    let chain = quick_chain();
+    let (ours, theirs) = (blocks(&chain, [1, 2]), blocks(&chain, [2]));
+    let held: Vec<_> = ours[1].certificates().collect();
+    let evidence = Evidence::between(&held, theirs[0].certificates(), &chain).unwrap();
+    let evidence = serde_json::to_string(&evidence).unwrap();
+    let slow = serve(move |path, stream| {
+        if path == "/v1/evidence" {
+            thread::sleep(15 * SLOT);
+            say(&stream, &evidence);
+        }
+    });
+    let (liar, _) = node(theirs.into_iter().map(line).collect(), Duration::ZERO);
+    let nodes = Nodes::new(&[liar, slow], &Verifier::new(Arc::clone(&chain))).unwrap();
+    let mut feed = nodes.feed(Cursor::genesis(&chain));
+    for _ in 0..40 {
+        if let Err(Error::Forked(_)) = feed.next().await {
+            return;
+        }
+    }
+    panic!("the feed never heard the evidence");
+}
+
+/// B33. A search takes dozens of requests, and each alone may last half a minute.
+#[tokio::test]
+async fn a_node_that_drips_its_blocks_loses_its_turn_in_the_search_for_culprits() {
+    let chain = quick_chain();
+    let (ours, theirs) = (blocks(&chain, [1, 2]), blocks(&chain, [3, 4, 5]));
+    let glimpse = line(theirs[2].clone());
+    let liar = serve(move |path, mut stream| {
+        say(&stream, if path.starts_with("/v1/feed") { &glimpse } else { "" });
+        while path.starts_with("/v1/blocks") && stream.write_all(b" ").is_ok() {
+            thread::sleep(SLOT);
+        }
+    });
+    let cursor = ours[1].verify(&chain, &Cursor::before(&ours[1].finality.header)).unwrap();
+    let nodes = Nodes::new(&[liar, serve(|_, _| {})], &Verifier::new(Arc::clone(&chain))).unwrap();
+    let mut feed = nodes.feed(cursor);
+    // On a busy machine, the stream may not open in time at first.
+    for _ in 0..10 {
+        if feed.next().await.unwrap_err().to_string().contains("too slow to show who forked") {
+            return;
+        }
+    }
+    panic!("the search had no deadline of its own");
 }
