@@ -103,3 +103,8 @@ Each bug has a number and an entry: how it showed, its cause, its fix, its test,
 | [B9](B09-an-archive-forgets.md) | An archive with a new `config.toml` pruned its history | Fixed |
 | [B11](B11-saving-replaces-a-key.md) | Saving a receipt, a proof or an export replaced a key file | Fixed |
 | [B34](B34-evidence-that-takes-memory.md) | Anyone could make a node take 840 MB by handing in "evidence" | Fixed |
+| [B21](B21-hostile-nodes-crash-the-watcher.md) | Hostile nodes crashed the bridge's watcher, and a forked deposit was minted | Fixed |
+| [B22](B22-a-blind-watcher.md) | A watcher whose URL ended in `/` saw nothing, and did not say so | Fixed |
+| [B23](B23-a-freeze-taken-back.md) | The watcher ended on a freeze that a reorganization then took back | Fixed |
+| [B24](B24-check-of-another-contract.md) | `bridge check` passed though `BRIDGE` was another contract | Fixed |
+| [B33](B33-a-dripped-answer.md) | One node that never ended its answer stopped the SDK's feed, and hid `Forked` | Fixed |

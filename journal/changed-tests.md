@@ -774,3 +774,11 @@ A second reader **accepts it** as at least as strict. It still needs a skip with
 | Test | Change | Why |
 |---|---|---|
 | "forgetting the skip certificate on restart" | `limping.json` keeps all its faults, and goes on for 30 s. Proposals are muted, and the validator is then restarted once more. The bug, the seed and the rule that it must break are the same | For the second time, a change of timing left no stop after a skip, so the bug had no effect. Now the last stop follows 8 s in which rounds can only be skipped |
+
+## The SDK's deadlines and the bridge's freeze (B23, B33)
+
+| Test | Change | Why |
+|---|---|---|
+| `sdk/test/liars.test.ts`, "the requests of a turn share one deadline" | The second request must now also fail, with the deadline's error | Its stand-in for `fetch` ignores the signal, and the SDK no longer leaves that to `fetch` |
+| `bridge/test/devnet.test.ts`, "a real fork freezes the bridge" | It waits for each freeze, mines 64 blocks, and then waits for the commands to end as before | They now end only on a final freeze, and anvil mines nothing unasked |
+| `bridge/test/relay.test.ts`, the tag that is not registered | It calls `carry`, which is the former body of `relay` | `relay` now returns only on a final freeze, and this test's feed just ends |

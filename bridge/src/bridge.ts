@@ -13,7 +13,7 @@ import type { Artifact } from "./compile.js";
 
 const MINING_MS = 600_000;
 /** In one transaction. With the worst certificate of 1,200, that is well under 1.5 million gas. */
-const MAX_DESCENDANTS = 24;
+export const MAX_DESCENDANTS = 24;
 
 export const BUILT: Artifact = JSON.parse(readFileSync(new URL("../Bridge.json", import.meta.url), "utf8"));
 
@@ -133,6 +133,20 @@ export class Bridge {
   async freeze(evidence: Evidence): Promise<void> {
     const fork = allegedFork(this.chain, evidence);
     if (fork && !(await this.read("frozen"))) await this.send("freeze", ...freezeArguments(...fork));
+  }
+
+  /** Whether it is frozen in a final EVM block. A later freeze can be taken back by a reorganization. */
+  async isFrozenForGood(): Promise<boolean> {
+    if (!(await this.read("frozen"))) return false;
+    const blockTag = await this.finalBlock();
+    if (blockTag === undefined || (await this.provider.getCode(this.address, blockTag)) === "0x")
+      return false;
+    return this.read("frozen", { blockTag });
+  }
+
+  /** The number of the EVM chain's last final block, if it names one. */
+  async finalBlock(): Promise<number | undefined> {
+    return (await this.provider.getBlock("finalized").catch(() => undefined))?.number;
   }
 
   /** The heights and hashes that the contract accepted in these blocks of the EVM chain. */

@@ -4,6 +4,7 @@
 // A relayer's file only keeps it from missing a deposit, or starting again from the genesis.
 
 import { existsSync, readFileSync, renameSync, writeFileSync } from "node:fs";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { ZeroAddress, getBytes } from "ethers";
 import { type Client, type Cursor, type Evidence, type FeedBlock, Forked } from "tessel-sdk";
@@ -11,6 +12,8 @@ import { addressOf, transferId } from "tessel-sdk";
 
 import { type Bridge, type Proof, Refused, Reverted } from "./bridge.js";
 import { Tree } from "./tree.js";
+
+const PAUSE_MS = 1000;
 
 interface Progress {
   bridge: string;
@@ -26,8 +29,24 @@ export interface RelayOptions {
   log: (line: string) => void;
 }
 
-/** Returns only once the bridge is frozen. */
+/** Returns only once the bridge is frozen for good. A reorganization can take a freeze back before that. */
 export async function relay(bridge: Bridge, client: Client, options: RelayOptions): Promise<void> {
+  let evidence: Evidence | undefined;
+  for (; !(await bridge.isFrozenForGood()); await sleep(PAUSE_MS)) {
+    if (await bridge.read("frozen")) continue;
+    evidence ??= await carry(bridge, client, options);
+    // Whoever had the transaction that came first, the next round sees what it did.
+    if (evidence) await bridge.freeze(evidence).catch((trouble) => options.log(`cannot freeze: ${trouble}`));
+    options.log("carrying no deposits: the chain has forked, and the freeze is not final yet");
+  }
+}
+
+/** Carries deposits until the contract is frozen, or until the feed proves a fork. It returns that proof. */
+export async function carry(
+  bridge: Bridge,
+  client: Client,
+  options: RelayOptions,
+): Promise<Evidence | undefined> {
   const { file, leastAmount, log } = options;
   const vault = addressOf(getBytes(await bridge.read<string>("vault")));
   const progress: Progress = existsSync(file)
@@ -47,9 +66,10 @@ export async function relay(bridge: Bridge, client: Client, options: RelayOption
       renameSync(`${file}.new`, file);
     }
   } catch (error) {
-    if (error instanceof Forked) await bridge.freeze(error.evidence as Evidence);
-    else if (!(error instanceof Refused && error.reason === "Frozen")) throw error;
+    if (error instanceof Forked) return error.evidence as Evidence;
+    if (!(error instanceof Refused && error.reason === "Frozen")) throw error;
   }
+  return undefined;
 }
 
 async function depositsIn(block: FeedBlock, bridge: Bridge, vault: string, leastAmount: bigint) {

@@ -16,7 +16,7 @@ import { Chain, Client, type FeedBlock, type Receipt, Wallet } from "tessel-sdk"
 
 import { Bridge } from "../src/bridge.js";
 import { acceptArguments, entriesOf } from "../src/calldata.js";
-import { funded, startEvm } from "./evm.js";
+import { finalizeAll, funded, startEvm } from "./evm.js";
 import { VAULT, noise } from "./forge.js";
 import { TESSEL, rustVerdict } from "./rust.js";
 import { outcome } from "./scene.js";
@@ -217,6 +217,8 @@ test("a real fork freezes the bridge: by a watcher, by a relayer, and by hand", 
   const liarUrl = `http://127.0.0.1:${(liar.address() as AddressInfo).port}`;
   await watched.bridge.accept(hidden.finality);
   const watcher = keepRunning(watched.bridge, 3, "watch", liarUrl, urls[0]!);
+  await until(() => watched.bridge.read("frozen"));
+  await finalizeAll(evm);
   await until(() => watcher.exitCode !== null);
   assert.equal(await outcome(watched.bridge.pay(hidden)), "Frozen");
 
@@ -245,6 +247,8 @@ test("a real fork freezes the bridge: by a watcher, by a relayer, and by hand", 
     keepRunning(watchedLater.bridge, 4, "watch", urls[3]!),
   ];
   execFileSync(TESSEL, ["evidence", "--node", urls[0]!, "--submit", evidence], { stdio: "ignore" });
+  for (const { bridge } of [relayed, watchedLater]) await until(() => bridge.read("frozen"));
+  await finalizeAll(evm);
   await until(() => others.every(({ exitCode }) => exitCode !== null));
   for (const { bridge } of [relayed, byHand, watchedLater]) assert.equal(await bridge.read("frozen"), true);
 });

@@ -32,6 +32,11 @@ class QuickSigner extends JsonRpcSigner {
   }
 }
 
+/** anvil calls a block final once 64 are on top of it. */
+export async function finalizeAll({ provider }: Evm): Promise<void> {
+  await provider.send("anvil_mine", [64]);
+}
+
 export async function startEvm(hardfork = "osaka"): Promise<Evm> {
   const args = [ANVIL, "--port", "0", "--hardfork", hardfork, "--enable-tx-gas-limit"];
   const anvil = spawn(process.execPath, args, { stdio: ["ignore", "pipe", "inherit"] });

@@ -6,11 +6,12 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
 
-import type { Client } from "tessel-sdk";
+import { type Client, Forked } from "tessel-sdk";
 
-import { relay } from "../src/relay.js";
-import { startEvm } from "./evm.js";
-import { forge, RECIPIENT, Scene } from "./scene.js";
+import { carry, relay } from "../src/relay.js";
+import { finalizeAll, startEvm } from "./evm.js";
+import { finalize } from "./forge.js";
+import { forge, RECIPIENT, Scene, until } from "./scene.js";
 
 const evm = await startEvm();
 
@@ -24,8 +25,27 @@ test("a waiting deposit whose tag is no longer registered holds up no other", as
   const oneEmptyBlock = { blocks: () => [{ block: { transfers: [] }, cursor }] } as unknown as Client;
 
   const lines: string[] = [];
-  await relay(scene.bridge, oneEmptyBlock, { file, leastAmount: 1n, log: (line) => lines.push(line) });
+  await carry(scene.bridge, oneEmptyBlock, { file, leastAmount: 1n, log: (line) => lines.push(line) });
   assert.match(lines[0] ?? "", /not registered/);
   assert.equal(await scene.bridge.read("balanceOf", RECIPIENT), 5n);
   assert.deepEqual(JSON.parse(readFileSync(file, "utf8")).waiting, []);
+});
+
+test("B23: a relayer proves a fork again if its freeze is taken back, and ends once that is final", async (t) => {
+  const { bridge } = await Scene.set(evm);
+  const [first, second] = ["a", "b"].map((branch) => forge.certify(finalize(9, branch)));
+  const evidence = { charges: [{ offence: { kind: "votes", first, second } }] };
+  const blocks = t.mock.fn(() => {
+    throw new Forked({ culprits: [], fork: true }, evidence);
+  });
+  const client = { chain: forge.chain, blocks } as unknown as Client;
+  const [before, log] = [await evm.provider.send("evm_snapshot", []), t.mock.fn()];
+  const relaying = relay(bridge, client, { file: join(tmpdir(), bridge.address), leastAmount: 1n, log });
+  await until(() => log.mock.callCount() > 0);
+  assert.equal(await bridge.read("frozen"), true);
+  await evm.provider.send("evm_revert", [before]);
+  await until(() => bridge.read("frozen"));
+  await finalizeAll(evm);
+  await relaying;
+  assert.equal(blocks.mock.callCount(), 1);
 });

@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import type { Receipt, Transfer } from "tessel-sdk";
 
@@ -66,4 +67,10 @@ export async function outcome(attempt: Promise<unknown>): Promise<string> {
     if (error instanceof Refused) return error.reason;
     throw error;
   }
+}
+
+/** The bound is only so that what never happens fails its test instead of hanging it. */
+export async function until(condition: () => boolean | Promise<boolean>): Promise<void> {
+  for (const endMs = Date.now() + 300_000; !(await condition()); await sleep(50))
+    assert.ok(Date.now() < endMs, `this never came true: ${condition}`);
 }
