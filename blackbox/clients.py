@@ -9,6 +9,7 @@ from itertools import count
 import aiohttp
 
 import formats as f
+from proofs import overhear
 
 HOT_WALLETS = 100
 ZIPF = [1 / rank for rank in range(1, HOT_WALLETS + 1)]
@@ -21,7 +22,7 @@ STREAM = "/v1/transfers/stream"
 def as_batch(text, signed):
     """Puts a stream's updates together, as docs/api.md says to, into the answer that a batch would have had."""
     said = [{"id": f.transfer_id(each["transfer"]), "status": "unknown"} for each in signed]
-    for update in map(json.loads, text.splitlines()):
+    for update in map(overhear, text.splitlines()):
         if update["event"] in ("refused", "expired"):
             said[update["line"]] |= {"status": update["event"]} | update.get("problem", {})
         for each in update.get("included", []):
@@ -53,7 +54,7 @@ class Clients:
         except (TimeoutError, aiohttp.ClientError):
             status, text = 0, "{}"
         try:
-            answer = as_batch(text, body["transfers"]) if (path, status) == (STREAM, 200) else json.loads(text)
+            answer = as_batch(text, body["transfers"]) if (path, status) == (STREAM, 200) else overhear(text)
         except ValueError:
             answer = {"not_json": text}
         self.note("call", node=node, path=path, body=body, sent=sent, status=status, answer=answer, **labels)

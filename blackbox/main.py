@@ -16,6 +16,7 @@ from pathlib import Path
 import anchors
 import capacity
 import doctor
+import misspellings
 import progress
 import record as records
 import restraint
@@ -48,6 +49,7 @@ def wrong_vectors():
         (Verifier(read(file["genesis"])) if file["genesis"] else verifier).receipt(read(file["proof"]))
 
     yield from (file["about"] for file in vectors["files"] if is_valid(check_file, file) != file["valid"])
+    yield from misspellings.unrefused(vectors)
     for row in vectors["calendar"]:
         calendar, beat = Calendar(row["blocks_per_slot"]), row["beat"]
         ours = calendar.slot(beat), calendar.closed_slot(beat), calendar.room(row["parent_beat"], beat)

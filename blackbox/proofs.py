@@ -7,6 +7,7 @@ from itertools import pairwise
 from blspy import G1Element, G2Element, PopSchemeMPL
 
 import formats as f
+import shapes
 
 
 class Invalid(Exception):
@@ -18,8 +19,18 @@ def require(condition, otherwise):
         raise Invalid(otherwise)
 
 
-def require_kind(kind, proof):
-    require((proof.get("kind"), proof.get("version")) == (kind, 3), "another kind or version")
+def require_shape(shape, value):
+    require(shape(value), "another kind or version, or a spelling that docs/formats.md forbids")
+
+
+def overhear(text):
+    """JSON for the record. What `json.loads` would silently mend stays in it, for the verifier to refuse."""
+
+    def fields(pairs):
+        value = dict(pairs)
+        return value if len(value) == len(pairs) else value | {"a key is repeated": True}
+
+    return json.loads(text, object_pairs_hook=fields, parse_int=lambda digits: -0.0 if digits == "-0" else int(digits))
 
 
 def read(text):
@@ -47,8 +58,7 @@ def signed_by(keys, message, signature):
 
 class Verifier:
     def __init__(self, genesis):
-        require(genesis["version"] == 3, "another version")
-        require(genesis["start"] < 2**53, "a time out of range")
+        require_shape(shapes.GENESIS, genesis)
         self.id = f.chain_id(genesis).hex()
         self.keys = [validator["vote_key"] for validator in genesis["validators"]]
         self.quorum = (2 * len(self.keys) + 2) // 3
@@ -67,6 +77,7 @@ class Verifier:
         require(signed_by(tuple(self.keys[i] for i in signers), message, signature), "a bad signature")
 
     def signers(self, certificate):
+        require_shape(shapes.CERTIFICATE, certificate)
         bitmap, n = bytes.fromhex(certificate["signers"]), len(self.keys)
         bits = int.from_bytes(bitmap, "little")
         require(len(bitmap) == (n + 7) // 8 and 0 < bits < 1 << n, "a bitmap that does not fit")
@@ -94,6 +105,7 @@ class Verifier:
         require(header["body"]["bytes"] <= self.calendar.room(parent_beat, header["beat"]), "a body beyond its room")
 
     def finality(self, proof):
+        require_shape(shapes.FINALITY, proof)
         headers = [proof["header"], *proof["descendants"]]
         for before, after in pairwise(headers):
             require(after["parent"] == f.checkpoint_of(before), "a descendant of another block")
@@ -104,20 +116,20 @@ class Verifier:
         return proof["header"]
 
     def receipt(self, proof):
-        require_kind("receipt", proof)
+        require_shape(shapes.RECEIPT, proof)
         require(proof["transfer"]["chain"] == self.id, "another chain")
         header, content = self.finality(proof["finality"]), bytes.fromhex(f.transfer_id(proof["transfer"]))
         top = f.climb(content, proof["index"], header["transfers"], proof["path"])
         require(top == header["transfers_root"], "a path to another root")
 
     def balance(self, proof):
-        require_kind("balance", proof)
+        require_shape(shapes.BALANCE, proof)
         state = self.finality(proof["finality"])["state"]
         top = f.climb(f.account(proof["account"]), proof["number"], state["accounts"], proof["path"])
         require(top == state["root"], "a path to another root")
 
     def failure(self, proof):
-        require_kind("failure", proof)
+        require_shape(shapes.FAILURE, proof)
         transfer, reason = proof["transfer"], proof["reason"]
         require(transfer["chain"] == self.id, "another chain")
         require(proof["id"] == f.transfer_id(transfer), "another id")
@@ -135,7 +147,7 @@ class Verifier:
 
     def block(self, block):
         """Rules 2 to 5 of the feed."""
-        require_kind("block", block)
+        require_shape(shapes.BLOCK, block)
         header = self.finality(block["finality"])
         headers = [header, *block["finality"]["descendants"]]
         for each in headers:
@@ -149,7 +161,8 @@ class Verifier:
 
     def feed(self, page):
         """A page in a file, which brings no cursor."""
-        require(page.get("kind") == "feed" and page["blocks"], "no page of blocks")
+        require_shape(shapes.FEED, page)
+        require(page["blocks"], "no page of blocks")
         first = page["blocks"][0]["finality"]["header"]
         cursor = first["parent"] if first["height"] > 1 else self.origin
         for height, block in enumerate(page["blocks"], max(first["height"], 1)):
@@ -183,7 +196,7 @@ class Verifier:
 
     def evidence(self, proof):
         """Everyone convicted, and whether there was a fork."""
-        require_kind("evidence", proof)
+        require_shape(shapes.EVIDENCE, proof)
         require(proof["chain"] == self.id and proof["charges"], "no charge on this chain")
         named, forked = set(), False
         for charge in proof["charges"]:

@@ -108,3 +108,4 @@ Each bug has a number and an entry: how it showed, its cause, its fix, its test,
 | [B23](B23-a-freeze-taken-back.md) | The watcher ended on a freeze that a reorganization then took back | Fixed |
 | [B24](B24-check-of-another-contract.md) | `bridge check` passed though `BRIDGE` was another contract | Fixed |
 | [B33](B33-a-dripped-answer.md) | One node that never ended its answer stopped the SDK's feed, and hid `Forked` | Fixed |
+| [B30](B30-spellings-in-the-black-box.md) | The black box's verifier accepted spellings that the format forbids | Fixed |
