@@ -109,3 +109,4 @@ Each bug has a number and an entry: how it showed, its cause, its fix, its test,
 | [B24](B24-check-of-another-contract.md) | `bridge check` passed though `BRIDGE` was another contract | Fixed |
 | [B33](B33-a-dripped-answer.md) | One node that never ended its answer stopped the SDK's feed, and hid `Forked` | Fixed |
 | [B30](B30-spellings-in-the-black-box.md) | The black box's verifier accepted spellings that the format forbids | Fixed |
+| [B10](B10-an-archive-passes-over-bodies.md) | An archive passed over bodies that its upstream still served | Fixed |

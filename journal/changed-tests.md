@@ -782,3 +782,8 @@ A second reader **accepts it** as at least as strict. It still needs a skip with
 | `sdk/test/liars.test.ts`, "the requests of a turn share one deadline" | The second request must now also fail, with the deadline's error | Its stand-in for `fetch` ignores the signal, and the SDK no longer leaves that to `fetch` |
 | `bridge/test/devnet.test.ts`, "a real fork freezes the bridge" | It waits for each freeze, mines 64 blocks, and then waits for the commands to end as before | They now end only on a final freeze, and anvil mines nothing unasked |
 | `bridge/test/relay.test.ts`, the tag that is not registered | It calls `carry`, which is the former body of `relay` | `relay` now returns only on a final freeze, and this test's feed just ends |
+## An archive that passed over more than was pruned
+
+| Test | Change | Why |
+|---|---|---|
+| `an_archive_gives_up_history_only_when_every_upstream_has_denied_it` | The archive must end with 8 bodies missing, where it was 16 | Its upstreams have pruned 8. The other 8 were [B10](B10-an-archive-passes-over-bodies.md) |

@@ -126,7 +126,8 @@ fn delay(rng: &mut SmallRng, most_ms: u64) -> u64 {
     1 + if rng.random_ratio(1, 4) { rng.random_range(0..=most_ms) } else { rng.random_range(0..3) }
 }
 
-fn run(seed: u64, is_long: bool, seen: &mut BTreeMap<&'static str, u32>) {
+/// If it `is_late`, the node is an archive, and all its peers prune.
+fn run(seed: u64, is_long: bool, is_late: bool, seen: &mut BTreeMap<&'static str, u32>) {
     let rng = &mut SmallRng::seed_from_u64(seed);
     let account = Account { address: Address([1; 32]), balance: 1 << 60, nonce: 0 };
     let genesis = State::new(vec![account], 0).unwrap();
@@ -142,6 +143,8 @@ fn run(seed: u64, is_long: bool, seen: &mut BTreeMap<&'static str, u32>) {
     let keep_bodies = [None, Some(2), Some(20), Some(86_400)][rng.random_range(0..4)];
     let is_validator = rng.random_ratio(3, 4);
     let keeps = [None, rng.random::<bool>().then_some(3), rng.random::<bool>().then_some(3)];
+    let (keep_bodies, keeps) =
+        if is_late { (None, [Some(3), Some(30), Some(10)]) } else { (keep_bodies, keeps) };
     let peers = keeps.map(|_| Store::new(Arc::new(MemoryEngine::default()), chain.id()).unwrap());
     let (disk_ms, job_ms) =
         ([5, 500, 20_000][rng.random_range(0..3)], [5, 500, 20_000][rng.random_range(0..3)]);
@@ -257,7 +260,7 @@ fn run(seed: u64, is_long: bool, seen: &mut BTreeMap<&'static str, u32>) {
                     }
                     Output::Skipped { header, state } => {
                         assert!(header.height.0 > reported && header.height.0 <= last_final, "{case}");
-                        assert!(keep_bodies.is_some(), "an archive passed over bodies: {case}");
+                        assert!(keep_bodies.is_some() || is_late, "an archive passed over bodies: {case}");
                         reported = header.height.0;
                         assert_eq!(state.summary(), blocks[reported as usize - 1].header.state, "{case}");
                         *seen.entry("snapshots").or_default() += 1;
@@ -302,7 +305,13 @@ fn run(seed: u64, is_long: bool, seen: &mut BTreeMap<&'static str, u32>) {
             continue;
         }
         let status = replica.status();
-        if !stormy && status.height.0 == last_final && status.phase == Phase::Running {
+        let has_all_on_offer =
+            || peers.iter().all(|it| it.history_start().unwrap() >= store.history_start().unwrap());
+        if !stormy
+            && status.height.0 == last_final
+            && status.phase == Phase::Running
+            && (!is_late || has_all_on_offer())
+        {
             finished.get_or_insert(now + 100);
         }
         assert!(
@@ -334,10 +343,19 @@ fn run(seed: u64, is_long: bool, seen: &mut BTreeMap<&'static str, u32>) {
 
 #[test]
 fn it_is_level_and_running_once_the_storm_is_over() {
+    run_seeds(false);
+}
+
+#[test]
+fn an_archive_among_peers_that_prune_ends_with_every_body_that_any_of_them_has() {
+    run_seeds(true);
+}
+
+fn run_seeds(is_late: bool) {
     let number = |name, or| std::env::var(name).map_or(or, |it| it.parse().unwrap());
     let (first, mut seen, mut failed) = (number("FIRST_SEED", 0), BTreeMap::new(), Vec::new());
     for seed in first..first + number("SEEDS", 50) {
-        let run = std::panic::AssertUnwindSafe(|| run(seed, number("LONG", 0) == 1, &mut seen));
+        let run = std::panic::AssertUnwindSafe(|| run(seed, number("LONG", 0) == 1, is_late, &mut seen));
         failed.extend(std::panic::catch_unwind(run).err().map(|_| seed));
     }
     println!("{seen:?}");

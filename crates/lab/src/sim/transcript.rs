@@ -56,6 +56,7 @@ impl Transcript {
             Output::Admitted { ticket, results } => format!("admitted {ticket} {results:?}"),
             Output::Reported(block) => format!("reported {:?}", block.proof.header.checkpoint()),
             Output::Skipped { header, .. } => format!("skipped {:?}", header.checkpoint()),
+            Output::Lacking(lack) => format!("{lack:?}"),
             Output::Failed(failed) => format!("failed {failed:?}"),
             Output::Evidence(evidence) => format!("evidence {}", evidence.charges.len()),
             Output::SignedElsewhere(vote) => format!("signed elsewhere {vote:?}"),

@@ -6,6 +6,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
+use tessel_ledger::Transfers;
 use tessel_protocol::{Header, Height, Round, TrustedCheckpoint, Verified};
 
 use super::disk::Synced;
@@ -43,6 +45,15 @@ impl Blocks {
             (self.anchor, self.hole) = (Tip::new(&cx.chain, Some(header)), Some(hole));
         }
         Ok(())
+    }
+
+    /// Stores final blocks that a snapshot passed over. Like the blocks that it covers, they are never reported.
+    pub fn add_recovered(&mut self, blocks: Vec<(Arc<Header>, Bytes, Arc<Transfers>)>) {
+        if !blocks.is_empty() {
+            self.recovered_writes += 1;
+            let batch = self.disk.batch_then(Synced::Recovered);
+            blocks.into_iter().for_each(|(header, body, transfers)| batch.recover(header, body, transfers));
+        }
     }
 
     /// The round of the newest final header that is missing.

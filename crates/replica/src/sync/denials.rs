@@ -1,6 +1,6 @@
 //! When to give up on a body that peers say they have pruned, and pass over it by a snapshot.
 //!
-//! That leaves a hole in this node's history for good, and a denial cannot be checked.
+//! That leaves a hole in this node's history, which only an archive goes back to fill, and a denial cannot be checked.
 
 use std::collections::BTreeSet;
 

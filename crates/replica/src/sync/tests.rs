@@ -47,7 +47,7 @@ impl Behind {
     fn fetch(&mut self, after_ms: u64) -> Vec<(ValidatorId, Request)> {
         let Bench { cx, blocks, .. } = &mut self.bench;
         cx.now = cx.now + after_ms;
-        self.catch_up.fetch(cx, blocks, None);
+        self.catch_up.fetch(cx, blocks, None).unwrap();
         self.bench.effects().asked()
     }
 
@@ -222,7 +222,7 @@ fn the_last_final_state_is_wanted_only_while_the_chain_stands_still_and_peers_gi
         (cx.now, cx.limits.snapshot_interval_blocks, cx.limits.snapshot_gap_blocks) =
             (cx.now + after_ms, 4, 4);
         let height = node.catch_up.snapshot_wanted(cx, blocks);
-        node.catch_up.fetch(cx, blocks, height);
+        node.catch_up.fetch(cx, blocks, height).unwrap();
         height.map(|height| height.0)
     };
     let mut unanswered = Behind::among_many();
@@ -306,7 +306,7 @@ fn a_state_at_which_the_chain_stood_still_is_served_and_fetched_for_a_while_afte
     let mut node = Behind::among_many();
     node.bench.cx.limits.snapshot_gap_blocks = 4;
     node.bench.at(20, 0);
-    node.catch_up.fetch(&mut node.bench.cx, &node.bench.blocks, Some(Height(10)));
+    node.catch_up.fetch(&mut node.bench.cx, &node.bench.blocks, Some(Height(10))).unwrap();
     let next = fixture::header(&node.bench.cx.chain, node.headers.last(), 11);
     node.bench.offer(&next, &[]);
     node.bench.certify(next.link());

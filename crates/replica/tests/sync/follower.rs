@@ -10,7 +10,7 @@ use tessel_protocol::{Time, ValidatorId};
 use tessel_replica::{
     Description, FinalBlock, Input, Machine, Message, Output, Recipients, Replica, Request,
 };
-use tessel_replica::{Job, Role, Settings, Setup};
+use tessel_replica::{Job, Lack, Role, Settings, Setup};
 use tessel_store::{Change, Engine, Key, MemoryEngine, Order, Store, StoreError};
 
 use crate::history::{Block, History};
@@ -66,6 +66,7 @@ pub struct Follower<'a> {
     agenda: BTreeMap<Time, Vec<Input>>,
     worker_free: Time,
     pub reported: Vec<Arc<FinalBlock>>,
+    pub lacks: Vec<Lack>,
     /// Those whose own requests it has answered.
     pub served: Vec<ValidatorId>,
 }
@@ -96,6 +97,7 @@ impl<'a> Follower<'a> {
             agenda: BTreeMap::new(),
             worker_free: now,
             reported: Vec::new(),
+            lacks: Vec::new(),
             served: Vec::new(),
         }
     }
@@ -156,6 +158,7 @@ impl<'a> Follower<'a> {
                     self.schedule(self.now + SYNC_MS, Input::Written);
                 }
                 Output::Reported(block) => self.reported.push(block),
+                Output::Lacking(lack) => self.lacks.push(lack),
                 Output::Send { to: Recipients::One(peer), message } => match &*message {
                     Message::Ask(request) if !self.call(peer, request) => {}
                     Message::Ask(request) => {

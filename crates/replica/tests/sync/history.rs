@@ -77,6 +77,14 @@ impl History {
         store
     }
 
+    /// The store of a node that keeps the bodies from this height on.
+    pub fn store_from(&self, height: u32) -> Store {
+        let (store, mut batch) = (self.store(), Batch::default());
+        batch.prune(Height(height));
+        store.write(batch).unwrap();
+        store
+    }
+
     /// Brings a store up to a slot.
     pub fn publish(&self, store: &Store, last: Slot) {
         let applied = store.applied().unwrap().map_or(0, |tip| tip.height.0 as usize);

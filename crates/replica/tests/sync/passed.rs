@@ -1,0 +1,86 @@
+//! An archive that comes back too late for some bodies still gets all the others.
+
+use std::ops::RangeInclusive;
+use std::sync::atomic::Ordering::Relaxed;
+
+use tessel_protocol::{Height, Slot};
+use tessel_replica::{Lack, Request, Source};
+use tessel_store::Store;
+
+use crate::follower::{ARCHIVE, Follower};
+use crate::history::History;
+use crate::{MINUTE_MS, small, with_blocks};
+
+/// An archive that has followed the chain up to this height, and was then away until its end.
+fn away_since(history: &History, upstreams: u16, height: u32) -> Follower<'_> {
+    let (mut archive, store) = (Follower::new(history, upstreams, ARCHIVE), store_up_to(history, height));
+    archive.run(MINUTE_MS, |_, request| history.answer(&store, request));
+    assert_eq!(archive.height(), height);
+    archive
+}
+
+fn store_up_to(history: &History, height: u32) -> Store {
+    let store = History { blocks: Vec::new(), ..history.clone() }.store();
+    history.publish(&store, Slot(height));
+    store
+}
+
+/// It lacks these bodies alone, and finds the transfer of each of the others by its id.
+#[track_caller]
+fn assert_lacks(archive: &Follower, history: &History, lost: impl IntoIterator<Item = u32>) {
+    let (lost, state) = (Vec::from_iter(lost), &history.blocks.last().unwrap().executed.state);
+    assert_eq!((archive.height() as usize, archive.holes()), (history.blocks.len(), lost.clone()));
+    assert_eq!(archive.store.history_start().unwrap().0, lost.last().map_or(1, |last| last + 1));
+    for block in history.blocks.iter().filter(|block| !lost.contains(&block.header.height.0)) {
+        let (height, ids) = (block.header.height, block.executed.transfers.ids());
+        assert_eq!(archive.store.locate(&ids[0]).unwrap(), [height]);
+        assert_eq!(archive.store.transfers(height, state).unwrap().unwrap().ids(), ids);
+    }
+}
+
+fn lack(heights: RangeInclusive<u32>, unheard: usize) -> Lack {
+    Lack { heights: Height(*heights.start())..=Height(*heights.end()), unheard }
+}
+
+#[test]
+fn it_fetches_what_any_upstream_still_has_names_the_rest_and_takes_that_when_it_turns_up() {
+    let history = History::new(small(), 100, |_| true);
+    let (mut archive, upstreams) = (away_since(&history, 2, 10), [70, 31].map(|it| history.store_from(it)));
+    archive.run(5 * MINUTE_MS, |peer, request| history.answer(&upstreams[usize::from(peer)], request));
+    assert_lacks(&archive, &history, 11..=30);
+    assert_eq!(archive.lacks, [lack(11..=30, 0)]);
+
+    let mut asked = 0;
+    archive.run(30 * MINUTE_MS, |peer, request| {
+        asked += u32::from(matches!(request, Request::Pieces { source: Source::Bodies, .. }));
+        history.answer(&upstreams[usize::from(peer)], request)
+    });
+    assert!(asked <= 20, "it asked {asked} times for what both had denied");
+
+    archive.restart();
+    archive.run(11 * MINUTE_MS, |peer, request| history.answer(&upstreams[0], request).filter(|_| peer == 0));
+    assert_eq!(archive.lacks[1..], [lack(11..=30, 1)]);
+    let whole = history.store();
+    archive
+        .run(MINUTE_MS, |peer, request| history.answer([&upstreams[0], &whole][usize::from(peer)], request));
+    assert_lacks(&archive, &history, []);
+}
+
+#[test]
+fn neither_a_power_cut_at_any_write_nor_false_bodies_cost_it_one() {
+    let history = History::new(small(), 60, |_| true);
+    let upstream = history.store_from(21);
+    for writes in 0..40 {
+        let mut archive = away_since(&history, 2, 10);
+        archive.round_trips_ms = vec![5, 100];
+        archive.disk.writes_left.store(writes, Relaxed);
+        archive.run(3 * MINUTE_MS, |peer, request| {
+            let answer = history.answer(&upstream, request)?;
+            Some(with_blocks(answer, |block| {
+                let is_false = peer == 0 && block.header.height <= Height(56);
+                block.body.iter_mut().filter(|_| is_false).for_each(|body| *body = vec![7; body.len()].into())
+            }))
+        });
+        assert_lacks(&archive, &history, 11..=20);
+    }
+}

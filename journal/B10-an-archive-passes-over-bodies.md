@@ -1,0 +1,15 @@
+# B10. An archive passed over bodies that its upstream still served
+
+**Seen.** An archive came back a little too late. It lost 1,589 bodies, of which its upstream still served 773, and said nothing.
+
+**Cause.** One denied body made it take the newest snapshot, and nothing ever went back.
+
+**Fix.** `sync/passed.rs` fetches the bodies before `history_start`, newest first, eight at a time. A worker checks each against its header, counts its nonces back from the
+present state, and checks the transfers' root. The store then indexes it and lowers `history_start` in the same write, so a restart needs no other note. A body that nobody gives is
+logged with the range of its gap, and asked for again for ever. Since `history_start` can now fall, the API reads it on both sides of a search before it trusts an absence.
+
+**Tests.** `crates/replica/tests/sync/passed.rs` has followers, with false bodies and a power cut at each write. `an_archive_among_peers_that_prune_ends_with_every_body_that_any_of_them_has`, in
+`storm.rs`, has validators too, and passed 1,000 seeds. `blackbox/disk/archive_skips.py` has real nodes.
+
+**Cost.** 8 bytes of memory for each account while a gap is open. When a first body arrives after a start, all later bodies are read once, to count the nonces. What peers prune while the
+archive is still on its way down is lost.
