@@ -2,7 +2,6 @@
 
 import asyncio
 import json
-import os
 import random
 import re
 import shutil
@@ -13,6 +12,7 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
+import machine
 from formats import Wallet
 from relay import Relay, gag
 
@@ -74,7 +74,8 @@ class Network:
         self.relay = Relay(self.nodes)
 
     def tessel(self, *arguments):
-        subprocess.run([self.program, *map(str, arguments)], check=True, stdout=subprocess.DEVNULL)
+        env = machine.environment_for(arguments)
+        subprocess.run([self.program, *map(str, arguments)], check=True, stdout=subprocess.DEVNULL, env=env)
 
     def add(self, name, number=None):
         self.nodes[name] = Node(name, number, self.folder / name, f"{self.subnet}.{len(self.nodes) + 1}")
@@ -138,6 +139,7 @@ class Network:
         self.announce(copy)
         self.back_up(name)
         shutil.copytree(self.nodes[name].home / "backup", copy.home / "data", dirs_exist_ok=True)
+        machine.copy_memory(self.nodes[name].home, copy.home)
         self.note("copied", node=copy.name)
         self.start(copy.name)
         return copy.name
@@ -195,6 +197,7 @@ class Network:
         shutil.copy(original.home / "validator.key", twin.home)
         await self.configure(twin)
         self.copy_disk(name, twin.home / "data")
+        machine.copy_memory(original.home, twin.home)
         return twin.name
 
     def each(self, action, names):
@@ -215,12 +218,13 @@ class Network:
         subprocess.run(["cc", "-shared", "-fPIC", "-O2", "-o", self.clock_library, source], check=True)
 
     def environment(self, node):
+        env = machine.environment(node.home)
         if not self.clock_library:
-            return None
+            return env
         offset = node.home / "clock-offset"
         if not offset.exists():
             offset.write_bytes(bytes(8))
-        return os.environ | {"LD_PRELOAD": str(self.clock_library), "CLOCK_OFFSET_FILE": str(offset)}
+        return env | {"LD_PRELOAD": str(self.clock_library), "CLOCK_OFFSET_FILE": str(offset)}
 
     def set_clock(self, offset_s, *names):
         for name in names:
@@ -241,6 +245,11 @@ class Network:
     def kill_all(self):
         self.kill(*(name for name, node in self.nodes.items() if node.process))
 
+    def close(self):
+        self.kill_all()
+        for node in self.nodes.values():
+            machine.reboot(node.home)
+
     def pause(self, *names):
         for node in self.each("pause", names):
             node.process.send_signal(signal.SIGSTOP)
@@ -252,6 +261,7 @@ class Network:
     def wipe(self, *names, part="data"):
         for node in self.each("replace_disk", names):
             shutil.rmtree(node.home / part)
+            machine.reboot(node.home)
 
     def scramble_record(self, *names):
         for node in self.each("scramble_record", names):
@@ -266,13 +276,14 @@ class Network:
     def back_up(self, *names):
         for name in names:
             self.pause(name)
-            self.copy_disk(name, self.nodes[name].home / "backup")
+            time.sleep(0.05)
+            machine.back_up(self.nodes[name].home)
             self.resume(name)
 
     def restore(self, *names):
-        self.wipe(*names)
-        for name in names:
-            subprocess.run(["cp", "-a", self.nodes[name].home / "backup", self.nodes[name].home / "data"], check=True)
+        """In the hardest form: an exact image, after a reboot."""
+        for node in self.each("replace_disk", names):
+            machine.restore(node.home)
 
     def history(self, verb, *names):
         """Exports or imports the signing history of stopped validators."""

@@ -648,5 +648,5 @@ async def play(story, tessel, folder, note):
         await STORIES[story](stage)
         await stage.clients.close()
     finally:
-        stage.net.kill_all()
+        stage.net.close()
     stage.net.note_votes()

@@ -787,3 +787,12 @@ A second reader **accepts it** as at least as strict. It still needs a skip with
 | Test | Change | Why |
 |---|---|---|
 | `an_archive_gives_up_history_only_when_every_upstream_has_denied_it` | The archive must end with 8 bodies missing, where it was 16 | Its upstreams have pruned 8. The other 8 were [B10](B10-an-archive-passes-over-bodies.md) |
+
+## Old disks in three forms (B1, B2)
+
+| Test | Change | Why |
+|---|---|---|
+| `no_case_left.rs` | Its four scripts are as they were. Each must hold with no reboot and in new files, and must still fail as an exact image | The third form is open |
+| `lab/tests/old_disks.rs` | The same, with 8 seeds of each story in each of two forms, for 60 or 200. The known failure takes the two stories that fail most often | Time. `OLD_DISK_SEEDS` runs more |
+| Drills and `blackbox` | Each node has a memory of its own. A restore keeps the record's file and drops the mirror, and a twin gets a copy of the mirror | A plain copy would now count as lost, which would make these tests easier |
+| `blackbox/old_disk.py` | It takes the form. Validator 3 gets its record before the start, and the chain need go on only with no reboot | Without a record it could never have ended a stall. A copy now waits |

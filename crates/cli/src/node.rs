@@ -10,7 +10,6 @@ use tessel_node::config::{CONFIG_FILE, KEY_FILE, LogFormat};
 use tessel_node::founding::{self, GENESIS_FILE, PEERS_FILE};
 use tessel_node::now;
 use tessel_node::{Config, Hooks, Keys};
-use tessel_protocol::Marks;
 
 use crate::printout::{Format, Printout};
 
@@ -61,11 +60,13 @@ impl Init {
         let udp = self.udp.unwrap_or(SocketAddr::from(([0, 0, 0, 0], port)));
         let mut config = Config { archive: self.archive, ..Config::validator(&network, udp, self.http) };
         config.validator.iter_mut().for_each(|validator| validator.address = self.address);
-        let mut signer = config.write(&self.home)?.open_signer(&chain)?;
-        if now() < chain.genesis().start {
-            // Nothing can have been signed for a chain that has not started.
-            signer.raise(Marks::default())?;
-        } else if signer.marks().is_none() {
+        let config = config.write(&self.home)?;
+        let mut signer = config.open_signer(&chain)?;
+        // Nothing can have been signed for a chain that has not started. A store shows that a node has run here.
+        if now() < chain.genesis().start && !config.store_path().exists() {
+            signer.found()?;
+        }
+        if signer.marks().is_none() {
             text += "\nThe chain has started, and this validator has no signing record. It will join a live chain by \
                      itself.\nIf you are moving it, run `tessel signer import` first. If the chain is waiting for it, \
                      see `tessel signer init --help`.";

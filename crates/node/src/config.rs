@@ -17,8 +17,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tessel_network::directory::Announcement;
-use tessel_protocol::{Chain, TrustedCheckpoint, Verified, json};
-use tessel_signer::{FileMedium, Signer};
+use tessel_protocol::{Chain, TrustedCheckpoint, ValidatorId, Verified, json};
+use tessel_signer::{FileMedium, Medium, Memory, SharedMemory, Signer};
 use tessel_store::Store;
 
 use crate::founding::{ACCOUNTS_FILE, GENESIS_FILE, PEERS_FILE};
@@ -28,6 +28,8 @@ pub const CONFIG_FILE: &str = "config.toml";
 pub const KEY_FILE: &str = "validator.key";
 const ARCHIVE_MARK: &str = "this store is an archive's, so it keeps every body. In config.toml, set archive = true, \
                             or else prune_archive = true to lose its old bodies for good\n";
+/// Names the folder for the signing record's mirror, in place of the usual ones.
+pub const MIRROR_VARIABLE: &str = "TESSEL_MIRROR_DIR";
 
 /// In the file, a relative path starts at the file's own folder.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -267,8 +269,33 @@ impl Config {
         let me = keys.validator(chain)?;
         files::create_folder(&self.data)?;
         let open = || {
-            Signer::open(Arc::clone(chain), me, Box::new(keys.vote_key()), Box::new(FileMedium::open(&path)?))
+            let (key, medium) = (Box::new(keys.vote_key()), Box::new(FileMedium::open(&path)?));
+            if !medium.id()?.is_known() {
+                tracing::warn!(
+                    "this file system cannot tell the signing record from a copy of it: use ext4 or XFS"
+                );
+            }
+            let memory = self.open_memory(chain, me)?;
+            let mut signer = Signer::open_mirrored(Arc::clone(chain), me, key, medium, memory)?;
+            self.retirement().complete(&mut signer)?;
+            anyhow::Ok(signer)
         };
         open().with_context(|| format!("cannot open the signing record {}", path.display()))
+    }
+
+    /// A machine with no memory to use is as one that reboots before every start. But a folder that was named must serve.
+    fn open_memory(&self, chain: &Chain, me: ValidatorId) -> Result<Option<Box<dyn Memory>>> {
+        let chosen = std::env::var_os(MIRROR_VARIABLE).map(PathBuf::from);
+        match SharedMemory::open(chosen.as_deref(), (chain.id(), me), &self.record_path()) {
+            Ok(memory) => Ok(Some(Box::new(memory))),
+            Err(error) if chosen.is_some() => Err(error).context(format!("cannot use {MIRROR_VARIABLE}")),
+            Err(error) => {
+                tracing::warn!(
+                    "the signing record has no mirror ({error}), so an old disk may pass for a new one: set \
+                     {MIRROR_VARIABLE} to a private folder on a tmpfs"
+                );
+                Ok(None)
+            }
+        }
     }
 }

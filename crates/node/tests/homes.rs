@@ -6,7 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use tessel_node::devnet::{self, Devnet, Plan};
 use tessel_node::founding::PeerAddress;
 use tessel_node::{Config, Hooks, Keys, Node, founding};
-use tessel_protocol::{Marks, Time, ValidatorId};
+use tessel_protocol::{Marks, Time, ValidatorId, fixture};
 
 const PLAN: Plan =
     Plan { seed: 7, validators: 3, wallets: 5, start: Time(1_000), slot_ms: 500, blocks_per_slot: 4 };
@@ -17,6 +17,28 @@ fn refusal(damage: impl FnOnce(&mut Config)) -> String {
     let mut config = Devnet::derive(PLAN).unwrap().write_local(folder.path()).unwrap().remove(0);
     damage(&mut config);
     format!("{:#}", Node::start(config, Hooks::default()).err().expect("the node started"))
+}
+
+#[test]
+fn a_copy_that_dies_as_it_finds_that_its_key_runs_twice_stays_retired() {
+    let said = refusal(|config| {
+        let chain = founding::read_chain(&config.genesis).unwrap().into();
+        config.open_signer(&chain).unwrap().retire(&fixture::finalize(3, 0)).unwrap();
+        // The file cannot be written at first, as on a full disk.
+        let obstacle = config.data.join("do-not-sign.new");
+        fs::create_dir(&obstacle).unwrap();
+        assert!(Node::start(config.clone(), Hooks::default()).is_err());
+        fs::remove_dir(obstacle).unwrap();
+        assert!(Node::start(config.clone(), Hooks::default()).is_err());
+
+        // Its operator can still bring it back, with no record.
+        let (file, aside) = (config.data.join("do-not-sign"), config.data.join("aside"));
+        fs::rename(&file, &aside).unwrap();
+        assert_eq!(config.open_signer(&chain).unwrap().marks(), None);
+        config.retirement().check().unwrap();
+        fs::rename(aside, file).unwrap();
+    });
+    assert!(said.contains("must not sign, because its key signed a vote on another machine"), "{said}");
 }
 
 #[test]

@@ -3,10 +3,12 @@
 //! An attestation's epochs are the source and target numbers of S5, a block's `slot` is its round,
 //! and `genesis_validators_root` is the chain's id. An export is the EIP's minimal form, which
 //! holds only the marks. An import takes either form, and keeps the highest of each number.
+//! One field is Tessel's own: `skipped_round`, the highest skip vote that the record has noted.
 
 use serde::{Deserialize, Serialize};
 use tessel_protocol::{Chain, Marks, Round, ValidatorId, decimal};
 
+use crate::history::{History, Loss};
 use crate::{Signer, SignerError};
 
 const FORMAT_VERSION: &str = "5";
@@ -51,6 +53,8 @@ struct KeyHistory {
     pubkey: String,
     signed_blocks: Vec<SignedBlock>,
     signed_attestations: Vec<SignedAttestation>,
+    #[serde(default, with = "decimal", skip_serializing_if = "is_zero")]
+    skipped_round: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -65,6 +69,14 @@ struct SignedAttestation {
     source_epoch: u64,
     #[serde(with = "decimal")]
     target_epoch: u64,
+}
+
+fn is_zero(number: &u64) -> bool {
+    *number == 0
+}
+
+fn round_of(number: u64) -> Result<Round, InterchangeError> {
+    number.try_into().map(Round).map_err(|_| InterchangeError::OutOfRange(number))
 }
 
 fn root_of(chain: &Chain) -> String {
@@ -84,7 +96,7 @@ impl Interchange {
         serde_json::to_string_pretty(self).expect("strings and lists are always JSON")
     }
 
-    fn marks_of(&self, chain: &Chain, validator: ValidatorId) -> Result<Marks, InterchangeError> {
+    fn history_of(&self, chain: &Chain, validator: ValidatorId) -> Result<History, InterchangeError> {
         let Metadata { interchange_format_version: version, genesis_validators_root: root } = &self.metadata;
         if version != FORMAT_VERSION {
             return Err(InterchangeError::Version(version.clone()));
@@ -95,29 +107,43 @@ impl Interchange {
         let pubkey = pubkey_of(chain, validator);
         let mut joined = None;
         for history in self.data.iter().filter(|history| history.pubkey.eq_ignore_ascii_case(&pubkey)) {
-            joined = Some(history.marks()?.join(joined.unwrap_or_default()));
+            joined = Some(history.read()?.join(joined.unwrap_or_default()));
         }
         joined.ok_or(InterchangeError::NotListed)
     }
 }
 
 impl KeyHistory {
-    fn marks(&self) -> Result<Marks, InterchangeError> {
+    fn read(&self) -> Result<History, InterchangeError> {
         let votes = &self.signed_attestations;
         let source = votes.iter().map(|vote| vote.source_epoch).max().unwrap_or(0);
         let target = votes.iter().map(|vote| vote.target_epoch).max().unwrap_or(0);
         let round = self.signed_blocks.iter().map(|signed| signed.slot).max().unwrap_or(0);
         let highest = source.max(target);
         u32::try_from(highest / 2).map_err(|_| InterchangeError::OutOfRange(highest))?;
-        let proposal = Round(round.try_into().map_err(|_| InterchangeError::OutOfRange(round))?);
-        Ok(Marks { source, target, proposal })
+        let marks = Marks { source, target, proposal: round_of(round)? };
+        Ok(History { marks, skipped: round_of(self.skipped_round)?, ..History::default() })
     }
 }
 
 impl Signer {
-    /// The marks, for another machine. This machine must never sign again afterwards.
+    /// Gives the record up, since it is old as soon as another machine signs. It can still be exported.
+    pub fn hand_over(&mut self) -> Result<(), SignerError> {
+        let history = self.exported()?;
+        self.record.save(history.given_up(Loss::Exported, history.marks))
+    }
+
+    /// An export may be repeated, since its file may not have been written.
+    fn exported(&self) -> Result<History, SignerError> {
+        match self.record.history() {
+            Err(SignerError::NoRecord) if self.loss() == Some(Loss::Exported) => Ok(self.record.salvaged()),
+            history => history.copied(),
+        }
+    }
+
+    /// The marks, for another machine. Call [`Self::hand_over`] before they leave the process.
     pub fn export(&self) -> Result<Interchange, SignerError> {
-        let Marks { source, target, proposal } = self.record.history()?.marks;
+        let History { marks: Marks { source, target, proposal }, skipped, .. } = self.exported()?;
         let history = KeyHistory {
             pubkey: pubkey_of(self.chain(), self.id()),
             signed_blocks: vec![SignedBlock { slot: proposal.0.into() }],
@@ -126,6 +152,7 @@ impl Signer {
                 source_epoch: source,
                 target_epoch: target.max(source),
             }],
+            skipped_round: skipped.0.into(),
         };
         let metadata = Metadata {
             interchange_format_version: FORMAT_VERSION.into(),
@@ -136,11 +163,11 @@ impl Signer {
 
     /// Raises the marks over all that `history` lists for this key, and returns them. It never lowers one.
     pub fn import(&mut self, history: &Interchange) -> Result<Marks, InterchangeError> {
-        let marks = history.marks_of(self.chain(), self.id())?;
+        let history @ History { marks, .. } = history.history_of(self.chain(), self.id())?;
         if let Some(lacks) = self.record.lacks().filter(|&lacks| marks.join(lacks) != marks) {
             return Err(InterchangeError::TooOld { lacks });
         }
-        self.raise(marks)?;
+        self.record.raise(history)?;
         Ok(self.marks().ok_or(SignerError::NoRecord)?)
     }
 }

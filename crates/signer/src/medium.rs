@@ -5,8 +5,8 @@ use std::io::{self, Read, Seek, SeekFrom};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
-use crate::SignerError;
 use crate::record::RECORD_BYTES;
+use crate::{FileId, SignerError};
 
 /// One small file. Until `sync` returns, any part of any write may be lost to a power cut.
 pub trait Medium: Send {
@@ -15,6 +15,10 @@ pub trait Medium: Send {
     /// Writes at an offset, making the file longer if need be.
     fn write_at(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn sync(&mut self) -> io::Result<()>;
+    /// Which file this is, as far as that can be told.
+    fn id(&self) -> io::Result<FileId> {
+        Ok(FileId::default())
+    }
 }
 
 /// A file that only its owner can read, locked for as long as this value lives.
@@ -33,7 +37,8 @@ impl FileMedium {
             Err(TryLockError::WouldBlock) => return Err(SignerError::Locked(path)),
             Err(TryLockError::Error(error)) => return Err(error.into()),
         }
-        // The file's name, and its folder's, must outlast a power cut as well as its content does.
+        // The file's inode, its name and its folder's must outlast a power cut as well as its content does.
+        file.sync_all()?;
         for folder in folder.ancestors().take(2) {
             File::open(folder)?.sync_all()?;
         }
@@ -55,6 +60,10 @@ impl Medium for FileMedium {
 
     fn sync(&mut self) -> io::Result<()> {
         self.0.sync_data()
+    }
+
+    fn id(&self) -> io::Result<FileId> {
+        FileId::of(&self.0)
     }
 }
 

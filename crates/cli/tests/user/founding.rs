@@ -77,6 +77,65 @@ fn a_validator_that_the_chain_needs_moves_with_its_history() {
     assert_eq!(status(&here)["culprits"], 0);
 }
 
+/// One disk of two is lost. Its node says what to run, and that ends the stall.
+#[test]
+fn known_b62_a_third_of_empty_disks_stall_the_chain_until_an_operator_acts() {
+    let (shell, addresses) = (Shell::new(), free_addresses(2).unwrap());
+    found(&shell, &addresses, -5);
+    // Each of v1's lives is as after a reboot.
+    let boots = tempfile::tempdir_in("/dev/shm").unwrap();
+    let start = |home: &str, boot: &str| {
+        let memory = format!("TESSEL_MIRROR_DIR={}", boots.path().join(boot).display());
+        shell.ok(&format!("{memory} signer init --home {home} --accept-risk"));
+        shell.start(&format!("{memory} node --home {home}"))
+    };
+    let (mut staying, mut unlucky) = (start("v0", "own"), start("v1", "first"));
+    let [here, there] = [0, 1].map(|number| format!("http://{}", addresses[number]));
+    let height = || shell.status(&here).1["height"].as_u64();
+    staying.wait_until(|| shell.answers(&here) && height() > Some(1));
+    unlucky.stop(Signal::SIGKILL);
+    fs::remove_dir_all(shell.path("v1/data")).unwrap();
+
+    unlucky = shell.start("node --home v1");
+    let says = |words| shell.answers(&there) && shell.status(&there).1.to_string().contains(words);
+    unlucky.wait_until(|| says("tessel signer init") || says("\"running\""));
+    assert!(
+        says("it has no signing record"),
+        "B62 is mended: make this an ordinary test, and take it out of the README's known issues"
+    );
+    unlucky.stop(Signal::SIGTERM);
+    let stalled_at = height();
+    // As its help says, a node that had not quite caught up needs the command once more.
+    let goes_on = |boot| {
+        start("v1", boot).wait_until(|| height() > stalled_at || says("lacks a vote"));
+        height() > stalled_at
+    };
+    assert!(["second", "third", "fourth"].into_iter().any(goes_on));
+}
+
+#[test]
+fn an_old_record_is_raised_with_no_setup_and_an_exported_one_counts_as_none() {
+    let shell = Shell::new();
+    found(&shell, &free_addresses(1).unwrap(), 3_600);
+    let (record, marks) =
+        (shell.path("v0/data/signing-record"), || shell.json("signer show --home v0")["marks"].take());
+    let blank = fs::read(&record).unwrap();
+    shell.ok("signer export --home v0 history.json");
+    fs::remove_file(shell.path("v0/data/do-not-sign")).unwrap();
+    assert!(marks().is_null());
+
+    let mut history = shell.read_json("history.json");
+    history["data"][0]["signed_attestations"][0]["target_epoch"] = "91".into();
+    shell.write("history.json", history);
+    shell.ok("signer import --home v0 history.json");
+    fs::write(&record, blank).unwrap();
+    assert_eq!(marks()["target"], 91);
+    // The chain has not started by this clock, though the key has signed.
+    fs::remove_dir_all(shell.path("v0/data")).unwrap();
+    fs::remove_file(shell.path("v0/config.toml")).unwrap();
+    assert_eq!(shell.json("init --home v0 --network net")["marks"]["target"], 91);
+}
+
 #[test]
 fn a_signing_record_moves_and_is_never_lowered() {
     let shell = Shell::new();

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
+use std::os::unix::fs::DirBuilderExt;
 use std::process::{Child, Command, Stdio};
 use std::{os::unix::process::CommandExt, path::Path};
 
@@ -10,6 +11,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::sys::wait::{Id, WaitPidFlag, waitid};
 use nix::unistd::Pid;
 use rayon::prelude::*;
+use tessel_node::config::MIRROR_VARIABLE;
 use tessel_protocol::{Time, ValidatorId};
 use tessel_replica::{Event, TraceLine};
 use walkdir::WalkDir;
@@ -19,7 +21,7 @@ use super::site::Site;
 use crate::clock;
 use crate::conditions::{Conditions, Instance};
 use crate::record::{Entry, Fact};
-use crate::scenario::{Action, Fault};
+use crate::scenario::{Action, Fault, Restore};
 
 pub struct Fleet<'a> {
     site: &'a Site,
@@ -106,6 +108,8 @@ impl Drop for Fleet<'_> {
             .iter()
             .flat_map(|member| &member.processes)
             .for_each(|process| process.signal(Signal::SIGKILL));
+        self.members.clear();
+        _ = remove(&self.site.memories());
     }
 }
 
@@ -123,11 +127,26 @@ impl Member<'_> {
             self.processes.clear();
         }
         let (disk, copy) = (self.site.disk(self.instance(0)), self.site.disk_copy(self.id));
+        if action.reboots() {
+            remove(&self.site.memory(self.instance(0)))?;
+        }
+        // An exact image has the record in the very file that it was in. A second name keeps that file for it.
+        let (record, inode) =
+            (self.site.config(self.instance(0)).record_path(), copy.with_extension("inode"));
         match action {
-            Action::SnapshotDisk { .. } => return self.copy_disk(&copy),
+            Action::SnapshotDisk { .. } => {
+                self.copy_disk(&copy)?;
+                _ = fs::remove_file(&inode);
+                return if record.exists() { Ok(fs::hard_link(record, inode)?) } else { Ok(()) };
+            }
             Action::Wipe { .. } => remove(&disk)?,
-            Action::RestoreDisk { .. } => {
-                replace(&copy, &disk).context("restore_disk needs an earlier snapshot_disk")?
+            Action::RestoreDisk { form, .. } => {
+                replace(&copy, &disk).context("restore_disk needs an earlier snapshot_disk")?;
+                if *form == Restore::Image && inode.exists() && record.exists() {
+                    fs::write(&inode, fs::read(&record)?)?;
+                    fs::remove_file(&record)?;
+                    fs::hard_link(inode, record)?;
+                }
             }
             _ => return Ok(()),
         }
@@ -146,6 +165,11 @@ impl Member<'_> {
             let disk = self.site.disk(self.instance(twin));
             if twin > 0 && !disk.exists() {
                 self.copy_disk(&disk)?;
+                // Without the first one's mirror, it would count its record as lost.
+                let memory = self.site.memory(self.instance(0));
+                if memory.exists() {
+                    replace(&memory, &self.site.memory(self.instance(twin)))?;
+                }
             }
             self.processes.push(self.spawn(twin)?);
         }
@@ -183,6 +207,7 @@ impl Member<'_> {
         let mut command = Command::new("/proc/self/exe");
         command.arg0("tessel-lab").arg("validator").arg(self.site.file());
         command.args([self.id.to_string(), twin.to_string(), std::process::id().to_string()]);
+        command.env(MIRROR_VARIABLE, self.site.memory(self.instance(twin)));
         let child = command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(stderr).spawn();
         Ok(Process(child.with_context(|| format!("cannot start validator {}", self.id))?))
     }
@@ -221,7 +246,7 @@ fn replace(from: &Path, to: &Path) -> Result<()> {
         let entry = entry?;
         let target = to.join(entry.path().strip_prefix(from)?);
         if entry.file_type().is_dir() {
-            fs::create_dir(target)?
+            fs::DirBuilder::new().mode(0o700).create(target)?
         } else {
             fs::copy(entry.path(), target).map(drop)?
         }

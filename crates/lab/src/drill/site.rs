@@ -14,7 +14,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tessel_node::devnet::{self, Devnet};
 use tessel_node::{Config, founding};
-use tessel_protocol::ValidatorId;
+use tessel_protocol::{Hash, ValidatorId};
 
 use super::layout::Layout;
 use crate::conditions::Instance;
@@ -55,6 +55,17 @@ impl Site {
 
     pub fn disk_copy(&self, validator: ValidatorId) -> PathBuf {
         devnet::home(&self.data, validator).join("copy")
+    }
+
+    /// Stands for the memory of the site's machines, for as long as this process lives.
+    pub fn memories(&self) -> PathBuf {
+        let site = Hash::of("tessel/drill-site", &self.data.as_os_str().as_encoded_bytes());
+        format!("/dev/shm/tessel-drill-{}-{site}", std::process::id()).into()
+    }
+
+    /// Where a copy of a validator has its signer's mirror. Each is as on a machine of its own.
+    pub fn memory(&self, instance: Instance) -> PathBuf {
+        self.memories().join(Self::name(instance))
     }
 
     /// It lies outside the validator's disk, so that no fault takes it away.

@@ -81,7 +81,7 @@ impl Brink {
             0 => {
                 let validators = group(&self.present[..1]);
                 self.add(1_000, Action::SnapshotDisk { validators: validators.clone() });
-                self.add(at_ms, Action::RestoreDisk { validators });
+                self.add(at_ms, Action::restore_image(validators));
             }
             1 => {
                 // Slow disks leave more that is half written.

@@ -52,7 +52,7 @@ pub fn add(scenario: &mut Scenario, seed: u64, spare: &[ValidatorId], drifter: V
             add(lost_ms, Action::Wipe { validators: victim.clone() });
         } else {
             add(rng.random_range(0..back_ms), Action::SnapshotDisk { validators: victim.clone() });
-            add(lost_ms, Action::RestoreDisk { validators: victim.clone() });
+            add(lost_ms, Action::restore_image(victim.clone()));
         }
     }
     // The chain can usually do without it, so its silence would otherwise go unnoticed.

@@ -48,6 +48,8 @@ pub enum Action {
     },
     RestoreDisk {
         validators: Group,
+        #[serde(default, skip_serializing_if = "Restore::is_image")]
+        form: Restore,
     },
     /// Replaces the last partition. A validator that is on no side reaches everyone.
     Partition {
@@ -132,7 +134,38 @@ impl Fault {
     }
 }
 
+/// How an old disk comes back.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Restore {
+    /// Into new files, on a machine that still has the signer's mirror.
+    NoReboot,
+    /// Into new files, after a reboot.
+    Files,
+    /// Exactly, after a reboot. Nothing on the machine shows it.
+    #[default]
+    Image,
+}
+
+impl Restore {
+    fn is_image(&self) -> bool {
+        *self == Self::Image
+    }
+}
+
 impl Action {
+    pub fn restore_image(validators: Group) -> Self {
+        Self::RestoreDisk { validators, form: Restore::Image }
+    }
+
+    /// Whether the machine's memory is lost, and the signer's mirror with it.
+    pub fn reboots(&self) -> bool {
+        match self {
+            Self::RestoreDisk { form, .. } => *form != Restore::NoReboot,
+            _ => matches!(self, Self::PowerLoss { .. } | Self::Wipe { .. }),
+        }
+    }
+
     /// The validators that the action names.
     pub fn groups(&self) -> &[Group] {
         match self {
@@ -143,7 +176,7 @@ impl Action {
             | Self::PowerLoss { validators }
             | Self::Wipe { validators }
             | Self::SnapshotDisk { validators }
-            | Self::RestoreDisk { validators }
+            | Self::RestoreDisk { validators, .. }
             | Self::SlowDisk { validators, .. }
             | Self::SlowJobs { validators, .. }
             | Self::Mute { validators, .. }

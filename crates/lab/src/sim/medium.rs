@@ -4,7 +4,7 @@ use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use rand::{Rng, RngExt};
-use tessel_signer::Medium;
+use tessel_signer::{FileId, Medium};
 
 #[derive(Clone, Default)]
 struct File {
@@ -15,6 +15,7 @@ struct File {
     fuse: Option<u32>,
     blown: bool,
     syncs: u32,
+    born_ns: u64,
 }
 
 /// A handle on the file. The signer holds one and the simulator another.
@@ -26,9 +27,15 @@ impl FrailMedium {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// A copy of what a reader would see now, synced.
+    /// An exact image of what a reader would see now, synced.
     pub fn copy(&self) -> Self {
-        Self(Arc::new(Mutex::new(File { durable: self.file().content(), ..File::default() })))
+        let file = self.file();
+        Self(Arc::new(Mutex::new(File { durable: file.content(), born_ns: file.born_ns, ..File::default() })))
+    }
+
+    /// Makes this another file with the same content.
+    pub fn make_anew(&self) {
+        self.file().born_ns += 1;
     }
 
     /// Has the process die once `steps` more steps are done. Each write and each sync is a step.
@@ -87,6 +94,10 @@ fn overwrite(content: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
 }
 
 impl Medium for FrailMedium {
+    fn id(&self) -> io::Result<FileId> {
+        Ok(FileId { inode: 1, born_ns: 1 + self.file().born_ns })
+    }
+
     fn read(&mut self) -> io::Result<Vec<u8>> {
         Ok(self.file().content())
     }

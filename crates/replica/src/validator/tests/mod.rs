@@ -10,7 +10,7 @@ use tessel_consensus::Standing;
 use tessel_ledger::{Pool, PoolLimits};
 use tessel_protocol::fixture::{self, Credulous};
 use tessel_protocol::{Header, Marks, Round, Slot, ValidatorId, Vote};
-use tessel_signer::{MemoryMedium, Signer};
+use tessel_signer::{Loss, MemoryMedium, Signer};
 
 use super::Validator;
 use crate::event::Event;
@@ -94,6 +94,8 @@ impl Starter {
         let effects = self.bench.effects();
         self.events.extend(effects.events());
         self.signed_elsewhere |= effects.outputs.iter().any(|it| matches!(it, Output::SignedElsewhere(_)));
+        let is_retired = self.validator.signer.loss() == Some(Loss::SignedElsewhere);
+        assert_eq!(is_retired, self.signed_elsewhere, "the record itself says so, before the host is told");
         for sent in effects.sent() {
             if let (Recipients::Some(to), Message::Ask(Request::Status { nonce })) = sent {
                 (self.nonce, self.asked) = (*nonce, to.iter().map(|peer| peer.0).collect());

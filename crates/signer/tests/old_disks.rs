@@ -1,0 +1,182 @@
+//! Records in real files that come back old, with mirrors in real memory.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use tempfile::TempDir;
+use tessel_protocol::fixture::{Credulous, checkpoint, credulous_chain, finalize, justify};
+use tessel_protocol::{Certificate, Chain, Hash, Marks, Round, Signature, ValidatorId, encode};
+use tessel_signer::{FileMedium, Loss, MemoryMedium, SharedMemory, Signer};
+
+const ME: ValidatorId = ValidatorId(0);
+const HERE: &str = "data/record";
+
+/// Its disk is a tmpfs too, since that of the machine that runs the test may keep nothing to know a file by.
+struct Machine {
+    chain: Arc<Chain>,
+    folder: TempDir,
+}
+
+impl Machine {
+    /// It has voted in rounds 1 and 2. The backup is from between them.
+    fn with_backup() -> (Self, Vec<u8>) {
+        let machine = Self { chain: credulous_chain(1), folder: tempfile::tempdir_in("/dev/shm").unwrap() };
+        machine.open(HERE).found().unwrap();
+        machine.vote(HERE, 1);
+        let backup = fs::read(machine.path(HERE)).unwrap();
+        machine.vote(HERE, 2);
+        (machine, backup)
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    fn open(&self, name: &str) -> Signer {
+        let (path, owner) = (self.path(name), (self.chain.id(), ME));
+        let medium = Box::new(FileMedium::open(&path).unwrap());
+        let memory = Box::new(SharedMemory::open(Some(&self.path("memory")), owner, &path).unwrap());
+        Signer::open_mirrored(Arc::clone(&self.chain), ME, Box::new(Credulous), medium, Some(memory)).unwrap()
+    }
+
+    fn vote(&self, name: &str, round: u32) {
+        let (mut signer, vote) = (self.open(name), justify(round - 1, round, 0));
+        let certificate = Certificate { vote, signers: self.chain.only(ME), signature: Signature([0; 96]) };
+        signer.see_certificate(&certificate.verify(&self.chain).unwrap());
+        signer.sign_proposal(checkpoint(round, 0)).unwrap();
+        signer.sign_vote(vote).unwrap();
+        signer.sign_vote(finalize(round, 0)).unwrap();
+    }
+
+    fn reboot(&self) {
+        fs::remove_dir_all(self.path("memory")).unwrap();
+    }
+
+    /// Into a new file, as `tar` and `rsync` do it.
+    fn restore(&self, name: &str, backup: &[u8]) {
+        fs::write(self.path("draft"), backup).unwrap();
+        fs::rename(self.path("draft"), self.path(name)).unwrap();
+    }
+}
+
+fn after(round: u32) -> Option<Marks> {
+    Some(Marks::floor(Round(round), Round(round)))
+}
+
+#[test]
+fn with_no_reboot_an_old_record_is_raised_however_it_comes_back() {
+    let (machine, backup) = Machine::with_backup();
+    fs::write(machine.path(HERE), &backup).unwrap();
+    assert_eq!(machine.open(HERE).marks(), after(2), "over the old file");
+    fs::write(machine.path(HERE), &backup).unwrap();
+    fs::rename(machine.path("data"), machine.path("renamed")).unwrap();
+    assert_eq!(machine.open("renamed/record").marks(), after(2), "and renamed");
+
+    machine.vote("renamed/record", 3);
+    fs::create_dir(machine.path("data")).unwrap();
+    machine.restore(HERE, &backup);
+    assert_eq!(machine.open(HERE).marks(), after(3), "where the mirror is stale");
+    machine.restore("elsewhere", &backup);
+    assert!(machine.open("elsewhere").sign_vote(justify(2, 3, 0)).is_ok(), "the last votes can be repeated");
+    machine.reboot();
+    assert_eq!(machine.open(HERE).marks(), after(3), "it was raised for good");
+}
+
+#[test]
+fn a_record_that_is_founded_again_begins_at_the_mirror() {
+    let (machine, backup) = Machine::with_backup();
+    fs::remove_file(machine.path(HERE)).unwrap();
+    assert_eq!(machine.open(HERE).marks(), None);
+    for name in [HERE, "elsewhere"] {
+        machine.open(name).found().unwrap();
+        assert_eq!(machine.open(name).marks(), after(2));
+    }
+    machine.reboot();
+    machine.restore(HERE, &backup);
+    machine.open(HERE).found().unwrap();
+    assert_eq!(machine.open(HERE).marks(), None, "a copy stays lost");
+}
+
+#[test]
+fn after_a_reboot_a_copy_is_lost_until_it_is_vouched_for() {
+    let (machine, backup) = Machine::with_backup();
+    let history = machine.open(HERE).export().unwrap();
+    machine.reboot();
+    machine.restore(HERE, &backup);
+    for life in 0..4 {
+        let signer = machine.open(HERE);
+        assert_eq!((signer.marks(), signer.loss()), (None, Some(Loss::Copied)));
+        assert!(signer.export().is_err() && signer.mirrored().is_none());
+        match life {
+            0 => machine.restore(HERE, &backup),
+            1 => machine.reboot(),
+            _ => {}
+        }
+    }
+    machine.open(HERE).import(&history).unwrap();
+    machine.reboot();
+    assert_eq!(machine.open(HERE).marks(), after(2));
+}
+
+#[test]
+fn a_mirror_does_not_vouch_for_a_copy_that_has_been_further_elsewhere() {
+    let ((here, _), (there, _)) = (Machine::with_backup(), Machine::with_backup());
+    there.vote(HERE, 3);
+    here.restore(HERE, &fs::read(there.path(HERE)).unwrap());
+    assert_eq!(here.open(HERE).loss(), Some(Loss::Copied));
+}
+
+#[test]
+fn a_reboot_a_rename_a_link_or_a_new_mode_is_no_copy() {
+    let (machine, _) = Machine::with_backup();
+    machine.reboot();
+    fs::set_permissions(machine.path(HERE), PermissionsExt::from_mode(0o640)).unwrap();
+    fs::hard_link(machine.path(HERE), machine.path("link")).unwrap();
+    fs::rename(machine.path("data"), machine.path("renamed")).unwrap();
+    for name in ["renamed/record", "link"] {
+        assert_eq!(machine.open(name).marks(), after(2));
+    }
+}
+
+#[test]
+fn only_a_start_that_has_made_sure_leaves_a_floor_and_only_until_the_reboot() {
+    let (machine, _) = Machine::with_backup();
+    assert_eq!(machine.open(HERE).mirrored(), None);
+    machine.open(HERE).mirror_floor(after(9).unwrap()).unwrap();
+    assert_eq!(machine.open(HERE).mirrored(), after(9));
+    machine.reboot();
+    assert_eq!(machine.open(HERE).mirrored(), None);
+}
+
+#[test]
+fn an_export_gives_up_the_record_and_its_backups_and_carries_the_skip_vote() {
+    let (machine, backup) = Machine::with_backup();
+    machine.open(HERE).note_skip(Round(20)).unwrap();
+    machine.open(HERE).hand_over().unwrap();
+    fs::write(machine.path(HERE), backup).unwrap();
+    assert_eq!(machine.open(HERE).marks(), None);
+    machine.reboot();
+    assert_eq!(machine.open(HERE).loss(), Some(Loss::Exported));
+    let history = machine.open(HERE).export().unwrap();
+    for name in ["new", HERE] {
+        machine.open(name).import(&history).unwrap();
+        let signer = machine.open(name);
+        assert_eq!((signer.marks(), signer.skipped()), (after(2), Round(20)));
+    }
+}
+
+#[test]
+fn a_record_of_version_4_is_read() {
+    let (chain, medium) = (credulous_chain(1), MemoryMedium::default());
+    medium.bytes().resize(4 * 4096, 0);
+    for number in [1u64, 2] {
+        let mut content = encode(&(4u32, number, chain.id(), ME, after(7).unwrap()));
+        content.resize(272, 0);
+        let stamp = &Hash::of("tessel/record-stamp", &number).0[..8];
+        let cell = [stamp, &content, &Hash::of("tessel/record", &content).0, stamp].concat();
+        medium.bytes()[number as usize % 2 * 4096..][..cell.len()].copy_from_slice(&cell);
+    }
+    assert_eq!(Signer::open(chain, ME, Box::new(Credulous), Box::new(medium)).unwrap().marks(), after(7));
+}
