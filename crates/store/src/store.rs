@@ -8,6 +8,7 @@ use tessel_ledger::State;
 use tessel_protocol::{ChainId, Checkpoint, Hash, Height, Round, encode};
 
 use crate::batch::Step;
+use crate::timed::Timed;
 use crate::transaction::{Tips, Transaction};
 use crate::{Batch, DiskEngine, Engine, StoreError, key, snapshot};
 
@@ -47,7 +48,7 @@ impl Store {
             }
         }
         let writer = Arc::new(Mutex::new(Writer { threaded, saving: None }));
-        Ok(Self { engine, writer, chain, trees: Arc::default() })
+        Ok(Self { engine: Arc::new(Timed(engine)), writer, chain, trees: Arc::default() })
     }
 
     pub(crate) fn engine(&self) -> &(dyn Engine + 'static) {

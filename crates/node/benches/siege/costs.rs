@@ -46,11 +46,11 @@ pub fn print(_: &mut Table) {
             format!("the inbox, decoding and a step with no work, for a {name} of {} bytes", encoded.len());
         time(&what, 1_000, || {
             let (lane, bytes) = (Lane::of_encoded(&encoded), encoded.len());
-            inbox.post(Mail { from, lane, bytes, content: &[] as &[u8] }, Duration::ZERO);
+            inbox.post(Mail { from, lane, bytes, content: &[] as &[u8] });
             let Some(Next::Mail(_)) = inbox.take(Duration::ZERO) else { unreachable!() };
             let message = borsh::from_slice::<Message>(&encoded).unwrap().into();
             replica.handle(tessel_node::now(), Input::Message { from, message }, &mut Vec::new()).unwrap();
-            inbox.charge(from, Duration::ZERO, Duration::ZERO);
+            inbox.charge(from, lane, Duration::ZERO, Duration::ZERO);
         });
     }
 }

@@ -155,3 +155,21 @@ fn a_follower_hands_the_fork_to_each_upstream_in_every_slot_until_that_one_has_h
     cx.peers = validators;
     assert_eq!(slot(&mut follower, &mut cx), [], "a validator's peers ask it");
 }
+
+/// An upstream can answer each request with another such status.
+#[test]
+fn a_peer_that_keeps_claiming_more_evidence_is_asked_once_in_a_slot() {
+    let ((mut accuser, mut cx), blocks) = (accuser(), Bench::new().blocks);
+    let (standing, best) = (Standing::NoRecord, Arc::default());
+    let mut status =
+        PeerStatus { nonce: 0, standing, best, askers_vote: None, charges: 9, culprits: 9, halted: false };
+    for _slot in 0..2 {
+        for halted in [false, true] {
+            status.halted = halted;
+            (0..100).for_each(|_| accuser.on_status(&mut cx, PEER, &status));
+            accuser.on_status(&mut cx, ValidatorId(2), &status);
+            assert_eq!(Effects::take(&mut cx).sent().len(), 2);
+        }
+        accuser.enter(&blocks);
+    }
+}
