@@ -8,6 +8,7 @@ use tessel_protocol::{Signature, SignedTransfer, Signers, Slot, Time, Transfer, 
 use tessel_protocol::{ValidatorEntry, Verified, WalletSignature, bls};
 
 pub const RICH_BALANCE: u64 = 1_000_000_000;
+const LEAST_FEES: Fees = Fees { least: 1, opening: 0 };
 
 /// A transfer's signature is its id, twice. It still binds every field.
 struct Echo;
@@ -58,21 +59,25 @@ impl Node {
     }
 
     pub fn with_limits(wallets: u32, balance: u64, limits: PoolLimits) -> Self {
-        Self::found(wallets, balance, limits, Fees { least: 1, opening: 0 })
+        Self::found(16, wallets, balance, limits, LEAST_FEES)
+    }
+
+    pub fn among(validators: u16, wallets: u32) -> Self {
+        Self::found(validators, wallets, RICH_BALANCE, PoolLimits::default(), LEAST_FEES)
     }
 
     /// On the other chains here, an account is opened for the least fee.
     pub fn with_fees(wallets: u32, balance: u64, fees: Fees) -> Self {
-        Self::found(wallets, balance, PoolLimits::default(), fees)
+        Self::found(16, wallets, balance, PoolLimits::default(), fees)
     }
 
-    fn found(wallets: u32, balance: u64, limits: PoolLimits, fees: Fees) -> Self {
+    fn found(validators: u16, wallets: u32, balance: u64, limits: PoolLimits, fees: Fees) -> Self {
         let state = State::new(accounts(wallets, balance), 0).unwrap();
-        let entry = |i| ValidatorEntry {
+        let entry = |i: u16| ValidatorEntry {
             name: String::new(),
-            vote_key: bls::PublicKey([i; 48]),
+            vote_key: bls::PublicKey(std::array::from_fn(|at| i.to_le_bytes()[at % 2])),
             proof_of_possession: Signature([0; 96]),
-            network_key: NetworkKey([i; 32]),
+            network_key: NetworkKey(std::array::from_fn(|at| i.to_le_bytes()[at % 2])),
         };
         let genesis = Genesis {
             version: Genesis::VERSION,
@@ -83,7 +88,7 @@ impl Node {
             fees,
             supply: u64::from(wallets) * balance,
             state: state.summary(),
-            validators: (0..16).map(entry).collect(),
+            validators: (0..validators).map(entry).collect(),
         };
         let chain = Chain::with_scheme(genesis, Box::new(Echo)).unwrap();
         let pool = Pool::new(&chain, limits, state.clone(), Slot(0));

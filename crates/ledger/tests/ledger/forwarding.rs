@@ -162,3 +162,46 @@ fn transfers_that_are_parked_within_credit_do_not_take_all_renewals() {
     }
     assert_eq!(renewed, [true; 12]);
 }
+
+/// A node among 1,200, whose clients send 100 transfers a second for so long, while its round lasts.
+fn stalled(seconds: u64, leaders: &[ValidatorId]) -> Node {
+    let mut node = Node::among(1_200, 2);
+    node.pool.aim(Round(1), leaders);
+    for second in 0..seconds {
+        (0..100).for_each(|nonce| node.submit(1, 100 * second + nonce).unwrap());
+        node.now = node.now + 1_000;
+        node.pool.forward(node.now).iter().for_each(|it| node.pool.acknowledge(it.to, it.batch));
+        node.drain();
+    }
+    node
+}
+
+/// What [`SECOND`] is sent for a round.
+fn sent_for(node: &mut Node, round: u32) -> usize {
+    node.pool.aim(Round(round), &[SECOND]);
+    node.pool.renew(&[]);
+    node.pool.check().unwrap();
+    count(&node.drain(), SECOND)
+}
+
+#[test]
+fn what_a_leader_is_sent_after_a_stall_does_not_grow_with_the_backlog() {
+    // The next round's leader, one who takes an absent leader's place, and the first after all were absent.
+    for (leaders, round) in [(&[FIRST][..], 2), (&[FIRST], 1), (&[], 1), (&[], 2)] {
+        for seconds in [20, 100] {
+            let sent = sent_for(&mut stalled(seconds, leaders), round);
+            assert!(
+                (300..=1_000).contains(&sent),
+                "{sent} for round {round}, after {seconds} s with {leaders:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_burst_is_sent_again_whole_after_one_lost_round_but_not_after_each_of_many() {
+    let mut node = Node::among(1_200, 2);
+    (0..4_096).for_each(|nonce| node.submit(1, nonce).unwrap());
+    let sent = Vec::from_iter((1..=10).map(|round| sent_for(&mut node, round)));
+    assert_eq!(sent, [4_096, 4_096, 2_048, 1_024, 512, 256, 128, 64, 64, 64]);
+}

@@ -209,3 +209,15 @@ fn a_node_says_which_of_its_clients_transfers_it_expects_to_run() {
     mempool.forward(&mut bench.cx, &bench.blocks);
     assert!(matches!(bench.effects().sent()[..], [(_, Message::Transfers { due: 0b011, .. })]));
 }
+
+#[test]
+fn a_former_leader_spends_nothing_on_transfers_until_it_leads_soon_again() {
+    let (mut mempool, mut bench) = mempool();
+    let signed = transfer(&bench, 0);
+    mempool.on_transfers(&mut bench.cx, &bench.blocks, Phase::Running, PEER, 6, (&[signed], &[0], 1));
+    bench.effects();
+    mempool.set_leads_soon(false);
+    assert!(receive(&mut mempool, &mut bench, Phase::Running, signed).is_empty());
+    mempool.set_leads_soon(true);
+    assert_eq!(receive(&mut mempool, &mut bench, Phase::Running, signed).run_jobs().len(), 1);
+}
