@@ -116,3 +116,6 @@ Each bug has a number and an entry: how it showed, its cause, its fix, its test,
 | [B4](B04-a-move-leaves-a-record.md) | A move left behind an old record that counted as healthy | Fixed |
 | [B5](B05-killed-as-it-retires.md) | A copy that was killed as it found that its key runs twice signed again | Fixed |
 | [B62](B62-a-third-of-empty-disks.md) | A third of empty disks stall the chain until an operator acts | Open |
+| [B35](B35-old-certificates-for-free.md) | Old certificates kept the core thread on a slow disk for free, so nobody was paid | Fixed |
+| [B50](B50-transfers-make-leaders-deaf.md) | A burst of transfers made coming leaders deaf, and nothing was final | Fixed |
+| [B51](B51-forwarding-in-a-stall.md) | After a stall, the nodes' own forwarding kept finality stopped | Fixed |

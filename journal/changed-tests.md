@@ -796,3 +796,10 @@ A second reader **accepts it** as at least as strict. It still needs a skip with
 | `lab/tests/old_disks.rs` | The same, with 8 seeds of each story in each of two forms, for 60 or 200. The known failure takes the two stories that fail most often | Time. `OLD_DISK_SEEDS` runs more |
 | Drills and `blackbox` | Each node has a memory of its own. A restore keeps the record's file and drops the mirror, and a twin gets a copy of the mirror | A plain copy would now count as lost, which would make these tests easier |
 | `blackbox/old_disk.py` | It takes the form. Validator 3 gets its record before the start, and the chain need go on only with no reboot | Without a record it could never have ended a stall. A copy now waits |
+## The inbox's lanes
+
+| Test | Change | Why |
+|---|---|---|
+| The meter's bound on colluders | Its code is the same, but it goes by lane. So forwarded transfers and `Received` are now held to 4 s of colluders' work, as votes are, and no longer to the 0.5 s of shards | [B50](B50-transfers-make-leaders-deaf.md): they must go after votes, and so after forged certificates. This is weaker for transfers, and the same for all else |
+| `old_certificates.rs`, and `one_upstream_cannot_hold_a_follower_back_with_statuses` | Removed, after they had failed without the fix and passed with it | They went by the clock and took minutes. [B35](B35-old-certificates-for-free.md) names the three that count work in their place |
+| Findings 18 and 19 of `xtask/refind.toml` | The same two faults, planted in the new code | The lines that they quoted are gone |

@@ -1,0 +1,19 @@
+# B50. A burst of transfers made coming leaders deaf
+
+**Seen.** 22 validators on four cores got twice the peak for 25 s. Nothing was final for 24 to 35 s, and a quarter to a half of the transfers were never paid.
+
+**Cause.** Forwarded transfers shared the inbox's first lane with shards, so a coming leader read thousands of them before any ping or certificate. It was taken for absent, the next leader
+was sent the same, and each former leader went on checking transfers for a round that was over.
+
+**Fix.** Transfers and their acknowledgments have a lane of their own, after clients and history. Each lane has its own accounts, so a peer's transfers cannot put its votes in debt,
+and a peer whose votes are in debt still gets turns among transfers. A validator that leads none of the next ten rounds takes no transfers in, and drops those that it has not checked.
+[B51](B51-forwarding-in-a-stall.md) bounds what is sent.
+
+**Tests.** `a_ping_does_not_wait_for_a_backlog_of_forwarded_transfers` and `clients_and_transfers_do_not_shut_out_a_peer_that_is_in_debt` in `replica/src/inbox/tests.rs`, and
+`a_former_leader_spends_nothing_on_transfers_until_it_leads_soon_again` in `replica/src/mempool/tests.rs`.
+`scenarios/load/overload` and `overload-simulated` are the whole case, and take minutes, so CI runs neither.
+
+With seed 11 the drill kept every promise and paid all 345,000. The simulation's worst five slots paid 46,655 with seed 1, for 16 before.
+
+**Cost.** Each peer has one more share of the inbox, which is 20 MB for 399 colluders, and a credit in each lane. A transfer can now wait behind forged certificates, as a vote does.
+A backlog still drains slowly on processors with little to spare: the drill's p99 wait was up to 55 s.
