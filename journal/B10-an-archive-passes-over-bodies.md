@@ -8,8 +8,10 @@
 present state, and checks the transfers' root. The store then indexes it and lowers `history_start` in the same write, so a restart needs no other note. A body that nobody gives is
 logged with the range of its gap, and asked for again for ever. Since `history_start` can now fall, the API reads it on both sides of a search before it trusts an absence.
 
+At first a follower said `running` while it was still going back, and the black box caught it lacking 943 bodies that were on offer. It now says `catching_up` until then.
+
 **Tests.** `crates/replica/tests/sync/passed.rs` has followers, with false bodies and a power cut at each write. `an_archive_among_peers_that_prune_ends_with_every_body_that_any_of_them_has`, in
 `storm.rs`, has validators too, and passed 1,000 seeds. `blackbox/disk/archive_skips.py` has real nodes.
 
-**Cost.** 8 bytes of memory for each account while a gap is open. When a first body arrives after a start, all later bodies are read once, to count the nonces. What peers prune while the
+**Cost.** Such a follower serves later, by the time that the bodies take. 8 bytes of memory for each account while a gap is open. When a first body arrives after a start, all later bodies are read once, to count the nonces. What peers prune while the
 archive is still on its way down is lost.

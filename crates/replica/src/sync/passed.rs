@@ -33,6 +33,8 @@ pub(super) struct Passed {
     next: Option<(Height, Time)>,
     /// Since when nothing is asked for, and for how long.
     rest: Option<(Time, Duration)>,
+    /// A snapshot was taken, and since then no body has turned out to be beyond reach.
+    is_under_way: bool,
     is_at_worker: bool,
     rewound: Option<Rewound>,
     told: Option<Lack>,
@@ -54,7 +56,11 @@ enum Stage {
 
 impl Passed {
     pub fn on_skipped(&mut self) {
-        self.rest = None;
+        (self.rest, self.is_under_way) = (None, true);
+    }
+
+    pub fn is_under_way(&self) -> bool {
+        self.is_under_way
     }
 
     /// Starts the next job if it can, and returns what to ask for.
@@ -72,6 +78,7 @@ impl Passed {
         let &mut (_, since) = self.next.insert(self.next.filter(|it| it.0 == next).unwrap_or((next, cx.now)));
         let waited = cx.now.distance_to(since);
         self.move_window(cx, blocks, next)?;
+        self.is_under_way &= self.window.contains_key(&next);
         match self.window.get(&next) {
             None if next == Height(0) => (self.rest, self.rewound) = (Some((cx.now, Duration::MAX)), None),
             // It is before a trusted checkpoint, and its header has yet to come.
@@ -82,6 +89,7 @@ impl Passed {
                     self.tell(cx, blocks, next, peers.saturating_sub(denials))?;
                     self.rest =
                         (denials >= peers).then(|| (cx.now, waited.clamp(slot, PATIENCE_SLOTS * slot)));
+                    self.is_under_way = false;
                     self.window.clear();
                 }
             }

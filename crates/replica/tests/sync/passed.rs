@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering::Relaxed;
 
 use tessel_protocol::{Height, Slot};
-use tessel_replica::{Lack, Request, Source};
+use tessel_replica::{Lack, Machine, Phase, Request, Source};
 use tessel_store::Store;
 
 use crate::follower::{ARCHIVE, Follower};
@@ -46,14 +46,22 @@ fn lack(heights: RangeInclusive<u32>, unheard: usize) -> Lack {
 fn it_fetches_what_any_upstream_still_has_names_the_rest_and_takes_that_when_it_turns_up() {
     let history = History::new(small(), 100, |_| true);
     let (mut archive, upstreams) = (away_since(&history, 2, 10), [70, 31].map(|it| history.store_from(it)));
-    archive.run(5 * MINUTE_MS, |peer, request| history.answer(&upstreams[usize::from(peer)], request));
+    let (answer, end) = (
+        |peer, request: &_| history.answer(&upstreams[usize::from(peer)], request),
+        archive.now + 5 * MINUTE_MS,
+    );
+    while archive.now < end && (archive.height(), archive.replica.status().phase) != (100, Phase::Running) {
+        archive.run(10, answer);
+    }
+    assert_eq!(archive.replica.status().phase, Phase::Running);
     assert_lacks(&archive, &history, 11..=30);
     assert_eq!(archive.lacks, [lack(11..=30, 0)]);
 
+    archive.run(5 * MINUTE_MS, answer);
     let mut asked = 0;
     archive.run(30 * MINUTE_MS, |peer, request| {
         asked += u32::from(matches!(request, Request::Pieces { source: Source::Bodies, .. }));
-        history.answer(&upstreams[usize::from(peer)], request)
+        answer(peer, request)
     });
     assert!(asked <= 20, "it asked {asked} times for what both had denied");
 
