@@ -5,10 +5,8 @@
 // The one rule: a block's credits and its cursor are saved together or not at all. Here that is a file
 // replaced atomically. With a database, it is one transaction. Run one copy at a time.
 
-import { existsSync, readFileSync } from "node:fs";
-
 import { Client, type Cursor, loadChain } from "../src/index.js";
-import { save } from "./save.js";
+import { load, save } from "./save.js";
 
 interface Books {
   address: string;
@@ -25,10 +23,8 @@ if (!genesisFile || !address || !booksFile || urls.length === 0) {
 
 const chain = loadChain(genesisFile);
 const client = new Client(chain, urls, { onTrouble: (url, trouble) => console.error(`${url}: ${trouble}`) });
-const books: Books = existsSync(booksFile)
-  ? JSON.parse(readFileSync(booksFile, "utf8"))
-  : { address, cursor: chain.firstCursor, balances: {} };
-if (books.address !== address) throw new Error(`${booksFile} holds the books of ${books.address}`);
+const isOurs = (json: Partial<Books>) => json.address === address && !!json.cursor && !!json.balances;
+const books = load<Books>(booksFile, isOurs) ?? { address, cursor: chain.firstCursor, balances: {} };
 
 for await (const { deposits, cursor } of client.deposits(address, books.cursor)) {
   for (const { tag, amount } of deposits) {
@@ -36,7 +32,7 @@ for await (const { deposits, cursor } of client.deposits(address, books.cursor))
     books.balances[customer] = String(BigInt(books.balances[customer] ?? 0) + amount);
   }
   books.cursor = cursor;
-  save(booksFile, books);
+  save(booksFile, books, isOurs);
   for (const { id, tag, amount } of deposits)
     console.log(`credited ${amount} to ${tag ?? "untagged"} for ${id}`);
 }

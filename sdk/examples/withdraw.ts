@@ -3,12 +3,14 @@
 //   node dist/examples/withdraw.js GENESIS KEY_FILE TO AMOUNT ORDER URL...
 //
 // ORDER is your name for it, and its receipt goes to ORDER.receipt. The queue is kept in KEY_FILE.queue. Exits 0
-// if the order is paid, 1 if it is not paid yet and stays in the queue, and 2 for a mistake in the arguments.
+// if the order is paid, 1 if it is not known to be paid and stays in the queue, 2 if this run ordered nothing, as
+// for a mistake in the arguments, and 3 if the order is paid but its receipt could not be saved.
 
-import { readFileSync, realpathSync } from "node:fs";
+import { accessSync, constants, readFileSync, realpathSync } from "node:fs";
+import { dirname } from "node:path";
 
-import { type Block, Client, Invalid, Wallet, Withdrawals, loadChain } from "../src/index.js";
-import { save } from "./save.js";
+import { type Block, Cancelled, Client, Invalid, Wallet, Withdrawals, loadChain } from "../src/index.js";
+import { load, save } from "./save.js";
 
 function quit(status: number, reason: string): never {
   console.error(reason);
@@ -21,21 +23,34 @@ if (!genesisFile || !keyFile || !id || urls.length === 0) {
 }
 
 function onBlocked(block: Block): void {
-  if (block.reason === "nonce")
-    quit(1, `nonce ${block.nonce} was used outside the queue: see docs/exchanges.md`);
-  if (block.orders.includes(id!)) quit(1, "not paid yet: fund the wallet, and run this again");
+  if ("orders" in block && !block.orders.includes(id!)) return;
+  if (block.reason === "funds") quit(1, "not paid yet: fund the wallet, and run this again");
+  const message = `the queue is blocked (${Object.values(block).join(" ")}): see docs/exchanges.md`;
+  // These can end by themselves, with the order paid.
+  if (["clock", "stalled", "untaken"].includes(block.reason)) console.error(message);
+  else quit(1, message);
 }
 
-const client = new Client(loadChain(genesisFile), urls, {
-  onTrouble: (url, trouble) => console.error(`${url}: ${trouble}`),
-});
-const wallet = new Wallet(readFileSync(keyFile, "utf8"));
-const queue = await Withdrawals.open(client, wallet, `${realpathSync(keyFile)}.queue`, {
-  maxFee: 100n,
-  onBlocked,
-});
+const receiptFile = `${id}.receipt`;
+const isReceipt = (json: { kind?: unknown }) => json.kind === "receipt";
+
+async function openQueue(genesisFile: string, keyFile: string): Promise<Withdrawals> {
+  accessSync(dirname(receiptFile), constants.W_OK);
+  load(receiptFile, isReceipt);
+  const client = new Client(loadChain(genesisFile), urls, {
+    onTrouble: (url, trouble) => console.error(`${url}: ${trouble}`),
+  });
+  const wallet = new Wallet(readFileSync(keyFile, "utf8"));
+  return Withdrawals.open(client, wallet, `${realpathSync(keyFile)}.queue`, { maxFee: 100n, onBlocked });
+}
+
+const queue = await openQueue(genesisFile, keyFile).catch((error) => quit(2, `${error}`));
 const receipt = await queue
   .pay({ id, to, amount })
-  .catch((error) => quit(error instanceof Invalid ? 2 : 1, `${error}`));
-save(`${id}.receipt`, receipt);
+  .catch((error) => quit(error instanceof Invalid || error instanceof Cancelled ? 2 : 1, `${error}`));
 console.log(`paid at height ${receipt.finality.header.height}`);
+try {
+  save(receiptFile, receipt, isReceipt);
+} catch (error) {
+  quit(3, `the order is paid, and its receipt is not saved. Run this again to save it. ${error}`);
+}

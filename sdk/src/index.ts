@@ -23,9 +23,10 @@ export { type LoadOptions, loadChain } from "./load.js";
 export { Forked, Problem } from "./nodes.js";
 export { verifyAccount, verifyFailure, verifyFeed, verifyFeedBlock, verifyReceipt } from "./proofs.js";
 export { Wallet } from "./wallet.js";
+export type { Block } from "./withdrawals/blocks.js";
 export type { Order } from "./withdrawals/books.js";
 export { FolderJournal, type Journal } from "./withdrawals/journal.js";
-export { type Block, Cancelled, type WithdrawalOptions, Withdrawals } from "./withdrawals/queue.js";
+export { Cancelled, type WithdrawalOptions, Withdrawals } from "./withdrawals/queue.js";
 
 // For a verifier that runs elsewhere, such as a contract, and must be handed the bytes that are hashed.
 export { addressOf, encode } from "./encoding.js";

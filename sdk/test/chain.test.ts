@@ -4,13 +4,16 @@ import assert from "node:assert/strict";
 import { type ChildProcess, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { existsSync, readFileSync, writeFileSync } from "node:fs";
+import type { IncomingMessage } from "node:http";
 import { join } from "node:path";
+import { text } from "node:stream/consumers";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { Client, FolderJournal, type Transfer, Wallet, Withdrawals, transferId } from "../src/index.js";
 import { Books } from "../src/withdrawals/books.js";
 import { chain, dir, genesis, here, nodes, read, signal, stop, tessel, until } from "./devnet.js";
+import { node } from "./node.js";
 
 /** Nothing listens there. It comes first, so that every client has to fail over. */
 const DEAD_NODE = "http://127.0.0.1:2";
@@ -168,6 +171,32 @@ test("an order's file does not pay for another payee or amount, and an overdraft
   assert.equal(await withdraw("a", Wallet.dev(105).address, "30"), 2);
   assert.equal(await withdraw("a", customer, "31"), 2);
   assert.equal(await withdraw("b", customer, "1000"), 1);
+  assert.equal(await balanceOf(customer), "30");
+});
+
+test("the examples order nothing that they cannot save, and replace no file of another kind", async (t) => {
+  const [withdraw, customer] = [await hotWallet("careful", 16), Wallet.dev(110).address];
+  const [key, precious] = ["11".repeat(32), join(dir, "careful-a.receipt")];
+  writeFileSync(precious, key);
+  assert.deepEqual(
+    [await withdraw("a", customer, "30"), await withdraw("2027/01/17", customer, "30")],
+    [2, 2],
+  );
+  assert.deepEqual(await once(example("deposits", customer, precious), "exit", { signal }), [1, null]);
+  assert.equal(readFileSync(precious, "utf8"), key);
+
+  // This file appears after the example has looked, and before any node answers it.
+  const late = join(dir, "careful-b.receipt");
+  const slow = await node(t, {
+    "/": async (request: IncomingMessage) => {
+      writeFileSync(late, key);
+      const post = request.method === "POST" ? { method: "POST", body: await text(request) } : {};
+      return (await fetch(nodes[0] + request.url!, post)).json();
+    },
+  });
+  const args = [genesis, join(dir, "careful.key"), customer, "30", join(dir, "careful-b"), slow];
+  const paying = spawn(process.execPath, [here("../examples/withdraw.js"), ...args], { stdio: "ignore" });
+  assert.deepEqual([await once(paying, "exit", { signal }), readFileSync(late, "utf8")], [[3, null], key]);
   assert.equal(await balanceOf(customer), "30");
 });
 

@@ -27,6 +27,17 @@ test("a paid transfer is reported paid, whatever the first nodes say", async (t)
   });
 });
 
+test("a replaced transfer is proved failed by a node that lacks old blocks, before it has expired", async (t) => {
+  t.mock.method(chain, "slotNow", () => 0);
+  const proof = pinned("replaced");
+  const refusal = { code: "history_unavailable", message: "", retry: true };
+  const client = new Client(chain, [await node(t, { "/v1/transfers": refusal, "/v1/failures": proof })]);
+  const settlement = await client.send(Wallet.dev(0).sign(proof.transfer), {
+    lastRound: AbortSignal.abort(),
+  });
+  assert.deepEqual(settlement, { paid: false, proof });
+});
+
 test("a node that denies an account costs the payer the opening fee, and no more", async (t) => {
   const proof = pinned("a new wallet");
   const feeAt = async (to: string, ...answers: unknown[]) => {

@@ -4,69 +4,34 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { cpSync, readFileSync, readdirSync, rmSync, truncateSync, writeFileSync } from "node:fs";
-import type { IncomingMessage } from "node:http";
+import { cpSync, readFileSync, rmSync, truncateSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
-import { json } from "node:stream/consumers";
-import { type TestContext, test } from "node:test";
+import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { type Block, Cancelled, Client, FolderJournal, Invalid, type Order } from "../src/index.js";
-import { type SignedTransfer, type Transfer, Wallet, type WithdrawalOptions } from "../src/index.js";
+import { type Block, Cancelled, Chain, Client, FolderJournal, Invalid, type Order } from "../src/index.js";
+import { type SignedTransfer, type Transfer, Wallet } from "../src/index.js";
 import { Withdrawals, transferId } from "../src/index.js";
+import { Alarm } from "../src/withdrawals/blocks.js";
+import { Watch } from "../src/withdrawals/watch.js";
 import { chain, dir, genesis, here, nodes, signal, stop, until } from "./devnet.js";
 import { never, node } from "./node.js";
+import {
+  amountsPaidBy,
+  blockOf,
+  client,
+  entriesOf,
+  forward,
+  gate,
+  journalOf,
+  open,
+  paidBy,
+  saying,
+  to,
+} from "./queues.js";
 
 const KILLS = Number(process.env.TESSEL_KILLS ?? 20);
-const client = new Client(chain, nodes);
-const to = Wallet.dev(0).address;
-
-const journalOf = (wallet: number) => join(dir, `queue-${wallet}`);
-const entriesOf = (folder: string) => readdirSync(folder).filter((name) => /^\d+$/.test(name));
-
-function open(wallet: number, urls = nodes, options: Partial<WithdrawalOptions> = {}) {
-  return Withdrawals.open(new Client(chain, urls), Wallet.dev(wallet), journalOf(wallet), {
-    maxFee: 64n,
-    ...options,
-  });
-}
-
-const history: Transfer[] = [];
-let cursor = chain.firstCursor;
-
-/** Every transfer that the chain has paid from a wallet, by the feed. */
-async function paidBy(wallet: number): Promise<Transfer[]> {
-  const beat = chain.beatNow() + 1;
-  for await (const step of client.blocks(cursor, { signal })) {
-    history.push(...step.block.transfers);
-    cursor = step.cursor;
-    if (step.block.finality.header.beat >= beat) break;
-  }
-  const { address } = Wallet.dev(wallet);
-  return history.filter(({ from }) => from === address);
-}
-
-async function forward(path: string, body?: unknown): Promise<any> {
-  const post = body === undefined ? {} : { method: "POST", body: JSON.stringify(body) };
-  return fetch(nodes[0] + path, post).then(
-    (response) => response.json(),
-    () => null,
-  );
-}
-
-/** A real node, but for what it does with batches. */
-function gate(t: TestContext, take: (batch: SignedTransfer[], path: string) => unknown): Promise<string> {
-  return node(t, {
-    "/v1/transfers/batch": async (request: IncomingMessage) => {
-      const body: any = await json(request).catch(() => undefined);
-      return body ? take(body.transfers, request.url!) : null;
-    },
-    "/": ({ url }: IncomingMessage) => forward(url!),
-  });
-}
-
-const saying = (batch: unknown[], answer: unknown) => ({ transfers: batch.map(() => answer) });
 
 test("a fee that does not get in is raised, and never past the limit", async (t) => {
   const fees = new Set<string>();
@@ -230,6 +195,76 @@ test("every order is paid once, whichever write fails, before or after it has re
   while (!paid) paid = await life().catch((error) => void assert.equal(error.message, "power cut"));
   assert.ok(tried.size >= 4);
   assert.deepEqual(await paidBy(11), paid);
+});
+
+test("an order of which cancel says that there is none is not paid later", async () => {
+  const folder = await FolderJournal.open(journalOf(13));
+  let isFull = false;
+  const journal = {
+    read: (number: number) => folder.read(number),
+    create: (number: number, text: string) =>
+      isFull ? Promise.reject(new Error("ENOSPC")) : folder.create(number, text),
+  };
+  const queue = await Withdrawals.open(client, Wallet.dev(13), journal, { maxFee: 64n });
+  isFull = true;
+  await assert.rejects(queue.pay({ id: "a", to, amount: "1000" }, { signal }), /ENOSPC/);
+  isFull = false;
+  await assert.rejects(queue.cancel("a"), /there is no order a/);
+  await queue.pay({ id: "b", to, amount: "7" }, { signal });
+  assert.deepEqual(await amountsPaidBy(13), ["7"]);
+});
+
+describe("a queue goes on, or says why it cannot", { concurrency: true }, () => {
+  const orders = [{ id: "a", to, amount: "5" }];
+
+  test("orders are reported paid though all their receipts do not fit in one answer", async (t) => {
+    // As after a stretch without finality, when each receipt repeats a long run of headers.
+    const wordy = await gate(t, async (transfers, path) => {
+      const answer = await forward(path, { transfers });
+      const receipts = answer?.transfers?.filter((each: { receipt?: unknown }) => each.receipt) ?? [];
+      return receipts.length > 4 ? { ...answer, headers: " ".repeat(32 << 20) } : answer;
+    });
+    const queue = await open(14, [wordy]);
+    const orders = Array.from({ length: 12 }, (_, at) => ({ id: `${at}`, to, amount: "5" }));
+    await Promise.all(orders.map((order) => queue.pay(order, { signal })));
+    assert.equal((await paidBy(14)).length, orders.length);
+  });
+
+  test("its clock is ahead", async () => {
+    const ahead = new Chain(chain.genesis, { checkedId: chain.id });
+    ahead.beatNow = () => chain.beatNow() + 1000;
+    assert.deepEqual(await blockOf(15, orders, {}, new Client(ahead, nodes)), { reason: "clock" });
+  });
+
+  test("its wallet was never paid, of which there is no proof to cancel on", async () => {
+    assert.deepEqual(await blockOf(500, orders), { reason: "funds", orders: ["a"] });
+    assert.equal(await (await open(500)).cancel("a", { signal }), false);
+  });
+
+  test("its firstNonce is too high, which recover mends", async () => {
+    assert.deepEqual(await blockOf(16, orders, { firstNonce: 1n }), { reason: "gap", nonce: 0n });
+    const queue = await open(16, nodes, { validSlots: 3 });
+    await queue.recover({ signal });
+    assert.equal((await queue.pay(orders[0]!, { signal })).transfer.nonce, "0");
+  });
+
+  test("no node passes its transfers on", async (t) => {
+    const censor = new Client(chain, [await gate(t, (batch) => saying(batch, { status: "pending" }))]);
+    assert.deepEqual(await blockOf(17, orders, {}, censor), { reason: "untaken", nonce: 0n });
+  });
+
+  test("no new block is final, once that has lasted", async () => {
+    const { address } = Wallet.dev(18);
+    const proof = await client.account(address, { signal });
+    const stuck = { chain, account: (_: string, { onMiss }: any) => Promise.reject(onMiss(proof)) };
+    const watch = new Watch(stuck as unknown as Client, address);
+    for (let round = 0; round < 2; round++) await assert.rejects(watch.prove(0, signal));
+    const said: Block[] = [];
+    const alarm = new Alarm((block) => said.push(block));
+    for (let round = 0; round < 20; round++)
+      if (watch.obstacle === "stalled") alarm.note({ reason: "stalled" });
+    assert.deepEqual(said, [{ reason: "stalled" }]);
+  });
 });
 
 test("two processes that are killed again and again pay each order once, through nodes that lie and freeze", async (t) => {

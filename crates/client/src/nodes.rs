@@ -194,6 +194,8 @@ async fn submit(client: &Client, signed: &SignedTransfer, wait: Duration) -> Wor
             // Funds may come, and so may the payee's account, but not by waiting here.
             "insufficient_funds" | "opening_fee_missing" => (Worth::Refusal, false),
             "nonce_used" => (Worth::Refusal, true),
+            // The nonce is used. A node that lacks old blocks may still find a recent rival.
+            "history_unavailable" => (Worth::NotYet, true),
             _ => (if problem.retry { Worth::NotYet } else { Worth::Refusal }, false),
         },
     };

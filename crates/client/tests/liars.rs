@@ -2,22 +2,34 @@
 
 use std::io::{Read, Write};
 use std::net::TcpListener;
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use futures_util::future::select_all;
 use serde::de::IgnoredAny;
-use tessel_client::{Endpoint, Error, Outcome, Problem, Upstream};
+use tessel_client::{Endpoint, Error, Nodes, Outcome, Problem, Upstream, Verifier};
+use tessel_protocol::{Chain, FailureProof, Wallet};
 
 /// The URL of a node that answers every request with `body`, and then owes `withheld_bytes` for ever.
 fn liar(body: String, withheld_bytes: usize) -> String {
+    node(move |_| (200, body.clone()), withheld_bytes)
+}
+
+/// The same, with a status and a body that depend on the start of the request.
+fn node(answer: impl Fn(&[u8]) -> (u16, String) + Send + 'static, withheld_bytes: usize) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
-    let length = body.len() + withheld_bytes;
-    let answer = format!("HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: {length}\r\n\r\n{body}");
     std::thread::spawn(move || {
         let mut open = Vec::new();
         for mut stream in listener.incoming().flatten() {
-            _ = stream.read(&mut [0; 4096]).and_then(|_| stream.write_all(answer.as_bytes()));
+            let mut request = [0; 4096];
+            _ = stream.read(&mut request).and_then(|_| {
+                let (status, body) = answer(&request);
+                let length = body.len() + withheld_bytes;
+                let head =
+                    format!("HTTP/1.1 {status} -\r\nconnection: close\r\ncontent-length: {length}\r\n\r\n");
+                stream.write_all((head + &body).as_bytes())
+            });
             open.push(stream);
         }
     });
@@ -68,4 +80,23 @@ async fn an_https_node_is_never_taken_at_a_plain_answer() {
     assert_eq!(Endpoint::new(&url).unwrap().get("/").await, Ok(1));
     let answer = Endpoint::new(&url.replace("http:", "https:")).unwrap().get::<u8>("/").await;
     assert!(matches!(answer, Err(Error::Unreachable(_))), "{answer:?}");
+}
+
+#[tokio::test]
+async fn a_node_that_lacks_old_blocks_is_asked_to_prove_that_a_transfer_was_replaced() {
+    let vectors: serde_json::Value =
+        serde_json::from_str(include_str!("../../../docs/vectors.json")).unwrap();
+    let chain = Chain::new(serde_json::from_value(vectors["genesis"].clone()).unwrap()).unwrap();
+    let pinned = vectors["proofs"].as_array().unwrap().iter().find(|vector| vector["about"] == "replaced");
+    let text = pinned.unwrap()["proof"].to_string();
+    let proof: FailureProof = serde_json::from_str(&text).unwrap();
+    let refusal = serde_json::to_string(&Problem::new("history_unavailable", "", true)).unwrap();
+    let answer = move |request: &[u8]| match request.starts_with(b"POST /v1/failures") {
+        true => (200, text.clone()),
+        false => (410, refusal.clone()),
+    };
+    let nodes = Nodes::new(&[node(answer, 0)], &Verifier::new(Arc::new(chain))).unwrap();
+    // The first answer counts, however late it comes.
+    let settlement = nodes.send(&Wallet::dev(0).sign(proof.transfer), Instant::now()).await.unwrap();
+    assert_eq!(settlement.failure, Some(proof));
 }

@@ -2,9 +2,10 @@
 //
 // An order gets a nonce with its first signature, and all its later transfers have the same one. The chain pays a
 // nonce once, so it pays the order at most once. No two orders have one nonce, so no transfer counts for two.
-// An order changes its nonce only after a receipt has shown that some other transfer used it.
+// An order changes its nonce only on proof that none of its transfers can be paid: a receipt that shows some other
+// transfer using the nonce or, after a restore, a final block in which they have expired with the nonce unused.
 
-import type { Receipt, SignedTransfer } from "../formats.js";
+import { type Receipt, type SignedTransfer, type Transfer, transferId } from "../formats.js";
 import type { Journal } from "./journal.js";
 
 export interface Order {
@@ -21,7 +22,14 @@ export type Fact =
   | { kind: "signed"; id: string; signed: SignedTransfer }
   | { kind: "paid"; id: string; receipt: Receipt }
   | { kind: "cancelled"; id: string }
-  | { kind: "skipped"; receipt: Receipt };
+  | { kind: "skipped"; receipt: Receipt; paidNone?: true }
+  /** Entries may have been lost before this one. Nothing is signed until the next `resumed`. */
+  | { kind: "restored" }
+  /** Every transfer signed so far has expired, and this was the wallet's nonce after that. */
+  | { kind: "resumed"; nonce: string };
+
+/** All that the chain shows of an order. */
+export const termsOf = ({ to, amount, tag }: Order | Transfer) => `${to} ${amount} ${tag ?? ""}`;
 
 export interface Open {
   order: Order;
@@ -30,7 +38,7 @@ export interface Open {
 }
 
 /** A receipt is large, so only the number of the entry that holds it stays in memory. */
-type Closed = { order: Order; paidIn: number | undefined };
+type Closed = { order: Order; paid: { entry: number; nonce: bigint } | undefined };
 
 export class Books {
   owner: Extract<Fact, { kind: "opened" }> | undefined;
@@ -39,6 +47,11 @@ export class Books {
   readonly closed = new Map<string, Closed>();
   /** The open orders that have a nonce, by that nonce and ascending. */
   readonly signed = new Map<bigint, Open>();
+  /** Nonces whose orders turned out to have been paid with others. Nobody knows yet what became of these. */
+  readonly vacated = new Set<bigint>();
+  /** The ids of skipped transfers, by their terms, of which nobody has said whether they paid an order. */
+  readonly unclaimed = new Map<string, Set<string>>();
+  isRecovering = false;
   nextNonce = 0n;
   /** Of the latest receipt. A balance from before it would be too high. */
   beat = 0;
@@ -69,6 +82,21 @@ export class Books {
     return committed;
   }
 
+  orderOf(id: string): Order | undefined {
+    return (this.open.get(id) ?? this.closed.get(id))?.order;
+  }
+
+  /** The lowest nonce of which the books do not know what it paid. */
+  get firstUnpaid(): bigint {
+    const first = this.signed.keys().next().value ?? this.nextNonce;
+    return [...this.vacated].reduce((least, nonce) => (nonce < least ? nonce : least), first);
+  }
+
+  /** A skipped transfer that may have paid this order. */
+  lookalikeOf(order: Order): string | undefined {
+    return this.unclaimed.get(termsOf(order))?.values().next().value;
+  }
+
   /** The receipts in one entry, by order. */
   async receiptsIn(entry: number): Promise<Map<string, Receipt>> {
     const facts: Fact[] = JSON.parse((await this.#journal.read(entry)) ?? "[]");
@@ -97,11 +125,22 @@ export class Books {
       }
       case "paid":
         this.#spend(fact.receipt);
-        return this.#close(fact.id, this.#entries);
+        return this.#close(fact.id, { entry: this.#entries, nonce: BigInt(fact.receipt.transfer.nonce) });
       case "cancelled":
         return this.#close(fact.id, undefined);
-      case "skipped":
-        return this.#spend(fact.receipt);
+      case "skipped": {
+        const { transfer } = fact.receipt;
+        this.#spend(fact.receipt);
+        if (fact.paidNone) return;
+        const alike = this.unclaimed.get(termsOf(transfer)) ?? new Set();
+        this.unclaimed.set(termsOf(transfer), alike.add(transferId(transfer)));
+        return;
+      }
+      case "restored":
+        this.isRecovering = true;
+        return;
+      case "resumed":
+        return this.#resume(BigInt(fact.nonce));
       default:
         throw new Error(`entry ${this.#entries} of the journal was written by a later version of the SDK`);
     }
@@ -110,14 +149,32 @@ export class Books {
   /** A nonce is used, so nothing that was signed with it can be paid from now on. */
   #spend({ transfer, finality }: Receipt): void {
     const nonce = BigInt(transfer.nonce);
-    this.signed.get(nonce)?.signings.splice(0);
-    this.signed.delete(nonce);
+    this.#release(nonce);
+    this.unclaimed.get(termsOf(transfer))?.delete(transferId(transfer));
     if (nonce === this.nextNonce) this.nextNonce++;
     this.beat = Math.max(this.beat, finality.header.beat);
   }
 
-  #close(id: string, paidIn: number | undefined): void {
-    this.closed.set(id, { order: (this.open.get(id) as Open).order, paidIn });
+  #resume(unused: bigint): void {
+    for (const nonce of [...this.signed.keys(), ...this.vacated]) if (nonce >= unused) this.#release(nonce);
+    if (unused < this.nextNonce) this.nextNonce = unused;
+    this.isRecovering = false;
+  }
+
+  #release(nonce: bigint): void {
+    this.signed.get(nonce)?.signings.splice(0);
+    this.signed.delete(nonce);
+    this.vacated.delete(nonce);
+  }
+
+  #close(id: string, paid: Closed["paid"]): void {
+    const { order, signings } = this.open.get(id) as Open;
+    if (signings[0]) {
+      const nonce = BigInt(signings[0].transfer.nonce);
+      this.#release(nonce);
+      this.vacated.add(nonce);
+    }
+    this.closed.set(id, { order, paid });
     this.open.delete(id);
   }
 }

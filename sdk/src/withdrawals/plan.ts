@@ -1,7 +1,7 @@
 // What to sign next. There is no IO here, and no clock but the chain's.
 
 import type { Transfer } from "../formats.js";
-import type { Books, Open } from "./books.js";
+import type { Books, Open, Order } from "./books.js";
 
 /** The most orders that are signed and not yet paid. Signing blocks the event loop, at about 2 ms each. */
 export const WINDOW = 250;
@@ -11,6 +11,8 @@ export interface View {
   /** The wallet, as proved in a final block of `slot`. No order in the books has a lower nonce. */
   balance: bigint;
   slot: number;
+  /** The orders that have no nonce and may be given one, in the order in which they came. */
+  wanted: Order[];
   /** The least fee for each payee, as far as known. */
   leastFees: Map<string, bigint>;
   /** The transfers, by signature, that the nodes have had for a whole round while the chain went on. */
@@ -31,7 +33,7 @@ const latest = ({ signings }: Open) => signings.at(-1)!;
 
 export function plan(books: Books, view: View, maxFee: bigint, validSlots: number): Plan {
   const made: Plan = { payments: [], unfunded: [] };
-  const sign = ({ order: { id, to, amount, tag } }: Open, nonce: bigint, fee: bigint) => {
+  const sign = ({ id, to, amount, tag }: Order, nonce: bigint, fee: bigint) => {
     const last_valid_slot = view.slot + validSlots;
     made.payments.push({
       id,
@@ -51,18 +53,17 @@ export function plan(books: Books, view: View, maxFee: bigint, validSlots: numbe
     // A node that holds the earlier transfer takes another only for a tenth more.
     const raises = view.overdue.has(signature) && bid > fee && 10n * bid >= 11n * fee;
     if (raises) spare -= bid - fee;
-    if (raises || transfer.last_valid_slot < view.slot) sign(open, nonce, raises ? bid : fee);
+    if (raises || transfer.last_valid_slot < view.slot) sign(open.order, nonce, raises ? bid : fee);
   }
 
   let [nonce, room] = [books.nextNonce, WINDOW - books.signed.size];
-  for (const open of books.open.values()) {
+  for (const order of view.wanted) {
     if (room <= 0) break;
-    const fee = view.leastFees.get(open.order.to);
-    if (open.signings.length > 0) continue;
-    const cost = BigInt(open.order.amount) + (fee ?? 0n);
-    if (cost > spare) made.unfunded.push(open.order.id);
+    const fee = view.leastFees.get(order.to);
+    const cost = BigInt(order.amount) + (fee ?? 0n);
+    if (cost > spare) made.unfunded.push(order.id);
     else if (fee !== undefined) {
-      sign(open, nonce++, fee);
+      sign(order, nonce++, fee);
       [spare, room] = [spare - cost, room - 1];
     }
   }

@@ -1,4 +1,5 @@
 // The withdrawal queue on real validators, while blocks are justified and for a while none is finalized.
+// It takes two minutes, so it is run by hand: `node --test dist/test/bare.drill.js`.
 // TESSEL_LAB names the lab, if it is not in target/release.
 
 import assert from "node:assert/strict";

@@ -1,0 +1,22 @@
+# B17: After a restore, a withdrawal was paid twice, or paid and refunded
+
+**How it showed.** The backup held an order that was saved and unsigned. It had since been paid. `skip` passed its transfer, as the guide said, and the queue paid the order again.
+`cancel` returned true for it. Looking further showed three more ways: an order that was cancelled after the backup was paid, with no alarm at all; so was one that the backup lacked,
+if it was asked for after `skip`; and `cancel` was true of an order whose lost transfer was still in flight.
+
+**Cause.** The queue took its journal's silence for proof. A journal cannot tell that it is a backup.
+
+**Fix.**
+
+- An order gets a nonce only from a process that was asked to pay it. The exchange's books, and not the journal, say what is open.
+- `skip(id, { paid })` closes the order that a transfer paid, also one that the journal lacks. If nobody says, it refuses while such an order is open, and holds any that comes later.
+- `cancel` needs a final block in which the journal accounts for every used nonce, and in which all that was signed before `open` has expired.
+- `recover` notes in the journal that no process may sign until there is such a block. Orders whose transfers have expired then give up their nonces, since they may have been refunded.
+
+**Tests.** `sdk/test/restore.test.ts` has one for each way. Its last kills payers and restores their journals at random, follows the guide, and compares the feed with the orders.
+
+**Cost.** `cancel` asks the nodes, and waits until `validSlots` after `open`: two minutes by default, unless that process began the journal. It is false while there is no proof, as for a wallet
+that was never paid. An order that was saved before a restart waits until it is asked for again. The journal has two new kinds of entry, which an older SDK refuses.
+
+**What was not taken.** Waiting at every `open` would make `recover` needless, and stop withdrawals for two minutes at each restart. Telling a copy by its files' inodes misses snapshots and databases.
+So paying safely after a restore still takes the guide's call of `recover`.

@@ -1,0 +1,52 @@
+// Why a queue cannot go on, and when that is worth telling. docs/exchanges.md says what to do about each.
+
+export type Block =
+  /** Pay into the wallet, or `cancel` these. */
+  | { reason: "funds"; orders: string[] }
+  /** No node shows that one of the queue's transfers used this nonce. List an archive, or see `skip`. */
+  | { reason: "nonce"; nonce: bigint }
+  /** A transfer that was skipped has these orders' payee, amount and tag. Tell `skip` what it paid. */
+  | { reason: "lookalike"; orders: string[]; transfer: string }
+  /** The journal is past this nonce, which is unused, as when `firstNonce` was too high. Call `recover`. */
+  | { reason: "gap"; nonce: bigint }
+  /** The final blocks advance, and are all old by this machine's clock. It is ahead, or the nodes lag. */
+  | { reason: "clock" }
+  /** No node shows a new final block. The chain has stalled, or the nodes are out of reach. */
+  | { reason: "stalled" }
+  /** The chain goes on, and does not pay this nonce. `maxFee` is too low, or the nodes pass nothing on. */
+  | { reason: "untaken"; nonce: bigint };
+
+/** One round could be a slow node. */
+export const ROUNDS_BEFORE_ALARM = 3;
+/** Doubling the fee may yet mend it. */
+const ROUNDS_UNTAKEN = 8;
+/** Most stalls end by themselves, and nobody who pays can shorten them. */
+const ROUNDS_STALLED = 20;
+
+/** Tells of what has held a queue up for several rounds with no progress between them. */
+export class Alarm {
+  readonly #rounds = new Map<string, number>();
+
+  constructor(readonly onBlocked: (block: Block) => void = () => {}) {}
+
+  note(block: Block): void {
+    const key = "nonce" in block ? `${block.reason} ${block.nonce}` : block.reason;
+    // A queue that moves from one nonce to the next is not held up.
+    for (const other of this.#rounds.keys())
+      if (other !== key && other.startsWith(block.reason)) this.#rounds.delete(other);
+    const rounds = (this.#rounds.get(key) ?? 0) + 1;
+    this.#rounds.set(key, rounds);
+    if (rounds >= patienceWith(block)) this.onBlocked(block);
+  }
+
+  /** Forgets all but the rounds that were held up for these reasons. */
+  clear(...kept: Block["reason"][]): void {
+    for (const key of this.#rounds.keys())
+      if (!kept.some((reason) => key.startsWith(reason))) this.#rounds.delete(key);
+  }
+}
+
+function patienceWith({ reason }: Block): number {
+  if (reason === "stalled") return ROUNDS_STALLED;
+  return reason === "untaken" ? ROUNDS_UNTAKEN : ROUNDS_BEFORE_ALARM;
+}

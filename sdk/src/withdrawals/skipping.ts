@@ -1,0 +1,36 @@
+// How a final transfer that the journal does not know is entered in it. There is no IO here.
+
+import { ensure } from "../encoding.js";
+import { type Receipt, transferId } from "../formats.js";
+import { type Books, type Fact, type Order, termsOf } from "./books.js";
+
+/** `paid` is the order that the transfer paid, null if it paid none, and undefined if nobody has said. */
+export function skipping(books: Books, receipt: Receipt, paid: Order | null | undefined): Fact[] {
+  const { transfer } = receipt;
+  const [id, nonce, terms] = [transferId(transfer), BigInt(transfer.nonce), termsOf(transfer)];
+  const isOwn = books.signed.get(nonce)?.signings.some((signed) => transferId(signed.transfer) === id);
+  ensure(!isOwn, "the queue signed that transfer");
+  ensure(nonce <= books.nextNonce, `first skip the transfer with nonce ${books.nextNonce}`);
+  const isNew = books.signed.has(nonce) || books.vacated.has(nonce) || nonce === books.nextNonce;
+  const isFree = isNew || books.unclaimed.get(terms)?.has(id);
+
+  if (paid === null) return isFree ? [{ kind: "skipped", receipt, paidNone: true }] : [];
+  if (paid === undefined) {
+    const alike = isFree && [...books.open.values()].find(({ order }) => termsOf(order) === terms);
+    ensure(
+      !alike,
+      `that transfer may have paid order ${alike && alike.order.id}: say which it paid, as \`paid\``,
+    );
+    return isNew ? [{ kind: "skipped", receipt }] : [];
+  }
+
+  const known = books.orderOf(paid.id);
+  const fits = termsOf(paid) === terms && termsOf(known ?? paid) === terms;
+  ensure(fits, `that transfer has another payee, amount or tag than order ${paid.id}`);
+  const closed = books.closed.get(paid.id);
+  if (closed?.paid?.nonce === nonce) return [];
+  ensure(!closed, `order ${paid.id} was cancelled, or paid by another transfer`);
+  ensure(isFree, "the journal has already accounted for that transfer's nonce");
+  const ordered: Fact[] = known ? [] : [{ kind: "ordered", order: paid }];
+  return [...ordered, { kind: "paid", id: paid.id, receipt }];
+}

@@ -1,0 +1,59 @@
+// What the chain proves about a queue's wallet, and why it proves nothing if it does not.
+
+import { slotClosedBy, slotOf } from "../calendar.js";
+import type { Client } from "../client.js";
+import type { AccountProof } from "../formats.js";
+
+/** The wallet, after a final block. */
+export interface Standing {
+  balance: bigint;
+  nonce: bigint;
+  beat: number;
+  slot: number;
+  /** No later block can hold a transfer whose last valid slot is this or less. */
+  closedSlot: number;
+}
+
+export class Watch {
+  readonly #client: Client;
+  readonly #address: string;
+  readonly #openedMs = performance.now();
+  #openedSlot: number;
+  /** The latest block in which a node has proved the wallet, recent or not. */
+  #latestBeat: number | undefined;
+  #isDenied = false;
+  #hasAdvanced = false;
+
+  constructor(client: Client, address: string) {
+    [this.#client, this.#address, this.#openedSlot] = [client, address, client.chain.slotNow()];
+  }
+
+  /** The slot in which the queue was opened, by the clock or by the chain, whichever says later. */
+  get openedSlot(): number {
+    return this.#openedSlot;
+  }
+
+  /** Why the last call of `prove` did not end, as far as the nodes' answers tell. */
+  get obstacle(): "funds" | "clock" | "stalled" {
+    if (this.#latestBeat === undefined && this.#isDenied) return "funds";
+    return this.#hasAdvanced ? "clock" : "stalled";
+  }
+
+  /** Takes a block of `leastBeat` or later, and within a slot of the clock: an older one could hide a payment. */
+  async prove(leastBeat: number, signal: AbortSignal): Promise<Standing> {
+    const { chain } = this.#client;
+    const minBeat = Math.max(chain.beatNow() - chain.genesis.blocks_per_slot, leastBeat);
+    this.#isDenied = this.#hasAdvanced = false;
+    const onMiss = (old?: AccountProof) => (old ? this.#note(old) : (this.#isDenied = true));
+    return this.#note(await this.#client.account(this.#address, { signal, minBeat, onMiss }));
+  }
+
+  #note({ account, finality }: AccountProof): Standing {
+    const [{ genesis }, { beat }] = [this.#client.chain, finality.header];
+    const [slot, closedSlot] = [slotOf(genesis, beat), slotClosedBy(genesis, beat)];
+    const slotsOpen = Math.floor((performance.now() - this.#openedMs) / genesis.slot_ms);
+    this.#openedSlot = Math.max(this.#openedSlot, slot - slotsOpen);
+    if (beat > (this.#latestBeat ?? -1)) [this.#latestBeat, this.#hasAdvanced] = [beat, true];
+    return { balance: BigInt(account.balance), nonce: BigInt(account.nonce), beat, slot, closedSlot };
+  }
+}
