@@ -73,6 +73,12 @@ class Stage:
         while min(await heights()) < goal:
             await sleep(0.5)
 
+    async def reach(self, height, node):
+        """Waits until a node is at this height, or for three minutes."""
+        deadline = time.time() + 180
+        while time.time() < deadline and (await self.clients.call(node, "/v1/status")).get("height", 0) < height:
+            await sleep(0.1)
+
     async def leave_pending(self, node):
         """Has a node hold a transfer behind a gap in the nonces. On a quick chain no other answer need be `pending`."""
         gapped = self.clients.sign(self.clients.spare.pop(), nonce="1")

@@ -513,8 +513,8 @@ async def full(s):
 async def checkpoints(s):
     """Short slots. A follower and an empty validator start from a checkpoint, and are killed with their holes open."""
     await s.open(slot_ms=500, keep_bodies=30)
-    # Denied the header of the last snapshot, the follower must wait for the next. That is at height 768, after 96 s.
-    await sleep(80)
+    # Denied the header of the last snapshot, the follower must wait for the next. That is at height 768, 133 blocks later.
+    await s.reach(635, "v2")
     paid, checkpoint = list(s.clients.paid), await s.net.checkpoint("v2")
     censor = Censor(checkpoint["header"]["round"])
     await s.net.trusting_follower("truster", checkpoint, censor.open, "v3", "follower")

@@ -1,0 +1,258 @@
+"""Stories whose clients are the SDK's feed and withdrawal queue, each in a process of its own."""
+
+import asyncio
+import json
+import os
+import shutil
+import time
+from asyncio import sleep
+from contextlib import suppress
+from pathlib import Path
+from subprocess import DEVNULL, PIPE
+
+from checks import RETURN_S
+from cluster import HERE, as_child
+from crowd import HOT, SPARE
+from disks import halt, until
+from hostile import drip, stand_in
+from plots import FINALIZE_VOTES, story
+
+import formats as f
+
+SDK = Path(os.environ.get("TESSEL_SDK", HERE.parent.parent / "sdk"))
+EXCHANGE = 7
+# The queue's default, for which docs/exchanges.md has the operator wait after a restore.
+VALID_SLOTS = 30
+
+
+class Program:
+    def __init__(self, s, *command, **pipes):
+        self.s, self.command, self.pipes, self.process = s, command, pipes, None
+        self.log = s.net.folder / f"{Path(command[0]).stem}.log"
+
+    async def start(self):
+        with self.log.open("a") as log:
+            options = {"stdout": DEVNULL, "stderr": log, "preexec_fn": as_child} | self.pipes
+            self.process = await asyncio.create_subprocess_exec("node", *map(str, self.command), **options)
+
+    async def kill(self):
+        with suppress(ProcessLookupError):
+            self.process.kill()
+        await self.process.wait()
+
+
+class Depositor(Program):
+    """The SDK's example, which credits each deposit to its tag."""
+
+    def __init__(self, s, urls):
+        self.books, address = s.net.folder / "books.json", s.net.wallets[EXCHANGE].address
+        genesis = s.net.folder / "network/genesis.json"
+        super().__init__(s, SDK / "dist/examples/deposits.js", genesis, address, self.books, *urls)
+
+    def read(self):
+        books = json.loads(self.books.read_text()) if self.books.exists() else {}
+        return {"height": books.get("cursor", {}).get("height", 0), "balances": books.get("balances", {})}
+
+    def note(self, **fields):
+        self.s.note("credited", node="the feed", wallet=EXCHANGE, **self.read(), **fields)
+
+    async def catch_up(self):
+        owed = self.s.height()
+        await until(lambda: self.read()["height"] >= owed, RETURN_S)
+        self.note(owed=owed)
+
+
+class Payer(Program):
+    """The queue, and the exchange's own books around it, which are never lost. It follows docs/exchanges.md."""
+
+    def __init__(self, s, urls):
+        self.journal, genesis = s.net.folder / "journal", s.net.folder / "network/genesis.json"
+        super().__init__(s, HERE / "payer.mjs", SDK, genesis, HOT, self.journal, *urls, stdin=PIPE, stdout=PIPE)
+        self.count, self.open, self.said = 0, {}, {}
+
+    async def start(self):
+        await super().start()
+        self.s.crowd.spawn(self.listen(self.process))
+        for order, fields in self.open.items():
+            self.tell("pay", order=order, **fields)
+
+    def tell(self, command, **fields):
+        self.process.stdin.write(json.dumps({"command": command, **fields}).encode() + b"\n")
+
+    def order(self, count):
+        for _ in range(count):
+            self.count += 1
+            payee, amount = self.s.rng.randrange(SPARE), self.s.rng.randrange(1, 100)
+            self.s.note("ordered", order=self.count, payee=payee, amount=amount)
+            self.open[self.count] = {"to": self.s.net.wallets[payee].address, "amount": str(amount)}
+            self.tell("pay", order=self.count, **self.open[self.count])
+
+    async def listen(self, process):
+        async for line in process.stdout:
+            if not line.endswith(b"\n"):
+                return
+            self.s.note("queue", node="the queue", **(event := json.loads(line)))
+            if event["word"] in ("paid", "cancelled"):
+                self.open.pop(event["order"], None)
+                continue
+            self.said[event["word"]] = event
+            if event.get("reason") == "nonce" and process is self.process and process.returncode is None:
+                self.explain(int(event["nonce"]))
+
+    def explain(self, nonce):
+        """Finds in the feed what used this nonce and those after it, and skips each that paid no order that is open."""
+        for transfer in (each for each in self.s.crowd.adopted if int(each["nonce"]) >= nonce):
+            if int(transfer["tag"]) in self.open:
+                return
+            self.tell("skip", transfer=f.transfer_id(transfer))
+
+    async def drain(self, after):
+        await until(lambda: not self.open, RETURN_S)
+        self.s.note("queue_drained", after=after, open=sorted(self.open), said=list(self.said.values()))
+        return not self.open
+
+
+async def deposit(s):
+    while True:
+        s.crowd.dispatch([s.crowd.sign(s.rng.randrange(SPARE), EXCHANGE) for _ in range(2)])
+        await sleep(0.3)
+        if not s.crowd.rate:
+            return
+
+
+async def dripping(request, data, truth):
+    if (request.method, request.path) == ("GET", "/v1/evidence"):
+        return await truth()
+    return await drip(request, 4 if request.path == "/v1/evidence" else 24)
+
+
+async def hiding(request, data, truth):
+    """Leaves a transfer out of each block of the feed, and says that whatever it is sent has lost its nonce."""
+    reply = await truth()
+    answer = json.loads(reply.body)
+    for block in answer.get("blocks", []):
+        block["transfers"] = block["transfers"][1:]
+    if request.path.startswith("/v1/transfers"):
+        refusal = {"status": "refused", "code": "nonce_used", "message": "", "retry": False}
+        answer = {"transfers": [refusal for _ in answer["transfers"]]} if "transfers" in answer else refusal
+    reply.body = json.dumps(answer).encode()
+    return reply
+
+
+def urls(s):
+    return [node.url for node in s.net.nodes.values()]
+
+
+async def bounce(s):
+    s.net.kill(name := s.rng.choice(list(s.net.nodes)))
+    await sleep(s.rng.uniform(0.2, 2))
+    s.net.start(name)
+
+
+@story(cores=1)
+async def sdk_feed(s):
+    """The feed is killed again and again, as nodes are, with two liars first in its list. At last it is shown a fork."""
+    await s.open(rate=50, size=4, slot_ms=2000, extras=1)
+    s.crowd.spawn(deposit(s))
+    async with stand_in(s, "hider", "v0", hiding) as hider, stand_in(s, "dripper", "v0", dripping) as dripper:
+        feed = Depositor(s, [hider, *urls(s)])
+        for _ in range(12):
+            await feed.start()
+            await bounce(s)
+            await sleep(s.rng.uniform(1, 3))
+            await feed.kill()
+            feed.note()
+        await (feed := Depositor(s, [dripper, hider, *urls(s)])).start()
+        await s.recover("the last restart")
+        await s.drain()
+        await feed.catch_up()
+        await feed.kill()
+        await halt(s, "follower")
+        feed = Depositor(s, [s.net.nodes["follower"].url, dripper])
+        feed.log.unlink()
+        await feed.start()
+        await until(lambda: feed.process.returncode is not None, RETURN_S)
+        await feed.kill()
+        s.note("fork_shown", node="the feed", said=feed.log.read_text()[-2000:])
+
+
+@story(cores=1)
+async def sdk_queue(s):
+    """The queue is killed again and again, as nodes are, with a liar first in its list. Some orders are cancelled."""
+    await s.open(rate=20, size=4, slot_ms=1000, extras=1)
+    async with stand_in(s, "hider", "v0", hiding) as hider:
+        payer = Payer(s, [hider, *urls(s)])
+        for _ in range(20):
+            await payer.start()
+            payer.order(20)
+            await bounce(s)
+            for order in s.rng.sample(sorted(payer.open), min(3, len(payer.open))):
+                payer.tell("cancel", order=order)
+            await sleep(s.rng.uniform(0, 2))
+            await payer.kill()
+        await payer.start()
+        await s.recover("the last restart")
+        await payer.drain("twenty kills")
+        await s.drain()
+        await payer.kill()
+
+
+@story(cores=1)
+async def restored_queue(s):
+    """The queue's journal comes back from a moment at which orders were saved and not signed. They have been paid since."""
+    await s.open(rate=20, size=4, slot_ms=500, extras=0, followers=False)
+    payer, backup = Payer(s, urls(s)), s.net.folder / "journal-backup"
+    await payer.start()
+    for cancels in False, True:
+        # With no node to ask, nothing is signed.
+        s.net.pause(*s.all)
+        payer.order(4)
+        await sleep(2)
+        shutil.copytree(payer.journal, backup)
+        s.net.resume(*s.all)
+        payer.order(2)
+        if not await payer.drain("a backup"):
+            break
+        await payer.kill()
+        shutil.rmtree(payer.journal)
+        backup.rename(payer.journal)
+        await sleep(VALID_SLOTS * s.crowd.slot_s)
+        await payer.start()
+        if cancels:
+            payer.tell("cancel", order=payer.count - 3)
+            await sleep(1)
+        payer.order(2)
+        if not await payer.drain("a restore"):
+            break
+    await s.recover("the restores")
+    await s.drain()
+    await payer.kill()
+
+
+@story(cores=2)
+async def long_stretch(s):
+    """Finalize votes are lost for 400 blocks, with the queue's transfers in flight. Then a validator restarts."""
+    await s.open(rate=5, slot_ms=400, extras=0, followers=False)
+    s.crowd.spawn(deposit(s))
+    payer, feed = Payer(s, urls(s)), Depositor(s, urls(s))
+    await payer.start()
+    await feed.start()
+    payer.order(1000)
+    await until(lambda: len(payer.open) < 1000, RETURN_S)
+    await until(lambda: any(status.get("pending", 0) > 100 for status in s.crowd.status.values()), 10)
+    s.net.link(s.all, s.all, (0.01, 0.02), sieve=FINALIZE_VOTES)
+    await sleep(2)
+    height, first, since = s.height(), s.crowd.status["v0"]["round"], time.time()
+    await until(lambda: s.crowd.status["v0"]["round"] > first + 400, 120)
+    if s.height() > height + 3:
+        s.note("missed", why="blocks became final all the same")
+    s.net.kill("v0", "v1", "v2")
+    s.net.heal()
+    s.net.start("v0")
+    await s.recover(f"{time.time() - since:.0f} s of blocks that were only justified, and a needed restart")
+    s.net.start(*s.all)
+    await payer.drain("a stretch without finality")
+    await s.drain()
+    await feed.catch_up()
+    await payer.kill()
+    await feed.kill()

@@ -1,0 +1,120 @@
+"""Turns what the checks found into a verdict for each promise.
+
+Run as a program, with a run's folder, it adds that run to docs/results/promises.md."""
+
+import json
+import re
+import sys
+import tomllib
+from collections import Counter, defaultdict
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+ROOT = HERE.parent.parent
+ALSO = tomllib.loads((HERE / "also.toml").read_text())
+# What a check of the check itself finds is no verdict on a promise.
+OWN = ("story_took_hold", "forgeries_are_noticed", "broke")
+
+
+def promises():
+    """Each row's number and words, and its checks, each with the one story in which it counts, or with ''."""
+    for line in (HERE / "PROMISES.md").read_text().splitlines():
+        if re.match(r"\| P\d+ ", line):
+            number, words, _, checks, _ = (cell.strip() for cell in line.split("|")[1:-1])
+            yield number, words, [] if checks.startswith("Not checked") else re.findall(r"`(\w+)@?(\w*)`", checks)
+
+
+def fixed_bugs():
+    rows = re.findall(r"(?m)^\| \[B(\d+)\].*\| Fixed[^|]*\|$", (ROOT / "journal/README.md").read_text())
+    return set(map(int, rows))
+
+
+class Report:
+    def __init__(self, about, results):
+        self.about, self.results, self.fixed = about | {"runs": [run.name for run, _ in results]}, results, fixed_bugs()
+        self.claimed = defaultdict(set)
+        for check, story in (pair for *_, checks in promises() for pair in checks):
+            self.claimed[check].add(story)
+        self.rows = [self.judge(*row) for row in promises()]
+        blamed = {(name, check) for row in self.rows for name, check, _ in row["breaches"]}
+        self.others = [
+            f"{'THE CHECK ITSELF' if check in OWN else 'ALSO FAILED'}: {run.name}, {check}: {all[0]}"
+            for run, found in results
+            for check, all in found.items()
+            if all and (run.name, check) not in blamed
+        ]
+
+    def judge(self, number, words, checks):
+        also = ALSO.get(number, {})
+        checks = checks + [tuple(each.split("@")) for each in also.get("checks", [])]
+        checks += [("passes", f"test_{name}") for name in also.get("tests", [])]
+        counted = [
+            (run.name, check, found[check])
+            for run, found in self.results
+            for check, story in checks
+            if check in found and (run.story == story if story else run.story not in self.claimed[check])
+        ]
+        breaches = [(name, check, all[0]) for name, check, all in counted if all]
+        if breaches:
+            verdict = "BROKEN"
+        elif counted:
+            verdict = "held" if any(check != "passes" for _, check, _ in counted) else "tests pass"
+        else:
+            verdict = "not run" if checks else "not checked"
+        bugs = [f"B{bug}" for bug in also.get("bugs", []) if bug not in self.fixed]
+        words = words.partition(" *")[0]
+        return {"number": number, "words": words, "verdict": verdict, "breaches": breaches, "open_bugs": bugs}
+
+    def has_failed(self):
+        return bool(self.others) or any(row["breaches"] for row in self.rows)
+
+    def lines(self, is_whole=True):
+        yield "Commit {commit}, on {cores} cores, {date}. Each story with its seed: ".format(**self.about) + " ".join(
+            self.about["runs"]
+        )
+        for row in (row for row in self.rows if is_whole or not row["verdict"].startswith("not")):
+            bugs = f" [open: {', '.join(row['open_bugs'])}]" if row["open_bugs"] else ""
+            yield f"{row['number']:4} {row['verdict']:12} {row['words'][:110]}{bugs}"
+            yield from (f"{'':17} {name}, {check}: {first}" for name, check, first in row["breaches"][:3])
+            if row["verdict"] == "not checked":
+                yield f"{'':17} {ALSO[row['number']]['why']}"
+        yield from self.others
+        yield tally(self.rows)
+
+    def save(self, out):
+        (out / "verdicts.txt").write_text("".join(line + "\n" for line in self.lines()))
+        saved = self.about | {"promises": self.rows, "others": self.others}
+        (out / "verdicts.json").write_text(json.dumps(saved, indent=1))
+
+
+def tally(rows):
+    counts = Counter(row["verdict"].lower() for row in rows)
+    return ", ".join(f"{count} {verdict}" for verdict, count in sorted(counts.items()))
+
+
+def cell(row):
+    stories = sorted({name.removesuffix("-1") for name, *_ in row["breaches"]})
+    verdict = "**Broken:** " + ", ".join(f"`{name}`" for name in stories) if stories else row["verdict"].capitalize()
+    return verdict + (f". Open: {', '.join(row['open_bugs'])}" if row["open_bugs"] else "")
+
+
+def publish(out):
+    """Adds a row to the page's table of runs, and a column to its table of verdicts."""
+    run, page = json.loads((out / "verdicts.json").read_text()), ROOT / "docs/results/promises.md"
+    lines, cells = page.read_text().splitlines(), {row["number"]: cell(row) for row in run["promises"]}
+    last = max(index for index, line in enumerate(lines) if re.match(r"\| \d+ \|", line))
+    number, head = int(lines[last].split("|")[1]) + 1, lines.index(next(it for it in lines if "| Promise |" in it))
+    lines[head] += f" Run {number}: {run['commit']} |"
+    lines[head + 1] += "---|"
+    for index in range(head + 2, head + 2 + len(cells)):
+        lines[index] += f" {cells[lines[index].split('|')[1].strip()]} |"
+    played = [name for name in run["runs"] if not name.startswith("test_")]
+    seeds = ", ".join(["1", *(f"`{name}`" for name in played if not name.endswith("-1"))])
+    what = f"{len(played)} stories and {len(run['runs']) - len(played)} named tests, on {run['cores']} cores"
+    others = "".join(f". {': '.join(line.split(': ')[:2]).capitalize()}" for line in run["others"])
+    lines.insert(last + 1, f"| {number} | {run['commit']} | {what} | {seeds} | {tally(run['promises'])}{others} |")
+    page.write_text("\n".join(lines) + "\n")
+
+
+if __name__ == "__main__":
+    publish(Path(sys.argv[1]))
