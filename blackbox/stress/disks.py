@@ -197,21 +197,23 @@ def repair(s, name):
 @story(cores=3)
 async def rotten_store(s):
     """One bit of an archive's store rots, after 100,000 transfers. If it starts, it is asked about those that it paid."""
-    await s.open(rate=3000, size=1, slot_ms=2000, extras=1, followers=False)
+    await s.open(rate=3000, size=1, slot_ms=400, extras=1, followers=False)
     s.net.follower("archive", s.all)
     s.crowd.watch("archive")
     await until(lambda: len(s.crowd.paid) > 100_000, 120)
     s.crowd.rate, paid = 5, list(s.crowd.paid)
-    await s.recover("the load falls", least=3)
+    # After a snapshot, a start executes none of those blocks again, and so does not miss them.
+    snapshot = (s.height() + 20) // 256 * 256 + 256
+    await until(lambda: s.crowd.status["archive"]["height"] > snapshot + 10, 60)
     await s.net.terminate("archive")
     s.net.back_up("archive")
 
     def lower_a_number(found):
         """Of a batch that indexes many transfers."""
-        start, number, _ = s.rng.choice([batch for batch in found if len(batch[2]) > 200][-8:])
+        start, number, _ = s.rng.choice([batch for batch in found if len(batch[2]) > 100][-20:])
         return start + 5, number.bit_length() - 1
 
-    for aim in [lower_a_number] * 3 + [None] * 12:
+    for aim in [lower_a_number] * 4 + [None] * 16:
         rot(s, "archive", aim)
         await first_word(s, "archive", ["running"])
         for first in range(0, len(asked := paid[:-20_000:500] + paid[-20_000::100]), 20):
