@@ -803,3 +803,23 @@ A second reader **accepts it** as at least as strict. It still needs a skip with
 | The meter's bound on colluders | Its code is the same, but it goes by lane. So forwarded transfers and `Received` are now held to 4 s of colluders' work, as votes are, and no longer to the 0.5 s of shards | [B50](B50-transfers-make-leaders-deaf.md): they must go after votes, and so after forged certificates. This is weaker for transfers, and the same for all else |
 | `old_certificates.rs`, and `one_upstream_cannot_hold_a_follower_back_with_statuses` | Removed, after they had failed without the fix and passed with it | They went by the clock and took minutes. [B35](B35-old-certificates-for-free.md) names the three that count work in their place |
 | Findings 18 and 19 of `xtask/refind.toml` | The same two faults, planted in the new code | The lines that they quoted are gone |
+
+## The story `checkpoints`
+
+It failed in the first whole run of `blackbox/stress/run`: its follower gave no proof for over two minutes. **The story was wrong, and not the system.**
+Its upstreams withhold the header of the last snapshot, so the follower must wait for that of height 768. The story slept for 80 s, and took for granted that
+the chain then makes eight blocks a second. But it was given half a core, and it needs more than one.
+
+| At 1f00fe2, with seed 1. One run each | Height of the checkpoint | Blocks a second while the follower waits | It has a new block after, of an allowed 20 s |
+|---|---|---|---|
+| On a core with another story, as in that run | 599 | 3.1, and later 1 | 54.3 s |
+| On one core | 635 | 5.7 | 23.7 s |
+| On two cores, as the story is now | 636 | 7.9 | 16.6 s |
+
+In each, the follower served within a second of height 768. The nodes and the clients take over four fifths of a core before the follower starts. It then adds 8 to 10%, and the
+story's own process as much again, in dropping 110 to 240 requests a second. Those are the follower's repeats, which the short slots make eight times as frequent. It was not B50: the
+load was about 25 transfers a second, and few rounds were skipped.
+
+| Test | Change | Why |
+|---|---|---|
+| `checkpoints` | It gets two cores, as the other stories with short slots do. It takes its checkpoint at height 635, and not after 80 s | That is the height which 80 s gave at full pace. The faults, the load, the checks and the 20 s are the same |
