@@ -125,3 +125,4 @@ Each bug has a number and an entry: how it showed, its cause, its fix, its test,
 | [B36](B36-a-long-stretch-without-finality.md) | A long stretch without finality blocked the withdrawal queue, and still slows and at last ends feeds | In part |
 | [B43](B43-send-on-a-pruned-node.md) | `send` never ended for a replaced transfer, on a node that had pruned | Fixed |
 | [B44](B44-a-queue-that-waits-in-silence.md) | The withdrawal queue waited for ever, and did not say why | Fixed |
+| [B39](B39-a-silent-name.md) | One upstream with silent name servers hung a follower's API | Fixed |

@@ -21,6 +21,7 @@ mod nodes;
 mod pacer;
 mod pipeline;
 mod reader;
+mod resolver;
 mod types;
 mod upstream;
 mod verifier;
