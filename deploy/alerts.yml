@@ -17,7 +17,7 @@ groups:
           summary: "{{ $labels.instance }} does not answer."
 
       - alert: TesselNotFinalizing
-        expr: tessel_slot - tessel_finalized_slot > 5 and on (instance) tessel_phase{phase=~"running|waiting"} == 1
+        expr: tessel_slots_since_final > 5 and on (instance) tessel_phase{phase=~"running|waiting"} == 1
         for: 30s
         labels: {severity: critical}
         annotations:

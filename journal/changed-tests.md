@@ -823,3 +823,8 @@ load was about 25 transfers a second, and few rounds were skipped.
 | Test | Change | Why |
 |---|---|---|
 | `checkpoints` | It gets two cores, as the other stories with short slots do. It takes its checkpoint at height 635, and not after 80 s | That is the height which 80 s gave at full pace. The faults, the load, the checks and the 20 s are the same |
+## Health checks for an address that is over its rate
+
+| Test | Change | Why |
+|---|---|---|
+| `health_checks_are_answered_for_an_address_that_is_over_its_rate` | A block is finalized first. What it asserts is the same | It wanted a 200 from `/ready` on a node that had finalized nothing, which is part of [B28](B28-ready-with-a-slow-clock.md) |

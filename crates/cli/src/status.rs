@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use serde_json::json;
-use tessel_client::{NodeStatus, OwnVotes, Phase, Presence, Release, Validators};
+use tessel_client::{NodeStatus, OwnVotes, Phase, Presence, READY_WITHIN_SLOTS, Release, Validators};
 use tessel_protocol::{Chain, ValidatorId};
 
 use crate::printout::Printout;
@@ -16,8 +16,8 @@ const LISTED_VALIDATORS: usize = 12;
 /// Show what a node says about itself, the chain, and which validators are alive.
 ///
 /// Exits 0 if all is well, 1 if the node does not answer, 3 if it is not doing its part (starting, behind,
-/// not signing, or unheard by its peers), 4 if nothing has been final for five slots, and 5 if it has
-/// halted on a fork.
+/// yet to see a block become final, not signing, or unheard by its peers), 4 if nothing has been final for
+/// five slots, and 5 if it has halted on a fork.
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
@@ -122,16 +122,35 @@ fn verdict(status: &NodeStatus, attendance: &Validators) -> (u8, String) {
     match status.phase {
         Phase::Halted => (5, "HALTED on a fork. Credit nothing".into()),
         Phase::Starting | Phase::CatchingUp => (3, "NOT SERVING yet".into()),
-        _ if !status.is_finalizing() => {
-            let slots = status.slot.0.saturating_sub(status.final_slot.0);
-            (4, format!("STALLED: nothing has been final for {slots} slots"))
-        }
+        _ if !status.is_finalizing() => why_not_finalizing(status),
         Phase::Waiting => (3, "NOT VOTING, though the chain is finalizing".into()),
         Phase::Running if attendance.own_votes == Some(OwnVotes::Unheard) => {
             (3, "UNHEARD by its peers, though the chain is finalizing".into())
         }
-        Phase::Running if status.time < status.start => (0, "waiting for the chain's start".into()),
         Phase::Running => (0, "finalizing".into()),
+    }
+}
+
+/// Whatever rests on the node's clock is said to.
+fn why_not_finalizing(status: &NodeStatus) -> (u8, String) {
+    let behind = status.slots_behind_clock();
+    match status.since_final_ms {
+        Some(ms) if status.has_waited_too_long() => {
+            (4, format!("STALLED: nothing has been final for {} slots", ms / status.slot_ms.max(1)))
+        }
+        Some(ms) => (
+            3,
+            format!(
+                "BEHIND, or its clock is ahead: a block became final {ms} ms ago, and looks {behind} slots old"
+            ),
+        ),
+        None if behind > READY_WITHIN_SLOTS => {
+            (4, format!("STALLED: by its clock, nothing has been final for {behind} slots"))
+        }
+        None if status.time < status.start && status.height.0 == 0 => {
+            (3, "NOT READY: by its clock, it is waiting for the chain's start".into())
+        }
+        None => (3, "NOT READY: it has seen no block become final since it caught up".into()),
     }
 }
 

@@ -79,6 +79,9 @@ pub struct NodeStatus {
     pub finalized: Checkpoint,
     /// The slot of that final block.
     pub final_slot: Slot,
+    /// How long ago it last saw a block become final while it was caught up, by a timer that setting the clock
+    /// does not move. Null if it has seen none since it started.
+    pub since_final_ms: Option<u64>,
     /// The height of the latest final block that this node has applied.
     pub height: Height,
     /// The height up to which it holds final headers. While it catches up, their blocks lag behind.
@@ -96,8 +99,22 @@ pub struct NodeStatus {
 }
 
 impl NodeStatus {
+    /// Its last final block must be recent in both ways. The clock may be wrong, and a block that has just come
+    /// may be an old one.
     pub fn is_finalizing(&self) -> bool {
-        self.slot.0.saturating_sub(self.final_slot.0) <= READY_WITHIN_SLOTS
+        self.since_final_ms.is_some()
+            && !self.has_waited_too_long()
+            && self.slots_behind_clock() <= READY_WITHIN_SLOTS
+    }
+
+    /// Whether it has seen a block become final, and then none for too long.
+    pub fn has_waited_too_long(&self) -> bool {
+        self.since_final_ms > Some(self.slot_ms.saturating_mul(READY_WITHIN_SLOTS.into()))
+    }
+
+    /// How old its last final block is, if its clock is right.
+    pub fn slots_behind_clock(&self) -> u32 {
+        self.slot.0.saturating_sub(self.final_slot.0)
     }
 }
 

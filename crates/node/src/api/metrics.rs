@@ -100,11 +100,14 @@ impl Metrics {
 
 fn readings(api: &Api) -> Result<Registry, Rejection> {
     let (status, mut registry) = (status::of(&api.node)?, Registry::with_prefix("tessel"));
+    let since_final =
+        (status.since_final_ms.unwrap_or(0) / status.slot_ms).max(status.slots_behind_clock().into());
     let gauges: [(_, _, u64); _] = [
         ("slot", "The current slot, by this node's clock", status.slot.0.into()),
         ("justified_round", "The latest round seen justified", status.justified.round.0.into()),
         ("finalized_round", "The round of the latest block reported final", status.finalized.round.0.into()),
         ("finalized_slot", "The slot of that block", status.final_slot.0.into()),
+        ("slots_since_final", "The last final block's age, even if the clock is behind", since_final),
         ("round", "The first round that no certificate ends", status.round.0.into()),
         ("known_round", "The latest round with a finalize certificate", status.known_round.0.into()),
         ("height", "The height of the latest block reported final", status.height.0.into()),

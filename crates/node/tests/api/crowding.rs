@@ -123,6 +123,7 @@ fn overspend(stage: &Stage, forwarded_for: &str) {
 #[test]
 fn health_checks_are_answered_for_an_address_that_is_over_its_rate() {
     let stage = Stage::new(4, Limits { points_per_second: NonZeroU32::MIN, ..Limits::default() });
+    stage.core().finalize();
     overspend(&stage, "192.0.2.1");
     assert_eq!(["/health", "/ready", "/metrics"].map(|path| get(&stage, 1, path)), [200; 3]);
     // No proxy is trusted, so it is no use to claim another address.

@@ -216,6 +216,30 @@ fn a_node_that_stops_finalizing_is_not_ready() {
     assert_eq!(json(&stage.run(raw(&stage, "/ready", None)).1)["code"], "not_finalizing");
 }
 
+/// B28. The stage's clock stands still, so every block looks new by it.
+#[test]
+fn a_node_that_stops_finalizing_is_not_ready_however_slow_its_clock() {
+    let genesis = tessel_protocol::Genesis { slot_ms: 100, ..tessel_protocol::fixture::genesis(4) };
+    let stage = Stage::of(genesis, Limits::default());
+    stage.core().finalize();
+    std::thread::sleep(Duration::from_millis(510));
+    assert_eq!(json(&stage.run(raw(&stage, "/ready", None)).1)["code"], "not_finalizing");
+}
+
+#[test]
+fn a_node_is_not_ready_before_the_genesis_nor_for_blocks_that_it_caught_up_on() {
+    let stage = stage();
+    let ready = || stage.run(raw(&stage, "/ready", None)).0;
+    stage.core().set_clock(tessel_protocol::Time(0));
+    assert_eq!(ready(), 503);
+    stage.core().enter(Phase::CatchingUp);
+    stage.core().finalize();
+    stage.core().enter(Phase::Running);
+    assert_eq!(ready(), 503);
+    stage.core().finalize();
+    assert_eq!(ready(), 200);
+}
+
 #[test]
 fn a_halted_node_issues_no_receipt_and_says_why_everywhere() {
     let stage = stage();

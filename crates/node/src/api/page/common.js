@@ -13,7 +13,9 @@ export const units = (digits) => count(BigInt(digits));
 export const duration = (ms) => (ms < 1000 ? `${Math.round(ms)} ms` : `${(ms / 1000).toFixed(ms < 10_000 ? 2 : 0)} s`);
 export const beatMs = (status) => status.slot_ms / status.blocks_per_slot;
 export const timeOf = (beat, status) => status.start + beat * beatMs(status);
-export const isStalled = (status) => status.slot - status.final_slot > STALL_SLOTS;
+/** By the node's clock or by its timer, whichever says more, since the clock may be behind. */
+export const slotsSinceFinal = (status) => Math.max(status.slot - status.final_slot, Math.floor(status.since_final_ms / status.slot_ms));
+export const isStalled = (status) => slotsSinceFinal(status) > STALL_SLOTS;
 export const signed = (bitmap, i) => !!bitmap && (parseInt(bitmap.substr(2 * (i >> 3), 2), 16) >> (i & 7)) % 2 === 1;
 
 export function ago(ms) {

@@ -1,6 +1,6 @@
 // What all pages share: the header, the alarm and the search. The address says which page to draw below them.
 
-import { $, code, count, draw, element, get, isStalled, known, signed, tamed, urlOf, validatorLink } from "./common.js";
+import { $, code, count, draw, element, get, isStalled, known, signed, slotsSinceFinal, tamed, urlOf, validatorLink } from "./common.js";
 import { details } from "./details.js";
 import { overview } from "./overview.js";
 
@@ -19,7 +19,7 @@ function drawHeader(status) {
 }
 
 function noticeFor(status) {
-  const behind = status.slot - status.final_slot;
+  const behind = slotsSinceFinal(status);
   if (status.phase === "halted") return "";
   if (status.phase === "waiting") return `This validator is not voting: ${status.detail}.`;
   if (status.phase !== "running") return `This node answers for no transfers yet: ${status.detail}.`;

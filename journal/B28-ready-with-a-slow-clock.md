@@ -1,0 +1,17 @@
+# B28: `/ready` was a 200 on a node that was cut off, if its clock was behind
+
+**How it showed.** A follower whose clock was ten minutes behind lost its upstream. Twenty slots later `/ready` was a 200, and `tessel status` exited 0. So they were before the genesis.
+With a clock that was ahead, `tessel status` said that nothing had been final, while blocks were.
+
+**Cause.** The age of the last final block was the clock's slot less the block's, or zero if that was negative.
+
+**Fix.** The node also times its last final block on the monotonic clock, and gives that as `since_final_ms`. A block that it caught up on does not count, since it may be of any age.
+To be ready, the block must be recent in both ways. `tessel status` tells the cases apart, and says so where it has only the clock's word. The status page takes the greater age, and so does
+`tessel_slots_since_final`, which the alert and the dashboard now use.
+
+**Tests.** `a_node_that_stops_finalizing_is_not_ready_however_slow_its_clock` and `a_node_is_not_ready_before_the_genesis_nor_for_blocks_that_it_caught_up_on`, in the API's tests.
+On real processes, `blackbox/edges/ready_with_a_slow_clock.py`.
+
+**Cost.** After a start, a node is ready one block later. Before the genesis `tessel status` exits 3, for 0. The status has one more field.
+
+**What is left.** A node with a slow clock that is handed an old block while it is running cannot tell, and is ready for five slots.
