@@ -127,3 +127,4 @@ Each bug has a number and an entry: how it showed, its cause, its fix, its test,
 | [B44](B44-a-queue-that-waits-in-silence.md) | The withdrawal queue waited for ever, and did not say why | Fixed |
 | [B39](B39-a-silent-name.md) | One upstream with silent name servers hung a follower's API | Fixed |
 | [B28](B28-ready-with-a-slow-clock.md) | `/ready` was a 200 on a node that was cut off, if its clock was behind | Fixed |
+| [B93](B93-room-that-a-body-never-uses.md) | A request was given up to twice the room that it announced, and could be told `busy` for that | Fixed |

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::FromRequestParts;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use bytes::Bytes;
@@ -39,6 +39,8 @@ impl From<QueryRejection> for Rejection {
 
 /// Reads a body. Its memory is charged as it arrives, and not as it is announced, and until it is dropped.
 pub async fn bytes(caller: &Caller, body: Body, limit: usize) -> Result<Bytes, Rejection> {
+    // What it announces only keeps it from being given room that it will not use.
+    let most = body.size_hint().upper().map_or(limit, |bytes| bytes.min(limit as u64) as usize);
     let (mut chunks, mut text, mut room) = (body.into_data_stream(), Vec::new(), caller.reserve(0)?);
     let deadline = Instant::now() + BODY_TIMEOUT;
     let too_slow =
@@ -51,7 +53,7 @@ pub async fn bytes(caller: &Caller, body: Body, limit: usize) -> Result<Bytes, R
             return Err(Rejection::TooLarge(limit, "bytes"));
         }
         if length > text.capacity() {
-            let capacity = (2 * text.len()).clamp(length, limit);
+            let capacity = (2 * text.len()).min(most).max(length);
             room.grow(capacity - text.capacity())?;
             text.reserve_exact(capacity - text.len());
         }

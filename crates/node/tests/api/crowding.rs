@@ -74,6 +74,20 @@ fn the_headers_of_a_batch_take_no_room() {
     assert!(stage.run(raw(&stage, "/metrics", None)).1.contains(r#"evictions_total{quota="buffers"} 0"#));
 }
 
+/// B93.
+#[test]
+fn a_body_takes_no_more_room_than_it_announces() {
+    let stage = stage();
+    let mut hog = hog(&stage, &BATCH_HEAD.replace("1000000", "1100"), &" ".repeat(1_000));
+    until_buffered(&stage, |bytes| bytes >= 1_000);
+    hog.write_all(&[b' '; 99]).unwrap();
+    until_buffered(&stage, |bytes| bytes >= 1_099);
+    until_buffered(&stage, |bytes| {
+        assert!(bytes <= 1_100, "{bytes}");
+        true
+    });
+}
+
 #[test]
 fn large_bodies_share_a_budget_and_whoever_holds_most_gives_way() {
     let stage = Stage::new(4, Limits { buffer_megabytes: 1, ..Limits::default() });
