@@ -128,3 +128,4 @@ Each bug has a number and an entry: how it showed, its cause, its fix, its test,
 | [B39](B39-a-silent-name.md) | One upstream with silent name servers hung a follower's API | Fixed |
 | [B28](B28-ready-with-a-slow-clock.md) | `/ready` was a 200 on a node that was cut off, if its clock was behind | Fixed |
 | [B93](B93-room-that-a-body-never-uses.md) | A request was given up to twice the room that it announced, and could be told `busy` for that | Fixed |
+| [B38](B38-dead-neighbours.md) | Machines that were switched off on the subnet blocked the sending thread, and stopped finality | Fixed |

@@ -3,12 +3,13 @@
 mod common;
 
 use std::net::UdpSocket;
+use std::process::Command;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use common::{chain, noise, secret};
 use tessel_network::Priority;
-use tessel_network::transport::{Delivery, Purpose, Setup, Transport, UdpWire};
+use tessel_network::transport::{Datagram, Delivery, Purpose, Setup, Transport, UdpWire, Wire};
 use tessel_protocol::ValidatorId;
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -96,4 +97,39 @@ fn a_note_to_an_address_that_is_not_proved_leaves_by_another_socket() {
         socket.recv_from(&mut [0; 2_000]).unwrap().1 == end.socket.local_addr().unwrap()
     });
     assert_eq!(shares_the_socket, [true, false]);
+}
+
+/// Makes a subnet on which nobody answers, and whose neighbours Linux looks for during half an hour.
+const DEAD_SUBNET: &str = "PATH=$PATH:/usr/sbin:/sbin; ip link set lo up && ip link add near type veth peer name far \
+    && ip address add 192.0.2.254/24 dev near && ip link set near up && ip link set far up \
+    && ip ntable change name arp_cache dev near retrans 600000";
+
+/// B38. It runs itself again in a network namespace of its own, which leads nowhere and needs no root.
+#[test]
+fn dead_neighbours_neither_hold_up_nor_crowd_out_the_living() {
+    if std::env::var_os("IN_DEAD_SUBNET").is_none() {
+        let inside = |script: &str| {
+            let mut command = Command::new("unshare");
+            command.args(["--map-root-user", "--net", "sh", "-c", script]).env("IN_DEAD_SUBNET", "1");
+            command.arg(std::env::current_exe().unwrap()).status().is_ok_and(|status| status.success())
+        };
+        if !inside(DEAD_SUBNET) {
+            return println!("NOT RUN: dead neighbours, which need `ip`, `unshare` and user namespaces");
+        }
+        return assert!(inside(&format!(r#"{DEAD_SUBNET} && exec "$0" dead_neighbours"#)));
+    }
+    let [sender, living] = ["0.0.0.0:0", "127.0.0.1:0"].map(|address| UdpSocket::bind(address).unwrap());
+    // A wire that waits would do so for the half hour. This ends each wait, with the datagram lost.
+    sender.set_write_timeout(Some(Duration::from_millis(1))).unwrap();
+    living.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
+    let to =
+        |address, is_unproved| Datagram { to: ValidatorId(1), address, bytes: vec![0; 1_400], is_unproved };
+    let (mut wire, mut ports) = (UdpWire::new(sender.into()), std::collections::BTreeSet::new());
+    // The dead come to hold 40 MB, which is more than both sockets ever have.
+    for turn in 0..200 {
+        let dead = (1..=200).map(|host| to(([192, 0, 2, host], 7_400).into(), false));
+        wire.send(dead.chain([to(living.local_addr().unwrap(), turn % 2 == 1)]).collect());
+        ports.insert(living.recv_from(&mut [0; 1_400]).expect("the living got nothing").1.port());
+    }
+    assert!(ports.len() <= 2, "{ports:?}");
 }

@@ -28,53 +28,73 @@ pub(super) fn enlarge_buffers(socket: &UdpSocket) {
     }
 }
 
-/// The socket as a [`Wire`].
+/// The socket as a [`Wire`], which never waits.
+///
+/// While Linux looks for a neighbour that does not answer, it holds that neighbour's latest 200 kB for seconds,
+/// against the buffer of the socket that sent them. Three machines that are off fill a buffer of the default size,
+/// and enough of them fill any. To wait for room would hold up what is for the living, and to drop would lose it.
+/// So what finds no room leaves by a spare socket. When that is full too, it is closed and opened anew, which
+/// gives it an empty buffer. What the kernel holds stays bounded, for each neighbour and by the interface's queue.
 pub struct UdpWire {
     socket: Arc<UdpSocket>,
-    /// For addresses that any validator may have named. While Linux looks for a neighbour that does not exist, it holds
-    /// datagrams against their socket's buffer for seconds. So this one has a buffer of its own, and never waits.
-    unproved: Option<UdpSocket>,
+    spare: Option<UdpSocket>,
+    /// The spare keeps its port if it can, so that firewalls have no new flows to remember.
+    spare_port: u16,
 }
 
 impl UdpWire {
     pub fn new(socket: Arc<UdpSocket>) -> Self {
-        Self { socket, unproved: None }
+        Self { socket, spare: None, spare_port: 0 }
     }
 
-    fn send_unproved(&mut self, datagram: &Datagram) -> io::Result<usize> {
-        let socket = match &self.unproved {
-            Some(socket) => socket,
-            None => {
-                let mut address = self.socket.local_addr()?;
-                address.set_port(0);
-                let socket = UdpSocket::bind(address)?;
-                socket.set_nonblocking(true)?;
-                self.unproved.insert(socket)
-            }
+    fn send_spare(&mut self, batch: &[Datagram]) -> io::Result<usize> {
+        match self.spare.as_ref().map(|spare| system::send(spare, batch)) {
+            Some(sent) if !is_full(&sent) => sent,
+            _ => system::send(self.renew_spare()?, batch),
+        }
+    }
+
+    fn renew_spare(&mut self) -> io::Result<&UdpSocket> {
+        self.spare = None;
+        let mut address = self.socket.local_addr()?;
+        let mut bind = |port| {
+            address.set_port(port);
+            UdpSocket::bind(address)
         };
-        socket.send_to(&datagram.bytes, datagram.address)
+        let spare = bind(self.spare_port).or_else(|_| bind(0))?;
+        spare.set_nonblocking(true)?;
+        let _ = setsockopt(&spare, sockopt::SndBuf, &BUFFER_BYTES);
+        self.spare_port = spare.local_addr()?.port();
+        Ok(self.spare.insert(spare))
     }
 }
 
 impl Wire for UdpWire {
     fn send(&mut self, mut batch: Vec<Datagram>) {
-        for datagram in batch.extract_if(.., |datagram| datagram.is_unproved) {
-            if let Err(error) = self.send_unproved(&datagram) {
-                tracing::debug!(%error, address = %datagram.address, "a note could not be sent");
-            }
-        }
-        let mut rest = &batch[..];
-        while !rest.is_empty() {
-            // An error belongs to the first datagram, which is lost as it might be further on.
-            let sent = system::send(&self.socket, &rest[..rest.len().min(BATCH_DATAGRAMS)]).unwrap_or_else(
-                |error| {
-                    tracing::debug!(%error, address = %rest[0].address, "a datagram could not be sent");
-                    1
-                },
-            );
-            rest = &rest[sent.max(1)..];
-        }
+        // Any validator may have named these addresses, so they never take the first socket's room.
+        let unproved: Vec<_> = batch.extract_if(.., |datagram| datagram.is_unproved).collect();
+        send_all(&unproved, |some| self.send_spare(some));
+        send_all(&batch, |some| match system::send(&self.socket, some) {
+            sent if is_full(&sent) => self.send_spare(some),
+            sent => sent,
+        });
     }
+}
+
+/// `send` says how many of the first datagrams it has sent.
+fn send_all(mut rest: &[Datagram], mut send: impl FnMut(&[Datagram]) -> io::Result<usize>) {
+    while !rest.is_empty() {
+        // An error belongs to the first datagram, which is lost as it might be further on.
+        let sent = send(&rest[..rest.len().min(BATCH_DATAGRAMS)]).unwrap_or_else(|error| {
+            tracing::debug!(%error, address = %rest[0].address, "a datagram could not be sent");
+            1
+        });
+        rest = &rest[sent.max(1)..];
+    }
+}
+
+fn is_full(sent: &io::Result<usize>) -> bool {
+    sent.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
 }
 
 /// Waits for at least one datagram, and returns the lengths of those now in `buffers`.
@@ -95,7 +115,8 @@ mod system {
         let mut headers = MultiHeaders::<SockaddrStorage>::preallocate(batch.len(), None);
         let slices: Vec<_> = batch.iter().map(|datagram| [IoSlice::new(&datagram.bytes)]).collect();
         let addresses: Vec<_> = batch.iter().map(|datagram| Some(datagram.address.into())).collect();
-        Ok(sendmmsg(socket.as_raw_fd(), &mut headers, &slices, addresses, [], MsgFlags::empty())?.count())
+        Ok(sendmmsg(socket.as_raw_fd(), &mut headers, &slices, addresses, [], MsgFlags::MSG_DONTWAIT)?
+            .count())
     }
 
     pub fn receive(socket: &UdpSocket, buffers: &mut [Buffer]) -> io::Result<Vec<usize>> {
