@@ -129,3 +129,4 @@ Each bug has a number and an entry: how it showed, its cause, its fix, its test,
 | [B28](B28-ready-with-a-slow-clock.md) | `/ready` was a 200 on a node that was cut off, if its clock was behind | Fixed |
 | [B93](B93-room-that-a-body-never-uses.md) | A request was given up to twice the room that it announced, and could be told `busy` for that | Fixed |
 | [B38](B38-dead-neighbours.md) | Machines that were switched off on the subnet blocked the sending thread, and stopped finality | Fixed |
+| [B49](B49-replays-after-a-restart.md) | After a restart the newest datagrams could be replayed, and used up their sender's budget | Fixed |

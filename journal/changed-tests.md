@@ -828,3 +828,9 @@ load was about 25 transfers a second, and few rounds were skipped.
 | Test | Change | Why |
 |---|---|---|
 | `health_checks_are_answered_for_an_address_that_is_over_its_rate` | A block is finalized first. What it asserts is the same | It wanted a 200 from `/ready` on a node that had finalized nothing, which is part of [B28](B28-ready-with-a-slow-clock.md) |
+
+## The replay window's property
+
+| Test | Change | Why |
+|---|---|---|
+| `nothing_is_new_twice_and_recent_numbers_are_new_once` | The window's floor is first set to 0. What it asserts is the same | It wanted numbers below the very first to be new, which is [B49](B49-replays-after-a-restart.md). `network/tests/intake.rs` tests the floor |

@@ -202,7 +202,7 @@ impl Shared {
             let deliveries: Vec<_> = datagrams.filter_map(|datagram| intake.receive(datagram, now)).collect();
             intake.take_echoes().into_iter().for_each(|(peer, token)| self.paths.lock().on_echo(peer, token));
             intake.take_notes().into_iter().for_each(|note| drop(noted.try_send(note)));
-            for (to, notice) in intake.take_notices() {
+            for (to, notice) in [intake.take_notices(), intake.take_challenges()].concat() {
                 self.outbox.lock().push(vec![to], Priority::Urgent, Purpose::Answer, vec![notice], now);
                 self.queued.notify_one();
             }
