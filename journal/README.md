@@ -130,3 +130,9 @@ Each bug has a number and an entry: how it showed, its cause, its fix, its test,
 | [B93](B93-room-that-a-body-never-uses.md) | A request was given up to twice the room that it announced, and could be told `busy` for that | Fixed |
 | [B38](B38-dead-neighbours.md) | Machines that were switched off on the subnet blocked the sending thread, and stopped finality | Fixed |
 | [B49](B49-replays-after-a-restart.md) | After a restart the newest datagrams could be replayed, and used up their sender's budget | Fixed |
+| [B27](B27-a-wrong-url.md) | A wrong URL read as "holds 0 units", or "no evidence" | Fixed |
+| [B29](B29-founders-addresses.md) | Two founders could change the others' lines in `peers.txt` | Fixed |
+| [B45](B45-a-made-up-nonce.md) | One liar kept `tessel send` from paying | Fixed |
+| [B46](B46-send-spins.md) | `tessel send` could spin for ever | Fixed |
+| [B47](B47-after-a-fork.md) | The guide to forks could not be followed to its end | Fixed |
+| [B48](B48-a-move-to-ipv6.md) | A move to an IPv6 address could not work | Fixed |

@@ -245,3 +245,8 @@ for (const [name, funder, isSigned] of [
     assert.equal(await balanceOf(customer), "30");
   });
 }
+
+test("a wrong URL is not taken for a payee with no account", async () => {
+  const misled = new Client(chain, [`${nodes[0]}/v1`, ...nodes]);
+  assert.equal(await misled.leastFee(Wallet.dev(0).address, { signal }), BigInt(chain.genesis.fees.least));
+});

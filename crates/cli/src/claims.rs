@@ -8,17 +8,20 @@ use std::fs::{self, File};
 use std::io::{ErrorKind, Result};
 use std::path::PathBuf;
 
-use tessel_protocol::Transfer;
+use tessel_protocol::{Slot, Transfer};
 
-/// Returns `transfer` with the first last valid slot that makes it one that nobody has claimed.
+/// Returns `transfer` with the first last valid slot that makes it one that nobody has claimed. Later
+/// slots come first, and earlier ones if there are none.
 pub fn claim(wallet: &str, mut transfer: Transfer) -> Result<Transfer> {
     let folder = folder(wallet, &transfer)?;
     fs::create_dir_all(&folder)?;
+    let wanted = transfer.last_valid_slot.0;
+    let mut others = (wanted..=u32::MAX).skip(1).chain((0..wanted).rev());
     while let Err(error) = File::create_new(folder.join(format!("{}-{}", transfer.nonce, transfer.id()))) {
-        if error.kind() != ErrorKind::AlreadyExists {
-            return Err(error);
+        match others.next().filter(|_| error.kind() == ErrorKind::AlreadyExists) {
+            Some(slot) => transfer.last_valid_slot = Slot(slot),
+            None => return Err(error),
         }
-        transfer.last_valid_slot = transfer.last_valid_slot + 1;
     }
     for changed in folder.ancestors().take(2) {
         File::open(changed)?.sync_all()?;

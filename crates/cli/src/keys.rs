@@ -6,7 +6,7 @@ use anyhow::Result;
 use clap::Subcommand;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use tessel_node::{Keys, PASSWORD_FILE_VARIABLE, config::KEY_FILE, founding::parse_peers};
+use tessel_node::{Keys, PASSWORD_FILE_VARIABLE, config::KEY_FILE, founding::PeerAddress};
 use tessel_protocol::ValidatorEntry;
 
 use crate::printout::Printout;
@@ -70,7 +70,7 @@ impl Command {
                 return Ok(Printout::new(text, json!({ "key": key_file })));
             }
         };
-        parse_peers(&identity.address, 1)?;
+        identity.address.parse::<PeerAddress>()?;
         let (key_file, entry_file) = (identity.home.join(KEY_FILE), identity.home.join(ENTRY_FILE));
         if identity.home.is_dir() {
             saving::check::<Entry>(Some(&entry_file))?;

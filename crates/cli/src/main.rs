@@ -16,6 +16,7 @@ mod remote;
 mod saving;
 mod send;
 mod signer;
+mod state;
 mod status;
 mod verify;
 mod wallet;
@@ -66,6 +67,7 @@ enum Command {
     Keys(keys::Command),
     Genesis(genesis::Arguments),
     Checkpoint(checkpoint::Arguments),
+    State(state::Arguments),
     Init(node::Init),
     Node(node::Run),
     #[command(subcommand)]
@@ -87,6 +89,7 @@ impl Command {
             Self::Keys(command) => command.run(),
             Self::Genesis(arguments) => arguments.run(),
             Self::Checkpoint(arguments) => block_on(arguments.run()),
+            Self::State(arguments) => arguments.run(),
             Self::Init(arguments) => arguments.run(),
             Self::Node(arguments) => arguments.run(format),
             Self::Signer(command) => command.run(),

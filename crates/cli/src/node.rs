@@ -1,13 +1,14 @@
 //! Setting a node up, and running it.
 
-use std::{fs, io, net::SocketAddr, path::PathBuf, sync::Arc, thread};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::{fs, io, path::PathBuf, sync::Arc, thread};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use nix::sys::signal::{Signal, raise};
 use serde_json::json;
 use tessel_client::Endpoint;
 use tessel_node::config::{CONFIG_FILE, KEY_FILE, LogFormat};
-use tessel_node::founding::{self, GENESIS_FILE, PEERS_FILE};
+use tessel_node::founding::{self, GENESIS_FILE, PEERS_FILE, PeerAddress};
 use tessel_node::now;
 use tessel_node::{Config, Hooks, Keys};
 
@@ -25,7 +26,7 @@ pub struct Init {
     /// Where the HTTP API listens.
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:8080")]
     http: SocketAddr,
-    /// Where datagrams are received. [default: any address, and the port of --address, or else of peers.txt]
+    /// Where datagrams are received. [default: any address, of IPv6 too if peers.txt has one, and the port of --address, or else of peers.txt]
     #[arg(long, value_name = "IP:PORT", conflicts_with = "follow")]
     udp: Option<SocketAddr>,
     /// This machine's public address, if the validator has moved from the one in peers.txt. It is announced to the others.
@@ -56,8 +57,7 @@ impl Init {
             .context("a validator needs the key from `tessel keys new`")?;
         let me = keys.validator(&chain)?;
         let peers = founding::read_peers(&network.join(PEERS_FILE), &chain)?;
-        let port = self.address.map_or(peers[me.index()].port(), |address| address.port());
-        let udp = self.udp.unwrap_or(SocketAddr::from(([0, 0, 0, 0], port)));
+        let udp = self.udp.map_or_else(|| self.usual_udp(&peers, peers[me.index()].port()), Ok)?;
         let mut config = Config { archive: self.archive, ..Config::validator(&network, udp, self.http) };
         config.validator.iter_mut().for_each(|validator| validator.address = self.address);
         let config = config.write(&self.home)?;
@@ -72,6 +72,20 @@ impl Init {
                      see `tessel signer init --help`.";
         }
         Ok(Printout::new(text, json!({ "config": file, "validator": me, "marks": signer.marks() })))
+    }
+
+    /// Any address of the family that the peers file needs. Every validator's `init` makes the same choice.
+    fn usual_udp(&self, peers: &[PeerAddress], listed_port: u16) -> Result<SocketAddr> {
+        let port = self.address.map_or(listed_port, |address| address.port());
+        if peers.iter().any(PeerAddress::is_ipv6) {
+            return Ok((Ipv6Addr::UNSPECIFIED, port).into());
+        }
+        ensure!(
+            self.address.is_none_or(|address| address.is_ipv4()),
+            "{PEERS_FILE} lists no IPv6 address, so the others listen on IPv4 alone and could not reach this one; \
+             give an IPv4 --address, or --udp '[::]:{port}' once they all listen on IPv6"
+        );
+        Ok((Ipv4Addr::UNSPECIFIED, port).into())
     }
 }
 

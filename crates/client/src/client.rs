@@ -107,7 +107,7 @@ impl Client {
     /// An account after the node's latest final block. `None` if the node says that it was never paid.
     pub async fn account_proof(&self, address: Address) -> Result<Option<AccountProof>, Error> {
         let path = format!("/v1/accounts/{address}/proof");
-        let Some(proof) = self.find::<AccountProof>(&path).await? else { return Ok(None) };
+        let Some(proof) = self.find::<AccountProof>(&path).await? else { return self.none().await };
         if proof.account.address != address {
             return Err(Error::nonsense("it is about another account"));
         }
@@ -158,7 +158,7 @@ impl Client {
 
     /// All that the node can prove against anyone.
     pub async fn evidence(&self) -> Result<Option<Evidence>, Error> {
-        let Some(evidence) = self.find::<Evidence>("/v1/evidence").await? else { return Ok(None) };
+        let Some(evidence) = self.find::<Evidence>("/v1/evidence").await? else { return self.none().await };
         evidence.verify(self.chain())?;
         Ok(Some(evidence))
     }
@@ -178,6 +178,12 @@ impl Client {
 
     pub(crate) async fn find<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>, Error> {
         found(self.endpoint.get(path).await)
+    }
+
+    /// That there is nothing has no proof, which would show a wrong URL. So the node must say that it is of this chain.
+    async fn none<T>(&self) -> Result<Option<T>, Error> {
+        let chain = self.endpoint.status().await?.chain;
+        if chain == self.chain().id() { Ok(None) } else { Err(Error::OtherChain(chain)) }
     }
 
     fn waiting(&self, method: Method, path: &str, wait: Duration) -> RequestBuilder {

@@ -1,6 +1,6 @@
 //! What can go wrong between a client and a node.
 
-use tessel_protocol::{Evidence, EvidenceError, GenesisError, ProofError};
+use tessel_protocol::{ChainId, Evidence, EvidenceError, GenesisError, ProofError};
 
 use crate::Problem;
 
@@ -9,6 +9,8 @@ use crate::Problem;
 pub enum Error {
     #[error("{0:?} is not a node's URL; write it like http://127.0.0.1:8080 or https://node.example.org")]
     Url(String),
+    #[error("the node is of chain {0}, and the genesis of another; check its URL")]
+    OtherChain(ChainId),
     #[error("no answer from the node ({0}); check that it is running, or try another")]
     Unreachable(String),
     #[error("the node said: {0}")]

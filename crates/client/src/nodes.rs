@@ -3,9 +3,10 @@
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
+use futures_util::future::join_all;
 use futures_util::stream::{self, SelectAll, Stream, StreamExt};
-use tessel_protocol::{Chain, Cursor, FailureProof, SignedTransfer, Time};
-use tokio::time::{sleep, sleep_until};
+use tessel_protocol::{Address, Chain, Cursor, FailureProof, SignedTransfer, Time};
+use tokio::time::{sleep, sleep_until, timeout};
 
 use crate::{Client, Error, Failover, Feed, Heard, Outcome, Patience, Roster, Verifier};
 
@@ -14,6 +15,8 @@ const WAIT: Duration = Duration::from_secs(20);
 const PAUSE: Duration = Duration::from_millis(500);
 /// How long a silent node has to contradict a refusal. One that is catching up holds its answer for a slot.
 const LAST_WORD_SLOTS: u32 = 2;
+/// How long the other nodes have to prove a later nonce than the first did. One that is frozen costs this much.
+const SECOND_OPINION: Duration = Duration::from_secs(4);
 
 /// The nodes that one wallet or exchange knows. Clones share what they learn of them.
 #[derive(Clone)]
@@ -85,6 +88,18 @@ impl Nodes {
             Err(_) => (Worth::Refusal, answer),
         };
         self.race(deadline, |client| stream::once(question(client)).map(worth)).await
+    }
+
+    /// A wallet's next nonce: the highest that any node proves. A liar can only prove one from the past, or none.
+    pub async fn next_nonce(&self, wallet: Address, deadline: Instant) -> Result<u64, Error> {
+        let proved =
+            async |client: &Client| Ok(client.account_proof(wallet).await?.map_or(0, |it| it.account.nonce));
+        let first = self.ask(deadline, proved).await?;
+        if self.clients.len() == 1 {
+            return Ok(first);
+        }
+        let all = join_all(self.clients.iter().map(|client| timeout(SECOND_OPINION, proved(client)))).await;
+        Ok(all.into_iter().flatten().flatten().fold(first, u64::max))
     }
 
     /// Submits a transfer until it is proved paid or failed, until every node that answers has refused it,

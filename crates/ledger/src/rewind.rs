@@ -5,9 +5,9 @@
 
 use std::collections::HashSet;
 
-use tessel_protocol::Slot;
+use tessel_protocol::{Account, Slot};
 
-use crate::compact::{Compact, write_number};
+use crate::compact::{Compact, Recipient, write_number};
 use crate::{InvalidBlock, State};
 
 /// Each account's next nonce, by its number, at some point in the chain.
@@ -15,7 +15,7 @@ pub struct Rewind(Vec<u64>);
 
 impl Rewind {
     pub fn new(state: &State) -> Self {
-        Self((0..).map_while(|number| state.get(number)).map(|account| account.nonce).collect())
+        Self(state.accounts().map(|account| account.nonce).collect())
     }
 
     /// Goes back over the block that led to this point. Returns its [`nonces`](crate::Transfers::nonces).
@@ -31,4 +31,22 @@ impl Rewind {
         senders.into_iter().for_each(|sender| write_number(self.0[sender], &mut nonces));
         Ok(nonces)
     }
+}
+
+/// Takes a block's transfers back, as far as they touch these first accounts. Any that were opened since are left out.
+/// Blocks may come in any order, since sums wrap, and the result must be checked against its header.
+pub fn take_back(accounts: &mut [Account], slot: Slot, body: &[u8]) -> Result<(), InvalidBlock> {
+    for compact in Compact::read_all(slot, body) {
+        let Compact { from, to, amount, fee, .. } = compact?;
+        if let Some(sender) = accounts.get_mut(from as usize) {
+            sender.balance = sender.balance.wrapping_add(amount).wrapping_add(fee);
+            sender.nonce = sender.nonce.wrapping_sub(1);
+        }
+        if let Recipient::Known(number) = to
+            && let Some(payee) = accounts.get_mut(number as usize)
+        {
+            payee.balance = payee.balance.wrapping_sub(amount);
+        }
+    }
+    Ok(())
 }

@@ -173,6 +173,11 @@ impl Config {
                 validator.address.is_none_or(Announcement::can_name),
                 "address must be this machine's public IP:PORT"
             );
+            ensure!(
+                validator.udp.is_ipv6() || validator.address.is_none_or(|address| address.is_ipv4()),
+                "address is of IPv6, where udp cannot listen: set udp = \"[::]:{}\"",
+                validator.udp.port()
+            );
         }
         if let Some(follower) = &config.follower {
             ensure!((1..=64).contains(&follower.upstreams.len()), "list from 1 to 64 upstreams");

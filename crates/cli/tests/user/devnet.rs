@@ -1,7 +1,9 @@
 use std::collections::HashSet;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
 
 use nix::sys::signal::Signal;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::shell::{Background, Shell, alterations, until};
 
@@ -145,7 +147,7 @@ fn a_frozen_node_does_not_stop_a_payment_and_foreign_evidence_is_refused() {
     let shell = Shell::new();
     let (devnet, nodes) = start(&shell, "--validators 1 --wallets 2 --slot-ms 500");
     // The system completes connections to it, and nothing reads them.
-    let frozen = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let frozen = TcpListener::bind("127.0.0.1:0").unwrap();
     let both = format!("--node http://{},{}", frozen.local_addr().unwrap(), nodes[0]);
     shell.ok(&format!("send {both} --from dev:0 --to dev:1 --amount 5"));
     drop(frozen);
@@ -178,4 +180,73 @@ fn a_follower_starts_from_a_checkpoint_and_checks_the_history_before_it() {
     follower.wait_until(|| shell.answers(&url));
     shell.ok(&format!("send --node {url} --from dev:0 --to dev:1 --amount 5"));
     until(|| shell.status(&url).1["headers_start"] == 1 && shell.read("new/trace").contains("backfilled"));
+}
+
+#[test]
+fn a_wrong_url_is_not_taken_for_an_empty_wallet_or_for_no_evidence() {
+    let shell = Shell::new();
+    let (_devnet, nodes) = start(&shell, "--validators 1 --wallets 2 --slot-ms 500");
+    shell.write(
+        "other.json",
+        shell.read("net/genesis.json").replace(r#""slot_ms": 500"#, r#""slot_ms": 600"#),
+    );
+    for command in ["balance dev:7", "evidence"] {
+        let (line, node) = (format!("{command} --genesis net/genesis.json --node"), &nodes[0]);
+        shell.ok(&format!("{line} {node}/"));
+        shell.fails(&format!("{line} {node}/v1"), "unknown_route");
+        shell.exits(1, &format!("{line} {node}/v1/evidence?"));
+        shell.fails(&format!("{command} --genesis other.json --node {node}"), "check its URL");
+    }
+}
+
+#[test]
+fn send_ends_when_it_is_run_again_with_the_longest_validity() {
+    let shell = Shell::new();
+    let (_devnet, nodes) = start(&shell, "--validators 1 --wallets 2 --slot-ms 500");
+    let send = format!(
+        "send --node {} --from dev:0 --to dev:1 --amount 5 --nonce 0 --valid-for {}",
+        nodes[0],
+        u32::MAX
+    );
+    shell.ok(&send);
+    assert_eq!(shell.start(&send).end().code(), Some(1));
+}
+
+/// A node that gives these answers, by path, and is silent about all else.
+fn liar(answers: Vec<(String, Value)>) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            let head: Vec<_> = BufReader::new(&stream)
+                .lines()
+                .map_while(Result::ok)
+                .take_while(|it| !it.is_empty())
+                .collect();
+            let asked = head.first().and_then(|line| line.split(' ').nth(1));
+            if let Some((_, answer)) = answers.iter().find(|(path, _)| asked == Some(path)) {
+                _ = write!(stream, "HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{answer}");
+            }
+        }
+    });
+    url
+}
+
+#[test]
+fn send_pays_though_its_first_node_makes_up_a_nonce_or_proves_an_old_one() {
+    let shell = Shell::new();
+    let (_devnet, nodes) = start(&shell, "--validators 1 --wallets 2 --slot-ms 500");
+    shell.ok(&format!("balance dev:0 --node {} --proof old.json", nodes[0]));
+    let (old, path) =
+        (shell.read_json("old.json"), format!("/v1/accounts/{}", shell.ok("wallet address dev:0")));
+    let mut made_up = json!({ "account": old["account"], "height": 1, "slot": 1 });
+    made_up["account"]["nonce"] = "1000".into();
+    let liar = liar(vec![(format!("{path}/proof"), old), (path, made_up)]);
+    let send = format!(
+        "send --node {liar},{} --genesis net/genesis.json --from dev:0 --to dev:1 --amount 5 --fee 1 --timeout 60",
+        nodes[0]
+    );
+    for nonce in ["0", "1"] {
+        assert_eq!(shell.json(&send)["transfer"]["nonce"], nonce);
+    }
 }

@@ -4,7 +4,9 @@ use std::{fs, net::SocketAddr, os::unix::fs::PermissionsExt};
 use nix::sys::signal::Signal;
 use tessel_node::devnet::free_addresses;
 use tessel_node::{Keys, founding::read_chain};
-use tessel_protocol::{Address, Certificate, Evidence, Offence, SigningKey, Statement, ValidatorId, fixture};
+use tessel_protocol::{
+    Address, Certificate, Evidence, Offence, SigningKey, Statement, ValidatorId, Wallet, fixture,
+};
 
 use crate::shell::Shell;
 
@@ -176,6 +178,13 @@ fn a_genesis_is_not_made_from_bad_entries_or_balances() {
         shell.write("rogue.json", entry);
         shell.fails(&format!("{genesis} rogue.json"), words);
     }
+    // Between them these two would still fill the file, with a line for the second that the first has chosen.
+    for (number, address) in [(0, "192.0.2.1:7400\n203.0.113.9:7400"), (1, "#")] {
+        let mut entry = shell.read_json(&format!("v{number}/entry.json"));
+        entry["address"] = address.into();
+        shell.write(&format!("rogue-{number}.json"), entry);
+    }
+    shell.fails(&genesis.replace("v0/entry.json", "rogue-0.json rogue-1.json"), "validator 0's address");
     let most = u64::MAX;
     for (balances, words) in [
         ("dev:0,1\ndev:0,2".into(), "two accounts"),
@@ -287,4 +296,57 @@ pub fn prove_a_fork(shell: &Shell, node: &str) {
     evidence.add(&Offence::votes(first, second).verify(&chain).unwrap(), &chain);
     shell.write("fork.json", serde_json::to_string(&evidence).unwrap());
     shell.ok(&format!("evidence --submit fork.json --node {node}"));
+}
+
+#[test]
+fn init_never_announces_an_address_at_which_it_or_its_peers_cannot_listen() {
+    let shell = Shell::new();
+    found(&shell, &free_addresses(2).unwrap(), 3_600);
+    let (init, config) = ("init --home v0 --network net", shell.path("v0/config.toml"));
+    let moved = format!("{init} --address [2001:db8::7]:7400");
+    fs::remove_file(&config).unwrap();
+    shell.fails(&moved, "the others listen on IPv4 alone");
+    shell.fails(&format!("{moved} --udp 0.0.0.0:7400"), "udp cannot listen");
+    let listens_on_both = |line: &str| {
+        shell.ok(line);
+        assert!(shell.read("v0/config.toml").contains(r#"udp = "[::]:7400""#), "{line}");
+        fs::remove_file(&config).unwrap();
+    };
+    listens_on_both(&format!("{moved} --udp [::]:7400"));
+    shell.write("net/peers.txt", "192.0.2.1:7400\n[2001:db8::1]:7400\n");
+    listens_on_both(init);
+    listens_on_both(&moved);
+}
+
+/// The end of docs/forks.md.
+#[test]
+fn a_halted_nodes_store_gives_the_balances_from_which_a_new_chain_is_founded() {
+    let shell = Shell::new();
+    let (devnet, nodes) = crate::devnet::start(&shell, "--validators 1 --wallets 2 --slot-ms 500");
+    let send = |order: &str| shell.json(&format!("send --node {} {order}", nodes[0]))["receipt"].take();
+    let shared = send("--from dev:0 --to dev:2 --amount 100")["finality"]["header"].take();
+    let later = ["--from dev:2 --to dev:3 --amount 20", "--from dev:3 --to dev:1 --amount 7"].map(send);
+    prove_a_fork(&shell, &nodes[0]);
+    devnet.stop(Signal::SIGTERM);
+
+    let state = |height: u64, more: &str| {
+        shell.json(&format!("state --home net/validator-0 --height {height} {more}"))
+    };
+    let header = &later[0]["finality"]["header"];
+    assert_eq!(state(header["height"].as_u64().unwrap() - 1, "")["checkpoint"], header["parent"]);
+    shell.fails("state --home net/validator-0 --height 1000000", "no header at that height");
+    for (height, balances) in [
+        (0, &[1_000_000_000; 2][..]),
+        (shared["height"].as_u64().unwrap(), &[999_999_889, 1_000_000_000, 100]),
+    ] {
+        state(height, &format!("--balances {height}.csv"));
+        let due = (0..)
+            .zip(balances)
+            .map(|(wallet, balance)| format!("{},{balance}", Wallet::dev(wallet).address()));
+        assert_eq!(Vec::from_iter(shell.read(&format!("{height}.csv")).lines().skip(1)), Vec::from_iter(due));
+    }
+    shell.ok("keys new --home v0 --name v0 --address host:1");
+    let founded = shell
+        .ok(&format!("genesis --name anew --balances {}.csv --out anew v0/entry.json", shared["height"]));
+    assert!(founded.contains("3 accounts hold 1999999989 units"), "{founded}");
 }

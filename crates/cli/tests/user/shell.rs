@@ -113,6 +113,13 @@ impl Background {
         self.0.wait().unwrap()
     }
 
+    /// Waits for it to end by itself.
+    #[track_caller]
+    pub fn end(mut self) -> ExitStatus {
+        until(|| self.0.try_wait().unwrap().is_some());
+        self.0.wait().unwrap()
+    }
+
     #[track_caller]
     pub fn wait_until(&mut self, mut condition: impl FnMut() -> bool) {
         until(|| {

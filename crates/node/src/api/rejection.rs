@@ -18,6 +18,10 @@ pub enum Rejection {
     Malformed(String),
     #[error("{0}")]
     NotFound(&'static str),
+    #[error(
+        "there is no such route; a node's URL has no path such as /v1, and /openapi.json lists the routes"
+    )]
+    UnknownRoute,
     #[error("this route does not take that method; see /openapi.json")]
     Method,
     #[error("the request holds more than {0} {1}; send less at a time")]
@@ -66,7 +70,7 @@ impl Rejection {
             Self::Refused(Refusal::HistoryUnavailable) => StatusCode::GONE,
             Self::Refused(_) | Self::Undecided(_) | Self::Unprovable(_) | Self::Paid => StatusCode::CONFLICT,
             Self::Malformed(_) => StatusCode::BAD_REQUEST,
-            Self::NotFound(_) => StatusCode::NOT_FOUND,
+            Self::NotFound(_) | Self::UnknownRoute => StatusCode::NOT_FOUND,
             Self::Method => StatusCode::METHOD_NOT_ALLOWED,
             Self::TooLarge(..) => StatusCode::PAYLOAD_TOO_LARGE,
             Self::TooSlow(_) => StatusCode::REQUEST_TIMEOUT,
@@ -81,6 +85,7 @@ impl Rejection {
             Self::Refused(refusal) => (refusal.code(), refusal.retry()),
             Self::Malformed(_) => ("malformed", false),
             Self::NotFound(_) => ("not_found", true),
+            Self::UnknownRoute => ("unknown_route", false),
             Self::Method => ("method_not_allowed", false),
             Self::TooLarge(..) => ("too_large", false),
             Self::TooSlow(_) => ("too_slow", true),

@@ -96,7 +96,7 @@ pub fn router(api: Arc<Api>) -> Router {
     router
         .merge(page::router())
         .route("/openapi.json", get(|| async { ([(CONTENT_TYPE, JSON)], description) }))
-        .fallback(|| async { Rejection::NotFound("there is no such route; see /openapi.json") })
+        .fallback(|| async { Rejection::UnknownRoute })
         .method_not_allowed_fallback(|| async { Rejection::Method })
         .layer(middleware::from_fn_with_state(Arc::clone(&api), meter))
         .with_state(api)
