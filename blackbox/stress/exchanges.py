@@ -4,6 +4,7 @@ import asyncio
 import json
 import os
 import shutil
+import signal
 import time
 from asyncio import sleep
 from contextlib import suppress
@@ -21,7 +22,7 @@ import formats as f
 
 SDK = Path(os.environ.get("TESSEL_SDK", HERE.parent.parent / "sdk"))
 EXCHANGE = 7
-# The queue's default, for which docs/exchanges.md has the operator wait after a restore.
+# The queue's default, before which it has no proof on which to cancel.
 VALID_SLOTS = 30
 
 
@@ -71,9 +72,13 @@ class Payer(Program):
         super().__init__(s, HERE / "payer.mjs", SDK, genesis, HOT, self.journal, *urls, stdin=PIPE, stdout=PIPE)
         self.count, self.open, self.said = 0, {}, {}
 
-    async def start(self):
+    async def start(self, recovers=False):
         await super().start()
         self.s.crowd.spawn(self.listen(self.process))
+        if recovers:
+            self.said.clear()
+            self.tell("recover")
+            await until(lambda: "recovered" in self.said, RETURN_S)
         for order, fields in self.open.items():
             self.tell("pay", order=order, **fields)
 
@@ -88,6 +93,10 @@ class Payer(Program):
             self.open[self.count] = {"to": self.s.net.wallets[payee].address, "amount": str(amount)}
             self.tell("pay", order=self.count, **self.open[self.count])
 
+    def cancel_some(self):
+        for order in self.s.rng.sample(sorted(self.open), min(3, len(self.open))):
+            self.tell("cancel", order=order)
+
     async def listen(self, process):
         async for line in process.stdout:
             if not line.endswith(b"\n"):
@@ -101,11 +110,10 @@ class Payer(Program):
                 self.explain(int(event["nonce"]))
 
     def explain(self, nonce):
-        """Finds in the feed what used this nonce and those after it, and skips each that paid no order that is open."""
+        """Finds in the feed what used this nonce and those after it, and tells the queue which order each has paid."""
         for transfer in (each for each in self.s.crowd.adopted if int(each["nonce"]) >= nonce):
-            if int(transfer["tag"]) in self.open:
-                return
-            self.tell("skip", transfer=f.transfer_id(transfer))
+            order = {"order": int(transfer["tag"]), "to": transfer["to"], "amount": transfer["amount"]}
+            self.tell("skip", transfer=f.transfer_id(transfer), **order)
 
     async def drain(self, after):
         await until(lambda: not self.open, RETURN_S)
@@ -187,12 +195,15 @@ async def sdk_queue(s):
             await payer.start()
             payer.order(20)
             await bounce(s)
-            for order in s.rng.sample(sorted(payer.open), min(3, len(payer.open))):
-                payer.tell("cancel", order=order)
+            payer.cancel_some()
             await sleep(s.rng.uniform(0, 2))
             await payer.kill()
         await payer.start()
-        await s.recover("the last restart")
+        await s.recover("the last restart", least=VALID_SLOTS * s.crowd.slot_s)
+        for _ in range(20):
+            payer.order(5)
+            await sleep(s.rng.choice([0.02, s.rng.uniform(0, 0.5)]))
+            payer.cancel_some()
         await payer.drain("twenty kills")
         await s.drain()
         await payer.kill()
@@ -200,30 +211,50 @@ async def sdk_queue(s):
 
 @story(cores=1)
 async def restored_queue(s):
-    """The queue's journal comes back from a moment at which orders were saved and not signed. They have been paid since."""
+    """The queue's journal comes back from a backup, or is lost. At first its unsigned orders have been paid since.
+
+    Then the backup and the loss come at any moment, with transfers in flight."""
     await s.open(rate=20, size=4, slot_ms=500, extras=0, followers=False)
     payer, backup = Payer(s, urls(s)), s.net.folder / "journal-backup"
     await payer.start()
+
+    def back_up():
+        payer.process.send_signal(signal.SIGSTOP)
+        shutil.copytree(payer.journal, backup)
+        payer.process.send_signal(signal.SIGCONT)
+
+    async def restore(is_lost=False):
+        await payer.kill()
+        shutil.rmtree(payer.journal)
+        shutil.rmtree(backup) if is_lost else backup.rename(payer.journal)
+        s.net.resume(*s.all)
+        await payer.start(recovers=True)
+
     for cancels in False, True:
         # With no node to ask, nothing is signed.
         s.net.pause(*s.all)
         payer.order(4)
         await sleep(2)
-        shutil.copytree(payer.journal, backup)
+        back_up()
         s.net.resume(*s.all)
         payer.order(2)
-        if not await payer.drain("a backup"):
-            break
-        await payer.kill()
-        shutil.rmtree(payer.journal)
-        backup.rename(payer.journal)
-        await sleep(VALID_SLOTS * s.crowd.slot_s)
-        await payer.start()
+        await payer.drain("a backup")
+        await restore()
         if cancels:
             payer.tell("cancel", order=payer.count - 3)
             await sleep(1)
         payer.order(2)
-        if not await payer.drain("a restore"):
+        await payer.drain("a restore")
+    for is_lost in False, False, True, False, False:
+        for step in back_up, lambda: None, lambda: s.net.pause(*s.all[: s.rng.choice([0, 2])]):
+            payer.order(5)
+            await sleep(s.rng.uniform(0, 0.5))
+            step()
+        payer.order(5)
+        await sleep(s.rng.uniform(0, 0.5))
+        await restore(is_lost)
+        payer.order(2)
+        if not await payer.drain("a lost journal" if is_lost else "a restore with transfers in flight"):
             break
     await s.recover("the restores")
     await s.drain()

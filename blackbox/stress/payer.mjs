@@ -12,10 +12,16 @@ const queue = await Withdrawals.open(new Client(loadChain(genesis), urls), Walle
   onBlocked: (block) => say({ word: "blocked", ...block }),
 });
 
+const whole = ({ order, to, amount }) => ({ id: `${order}`, to, amount, tag: `${order}` });
+let skipping = Promise.resolve();
+
 const commands = {
-  pay: ({ order, to, amount }) => queue.pay({ id: `${order}`, to, amount, tag: `${order}` }).then(() => "paid"),
+  pay: (order) => queue.pay(whole(order)).then(() => "paid"),
   cancel: async ({ order }) => ((await queue.cancel(`${order}`)) ? "cancelled" : "too_late"),
-  skip: ({ transfer, options }) => queue.skip(transfer, options).then(() => "skipped"),
+  skip: ({ transfer, ...order }) =>
+    (skipping = skipping.catch(() => {}).then(() => queue.skip(transfer, { paid: whole(order) }))).then(() => "skipped"),
+  // The SDK of 1f00fe2 has no such step.
+  recover: async () => (await queue.recover?.(), "recovered"),
 };
 
 for await (const line of createInterface({ input: process.stdin })) {
