@@ -17,6 +17,7 @@ from cluster import HERE
 from plots import story
 
 import formats as f
+import machine
 from accuser import Offender, accuse
 from disk.rig import batches, flip
 
@@ -71,6 +72,7 @@ class PageCache:
                 for offset, old in (write for page in pages for write in reversed(page)):
                     os.pwrite(file.fileno(), old[: max(0, size - offset)], offset)
         self.log.unlink()
+        machine.reboot(self.home)
         self.set()
         self.net.note("fault", action="lose_cache", node=self.name, pages=count)
         return count
@@ -147,7 +149,7 @@ async def power_cuts(s):
     await s.drain()
 
 
-@story(cores=1)
+@story(cores=2)
 async def lost_block(s):
     """After many rounds with no block, three vote for one and lose power before they have synced it.
 
@@ -264,7 +266,7 @@ async def rotten_halt(s):
         repair(s, "follower")
 
 
-@story(cores=1)
+@story(cores=2)
 async def new_config(s):
     """An archive is started with the settings that a new `init` writes, and later with its own again."""
     await s.open(rate=30, size=4, slot_ms=400, extras=1)
@@ -284,7 +286,7 @@ async def new_config(s):
     await s.drain()
 
 
-@story(cores=1)
+@story(cores=2)
 async def late_archive(s):
     """An archive returns when its upstreams have pruned some of what it lacks. The chain stands, so they keep the rest."""
     await s.open(rate=30, size=4, slot_ms=400, keep_bodies=400, extras=0, followers=False)

@@ -158,7 +158,7 @@ async def bounce(s):
     s.net.start(name)
 
 
-@story(cores=1)
+@story(cores=2)
 async def sdk_feed(s):
     """The feed is killed again and again, as nodes are, with two liars first in its list. At last it is shown a fork."""
     await s.open(rate=50, size=4, slot_ms=2000, extras=1)
@@ -185,7 +185,7 @@ async def sdk_feed(s):
         s.note("fork_shown", node="the feed", said=feed.log.read_text()[-2000:])
 
 
-@story(cores=1)
+@story(cores=2)
 async def sdk_queue(s):
     """The queue is killed again and again, as nodes are, with a liar first in its list. Some orders are cancelled."""
     await s.open(rate=20, size=4, slot_ms=1000, extras=1)

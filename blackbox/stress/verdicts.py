@@ -24,6 +24,11 @@ def promises():
             yield number, words, [] if checks.startswith("Not checked") else re.findall(r"`(\w+)@?(\w*)`", checks)
 
 
+def kind(run):
+    """A story of old disks counts for the same promises in each of its forms."""
+    return run.story.removesuffix("_copied").removesuffix("_imaged")
+
+
 def fixed_bugs():
     rows = re.findall(r"(?m)^\| \[B(\d+)\].*\| Fixed[^|]*\|$", (ROOT / "journal/README.md").read_text())
     return set(map(int, rows))
@@ -52,7 +57,7 @@ class Report:
             (run.name, check, found[check])
             for run, found in self.results
             for check, story in checks
-            if check in found and (run.story == story if story else run.story not in self.claimed[check])
+            if check in found and (kind(run) == story if story else kind(run) not in self.claimed[check])
         ]
         breaches = [(name, check, all[0]) for name, check, all in counted if all]
         if breaches:
