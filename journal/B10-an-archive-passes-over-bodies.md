@@ -15,3 +15,7 @@ At first a follower said `running` while it was still going back, and the black 
 
 **Cost.** Such a follower serves later, by the time that the bodies take. 8 bytes of memory for each account while a gap is open. When a first body arrives after a start, all later bodies are read once, to count the nonces. What peers prune while the
 archive is still on its way down is lost.
+
+**Still open.** It stops at the first body that nobody gives, so it misses older ones that another archive, with a gap of its own, still has. They are not lost, since that archive prunes nothing,
+but the range that is logged is then wider than what nobody has. Their nonces cannot be counted across the gap, and no message says what a peer holds, so finding them would take a request for each
+height to each peer. Both need new messages. `known_b10_bodies_before_one_that_nobody_has_are_not_fetched` shows it.

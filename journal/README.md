@@ -109,7 +109,7 @@ Each bug has a number and an entry: how it showed, its cause, its fix, its test,
 | [B24](B24-check-of-another-contract.md) | `bridge check` passed though `BRIDGE` was another contract | Fixed |
 | [B33](B33-a-dripped-answer.md) | One node that never ended its answer stopped the SDK's feed, and hid `Forked` | Fixed |
 | [B30](B30-spellings-in-the-black-box.md) | The black box's verifier accepted spellings that the format forbids | Fixed |
-| [B10](B10-an-archive-passes-over-bodies.md) | An archive passed over bodies that its upstream still served | Fixed |
+| [B10](B10-an-archive-passes-over-bodies.md) | An archive passed over bodies that its upstream still served | In part |
 | [B1](B01-a-third-of-old-disks.md) | A third of old disks forked the chain, and receipts were lost | In part |
 | [B2](B02-one-old-disk.md) | One old disk signed conflicting votes | In part |
 | [B3](B03-skip-votes-leave-no-mark.md) | A peer that had lost its store misled a validator with an empty disk | Fixed |

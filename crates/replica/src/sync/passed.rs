@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use tessel_ledger::State;
 use tessel_network::shards::Gathered;
 use tessel_protocol::{BodyRef, Header, Height, Round, Time, ValidatorId};
 
@@ -36,6 +37,8 @@ pub(super) struct Passed {
     /// A snapshot was taken, and since then no body has turned out to be beyond reach.
     is_under_way: bool,
     is_at_worker: bool,
+    /// A root to count back from, once the store has it. A slow disk may never have the latest one.
+    base: Option<(Height, State)>,
     rewound: Option<Rewound>,
     told: Option<Lack>,
 }
@@ -130,14 +133,17 @@ impl Passed {
         if self.is_at_worker || blocks.is_writing_recovered() {
             return;
         }
-        // A later snapshot has passed over more. Counting begins again at the root, once the store has that.
+        // A later snapshot may have passed over more, and then counting begins again.
         self.rewound.take_if(|rewound| rewound.height < next);
-        if self.rewound.is_none() && blocks.reported().checkpoint != root.checkpoint {
+        let base = self.base.take().filter(|(height, _)| *height >= next);
+        let base = base.unwrap_or_else(|| (root.height(), state.clone()));
+        if self.rewound.is_none() && blocks.reported().height() < base.0 {
+            self.base = Some(base);
             return;
         }
         let arrivals = self.window.values_mut().filter_map(Wanted::take_arrival).collect();
-        let (store, root) = (blocks.store().clone(), (root.height(), state.clone()));
-        cx.work(Task::Recover(Recovery { store, next, root, rewound: self.rewound.take(), arrivals }));
+        let store = blocks.store().clone();
+        cx.work(Task::Recover(Recovery { store, next, base, rewound: self.rewound.take(), arrivals }));
         self.is_at_worker = true;
     }
 

@@ -29,9 +29,9 @@ pub struct Recovery {
     pub store: Store,
     /// The newest block that the store's history lacks.
     pub next: Height,
-    /// The root and its state.
-    pub root: (Height, State),
-    /// Where the last job ended. Without it this one begins at the root, up to which the store has all since `next`.
+    /// A later final block, and the state after it.
+    pub base: (Height, State),
+    /// Where the last job ended. Without it this one begins at the base, up to which the store has all since `next`.
     pub rewound: Option<Rewound>,
     /// Each with the name that its header gives it.
     pub arrivals: Vec<(Height, BodyRef, Arrival)>,
@@ -49,12 +49,12 @@ pub struct Recovered {
 
 impl Recovery {
     pub fn run(self, chain: &Chain) -> Result<Recovered, StoreError> {
-        let Self { store, next, root: (root, state), rewound, arrivals } = self;
+        let Self { store, next, base: (base, state), rewound, arrivals } = self;
         let mut done = Recovered { rewound, ..Recovered::default() };
         arrivals.into_iter().for_each(|(height, name, arrival)| done.check(height, name, arrival));
         let mut bytes = 0;
         for _ in 0..BLOCKS_PER_JOB {
-            let height = done.rewound.as_ref().map_or(root, |it| it.height);
+            let height = done.rewound.as_ref().map_or(base, |it| it.height);
             let Some(header) = store.final_header(height)?.filter(|_| bytes < BYTES_PER_JOB) else { break };
             let wrong = |how| StoreError::damaged(format!("the body at height {height} {how}"));
             let body = match done.bodies.remove(&height) {

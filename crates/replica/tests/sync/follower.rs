@@ -58,6 +58,7 @@ pub struct Follower<'a> {
     pub now: Time,
     /// The round trip to each upstream.
     pub round_trips_ms: Vec<u64>,
+    pub sync_ms: u64,
     /// As on a real link: with this many requests for pieces under way to an upstream, more are lost.
     pub most_calls: usize,
     /// Those under way, each with its upstream and when it ends.
@@ -92,6 +93,7 @@ impl<'a> Follower<'a> {
             store,
             now,
             round_trips_ms: vec![50; upstreams.into()],
+            sync_ms: SYNC_MS,
             most_calls: usize::MAX,
             calls: Vec::new(),
             agenda: BTreeMap::new(),
@@ -155,7 +157,7 @@ impl<'a> Follower<'a> {
                     self.store
                         .write(batch)
                         .inspect_err(|error| assert!(matches!(error, StoreError::Io(_)), "{error}"))?;
-                    self.schedule(self.now + SYNC_MS, Input::Written);
+                    self.schedule(self.now + self.sync_ms, Input::Written);
                 }
                 Output::Reported(block) => self.reported.push(block),
                 Output::Lacking(lack) => self.lacks.push(lack),

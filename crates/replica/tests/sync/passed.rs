@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use tessel_protocol::{Height, Slot};
 use tessel_replica::{Lack, Machine, Phase, Request, Source};
-use tessel_store::Store;
+use tessel_store::{Batch, Store};
 
 use crate::follower::{ARCHIVE, Follower};
 use crate::history::History;
@@ -91,4 +91,39 @@ fn neither_a_power_cut_at_any_write_nor_false_bodies_cost_it_one() {
         });
         assert_lacks(&archive, &history, 11..=20);
     }
+}
+
+#[test]
+fn it_goes_back_though_its_disk_is_always_a_block_behind_the_chain() {
+    let history = History::new(small(), 200, |_| true);
+    let (upstream, mut batch) = (store_up_to(&history, 40), Batch::default());
+    batch.prune(Height(21));
+    upstream.write(batch).unwrap();
+    let mut archive = Follower::starting_at(history.chain.start_of(Slot(40)), &history, 1, ARCHIVE);
+    archive.sync_ms = 3 * history.chain.slot_ms() / 2;
+    for slot in 40..200 {
+        history.publish(&upstream, Slot(slot));
+        archive.run(history.chain.slot_ms(), |_, request| history.answer(&upstream, request));
+    }
+    assert_eq!(archive.store.history_start().unwrap(), Height(21));
+}
+
+/// Nonces are counted back through every later body, so it stops at the first that nobody has.
+#[test]
+fn known_b10_bodies_before_one_that_nobody_has_are_not_fetched() {
+    let history = History::new(small(), 100, |_| true);
+    let (mut archive, pruned) = (away_since(&history, 2, 10), history.store_from(31));
+    archive.run(MINUTE_MS, |_, request| history.answer(&pruned, request));
+    let mut other = away_since(&history, 1, 20);
+    other.run(MINUTE_MS, |_, request| history.answer(&pruned, request));
+    assert_lacks(&other, &history, 21..=30);
+
+    archive.run(20 * MINUTE_MS, |peer, request| {
+        history.answer([&pruned, &other.store][usize::from(peer)], request)
+    });
+    assert_eq!(
+        archive.holes(),
+        Vec::from_iter(11..=30),
+        "B10 is mended: make this an ordinary test, and take it out of the README's known issues"
+    );
 }
