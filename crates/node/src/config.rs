@@ -6,6 +6,8 @@
 //! data/signing-record   never copy it to a second machine that could run at the same time
 //! data/do-not-sign      if it is there, the validator refuses to start
 //! data/addresses        where peers have moved to, which they can tell again
+//! data/evidence         proof against validators, and of any fork: it may be the only copy
+//! data/confirmed        how far the store had come, so that one that has gone back is noticed
 //! data/store/           blocks, certificates and snapshots, which peers can supply again
 //! data/store/archive    if it is there, the store is never pruned
 //! ```
@@ -249,7 +251,8 @@ impl Config {
     /// Locks the store, and creates it if there is none.
     pub fn open_store(&self, chain: &Chain) -> Result<Store> {
         let path = self.store_path();
-        Store::open(&path, chain.id()).with_context(|| format!("cannot open {}", path.display()))
+        Store::open_guarded(&path, &self.data, chain)
+            .with_context(|| format!("cannot open {}", path.display()))
     }
 
     pub fn addresses_path(&self) -> PathBuf {

@@ -63,6 +63,32 @@ fn pay(node: &Node, nonce: u64) -> Receipt {
     })
 }
 
+/// B7. It is the only validator, so nobody tells it that the chain is further.
+#[test]
+fn a_node_whose_store_has_gone_back_does_not_answer_from_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let config = found(folder.path(), 1).remove(0);
+    let node = start(&config);
+    pay(&node, 0);
+    node.stop().unwrap();
+    // With no record it signs nothing, so the chain stays at the genesis.
+    let aside = |path: std::path::PathBuf| (path.with_extension("aside"), path);
+    let moved = [config.store_path(), config.record_path()].map(aside);
+    moved.iter().for_each(|(aside, path)| std::fs::rename(path, aside).unwrap());
+
+    let (node, began) = (start(&config), Instant::now());
+    while node.handle().status().phase == Phase::Starting {
+        assert!(began.elapsed() < PATIENCE);
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    assert_eq!(node.handle().status().phase, Phase::CatchingUp);
+    node.stop().unwrap();
+
+    std::fs::remove_dir_all(config.store_path()).unwrap();
+    moved.iter().for_each(|(aside, path)| std::fs::rename(aside, path).unwrap());
+    pay(&start(&config), 1);
+}
+
 #[test]
 fn a_lone_validator_finalizes_and_traces_across_a_restart() {
     let folder = tempfile::tempdir().unwrap();

@@ -13,6 +13,11 @@ pub enum StoreError {
          to fetch the chain from peers"
     )]
     Damaged(String),
+    #[error(
+        "the evidence in {0} is damaged, and may prove a fork: keep a copy, and remove the file only once you \
+         know that the chain has not forked"
+    )]
+    Evidence(PathBuf),
     #[error("another process has the store {0} open: stop it first")]
     Locked(PathBuf),
     #[error("the store belongs to chain {0}: use that chain's genesis, or another data folder")]
@@ -31,6 +36,13 @@ impl From<io::Error> for StoreError {
 }
 
 impl StoreError {
+    /// Whether data is lost or unreadable, as opposed to a lack of memory or of file descriptors.
+    pub fn is_damage(&self) -> bool {
+        // EIO, and what file systems with checksums return: EBADMSG and EUCLEAN.
+        let is_bad_read = |error: &io::Error| matches!(error.raw_os_error(), Some(5 | 74 | 117));
+        matches!(self, Self::Damaged(_)) || matches!(self, Self::Io(error) if is_bad_read(error))
+    }
+
     pub fn damaged(what: impl Display) -> Self {
         Self::Damaged(what.to_string())
     }

@@ -5,9 +5,10 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::thread::{self, JoinHandle};
 
 use tessel_ledger::State;
-use tessel_protocol::{ChainId, Checkpoint, Hash, Height, Round, encode};
+use tessel_protocol::{Chain, ChainId, Checkpoint, Hash, Height, Round, encode};
 
 use crate::batch::Step;
+use crate::guards::EvidenceFile;
 use crate::timed::Timed;
 use crate::transaction::{Tips, Transaction};
 use crate::{Batch, DiskEngine, Engine, StoreError, key, snapshot};
@@ -19,6 +20,7 @@ const VERSION: u32 = 3;
 pub struct Store {
     engine: Arc<dyn Engine>,
     writer: Arc<Mutex<Writer>>,
+    confirmed_height: Height,
     pub(crate) chain: ChainId,
     pub(crate) trees: Arc<snapshot::Trees>,
 }
@@ -27,11 +29,34 @@ pub struct Store {
 struct Writer {
     /// Whether a snapshot may have a thread. A simulation allows none.
     threaded: bool,
+    evidence_file: Option<EvidenceFile>,
     saving: Option<JoinHandle<Result<(), StoreError>>>,
 }
 
 impl Store {
-    /// Opens the store in a folder, or creates it there.
+    /// Opens a node's store, or creates it, with its [`guards`](crate::guards) in the folder `beside`.
+    pub fn open_guarded(path: &Path, beside: &Path, chain: &Chain) -> Result<Self, StoreError> {
+        let beside = std::path::absolute(beside)?;
+        let (engine, confirmed_height) = DiskEngine::open_guarded(path, &beside, chain.id())?;
+        let store = Self { confirmed_height, ..Self::start(Arc::new(engine), chain.id(), true)? };
+        let file = EvidenceFile::at(&beside);
+        let evidence = file.join(store.evidence()?, chain)?;
+        store.writer.lock().unwrap_or_else(PoisonError::into_inner).evidence_file = Some(file);
+        if let Some(evidence) = evidence {
+            let mut batch = Batch::default();
+            batch.evidence(evidence.into());
+            store.write(batch)?;
+        }
+        Ok(store)
+    }
+
+    /// The highest block that the node may have reported before this start. If the applied tip is
+    /// lower, the store has gone back.
+    pub fn confirmed_height(&self) -> Height {
+        self.confirmed_height
+    }
+
+    /// Opens the store in a folder, or creates it there. This is for tools: it has no guards.
     pub fn open(path: impl AsRef<Path>, chain: ChainId) -> Result<Self, StoreError> {
         Self::start(Arc::new(DiskEngine::open(path.as_ref())?), chain, true)
     }
@@ -47,8 +72,14 @@ impl Store {
                 engine.write(first.map(|(key, value)| (key.into(), Some(value.into()))).into())?;
             }
         }
-        let writer = Arc::new(Mutex::new(Writer { threaded, saving: None }));
-        Ok(Self { engine: Arc::new(Timed(engine)), writer, chain, trees: Arc::default() })
+        let writer = Arc::new(Mutex::new(Writer { threaded, evidence_file: None, saving: None }));
+        Ok(Self {
+            engine: Arc::new(Timed(engine)),
+            writer,
+            confirmed_height: Height(0),
+            chain,
+            trees: Arc::default(),
+        })
     }
 
     pub(crate) fn engine(&self) -> &(dyn Engine + 'static) {
@@ -74,13 +105,17 @@ impl Store {
         batch.0.iter().try_for_each(|step| transaction.take(step))?;
         let mut changes = transaction.finish();
 
-        let (mut skipped, mut saved) = (None, None);
+        let (mut skipped, mut saved, mut evidence) = (None, None, None);
         for step in batch.0 {
             match step {
                 Step::SkipTo(header, state) => skipped = Some((header.height, state)),
                 Step::Snapshot(height, state) => saved = Some((height, state)),
+                Step::Evidence(new) => evidence = Some(new),
                 _ => {}
             }
+        }
+        if let Some((file, evidence)) = writer.evidence_file.as_ref().zip(evidence) {
+            file.save(&evidence)?;
         }
         if let Some((height, state)) = skipped {
             // Nothing else here leads to this state, so it must count in the same write as the new tip.

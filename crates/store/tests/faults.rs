@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
-use common::{Block, Filmed, World, write};
+use common::{Block, Filmed, World, files_under, write};
 use tessel_store::{Store, StoreError};
 
 #[test]
@@ -113,11 +113,6 @@ fn a_killed_process_loses_nothing_that_it_confirmed() {
         applied = audit(folder.path());
         assert!(applied >= confirmed);
     }
-}
-
-fn files_under(folder: &Path) -> Vec<PathBuf> {
-    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
-    paths.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
 }
 
 #[test]

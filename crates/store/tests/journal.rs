@@ -4,9 +4,8 @@ mod common;
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 
-use common::{Block, World, write};
+use common::{Block, World, batch_starts, write};
 use tessel_protocol::Vote;
 use tessel_store::Store;
 
@@ -27,10 +26,7 @@ fn fill(world: &World, blocks: &[Block], folder: &Path) -> (PathBuf, Vec<usize>)
     drop(Store::open(folder, world.chain.id()).unwrap());
     let files = fs::read_dir(folder.join("fjall")).unwrap().map(|it| it.unwrap().path());
     let journal = files.into_iter().find(|it| it.extension().is_some_and(|it| it == "jnl")).unwrap();
-    let bytes = fs::read(&journal).unwrap();
-    let ends = bytes.windows(4).enumerate().filter(|(_, it)| it.starts_with(b"FJL")).map(|(at, _)| at + 4);
-    let starts =
-        [0].into_iter().chain(ends).filter(|&at| bytes.get(at).is_some_and(|&tag| tag != 0)).collect();
+    let starts = batch_starts(&fs::read(&journal).unwrap());
     (journal.strip_prefix(folder).unwrap().into(), starts)
 }
 
@@ -41,7 +37,7 @@ fn each_batch(damage: impl Fn(&mut Vec<u8>, usize), must_open: bool) {
     assert!(starts.len() > 30);
     let is_bad = |&start: &usize| {
         let copy = tempfile::tempdir().unwrap();
-        assert!(Command::new("cp").arg("-rT").args([folder.path(), copy.path()]).status().unwrap().success());
+        common::copy(folder.path(), copy.path());
         let mut bytes = fs::read(copy.path().join(&journal)).unwrap();
         damage(&mut bytes, start);
         fs::write(copy.path().join(&journal), bytes).unwrap();

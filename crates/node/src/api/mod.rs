@@ -34,6 +34,7 @@ mod server;
 mod status;
 mod timeline;
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use tessel_ledger::Refusal;
@@ -60,6 +61,7 @@ struct Api {
     history: History,
     timeline: timeline::Timeline,
     metrics: metrics::Metrics,
+    has_read_damage: AtomicBool,
 }
 
 impl Api {
@@ -75,6 +77,7 @@ impl Api {
             history: History::new(node.store().clone()),
             timeline: timeline::Timeline::default(),
             metrics: metrics::Metrics::new(),
+            has_read_damage: AtomicBool::new(false),
             node,
         });
         tokio::spawn(intake::run(Arc::clone(&api)));
@@ -92,8 +95,8 @@ impl Api {
         work: impl FnOnce(&Self, &Tip) -> Result<T, Rejection> + Send + 'static,
     ) -> Result<T, Rejection> {
         let (api, client, caller) = (Arc::clone(self), caller.client(), Arc::clone(caller));
-        let paid = move || caller.spend(0).and_then(|()| caller.pay_for(|| work(&api, &api.node.tip())));
-        self.readers.run(client, paid).await
+        let noted = move || work(&api, &api.node.tip()).inspect_err(|rejection| api.note(rejection));
+        self.readers.run(client, move || caller.spend(0).and_then(|()| caller.pay_for(noted))).await
     }
 
     /// The same for a proof. The node may halt while the work waits for its turn.
@@ -104,6 +107,16 @@ impl Api {
     ) -> Result<T, Rejection> {
         let proof = self.read(caller, work).await;
         self.check_not_halted().and(proof)
+    }
+
+    /// The node does not stop for damage that only a client has met: it would be started again, and anyone
+    /// could then stop a validator at will. It stays unhealthy instead.
+    fn note(&self, rejection: &Rejection) {
+        self.has_read_damage.fetch_or(*rejection == Rejection::Damaged, Relaxed);
+    }
+
+    fn check_not_damaged(&self) -> Result<(), Rejection> {
+        if self.has_read_damage.load(Relaxed) { Err(Rejection::Damaged) } else { Ok(()) }
     }
 
     /// Proofs stay true while a node is behind, so only a fork stops them.

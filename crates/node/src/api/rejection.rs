@@ -51,6 +51,8 @@ pub enum Rejection {
     Paid,
     #[error("the node failed, and its log says why; try another node")]
     Internal,
+    #[error("the node failed, as its store is damaged, and its log says where; try another node")]
+    Damaged,
 }
 
 impl Rejection {
@@ -75,7 +77,7 @@ impl Rejection {
             Self::TooLarge(..) => StatusCode::PAYLOAD_TOO_LARGE,
             Self::TooSlow(_) => StatusCode::REQUEST_TIMEOUT,
             Self::RateLimited { .. } => StatusCode::TOO_MANY_REQUESTS,
-            Self::Internal => StatusCode::INTERNAL_SERVER_ERROR,
+            Self::Internal | Self::Damaged => StatusCode::INTERNAL_SERVER_ERROR,
         }
     }
 
@@ -95,7 +97,7 @@ impl Rejection {
             Self::Undecided(_) => ("undecided", true),
             Self::Unprovable(_) => ("unprovable", false),
             Self::Paid => ("paid", false),
-            Self::Internal => ("internal", true),
+            Self::Internal | Self::Damaged => ("internal", true),
         }
     }
 
@@ -107,7 +109,8 @@ impl Rejection {
 
 impl From<StoreError> for Rejection {
     fn from(error: StoreError) -> Self {
-        Self::internal(&error)
+        let internal = Self::internal(&error);
+        if error.is_damage() { Self::Damaged } else { internal }
     }
 }
 

@@ -41,6 +41,44 @@ fn a_gap_in_the_history_is_never_taken_for_a_failure() {
     });
 }
 
+/// B8. A transfer has two entries in the index: one by its id, and one by its sender and nonce.
+#[test]
+fn a_paid_transfer_that_the_index_has_lost_is_not_said_to_have_failed() {
+    for (lost, answer, proof) in [
+        (0..1, "finalized", "paid"),
+        (1..2, "finalized", "paid"),
+        (0..2, "history_unavailable", "history_unavailable"),
+    ] {
+        let stage = stage();
+        let paid = stage.payment(0, 0);
+        pay_each(&stage, [paid]);
+        // Past the blocks that are searched for a rival.
+        fill(&stage, 8..4 * 20);
+        stage.core().lose(tessel_store::INDEX_TABLE, |entry| lost.contains(&entry));
+        assert_eq!(word(stage.run(stage.client.submit(&paid, NOW))), answer);
+        assert_eq!(code(stage.run(stage.client.failure(paid.transfer, None))), proof);
+    }
+}
+
+/// B15.
+#[test]
+fn a_node_that_has_read_damage_says_so_and_is_neither_healthy_nor_ready() {
+    for is_submitted in [false, true] {
+        let stage = stage();
+        let paid = stage.payment(0, 0);
+        pay_each(&stage, [paid, stage.payment(0, 1)]);
+        stage.core().lose(b'p', |_| true);
+        let probe = |path| code(stage.run(stage.client.endpoint().get::<tessel_client::NodeStatus>(path)));
+        assert_eq!(["/health", "/ready"].map(probe), ["ok"; 2]);
+        let answer = match is_submitted {
+            true => word(stage.run(stage.client.submit(&paid, NOW))),
+            false => code(stage.run(stage.client.block(Height(1)))),
+        };
+        assert_eq!(answer, "internal");
+        assert_eq!(["/health", "/ready", "/v1/status"].map(probe), ["internal", "internal", "ok"]);
+    }
+}
+
 #[test]
 fn failures_are_proved_only_once_they_are_certain() {
     let stage = stage();

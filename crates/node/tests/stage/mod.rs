@@ -19,7 +19,7 @@ use tessel_protocol::{
 };
 use tessel_protocol::{Certificate, Chain, Evidence, Genesis, Header, Height, Offence, SignedTransfer};
 use tessel_replica::{Event, FinalBlock, Input, Message, Output, Phase, Status};
-use tessel_store::{Batch, MemoryEngine, Store};
+use tessel_store::{Batch, Engine, MemoryEngine, Order, Store};
 
 pub const WALLETS: u32 = 100;
 pub const TIMES: [u64; 3] = [20, 150, 280];
@@ -35,6 +35,7 @@ pub struct Stage {
 
 pub struct Core {
     chain: Arc<Chain>,
+    engine: Arc<MemoryEngine>,
     store: Store,
     pool: Pool,
     state: State,
@@ -135,8 +136,10 @@ impl Core {
             pending: 0,
             fee_now: chain.fees().least,
         };
+        let engine = Arc::new(MemoryEngine::default());
         Self {
-            store: Store::new(Arc::new(MemoryEngine::default()), chain.id()).unwrap(),
+            store: Store::new(engine.clone(), chain.id()).unwrap(),
+            engine,
             pool: Pool::new(&chain, PoolLimits::default(), state.clone(), Slot(0)),
             voters: (0..).take(chain.quorum()).collect(),
             attendance: Attendance::new(chain.clone(), Instant::now()),
@@ -304,6 +307,13 @@ impl Core {
         batch.prune(self.status.height);
         self.store.write(batch).unwrap();
         assert!(self.store.history_start().unwrap() > Height(1));
+    }
+
+    /// Takes from the store, behind its back, the entries of a table that `is_lost` picks by their order.
+    pub fn lose(&mut self, table: u8, is_lost: impl Fn(usize) -> bool) {
+        let entries = self.engine.scan(vec![table]..=vec![table + 1], Order::Ascending, usize::MAX).unwrap();
+        let lost = entries.into_iter().enumerate().filter(|&(at, _)| is_lost(at));
+        self.engine.write(lost.map(|(_, (key, _))| (key, None)).collect()).unwrap();
     }
 
     /// Reports evidence that `ours` finalized the tip, and `theirs` another block in its round.

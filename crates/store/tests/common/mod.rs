@@ -2,7 +2,10 @@
 
 #![allow(dead_code, reason = "each test and benchmark uses its own share of this")]
 
+use std::fs;
 use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
@@ -136,6 +139,22 @@ pub fn write(store: &Store, fill: impl FnOnce(&mut Batch)) -> Result<(), StoreEr
     let mut batch = Batch::default();
     fill(&mut batch);
     store.write(batch)
+}
+
+pub fn files_under(folder: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
+}
+
+/// Copies a folder's files into another, over any of the same names.
+pub fn copy(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-rT").args([from, to]).status().unwrap().success());
+}
+
+/// Where the batches of one of fjall's journals begin.
+pub fn batch_starts(journal: &[u8]) -> Vec<usize> {
+    let ends = journal.windows(4).enumerate().filter(|(_, it)| it.starts_with(b"FJL")).map(|(at, _)| at + 4);
+    [0].into_iter().chain(ends).filter(|&at| journal.get(at).is_some_and(|&tag| tag != 0)).collect()
 }
 
 /// Keeps a copy of the disk as it was after each write.

@@ -1,0 +1,127 @@
+//! Two small files beside the store, which owe nothing to its engine and outlast its folder.
+//!
+//! `confirmed` says how far the writes had come, so a store that has gone back is noticed, and a write that
+//! was torn can be told from one that has rotted. `evidence` holds the evidence, and with it the halt.
+//!
+//! Each file has two halves, and each half is a copy with its own checksum.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tessel_protocol::{Chain, ChainId, Evidence, Hash, Height, Verified, encode};
+
+use crate::StoreError;
+
+const VERSION: u32 = 1;
+const PAGE_BYTES: usize = 4096;
+const CHECKSUM_BYTES: usize = 32;
+
+/// The last write that was synced.
+#[derive(Debug, Default, Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Progress {
+    /// Its number among the writes to this file, which go to the two halves in turn.
+    count: u64,
+    /// Its [`Stamp::seal`](crate::inspect::Stamp::seal).
+    pub seal: u64,
+    /// The highest block that any store in this place has applied, and that the node may thus have reported.
+    pub height: Height,
+}
+
+/// The file `confirmed`.
+pub(crate) struct Confirmed {
+    file: File,
+    chain: ChainId,
+    progress: Progress,
+}
+
+impl Confirmed {
+    /// `None` if the file is missing or beyond reading. A store is then taken as it is found.
+    pub fn read(folder: &Path, chain: ChainId) -> Result<Option<Progress>, StoreError> {
+        let copies = read_copies::<Progress>(&folder.join("confirmed"), chain)?;
+        Ok(copies.into_iter().flatten().max_by_key(|progress| progress.count))
+    }
+
+    /// Makes the file anew, since what was read of it may be only in the page cache.
+    pub fn create(folder: &Path, chain: ChainId, seal: u64, height: Height) -> io::Result<Self> {
+        let progress = Progress { count: 0, seal, height };
+        let file = replace(&folder.join("confirmed"), &half(chain, &progress).repeat(2))?;
+        Ok(Self { file, chain, progress })
+    }
+
+    pub fn advance(&mut self, seal: u64, applied: Height) -> io::Result<()> {
+        let next =
+            Progress { count: self.progress.count + 1, seal, height: self.progress.height.max(applied) };
+        self.file.write_all_at(&half(self.chain, &next), next.count % 2 * PAGE_BYTES as u64)?;
+        self.file.sync_data()?;
+        self.progress = next;
+        Ok(())
+    }
+}
+
+/// The file `evidence`.
+pub(crate) struct EvidenceFile(PathBuf);
+
+impl EvidenceFile {
+    pub fn at(folder: &Path) -> Self {
+        Self(folder.join("evidence"))
+    }
+
+    /// All that the file or the store holds. Either may have been lost, or put back from a copy.
+    pub fn join(&self, stored: Option<Evidence>, chain: &Chain) -> Result<Option<Evidence>, StoreError> {
+        let Some(copies) = read_copies::<Evidence>(&self.0, chain.id())? else { return Ok(stored) };
+        let mut kept = copies.into_iter().next().ok_or_else(|| StoreError::Evidence(self.0.clone()))?;
+        for charge in stored.into_iter().flat_map(|stored| stored.charges) {
+            kept.add(&Verified::from_own_disk(charge.offence), chain);
+        }
+        Ok(Some(kept))
+    }
+
+    pub fn save(&self, evidence: &Evidence) -> io::Result<()> {
+        replace(&self.0, &half(evidence.chain, evidence).repeat(2)).map(drop)
+    }
+}
+
+fn checksum(content: &[u8]) -> Hash {
+    Hash::of("tessel/store-guard", &content)
+}
+
+/// It fills whole pages, so that a bad page harms one half only.
+fn half(chain: ChainId, value: &impl BorshSerialize) -> Vec<u8> {
+    let mut content = encode(&(VERSION, chain, value));
+    content.resize((content.len() + CHECKSUM_BYTES).next_multiple_of(PAGE_BYTES) - CHECKSUM_BYTES, 0);
+    [&checksum(&content).0[..], &content].concat()
+}
+
+/// The halves that are whole, or `None` if there is no such file.
+fn read_copies<T: BorshDeserialize>(path: &Path, chain: ChainId) -> Result<Option<Vec<T>>, StoreError> {
+    let bytes = match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        bytes => bytes?,
+    };
+    let (first, second) = bytes.split_at(bytes.len() / 2);
+    let mut copies = Vec::new();
+    for (sum, mut content) in [first, second].into_iter().filter_map(<[u8]>::split_first_chunk) {
+        if *sum == checksum(content).0 {
+            match <(u32, ChainId)>::deserialize(&mut content)? {
+                (VERSION, id) if id == chain => copies.push(T::deserialize(&mut content)?),
+                (VERSION, id) => return Err(StoreError::WrongChain(id)),
+                (version, _) => return Err(StoreError::Version(version)),
+            }
+        }
+    }
+    Ok(Some(copies))
+}
+
+/// After a power cut, the file has either its old content or the new.
+pub(crate) fn replace(path: &Path, content: &[u8]) -> io::Result<File> {
+    let draft = path.with_extension("draft");
+    let mut file = File::create(&draft)?;
+    file.write_all(content)?;
+    file.sync_all()?;
+    fs::rename(draft, path)?;
+    File::open(path.parent().unwrap_or(path))?.sync_all()?;
+    Ok(file)
+}

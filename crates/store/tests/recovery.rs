@@ -1,0 +1,255 @@
+//! A node's store with its guards: what a start makes of rot, torn writes, failed syncs and old copies.
+
+mod common;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+
+use common::{Block, World, batch_starts, copy, files_under, write};
+use tempfile::TempDir;
+use tessel_protocol::{BodyRef, Evidence, Header, Height, Offence, fixture};
+use tessel_store::{DiskEngine, Store, StoreError};
+
+/// A node's data folder, with a few blocks in its store.
+struct Data {
+    world: World,
+    blocks: Vec<Block>,
+    folder: TempDir,
+}
+
+impl Data {
+    fn with(count: usize) -> Self {
+        let world = World::new(100);
+        let data = Self { blocks: world.blocks(5).take(8).collect(), world, folder: TempDir::new().unwrap() };
+        data.commit(0..count);
+        data
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().canonicalize().unwrap().join(name)
+    }
+
+    fn journal(&self) -> PathBuf {
+        self.path("store/fjall/0.jnl")
+    }
+
+    fn open(&self) -> Result<Store, StoreError> {
+        Store::open_guarded(&self.path("store"), self.folder.path(), &self.world.chain)
+    }
+
+    fn commit(&self, blocks: Range<usize>) {
+        let store = self.open().unwrap();
+        self.blocks[blocks].iter().for_each(|block| self.world.commit(&store, block, 8).unwrap());
+    }
+
+    /// The height up to which the store is whole, and that which it says was confirmed.
+    fn heights(&self) -> (usize, Height) {
+        let store = self.open().unwrap();
+        (self.world.audit(&store, &self.blocks).unwrap(), store.confirmed_height())
+    }
+
+    /// Stores a block as a node would that fails before the write is confirmed. Returns its place in the journal.
+    fn write_unconfirmed(&self, body: Vec<u8>) -> Range<usize> {
+        let (store, next) = (self.open().unwrap(), &self.blocks[7]);
+        let length = || fs::read(self.journal()).unwrap().len();
+        let (start, confirmed) = (length(), fs::read(self.path("confirmed")).unwrap());
+        let size = BodyRef { bytes: body.len() as u32, ..next.header.body };
+        let header = Header { body: size, round: next.header.round + 1, ..Header::clone(&next.header) };
+        write(&store, |batch| batch.block(header.into(), body.into(), next.transfers.clone())).unwrap();
+        fs::write(self.path("confirmed"), confirmed).unwrap();
+        start..length()
+    }
+
+    fn contents(&self) -> BTreeMap<PathBuf, Vec<u8>> {
+        files_under(self.folder.path())
+            .into_iter()
+            .map(|file| (file.clone(), fs::read(file).unwrap()))
+            .collect()
+    }
+
+    /// Each bit, counted from the file's start, must have the store refused and left as it was.
+    fn assert_refused(&self, file: &Path, bits: impl IntoIterator<Item = usize>) {
+        let whole = self.contents();
+        for bit in bits {
+            flip(file, bit);
+            let error = self.open().err();
+            assert!(matches!(error, Some(StoreError::Damaged(_))), "bit {bit} of {file:?} gave {error:?}");
+            flip(file, bit);
+        }
+        assert!(self.contents() == whole, "a start has changed a store that it refused");
+    }
+
+    fn fork(&self, round: u32) -> Evidence {
+        let chain = &self.world.chain;
+        let [first, second] = [0, 1].map(|branch| fixture::quorum(chain, fixture::finalize(round, branch)));
+        Evidence::of(Offence::votes(first, second), chain)
+    }
+}
+
+fn edit(file: &Path, change: impl FnOnce(&mut Vec<u8>)) {
+    let mut bytes = fs::read(file).unwrap();
+    change(&mut bytes);
+    fs::write(file, bytes).unwrap();
+}
+
+fn flip(file: &Path, bit: usize) {
+    edit(file, |bytes| bytes[bit / 8] ^= 1 << (bit % 8));
+}
+
+/// Every write at an offset, with its file.
+static WRITTEN: Mutex<Vec<(PathBuf, Range<usize>)>> = Mutex::new(Vec::new());
+
+/// Takes the place of the C library's.
+#[allow(unsafe_code)]
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pwrite64(file: i32, buffer: *const u8, bytes: usize, offset: i64) -> isize {
+    unsafe extern "C" {
+        fn pwritev(file: i32, parts: *const [usize; 2], count: i32, offset: i64) -> isize;
+    }
+    let path = fs::read_link(format!("/proc/self/fd/{file}")).unwrap_or_default();
+    WRITTEN.lock().unwrap().push((path, offset as usize..offset as usize + bytes));
+    unsafe { pwritev(file, &[buffer.expose_provenance(), bytes], 1, offset) }
+}
+
+/// B6. The pages of a failed sync can be read until a reboot, and reach the disk only if they are written again.
+#[test]
+fn what_is_confirmed_after_a_failed_sync_survives_a_reboot() {
+    let data = Data::with(2);
+    let unsynced = data.write_unconfirmed(vec![7; 20_000]);
+    WRITTEN.lock().unwrap().retain(|(file, _)| *file != data.journal());
+    data.commit(2..6);
+    let mut written = WRITTEN.lock().unwrap().clone();
+    written.retain(|(file, _)| *file == data.journal());
+    let lost = unsynced.filter(|at| !written.iter().any(|(_, range)| range.contains(at)));
+    edit(&data.journal(), |bytes| lost.for_each(|at| bytes[at] = 0));
+    assert_eq!(data.heights(), (6, Height(6)));
+}
+
+/// B7 and B8: its tag, count and number, its first item's lengths, and its trailer. The last batch is no exception.
+#[test]
+fn a_wrong_bit_in_the_frame_of_a_confirmed_write_has_the_store_refused_and_untouched() {
+    let data = Data::with(3);
+    let journal = fs::read(data.journal()).unwrap();
+    let mut bounds = batch_starts(&journal);
+    bounds.push(journal.len());
+    for batch in bounds.windows(2) {
+        let (start, end) = (8 * batch[0], 8 * batch[1]);
+        let (number, is_last) = (start + 40..start + 104, end == 8 * journal.len());
+        // A number that is a little higher, and still in order, does no harm.
+        let is_set = |bit: usize| journal[bit / 8] >> (bit % 8) & 1 == 1;
+        let matters = |&bit: &usize| !is_last || !number.contains(&bit) || is_set(bit) || bit >= start + 64;
+        data.assert_refused(
+            &data.journal(),
+            (start..start + 8 * 34).chain(end - 8 * 13..end).filter(matters),
+        );
+    }
+    assert_eq!(data.heights(), (3, Height(3)));
+}
+
+/// B8.
+#[test]
+fn a_wrong_bit_in_a_list_of_tables_has_the_store_refused_and_untouched() {
+    let data = Data::with(1);
+    let is_list = |file: &PathBuf| file.file_name().unwrap().to_string_lossy().starts_with('v');
+    let lists = Vec::from_iter(files_under(&data.path("store/fjall/keyspaces")).into_iter().filter(is_list));
+    assert_eq!(lists.len(), 5);
+    for list in lists {
+        data.assert_refused(&list, (0..8 * fs::read(&list).unwrap().len()).step_by(7));
+        data.assert_refused(&list.with_file_name("current"), 0..8 * 24);
+    }
+}
+
+/// B8. fjall's sealed journals are files of 64 MB, so these are cut from a small one.
+#[test]
+fn writes_that_are_missing_from_the_start_or_the_middle_of_the_journal_are_noticed() {
+    for missing in 0..2 {
+        let data = Data::with(3);
+        let journal = fs::read(data.journal()).unwrap();
+        let starts = batch_starts(&journal);
+        let parts = [&journal[..starts[3]], &journal[starts[3]..starts[5]], &journal[starts[5]..]];
+        let file = |number| data.path(&format!("store/fjall/{number}.jnl"));
+        parts.iter().enumerate().for_each(|(number, part)| fs::write(file(number), part).unwrap());
+        fs::remove_file(file(missing)).unwrap();
+        assert!(matches!(DiskEngine::open(&data.path("store")), Err(StoreError::Damaged(_))));
+    }
+}
+
+/// B12.
+#[test]
+fn a_torn_write_that_was_never_confirmed_needs_no_operator_whatever_its_body_holds() {
+    for page in 0..4 {
+        let data = Data::with(3);
+        let imitation = [vec![7; 20_000], fs::read(data.journal()).unwrap()].concat();
+        let torn = data.write_unconfirmed(imitation).start + 4_096 * page;
+        edit(&data.journal(), |bytes| bytes[torn..torn + 4_096].fill(0));
+        assert_eq!(data.heights(), (3, Height(3)));
+        data.commit(3..5);
+        assert_eq!(data.heights(), (5, Height(5)));
+    }
+}
+
+/// B7.
+#[test]
+fn a_store_that_has_gone_back_is_noticed_until_it_has_caught_up() {
+    let data = Data::with(2);
+    copy(&data.path("store"), &data.path("old"));
+    data.commit(2..5);
+    edit(&data.journal(), |bytes| bytes.truncate(bytes.len() - 50));
+    assert_eq!(data.heights(), (4, Height(5)));
+    copy(&data.path("old"), &data.path("store"));
+    assert_eq!(data.heights(), (2, Height(5)));
+    fs::remove_dir_all(data.path("store")).unwrap();
+    data.commit(0..1);
+    assert_eq!(data.heights(), (1, Height(5)));
+    data.commit(1..6);
+    assert_eq!(data.heights(), (6, Height(6)));
+}
+
+#[test]
+fn a_sound_store_starts_whatever_has_become_of_the_note_of_its_writes() {
+    let data = Data::with(3);
+    let damages: [fn(&Path); 4] = [
+        |file| flip(file, 500),
+        |file| flip(file, 8 * 4_096 + 500),
+        |file| edit(file, |bytes| bytes.fill(0)),
+        |file| fs::remove_file(file).unwrap(),
+    ];
+    for damage in damages {
+        damage(&data.path("confirmed"));
+        assert_eq!(data.heights(), (3, Height(3)));
+    }
+}
+
+/// B7.
+#[test]
+fn evidence_outlasts_the_store_and_a_wrong_bit_and_is_never_dropped_in_silence() {
+    let data = Data::with(2);
+    let (fork, file) = (data.fork(9), data.path("evidence"));
+    let assert_kept = || assert_eq!(data.open().unwrap().evidence().unwrap().as_ref(), Some(&fork));
+    write(&data.open().unwrap(), |batch| batch.evidence(fork.clone().into())).unwrap();
+    for bit in [500, 8 * 4_096 + 500] {
+        fs::remove_dir_all(data.path("store")).unwrap();
+        flip(&file, bit);
+        assert_kept();
+    }
+    fs::remove_file(&file).unwrap();
+    assert_kept();
+    fs::remove_dir_all(data.path("store")).unwrap();
+    assert_kept();
+    edit(&file, |bytes| bytes.fill(0));
+    assert!(matches!(data.open(), Err(StoreError::Evidence(_))));
+}
+
+#[test]
+fn an_older_file_of_evidence_does_not_hide_what_the_store_holds() {
+    let data = Data::with(0);
+    let save = |evidence: Evidence| write(&data.open().unwrap(), |it| it.evidence(evidence.into())).unwrap();
+    save(Evidence::new(&data.world.chain));
+    let older = fs::read(data.path("evidence")).unwrap();
+    save(data.fork(9));
+    fs::write(data.path("evidence"), older).unwrap();
+    assert_eq!(data.open().unwrap().evidence().unwrap(), Some(data.fork(9)));
+}
