@@ -136,3 +136,11 @@ Each bug has a number and an entry: how it showed, its cause, its fix, its test,
 | [B46](B46-send-spins.md) | `tessel send` could spin for ever | Fixed |
 | [B47](B47-after-a-fork.md) | The guide to forks could not be followed to its end | Fixed |
 | [B48](B48-a-move-to-ipv6.md) | A move to an IPv6 address could not work | Fixed |
+| [B6](B06-a-failed-sync.md) | After one failed sync, all that a node confirmed from then on was gone at the next reboot | Fixed |
+| [B7](B07-a-halt-is-forgotten.md) | One wrong bit erased a fork's evidence, and the halted node gave receipts again | Fixed |
+| [B8](B08-paid-is-denied.md) | One wrong bit made a node say `nonce_used` of a transfer that it had paid | Fixed |
+| [B12](B12-a-torn-write.md) | After a torn write a node never started, and was told to drop an intact store | Fixed |
+| [B13](B13-a-stuck-engine.md) | The engine's worker deadlocked in silence, and memory grew without bound | Fixed |
+| [B14](B14-half-a-write.md) | A reader saw half a write, and called a sound store damaged | Fixed |
+| [B15](B15-healthy-with-damage.md) | A node that had read damage ran on, with `/health` at 200 | Fixed |
+| [B16](B16-pruned-bodies-stay.md) | Pruned bodies took up to five times the documented room | In part |

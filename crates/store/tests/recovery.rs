@@ -196,7 +196,9 @@ fn a_torn_write_that_was_never_confirmed_needs_no_operator_whatever_its_body_hol
 fn a_store_that_has_gone_back_is_noticed_until_it_has_caught_up() {
     let data = Data::with(2);
     copy(&data.path("store"), &data.path("old"));
-    data.commit(2..5);
+    data.commit(2..4);
+    // Apart, so that the last write is not a snapshot's.
+    data.commit(4..5);
     edit(&data.journal(), |bytes| bytes.truncate(bytes.len() - 50));
     assert_eq!(data.heights(), (4, Height(5)));
     copy(&data.path("old"), &data.path("store"));

@@ -5,7 +5,6 @@
 use std::fs;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
@@ -146,9 +145,14 @@ pub fn files_under(folder: &Path) -> Vec<PathBuf> {
     paths.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
 }
 
-/// Copies a folder's files into another, over any of the same names.
+/// Copies a folder's files into another, over any of the same names. Not by `cp`: for a moment, a child process
+/// holds the locks of every test's store.
 pub fn copy(from: &Path, to: &Path) {
-    assert!(Command::new("cp").arg("-rT").args([from, to]).status().unwrap().success());
+    fs::create_dir_all(to).unwrap();
+    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        let (from, to) = (entry.path(), to.join(entry.file_name()));
+        if from.is_dir() { copy(&from, &to) } else { _ = fs::copy(from, to).unwrap() }
+    }
 }
 
 /// Where the batches of one of fjall's journals begin.

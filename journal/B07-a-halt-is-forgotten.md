@@ -1,0 +1,20 @@
+# B7. One wrong bit erased a fork's evidence, and the halted node gave receipts again
+
+**How it showed.** With one bit of its journal flipped, a halted follower started at an earlier height, without its evidence and without a word (`blackbox/disk/halt_is_forgotten.py`).
+
+**Cause.** fjall takes a bad tag or length for a torn end, and cuts off all that follows. Nothing outside fjall knew how far the store had come. And the advice for a damaged store, to move it aside, threw the evidence away too.
+
+**Fix.** Two files lie beside the store, so that they outlast it (`store/src/guards.rs`). Each holds two copies with checksums.
+
+- `data/evidence` is synced before the store's own copy. A start joins the two, and refuses to go on if both of the file's copies are damaged.
+- `data/confirmed` is synced after each write, before anyone can read that write. It names the write, and the highest block that was ever applied.
+- A journal that breaks within the confirmed writes is refused before fjall sees it, so nothing is changed. That includes the very last batch.
+- A store that is whole but behind, such as an old copy, a journal that just ends or a new store, starts. The node logs a warning, and is `catching_up` until it has that height again, whatever its peers say.
+
+An old copy of all of `data` takes the guards back with it. Only peers can tell the node of that. If `data/confirmed` is lost, the journal is refused only where a whole batch follows the break.
+
+**Tests.** In the store's `recovery`: `a_wrong_bit_in_the_frame_of_a_confirmed_write_...`, `evidence_outlasts_the_store_...` and `a_store_that_has_gone_back_...`. In the node's `cluster`: `a_node_whose_store_has_gone_back_does_not_answer_from_it`.
+
+**Cost.** Two syncs for each write to the store, for one. If the blocks that a node reported are lost everywhere, it takes no transfers until the chain is that high again, or `data/confirmed` is removed.
+
+**What failed.** Refusing a journal only when a whole batch follows the break. Rot in the last batch then passes for a torn write, and a block's body can imitate a batch.
