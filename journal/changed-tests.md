@@ -781,6 +781,7 @@ A second reader **accepts it** as at least as strict. It still needs a skip with
 |---|---|---|
 | `sdk/test/liars.test.ts`, "the requests of a turn share one deadline" | The second request must now also fail, with the deadline's error | Its stand-in for `fetch` ignores the signal, and the SDK no longer leaves that to `fetch` |
 | `bridge/test/devnet.test.ts`, "a real fork freezes the bridge" | It waits for each freeze, mines 64 blocks, and then waits for the commands to end as before | They now end only on a final freeze, and anvil mines nothing unasked |
+| The same test's fork | The old signing records are written into their own files, and each start has an empty mirror. Nothing that it asserts has changed | Since B1's mend, plain copies do not sign, so the devnet never came up. Exact images after a reboot still fork |
 | `bridge/test/relay.test.ts`, the tag that is not registered | It calls `carry`, which is the former body of `relay` | `relay` now returns only on a final freeze, and this test's feed just ends |
 ## An archive that passed over more than was pruned
 

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { type ChildProcess, execFileSync, spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
-import { cpSync, existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { cpSync, existsSync, mkdtempSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
@@ -17,7 +17,7 @@ import { Chain, Client, type FeedBlock, type Receipt, Wallet } from "tessel-sdk"
 import { Bridge } from "../src/bridge.js";
 import { acceptArguments, entriesOf } from "../src/calldata.js";
 import { finalizeAll, funded, startEvm } from "./evm.js";
-import { VAULT, noise } from "./forge.js";
+import { VAULT, noise, range } from "./forge.js";
 import { TESSEL, rustVerdict } from "./rust.js";
 import { outcome } from "./scene.js";
 
@@ -30,6 +30,8 @@ const evm = await startEvm();
 const dir = mkdtempSync(join(tmpdir(), "tessel-bridge-"));
 const path = (name: string) => join(dir, name);
 const read = (name: string) => JSON.parse(readFileSync(path(name), "utf8"));
+/** Where signers mirror their records. It stands for the machine's memory. */
+const memory = mkdtempSync("/dev/shm/tessel-bridge-");
 const running = new Set<ChildProcess>();
 
 async function until(condition: () => boolean | Promise<boolean>): Promise<void> {
@@ -48,23 +50,17 @@ async function stop(child: ChildProcess, how: NodeJS.Signals = "SIGTERM"): Promi
 
 after(async () => {
   await Promise.all([...running].map((child) => stop(child)));
-  rmSync(dir, { recursive: true });
+  for (const each of [dir, memory]) rmSync(each, { recursive: true });
 });
 
-/** Starts the devnet, or resumes it from what is on its disks. */
+/** Starts the devnet, or resumes it from what is on its disks, as after a reboot. */
 async function startDevnet() {
   rmSync(path("net/nodes.json"), { force: true });
-  const devnet = start(TESSEL, [
-    "devnet",
-    "--validators",
-    "4",
-    "--wallets",
-    "20",
-    "--slot-ms",
-    "1000",
-    "--dir",
-    path("net"),
-  ]);
+  const devnet = start(
+    TESSEL,
+    ["devnet", "--validators", "4", "--wallets", "20", "--slot-ms", "1000", "--dir", path("net")],
+    { ...process.env, TESSEL_MIRROR_DIR: mkdtempSync(join(memory, "boot-")) },
+  );
   await until(() => existsSync(path("net/nodes.json")) || devnet.exitCode !== null);
   const urls: string[] = read("net/nodes.json");
   return { devnet, urls, client: new Client(new Chain(read("net/genesis.json")), urls) };
@@ -188,6 +184,17 @@ async function blocksUpTo(height: number): Promise<FeedBlock[]> {
   return blocks;
 }
 
+/** A signer notices a record in a new file, so each is overwritten in place, as by an exact image of its disk (B1). */
+function restoreImages(): void {
+  renameSync(path("net"), path("later"));
+  cpSync(path("copy"), path("net"), { recursive: true });
+  for (const validator of range(4)) {
+    const record = (folder: string) => path(`${folder}/validator-${validator}/data/signing-record`);
+    writeFileSync(record("later"), readFileSync(record("copy")));
+    renameSync(record("later"), record("net"));
+  }
+}
+
 test("a real fork freezes the bridge: by a watcher, by a relayer, and by hand", async (t) => {
   const [watched, relayed, byHand, watchedLater] = [
     await deploy(3600),
@@ -202,8 +209,7 @@ test("a real fork freezes the bridge: by a watcher, by a relayer, and by hand", 
   const hidden = await deposit(11, 5000, watched.tag);
   const hiddenBlocks = await blocksUpTo(hidden.finality.header.height);
   await stop(devnet);
-  rmSync(path("net"), { recursive: true });
-  cpSync(path("copy"), path("net"), { recursive: true });
+  restoreImages();
   ({ devnet, urls, client } = await startDevnet());
   const rival = await deposit(11, 1, null);
   const blocks = await blocksUpTo(Math.max(rival.finality.header.height, hiddenBlocks.length) + 1);
