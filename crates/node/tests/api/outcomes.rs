@@ -219,10 +219,12 @@ fn a_node_that_stops_finalizing_is_not_ready() {
 /// B28. The stage's clock stands still, so every block looks new by it.
 #[test]
 fn a_node_that_stops_finalizing_is_not_ready_however_slow_its_clock() {
-    let genesis = tessel_protocol::Genesis { slot_ms: 100, ..tessel_protocol::fixture::genesis(4) };
-    let stage = Stage::of(genesis, Limits::default());
+    let stage = stage();
+    let wait = |ms| *stage.core().timer.lock().unwrap() += Duration::from_millis(ms);
     stage.core().finalize();
-    std::thread::sleep(Duration::from_millis(510));
+    wait(5 * stage.chain.slot_ms());
+    assert_eq!(stage.run(raw(&stage, "/ready", None)).0, 200);
+    wait(1);
     assert_eq!(json(&stage.run(raw(&stage, "/ready", None)).1)["code"], "not_finalizing");
 }
 

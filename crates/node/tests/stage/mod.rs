@@ -43,6 +43,8 @@ pub struct Core {
     status: Status,
     halting: bool,
     clock: Arc<AtomicU64>,
+    /// The API's monotonic clock, which moves only when a test moves it.
+    pub timer: Arc<Mutex<Instant>>,
     publisher: OnceLock<Publisher>,
     /// While this is `Some`, submissions queue here, as they would behind a core that is busy.
     pub queue: Option<Vec<Input>>,
@@ -66,6 +68,7 @@ impl Stage {
         let core = Core::new(Arc::new(Chain::new(genesis).unwrap()), state);
         let (chain, store, status, clock) =
             (core.chain.clone(), core.store.clone(), core.status.clone(), core.clock.clone());
+        let timer = Arc::clone(&core.timer);
         let tip = Tip::at(&chain, None, core.state.clone());
         let core = Arc::new(Mutex::new(core));
         let inbox = Arc::downgrade(&core);
@@ -78,6 +81,7 @@ impl Stage {
                 inbox.upgrade().map(|core| core.lock().unwrap().handle(input)).is_some()
             }),
             clock: Box::new(move || Time(clock.load(Ordering::Relaxed))),
+            timer: Box::new(move || *timer.lock().unwrap()),
             counters: Box::new(Vec::new),
         });
         assert!(core.lock().unwrap().publisher.set(publisher).is_ok());
@@ -146,6 +150,7 @@ impl Core {
             waited: Duration::ZERO,
             tip: None,
             clock: Arc::default(),
+            timer: Arc::new(Instant::now().into()),
             publisher: OnceLock::new(),
             queue: None,
             halting: false,
