@@ -13,6 +13,7 @@ They finalized other blocks. Payments with receipts were gone, and every node ha
 
 **Tests.** `signer/tests/old_disks.rs`, `a_third_of_old_disks_lose_nothing_with_no_reboot_or_in_new_files` in the lab, and
 `an_old_record_is_raised_with_no_setup_and_an_exported_one_counts_as_none`. On real processes, `blackbox/old_disk.py` and the stories `old_disk` and `old_disks` take the form.
+`spec/checks/Mirror.tla` is the model. In the first two forms those stories had no fork and no conflicting vote.
 
 **Cost.** One write to memory for each signature, and version 5 of the record. A third that is restored into new files after a reboot stalls the chain until operators act.
 With no reboot, a lock whose certificate is on no disk any more bars its validator until the others justify a later block.

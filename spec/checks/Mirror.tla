@@ -8,16 +8,16 @@ EXTENDS Integers
 CONSTANTS Most, Dropped
 VARIABLES record,  \* [marks, is_lost]
           is_copy, \* Whether it is in another file than the one that it names.
-          mirror,  \* As the record, or None.
+          mirror,  \* As the record, or NoMirror.
           backup, step, signed, was_restored,
           is_image \* The disk is an exact image that no mirror has yet put right.
 
 Rule(name) == name \notin Dropped
 Max(a, b)  == IF a > b THEN a ELSE b
-None       == [marks |-> -1, is_lost |-> FALSE]
+NoMirror   == [marks |-> -1, is_lost |-> FALSE]
 Blank      == [marks |-> 0, is_lost |-> FALSE]
 
-Init == /\ record = Blank /\ is_copy = FALSE /\ mirror = None /\ backup = Blank
+Init == /\ record = Blank /\ is_copy = FALSE /\ mirror = NoMirror /\ backup = Blank
         /\ step = "down" /\ signed = 0 /\ was_restored = FALSE /\ is_image = FALSE
 
 Judged == [marks   |-> IF Rule("the record is raised to the mirror") THEN Max(record.marks, mirror.marks) ELSE record.marks,
@@ -40,11 +40,11 @@ Sign    == /\ step = "recorded" /\ step' = "up" /\ signed' = Max(signed, record.
 Kill    == step' = "down" /\ UNCHANGED <<record, is_copy, mirror, backup, signed, was_restored, is_image>>
 BackUp  == backup' = record /\ UNCHANGED <<record, is_copy, mirror, step, signed, was_restored, is_image>>
 (* The case that is left is an image and a reboot, in either order.         *)
-Reboot  == /\ step = "down" /\ mirror' = None /\ (Rule("the case that is left") => ~is_image)
+Reboot  == /\ step = "down" /\ mirror' = NoMirror /\ (Rule("the case that is left") => ~is_image)
            /\ UNCHANGED <<record, is_copy, backup, step, signed, was_restored, is_image>>
 Restore == /\ step = "down" /\ record' = backup /\ was_restored' = TRUE
            /\ is_copy' \in BOOLEAN /\ is_image' = ~is_copy'
-           /\ (Rule("the case that is left") /\ is_image' => mirror # None)
+           /\ (Rule("the case that is left") /\ is_image' => mirror # NoMirror)
            /\ UNCHANGED <<mirror, backup, step, signed>>
 
 Next == Open \/ Reflect \/ Record \/ Sign \/ Kill \/ BackUp \/ Reboot \/ Restore
