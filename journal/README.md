@@ -144,3 +144,9 @@ Each bug has a number and an entry: how it showed, its cause, its fix, its test,
 | [B14](B14-half-a-write.md) | A reader saw half a write, and called a sound store damaged | Fixed |
 | [B15](B15-healthy-with-damage.md) | A node that had read damage ran on, with `/health` at 200 | Fixed |
 | [B16](B16-pruned-bodies-stay.md) | Pruned bodies took up to five times the documented room | In part |
+| [B18](B18-nodes-without-stores.md) | Nodes without stores believed each other, and answered from the genesis | Fixed |
+| [B19](B19-a-follower-in-the-past.md) | A follower with an empty or old disk answered from the past, on one upstream's word | Fixed |
+| [B20](B20-a-stray-block-hides-a-fork.md) | A stray later block hid a fork from two connected honest validators | Fixed |
+| [B31](B31-a-lost-block-after-eight-skips.md) | A power cut after eight skipped rounds stopped the chain for ever | Fixed |
+| [B32](B32-a-starter-lacks-its-peers-head.md) | A needed starter never fetched its peers' head, so the chain stopped | Fixed |
+| [B42](B42-a-header-that-claims-accounts.md) | A made-up header made a node allocate 15 GB | Fixed |

@@ -835,3 +835,11 @@ load was about 25 transfers a second, and few rounds were skipped.
 | Test | Change | Why |
 |---|---|---|
 | `nothing_is_new_twice_and_recent_numbers_are_new_once` | The window's floor is first set to 0. What it asserts is the same | It wanted numbers below the very first to be new, which is [B49](B49-replays-after-a-restart.md). `network/tests/intake.rs` tests the floor |
+## Lost blocks, and answering after a start (B18, B19, B31)
+
+| Test | Change | Why |
+|---|---|---|
+| `l03_not_twice.txt`, `l09_runs.txt`, `l10_answering.txt` | The block that leaves the validator far behind is final, and not only justified. What it does is the same | A block that is only justified may be lost, and no longer bars a leader |
+| Two tests in `sync/checkpoint.rs` | The upstream finalizes its last block a little after the follower starts. Their times and assertions are the same | A follower must now see the chain move before it answers |
+| `a_node_is_fresh_only_once_it_is_oriented_and_level` | It is given the node's doubt, and has two more assertions | The interface changed |
+| `cluster`'s `lost_blocks` and `culprits` | Five slots for 30 minutes, and five minutes for 30. The restart of everyone comes after 10 s in which no block gets through | Stricter. The chain would otherwise have gone on before the restart |

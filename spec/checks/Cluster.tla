@@ -16,6 +16,9 @@ VARIABLES nodes,   \* For each honest validator: its rules, its marks, the justi
 
 Byzantine == Validators \ Honest
 
+(* The rounds whose block a power cut takes from all who voted for it.      *)
+Lost == {}
+
 (* A block's hash has a bit for its own round and for each ancestor's.      *)
 Child(parent, round) == Checkpoint(round, parent.hash + 2 ^ round)
 Ancestry(block) == {Checkpoint(round, block.hash % 2 ^ (round + 1)) : round \in {r \in 1 .. block.round : (block.hash \div 2 ^ r) % 2 = 1}}
@@ -36,7 +39,7 @@ Unchanged(s, time)    == s
 
 (* Only timers, pings and repeats read the other fields.                    *)
 Blank == [New(0, 0, [justified |-> 0, finalized |-> 0, skipped |-> 0]) EXCEPT !.has_told = TRUE]
-Slim(s) == [field \in {"me", "round", "promise", "lead", "skipping", "justified", "finalized", "floor", "timers", "marks", "kept"} |-> s[field]]
+Slim(s) == [field \in {"me", "round", "promise", "lead", "skipping", "justified", "finalized", "held", "floor", "timers", "marks", "kept"} |-> s[field]]
 
 Give(s, input) == LET next == Handle(s, 0, input, {}) IN IF next.round = s.round THEN next ELSE [next EXCEPT !.timers = 0]
 
@@ -76,7 +79,8 @@ LearnSkip(v, round) ==
 
 Keeping(s, block) == [s EXCEPT !.kept = @ \cup Ancestry(block)]
 
-Fetch(v, block) == block \notin nodes[v].kept /\ block.round <= nodes[v].justified /\ Polled(v, Keeping(Node(v), block), None)
+Fetchable(v)    == {block \in Blocks : block.round <= nodes[v].justified /\ block.round \notin Lost}
+Fetch(v, block) == block \in Fetchable(v) \ nodes[v].kept /\ Polled(v, Keeping(Node(v), block), None)
 
 (* A block of the present round is found valid. Its parent is kept by then. *)
 Offer(v, block) ==

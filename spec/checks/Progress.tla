@@ -42,7 +42,7 @@ IsQuiet ==
         /\ \A w \in Honest : \A field \in {"round", "justified", "finalized"} : nodes[v][field] = nodes[w][field]
         /\ \A vote \in signed[v].votes : Voters(vote) = Honest /\ vote.target.round <= Rounds => IsSettled(nodes[v], vote.kind, vote.target.round)
         /\ nodes[v].round <= Rounds => Skippers(nodes[v].round) # Honest
-        /\ Top(nodes[v].kept).round = nodes[v].justified
+        /\ Top(nodes[v].kept).round = (IF nodes[v].justified \in Lost THEN Top(Fetchable(v)).round ELSE nodes[v].justified)
         /\ \A block \in Proposed : block.round = nodes[v].round => <<v, block.round>> \in offered
 
 IsInTime(v) ==

@@ -22,6 +22,7 @@ struct Shown {
     standing: Standing,
     may_sign: bool,
     is_oriented: bool,
+    bar: Option<Round>,
     is_stalled: bool,
     /// The coming rounds whose leaders are absent.
     absent: Vec<Round>,
@@ -38,6 +39,7 @@ impl Consensus {
             standing: self.standing(),
             may_sign: self.may_sign(),
             is_oriented: self.is_oriented(),
+            bar: self.bar(),
             is_stalled: self.is_stalled(),
             absent: coming.filter(|&round| self.is_absent(round)).collect(),
         };

@@ -26,6 +26,8 @@ impl Watcher {
         assert_eq!(chain.slot_duration(), CALLS_PER_SLOT * CALL);
         let status = Status {
             phase: Phase::Running,
+            doubt: None,
+            wait: None,
             validator: Some(ME),
             slot: Slot(0),
             round: Round(1),

@@ -127,6 +127,8 @@ impl Core {
     fn new(chain: Arc<Chain>, state: State) -> Self {
         let status = Status {
             phase: Phase::Running,
+            doubt: None,
+            wait: None,
             validator: Some(ValidatorId(0)),
             slot: Slot(0),
             round: Round(1),

@@ -101,7 +101,6 @@ impl Headers {
         blocks: &Blocks,
         from: ValidatorId,
         block: &JustifiedBlock,
-        with_body: bool,
         is_skipped: bool,
     ) -> Step {
         let JustifiedBlock { header, justified, finalized, body } = block;
@@ -119,7 +118,7 @@ impl Headers {
         let lacks_header = (held.is_none() && header.round > blocks.anchor().checkpoint.round)
             || blocks.lacks_earlier(cx, header.round);
         let lacks_body = lacks_header || held.is_some_and(|held| !held.is_whole());
-        let body = body.clone().filter(|_| with_body && lacks_body);
+        let body = body.clone().filter(|_| lacks_body);
         let finalized = if is_skipped || certificates.knows(&finalize)? { None } else { finalized.clone() };
         if lacks_header || body.is_some() || finalized.is_some() || !certificates.knows(&link)? {
             let news =

@@ -4,7 +4,7 @@ use tessel_network::shards::{Body, Coded};
 use tessel_protocol::{Header, Height, MAX_BODY_BYTES, Round, ValidatorId, fixture};
 
 use super::{CatchUp, Freshness, Policy, Serving};
-use crate::interface::{Phase, Recipients};
+use crate::interface::{Doubt, Phase, Recipients};
 use crate::limits::Limits;
 use crate::message::{JustifiedBlock, MAX_PIECES, Message, Piece, Request, Source};
 use crate::notice::Notice;
@@ -393,15 +393,16 @@ fn a_follower_gives_up_on_a_body_only_when_every_upstream_has_denied_it() {
 fn a_node_is_fresh_only_once_it_is_oriented_and_level() {
     let (level, behind) = (Bench::new(), Behind::new(9, Policy::validator(false)).bench);
     let mut freshness = Freshness::default();
-    let shortfall = |freshness: &mut Freshness, bench: &Bench| {
-        freshness.review(&bench.blocks);
+    let mut shortfall = |bench: &Bench, doubt| {
+        freshness.review(&bench.blocks, doubt);
         freshness.shortfall(&bench.blocks)
     };
-    assert_eq!(shortfall(&mut freshness, &level), Some(Phase::Starting));
-    freshness.on_oriented();
-    assert_eq!(shortfall(&mut freshness, &level), None);
+    assert_eq!(shortfall(&level, Some(Doubt::Unheard)), Some(Phase::Starting));
+    assert_eq!(shortfall(&level, Some(Doubt::FewStores)), Some(Phase::CatchingUp));
+    assert_eq!(shortfall(&level, None), None);
+    assert_eq!(shortfall(&level, Some(Doubt::Unheard)), None, "a doubt does not return");
     assert_eq!(behind.blocks.anchor().checkpoint.round, Round(9));
-    assert_eq!(shortfall(&mut freshness, &behind), Some(Phase::CatchingUp));
+    assert_eq!(shortfall(&behind, None), Some(Phase::CatchingUp));
 }
 
 /// Runs jobs until there are no more. Returns whom each was for, and how many had to cut a body into shards.

@@ -40,9 +40,14 @@ fn fork() -> (History, History) {
 #[test]
 fn it_serves_with_none_of_the_old_headers_and_then_fills_them_all_in_at_a_window_a_beat() {
     let history = History::new(Limits { window_blocks: 16, ..small() }, 1_004, |height| height % 7 != 2);
-    let (upstream, mut node) = (history.store(), Follower::new(&history, 1, Some(2)));
+    let upstream = History { blocks: Vec::new(), ..history.clone() }.store();
+    let mut node = Follower::new(&history, 1, Some(2));
     trust(&mut node, &history, 1_002);
-    node.run(5_000, |_, request| history.answer(&upstream, request).filter(|_| !asks_before(request, 980)));
+    // A follower answers only once it has seen the chain move.
+    for (slot, ms) in [(1_002, 1_000), (1_004, 4_000)] {
+        history.publish(&upstream, Slot(slot));
+        node.run(ms, |_, request| history.answer(&upstream, request).filter(|_| !asks_before(request, 980)));
+    }
     assert_eq!((node.replica.status().phase, node.height()), (Phase::Running, 1_004));
     assert!(headers_start(&node) >= 980 && node.store.history_start().unwrap() == Height(1_001));
     node.reported.iter().for_each(|block| block.receipt(0).unwrap().verify(&history.chain).unwrap());
@@ -125,15 +130,22 @@ fn the_power_may_fail_after_any_write() {
 
 #[test]
 fn a_fork_inside_the_hole_is_proved_once_the_hole_is_filled_that_far() {
-    let (ours, other) = fork();
-    let (upstream, mut node) = (ours.store(), Follower::new(&ours, 1, PRUNING));
+    let (mut ours, other) = fork();
+    let upstream = ours.store();
+    ours.add(121, true);
+    let mut node = Follower::new(&ours, 1, PRUNING);
     trust(&mut node, &ours, 60);
     let finalize = Vote::Finalize { target: other.blocks[10].header.checkpoint() };
     node.tell(
         0,
         certified(Best { finalized: Some(fixture::quorum(&ours.chain, finalize)), ..Best::default() }),
     );
-    node.run(MINUTE_MS, |_, request| ours.answer(&upstream, request).filter(|_| !asks_before(request, 40)));
+    for slot in [120, 121] {
+        ours.publish(&upstream, Slot(slot));
+        node.run(MINUTE_MS / 2, |_, request| {
+            ours.answer(&upstream, request).filter(|_| !asks_before(request, 40))
+        });
+    }
     assert_eq!(node.replica.status().phase, Phase::Running);
     node.run(MINUTE_MS, |_, request| ours.answer(&upstream, request));
     assert!(node.store.evidence().unwrap().unwrap().proves_fork(&ours.chain));

@@ -1,0 +1,71 @@
+//! A follower that has started answers only once its upstreams have shown how far the chain was then.
+
+use tessel_protocol::{Slot, Time};
+use tessel_replica::{Doubt, Limits, Machine};
+
+use crate::follower::{Follower, PRUNING};
+use crate::history::History;
+
+/// The chain has a block in each slot, and has this many when the follower starts with an empty disk.
+const PAST: u32 = 30;
+const SLOTS: u32 = 8;
+
+/// How far an upstream is, or claims to be, in a slot. `None` is silence.
+type Upstream = fn(u32) -> Option<u32>;
+
+const WELL: Upstream = Some;
+const DEAD: Upstream = |_| None;
+const CUT_OFF: Upstream = |_| Some(5);
+const SILENT_AT_FIRST: Upstream = |slot| (slot > PAST + 3).then_some(slot);
+/// It shows the first blocks one by one, as if they were new.
+const REPLAYING: Upstream = |slot| Some(slot - PAST);
+
+/// Fails if the follower ever answers from the past. Returns its doubt at the end.
+fn doubt_with(upstreams: &[Upstream], clock_ahead_slots: i64) -> Option<Doubt> {
+    let history = History::new(Limits::default(), PAST + SLOTS, |_| true);
+    let stores =
+        Vec::from_iter(upstreams.iter().map(|_| History { blocks: Vec::new(), ..history.clone() }.store()));
+    let slot_ms = history.chain.slot_ms();
+    let start =
+        history.chain.start_of(Slot(PAST)).0.saturating_add_signed(clock_ahead_slots * slot_ms as i64);
+    let mut follower = Follower::starting_at(Time(start), &history, upstreams.len() as u16, PRUNING);
+    follower.round_trips_ms = (0..upstreams.len() as u64).map(|place| 10 + 300 * place).collect();
+    for slot in PAST..=PAST + SLOTS {
+        for (upstream, store) in upstreams.iter().zip(&stores) {
+            history.publish(store, Slot(upstream(slot).unwrap_or(0)));
+        }
+        for _ in 0..slot_ms / 10 {
+            follower.run(10, |peer, request| {
+                upstreams[usize::from(peer)](slot)?;
+                history.answer(&stores[usize::from(peer)], request)
+            });
+            let (phase, height) = (follower.replica.status().phase, follower.height());
+            assert!(phase.refusal().is_some() || height >= PAST, "it is {phase:?} at height {height}");
+        }
+    }
+    let status = follower.replica.status();
+    assert_eq!(status.doubt.is_some(), status.phase.refusal().is_some());
+    status.doubt
+}
+
+#[test]
+fn one_upstream_that_is_well_is_enough_whatever_a_quicker_one_says() {
+    for other in [WELL, DEAD, CUT_OFF, REPLAYING] {
+        assert_eq!(doubt_with(&[other, WELL], 0), None);
+        assert_eq!(doubt_with(&[other, SILENT_AT_FIRST], 0), None);
+    }
+}
+
+#[test]
+fn a_follower_that_cannot_know_says_why() {
+    assert_eq!(doubt_with(&[DEAD, DEAD], 0), Some(Doubt::Unheard));
+    assert_eq!(doubt_with(&[CUT_OFF], 0), Some(Doubt::Standstill));
+    assert_eq!(doubt_with(&[CUT_OFF, DEAD], 0), Some(Doubt::Standstill));
+    assert_eq!(doubt_with(&[REPLAYING, DEAD], 0), Some(Doubt::SilentUpstream));
+}
+
+#[test]
+fn a_wrong_clock_neither_vouches_for_one_that_is_cut_off_nor_matters_if_all_answer() {
+    assert_eq!(doubt_with(&[CUT_OFF, DEAD], -i64::from(PAST)), Some(Doubt::Standstill));
+    assert_eq!(doubt_with(&[CUT_OFF, WELL], 1_000), None);
+}
