@@ -5,11 +5,11 @@
 **Cause.** Statuses carry only the highest certificates, which were now the stray block's. Polls went from the highest justified block, or not at all if the last final block was dated ahead. Every way of comparing branches
 depended on something that the culprits could set.
 
-**Fix.** Once in a slot, whatever its state, a node asks a random peer for what follows its own last final block (`compare_branches`). For the node whose block is the earlier, the answer has the link that ends in that
-round or jumps over it. If both are of one round, it has the other's finalize certificate.
+**Fix.** A node that holds a finalize certificate above its last final block asks a random peer, once in a slot, for what follows that block (`compare_branches`). The node whose block is the earlier
+has such a certificate from the other's status, stray or not, and the answer has the link that ends in its round or jumps over it. If both are of one round, it has the other's finalize certificate.
 
-**What was not enough.** Sending some polls from the last final block: a node polls only while a block is overdue, and the culprits date the blocks.
+**What was not enough.** Sending some polls from the last final block: a node polls only while a block is overdue, and the culprits date the blocks. Asking in every slot works, and broke the bound of 80 deliveries on a healthy chain.
 
 **Tests.** The two `a_fork_is_proved_although` in `cluster`.
 
-**Cost.** One request in a slot for each node, and an answer of one to three datagrams. No message changed.
+**Cost.** One request in a slot for a node that is behind. No message changed.
