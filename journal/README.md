@@ -151,3 +151,4 @@ Each bug has a number and an entry: how it showed, its cause, its fix, its test,
 | [B31](B31-a-lost-block-after-eight-skips.md) | A power cut after eight skipped rounds stopped the chain for ever | Fixed |
 | [B32](B32-a-starter-lacks-its-peers-head.md) | A needed starter never fetched its peers' head, so the chain stopped | Fixed |
 | [B42](B42-a-header-that-claims-accounts.md) | A made-up header made a node allocate 15 GB | Fixed |
+| [B41](B41-a-lock-without-its-certificate.md) | A validator that is moved or loses its store can be barred from every block | In part |

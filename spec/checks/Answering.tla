@@ -31,7 +31,7 @@ Answer(from, knows, standing) ==
 Polled ==
     rules' = Give(rules, <<"Poll",
         [marks |-> IF disk = "empty" THEN None ELSE IF HasVoted THEN MarksOf(FinalizeVote(Block)) ELSE NoMarks,
-         synced_round |-> rules.round, justified |-> <<>>, proposed |-> None, is_executing |-> FALSE, waiting_bytes |-> 0,
+         skipped |-> 0, synced_round |-> rules.round, justified |-> <<>>, proposed |-> None, is_executing |-> FALSE, waiting_bytes |-> 0,
          head |-> [checkpoint |-> Genesis, beat |-> 0, bytes |-> 0, is_kept |-> TRUE]]>>)
 
 Next ==

@@ -47,7 +47,7 @@ RECURSIVE InOrder(_)
 InOrder(blocks) == IF blocks = {} THEN <<>> ELSE Append(InOrder(blocks \ {Top(blocks)}), [checkpoint |-> Top(blocks), is_kept |-> TRUE])
 
 ViewOf(s, offer) ==
-    [marks |-> s.marks, synced_round |-> s.round, justified |-> InOrder(s.kept), is_executing |-> FALSE, waiting_bytes |-> 0,
+    [marks |-> s.marks, skipped |-> 0, synced_round |-> s.round, justified |-> InOrder(s.kept), is_executing |-> FALSE, waiting_bytes |-> 0,
      head |-> [checkpoint |-> Top(s.kept), beat |-> 0, bytes |-> 0, is_kept |-> TRUE],
      proposed |-> IF offer = None THEN None
                   ELSE [checkpoint |-> offer, parent |-> Parent(offer), beat |-> 0, bytes |-> 0, is_valid |-> TRUE]]

@@ -80,7 +80,7 @@ IsLeft(message) ==
 
 GoOnAt(head) ==
     \E s \in {Start([rules EXCEPT !.actions = <<>>],
-                    [marks |-> record, synced_round |-> rules.round, is_executing |-> FALSE,
+                    [marks |-> record, skipped |-> 0, synced_round |-> rules.round, is_executing |-> FALSE,
                      head |-> [checkpoint |-> Checkpoint(head, 0), is_kept |-> TRUE]])} :
         /\ rules' = s /\ UNCHANGED <<synced, disk>>
         /\ record' = IF MaySign(s) /\ (s.actions[1][1] = "Rejoin" \/ record = None)

@@ -60,7 +60,7 @@ LastOf(rounds, count) ==
 
 ViewOf(node) ==
     LET kept == Kept(node)  head == Top(kept)  final == Reported(node)  round == node.rules.round
-    IN  [marks |-> node.marks, synced_round |-> round, is_executing |-> FALSE, waiting_bytes |-> 0,
+    IN  [marks |-> node.marks, skipped |-> 0, synced_round |-> round, is_executing |-> FALSE, waiting_bytes |-> 0,
          head |-> [checkpoint |-> Block(head), beat |-> IF head = 0 THEN BeatsPerSlot - 1 ELSE blocks[head].beat, bytes |-> 0, is_kept |-> TRUE],
          justified |-> LastOf({other \in kept : other > final}, 4),
          proposed |-> IF round \notin node.held THEN None

@@ -110,8 +110,9 @@ fn a_link_that_overflows_all_the_same_costs_no_slot() {
 #[test]
 fn a_validator_that_fetches_at_half_its_thin_link_does_not_overflow_it() {
     let dropped = |fetch_mbit_s: u32| {
+        // Bodies that could come with their headers would leave no need of the snapshot.
         let scenario = serde_json::json!({"validators": 10, "duration_s": 60, "network": "world",
-            "load": {"per_second": 20, "wallets": 30000}, "limits": {"snapshot_gap_blocks": 16, "snapshot_interval_blocks": 16},
+            "load": {"per_second": 100, "wallets": 30000}, "limits": {"snapshot_gap_blocks": 16, "snapshot_interval_blocks": 16},
             "thin_links": {"validators": [9], "mbit_s": 20, "queue_kb": 64, "fetch_mbit_s": fetch_mbit_s},
             "faults": [{"at_s": 1, "do": "kill", "validators": [9]}, {"at_s": 36, "do": "restart", "validators": [9]}],
             "expect": {"snapshot_taken": [9], "voting_at_end": [9]}});

@@ -61,6 +61,7 @@ impl Driver {
         let head = Head { checkpoint: chain.origin(), beat: chain.beat_of(None), bytes: 0, is_kept: true };
         let view = View {
             marks: Some(Marks::default()),
+            skipped: Round(0),
             synced_round: Round(1),
             head,
             justified: Vec::new(),
@@ -208,6 +209,7 @@ impl Driver {
 
     /// As an import of a history does.
     fn shift_marks(&mut self) {
+        self.view.skipped = self.view.synced_round + self.pick(&[0, 0, 7, 8]);
         let round = self.rules.round();
         let mut number = |distances| self.near(round - 1, distances).number();
         let (source, target) = (number(&[1, 2]), number(&[1]) + 1);

@@ -66,6 +66,7 @@ impl Node {
                 .collect(),
             proposed: proposed
                 .map(|&it| Proposed { is_valid: it.is_valid && is_kept(it.parent.round), ..it }),
+            skipped: Round(0),
             waiting_bytes: self.waiting_bytes,
             is_executing: self.is_executing,
         }

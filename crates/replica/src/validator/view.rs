@@ -1,14 +1,14 @@
 //! The chain as the rules see it.
 
 use tessel_consensus::{Head, Justified, Proposed, View};
-use tessel_protocol::Marks;
+use tessel_signer::Signer;
 
 use crate::chain::{Block, Blocks, NEWEST_BLOCKS, Place, Stage};
 
 /// What a transfer between two known accounts takes in a body.
 const USUAL_TRANSFER_BYTES: usize = 75;
 
-pub(super) fn of(blocks: &Blocks, marks: Option<Marks>, waiting: usize) -> View {
+pub(super) fn of(blocks: &Blocks, signer: &Signer, waiting: usize) -> View {
     let (checkpoint, header) = (blocks.head(), blocks.header(blocks.head()));
     let head = Head {
         checkpoint,
@@ -33,7 +33,8 @@ pub(super) fn of(blocks: &Blocks, marks: Option<Marks>, waiting: usize) -> View 
     let is_executing =
         !blocks.may_execute() || blocks.iter().any(|block| matches!(block.stage, Stage::Executing));
     View {
-        marks,
+        marks: signer.marks(),
+        skipped: signer.skipped(),
         synced_round: blocks.certificates().synced_round(),
         head,
         justified,

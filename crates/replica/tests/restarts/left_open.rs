@@ -1,7 +1,7 @@
 //! Old disks on a stalled chain, outside the words of the one case that `docs/protocol.md` leaves open.
 
 use tessel_protocol::{Certificate, Vote};
-use tessel_replica::{Best, JustifiedBlock, Phase, Piece};
+use tessel_replica::{Best, JustifiedBlock, Piece};
 
 use super::operators::{restart, show, veteran};
 use super::*;
@@ -147,7 +147,10 @@ fn resume_with_the_lock_in_hand(
         attack.victim.take(Input::Done(job.run()))?;
     }
     wait(&mut attack, 100)?;
-    assert_eq!(attack.victim.replica.status().phase, Phase::Running, "it must resume in the end");
+    assert!(
+        attack.victim.has_resumed && attack.victim.replica.status().wait.is_none(),
+        "it must resume in the end"
+    );
     attack.world.skip(1, &[], &mut attack.rng);
     attack.shown = p + 1;
     show(&mut attack, p + 1);
