@@ -117,7 +117,7 @@ fn publish(store: &Store, chain: &Chain, limits: Limits, blocks: &[Block], keep:
 
 enum Due {
     Input(Input),
-    Job(Job),
+    Job(Box<Job>),
     Write(Batch),
     Save,
 }
@@ -246,7 +246,7 @@ fn run(seed: u64, is_long: bool, is_late: bool, seen: &mut BTreeMap<&'static str
             replica.check().expect(&case);
             for output in outputs {
                 match output {
-                    Output::Work(job) => agenda.entry(now + delay(rng, job_ms)).or_default().push(Due::Job(job)),
+                    Output::Work(job) => agenda.entry(now + delay(rng, job_ms)).or_default().push(Due::Job(job.into())),
                     Output::Write(it) => agenda.entry(now + delay(rng, disk_ms)).or_default().push(Due::Write(it)),
                     Output::Reported(block) => {
                         let truth = &blocks[reported as usize];
