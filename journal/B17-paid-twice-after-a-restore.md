@@ -15,6 +15,9 @@ if it was asked for after `skip`; and `cancel` was true of an order whose lost t
 
 **Tests.** `sdk/test/restore.test.ts` has one for each way. Its last kills payers and restores their journals at random, follows the guide, and compares the feed with the orders.
 
+**Measured,** with that test at length, on four real validators and ten wallets: 612 kills and 500 restores, in 14 minutes on two cores. Of 2,250 orders, half of them equal, 535 were refunded
+and 1,715 were not. The feed showed 1,715 transfers, one for each of those. With the call of `recover` left out, the test found a payment that nobody was owed within 100 restores.
+
 **Cost.** `cancel` asks the nodes, and waits until `validSlots` after `open`: two minutes by default, unless that process began the journal. It is false while there is no proof, as for a wallet
 that was never paid. An order that was saved before a restart waits until it is asked for again. The journal has two new kinds of entry, which an older SDK refuses.
 

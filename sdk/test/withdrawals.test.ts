@@ -17,19 +17,8 @@ import { Alarm } from "../src/withdrawals/blocks.js";
 import { Watch } from "../src/withdrawals/watch.js";
 import { chain, dir, genesis, here, nodes, signal, stop, until } from "./devnet.js";
 import { never, node } from "./node.js";
-import {
-  amountsPaidBy,
-  blockOf,
-  client,
-  entriesOf,
-  forward,
-  gate,
-  journalOf,
-  open,
-  paidBy,
-  saying,
-  to,
-} from "./queues.js";
+import { amountsPaidBy, blockOf, client, entriesOf, forward, gate } from "./queues.js";
+import { journalOf, open, paidBy, saying, to } from "./queues.js";
 
 const KILLS = Number(process.env.TESSEL_KILLS ?? 20);
 
