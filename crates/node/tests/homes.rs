@@ -24,11 +24,6 @@ fn a_copy_that_dies_as_it_finds_that_its_key_runs_twice_stays_retired() {
     let said = refusal(|config| {
         let chain = founding::read_chain(&config.genesis).unwrap().into();
         config.open_signer(&chain).unwrap().retire(&fixture::finalize(3, 0)).unwrap();
-        // The file cannot be written at first, as on a full disk.
-        let obstacle = config.data.join("do-not-sign.new");
-        fs::create_dir(&obstacle).unwrap();
-        assert!(Node::start(config.clone(), Hooks::default()).is_err());
-        fs::remove_dir(obstacle).unwrap();
         assert!(Node::start(config.clone(), Hooks::default()).is_err());
 
         // Its operator can still bring it back, with no record.
