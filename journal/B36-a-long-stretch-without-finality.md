@@ -12,3 +12,11 @@ There the queue passed 321 descendants, with one answer that was too long and no
 **Cost.** A node that fails a batch costs up to four more requests. The journal holds the long proof once for each order.
 
 **Still open.** A single proof grows with the stretch. One that is over 32 MB, or that takes more than two slots to fetch, stops the queue too. Proofs must come in pages.
+No fix has been tried for that, or for feeds. These figures are from 1f00fe2, among 1,200 validators at a block a second.
+
+- **Proofs.** A proof holds every header up to the next finalize certificate, at 1,225 bytes each. After 28,800 such blocks it was 35 MB, and neither client could get a receipt or take its feed past that block.
+  Every node gives the same answer for ever, so no later deposit is credited. Receipts still passed at 27,000.
+- **Feeds.** `FeedBlock::verify` checks every descendant's certificate again for each block. After half an hour without finality the Rust feed took 2.4 s for each of the first blocks.
+  The SDK's remembers the certificates, and still parses and hashes them all: 77 s for the first block, and 0.36 s for each after it.
+
+The two tests named `known_b36_...`, in `node/tests/api/long_proofs.rs`, show both at a small size. One weighs what each descendant adds to an answer. The other counts the Rust feed's checks: 2,129 for 60 blocks.

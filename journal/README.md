@@ -152,3 +152,14 @@ Each bug has a number and an entry: how it showed, its cause, its fix, its test,
 | [B32](B32-a-starter-lacks-its-peers-head.md) | A needed starter never fetched its peers' head, so the chain stopped | Fixed |
 | [B42](B42-a-header-that-claims-accounts.md) | A made-up header made a node allocate 15 GB | Fixed |
 | [B41](B41-a-lock-without-its-certificate.md) | A validator that is moved or loses its store can be barred from every block | In part |
+| [B37](B37-a-slow-start-after-a-stretch.md) | A start after a long stretch without finality takes time by its square | Open |
+| [B40](B40-clocks-a-day-ahead.md) | Five seconds of a quorum's clocks a day ahead stop the chain for a day | Open |
+| [B52](B52-seven-minutes-behind.md) | A needed validator that is seven minutes behind stops finality for over a minute | Open |
+| [B53](B53-old-strikes.md) | Old strikes keep a needed starter out for minutes | Open |
+| [B54](B54-late-with-nobody-byzantine.md) | With nobody Byzantine, a few recoveries on slow links are late | Open |
+| [B55](B55-one-restart-on-slow-links.md) | One plain restart on slow links stops finality for up to 28 s | Open |
+| [B56](B56-over-three-slots.md) | A block takes over three slots on links of 1.9 s | Open |
+| [B57](B57-a-snapshot-thrown-away.md) | A snapshot is thrown away when it is nearly whole | Open |
+| [B58](B58-twenty-minutes-behind.md) | Needed validators that are 20 minutes behind are late on slow links and crowded hosts | Open |
+| [B61](B61-colluders-on-slow-links.md) | With a Byzantine third on slow links, many recoveries are late, some by minutes | Open |
+| [B63](B63-a-crowded-return.md) | With 1,200 processes on one crowded machine, finality takes 36 s to resume as a third return | Open |

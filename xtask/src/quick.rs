@@ -11,7 +11,8 @@ use serde::Deserialize;
 use crate::shell;
 
 /// Test programs, by their names in a crate's tests/ folder: the store's `faults`, and the lab's long runs.
-pub const SLOW: [&str; 7] = ["faults", "audits", "catching_up", "drills", "halts", "links", "sim"];
+pub const SLOW: [&str; 8] =
+    ["faults", "audits", "catching_up", "drills", "halts", "lateness", "links", "sim"];
 
 #[derive(Deserialize)]
 struct Workspace {

@@ -1,13 +1,15 @@
 //! Attacks on the rounds that once halted the chain, or cost honest leaders their turns.
 
-use std::collections::BTreeSet;
+use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 
 use rayon::prelude::*;
 use serde_json::json;
 use tessel_consensus::Roster;
 use tessel_lab::scenario::Scenario;
-use tessel_lab::sim::{Funds, Simulation};
-use tessel_protocol::Round;
+use tessel_lab::sim::{self, Funds, Simulation};
+use tessel_protocol::{Checkpoint, Round};
 use tessel_replica::{Event, Output};
 
 /// The longest time, in seconds, for which no honest validator reported a block.
@@ -17,7 +19,7 @@ fn longest_halt(validators: usize, colluders: usize, behaviour: &str, seed: u64)
         "byzantine": [{"validators": colluders, "behaviour": behaviour}]});
     let (scenario, funds): (Scenario, _) =
         (serde_json::from_value(scenario).unwrap(), Funds::new(10).unwrap());
-    let (reports, mut longest, mut last) = (std::cell::Cell::new(0), 0, (0, 0));
+    let (reports, mut longest, mut last) = (Cell::new(0), 0, (0, 0));
     let mut simulation = Simulation::new(&scenario, seed, &funds, None).unwrap();
     simulation.listen(|_, by, output| {
         if matches!(output, Output::Event(Event::Reported { .. })) && scenario.is_honest(by) {
@@ -68,4 +70,70 @@ fn a_trickle_of_shards_does_not_cost_the_next_leader_its_round() {
     let exposed: Vec<_> = rounds.filter(|&round| is_honest(round) && !is_honest(round - 1)).collect();
     let lost = exposed.iter().filter(|round| !justified.contains(round)).count();
     assert!(exposed.len() >= 20 && 5 * lost < exposed.len(), "{lost} of {} were lost", exposed.len());
+}
+
+/// `outages/lost-block`, with its faults aimed at the first block after the skipped rounds, whatever the seed. Validator 3
+/// hears only of that block's certificates, and the others are still writing it when the power fails.
+fn aim_at_a_block(scenario: &Scenario, seed: u64, funds: &Funds) -> (Scenario, Checkpoint) {
+    let mut faults = vec![
+        json!({"at_s": 5, "do": "mute", "validators": ["0-3"], "kinds": ["proposal"]}),
+        json!({"at_s": 25, "do": "partition", "sides": [["0-2"], [3]]}),
+        json!({"at_s": 25, "do": "mute", "validators": ["0-2"], "kinds": []}),
+    ];
+    let with = |faults: &[_]| Scenario {
+        faults: serde_json::from_value(json!(faults)).unwrap(),
+        ..scenario.clone()
+    };
+    let (seen, certified) = (RefCell::new(BTreeMap::new()), OnceCell::new());
+    let mut simulation = Simulation::new(&with(&faults), seed, funds, None).unwrap();
+    simulation.run_until(25_000);
+    simulation.listen(|at, _, output| match output {
+        Output::Event(Event::Seen { checkpoint, .. }) => {
+            _ = seen.borrow_mut().entry(*checkpoint).or_insert(at)
+        }
+        Output::Event(Event::Accepted { vote, .. }) => _ = certified.set((at, vote.target())),
+        _ => {}
+    });
+    simulation.run_until(60_000);
+    let (certified_at, block) = *certified.get().expect("a block was justified");
+    let [seen_s, at_s] =
+        [seen.borrow()[&block], certified_at].map(|at| at.since(simulation.record().start) as f64 / 1000.0);
+    let blocks = ["proposal", "shard", "justified", "segment"];
+    faults.extend([
+        json!({"at_s": seen_s, "do": "slow_disk", "validators": ["0-2"], "ms": 10_000_000}),
+        json!({"at_s": at_s + 0.1, "do": "mute", "validators": ["0-2"], "kinds": blocks}),
+        json!({"at_s": at_s + 0.1, "do": "heal"}),
+        json!({"at_s": at_s + 6.0, "do": "power_loss", "validators": ["0-3"]}),
+        json!({"at_s": at_s + 7.0, "do": "slow_disk", "validators": ["0-2"], "ms": 0}),
+        json!({"at_s": at_s + 7.0, "do": "mute", "validators": ["0-3"], "kinds": []}),
+        json!({"at_s": at_s + 7.0, "do": "restart", "validators": ["0-3"]}),
+    ]);
+    (with(&faults), block)
+}
+
+/// B31. The scenario's own times lose the block only on a rare seed, which any change of timing moves.
+#[test]
+fn the_chain_goes_on_after_a_power_cut_loses_the_block_that_follows_many_skipped_rounds() {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/outages/lost-block");
+    let scenario = Scenario::read(&folder).unwrap();
+    let funds = Funds::new(scenario.funded_wallets()).unwrap();
+    assert_eq!(sim::run(&scenario, 436, &funds, None).unwrap().check().violations, []);
+
+    let loses_its_block = |seed: u64| {
+        let (scenario, block) = aim_at_a_block(&scenario, seed, &funds);
+        let (is_known, is_final) = (Cell::new(false), Cell::new(false));
+        let mut simulation = Simulation::new(&scenario, seed, &funds, None).unwrap();
+        simulation.listen(|_, by, output| match output {
+            Output::Event(Event::Accepted { vote, .. }) if by.0 == 3 && vote.target() == block => {
+                is_known.set(true)
+            }
+            Output::Event(Event::Reported { checkpoint, .. }) if *checkpoint == block => is_final.set(true),
+            _ => {}
+        });
+        simulation.run_until(scenario.end_ms());
+        assert_eq!(simulation.finish().unwrap().check().violations, [], "seed {seed}");
+        is_known.get() && !is_final.get()
+    };
+    // Each of the three writes may still reach its disk, so one run in eight loses the block.
+    assert!((0..200).any(loses_its_block), "no run lost its block");
 }

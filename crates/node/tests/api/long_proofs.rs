@@ -1,8 +1,12 @@
 //! A receipt can carry any number of descendants, so it counts against the buffers like a block.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use tessel_protocol::SignedTransfer;
+use tessel_client::{Client, Verifier};
+use tessel_protocol::fixture::Credulous;
+use tessel_protocol::{Address, Chain, Cursor, Scheme, Share, Signature, SignedTransfer, Signers};
+use tessel_protocol::{TransferId, WalletSignature};
 
 use crate::*;
 
@@ -76,4 +80,64 @@ fn a_pipeline_holds_one_copy_of_a_proof_for_all_of_a_blocks_receipts() {
         }
         assert!(Arc::ptr_eq(&proofs[0], &proofs[1]));
     });
+}
+
+/// Eight hours of real signatures take minutes to make, so this weighs a few descendants.
+#[test]
+fn known_b36_a_proof_through_eight_hours_without_finality_is_longer_than_clients_take() {
+    const EIGHT_HOURS_OF_BLOCKS: usize = 28_800;
+    const MAX_ANSWER_BYTES: usize = 32 << 20;
+    let stage = Stage::new(1_200, Limits::default());
+    paid_long_before(&stage, 3);
+    let [longer, shorter] = [2, 5].map(|height| {
+        let (status, answer) = stage.run(raw(&stage, &format!("/v1/blocks/{height}"), None));
+        assert_eq!(status, 200, "{answer}");
+        answer.len()
+    });
+    let each = longer.saturating_sub(shorter) / 3;
+    println!("each descendant adds {each} bytes to a block's answer");
+    assert!(
+        each * EIGHT_HOURS_OF_BLOCKS > MAX_ANSWER_BYTES,
+        "B36's long proofs are mended: make this an ordinary test, and take them out of the README's known issues"
+    );
+}
+
+/// Believes every certificate, and counts them.
+struct Counting(Arc<AtomicUsize>);
+
+impl Scheme for Counting {
+    fn aggregate(&self, shares: &[&Share]) -> Option<Signature> {
+        Credulous.aggregate(shares)
+    }
+
+    fn verify(&self, _: &Signers, _: &[u8], _: &Signature) -> bool {
+        self.0.fetch_add(1, Relaxed);
+        true
+    }
+
+    fn verify_transfers(&self, batch: &[(Address, TransferId, WalletSignature)]) -> bool {
+        Credulous.verify_transfers(batch)
+    }
+}
+
+#[test]
+fn known_b36_a_feed_checks_certificates_by_the_square_of_a_stretch_without_finality() {
+    const BLOCKS: usize = 60;
+    let (stage, checks) = (stage(), Arc::new(AtomicUsize::new(0)));
+    paid_long_before(&stage, BLOCKS);
+    let chain =
+        Chain::with_scheme(stage.chain.genesis().clone(), Box::new(Counting(checks.clone()))).unwrap();
+    let client = Client::new(&stage.url, Verifier::new(chain.into())).unwrap();
+    stage.run(async {
+        let mut feed = client.feed(Cursor::genesis(&stage.chain));
+        for _ in 0..BLOCKS {
+            feed.next().await.unwrap();
+        }
+    });
+    let checks = checks.load(Relaxed);
+    println!("{checks} certificates were checked for {BLOCKS} blocks");
+    assert!(
+        checks >= BLOCKS * BLOCKS / 2,
+        "B36's slow feed is mended: make this an ordinary test, and take it out of the README's known issues"
+    );
 }

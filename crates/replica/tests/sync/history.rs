@@ -7,7 +7,7 @@ use tessel_ledger::{Draft, Executed, Origin, Pool, PoolLimits, State};
 use tessel_network::shards;
 use tessel_protocol::fixture::{self, Credulous};
 use tessel_protocol::{Account, Address, Chain, Genesis, Header, Height, SignedTransfer, Slot, Time};
-use tessel_protocol::{Transfer, Vote, WalletSignature};
+use tessel_protocol::{Hash, Transfer, Vote, WalletSignature};
 use tessel_replica::{Limits, Message, Request, serve};
 use tessel_store::{Batch, MemoryEngine, Store};
 
@@ -30,9 +30,20 @@ pub struct History {
 
 impl History {
     /// A block in each slot up to `length`. `finalized` is asked about each height.
-    pub fn new(limits: Limits, length: u32, mut finalized: impl FnMut(u32) -> bool) -> Self {
+    pub fn new(limits: Limits, length: u32, finalized: impl FnMut(u32) -> bool) -> Self {
+        Self::with_idle_accounts(0, limits, length, finalized)
+    }
+
+    /// The same, with empty accounts that make its snapshots longer.
+    pub fn with_idle_accounts(
+        idle: u32,
+        limits: Limits,
+        length: u32,
+        mut finalized: impl FnMut(u32) -> bool,
+    ) -> Self {
         let account = Account { address: Address([1; 32]), balance: 1 << 40, nonce: 0 };
-        let genesis = State::new(vec![account], 0).unwrap();
+        let empty = |number| Account { address: Address(Hash::of("idle", &number).0), balance: 0, nonce: 0 };
+        let genesis = State::new([account].into_iter().chain((0..idle).map(empty)).collect(), 0).unwrap();
         let founded = Genesis { state: genesis.summary(), supply: account.balance, ..fixture::genesis(1) };
         let chain = Arc::new(Chain::with_scheme(founded, Box::new(Credulous)).unwrap());
         let mut history = Self { chain, genesis, limits, blocks: Vec::new() };
@@ -40,7 +51,7 @@ impl History {
         history
     }
 
-    /// Adds a block in which the only account pays itself.
+    /// Adds a block in which the first account pays itself.
     pub fn add(&mut self, slot: u32, finalized: bool) {
         let (chain, parent) = (&self.chain, self.blocks.last());
         let state = parent.map_or(&self.genesis, |parent| &parent.executed.state);

@@ -1,0 +1,217 @@
+//! Promise 5, and three slots to finality, where they are known not to hold.
+//!
+//! Any change of timing shifts every run. So a test insists on its bug only if nearly every seed shows it.
+
+use std::cell::{Cell, RefCell};
+use std::path::Path;
+
+use rayon::prelude::*;
+use serde_json::{Value, json};
+use tessel_consensus::{Roster, Signal};
+use tessel_lab::check::{Promise, Violation};
+use tessel_lab::recovery::Before::{Chaos, Healthy, Split, Swap};
+use tessel_lab::recovery::Faulty::{Byzantine, Crash};
+use tessel_lab::recovery::Links::{Fixed, ThirdSlow};
+use tessel_lab::recovery::{Before, Faulty, Links, Row, Setting, WALLETS, trial};
+use tessel_lab::report::Report;
+use tessel_lab::scenario::{Behaviour, Load, Scenario, Traffic};
+use tessel_lab::sim::{self, Funds, Simulation};
+use tessel_protocol::{Time, ValidatorId, Vote};
+use tessel_replica::{Message, Output, Recipients, Request};
+
+const FIVE_SLOTS_MS: u64 = 20_000;
+const MENDED: &str = "is mended: make this an ordinary test, and take it out of the README's known issues";
+
+fn read(name: &str) -> Scenario {
+    Scenario::read(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").join(name)).unwrap()
+}
+
+fn parse(scenario: Value) -> Scenario {
+    serde_json::from_value(scenario).unwrap()
+}
+
+fn assert_only_late(violations: &[Violation], seed: u64) {
+    let is_lateness = |it: &Violation| matches!(it.promise, Promise::Recovery | Promise::Inclusion);
+    assert!(violations.iter().all(is_lateness), "seed {seed}: {violations:?}");
+}
+
+/// Also says whether a snapshot was taken up.
+fn simulate(scenario: &Scenario, seed: u64) -> (Report, bool) {
+    let funds = Funds::new(scenario.funded_wallets()).unwrap();
+    let run = sim::run(scenario, seed, &funds, None).unwrap();
+    let report = Report::new(&run.scenario, &run.chain, &run.record, &run.check());
+    assert_only_late(&report.violations, seed);
+    (report, run.tally.branches.contains_key("takes up a snapshot"))
+}
+
+fn last_recovery_ms(scenario: &Scenario, seed: u64) -> u64 {
+    *simulate(scenario, seed).0.recoveries_ms.last().expect("the quorum was lost and came back")
+}
+
+/// Runs of the recovery table. Returns how many were late.
+fn count_late(validators: usize, runs: &[(Before, Faulty, Links, u64)]) -> usize {
+    let funds = Funds::new(WALLETS).unwrap();
+    let setting = Setting {
+        validators,
+        per_second: 10.0,
+        slow_ms: 1900.0,
+        adversary: Behaviour::Sabotage,
+        tactics: None,
+    };
+    let is_late = |&&(before, faulty, network, seed): &&_| {
+        let row = Row { before, faulty, network };
+        let trial = trial(row, setting, seed, &funds).unwrap();
+        assert_only_late(&trial.violations, seed);
+        println!("{row} seed {seed}: {} ms", trial.recovery_ms);
+        trial.recovery_ms > FIVE_SLOTS_MS
+    };
+    runs.par_iter().filter(is_late).count()
+}
+
+#[test]
+fn known_b40_five_seconds_of_clocks_that_are_a_day_ahead_stop_the_chain() {
+    let scenario = Scenario { wallets: Some(2), ..read("outages/clocks-ahead") };
+    let ms = last_recovery_ms(&scenario, 1);
+    assert!(ms > scenario.end_ms() - 20_000, "finality resumed after {ms} ms. B40 {MENDED}");
+}
+
+/// Slow processors stand in for a heavy load. The same node is much sooner if it is made to take a snapshot.
+#[test]
+fn known_b52_a_needed_validator_executes_every_block_that_it_missed() {
+    let recover = |snapshot_gap_blocks: u32| {
+        let scenario = json!({"validators": 4, "duration_s": 320, "drain_s": 80, "network": "lan", "slowdown": 80,
+            "limits": {"snapshot_gap_blocks": snapshot_gap_blocks, "prefetch_bytes": 500_000},
+            "load": {"per_second": 50, "wallets": 1000, "traffic": "scattered"},
+            "phases": [{"name": "quiet", "at_s": 300, "per_second": 1}],
+            "faults": [{"at_s": 1, "do": "kill", "validators": [3]}, {"at_s": 305, "do": "kill", "validators": [0]},
+                {"at_s": 315, "do": "restart", "validators": [3]}]});
+        let (report, took_snapshot) = simulate(&parse(scenario), 1);
+        (report.recoveries_ms[0], took_snapshot)
+    };
+    let (by_blocks, by_snapshot) = rayon::join(|| recover(512), || recover(64));
+    println!("by blocks {} ms, and by a snapshot {} ms", by_blocks.0, by_snapshot.0);
+    assert!(!by_blocks.1 && by_blocks.0 > FIVE_SLOTS_MS, "B52 {MENDED}");
+    assert!(by_snapshot.1 && by_snapshot.0 < by_blocks.0, "it is late for another reason");
+}
+
+/// About one run in a hundred of these rows is late, so either outcome passes. These seeds once were, by four causes.
+#[test]
+fn known_b54_a_few_recoveries_are_late_with_nobody_byzantine() {
+    let both_ways =
+        [(Chaos, Crash, Fixed, 940393), (Chaos, Crash, Fixed, 940396), (Chaos, Crash, ThirdSlow, 940145)];
+    let bounce =
+        [(Split, 940162), (Swap, 940471), (Swap, 940372)].map(|it| (it.0, Faulty::None, ThirdSlow, it.1));
+    let waited_out =
+        [(Swap, Crash, Fixed, 940051), (Swap, Crash, Fixed, 940242), (Swap, Crash, ThirdSlow, 940296)];
+    let hops = [(Swap, Crash, Fixed, 940329), (Swap, Crash, Fixed, 940152), (Swap, Crash, ThirdSlow, 940021)];
+    let late = count_late(40, [both_ways, bounce, waited_out, hops].as_flattened());
+    println!("B54 showed in {late} runs of 12. If in none, look for new seeds with `tessel-lab recovery`");
+}
+
+/// The first run finds when a validator that does not lead the round votes. The second kills it with that vote unsent.
+fn recovery_from_a_lost_vote(seed: u64) -> u64 {
+    let mut scenario = json!({"validators": 7, "duration_s": 100, "network": "lan", "load": {"per_second": 10, "wallets": 64},
+        "faults": [{"at_s": 0, "do": "kill", "validators": [5, 6]}, {"at_s": 0, "do": "delay", "one_way_ms": 1900, "exact": true}]});
+    let (funds, votes) = (Funds::new(64).unwrap(), RefCell::new(Vec::new()));
+    let mut simulation = Simulation::new(&parse(scenario.clone()), seed, &funds, None).unwrap();
+    simulation.listen(|at, by, output| {
+        if let Output::Send { message, .. } = output
+            && let Message::Signal {
+                signal: Signal::Vote { vote: vote @ Vote::Justify { .. }, again: false, .. },
+                ..
+            } = &**message
+        {
+            votes.borrow_mut().push((at, by, vote.target().round));
+        }
+    });
+    simulation.run_until(70_000);
+    let run = simulation.finish().unwrap();
+    let leader = |round| Roster::new(&run.chain).leader(round);
+    let aim = |&(at, by, round): &(Time, ValidatorId, _)| {
+        let at_s = at.since(run.record.start) as f64 / 1000.0;
+        (at_s > 30.0 && by != leader(round)).then_some((at_s, by.0))
+    };
+    let (at_s, victim) = votes.borrow().iter().find_map(aim).expect("somebody voted");
+    scenario["faults"].as_array_mut().unwrap().extend([
+        json!({"at_s": at_s - 0.01, "do": "mute", "validators": [victim], "kinds": ["justify_vote"]}),
+        json!({"at_s": at_s + 0.1, "do": "kill", "validators": [victim]}),
+        json!({"at_s": at_s + 0.2, "do": "mute", "validators": [victim], "kinds": []}),
+        json!({"at_s": at_s + 0.2, "do": "restart", "validators": [victim]}),
+    ]);
+    last_recovery_ms(&parse(scenario), seed)
+}
+
+/// Whether it is late depends on who leads next, so either outcome passes.
+#[test]
+fn known_b55_one_restart_on_slow_links_can_stop_finality_for_over_five_slots() {
+    let took: Vec<_> = (0..12).into_par_iter().map(recovery_from_a_lost_vote).collect();
+    let late = took.iter().filter(|&&ms| ms > FIVE_SLOTS_MS).count();
+    println!("B55 showed in {late} runs of 12, which took {took:?} ms");
+}
+
+/// A block takes six hops from its proposal, and this counts from its beat.
+#[test]
+fn known_b56_a_block_takes_over_three_slots_on_the_slowest_links() {
+    let load = Some(Load { per_second: 10.0, wallets: 100, traffic: Traffic::Home });
+    let scenario = Scenario { duration_s: 80.0, load, ..read("rounds/links-1900") };
+    let longest_ms: Vec<_> =
+        (1..=2).into_par_iter().map(|seed| simulate(&scenario, seed).0.whole.block_finality_ms.max).collect();
+    println!("the slowest blocks took {longest_ms:?} ms");
+    assert!(longest_ms.iter().any(|&ms| ms > 12_000), "B56 {MENDED}");
+}
+
+/// `outages/far-behind-crowded` with four validators.
+#[test]
+fn known_b58_a_needed_validator_that_is_twenty_minutes_behind_is_late_on_a_crowded_host() {
+    let faults = json!([{"at_s": 20, "do": "partition", "sides": [["0-2"], [3]]},
+        {"at_s": 1240, "do": "kill", "validators": [0]},
+        {"at_s": 1260, "do": "delay", "one_way_ms": 1900, "exact": true}, {"at_s": 1260, "do": "heal"}]);
+    let faults = serde_json::from_value(faults).unwrap();
+    let ms = last_recovery_ms(
+        &Scenario { validators: 4, traces: None, faults, ..read("outages/far-behind-crowded") },
+        1,
+    );
+    println!("finality resumed after {ms} ms");
+    assert!(ms > FIVE_SLOTS_MS, "B58 {MENDED}");
+}
+
+/// About four seeds in five are late.
+#[test]
+fn known_b61_colluders_beside_a_slow_third_make_recoveries_late() {
+    let runs = Vec::from_iter((0..12).map(|seed| (Healthy, Byzantine, ThirdSlow, seed)));
+    assert!(count_late(16, &runs) > 0, "B61 {MENDED}");
+}
+
+/// Only real processes show B63 itself: `outages/crowded-stall-1200`. This counts what is suspected of causing it.
+#[test]
+fn known_b63_a_third_that_returns_in_a_stall_asks_questions_by_the_square_of_the_size() {
+    let count = |validators: usize| {
+        let third = format!("0-{}", validators / 3);
+        let scenario = parse(
+            json!({"validators": validators, "duration_s": 30, "network": "world", "wallets": 2,
+            "faults": [{"at_s": 5, "do": "kill", "validators": [third]}, {"at_s": 20, "do": "restart", "validators": [third]}]}),
+        );
+        let (funds, questions) = (Funds::new(2).unwrap(), Cell::new(0));
+        let mut simulation = Simulation::new(&scenario, 1, &funds, None).unwrap();
+        simulation.run_until(19_999);
+        simulation.listen(|_, _, output| {
+            if let Output::Send { to, message } = output
+                && matches!(**message, Message::Ask(Request::Status { .. }))
+            {
+                questions.update(|sum| match to {
+                    Recipients::One(_) => sum + 1,
+                    Recipients::Some(some) => sum + some.len(),
+                    Recipients::Everyone => sum + validators - 1,
+                });
+            }
+        });
+        simulation.run_until(24_000);
+        questions.get()
+    };
+    let (few, many) = rayon::join(|| count(30), || count(120));
+    println!("in one slot, {few} questions among 30 validators and {many} among 120");
+    assert!(
+        many >= 120 * 120 / 4,
+        "starters ask less: drill `outages/crowded-stall-1200`, and see whether B63 {MENDED}"
+    );
+}

@@ -1,0 +1,12 @@
+# B61. With a Byzantine third on slow links, many recoveries are late, some by minutes
+
+**How it shows.** Among 40 simulated validators, a third run `sabotage` and links take up to 1.9 s. At 1f00fe2, 97 of 240 recoveries took over five slots. Where a third of the validators are slow it was 61 of 80, and some had not recovered after 120 s.
+
+**Cause.** A bad leader costs nine hops, which is 18 s there. Beside a slow third the honest leaders fail too, until 17 strikes have lengthened the timers. A quick validator cannot tell an honest slow third from colluders who act slow, but by failed rounds.
+
+**Tried, at 1f00fe2.** [B54](B54-late-with-nobody-byzantine.md)'s trial rules, with strikes that lengthen the timers sooner, left 78 of 240 late, and the longest took 78 s. Lengthening them sooner still left 26 to 35 of those 80 late,
+but made 6 of 200 late on `world`, for none. Neither was kept.
+
+**What no rule can mend.** Five slots are ten such hops, and leaders are public. With one leader at a time, a few bad ones in a row use those up. So the odds can be better, and never certain.
+
+**Test.** `known_b61_colluders_beside_a_slow_third_make_recoveries_late`, in `lab/tests/lateness.rs`, wants one late run in twelve, among 16 validators. Of 20 seeds 17 were late, and the longest took 117 s.
