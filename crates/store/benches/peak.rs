@@ -62,7 +62,7 @@ fn main() {
     let (blocks, keep) = (*numbers.first().unwrap_or(&1_024), *numbers.get(1).unwrap_or(&u32::MAX));
     let (world, folder) = (World::new(400_000), tempfile::tempdir().unwrap());
     let (before, start) = (resident_mb(), Instant::now());
-    let store = Store::open(folder.path(), world.chain.id()).unwrap();
+    let store = Store::open_guarded(&folder.path().join("store"), folder.path(), &world.chain).unwrap();
     let (memory, disk) = (resident_mb() - before, disk_mb(folder.path()));
     println!("empty: {memory:.1} MB in memory, {disk:.2} MB on disk, created in {:.0?}", start.elapsed());
     println!(
