@@ -15,6 +15,10 @@ An old copy of all of `data` takes the guards back with it. Only peers can tell 
 
 **Tests.** In the store's `recovery`: `a_wrong_bit_in_the_frame_of_a_confirmed_write_...`, `evidence_outlasts_the_store_...` and `a_store_that_has_gone_back_...`. In the node's `cluster`: `a_node_whose_store_has_gone_back_does_not_answer_from_it`.
 
-**Cost.** Two syncs for each write to the store, for one. If the blocks that a node reported are lost everywhere, it takes no transfers until the chain is that high again, or `data/confirmed` is removed.
+`blackbox/disk/any_bit.py` flipped 5,000 bits, one at a time, over the 43 files of a follower with snapshots, a sealed journal and pruning. In half of them it had halted on a fork.
+It said that its store was damaged and stopped 2,881 times, and said so and failed `/health` 127 times. In the other 1,992 it had its height, and its evidence or all of 40 receipts.
+`any_call.py` ended 360 lives under load at a random call of the disk: 98 by a power cut of a real ext4, 98 by ENOSPC, 79 by EIO and 85 by a kill. It never came back lower than it had reported.
+
+**Cost.** Two syncs for each write to the store, for one. A validator among four made six for each block, for three, and each new one took 0.2 to 0.6 ms on that disk. If the blocks that a node reported are lost everywhere, it takes no transfers until the chain is that high again, or `data/confirmed` is removed.
 
 **What failed.** Refusing a journal only when a whole batch follows the break. Rot in the last batch then passes for a torn write, and a block's body can imitate a batch.

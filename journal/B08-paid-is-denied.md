@@ -13,4 +13,5 @@ The other denials were read for the same fault. `expired` and failure proofs res
 
 **Tests.** `a_paid_transfer_that_the_index_has_lost_is_not_said_to_have_failed`, in the node's `api`. In the store's `recovery`: the two `a_wrong_bit_in_...`, and `writes_that_are_missing_...`.
 
-**Cost.** The index has twice the entries. Blocks that an earlier release applied lack the new ones, so for a rival in those the answer is `history_unavailable`. A failure proof that names the rival is still given.
+**Cost.** The index has twice the entries. In one run of the store's `peak` benchmark, with 256 blocks of 12,000 transfers, applying a block took a median of 39 ms, for 24. A block took 110 ms of CPU, for 61,
+and 4.2 MB of writes, for 3.0. The store ended at 444 MB with its journal, for 357. That includes B7's sync. Blocks that an earlier release applied lack the new ones, so for a rival in those the answer is `history_unavailable`. A failure proof that names the rival is still given.
