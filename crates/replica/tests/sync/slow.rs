@@ -29,7 +29,8 @@ fn known_b37_a_start_takes_time_by_the_square_of_a_stretch_without_finality() {
 #[test]
 fn known_b57_a_snapshot_that_is_nearly_whole_and_still_coming_is_thrown_away() {
     const BEGUN: Height = Height(40);
-    let history = History::with_idle_accounts(16_383, small(), 48, |_| true);
+    let history =
+        History::with_idle_accounts(16_383, Limits { segment_headers: 64, ..small() }, 48, |_| true);
     let pages = Page::count(&history.genesis.summary());
     let upstream = History { blocks: Vec::new(), ..history.clone() }.store();
     let mut node = Follower::starting_at(history.chain.start_of(Slot(49)), &history, 1, PRUNING);
@@ -52,6 +53,7 @@ fn known_b57_a_snapshot_that_is_nearly_whole_and_still_coming_is_thrown_away() {
         });
     }
     let given = given_at_restart
+        .filter(|&given| given < pages)
         .expect("B57 is mended: make this an ordinary test, and take it out of the README's known issues");
     println!("it began another snapshot when it had {given} pages of {pages}");
     assert!(100 * given > 95 * pages, "it gave up for another reason, with {given} pages of {pages}");
