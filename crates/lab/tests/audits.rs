@@ -244,3 +244,18 @@ fn fees_that_are_never_paid_do_not_starve_a_busy_wallet() {
         assert!(waits.count == 4_000 && waits.max < 4_000 && report.violations.is_empty(), "{waits:?}");
     }
 }
+
+/// A full block takes these processors 5 s to execute, and a partition leaves a backlog that would fill one.
+#[test]
+fn slow_leaders_cut_blocks_that_can_be_executed_in_time() {
+    let scenario = json!({"validators": 7, "duration_s": 30, "drain_s": 12, "network": "world", "second_node": "never",
+        "slowdown": 20, "transfer_ns": 1, "load": {"per_second": 2000, "wallets": 3000},
+        "faults": [{"at_s": 6, "do": "partition", "sides": [["0-3"], ["4-6"]]}, {"at_s": 16, "do": "heal"}]});
+    let mut bounded = 0;
+    let report = run(&serde_json::from_value(scenario).unwrap(), 1, |deed| {
+        bounded +=
+            usize::from(matches!(deed.honest_event(), Some(Event::Proposed { most_bytes: Some(_), .. })));
+    });
+    assert!(report.violations.is_empty(), "{:?}", report.violations);
+    assert!(bounded > 0, "no leader was slow");
+}
