@@ -14,6 +14,7 @@ and a peer whose votes are in debt still gets turns among transfers. A validator
 `scenarios/load/overload` and `overload-simulated` are the whole case, and take minutes, so CI runs neither.
 
 With seed 11 the drill kept every promise and paid all 345,000. The simulation's worst five slots paid 46,655 with seed 1, for 16 before.
+`scenarios/crowded/busy-wallet`, simulated with seed 1, has the same p99 wait of 1.7 s as before.
 
 **Cost.** Each peer has one more share of the inbox, which is 20 MB for 399 colluders, and a credit in each lane. A transfer can now wait behind forged certificates, as a vote does.
 A backlog still drains slowly on processors with little to spare: the drill's p99 wait was up to 55 s.

@@ -10,4 +10,6 @@ Once a round has lasted a slot, a new leader is sent no more than the allowance 
 
 **Tests.** `what_a_leader_is_sent_after_a_stall_does_not_grow_with_the_backlog` and `a_burst_is_sent_again_whole_after_one_lost_round_but_not_after_each_of_many`, in `ledger/tests/ledger/forwarding.rs`.
 
+In one run of the story `backlog`, the longest time with nothing final was 6.5 s. Those two cores had paid 118,000 transfers when it ended, 90 s after the return, and the rest still waited.
+
 **Cost.** A wallet that sends one burst into a stall, and nothing after, starts again from its node's share, which doubles as it is paid.

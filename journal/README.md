@@ -163,3 +163,5 @@ Each bug has a number and an entry: how it showed, its cause, its fix, its test,
 | [B58](B58-twenty-minutes-behind.md) | Needed validators that are 20 minutes behind are late on slow links and crowded hosts | Open |
 | [B61](B61-colluders-on-slow-links.md) | With a Byzantine third on slow links, many recoveries are late, some by minutes | Open |
 | [B63](B63-a-crowded-return.md) | With 1,200 processes on one crowded machine, finality takes 36 s to resume as a third return | Open |
+| [B59](B59-blocks-too-large-for-their-leader.md) | A slow leader cut blocks that could not be made or executed in time | In part |
+| [B60](B60-honest-peers-in-debt.md) | Honest peers fell into debt, and waited behind colluders | In part |

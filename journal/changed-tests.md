@@ -801,8 +801,9 @@ A second reader **accepts it** as at least as strict. It still needs a skip with
 
 | Test | Change | Why |
 |---|---|---|
-| The meter's bound on colluders | Its code is the same, but it goes by lane. So forwarded transfers and `Received` are now held to 4 s of colluders' work, as votes are, and no longer to the 0.5 s of shards | [B50](B50-transfers-make-leaders-deaf.md): they must go after votes, and so after forged certificates. This is weaker for transfers, and the same for all else |
+| The meter's bound on colluders | Forwarded transfers and `Received` are now held to 1 s of colluders' work, and no longer to the 0.5 s of shards | [B50](B50-transfers-make-leaders-deaf.md): they must go after votes, and so after forged certificates. This is weaker for transfers, and the same for all else. The old bound fails in 2 of 635 sieges, with 509 and 517 ms, and in none of [B60](B60-honest-peers-in-debt.md)'s seeds |
 | `old_certificates.rs`, and `one_upstream_cannot_hold_a_follower_back_with_statuses` | Removed, after they had failed without the fix and passed with it | They went by the clock and took minutes. [B35](B35-old-certificates-for-free.md) names the three that count work in their place |
+| What `inclusion` and `not_lost` count as a full block | Also three quarters of the bound that its honest leader gave in its `proposed` event, taken as at least 50 kB | [B59](B59-blocks-too-large-for-their-leader.md): a slow leader now leaves room on purpose. This takes a node's word, so a wrong bound of 50 kB or more would show only in the waits |
 | Findings 18 and 19 of `xtask/refind.toml` | The same two faults, planted in the new code | The lines that they quoted are gone |
 
 ## The story `checkpoints`

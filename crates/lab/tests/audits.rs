@@ -245,17 +245,37 @@ fn fees_that_are_never_paid_do_not_starve_a_busy_wallet() {
     }
 }
 
-/// A full block takes these processors 5 s to execute, and a partition leaves a backlog that would fill one.
+/// A partition leaves a backlog that would fill a block, on processors that are slower by `slowdown`.
+fn slow_backlog(slowdown: u16) -> Scenario {
+    let scenario = json!({"validators": 7, "duration_s": 30, "drain_s": 12, "network": "world", "second_node": "never",
+        "slowdown": slowdown, "transfer_ns": 1, "load": {"per_second": 40_000 / slowdown, "wallets": 3000},
+        "faults": [{"at_s": 6, "do": "partition", "sides": [["0-3"], ["4-6"]]}, {"at_s": 16, "do": "heal"}]});
+    serde_json::from_value(scenario).unwrap()
+}
+
+/// A full block takes these processors 5 s to execute.
 #[test]
 fn slow_leaders_cut_blocks_that_can_be_executed_in_time() {
-    let scenario = json!({"validators": 7, "duration_s": 30, "drain_s": 12, "network": "world", "second_node": "never",
-        "slowdown": 20, "transfer_ns": 1, "load": {"per_second": 2000, "wallets": 3000},
-        "faults": [{"at_s": 6, "do": "partition", "sides": [["0-3"], ["4-6"]]}, {"at_s": 16, "do": "heal"}]});
     let mut bounded = 0;
-    let report = run(&serde_json::from_value(scenario).unwrap(), 1, |deed| {
+    let report = run(&slow_backlog(20), 1, |deed| {
         bounded +=
             usize::from(matches!(deed.honest_event(), Some(Event::Proposed { most_bytes: Some(_), .. })));
     });
     assert!(report.violations.is_empty(), "{:?}", report.violations);
     assert!(bounded > 0, "no leader was slow");
+}
+
+/// A batch of transfers takes these a second to check, and a block is made only after it. The timers grow after eight lost rounds.
+#[test]
+fn known_b59_very_slow_leaders_lose_eight_rounds_in_a_row() {
+    let mut most_lost = 0;
+    run(&slow_backlog(40), 1, |deed| {
+        if let Some(Event::Proposed { checkpoint, parent, .. }) = deed.honest_event() {
+            most_lost = most_lost.max(checkpoint.round.0 - parent.round.0 - 1);
+        }
+    });
+    assert!(
+        most_lost >= 8,
+        "B59 is mended: make this an ordinary test, and take it out of the README's known issues"
+    );
 }

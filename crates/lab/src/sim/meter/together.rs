@@ -10,8 +10,9 @@ use super::bounds::Bound;
 
 /// A peer whose signature fails is ignored for this long.
 const DISTRUST_SLOTS: u64 = 256;
-/// The work on colluders' messages that may begin while an honest peer's shard waits, or anything else of its.
+/// The work on colluders' messages that may begin while an honest peer's shard waits, its transfers, or anything else of its.
 const AHEAD_OF_A_SHARD: Duration = Duration::from_millis(500);
+const AHEAD_OF_TRANSFERS: Duration = Duration::from_secs(1);
 const AHEAD_OF_THE_REST: Duration = Duration::from_secs(4);
 /// Each peer has room for 50 kB, which is this many of the longest messages.
 const ROOM_MESSAGES: u32 = 8;
@@ -28,7 +29,11 @@ pub struct Together {
 impl Together {
     /// An honest peer's message is taken from the inbox. `spent_before` is [`Self::spent`] as it was when that came.
     pub fn on_served(&mut self, lane: Lane, spent_before: Duration, slowdown: u16) -> Option<String> {
-        let most = if lane == Lane::Light { AHEAD_OF_A_SHARD } else { AHEAD_OF_THE_REST };
+        let most = match lane {
+            Lane::Light => AHEAD_OF_A_SHARD,
+            Lane::Transfers => AHEAD_OF_TRANSFERS,
+            Lane::Signed | Lane::History => AHEAD_OF_THE_REST,
+        };
         let (ahead, most) = (self.spent - spent_before, most * slowdown.into());
         self.report(0, ahead > most, || {
             format!("colluders took {ahead:.2?} of its core ahead of a message in the lane {lane:?}, over {most:?}")

@@ -1,0 +1,16 @@
+# B60. Honest peers fell into debt, and waited behind colluders
+
+**Seen.** In about one random scenario of 5,000, colluders took 0.5 to 1.2 s of a core ahead of an honest peer's shard, transfer or request. The bound is 0.5 s.
+
+**Cause.** A peer had one account for all its messages, and among 1,200 its credit is less than one signature check. So a peer that had brought a certificate waited, with all that it sent,
+until each colluder's cheap messages had cost as much. A debt that was paid off was also noticed only when that peer's next message came.
+
+**Fix.** Each lane has its own accounts, and who is in debt is decided as each message is taken. The six seeds pass, and 1,261 fresh sieges (`explore --sieges --seeds 14000 --first-seed 97000000`) broke no promise.
+
+**Tests.** `sieges_that_once_held_honest_peers_back_keep_every_promise` in `lab/tests/sim.rs`, and `a_debt_in_one_lane_holds_nothing_back_in_another` in `replica/src/inbox/tests.rs`.
+
+**Cost.** Colluders have a credit in each lane, so more of their work can go before history and transfers. No more can go before a shard, but for the turns of [B35](B35-old-certificates-for-free.md).
+
+**Left.** The voter whose share completes a spoilt sum still pays for the search, in the lane of votes.
+And seed 84002966 still breaks `inclusion`. It is late without its siege too, so the inbox is not its cause: a validator restarts and catches up at once, but does not sign again for a minute, while
+two Byzantine validators of seven let a block through every 10 to 15 s. That lies in the rules for starting. `known_b60_a_transfer_waits_for_over_15_slots_while_a_restarted_validator_does_not_vote` shows it.
