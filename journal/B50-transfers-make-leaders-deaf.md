@@ -13,8 +13,8 @@ and a peer whose votes are in debt still gets turns among transfers. A validator
 `a_former_leader_spends_nothing_on_transfers_until_it_leads_soon_again` in `replica/src/mempool/tests.rs`.
 `scenarios/load/overload` and `overload-simulated` are the whole case, and take minutes, so CI runs neither.
 
-With seed 11 the drill kept every promise and paid all 345,000. The simulation's worst five slots paid 46,655 with seed 1, for 16 before.
+With seeds 11, 12 and 13 the drill kept every promise and paid all 345,000. The last two also had the fix for B59, and missed no slot. The simulation's worst five slots paid 46,655 with seed 1, for 16 before.
 `scenarios/crowded/busy-wallet`, simulated with seed 1, has the same p99 wait of 1.7 s as before.
 
 **Cost.** Each peer has one more share of the inbox, which is 20 MB for 399 colluders, and a credit in each lane. A transfer can now wait behind forged certificates, as a vote does.
-A backlog still drains slowly on processors with little to spare: the drill's p99 wait was up to 55 s.
+A backlog still drains slowly on processors with little to spare: the drill's p99 wait was up to 55 s with seed 11.
