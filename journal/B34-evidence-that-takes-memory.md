@@ -23,3 +23,8 @@ keeps one flag for each item of an upstream's JSON. The Rust client has limits o
 **Cost.** One more pass over each text. A new format that is denser than today's must change the constants. `tessel verify` exits 2, not 1, on a file that is too dense.
 
 **What failed.** A count of brackets in the one route would have left the well-formed files, and every other reader.
+
+**Attacked.** An independent attack sent one long string where a list belongs. Serde's error quotes it whole, at six bytes for each DEL, and is then copied. On real processes, a lying upstream's
+answers to forwarded transfers raised a follower's peak from 80 to 690 MB, and evidence from 8 addresses a validator's from 81 to 231 MB. Now `json::count` refuses a string of over 64 KiB, and every
+answer that a follower or the Rust client reads goes through it, refusals too. The same runs end at 130 and 82 MB. A node's words are cut at 1,000 characters.
+The tests are `a_string_of_over_64_kib_is_not_parsed` and `a_long_string_is_not_parsed_and_a_nodes_words_are_cut_short`. The cost: a genesis with a name of that length is no longer read.

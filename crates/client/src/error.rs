@@ -4,6 +4,8 @@ use tessel_protocol::{ChainId, Evidence, EvidenceError, GenesisError, ProofError
 
 use crate::Problem;
 
+const MAX_QUOTED_CHARS: usize = 1_000;
+
 /// None of these says anything about a transfer's fate: it may yet become final.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -49,7 +51,7 @@ impl Error {
     }
 }
 
-/// A node's words are shown inside the client's own, and must not pass for a line that the client wrote.
+/// A node's words are shown inside the client's own, and must neither fill a log nor pass for a line that the client wrote.
 pub(crate) fn one_line(text: &str) -> String {
-    text.replace(char::is_control, "?")
+    text.chars().take(MAX_QUOTED_CHARS).map(|char| if char.is_control() { '?' } else { char }).collect()
 }

@@ -8,7 +8,7 @@ use serde::Deserialize;
 use tessel_protocol::{Evidence, SignedTransfer};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::endpoint::{MAX_ANSWER_BYTES, PATIENCE, problem};
+use crate::endpoint::{MAX_ANSWER_BYTES, PATIENCE, parse, problem};
 use crate::{Batch, Endpoint, Error};
 
 /// For all the answers that are arriving from one node. Beside the longest, there is room to catch up.
@@ -107,6 +107,6 @@ impl Upstream {
 
 impl Answer {
     fn forwarded(self) -> Result<Forwarded, Error> {
-        serde_json::from_slice(&self.bytes).map_err(Error::nonsense)
+        parse(&self.bytes)
     }
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::select_all;
 use serde::de::IgnoredAny;
-use tessel_client::{Endpoint, Error, Nodes, Outcome, Problem, Upstream, Verifier};
+use tessel_client::{Batch, Endpoint, Error, Nodes, Outcome, Problem, Upstream, Verifier};
 use tessel_protocol::{Chain, FailureProof, Wallet};
 
 /// The URL of a node that answers every request with `body`, and then owes `withheld_bytes` for ever.
@@ -65,6 +65,25 @@ async fn json_that_would_grow_into_a_huge_tree_is_not_parsed() {
         let endpoint = Endpoint::new(&liar(format!("[{}0]", item.repeat(count)), 0)).unwrap();
         assert!(matches!(endpoint.get::<IgnoredAny>("/").await, Err(Error::Nonsense(_))), "{item}");
     }
+}
+
+/// B34. Serde's error would quote it, at six bytes for each: an upstream made a follower take 690 MB.
+#[tokio::test]
+async fn a_long_string_is_not_parsed_and_a_nodes_words_are_cut_short() {
+    let misplaced = |bytes| format!(r#"{{"transfers":"{}"}}"#, "\x7f".repeat(bytes));
+    for (bytes, reason) in [(1 << 20, "a string of over"), (60_000, "invalid type")] {
+        let url = liar(misplaced(bytes), 0);
+        let forwarded = Upstream::new(&url).unwrap().forward(&[]).await.map(drop);
+        let read = Endpoint::new(&url).unwrap().get::<Batch>("/").await.map(drop);
+        for said in [forwarded, read].map(|result| result.unwrap_err().to_string()) {
+            assert!(said.contains(reason) && said.len() < 2_000, "{} bytes: {said:.200}", said.len());
+        }
+    }
+    let url = node(
+        move |_| (400, format!(r#"{{"code":"","message":"{}","retry":false}}"#, "x".repeat(1 << 20))),
+        0,
+    );
+    assert!(matches!(Endpoint::new(&url).unwrap().status().await, Err(Error::Unreachable(_))));
 }
 
 #[tokio::test]

@@ -23,6 +23,8 @@ const BYTES_PER_COMMA: usize = 24;
 /// What a text of any length may hold besides.
 const SPARE_CONTAINERS: usize = 256;
 const SPARE_COMMAS: usize = 2 * MAX_VALIDATORS;
+/// Serde's error quotes the whole of a string that it did not expect, at up to six bytes for each.
+const MAX_STRING_BYTES: usize = 64 << 10;
 
 /// Reads a `T` in the one spelling of `docs/formats.md`. Every struct in `T` must have
 /// `deny_unknown_fields`: its reader is then what refuses unknown and repeated fields, null ones too.
@@ -37,20 +39,37 @@ pub fn read<T: DeserializeOwned + Serialize>(text: &[u8]) -> Result<T, Error> {
     }
 }
 
-/// Refuses, without allocating, a text that has more values than any of our formats has at that length.
-/// Serde reads a tagged enum by way of a tree, in which the two bytes `[]` can take 128.
-pub fn check_density(text: &[u8]) -> Result<(), Error> {
-    let (mut containers, mut commas, mut in_string) = (0, 0, false);
-    let mut bytes = text.iter();
-    while let Some(byte) = bytes.next() {
-        match byte {
-            b'"' => in_string = !in_string,
-            b'\\' if in_string => _ = bytes.next(),
-            b'[' | b'{' if !in_string => containers += 1,
-            b',' if !in_string => commas += 1,
+/// How much a text holds, outside its strings.
+pub struct Counts {
+    /// Lists and objects.
+    pub containers: usize,
+    pub commas: usize,
+}
+
+/// Counts without allocating, and refuses a string that is too long. No text of a stranger's is parsed before this.
+pub fn count(text: &[u8]) -> Result<Counts, Error> {
+    let (mut counts, mut string_start) = (Counts { containers: 0, commas: 0 }, None);
+    let mut bytes = text.iter().enumerate();
+    while let Some((at, byte)) = bytes.next() {
+        match (byte, string_start) {
+            (_, Some(start)) if at - start > MAX_STRING_BYTES => {
+                return Err(Error::custom("it holds a string of over 64 KiB"));
+            }
+            (b'"', Some(_)) => string_start = None,
+            (b'\\', Some(_)) => _ = bytes.next(),
+            (b'"', None) => string_start = Some(at + 1),
+            (b'[' | b'{', None) => counts.containers += 1,
+            (b',', None) => counts.commas += 1,
             _ => {}
         }
     }
+    Ok(counts)
+}
+
+/// Refuses, without allocating, a text that has more values than any of our formats has at that length.
+/// Serde reads a tagged enum by way of a tree, in which the two bytes `[]` can take 128.
+pub fn check_density(text: &[u8]) -> Result<(), Error> {
+    let Counts { containers, commas } = count(text)?;
     if containers > SPARE_CONTAINERS + text.len() / BYTES_PER_CONTAINER
         || commas > SPARE_COMMAS + text.len() / BYTES_PER_COMMA
     {

@@ -40,6 +40,16 @@ fn charged(offence: &Offence, validators: usize) -> Vec<u8> {
     serde_json::to_vec(&Evidence { charges, ..Evidence::new(&fixture::credulous_chain(1)) }).unwrap()
 }
 
+/// B34. The error would quote it, at six bytes for each.
+#[test]
+fn a_string_of_over_64_kib_is_not_parsed() {
+    let is_read = |inside: String| json::read::<String>(format!("\"{inside}\"").as_bytes()).is_ok();
+    for item in ["\x7f", r#"\""#, r"\\"] {
+        let most = item.repeat((64 << 10) / item.len());
+        assert!(is_read(most.clone()) && !is_read(most + item), "{item}");
+    }
+}
+
 /// The most memory that this process has had, where the system says.
 fn peak_bytes() -> Option<usize> {
     let status = std::fs::read_to_string("/proc/self/status").ok()?;
