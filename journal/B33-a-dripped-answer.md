@@ -4,7 +4,7 @@
 
 **Cause.** With `redirect: "error"`, the `fetch` of Node.js 20 and 22 loses its signal at the first full garbage collection after the answer has begun.
 
-**Fix.** The SDK cancels the reading itself when the signal aborts, and refuses redirects itself. Other ways to hold a feed up went with it:
+**Fix.** The SDK ends the reading itself when the signal aborts, and refuses redirects itself. Other ways to hold a feed up went with it:
 
 - Evidence of a true fork could come with a thousand further charges, each checked without a pause, and be spoiled by the last. Only the charge that proves the fork is now checked, and kept.
 - A page could hold any number of blocks, and a fork went unheeded while they were checked. Only the 20 that were asked for are read, and a fork ends the checking.
@@ -16,3 +16,7 @@ They now last as long as the feed. And the search for culprits gave one node 30 
 **Tests.** `sdk/test/drip.test.ts`, which collects garbage five times a second, and the last two of `crates/client/tests/pace.rs`. None covers the long page.
 
 **Cost.** `Forked.evidence` holds one charge: ask a node for the others. The Rust feed also asks its serving node for evidence, once a slot.
+
+**Attacked.** An independent attack tried 24 hostile answers while garbage was collected: dripped headers, trailers and 1xx, odd statuses, and nested compression. Every deadline held. But after a 204, 205, 304, 407 or 421
+the connection stayed open for as long as the node dripped, one more for each request, and after the first three `fetch` went on reading. One answer ended the process, which is [B104](B104-one-answer-ends-the-sdk.md).
+Its fix mends both. The Rust feed was only read.

@@ -165,3 +165,4 @@ Each bug has a number and an entry: how it showed, its cause, its fix, its test,
 | [B63](B63-a-crowded-return.md) | With 1,200 processes on one crowded machine, finality takes 36 s to resume as a third return | Open |
 | [B59](B59-blocks-too-large-for-their-leader.md) | A slow leader cut blocks that could not be made or executed in time | In part |
 | [B60](B60-honest-peers-in-debt.md) | Honest peers fell into debt, and waited behind colluders | In part |
+| [B104](B104-one-answer-ends-the-sdk.md) | One short answer from any node ended the process of the SDK or the watcher | Fixed |

@@ -783,6 +783,10 @@ A second reader **accepts it** as at least as strict. It still needs a skip with
 | `bridge/test/devnet.test.ts`, "a real fork freezes the bridge" | It waits for each freeze, mines 64 blocks, and then waits for the commands to end as before | They now end only on a final freeze, and anvil mines nothing unasked |
 | The same test's fork | The old signing records are written into their own files, and each start has an empty mirror. Nothing that it asserts has changed | Since B1's mend, plain copies do not sign, so the devnet never came up. Exact images after a reboot still fork |
 | `bridge/test/relay.test.ts`, the tag that is not registered | It calls `carry`, which is the former body of `relay` | `relay` now returns only on a final freeze, and this test's feed just ends |
+| `sdk/test/liars.test.ts`, "the requests of a turn share one deadline", again | A real server takes 600 ms of the mocked clock for each request, in place of the stand-in for `fetch`. The deadline and the error are the same | The SDK no longer uses `fetch` ([B104](B104-one-answer-ends-the-sdk.md)) |
+| `sdk/test/drip.test.ts`, "a deadline holds even if fetch forgets its signal" | Replaced by six that see a real connection close | The same |
+
+**A second reader** found the first four as strict as before. The freeze is still the command's own, since the test only mines, and the fork's assertions are unchanged. The last two are that reader's own.
 ## An archive that passed over more than was pruned
 
 | Test | Change | Why |
@@ -831,11 +835,16 @@ load was about 25 transfers a second, and few rounds were skipped.
 |---|---|---|
 | `health_checks_are_answered_for_an_address_that_is_over_its_rate` | A block is finalized first. What it asserts is the same | It wanted a 200 from `/ready` on a node that had finalized nothing, which is part of [B28](B28-ready-with-a-slow-clock.md) |
 
+**A second reader** agrees: the test is about the rate, and still wants its 200.
+
 ## The replay window's property
 
 | Test | Change | Why |
 |---|---|---|
 | `nothing_is_new_twice_and_recent_numbers_are_new_once` | The window's floor is first set to 0. What it asserts is the same | It wanted numbers below the very first to be new, which is [B49](B49-replays-after-a-restart.md). `network/tests/intake.rs` tests the floor |
+
+**A second reader** agrees: with a floor of 0 it is the old property, over the same steps.
+
 ## Lost blocks, and answering after a start (B18, B19, B31)
 
 | Test | Change | Why |

@@ -1,0 +1,14 @@
+# B104. One short answer from any node ended the process of the SDK, and so the bridge's watcher
+
+**How it showed.** A node answered with `content-encoding: br,br,br,br,br,br`, and hung up before its body. On Node.js 20.20.2 the process ended with an uncaught error. So did the real `watch` command.
+
+**Cause.** `fetch` refuses over five encodings, and leaves a stream that nobody listens to. When the connection fails, so does that stream, where no caller can catch it.
+
+**Fix.** The SDK no longer uses `fetch`. [http.ts](../sdk/src/http.ts) asks by `node:http`, which undoes no compression and repeats no request, and it closes whatever is unfinished when a request ends.
+That also mends the connections that [B33](B33-a-dripped-answer.md)'s fix left open.
+
+**Tests.** Those that begin "a turn ends and leaves no connection open" in `sdk/test/drip.test.ts`, and the one named B104 in `bridge/test/watch.test.ts`.
+
+**Cost.** Answers are not compressed, even by a proxy that could. A replacement of `fetch`, or of its dispatcher, no longer affects the SDK: set the `globalAgent` of `node:http` and `node:https`.
+
+**What failed.** Aborting each `fetch` at its end closed most connections. But it caused the same uncaught error, and no abort reaches the second request after a 421.
