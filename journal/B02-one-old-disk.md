@@ -11,4 +11,4 @@ a leader with two blocks, or `tessel init` under an early clock was enough.
 **Open:** an exact image after a reboot, and `tessel init` on an empty disk after a reboot under an early clock. The two tests named `known_b02_…` show the first.
 The documents said that no protocol can close this. That is true only of rules for starting. Below a third, two changes to the voting rules do:
 a keep vote, by which a quorum holds a block before anyone locks on it; and a resumer with no mirror signs only skips for nine rounds.
-They are not built. The record has room for the highest keep vote, and `Signer::mirrored` says whether a start had a mirror.
+[They are specified](84-the-keep-vote.md), and not built. The record has room for the highest keep vote, and `Signer::mirrored` says whether a start had a mirror.
