@@ -74,9 +74,10 @@ class Stage:
             await sleep(0.5)
 
     async def reach(self, height, node):
-        """Waits until a node is at this height, or for three minutes."""
+        """Waits until a node is at this height, and fails if that takes three minutes."""
         deadline = time.time() + 180
-        while time.time() < deadline and (await self.clients.call(node, "/v1/status")).get("height", 0) < height:
+        while (await self.clients.call(node, "/v1/status")).get("height", 0) < height:
+            assert time.time() < deadline, f"{node} did not reach height {height}"
             await sleep(0.1)
 
     async def leave_pending(self, node):

@@ -829,6 +829,26 @@ load was about 25 transfers a second, and few rounds were skipped.
 | Test | Change | Why |
 |---|---|---|
 | `checkpoints` | It gets two cores, as the other stories with short slots do. It takes its checkpoint at height 635, and not after 80 s | That is the height which 80 s gave at full pace. The faults, the load, the checks and the 20 s are the same |
+
+A second reader **accepts it**. The fault was in the half core, which `blackbox/stress/run` gave it and `blackbox/run` never did. The story of 1f00fe2, unchanged, was run once with that
+commit's program on two cores: it took its checkpoint at height 636, the follower had a new block after 16.4 s, and all 53 checks passed. So height 635 asks as much as the 80 s did.
+One gap is closed: after three minutes the wait went on from any height, which might be just below a snapshot. It now fails.
+
+## The reproducers on real nodes, read a second time
+
+These are the changes to `blackbox` from 2c0109d to 0e636e9. PROMISES.md is untouched, and no story of 2c0109d has another seed, load or limit.
+
+| Change | As strict? |
+|---|---|
+| `old_disk.py` let the chain stand still after a reboot | **No, and not forced. Put right.** The first script kept no memory between lives, and the chain had to go on. With `copy files` it did, in three runs of three |
+| `long_stretch` gave the feed 0.25 s more for each block that it was behind | **No. Put right.** A slow feed is the open part of [B36](B36-a-long-stretch-without-finality.md), which the story is there to show. It has its first limit again |
+| `old_disk` and `old_disks` come in three forms | Yes, taken together: all three count for the same promises, and every other story restores an exact image after a reboot. The two plain names, and `old_disk.py` by default, are now the easiest form |
+| `restored_queue` calls `recover`, and tells `skip` which order was paid | It has more restores, at worse moments, and no wait. But it follows the new guide, so it says nothing of an operator who leaves out `recover`, who [can still pay what nobody is owed](B17-paid-twice-after-a-restore.md) |
+| `no_node_fails` and `nobody_is_accused` leave out damaged nodes, and followers that were lied to or shown a fork | Yes. Only the new stories do those things, and other checks judge them |
+| Five of the new stories have two cores, for one | Yes. None is meant to starve its nodes |
+| `halt_is_forgotten.py`, `evidence_memory.py`, `key_runs_twice.py` | Stricter: a new store must still be halted, there are more shapes of body, and a kill that misses fails |
+| `after_a_fork.py` and `founders_addresses.py` are gone | The tests that [B47](B47-after-a-fork.md) and [B29](B29-founders-addresses.md) name took their place. Those were not compared line by line |
+
 ## Health checks for an address that is over its rate
 
 | Test | Change | Why |

@@ -57,11 +57,10 @@ class Depositor(Program):
     def note(self, **fields):
         self.s.note("credited", node="the feed", wallet=EXCHANGE, **self.read(), **fields)
 
-    async def catch_up(self, seconds_for_a_block=0):
+    async def catch_up(self):
         owed = self.s.height()
-        seconds = RETURN_S + seconds_for_a_block * (owed - self.read()["height"])
-        await until(lambda: self.read()["height"] >= owed, seconds)
-        self.note(owed=owed, within=seconds)
+        await until(lambda: self.read()["height"] >= owed, RETURN_S)
+        self.note(owed=owed, within=RETURN_S)
 
 
 class Payer(Program):
@@ -285,7 +284,6 @@ async def long_stretch(s):
     s.net.start(*s.all)
     await payer.drain("a stretch without finality")
     await s.drain()
-    # This chain is ten times as quick as a real one, and the feed is held to four times a real one's pace.
-    await feed.catch_up(seconds_for_a_block=0.25)
+    await feed.catch_up()
     await payer.kill()
     await feed.kill()
