@@ -18,8 +18,21 @@ if it was asked for after `skip`; and `cancel` was true of an order whose lost t
 **Measured,** with that test at length, on four real validators and ten wallets: 612 kills and 500 restores, in 14 minutes on two cores. Of 2,250 orders, half of them equal, 535 were refunded
 and 1,715 were not. The feed showed 1,715 transfers, one for each of those. With the call of `recover` left out, the test found a payment that nobody was owed within 100 restores.
 
-**Cost.** `cancel` asks the nodes, and waits until `validSlots` after `open`: two minutes by default, unless that process began the journal. It is false while there is no proof, as for a wallet
+**Cost.** `cancel` asks the nodes, and waits until `validSlots` after `open`: two minutes by default. It is false while there is no proof, as for a wallet
 that was never paid. An order that was saved before a restart waits until it is asked for again. The journal has two new kinds of entry, which an older SDK refuses.
 
 **What was not taken.** Waiting at every `open` would make `recover` needless, and stop withdrawals for two minutes at each restart. Telling a copy by its files' inodes misses snapshots and databases.
 So paying safely after a restore still takes the guide's call of `recover`.
+
+**Attacked.** An independent attack on real nodes broke the first fix in four ways. Each now has a test in `restore.test.ts`, which failed before its mend.
+
+| What went wrong | Mend |
+|---|---|
+| The process that began a journal did not wait in `cancel`. With the journal lost, it was true of an order that was in flight, and was then paid | Every process waits, so the first `cancel` of a new queue takes two minutes too |
+| `recover` counted from `open`. If the last payer stopped after that, it returned while that payer's transfers were valid | Each process counts from when it wrote or read the call's entry |
+| With a slow clock and a first node that lagged, `cancel` was true of an order that was paid, though the other nodes kept up | The wait does not end until every node has been asked once. A frozen node can make it as long as one timeout |
+| With a slow clock, the next process signed on a proof from before `recover` | The journal keeps the beat at which it resumed |
+
+**Still open.** A restore that nobody knows of, and so without `recover`, can pay twice. The lost journal had signed order B with nonce 1. The restored one pays it with nonce 0, which
+lets the other through. Any transfer may do that, and no proof shows what is pending, so only waiting is safe. The guide now says to call `recover` at every start where that can happen.
+"known B17" shows it. A slow clock with *no* node that keeps up still shortens the waits, and so does a `validSlots` lower than the lost journal's.

@@ -120,7 +120,7 @@ Each bug has a number and an entry: how it showed, its cause, its fix, its test,
 | [B35](B35-old-certificates-for-free.md) | Old certificates kept the core thread on a slow disk for free, so nobody was paid | Fixed |
 | [B50](B50-transfers-make-leaders-deaf.md) | A burst of transfers made coming leaders deaf, and nothing was final | Fixed |
 | [B51](B51-forwarding-in-a-stall.md) | After a stall, the nodes' own forwarding kept finality stopped | Fixed |
-| [B17](B17-paid-twice-after-a-restore.md) | After a restore, a withdrawal was paid twice, or paid and refunded | Fixed |
+| [B17](B17-paid-twice-after-a-restore.md) | After a restore, a withdrawal was paid twice, or paid and refunded | In part |
 | [B25](B25-an-order-that-was-not-there.md) | An order of which `cancel` said that there was none was paid later | Fixed |
 | [B26](B26-not-paid-yet-after-paying.md) | `withdraw.js` exited 1 after it had paid | Fixed |
 | [B36](B36-a-long-stretch-without-finality.md) | A long stretch without finality blocked the withdrawal queue, and still slows and at last ends feeds | In part |

@@ -875,3 +875,9 @@ These are the changes to `blackbox` from 2c0109d to 0e636e9. PROMISES.md is unto
 | `cluster`'s `lost_blocks` and `culprits` | Five slots for 30 minutes, and five minutes for 30. The restart of everyone comes after 10 s in which no block gets through | Stricter. The chain would otherwise have gone on before the restart |
 | Two in `restarts/left_open.rs`, and `signer_init_lets_a_wiped_validator_end_a_stall` | They see that the validator has resumed by its event and by its reason for waiting, and no longer by its phase | A validator that signs in a stall may still not answer clients |
 | `a_validator_that_fetches_at_half_its_thin_link_does_not_overflow_it` | 100 transfers a second, for 20. Its limits, seed and expectations are the same | It needs the validator to take a snapshot. At 20 a second the bodies come with their headers, and it took one only when [a fault](B32-a-starter-lacks-its-peers-head.md) had dropped some: on 4 of 8 seeds at 1f00fe2. Now it does on 8 of 8 |
+
+## Cancelling in a new journal (B17)
+
+| Test | Change | Why |
+|---|---|---|
+| `sdk/test/withdrawals.test.ts`, "an order that the wallet cannot pay holds up no other" | Its queue has `validSlots: 5`, for 30. What it asserts is the same | Time. `cancel` now waits that long in a new journal too. |

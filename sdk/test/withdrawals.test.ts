@@ -66,7 +66,7 @@ test("an order is paid once though a node calls it expired, and hands it in afte
 
 test("an order that the wallet cannot pay holds up no other, and only one that is unsigned can be cancelled", async () => {
   const blocks: Block[] = [];
-  const queue = await open(4, nodes, { onBlocked: (block) => blocks.push(block) });
+  const queue = await open(4, nodes, { validSlots: 5, onBlocked: (block) => blocks.push(block) });
   const pay = (id: string, amount: string) => queue.pay({ id, to, amount }, { signal });
   const [first, second, third] = [
     pay("first", "900000000"),

@@ -25,8 +25,8 @@ export type Fact =
   | { kind: "skipped"; receipt: Receipt; paidNone?: true }
   /** Entries may have been lost before this one. Nothing is signed until the next `resumed`. */
   | { kind: "restored" }
-  /** Every transfer signed so far has expired, and this was the wallet's nonce after that. */
-  | { kind: "resumed"; nonce: string };
+  /** Every transfer signed so far has expired, and this was the wallet's nonce after that, in a block of this beat. */
+  | { kind: "resumed"; nonce: string; beat: number };
 
 /** All that the chain shows of an order. */
 export const termsOf = ({ to, amount, tag }: Order | Transfer) => `${to} ${amount} ${tag ?? ""}`;
@@ -53,14 +53,16 @@ export class Books {
   readonly unclaimed = new Map<string, Set<string>>();
   isRecovering = false;
   nextNonce = 0n;
-  /** Of the latest receipt. A balance from before it would be too high. */
+  /** Of the latest receipt or recovery. A proof from before it could hide a payment. */
   beat = 0;
   readonly #journal: Journal;
+  readonly #onRestored: () => void;
   #entries = 0;
   #turn: Promise<unknown> = Promise.resolve();
 
-  constructor(journal: Journal) {
-    this.#journal = journal;
+  /** `onRestored` is told of each call of `recover`, by any process, as it is read or written. */
+  constructor(journal: Journal, onRestored = () => {}) {
+    [this.#journal, this.#onRestored] = [journal, onRestored];
   }
 
   /**
@@ -138,8 +140,9 @@ export class Books {
       }
       case "restored":
         this.isRecovering = true;
-        return;
+        return this.#onRestored();
       case "resumed":
+        this.beat = Math.max(this.beat, fact.beat);
         return this.#resume(BigInt(fact.nonce));
       default:
         throw new Error(`entry ${this.#entries} of the journal was written by a later version of the SDK`);
