@@ -25,6 +25,13 @@ fn store_up_to(history: &History, height: u32) -> Store {
     store
 }
 
+fn pruned_up_to(history: &History, height: u32, first_body: u32) -> Store {
+    let (store, mut batch) = (store_up_to(history, height), Batch::default());
+    batch.prune(Height(first_body));
+    store.write(batch).unwrap();
+    store
+}
+
 /// It lacks these bodies alone, and finds the transfer of each of the others by its id.
 #[track_caller]
 fn assert_lacks(archive: &Follower, history: &History, lost: impl IntoIterator<Item = u32>) {
@@ -96,9 +103,7 @@ fn neither_a_power_cut_at_any_write_nor_false_bodies_cost_it_one() {
 #[test]
 fn it_goes_back_though_its_disk_is_always_a_block_behind_the_chain() {
     let history = History::new(small(), 200, |_| true);
-    let (upstream, mut batch) = (store_up_to(&history, 40), Batch::default());
-    batch.prune(Height(21));
-    upstream.write(batch).unwrap();
+    let upstream = pruned_up_to(&history, 40, 21);
     let mut archive = Follower::starting_at(history.chain.start_of(Slot(40)), &history, 1, ARCHIVE);
     archive.sync_ms = 3 * history.chain.slot_ms() / 2;
     for slot in 40..200 {
@@ -106,6 +111,25 @@ fn it_goes_back_though_its_disk_is_always_a_block_behind_the_chain() {
         archive.run(history.chain.slot_ms(), |_, request| history.answer(&upstream, request));
     }
     assert_eq!(archive.store.history_start().unwrap(), Height(21));
+}
+
+#[test]
+fn a_second_snapshot_on_its_way_back_costs_it_no_body() {
+    let history = History::new(small(), 200, |_| true);
+    let (early, late, whole) = (pruned_up_to(&history, 100, 31), history.store_from(131), history.store());
+    for (reached, sync_ms) in (31..100).step_by(7).flat_map(|height| [(height, 1), (height, 300)]) {
+        let mut archive = away_since(&history, 1, 10);
+        archive.sync_ms = sync_ms;
+        let end = archive.now + 5 * MINUTE_MS;
+        while archive.now < end && !(2..=reached).contains(&archive.store.history_start().unwrap().0) {
+            archive.run(1, |_, request| history.answer(&early, request));
+        }
+        archive.run(3 * MINUTE_MS, |_, request| history.answer(&late, request));
+        assert_eq!(archive.store.history_start().unwrap(), Height(131));
+        assert_eq!(archive.replica.status().phase, Phase::Running);
+        archive.run(15 * MINUTE_MS, |_, request| history.answer(&whole, request));
+        assert_lacks(&archive, &history, []);
+    }
 }
 
 /// Nonces are counted back through every later body, so it stops at the first that nobody has.
