@@ -1,13 +1,16 @@
 //! Whole nodes, on real sockets and disks, in one process.
 
 use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tessel_client::{Client, Outcome, Verifier};
+use tessel_ledger::State;
 use tessel_node::devnet::{self, Devnet, Plan};
 use tessel_node::{Config, Hooks, Node};
-use tessel_protocol::{Receipt, Slot, Transfer, Wallet};
-use tessel_replica::Phase;
+use tessel_protocol::{Header, Height, Receipt, Slot, Transfer, Wallet, fixture};
+use tessel_replica::{Doubt, Phase};
+use tessel_store::{Batch, Store};
 
 /// Far longer than anything takes, so that only a node that is stuck fails a test.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -87,6 +90,27 @@ fn a_node_whose_store_has_gone_back_does_not_answer_from_it() {
     std::fs::remove_dir_all(config.store_path()).unwrap();
     moved.iter().for_each(|(aside, path)| std::fs::rename(aside, path).unwrap());
     pay(&start(&config), 1);
+}
+
+/// B7. Here the chain moves, so nothing but the height that it once reported keeps the node from answering.
+#[test]
+fn a_node_that_is_level_and_below_what_it_once_reported_says_why_it_does_not_answer() {
+    let folder = tempfile::tempdir().unwrap();
+    let (config, far) = (found(folder.path(), 1).remove(0), Height(1_000_000));
+    let chain = tessel_node::founding::read_chain(&config.genesis).unwrap();
+    let header = Arc::new(Header { height: far, ..fixture::header(&chain, None, far.0) });
+    let mut batch = Batch::default();
+    batch.trust(Arc::clone(&header));
+    batch.skip_to(header, State::new(Vec::new(), 0).unwrap());
+    Store::open_guarded(&folder.path().join("lost"), &config.data, &chain).unwrap().write(batch).unwrap();
+
+    let (node, began) = (start(&config), Instant::now());
+    while node.handle().status().doubt != Some(Doubt::GoneBack(far)) {
+        let status = node.handle().status();
+        assert!(status.phase.refusal().is_some() && began.elapsed() < PATIENCE, "{status:?}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    assert_eq!(node.handle().status().phase, Phase::CatchingUp);
 }
 
 #[test]

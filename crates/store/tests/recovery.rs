@@ -63,6 +63,16 @@ impl Data {
         start..length()
     }
 
+    /// Leaves the store as it is soon after a journal has filled: all is in tables, and the only journal is empty.
+    fn begin_journal(&self) {
+        let database = fjall::Database::builder(self.path("store/fjall")).open().unwrap();
+        for name in database.list_keyspace_names() {
+            database.keyspace(&name, Default::default).unwrap().rotate_memtable_and_wait().unwrap();
+        }
+        drop(database);
+        edit(&self.journal(), |bytes| bytes.fill(0));
+    }
+
     fn contents(&self) -> BTreeMap<PathBuf, Vec<u8>> {
         files_under(self.folder.path())
             .into_iter()
@@ -189,6 +199,20 @@ fn a_torn_write_that_was_never_confirmed_needs_no_operator_whatever_its_body_hol
         data.commit(3..5);
         assert_eq!(data.heights(), (5, Height(5)));
     }
+}
+
+/// B7 and B12. A sealed journal is removed within moments, so no whole batch need come before the last write.
+#[test]
+fn the_first_write_of_a_journal_is_cut_off_only_if_it_was_never_confirmed() {
+    let data = Data::with(3);
+    let imitation = [fs::read(data.journal()).unwrap(), vec![7; 20_000]].concat();
+    data.begin_journal();
+    let torn = data.write_unconfirmed(imitation);
+    edit(&data.journal(), |bytes| bytes.truncate(torn.end - 100));
+    assert_eq!(data.heights(), (3, Height(3)));
+
+    write(&data.open().unwrap(), |batch| data.blocks[3].store(batch)).unwrap();
+    data.assert_refused(&data.journal(), [0, 8, 8 * 200]);
 }
 
 /// B7.

@@ -5,6 +5,7 @@ mod common;
 use std::sync::Arc;
 
 use common::{Block, World, write};
+use tessel_protocol::Transfer;
 use tessel_protocol::fixture::{finalize, justify};
 use tessel_protocol::{Certificate, ChainId, Evidence, Height, Round, SkipCertificate, Verified, Vote};
 use tessel_store::{Engine, MemoryEngine, Order, Store, StoreError};
@@ -30,6 +31,21 @@ fn a_stored_block_is_not_found_until_it_is_applied() {
         assert_eq!(world.audit(store, blocks).unwrap(), 0);
         write(store, |batch| world.finalize(first, batch)).unwrap();
         assert_eq!(world.audit(store, blocks).unwrap(), 1);
+    });
+}
+
+/// B112. If a key were a sum of the two, each address that is tried would have as many chances as it can afford nonces.
+#[test]
+fn no_arithmetic_on_a_sender_and_a_nonce_leads_to_the_blocks_of_another() {
+    on_both_engines(|world, store, blocks| {
+        world.commit(store, &blocks[0], 8).unwrap();
+        let paid = blocks[0].transfers.list()[0];
+        assert_eq!(store.locate_nonce(&paid).unwrap(), [Height(1)]);
+        let (mut same_start, mut same_sum) = (paid, Transfer { nonce: paid.nonce + 1, ..paid });
+        same_start.from.0[31] ^= 1;
+        let start = same_sum.from.0.first_chunk_mut().unwrap();
+        *start = u64::from_le_bytes(*start).wrapping_sub(0x9e37_79b9_7f4a_7c15).to_le_bytes();
+        assert_eq!([same_start, same_sum].map(|it| store.locate_nonce(&it).unwrap()), [[], []]);
     });
 }
 
