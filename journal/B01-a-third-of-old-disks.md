@@ -23,4 +23,23 @@ All that the other quorum then has and hears is as after a power cut before that
 `known_b01_a_third_of_exact_images_after_a_reboot_fork_the_chain` shows it. A file that is overwritten in place is such an image.
 
 **What was not done.** The inode's generation is not read, since that takes unsafe code. A container has a mirror that outlasts it only if the host mounts one.
-A mirror for each data folder was not enough: a restore into a folder that was used earlier would find a stale one. So a file that is new in its place is raised to all of the key's mirrors.
+A mirror for each data folder was not enough: a restore into a folder that was used earlier would find a stale one. So a record is raised to all of the key's mirrors.
+
+**Attacked.** An independent attack reproduced five faults on real processes. Each is mended, with a test in `signer/tests/old_disks.rs` or `cli/tests/user/founding.rs` that failed before.
+
+| What was done | What happened | Now |
+|---|---|---|
+| A data folder was copied, both were opened, and the node went back to the older, with no reboot | Conflicting votes: a file that had a mirror of its own was raised to no other | It is raised to all |
+| A backup from before the upgrade was restored by `cp -a`, after a reboot | Conflicting votes: version 4 names no file | Its times give it away |
+| Homes were made on one machine, and copied to others before the genesis | The chain never started | An unused copy is adopted before the start |
+| A copy was tried after a reboot, and the true record was put back | The mirror gave that up too | A loss in another file binds only a record that may share it |
+| A validator moved back, by the guide, to a wiped home on a machine that had not rebooted | The mirror of its export gave up the record that root had imported | The same |
+
+That has two costs. A home of version 4 that is copied and then upgraded counts as lost. And a backup from before the first vote, with no store, is believed after a reboot if the clock
+is wrong by just enough to stand between the founding and the genesis. A copied home that is first started after the genesis still waits, since it looks like such a backup.
+
+When every store went back with no reboot, the nodes waited for good, as they must, but named only a store that no longer existed. They now point to the guide, which has a last step for it.
+
+**Still open:** a mirror that has missed a run vouches for a copy from before that run, with no reboot. That takes a node that ran as another user, or with another mirror folder or none.
+Such a run cannot reach the mirror, and all that it leaves is on the disk that goes back. `known_b01_a_mirror_that_has_missed_a_run_vouches_for_an_old_copy` shows it.
+Pruning and a failed sync of the record were only read. A mirror is pruned only behind 2,048 newer ones of the same user, and a mirror that is ahead of a failed write only raises the record.

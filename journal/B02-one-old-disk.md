@@ -12,3 +12,6 @@ a leader with two blocks, or `tessel init` under an early clock was enough.
 The documents said that no protocol can close this. That is true only of rules for starting. Below a third, two changes to the voting rules do:
 a keep vote, by which a quorum holds a block before anyone locks on it; and a resumer with no mirror signs only skips for nine rounds.
 [They are specified](84-the-keep-vote.md), and not built. The record has room for the highest keep vote, and `Signer::mirrored` says whether a start had a mirror.
+
+**Attacked.** An independent attack ran `blackbox/old_disk.py` in each mode and form. Only the open cases conflicted, and [B1](B01-a-third-of-old-disks.md) has the variants that did too.
+`known_b02_init_under_an_early_clock_after_a_reboot_starts_a_blank_record` now shows the second open case.

@@ -8,3 +8,6 @@
 if it had no record, and says why it waits. An export carries the round. The test is `a_peer_that_has_its_record_and_has_lost_its_skip_certificates`.
 
 **Cost.** One sync for such a skip vote, and none on a healthy chain. A history from another program has no such round.
+
+**Attacked.** An independent attack read the note, its export, and `has_store` for a kill or a power cut that would leave the note ahead of the store, and found no fault.
+It did not stage the case on real processes.

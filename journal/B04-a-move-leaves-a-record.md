@@ -8,3 +8,6 @@
 `an_export_gives_up_the_record_and_its_backups_and_carries_the_skip_vote` and `an_old_record_is_raised_with_no_setup_and_an_exported_one_counts_as_none`.
 
 **Cost.** To call a move off takes an import. An import is still taken on trust, so an old history file is an old record.
+
+**Attacked.** An independent attack reran `operators_guide.py` and ten moves under load, which held. A move back to a machine that remembered its export needed an operator, and
+[is mended](B01-a-third-of-old-disks.md). An export gives up one home: a second home of the same key, even on that machine, stays as it is.

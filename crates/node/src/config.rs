@@ -286,6 +286,10 @@ impl Config {
             let memory = self.open_memory(chain, me)?;
             let mut signer = Signer::open_mirrored(Arc::clone(chain), me, key, medium, memory)?;
             self.retirement().complete(&mut signer)?;
+            // A store shows that a node has run here, whatever the clock says.
+            if !self.store_path().exists() {
+                signer.adopt_unused_copy(crate::now())?;
+            }
             anyhow::Ok(signer)
         };
         open().with_context(|| format!("cannot open the signing record {}", path.display()))

@@ -4,6 +4,7 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, Read, Seek, SeekFrom};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
+use std::time::{Duration, UNIX_EPOCH};
 
 use crate::record::RECORD_BYTES;
 use crate::{FileId, SignerError};
@@ -18,6 +19,10 @@ pub trait Medium: Send {
     /// Which file this is, as far as that can be told.
     fn id(&self) -> io::Result<FileId> {
         Ok(FileId::default())
+    }
+    /// Whether the file is known to have had its last write before it was `age` old.
+    fn was_written_by(&self, _age: Duration) -> io::Result<bool> {
+        Ok(false)
     }
 }
 
@@ -64,6 +69,11 @@ impl Medium for FileMedium {
 
     fn id(&self) -> io::Result<FileId> {
         FileId::of(&self.0)
+    }
+
+    fn was_written_by(&self, age: Duration) -> io::Result<bool> {
+        let born_ns = self.id()?.born_ns;
+        Ok(born_ns != 0 && self.0.metadata()?.modified()? < UNIX_EPOCH + Duration::from_nanos(born_ns) + age)
     }
 }
 

@@ -4,10 +4,13 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tempfile::TempDir;
-use tessel_protocol::fixture::{Credulous, checkpoint, credulous_chain, finalize, justify};
-use tessel_protocol::{Certificate, Chain, Hash, Marks, Round, Signature, ValidatorId, encode};
+use tessel_protocol::fixture::{Credulous, checkpoint, credulous_chain, finalize, genesis, justify};
+use tessel_protocol::{
+    Certificate, Chain, Genesis, Hash, Marks, Round, Signature, Time, ValidatorId, encode,
+};
 use tessel_signer::{FileMedium, Loss, MemoryMedium, SharedMemory, Signer};
 
 const ME: ValidatorId = ValidatorId(0);
@@ -35,9 +38,13 @@ impl Machine {
     }
 
     fn open(&self, name: &str) -> Signer {
+        self.open_with("memory", name)
+    }
+
+    fn open_with(&self, memory: &str, name: &str) -> Signer {
         let (path, owner) = (self.path(name), (self.chain.id(), ME));
         let medium = Box::new(FileMedium::open(&path).unwrap());
-        let memory = Box::new(SharedMemory::open(Some(&self.path("memory")), owner, &path).unwrap());
+        let memory = Box::new(SharedMemory::open(Some(&self.path(memory)), owner, &path).unwrap());
         Signer::open_mirrored(Arc::clone(&self.chain), ME, Box::new(Credulous), medium, Some(memory)).unwrap()
     }
 
@@ -168,15 +175,116 @@ fn an_export_gives_up_the_record_and_its_backups_and_carries_the_skip_vote() {
 }
 
 #[test]
-fn a_record_of_version_4_is_read() {
-    let (chain, medium) = (credulous_chain(1), MemoryMedium::default());
-    medium.bytes().resize(4 * 4096, 0);
+fn a_home_that_is_used_again_is_raised_to_what_another_has_signed_since() {
+    let (machine, backup) = Machine::with_backup();
+    let old_history = machine.open(HERE).export().unwrap();
+    machine.restore("second", &backup);
+    machine.vote("second", 3);
+    assert_eq!(machine.open(HERE).marks(), after(3));
+    machine.open("third").import(&old_history).unwrap();
+    assert_eq!(machine.open("third").marks(), after(3));
+}
+
+#[test]
+fn a_copy_that_was_tried_does_not_cost_the_true_record() {
+    let (machine, backup) = Machine::with_backup();
+    machine.reboot();
+    let try_once = |copy: &[u8]| {
+        fs::rename(machine.path(HERE), machine.path("aside")).unwrap();
+        machine.restore(HERE, copy);
+        assert_eq!(machine.open(HERE).loss(), Some(Loss::Copied));
+        fs::rename(machine.path("aside"), machine.path(HERE)).unwrap();
+        machine.open(HERE).marks()
+    };
+    assert_eq!(try_once(&backup), after(2));
+    let (there, _) = Machine::with_backup();
+    there.vote(HERE, 3);
+    assert_eq!(try_once(&fs::read(there.path(HERE)).unwrap()), None, "unless it shows that the key went on");
+}
+
+/// The guide has root import the history, and root has mirrors of its own.
+#[test]
+fn a_validator_moves_back_to_a_machine_that_remembers_its_export() {
+    let ((here, _), (there, _)) = (Machine::with_backup(), Machine::with_backup());
+    let move_back = || {
+        here.open(HERE).hand_over().unwrap();
+        fs::remove_file(here.path(HERE)).unwrap();
+        here.open_with("root", HERE).import(&there.open(HERE).export().unwrap()).unwrap();
+        here.open(HERE).marks()
+    };
+    assert_eq!(move_back(), None, "this might be the exported record itself, from before the export");
+    there.vote(HERE, 3);
+    assert_eq!(move_back(), after(3));
+}
+
+#[test]
+fn a_copy_is_adopted_only_if_it_is_unused_and_the_clock_is_between_its_founding_and_the_start() {
+    let start = Time(1 << 52);
+    let chain = Chain::with_scheme(Genesis { start, ..genesis(1) }, Box::new(Credulous)).unwrap();
+    let machine = Machine { chain: chain.into(), folder: tempfile::tempdir_in("/dev/shm").unwrap() };
+    machine.open(HERE).found().unwrap();
+    let unused = fs::read(machine.path(HERE)).unwrap();
+    let keeps_births = fs::metadata(machine.path(HERE)).unwrap().created().is_ok();
+    machine.vote(HERE, 1);
+    let used = fs::read(machine.path(HERE)).unwrap();
+    for (name, copy, now, is_adopted) in [
+        ("in time", &unused, start - 1, true),
+        ("late", &unused, start, false),
+        ("before its founding", &unused, Time(1), !keeps_births),
+        ("used", &used, start - 1, false),
+    ] {
+        machine.reboot();
+        machine.restore(name, copy);
+        machine.open(name).adopt_unused_copy(now).unwrap();
+        assert_eq!(machine.open(name).marks().is_some(), is_adopted, "{name}");
+    }
+}
+
+#[test]
+fn known_b01_a_mirror_that_has_missed_a_run_vouches_for_an_old_copy() {
+    let (machine, _) = Machine::with_backup();
+    let backup = fs::read(machine.path(HERE)).unwrap();
+    machine.open_with("root", HERE).raise(after(3).unwrap()).unwrap();
+    machine.restore(HERE, &backup);
+    assert_eq!(
+        machine.open(HERE).marks(),
+        after(2),
+        "this part of B1 is mended: make this an ordinary test, and take it out of the README's known issues"
+    );
+}
+
+/// Its last vote finalized round 7.
+fn version_4(chain: &Chain) -> Vec<u8> {
+    let mut file = vec![0; 4 * 4096];
     for number in [1u64, 2] {
-        let mut content = encode(&(4u32, number, chain.id(), ME, after(7).unwrap()));
+        let votes = [None, Some(finalize(7, 0))];
+        let mut content = encode(&(4u32, number, chain.id(), ME, after(7).unwrap(), votes));
         content.resize(272, 0);
         let stamp = &Hash::of("tessel/record-stamp", &number).0[..8];
         let cell = [stamp, &content, &Hash::of("tessel/record", &content).0, stamp].concat();
-        medium.bytes()[number as usize % 2 * 4096..][..cell.len()].copy_from_slice(&cell);
+        file[number as usize % 2 * 4096..][..cell.len()].copy_from_slice(&cell);
     }
+    file
+}
+
+#[test]
+fn a_record_of_version_4_is_read() {
+    let (chain, medium) = (credulous_chain(1), MemoryMedium::default());
+    *medium.bytes() = version_4(&chain);
     assert_eq!(Signer::open(chain, ME, Box::new(Credulous), Box::new(medium)).unwrap().marks(), after(7));
+}
+
+#[test]
+fn a_backup_from_before_the_upgrade_is_known_by_its_times() {
+    let ((machine, _), minute) = (Machine::with_backup(), Duration::from_secs(60));
+    let Ok(born) = fs::metadata(machine.path(HERE)).unwrap().created() else {
+        return println!("this kernel's tmpfs keeps no time of birth");
+    };
+    // The original, a copy that has kept its time of change, and one that has not.
+    for (modified, marks) in [(born + minute, after(7)), (born - minute, None), (born, None)] {
+        machine.reboot();
+        fs::write(machine.path(HERE), version_4(&machine.chain)).unwrap();
+        fs::File::open(machine.path(HERE)).unwrap().set_modified(modified).unwrap();
+        assert_eq!(machine.open(HERE).marks(), marks);
+    }
 }

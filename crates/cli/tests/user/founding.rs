@@ -138,6 +138,41 @@ fn an_old_record_is_raised_with_no_setup_and_an_exported_one_counts_as_none() {
     assert_eq!(shell.json("init --home v0 --network net")["marks"]["target"], 91);
 }
 
+/// Runs a command as on another machine, or after a reboot, and returns the marks that it prints.
+fn marks_with_no_mirror(shell: &Shell, command: &str) -> serde_json::Value {
+    let boot = tempfile::tempdir_in("/dev/shm").unwrap();
+    shell.json(&format!("TESSEL_MIRROR_DIR={} {command}", boot.path().join("boot").display()))["marks"].take()
+}
+
+#[test]
+fn a_home_that_is_copied_to_its_machine_before_the_genesis_keeps_its_record() {
+    let shell = Shell::new();
+    found(&shell, &free_addresses(1).unwrap(), 3_600);
+    let (record, draft) = (shell.path("v0/data/signing-record"), shell.path("draft"));
+    fs::copy(&record, &draft).unwrap();
+    fs::rename(&draft, &record).unwrap();
+    assert_eq!(marks_with_no_mirror(&shell, "signer show --home v0")["target"], 0);
+}
+
+/// The key has signed, by its history, so a clock that is before the genesis is wrong.
+#[test]
+fn known_b02_init_under_an_early_clock_after_a_reboot_starts_a_blank_record() {
+    let shell = Shell::new();
+    found(&shell, &free_addresses(1).unwrap(), 3_600);
+    shell.ok("signer export --home v0 history.json");
+    let mut history = shell.read_json("history.json");
+    history["data"][0]["signed_attestations"][0]["target_epoch"] = "91".into();
+    shell.write("history.json", history);
+    shell.ok("signer import --home v0 history.json");
+    fs::remove_dir_all(shell.path("v0/data")).unwrap();
+    fs::remove_file(shell.path("v0/config.toml")).unwrap();
+    assert_eq!(
+        marks_with_no_mirror(&shell, "init --home v0 --network net")["target"],
+        0,
+        "this part of B2 is mended: make this an ordinary test, and take it out of the README's known issues"
+    );
+}
+
 #[test]
 fn a_signing_record_moves_and_is_never_lowered() {
     let shell = Shell::new();
