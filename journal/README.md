@@ -99,6 +99,9 @@ A new entry takes the next number and a row here. If it overturns an older one, 
 
 Each bug has a number and an entry: how it showed, its cause, its fix, its test, and what the fix cost. B1 to B63 were known at 1f00fe2.
 
+On a healthy chain the fixes up to fc84b50 cost no time that could be measured. Sixteen real validators on one machine, with the delays of `world` and 3,000 transfers a second for 40 s, had a p99 wait of
+1,645 to 1,661 ms in three runs, for 1,628 to 1,686 ms at 1f00fe2. Each took 0.29 of a core as before, and at most 101 MB, for 97.
+
 | | What went wrong | State |
 |---|---|---|
 | [B9](B09-an-archive-forgets.md) | An archive with a new `config.toml` pruned its history | Fixed |
