@@ -10,3 +10,6 @@ if no node answers, if it cannot read the contract, or if no node confirms an ac
 **Tests.** The two named B22 in `bridge/test/watch.test.ts`.
 
 **Cost.** A request to each node every second. A node that lies can keep two of the alarms quiet, though not the lines about the other nodes.
+
+**Attacked.** An independent attack gave the watcher a provider that answers but has stopped following its chain. It saw nothing and said nothing. Now two minutes with no new EVM block raise an alarm,
+which "a watcher that can see nothing says so" waits for. A liar can still keep the two alarms about nodes quiet, since it can repeat what the contract was shown.

@@ -7,3 +7,5 @@
 **Fix.** It fails if `BRIDGE` is set and differs.
 
 **Test.** The one named B24 in `bridge/test/watch.test.ts`. **Cost.** None.
+
+**Attacked.** An independent attack reran the test, and read the command for a `BRIDGE` that is empty, in lower case or no address. It found nothing.

@@ -15,3 +15,5 @@ On real processes, `blackbox/edges/ready_with_a_slow_clock.py`.
 **Cost.** After a start, a node is ready one block later. Before the genesis `tessel status` exits 3, for 0. The status has one more field.
 
 **What is left.** A node with a slow clock that is handed an old block while it is running cannot tell, and is ready for five slots.
+
+**Attacked.** An independent attack reran the script, which held, and the tests of the SDK, the bridge, the proxy and the pages, none of which needs the old readiness. By reading, an upstream that doles out old blocks can renew those five slots for as long as they are within five slots of the slow clock, or ahead of it.

@@ -10,3 +10,5 @@ The clients of `blackbox/stress` do not, and they check a receipt's spelling onl
 **Test.** [misspellings.py](../blackbox/misspellings.py) respells each value of each valid vector, at the start of every run, `short` included. The old verifier accepted or broke on 4,007 of them.
 
 **Cost.** Under a second at each start.
+
+**Attacked.** An independent attack read the shapes and their respellings, and found nothing. It ran no new case.

@@ -15,3 +15,6 @@ the token comes back. That datagram is live. It becomes the floor, and the peer'
 this node has not seen higher numbers. Messages may always come twice. To take nothing before the answer would lose every peer's first messages at each start.
 
 **What failed.** The floor alone is undone by one old datagram that comes first.
+
+**Attacked.** An independent attack restarted one, two and all three of the needed validators among four, as real processes, while everything that they had ever received was replayed without pause, oldest or newest first.
+Each time three more blocks were final within 2 s, and no live datagram was over its budget.

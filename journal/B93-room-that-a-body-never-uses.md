@@ -9,3 +9,5 @@
 **Test.** `a_body_takes_no_more_room_than_it_announces`. The older test is unchanged.
 
 **Cost.** None.
+
+**Attacked.** An independent attack read it, for a body with no length and for one that announces too much. Both are still held to the route's limit.
