@@ -42,4 +42,4 @@ When every store went back with no reboot, the nodes waited for good, as they mu
 
 **Still open:** a mirror that has missed a run vouches for a copy from before that run, with no reboot. That takes a node that ran as another user, or with another mirror folder or none.
 Such a run cannot reach the mirror, and all that it leaves is on the disk that goes back. `known_b01_a_mirror_that_has_missed_a_run_vouches_for_an_old_copy` shows it.
-Pruning and a failed sync of the record were only read. A mirror is pruned only behind 2,048 newer ones of the same user, and a mirror that is ahead of a failed write only raises the record.
+With these fixes `cargo xtask operate` passed its three drills. Pruning and a failed sync of the record were only read. A mirror is pruned only behind 2,048 newer ones of the same user, and a mirror that is ahead of a failed write only raises the record.

@@ -801,6 +801,11 @@ A second reader **accepts it** as at least as strict. It still needs a skip with
 | `lab/tests/old_disks.rs` | The same, with 8 seeds of each story in each of two forms, for 60 or 200. The known failure takes the two stories that fail most often | Time. `OLD_DISK_SEEDS` runs more |
 | Drills and `blackbox` | Each node has a memory of its own. A restore keeps the record's file and drops the mirror, and a twin gets a copy of the mirror | A plain copy would now count as lost, which would make these tests easier |
 | `blackbox/old_disk.py` | It takes the form. Validator 3 gets its record before the start, and the chain need go on only with no reboot | Without a record it could never have ended a stall. A copy now waits |
+
+**Read a second time.** `no_case_left.rs`, the drills and `blackbox` are as strict as before, and `old_disk.py` still conflicts in each mode as an image. `lab/tests/old_disks.rs` was weaker:
+played as images, which is to say without the fix, four of its six stories passed all 8 seeds. Each now also plays seeds that conflicted as an image. The story with a collector that hides
+certificates has none among 200, so only `no_case_left.rs` shows that way. All six stories passed 200 seeds in both forms.
+
 ## The inbox's lanes
 
 | Test | Change | Why |
