@@ -886,3 +886,9 @@ These are the changes to `blackbox` from 2c0109d to 0e636e9. PROMISES.md is unto
 | Test | Change | Why |
 |---|---|---|
 | `sdk/test/withdrawals.test.ts`, "an order that the wallet cannot pay holds up no other" | Its queue has `validSlots: 5`, for 30. What it asserts is the same | Time. `cancel` now waits that long in a new journal too. |
+
+## The record of version 4
+
+| Test | Change | Second reader |
+|---|---|---|
+| `a_record_of_version_4_is_read` | Its record also holds its last vote, so that a test of copies can share it | As strict: the assertion is the same |
