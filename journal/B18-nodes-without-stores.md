@@ -14,3 +14,6 @@ the command to run if the node has no record. [protocol.md](../docs/protocol.md#
 **Tests.** `cluster`'s `empty_disks`, and the model `Answering`, which fails with each of its three clauses dropped. On real nodes, the story `lost_stores`.
 
 **Cost.** A validator that starts while a justified block is not final answers one block later. While nothing is final, or over a third have no store, it does not answer at all.
+
+**Attacked.** An independent attack read each route's guard, and the order in which an answer's certificates and its standing reach the rules. A liar can raise the bar only
+to a round that a quorum has justified, which the next final block passes. `lost_stores` held on real nodes. Nothing was found. A record made by `signer init` counts as a store, as its operator asked.

@@ -13,3 +13,14 @@ has such a certificate from the other's status, stray or not, and the answer has
 **Tests.** The two `a_fork_is_proved_although` in `cluster`.
 
 **Cost.** One request in a slot for a node that is behind. No message changed.
+
+**Attacked.** An independent attack found three things.
+
+- A follower that was further than its upstream never found the fork. The upstream does not ask its followers. It was `catching_up` with the stray block, so it gave no status, and its answers to polls had
+  the stray's justify certificate. Its finalize certificate alone conflicts with nothing, if the follower's block of that round is final only through a descendant.
+- One random peer in a slot is slow while the culprits are silent. In 2 of 60 seeds of the new `explore --strays` the proof took over five slots, once eight.
+- The two tests passed with `compare_branches` taken out, since B32's polls from the head found their fork. They now also run with a head that is above the last final block.
+
+A node that is polled from beyond its last final block now adds that block's two certificates, which is one more piece. So either node can find the fork, and the tests in `cluster` fail only with both ways taken out.
+`a_follower_finds_the_fork_of_an_upstream_that_was_shown_a_stray_block` and `forks_behind_stray_blocks_are_proved_in_five_slots` need the new one.
+From seed 1,000,000, `--strays` fails in 18 of 400 seeds with both out, and in none of 2,000 with both in. It draws 6 to 12 validators, so the time among 1,200 is not measured.

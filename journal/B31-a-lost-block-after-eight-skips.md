@@ -9,3 +9,6 @@
 **Tests.** `cluster`'s `lost_blocks`, which now demand five slots; `l03_lost_block.txt`; the scenario `lost-block` with seed 436; and `Progress` with a block that nobody has, which fails with the old clause.
 
 **Cost.** A leader that lacks only the newest block after a run of skips now calls, and fetches it, where it used to be taken for absent.
+
+**Attacked.** An independent attack aimed power cuts between the votes for a block and its syncs, after up to a minute of skips (`explore --blackouts`). From seed 1,000,000, 25 of 200 seeds fail
+with the old clause, and none of 1,000 with the new. The two tests in `cluster` fail with the old clause too. No other pattern of lost blocks stopped the chain. The draw loses one block in a run, and has no liar.

@@ -12,3 +12,6 @@ An answer now counts only for a request of its own kind. `a_snapshot_takes_no_fi
 **Test.** `a_starter_fetches_the_head_of_its_peers_while_a_higher_block_is_lost`, in `cluster`.
 
 **Cost.** A lost block is asked for until another is justified above it, as before.
+
+**Attacked.** An independent attack found that `cluster`'s tests pass without the polls from the head. `a_justified_block_below_a_lost_one_is_found_after_a_long_run`, in `sync`, fails without them.
+With `tips` taken out, `explore --blackouts` stops the chain in 1 of 600 seeds from 1,000,000, and in 1 of the first 200. It does not draw the long run that the polls are for.

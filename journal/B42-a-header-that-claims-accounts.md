@@ -9,3 +9,5 @@
 **Test.** `a_stray_header_takes_no_memory_for_the_accounts_that_it_claims`, in `cluster`.
 
 **Cost.** None below 2 million accounts. Above that, no more than 2 million are asked for at once.
+
+**Attacked.** An independent attack read the fix, and found no way to take memory by a claim alone. It did not try culprits who also serve the pages of a huge state, which a node keeps as they come.

@@ -892,3 +892,12 @@ These are the changes to `blackbox` from 2c0109d to 0e636e9. PROMISES.md is unto
 | Test | Change | Second reader |
 |---|---|---|
 | `a_record_of_version_4_is_read` | Its record also holds its last vote, so that a test of copies can share it | As strict: the assertion is the same |
+A second reader **accepts these.** The transcripts keep their outputs, and `l03_lost_block.txt` has the case that they gave up. The event of resuming is what the three tests of restarts were about. The thin link's test
+needs a snapshot in order to say anything, and still demands one. Two changes were not listed, and weaken nothing: B53's reproducer became an expected failure, and a call in `acting.rs` has a new argument.
+But `culprits` had come to pass without [its fix](B20-a-stray-block-hides-a-fork.md), and has two more cases.
+
+## Followers that started after their last block (B19)
+
+| Test | Change | Why |
+|---|---|---|
+| The same two in `sync/checkpoint.rs`, and `away_since` in `sync/passed.rs` | The follower's clock starts before the upstream's last block, and not after it. Their durations and assertions are the same | They wanted a follower to answer after one step to a block from before its start, which is [B19](B19-a-follower-in-the-past.md) |

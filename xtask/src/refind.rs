@@ -1,7 +1,7 @@
 //! `cargo xtask refind`: measures whether `explore` would have found what the audits did.
 //!
 //! For each finding in xtask/refind.toml, a few replacements take its fix out of a scratch copy of the
-//! source. That is built, and explored with no scripted adversary until a seed breaks a promise.
+//! source. That is built, and explored, with no scripted adversary unless the finding asks for one, until a seed breaks a promise.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -43,9 +43,8 @@ struct Finding {
     /// No run can show it, so none is made.
     #[serde(default)]
     is_guard_only: bool,
-    /// Only the seeds in which attackers stand for a third of 1,200 are run. The rest count all the same.
-    #[serde(default)]
-    is_siege: bool,
+    /// An option of `explore` that says what to draw. The seeds that `--sieges` passes over count all the same.
+    only: Option<String>,
     edit: Vec<Edit>,
 }
 
@@ -80,7 +79,7 @@ pub fn run(options: &Options) -> Result<()> {
     let mended = build(&scratch, &[], "mended")?;
     let is_chosen =
         |finding: &Finding| options.findings.is_empty() || options.findings.contains(&finding.number);
-    for Finding { number, name, guard, is_guard_only, is_siege, edit } in
+    for Finding { number, name, guard, is_guard_only, only, edit } in
         findings()?.into_iter().filter(is_chosen)
     {
         let broken = build(&scratch, &edit, "broken")?;
@@ -94,7 +93,7 @@ pub fn run(options: &Options) -> Result<()> {
         if is_guard_only {
             continue;
         }
-        match search(&broken, &mended, is_siege, options)? {
+        match search(&broken, &mended, only.as_deref(), options)? {
             Some(Failure { seed, violations }) => {
                 let count = seed - options.first_seed + 1;
                 println!("found   {number} ({name}) after {count} seeds, by seed {seed}");
@@ -150,11 +149,11 @@ fn build(scratch: &Path, edits: &[Edit], name: &str) -> Result<PathBuf> {
 }
 
 /// The first seed that fails with the fix out, and passes with it in.
-fn search(broken: &Path, mended: &Path, is_siege: bool, options: &Options) -> Result<Option<Failure>> {
+fn search(broken: &Path, mended: &Path, only: Option<&str>, options: &Options) -> Result<Option<Failure>> {
     let end = options.first_seed + options.seeds;
     for first in (options.first_seed..end).step_by(BATCH_SEEDS as usize) {
-        for failure in explore(broken, first, BATCH_SEEDS.min(end - first), is_siege)? {
-            if explore(mended, failure.seed, 1, is_siege)?.is_empty() {
+        for failure in explore(broken, first, BATCH_SEEDS.min(end - first), only)? {
+            if explore(mended, failure.seed, 1, only)?.is_empty() {
                 return Ok(Some(failure));
             }
             println!("        seed {} fails with every fix in, and is not counted", failure.seed);
@@ -163,14 +162,14 @@ fn search(broken: &Path, mended: &Path, is_siege: bool, options: &Options) -> Re
     Ok(None)
 }
 
-fn explore(program: &Path, first: u64, seeds: u64, is_siege: bool) -> Result<Vec<Failure>> {
+fn explore(program: &Path, first: u64, seeds: u64, only: Option<&str>) -> Result<Vec<Failure>> {
     let out = program.with_extension("out");
     if out.exists() {
         fs::remove_dir_all(&out)?;
     }
     let mut lab = Command::new(program);
     lab.args(["explore", "--unscripted", "--first-seed", &first.to_string(), "--seeds", &seeds.to_string()]);
-    lab.args(is_siege.then_some("--sieges"));
+    lab.args(only);
     let output = lab.arg("--out").arg(&out).output().context("could not start tessel-lab")?;
     let failed = || format!("{lab:?} failed:\n{}", String::from_utf8_lossy(&output.stderr));
     let explored: Explored =

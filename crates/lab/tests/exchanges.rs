@@ -41,3 +41,12 @@ fn random_private_branches_keep_every_promise_and_are_proved_in_every_way() {
         assert!(findings.tally.branches.contains_key(branch), "never reached: {branch}\n{findings}");
     }
 }
+
+/// B20. When only the node with the earlier block could find the fork, two of these took over five slots.
+#[test]
+fn forks_behind_stray_blocks_are_proved_in_five_slots() {
+    let funds = Funds::new(explore::WALLETS).unwrap();
+    let examine = |seed| explore::examine(&explore::draw_strays(seed), seed, &funds).unwrap();
+    let findings = (0..60).into_par_iter().map(examine).reduce(Findings::default, Findings::and);
+    assert!(findings.failures.is_empty() && findings.forks == 60, "{findings}");
+}

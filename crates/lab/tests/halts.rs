@@ -7,6 +7,7 @@ use std::path::Path;
 use rayon::prelude::*;
 use serde_json::json;
 use tessel_consensus::Roster;
+use tessel_lab::explore::{self, Findings};
 use tessel_lab::scenario::Scenario;
 use tessel_lab::sim::{self, Funds, Simulation};
 use tessel_protocol::{Checkpoint, Round};
@@ -136,4 +137,13 @@ fn the_chain_goes_on_after_a_power_cut_loses_the_block_that_follows_many_skipped
     };
     // Each of the three writes may still reach its disk, so one run in eight loses the block.
     assert!((0..200).any(loses_its_block), "no run lost its block");
+}
+
+#[test]
+fn the_chain_goes_on_after_power_cuts_between_votes_and_their_syncs() {
+    let funds = Funds::new(explore::WALLETS).unwrap();
+    let examine = |seed| explore::examine(&explore::draw_blackout(seed), seed, &funds).unwrap();
+    let findings = (0..20).into_par_iter().map(examine).reduce(Findings::default, Findings::and);
+    let hits = findings.tally.branches.get("power cut between a vote and its block's sync");
+    assert!(findings.failures.is_empty() && hits >= Some(&10), "{findings}");
 }

@@ -134,12 +134,13 @@ fn note_method(scenario: &Scenario, real_network: bool, record: &mut Record) {
     note(
         faults().any(|fault| {
             fault.while_signing
+                || fault.while_syncing
                 || matches!(
                     fault.action,
                     Action::SlowDisk { .. } | Action::SlowJobs { .. } | Action::Mute { .. }
                 )
         }),
-        "a drill cannot slow a disk or a job, or aim a crash at the signer. A simulation can",
+        "a drill cannot slow a disk or a job, or aim a crash at the signer or a sync. A simulation can",
     );
     note(
         faults().any(|fault| fault.outside),

@@ -4,7 +4,9 @@
 
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::SliceRandom};
 
-use crate::scenario::{Behaviour, Byzantine, Exchange, ExchangeKind, Expect, Scenario};
+use super::draw::{CALM_S, WALLETS};
+use crate::scenario::{Action, Behaviour, Byzantine, Exchange, ExchangeKind, Expect, Fault};
+use crate::scenario::{Group, Network, Scenario, Strays};
 
 /// With `may_script`, one scenario in this many has a private branch in place of its own adversaries.
 const SEEDS_PER_PRIVATE_BRANCH: u32 = 16;
@@ -41,6 +43,41 @@ pub fn with_private_branch(mut scenario: Scenario, seed: u64) -> Scenario {
         scenario.exchanges.push(exchange);
     }
     scenario
+}
+
+/// A quorum colludes, shows each of two sides a branch while they are cut off from each other, and vanishes.
+pub fn draw_strays(seed: u64) -> Scenario {
+    let rng = &mut dice(seed.rotate_left(32));
+    let scenario = Scenario {
+        name: format!("strays {seed}"),
+        validators: rng.random_range(6..=12),
+        drain_s: Some(CALM_S),
+        network: if rng.random() { Network::Lan } else { Network::World },
+        wallets: Some(WALLETS),
+        ..Scenario::default()
+    };
+    let mut shuffled: Vec<_> = scenario.ids().collect();
+    shuffled.shuffle(rng);
+    let (colluders, honest) = shuffled.split_at(scenario.quorum());
+    let (left, right) = honest.split_at(rng.random_range(1..honest.len()));
+    let [colluders, left, right] = [colluders, left, right].map(|it| Group::from_iter(it.iter().copied()));
+    let gone_s = f64::from(rng.random_range(1..10));
+    let (at_s, healed_s) = (gone_s + 1.0, gone_s + f64::from(rng.random_range(2..10)));
+    Scenario {
+        duration_s: healed_s,
+        faults: vec![
+            Fault::new(gone_s, Action::Kill { validators: colluders.clone() }),
+            Fault::new(at_s, Action::Partition { sides: vec![left.clone(), right.clone()] }),
+            Fault::new(healed_s, Action::Heal {}),
+        ],
+        byzantine: vec![Byzantine {
+            validators: colluders,
+            behaviour: Behaviour::PrivateBranch,
+            from_s: Some(at_s),
+        }],
+        strays: Some(Strays { at_s, sides: [left, right] }),
+        ..scenario
+    }
 }
 
 fn dice(seed: u64) -> Xoshiro256PlusPlus {

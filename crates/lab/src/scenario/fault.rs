@@ -20,6 +20,10 @@ pub struct Fault {
     /// the signer's writes or syncs. A drill cannot aim that well.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub while_signing: bool,
+    /// For a `power_loss`: the simulator has it strike up to [`Self::AIMING_SLOTS`] sooner, as soon as a
+    /// validator that it spares learns that a block is justified. The voters may still be syncing that block.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub while_syncing: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -96,8 +100,10 @@ pub struct Impairment {
 }
 
 impl Fault {
+    pub const AIMING_SLOTS: u64 = 3;
+
     pub fn new(at_s: f64, action: Action) -> Self {
-        Self { at_s, action, outside: false, while_signing: false }
+        Self { at_s, action, outside: false, while_signing: false, while_syncing: false }
     }
 
     pub fn at_ms(&self) -> u64 {
@@ -110,6 +116,10 @@ impl Fault {
         ensure!(
             is_crash || !self.while_signing,
             "the fault at {at} s is no crash, so it cannot be `while_signing`"
+        );
+        ensure!(
+            matches!(self.action, Action::PowerLoss { .. }) || !self.while_syncing,
+            "the fault at {at} s is no power loss, so it cannot be `while_syncing`"
         );
         match &self.action {
             Action::Partition { sides } => {

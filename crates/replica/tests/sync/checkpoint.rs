@@ -41,7 +41,7 @@ fn fork() -> (History, History) {
 fn it_serves_with_none_of_the_old_headers_and_then_fills_them_all_in_at_a_window_a_beat() {
     let history = History::new(Limits { window_blocks: 16, ..small() }, 1_004, |height| height % 7 != 2);
     let upstream = History { blocks: Vec::new(), ..history.clone() }.store();
-    let mut node = Follower::new(&history, 1, Some(2));
+    let mut node = Follower::starting_at(history.chain.start_of(Slot(1_004)), &history, 1, Some(2));
     trust(&mut node, &history, 1_002);
     // A follower answers only once it has seen the chain move.
     for (slot, ms) in [(1_002, 1_000), (1_004, 4_000)] {
@@ -133,7 +133,7 @@ fn a_fork_inside_the_hole_is_proved_once_the_hole_is_filled_that_far() {
     let (mut ours, other) = fork();
     let upstream = ours.store();
     ours.add(121, true);
-    let mut node = Follower::new(&ours, 1, PRUNING);
+    let mut node = Follower::starting_at(ours.chain.start_of(Slot(121)), &ours, 1, PRUNING);
     trust(&mut node, &ours, 60);
     let finalize = Vote::Finalize { target: other.blocks[10].header.checkpoint() };
     node.tell(

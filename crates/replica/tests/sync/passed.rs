@@ -13,7 +13,9 @@ use crate::{MINUTE_MS, small, with_blocks};
 
 /// An archive that has followed the chain up to this height, and was then away until its end.
 fn away_since(history: &History, upstreams: u16, height: u32) -> Follower<'_> {
-    let (mut archive, store) = (Follower::new(history, upstreams, ARCHIVE), store_up_to(history, height));
+    let mut archive =
+        Follower::starting_at(history.chain.start_of(Slot(height)), history, upstreams, ARCHIVE);
+    let store = store_up_to(history, height);
     archive.run(MINUTE_MS, |_, request| history.answer(&store, request));
     assert_eq!(archive.height(), height);
     archive

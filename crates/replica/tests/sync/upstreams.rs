@@ -16,6 +16,8 @@ type Upstream = fn(u32) -> Option<u32>;
 const WELL: Upstream = Some;
 const DEAD: Upstream = |_| None;
 const CUT_OFF: Upstream = |_| Some(5);
+/// It is cut off together with a node that was two blocks further, and gets those late.
+const GAINING: Upstream = |slot| Some(5 + (slot - PAST).min(2));
 const SILENT_AT_FIRST: Upstream = |slot| (slot > PAST + 3).then_some(slot);
 /// It shows the first blocks one by one, as if they were new.
 const REPLAYING: Upstream = |slot| Some(slot - PAST);
@@ -62,6 +64,12 @@ fn a_follower_that_cannot_know_says_why() {
     assert_eq!(doubt_with(&[CUT_OFF], 0), Some(Doubt::Standstill));
     assert_eq!(doubt_with(&[CUT_OFF, DEAD], 0), Some(Doubt::Standstill));
     assert_eq!(doubt_with(&[REPLAYING, DEAD], 0), Some(Doubt::SilentUpstream));
+}
+
+#[test]
+fn an_upstream_that_is_cut_off_does_not_vouch_by_gaining_old_blocks() {
+    assert_eq!(doubt_with(&[GAINING], 0), Some(Doubt::OldBlocks));
+    assert_eq!(doubt_with(&[GAINING, CUT_OFF], 0), Some(Doubt::OldBlocks));
 }
 
 #[test]

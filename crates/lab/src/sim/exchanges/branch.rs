@@ -1,4 +1,4 @@
-//! A branch that colluders finalize among themselves, and show only to exchanges.
+//! A branch that colluders finalize among themselves, and show only to exchanges. `strays` has those that validators are shown.
 //!
 //! They are a quorum, so they need no honest vote, and in public they follow the rules. Each private header
 //! is a final public one with another parent and no body. So nothing here depends on who may propose, or when.
@@ -20,7 +20,7 @@ use crate::scenario::{Byzantine, Group, ms};
 use crate::sim::{Place, Simulation, clients::Desk, node::Disk, scheme::Key};
 
 pub struct Branch {
-    chain: Arc<Chain>,
+    pub(super) chain: Arc<Chain>,
     limits: Limits,
     colluders: Group,
     /// Public blocks that are final before this time are copied as they are.
@@ -31,8 +31,8 @@ pub struct Branch {
     /// Of this many public blocks, one gives a private one. Of this many private ones, one is finalized directly.
     odds: (u32, u32),
     blocks_left: u32,
-    tip: Option<Arc<Header>>,
-    state: State,
+    pub(super) tip: Option<Arc<Header>>,
+    pub(super) state: State,
     unfinalized: Vec<(Arc<Header>, Executed)>,
     store: Store,
     desk: Desk,
@@ -89,11 +89,7 @@ impl Branch {
             height: parent.map(|it| it.height).unwrap_or_default() + 1,
             parent: parent.map_or(self.chain.origin(), |it| it.checkpoint()),
             parent_certificate: parent.map(|it| self.certify(it.link())).transpose()?.as_deref().cloned(),
-            body: BodyRef::EMPTY,
-            transfers: 0,
-            transfers_root: executed.transfers.root(),
-            state: executed.state.summary(),
-            ..header.clone()
+            ..empty_block(header, &executed)
         };
         self.add(private, Bytes::new(), executed, self.blocks_left == 0 || rng.random_ratio(1, self.odds.1))
     }
@@ -120,7 +116,7 @@ impl Branch {
         Ok(self.store.write(batch)?)
     }
 
-    fn certify(&self, vote: Vote) -> Result<Verified<Certificate>> {
+    pub(super) fn certify(&self, vote: Vote) -> Result<Verified<Certificate>> {
         let message = self.chain.message(&Statement::Vote(vote));
         let shares: Vec<_> = self.colluders.iter().map(|colluder| Key::of(colluder).sign(&message)).collect();
         let signature =
@@ -128,6 +124,12 @@ impl Branch {
         let signers = Signers::of(self.chain.size(), self.colluders.iter());
         Ok(Certificate { vote, signers, signature }.verify(&self.chain)?)
     }
+}
+
+/// A header that is `like` another, but for having no transfers.
+pub(super) fn empty_block(like: &Header, executed: &Executed) -> Header {
+    let (transfers_root, state) = (executed.transfers.root(), executed.state.summary());
+    Header { body: BodyRef::EMPTY, transfers: 0, transfers_root, state, ..like.clone() }
 }
 
 impl Simulation<'_> {

@@ -6,6 +6,7 @@
 mod branch;
 mod feed;
 mod follower;
+mod strays;
 
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use tessel_protocol::{Offence, Time, ValidatorId};
@@ -57,6 +58,7 @@ impl Simulation<'_> {
         let (plan, start) = (self.plan.clone(), self.record.start);
         let colluders = plan.byzantine.iter().find(|group| group.behaviour == Behaviour::PrivateBranch);
         self.exchanges.branch = colluders.map(|colluders| Branch::new(self, colluders)).transpose()?;
+        plan.strays.iter().for_each(|strays| self.schedule(start + ms(strays.at_s), Happening::Strays));
         for (number, exchange) in plan.exchanges.iter().enumerate() {
             self.exchanges.running.push(None);
             self.record.witnesses.push(Witness::default());
