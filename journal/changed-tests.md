@@ -896,8 +896,9 @@ A second reader **accepts these.** The transcripts keep their outputs, and `l03_
 needs a snapshot in order to say anything, and still demands one. Two changes were not listed, and weaken nothing: B53's reproducer became an expected failure, and a call in `acting.rs` has a new argument.
 But `culprits` had come to pass without [its fix](B20-a-stray-block-hides-a-fork.md), and has two more cases.
 
-## Followers that started after their last block (B19)
+## Nodes that may not answer yet (B18, B19)
 
 | Test | Change | Why |
 |---|---|---|
 | The same two in `sync/checkpoint.rs`, and `away_since` in `sync/passed.rs` | The follower's clock starts before the upstream's last block, and not after it. Their durations and assertions are the same | They wanted a follower to answer after one step to a block from before its start, which is [B19](B19-a-follower-in-the-past.md) |
+| Two in `forks/main.rs`, of a record that is behind and of an empty disk | They read the same reason for waiting from the status, and no longer from the phase | They wanted a validator to answer clients though no quorum of stores had answered it, which is [B18](B18-nodes-without-stores.md) |

@@ -168,7 +168,7 @@ fn a_record_is_lost_once_any_certificate_shows_it_to_be_behind() {
             [0, 1].map(|me| start(&mut author, me, &stores[usize::from(me)], record_of(me, &branch), now));
         let events = run(&mut replicas, &stores, now, 10, |_| ());
         assert!(!events.iter().any(|event| matches!(event, Event::Resumed { .. })));
-        assert_eq!(replicas[0].status().phase, Phase::Waiting(Wait::RecordBehind));
+        assert_eq!(replicas[0].status().wait, Some(Wait::RecordBehind));
     }
 }
 
@@ -192,7 +192,7 @@ fn an_empty_disk_whose_clock_creeps_right_waits_on_a_stalled_chain() {
         }
         (now, behind) = (now + SLOT_MS, behind.saturating_sub(SLOT_MS / 4));
     }
-    assert_eq!(replicas[0].status().phase, Phase::Waiting(Wait::NoRecord));
+    assert_eq!(replicas[0].status().wait, Some(Wait::NoRecord));
 }
 
 /// Validator 0 has the certificate of a block of long ago, and validator 1 has that block on its disk.
