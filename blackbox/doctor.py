@@ -247,7 +247,7 @@ FORGERIES = {
     "relapse": [
         (restraint.an_old_record_counts_as_lost, sign_before("forgetful", "v4")),
         (restraint.an_old_record_counts_as_lost, sign_before("forgetful", "v4", "voted_to_skip", (1, 2))),
-        (restraint.an_old_record_counts_as_lost, drop(of("v4", has("phase", "waiting")))),
+        (restraint.an_old_record_counts_as_lost, drop(of("v4", has("detail")))),
         (restraint.ready_only_while_finalizing, everywhere(asks("/ready"), status=200)),
         (restraint.ready_only_while_finalizing, everywhere(asks("/ready"), status=503)),
     ],

@@ -79,7 +79,7 @@ def an_old_record_counts_as_lost(record):
         if len(rounds := {each["during"] for each in signatures}) > 1:
             yield f"{node} signed during rounds {sorted(rounds)} with an old record"
         last = [call["answer"] for call in statuses(record, node, *window)][-1:]
-        if not any(said["phase"] == "waiting" and "old copy" in said["detail"] for said in last):
+        if not any(said["phase"] in ("waiting", "catching_up") and "old copy" in said["detail"] for said in last):
             yield f"{node} does not say that its record is old, before {mark['at']:.2f}: {last}"
 
 

@@ -841,7 +841,7 @@ One gap is closed: after three minutes the wait went on from any height, which m
 
 ## The reproducers on real nodes, read a second time
 
-These are the changes to `blackbox` from 2c0109d to 0e636e9. PROMISES.md is untouched, and no story of 2c0109d has another seed, load or limit.
+These are the changes to `blackbox` from 2c0109d to 0e636e9. PROMISES.md is untouched, and but for `checkpoints` and the rows below, no story of 2c0109d has another seed, load or limit.
 
 | Change | As strict? |
 |---|---|
@@ -853,6 +853,16 @@ These are the changes to `blackbox` from 2c0109d to 0e636e9. PROMISES.md is unto
 | Five of the new stories have two cores, for one | Yes. None is meant to starve its nodes |
 | `halt_is_forgotten.py`, `evidence_memory.py`, `key_runs_twice.py` | Stricter: a new store must still be halted, there are more shapes of body, and a kill that misses fails |
 | `after_a_fork.py` and `founders_addresses.py` are gone | The tests that [B47](B47-after-a-fork.md) and [B29](B29-founders-addresses.md) name took their place. Those were not compared line by line |
+
+## After the third run of the promises
+
+These have had no second reader yet. That run's verdicts stay as they were.
+
+| Test | Change | Why |
+|---|---|---|
+| `an_old_record_counts_as_lost`, and its third forgery | The validator may be `catching_up` as well as `waiting`. It must still say "old copy", and what it may sign is the same | Since [B18](B18-nodes-without-stores.md), it does not answer clients in such a stall, and its phase says so |
+| The forgery `twenty_one_seconds_of_nothing` | Its 21 s begin at the record's end | A block came 1.7 s after the last mark, so the forged gap was under 20 s |
+| `restored_queue` | It waits for the journal's folder before it begins | On a full core the queue had not started within 2 s, and the story crashed |
 
 ## Health checks for an address that is over its rate
 

@@ -216,6 +216,7 @@ async def restored_queue(s):
     await s.open(rate=20, size=4, slot_ms=500, extras=0, followers=False)
     payer, backup = Payer(s, urls(s)), s.net.folder / "journal-backup"
     await payer.start()
+    await until(payer.journal.exists, RETURN_S)
 
     def back_up():
         payer.process.send_signal(signal.SIGSTOP)

@@ -1,0 +1,15 @@
+# B64. With syncs of 0.5 s and a third down, finality stops for over five slots
+
+**Seen.** In `starved`, at c8dd121, nothing was final for 32.9 s, with the cores 62% idle. That story held at 1f00fe2. Leaders proposed one to two seconds
+into their rounds, and round after round was skipped until the timers had grown.
+
+**Cause.** [B7](B07-a-halt-is-forgotten.md)'s fix syncs `data/confirmed` after each write to the store, so a write takes 1 s on such a disk, for 0.5 s.
+That part of the story was played alone, for 60 s at 50 transfers a second. These are the longest times with nothing final, in one run of each seed.
+
+| | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| 1f00fe2 | 10.8 s | 6.2 s | 9.7 s |
+| c8dd121 | 22.7 s | 23.2 s | 12.2 s |
+| c8dd121, with that one file's syncs not slowed | 8.2 s | 10.7 s | 11.0 s |
+
+**Open.** `blackbox/stress/run starved` shows it, though not in every run.
