@@ -7,3 +7,5 @@
 **Fix.** Each write has a list of its own, and fails for all in it. If the write reached the disk all the same, the order is still never signed, since only a `pay` that has saved its order asks for it ([B17](B17-paid-twice-after-a-restore.md)).
 
 **Test.** "an order of which cancel says that there is none is not paid later", in `sdk/test/withdrawals.test.ts`. The fix cost nothing.
+
+**Attacked.** An independent attack read the orders of failed writes, second writers and calls of `cancel` among them, and found nothing.

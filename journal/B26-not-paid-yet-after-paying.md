@@ -9,3 +9,5 @@
 **Test.** "the examples order nothing that they cannot save, and replace no file of another kind", in `sdk/test/chain.test.ts`.
 
 **Cost.** One more exit status. The examples' folders must allow hard links, as the journal's already had to.
+
+**Attacked.** An independent attack read each way out of the example, and found none whose status says what is not so.

@@ -10,3 +10,5 @@ status names the right chain. The SDK shows no absence to its caller.
 **Tests.** `a_wrong_url_is_not_taken_for_an_empty_wallet_or_for_no_evidence`, in `crates/cli/tests/user`, and "a wrong URL is not taken for a payee with no account" in `sdk/test/chain.test.ts`.
 
 **Cost.** A new code in the API, and one more request for each such answer.
+
+**Attacked.** An independent attack gave `balance` and `evidence` seven wrong URLs of a real node, with other routes, a query or a fragment in them. Each exited 1.

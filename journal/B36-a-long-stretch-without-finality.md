@@ -20,3 +20,5 @@ No fix has been tried for that, or for feeds. These figures are from 1f00fe2, am
   The SDK's remembers the certificates, and still parses and hashes them all: 77 s for the first block, and 0.36 s for each after it.
 
 The two tests named `known_b36_...`, in `node/tests/api/long_proofs.rs`, show both at a small size. One weighs what each descendant adds to an answer. The other counts the Rust feed's checks: 2,129 for 60 blocks.
+
+**Attacked.** An independent attack read the queue's part. A node that fails each batch keeps the others' batches small only while it has a turn, and receipts that came before a step's end are saved. It found nothing, and did not run the drill again.

@@ -9,3 +9,5 @@
 **Test.** `send_pays_though_its_first_node_makes_up_a_nonce_or_proves_an_old_one`, in `crates/cli/tests/user`.
 
 **Cost.** With several nodes and no `--nonce`, one request to each, and 4 s if one is frozen. An honest node that takes longer than that is not heard. The transfer may then fail for a used nonce, with proof.
+
+**Attacked.** An independent attack read it, and found nothing beyond the cost above. A node that is still catching up is not heard either.

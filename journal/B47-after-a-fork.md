@@ -10,3 +10,6 @@ the later blocks' transfers back, and checks the result against the header. The 
 **Test.** `a_halted_nodes_store_gives_the_balances_from_which_a_new_chain_is_founded`, in `crates/cli/tests/user`.
 
 **Cost.** One more command. A fork that is older than every node's bodies needs an archive.
+
+**Attacked.** An independent attack made two real branches of over 300 blocks, each with a payment and a follower of its own, and followed the guide. Both followers halted, halving found the last shared block, and both wrote the same balances,
+empty accounts included. The new chain paid a transfer. The guide forgot that a node which took a snapshot since that block lacks the bodies too, and now says so.

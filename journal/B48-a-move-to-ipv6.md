@@ -10,3 +10,5 @@ allows it. A config that announces IPv6 and listens on IPv4 is refused. Listenin
 **Test.** `init_never_announces_an_address_at_which_it_or_its_peers_cannot_listen`, in `crates/cli/tests/user`. By hand, two real validators finalized with one of them moved to `[::1]`.
 
 **Cost.** A machine without IPv6 needs `--udp` if `peers.txt` has such an address.
+
+**Attacked.** An independent attack only read it. A peer that is listed by a name with no IPv4 address still needs `--udp` at every validator, since `init` looks up no names.

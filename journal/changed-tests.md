@@ -793,6 +793,9 @@ A second reader **accepts it** as at least as strict. It still needs a skip with
 |---|---|---|
 | `an_archive_gives_up_history_only_when_every_upstream_has_denied_it` | The archive must end with 8 bodies missing, where it was 16 | Its upstreams have pruned 8. The other 8 were [B10](B10-an-archive-passes-over-bodies.md) |
 
+A second reader **accepts it** as stricter: the count is still exact, and the old one asked for the bug. That reader also compared the SDK's, the CLI's and the Rust client's tests with 1f00fe2,
+for the bugs of the withdrawal queue and of the commands. Helpers were moved, and no expectation or limit was changed.
+
 ## Old disks in three forms (B1, B2)
 
 | Test | Change | Why |

@@ -12,7 +12,7 @@ use tessel_network::shards::Gathered;
 use tessel_protocol::{BodyRef, Header, Height, Round, Time, ValidatorId};
 
 use super::asking::Want;
-use super::bodies::{shards, whole};
+use super::bodies::{STUCK_SLOTS, shards, whole};
 use crate::chain::Blocks;
 use crate::context::Context;
 use crate::interface::{Fault, Lack, Output, Step};
@@ -22,8 +22,6 @@ use crate::work::{Arrival, Recovered, Recovery, Rewound, Task};
 
 /// Half of what a follower's link takes at once.
 const WINDOW_BLOCKS: u32 = 8;
-/// Once the next body has been awaited this long, it alone is asked for.
-const STUCK_SLOTS: u32 = 2;
 /// How long a denial counts, and the longest rest.
 const PATIENCE_SLOTS: u32 = 150;
 

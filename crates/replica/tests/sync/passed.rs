@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering::Relaxed;
 
 use tessel_protocol::{Height, Slot};
-use tessel_replica::{Lack, Machine, Phase, Request, Source};
+use tessel_replica::{Lack, Limits, Machine, Phase, Request, Source};
 use tessel_store::{Batch, Store};
 
 use crate::follower::{ARCHIVE, Follower};
@@ -131,6 +131,24 @@ fn a_second_snapshot_on_its_way_back_costs_it_no_body() {
         assert_eq!(archive.replica.status().phase, Phase::Running);
         archive.run(15 * MINUTE_MS, |_, request| history.answer(&whole, request));
         assert_lacks(&archive, &history, []);
+    }
+}
+
+/// B108. A link takes few requests at once, and those for hundreds of pruned bodies never end. The one denial that counts
+/// must get through, though its body has been asked for most often.
+#[test]
+fn it_takes_a_snapshot_though_more_bodies_are_pruned_than_its_link_takes_requests() {
+    let history = History::new(Limits::default(), 800, |_| true);
+    let upstream = history.store_from(500);
+    for round_trip_ms in [5, 50] {
+        let mut archive = away_since(&history, 1, 10);
+        (archive.most_calls, archive.round_trips_ms) = (16, vec![round_trip_ms]);
+        archive.restart();
+        // The answers for the next body are lost until all the later ones are wanted too.
+        let next = Request::Pieces { source: Source::Bodies, indices: vec![11] };
+        archive.run(20_000, |_, request| history.answer(&upstream, request).filter(|_| *request != next));
+        archive.run(MINUTE_MS, |_, request| history.answer(&upstream, request));
+        assert_lacks(&archive, &history, 11..upstream.history_start().unwrap().0);
     }
 }
 
