@@ -18,3 +18,6 @@ With seeds 11, 12 and 13 the drill kept every promise and paid all 345,000. The 
 
 **Cost.** Each peer has one more share of the inbox, which is 20 MB for 399 colluders, and a credit in each lane. A transfer can now wait behind forged certificates, as a vote does.
 A backlog still drains slowly on processors with little to spare: the drill's p99 wait was up to 55 s with seed 11.
+
+**Attacked.** With transfers back in the first lane, the ping's test fails with a wait of 719 ms. The new lane had broken the bound of 0.5 s on colluders' work ahead of a transfer, which [B60](B60-honest-peers-in-debt.md) tells of.
+An independent reading found no transfer that a former leader can lose: an acknowledgment ends the repeats of one round only, and the origin, a follower too, keeps the transfer and renews it.

@@ -13,3 +13,7 @@ Once a round has lasted a slot, a new leader is sent no more than the allowance 
 In one run of the story `backlog`, the longest time with nothing final was 6.5 s. Those two cores had paid 118,000 transfers when it ended, 90 s after the return, and the rest still waited.
 
 **Cost.** A wallet that sends one burst into a stall, and nothing after, starts again from its node's share, which doubles as it is paid.
+
+**Attacked.** An independent attack let the story go on, twice. The cap did not starve the backlog: it drained 131 and 152 s after the return, with no client asking again. The two cores were the limit, since each
+transfer is executed 31 times on them. In the first run 15,717 stayed unpaid, all of them at or behind 284 nonces that no node had answered for. The story now has its clients ask again after 180 s,
+and wants everything settled, which held in the second run. The longest times with nothing final were 8.0 s, and 13.3 s with other work on the same cores.

@@ -4,15 +4,30 @@
 
 **Cause.** A leader filled all the room that the rules gave it. The timer allows a slot for executing a block and little for making it, and grows only after eight lost rounds.
 
-**Fix, in part.** A leader cuts what it has lately executed in half a slot, halved for each of the first two rounds lost since its parent, and at least 50 kB. The quickest of its last three blocks
-of 25 kB or more counts, so one pause does not. No rule changes. The lab's checks count such a block as full, as [changed-tests.md](changed-tests.md#the-inboxs-lanes) says.
+**Fix, in part.** A leader cuts what it has lately executed in a slot, or in a quarter or an eighth of one after one or more lost rounds, and at least 50 kB. The quickest of its last three blocks
+of 25 kB or more counts, so one pause does not. No rule changes.
 
 Seven validators were simulated on processors 20 times slower, with a partition of 10 s at 2,000 transfers a second, on seeds 1 to 3. Without the fix, each run broke promise 5,
-with 22 to 41 s between receipts. With it none did, and the longest gaps, partition included, were 14 to 19 s.
+with 22 to 41 s between receipts. With its first form, which allowed half a slot, none did, and the longest gaps, partition included, were 14 to 19 s.
 
 **Test.** `slow_leaders_cut_blocks_that_can_be_executed_in_time`, in `lab/tests/audits.rs`.
 
-**Cost.** A slow leader pays fewer in a block: those runs paid 14,859, 25,205 and 26,224, for 13,177, 27,084 and 19,656. Where 1 MB takes under 0.5 s, blocks of up to 1 MB are not bound.
+**Cost.** A slow leader pays fewer in a block: those runs paid 14,859, 25,205 and 26,224, for 13,177, 27,084 and 19,656. Those are of the first form too. Where 1 MB takes under 0.5 s, blocks of up to 1 MB are not bound.
 
 **Left.** A leader that has timed no block since its start has no bound. And on processors 40 times slower even a small block is late, seemingly since its job waits for a batch of transfers that takes a second to check.
 The timers have to grow sooner for that, which changes the rules. `known_b59_very_slow_leaders_lose_eight_rounds_in_a_row` shows it.
+
+**Attacked.** The first form came with a check that took a leader's word for when its block was full. An independent attack restored the older check, and found that the fix then broke promises which held without it.
+Seven validators were simulated on processors 12 times slower, at 5,000 transfers a second for 80 s, with seed 1:
+
+| A block may take, if no round was lost | Paid | Broken |
+|---|---|---|
+| Any time, as before the fix | 173,388 | Nothing |
+| Half a slot | 108,887 | `inclusion` and `not_lost` |
+| A slot, as now | 151,610 | Nothing |
+
+`leaders_fill_their_blocks_if_those_can_be_executed_in_time` has a smaller case. No way was found to keep a leader's blocks small for good: one quick block of anyone's, of the least size, ends it.
+
+Two things are left besides. The partition above, on seeds 1 to 11, still breaks promise 5 with seed 9 and `not_lost` with seed 4. Half a slot broke promise 5 with seeds 3 and 9, and `not_lost` with seed 2.
+And where a full block takes over a slot, lasting overload breaks `inclusion` with the bound and without it, since such a block is either lost or not made:
+`known_b59_transfers_wait_for_over_15_slots_behind_blocks_that_are_not_full`.

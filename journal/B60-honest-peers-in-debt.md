@@ -14,3 +14,8 @@ until each colluder's cheap messages had cost as much. A debt that was paid off 
 **Left.** The voter whose share completes a spoilt sum still pays for the search, in the lane of votes.
 And seed 84002966 still breaks `inclusion`. It is late without its siege too, so the inbox is not its cause: a validator restarts and catches up at once, but does not sign again for a minute, while
 two Byzantine validators of seven let a block through every 10 to 15 s. That lies in the rules for starting. `known_b60_a_transfer_waits_for_over_15_slots_while_a_restarted_validator_does_not_vote` shows it.
+
+**Attacked.** The bound for transfers had been raised to 1 s, and an independent attack put 0.5 s back. Seed 97001894 then broke it, with 509 ms. The cause was in [B35](B35-old-certificates-for-free.md)'s turns:
+transfers got one short step after each long check of forgeries. With that mended, the seed stays under 300 ms, and it is in the test.
+`a_debt_is_paid_off_while_its_peer_waits` now looks at what is served, and fails if time pays no debt.
+Then 444 fresh sieges (`--sieges --seeds 5000 --first-seed 99000000`) and 500 fresh scenarios from 99100000 broke no promise.

@@ -813,9 +813,10 @@ certificates has none among 200, so only `no_case_left.rs` shows that way. All s
 
 | Test | Change | Why |
 |---|---|---|
-| The meter's bound on colluders | Forwarded transfers and `Received` are now held to 1 s of colluders' work, and no longer to the 0.5 s of shards | [B50](B50-transfers-make-leaders-deaf.md): they must go after votes, and so after forged certificates. This is weaker for transfers, and the same for all else. The old bound fails in 2 of 635 sieges, with 509 and 517 ms, and in none of [B60](B60-honest-peers-in-debt.md)'s seeds |
+| The meter's bound on colluders | None in the end. Forwarded transfers and `Received` were held to 1 s for a while, and are back at 0.5 s | Second reader: that was weaker, and the check was right. The system was mended, as [B60](B60-honest-peers-in-debt.md) says |
 | `old_certificates.rs`, and `one_upstream_cannot_hold_a_follower_back_with_statuses` | Removed, after they had failed without the fix and passed with it | They went by the clock and took minutes. [B35](B35-old-certificates-for-free.md) names the three that count work in their place |
-| What `inclusion` and `not_lost` count as a full block | Also three quarters of the bound that its honest leader gave in its `proposed` event, taken as at least 50 kB | [B59](B59-blocks-too-large-for-their-leader.md): a slow leader now leaves room on purpose. This takes a node's word, so a wrong bound of 50 kB or more would show only in the waits |
+| What `inclusion` and `not_lost` count as a full block | None in the end. For a while they took a leader's word for its bound | Second reader: that was weaker, and hid that the fix for [B59](B59-blocks-too-large-for-their-leader.md) broke both. The older check is back |
+| The story `backlog` | It goes on for 90 s more, and then everything must be settled | Stricter. It ended with no look at what was unpaid |
 | Findings 18 and 19 of `xtask/refind.toml` | The same two faults, planted in the new code | The lines that they quoted are gone |
 
 ## The story `checkpoints`

@@ -265,6 +265,29 @@ fn slow_leaders_cut_blocks_that_can_be_executed_in_time() {
     assert!(bounded > 0, "no leader was slow");
 }
 
+/// The promises that break while clients keep sending more than processors that are slower by `slowdown` can pay.
+fn broken_in_overload(slowdown: u16, per_second: u32, duration_s: u32) -> Vec<Promise> {
+    let scenario = json!({"validators": 4, "duration_s": duration_s, "drain_s": 4, "network": "world", "second_node": "never",
+        "slowdown": slowdown, "transfer_ns": 1, "load": {"per_second": per_second, "wallets": 3000}});
+    let report = run(&serde_json::from_value(scenario).unwrap(), 1, |_| {});
+    report.violations.iter().map(|it| it.promise).collect()
+}
+
+/// A full block takes these 3 s, which the timer allows. Only full blocks excuse a transfer's wait.
+#[test]
+fn leaders_fill_their_blocks_if_those_can_be_executed_in_time() {
+    assert_eq!(broken_in_overload(12, 6_000, 30), []);
+}
+
+/// A full block takes these 6 s. So it is either lost or not made.
+#[test]
+fn known_b59_transfers_wait_for_over_15_slots_behind_blocks_that_are_not_full() {
+    assert!(
+        broken_in_overload(24, 1_500, 70).contains(&Promise::Inclusion),
+        "B59 is mended: make this an ordinary test, and take it out of the README's known issues"
+    );
+}
+
 /// A batch of transfers takes these a second to check, and a block is made only after it. The timers grow after eight lost rounds.
 #[test]
 fn known_b59_very_slow_leaders_lose_eight_rounds_in_a_row() {

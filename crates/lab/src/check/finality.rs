@@ -8,9 +8,6 @@ use super::{Findings, Promise, Run, Signatures, validity::Room};
 use crate::record::{Block, Fact};
 use crate::scenario::Action;
 
-/// No leader is so slow that it may leave a block less room than this.
-const LEAST_BOUND_BYTES: u32 = 50_000;
-
 /// The blocks that honest nodes reported final.
 pub struct History {
     /// In order, each with when it was first reported. After a fork, the longest branch.
@@ -20,14 +17,12 @@ pub struct History {
     /// Whether some honest node has said that it stopped because of a fork.
     pub(super) halted: bool,
     reported: BTreeSet<Checkpoint>,
-    /// The room that slow leaders left their blocks.
-    bounds: BTreeMap<Checkpoint, u32>,
 }
 
 impl History {
     pub(super) fn new(run: &Run, chain: &Chain) -> Self {
         let mut first_reports = BTreeMap::new();
-        let (mut halted, mut bounds) = (false, BTreeMap::new());
+        let mut halted = false;
         for entry in run.honest_entries() {
             match entry.fact {
                 Fact::Finalized(block) => {
@@ -36,7 +31,6 @@ impl History {
                     *at = entry.at.min(*at);
                 }
                 Fact::Accused { fork, .. } => halted |= fork,
-                Fact::Bounded(block, bytes) => _ = bounds.insert(block, bytes.max(LEAST_BOUND_BYTES)),
                 _ => {}
             }
         }
@@ -54,7 +48,7 @@ impl History {
             }
         }
         blocks.reverse();
-        Self { blocks, fork, halted, reported, bounds }
+        Self { blocks, fork, halted, reported }
     }
 
     /// The block with this checkpoint, if it is one of [`Self::blocks`].
@@ -67,8 +61,7 @@ impl History {
     /// never reported, it is taken to have had all that its beat allows.
     pub(super) fn is_full(&self, chain: &Chain, block: &Block) -> bool {
         let room = Room::after(chain, self.block(block.parent).map(|parent| parent.beat));
-        let bound = self.bounds.get(&block.checkpoint).map_or(usize::MAX, |&bytes| bytes as usize);
-        4 * block.body_bytes as usize >= 3 * room.usual(block.beat).min(bound)
+        4 * block.body_bytes as usize >= 3 * room.usual(block.beat)
     }
 
     /// Whether a block with a finalize certificate is at odds with all that honest nodes reported.
