@@ -19,3 +19,4 @@ two Byzantine validators of seven let a block through every 10 to 15 s. That lie
 transfers got one short step after each long check of forgeries. With that mended, the seed stays under 300 ms, and it is in the test.
 `a_debt_is_paid_off_while_its_peer_waits` now looks at what is served, and fails if time pays no debt.
 Then 444 fresh sieges (`--sieges --seeds 5000 --first-seed 99000000`) and 500 fresh scenarios from 99100000 broke no promise.
+Findings 18 and 19 of `xtask/refind.toml`, planted by hand, were found by 6 and 10 of the first 103 sieges.
