@@ -6,7 +6,7 @@
 //! Each file has two halves, and each half is a copy with its own checksum.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -97,13 +97,13 @@ fn half(chain: ChainId, value: &impl BorshSerialize) -> Vec<u8> {
 
 /// The halves that are whole, or `None` if there is no such file.
 fn read_copies<T: BorshDeserialize>(path: &Path, chain: ChainId) -> Result<Option<Vec<T>>, StoreError> {
-    let bytes = match fs::read(path) {
+    let file = match File::open(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-        bytes => bytes?,
+        file => file?,
     };
-    let (first, second) = bytes.split_at(bytes.len() / 2);
+    let halves = [read_half(&file, 0)?, read_half(&file, 1)?];
     let mut copies = Vec::new();
-    for (sum, mut content) in [first, second].into_iter().filter_map(<[u8]>::split_first_chunk) {
+    for (sum, mut content) in halves.iter().filter_map(|half| half.split_first_chunk()) {
         if *sum == checksum(content).0 {
             match <(u32, ChainId)>::deserialize(&mut content)? {
                 (VERSION, id) if id == chain => copies.push(T::deserialize(&mut content)?),
@@ -113,6 +113,17 @@ fn read_copies<T: BorshDeserialize>(path: &Path, chain: ChainId) -> Result<Optio
         }
     }
     Ok(Some(copies))
+}
+
+/// Nothing, if the disk cannot read it.
+fn read_half(mut file: &File, which: u64) -> Result<Vec<u8>, StoreError> {
+    let length = file.metadata()?.len() / 2;
+    let mut half = vec![0; length as usize];
+    file.seek(SeekFrom::Start(which * length))?;
+    match file.read_exact(&mut half).map_err(StoreError::Io) {
+        Err(error) if error.is_damage() => Ok(Vec::new()),
+        read => read.map(|()| half),
+    }
 }
 
 /// After a power cut, the file has either its old content or the new.

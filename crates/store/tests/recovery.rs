@@ -124,6 +124,31 @@ unsafe extern "C" fn pwrite64(file: i32, buffer: *const u8, bytes: usize, offset
     unsafe { pwritev(file, &[buffer.expose_provenance(), bytes], 1, offset) }
 }
 
+/// A file, and a byte of it that the disk cannot read.
+static UNREADABLE: Mutex<Option<(PathBuf, i64)>> = Mutex::new(None);
+
+/// Takes the place of the C library's.
+#[allow(unsafe_code)]
+#[unsafe(no_mangle)]
+unsafe extern "C" fn read(file: i32, buffer: *mut u8, bytes: usize) -> isize {
+    unsafe extern "C" {
+        fn readv(file: i32, parts: *const [usize; 2], count: i32) -> isize;
+        safe fn lseek(file: i32, offset: i64, whence: i32) -> i64;
+        safe fn __errno_location() -> *mut i32;
+    }
+    const SEEK_CUR: i32 = 1;
+    const EIO: i32 = 5;
+    let unreadable = UNREADABLE.lock().unwrap().clone();
+    if let Some((path, byte)) = unreadable
+        && fs::read_link(format!("/proc/self/fd/{file}")).is_ok_and(|it| it == path)
+        && (0..bytes as i64).contains(&(byte - lseek(file, 0, SEEK_CUR)))
+    {
+        unsafe { *__errno_location() = EIO };
+        return -1;
+    }
+    unsafe { readv(file, &[buffer.expose_provenance(), bytes], 1) }
+}
+
 /// B6. The pages of a failed sync can be read until a reboot, and reach the disk only if they are written again.
 #[test]
 fn what_is_confirmed_after_a_failed_sync_survives_a_reboot() {
@@ -247,6 +272,30 @@ fn a_sound_store_starts_whatever_has_become_of_the_note_of_its_writes() {
         damage(&data.path("confirmed"));
         assert_eq!(data.heights(), (3, Height(3)));
     }
+}
+
+/// B7. A power cut can leave the sector that was being written unreadable.
+#[test]
+fn a_page_of_a_guard_that_cannot_be_read_costs_only_that_copy() {
+    let data = Data::with(2);
+    write(&data.open().unwrap(), |batch| batch.evidence(data.fork(9).into())).unwrap();
+    for (name, byte) in ["confirmed", "evidence"].into_iter().flat_map(|name| [(name, 0), (name, 4_096)]) {
+        fs::remove_dir_all(data.path("store")).unwrap();
+        *UNREADABLE.lock().unwrap() = Some((data.path(name), byte));
+        let store = data.open().unwrap();
+        assert_eq!((store.confirmed_height(), store.evidence().unwrap()), (Height(2), Some(data.fork(9))));
+    }
+}
+
+/// B7. A node has run on a new store for a moment, and then a copy of its old one is put back, which has rotted.
+#[test]
+fn the_note_of_another_store_does_not_let_confirmed_writes_pass_for_torn() {
+    let data = Data::with(3);
+    fs::rename(data.path("store"), data.path("old")).unwrap();
+    data.commit(0..0);
+    fs::remove_dir_all(data.path("store")).unwrap();
+    fs::rename(data.path("old"), data.path("store")).unwrap();
+    data.assert_refused(&data.journal(), [8 * batch_starts(&fs::read(data.journal()).unwrap())[3]]);
 }
 
 /// B7.

@@ -145,8 +145,7 @@ pub fn files_under(folder: &Path) -> Vec<PathBuf> {
     paths.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
 }
 
-/// Copies a folder's files into another, over any of the same names. Not by `cp`: for a moment, a child process
-/// holds the locks of every test's store.
+/// Copies a folder's files into another, over any of the same names.
 pub fn copy(from: &Path, to: &Path) {
     fs::create_dir_all(to).unwrap();
     for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
