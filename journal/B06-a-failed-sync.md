@@ -12,3 +12,6 @@ The signing record does not have the fault, by a reading of its code. It writes 
 **Test.** `what_is_confirmed_after_a_failed_sync_survives_a_reboot`, in the store's `recovery` tests, zeroes whatever of such a batch was not written again. The script does it on a real ext4, as root.
 
 **Cost.** A start reads each journal whole, up to about 70 MB at a time, and takes about ten more syncs.
+
+**Attacked.** An independent attack ended 173 lives of an archive under load by a kill, ENOSPC or EIO. The program of 1f00fe2 ran 34 of them, on the same store, in between the others.
+It also ended 142 lives of a store alone just after a journal was sealed, and aimed a second fault at the next start. No store was refused or went back. No power was cut.

@@ -22,3 +22,13 @@ It said that its store was damaged and stopped 2,881 times, and said so and fail
 **Cost.** Two syncs for each write to the store, for one. A validator among four made six for each block, for three, and each new one took 0.2 to 0.6 ms on that disk. If the blocks that a node reported are lost everywhere, it takes no transfers until the chain is that high again, or `data/confirmed` is removed.
 
 **What failed.** Refusing a journal only when a whole batch follows the break. Rot in the last batch then passes for a torn write, and a block's body can imitate a batch.
+
+**Attacked.** An independent attack found no wrong answer, and five gaps, which are closed:
+
+- The guides moved and backed up only `data/store`. If that was damaged, or lacked the evidence, the halt stayed behind. They now name `data/evidence`, and the error for a damaged store says which folder to move.
+- One unreadable page of a guard failed every start, though its other copy was whole: `a_page_of_a_guard_that_cannot_be_read_...`.
+- A `confirmed` that was behind the journal, as when a copy is put back after a new store has run, let rot pass for a torn write. Such a note now says nothing: `the_note_of_another_store_...`.
+- A node that was level with its peers, and below the height in `confirmed`, gave as its reason only that it had "reached round 9 of 9". Its status and its log now name the height, and what to do.
+- The test in the node's `cluster` passed without the guard, since [B18](B18-nodes-without-stores.md)'s rule holds that node back too. `a_node_that_is_level_and_below_what_it_once_reported_...` does not.
+
+The checks of the trees' seals come after fjall has opened the store. So a store that only they refuse may have been flushed or cut.

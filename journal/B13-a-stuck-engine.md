@@ -9,3 +9,8 @@
 **Test.** `the_engine_goes_on_flushing_after_a_busy_spell`, in the store's `strain`, holds the worker in a sync and counts the writes that get through.
 
 **Cost.** During a long compaction, writes may wait. A node that is level needs about 20 s to make 50.
+
+**Attacked.** An independent attack found that **the fix hung a node after a plain kill.** If the kill came between a large snapshot and its flush, the start found that memtable full.
+fjall asks for a flush only on a write to that tree, but writes to any tree counted. So the 51st waited for good, with `/health` at 200, and a restart changed nothing.
+`blackbox/disk/kill_before_flush.py` showed it on a real node, which stopped after 24 blocks. Now only writes to a tree count for it, and each of those has asked.
+The test is `a_start_that_finds_a_memtable_full_...`, in `strain`.

@@ -9,3 +9,5 @@
 **Test.** `a_reader_does_not_take_a_write_under_way_for_damage`, in the store's `strain`. The bug was a race, so the test may miss it on one core.
 
 **Cost.** None that was measured.
+
+**Attacked.** An independent attack read the shared snapshot against fjall's flushes and its collection of old versions, and found nothing.

@@ -10,3 +10,5 @@ and any client could then stop a validator at will by asking for one old block.
 **Test.** `a_node_that_has_read_damage_says_so_and_is_neither_healthy_nor_ready`, in the node's `api`.
 
 **Cost.** A load balancer drops a node for one bad block. After a restart the node looks healthy until it reads the damage again.
+
+**Attacked.** An independent attack looked for a request that makes a sound store seem damaged, beside pruning, snapshots and fetched bodies. By a reading of the code there is none.

@@ -12,3 +12,5 @@
 `known_b16_a_store_from_an_earlier_release_gives_the_disk_back_late` shows that.
 
 **Cost.** One more read for a block's nonces.
+
+**Attacked.** An independent attack ran both tests three times on one busy core, and they gave the same result each time.

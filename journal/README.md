@@ -171,3 +171,4 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B60](B60-honest-peers-in-debt.md) | Honest peers fell into debt, and waited behind colluders | In part |
 | [B104](B104-one-answer-ends-the-sdk.md) | One short answer from any node ended the process of the SDK or the watcher | Fixed |
 | [B108](B108-an-archive-that-asks-for-too-much.md) | An archive that follows could stay in `catching_up`, asking for pruned bodies | Fixed |
+| [B112](B112-a-crowded-key-in-the-index.md) | Senders could crowd one key of the index of nonces, so that one request read many blocks | Fixed |

@@ -916,3 +916,7 @@ But `culprits` had come to pass without [its fix](B20-a-stray-block-hides-a-fork
 |---|---|---|
 | The same two in `sync/checkpoint.rs`, and `away_since` in `sync/passed.rs` | The follower's clock starts before the upstream's last block, and not after it. Their durations and assertions are the same | They wanted a follower to answer after one step to a block from before its start, which is [B19](B19-a-follower-in-the-past.md) |
 | Two in `forks/main.rs`, of a record that is behind and of an empty disk | They read the same reason for waiting from the status, and no longer from the phase | They wanted a validator to answer clients though no quorum of stores had answered it, which is [B18](B18-nodes-without-stores.md) |
+## The store's guards (B6 to B8, B12 to B16), read by someone else
+
+No older test's expectations, limits or scenario changed. In the store's `faults` and `journal`, two helpers moved to `common`, and a folder is copied without `cp`. Both are as strict as they were.
+The reason for the copy was that a child process shares the lock of another test's store for a moment. `faults` still starts such children, so the store now unlocks its folder when it closes.

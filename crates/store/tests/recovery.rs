@@ -226,7 +226,7 @@ fn a_torn_write_that_was_never_confirmed_needs_no_operator_whatever_its_body_hol
     }
 }
 
-/// B7 and B12. A sealed journal is removed within moments, so no whole batch need come before the last write.
+/// B7 and B12. A sealed journal can go within moments, so no whole batch need come before the last write.
 #[test]
 fn the_first_write_of_a_journal_is_cut_off_only_if_it_was_never_confirmed() {
     let data = Data::with(3);
