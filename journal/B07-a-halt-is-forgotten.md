@@ -7,7 +7,7 @@
 **Fix.** Two files lie beside the store, so that they outlast it (`store/src/guards.rs`). Each holds two copies with checksums.
 
 - `data/evidence` is synced before the store's own copy. A start joins the two, and refuses to go on if both of the file's copies are damaged.
-- `data/confirmed` is synced after each write, before anyone can read that write. It names the write, and the highest block that was ever applied.
+- `data/confirmed` is written after each write, before anyone can read that write, and [synced at once beside the next](B64-two-syncs-on-slow-disks.md). It names the write, and the highest block that was ever applied.
 - A journal that breaks within the confirmed writes is refused before fjall sees it, so nothing is changed. That includes the very last batch.
 - A store that is whole but behind, such as an old copy, a journal that just ends or a new store, starts. The node logs a warning, and is `catching_up` until it has that height again, whatever its peers say.
 

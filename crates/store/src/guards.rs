@@ -9,6 +9,7 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::thread::{self, JoinHandle};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tessel_protocol::{Chain, ChainId, Evidence, Hash, Height, Verified, encode};
@@ -35,6 +36,7 @@ pub(crate) struct Confirmed {
     file: File,
     chain: ChainId,
     progress: Progress,
+    syncing: Option<JoinHandle<io::Result<()>>>,
 }
 
 impl Confirmed {
@@ -48,14 +50,21 @@ impl Confirmed {
     pub fn create(folder: &Path, chain: ChainId, seal: u64, height: Height) -> io::Result<Self> {
         let progress = Progress { count: 0, seal, height };
         let file = replace(&folder.join("confirmed"), &half(chain, &progress).repeat(2))?;
-        Ok(Self { file, chain, progress })
+        Ok(Self { file, chain, progress, syncing: None })
     }
 
+    /// Notes a write that has been synced. The note's own sync overlaps the next write, since on a slow disk two in a row
+    /// cost rounds. So a power cut may leave the file one write behind, though never ahead.
     pub fn advance(&mut self, seal: u64, applied: Height) -> io::Result<()> {
+        if let Some(syncing) = self.syncing.take() {
+            syncing.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+        }
         let next =
             Progress { count: self.progress.count + 1, seal, height: self.progress.height.max(applied) };
         self.file.write_all_at(&half(self.chain, &next), next.count % 2 * PAGE_BYTES as u64)?;
-        self.file.sync_data()?;
+        let file = self.file.try_clone()?;
+        self.syncing =
+            Some(thread::Builder::new().name("confirming".into()).spawn(move || file.sync_data())?);
         self.progress = next;
         Ok(())
     }

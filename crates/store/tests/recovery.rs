@@ -7,6 +7,7 @@ use std::fs;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
+use std::thread::{self, ThreadId};
 
 use common::{Block, World, batch_starts, copy, files_under, write};
 use tempfile::TempDir;
@@ -150,6 +151,35 @@ unsafe extern "C" fn read(file: i32, buffer: *mut u8, bytes: usize) -> isize {
 }
 
 /// B6. The pages of a failed sync can be read until a reboot, and reach the disk only if they are written again.
+/// The files whose data has been synced, and by whom.
+static SYNCED: Mutex<Vec<(PathBuf, ThreadId)>> = Mutex::new(Vec::new());
+
+#[allow(unsafe_code)]
+#[unsafe(no_mangle)]
+extern "C" fn fdatasync(file: i32) -> i32 {
+    unsafe extern "C" {
+        safe fn fsync(file: i32) -> i32;
+    }
+    let path = fs::read_link(format!("/proc/self/fd/{file}")).unwrap();
+    SYNCED.lock().unwrap().push((path, thread::current().id()));
+    fsync(file)
+}
+
+/// B64. On a slow disk, a second sync in a row costs rounds.
+#[test]
+fn a_write_waits_for_one_sync_and_its_note_is_synced_meanwhile() {
+    let data = Data::with(0);
+    let store = data.open().unwrap();
+    let syncs = |is_wanted: &dyn Fn(&Path, ThreadId) -> bool| {
+        SYNCED.lock().unwrap().iter().filter(|(path, by)| is_wanted(path, *by)).count()
+    };
+    let own = || syncs(&|_, by| by == thread::current().id());
+    let before = own();
+    data.blocks[..4].iter().for_each(|block| write(&store, |batch| block.store(batch)).unwrap());
+    assert_eq!(own() - before, 4);
+    assert!(syncs(&|path, _| path == data.path("confirmed")) >= 3);
+}
+
 #[test]
 fn what_is_confirmed_after_a_failed_sync_survives_a_reboot() {
     let data = Data::with(2);
