@@ -920,3 +920,9 @@ But `culprits` had come to pass without [its fix](B20-a-stray-block-hides-a-fork
 
 No older test's expectations, limits or scenario changed. In the store's `faults` and `journal`, two helpers moved to `common`, and a folder is copied without `cp`. Both are as strict as they were.
 The reason for the copy was that a child process shares the lock of another test's store for a moment. `faults` still starts such children, so the store now unlocks its folder when it closes.
+
+## The storm's end (B18, B19)
+
+| Test | Change | Why |
+|---|---|---|
+| `storm.rs` | On the chain that stands still, a node must be level, and a validator signing, as before. If it then says that it cannot know whether it is current, for a reason that is true, one more block is made final, and it must be running. Seeds, faults and the deadline are the same | It demanded answers from a follower whose upstreams might all be cut off, and from a validator below a justified block that might be final |

@@ -1,5 +1,6 @@
 //! A validator or follower with a slow disk, workers that finish in any order, and power cuts at any write.
-//! It starts late or from a checkpoint. Once the chain stands still and needs it, it must be level and running.
+//! It starts late or from a checkpoint. Once the chain stands still and needs it, it must be level and signing.
+//! It must answer clients too, then or, if it cannot know that it is current, after one more final block.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -15,7 +16,7 @@ use tessel_protocol::fixture::{self, Credulous};
 use tessel_protocol::{Account, Address, Chain, Genesis, Header, Height, Marks, SignedTransfer, Slot};
 use tessel_protocol::{Certificate, Signature, Signers, Time, Transfer, ValidatorId, Vote, WalletSignature};
 use tessel_replica::{Best, Input, Job, Limits, Machine, Message, Output, PeerStatus, Phase, Recipients};
-use tessel_replica::{Replica, Request, Role, Settings, Setup, serve};
+use tessel_replica::{Doubt, Replica, Request, Role, Settings, Setup, serve};
 use tessel_signer::{MemoryMedium, Signer};
 use tessel_store::{Batch, Change, Engine, Key, MemoryEngine, Order, Store, StoreError};
 
@@ -94,6 +95,19 @@ fn draw_blocks(chain: &Chain, genesis: &State, length: u32, rng: &mut SmallRng) 
     blocks
 }
 
+/// An empty block, which is made at `now` and is final at once.
+fn block_after(chain: &Chain, parent: &Block, now: Time) -> Block {
+    let round = chain.slot_at(now) + 1;
+    let executed = Draft::new(&parent.executed.state, chain, round).finish();
+    let header = Header {
+        transfers_root: executed.transfers.root(),
+        state: executed.state.summary(),
+        parent_certificate: Some(quorum(chain, parent.header.link())),
+        ..fixture::header(chain, Some(&parent.header), round.0)
+    };
+    Block { header: header.into(), body: Bytes::new(), executed, finalized: true }
+}
+
 fn publish(store: &Store, chain: &Chain, limits: Limits, blocks: &[Block], keep: Option<u32>) {
     let (last, mut batch) = (blocks.last().unwrap(), Batch::default());
     let finalize = last.finalized.then(|| Vote::Finalize { target: last.header.checkpoint() });
@@ -139,7 +153,7 @@ fn run(seed: u64, is_long: bool, is_late: bool, seen: &mut BTreeMap<&'static str
         _ => (least + rng.random_range(0..8)).min(most),
     });
     let length = if is_long { rng.random_range(1_100..2_600) } else { rng.random_range(2..120) };
-    let blocks = draw_blocks(&chain, &genesis, length, rng);
+    let mut blocks = draw_blocks(&chain, &genesis, length, rng);
     let keep_bodies = [None, Some(2), Some(20), Some(86_400)][rng.random_range(0..4)];
     let is_validator = rng.random_ratio(3, 4);
     let keeps = [None, rng.random::<bool>().then_some(3), rng.random::<bool>().then_some(3)];
@@ -162,9 +176,9 @@ fn run(seed: u64, is_long: bool, is_late: bool, seen: &mut BTreeMap<&'static str
     let (trusts, mut life) = (rng.random_ratio(1, 3), None::<(Replica, Store)>);
     let (mut agenda, mut saving) = (BTreeMap::<Time, Vec<Due>>::new(), None);
     let (mut reported, mut kept, mut away, mut deaf_to_bodies) = (0, BTreeSet::new(), [false; 3], false);
-    let last_final = blocks.iter().rposition(|it| it.finalized).map_or(0, |it| it as u32 + 1);
+    let mut last_final = blocks.iter().rposition(|it| it.finalized).map_or(0, |it| it as u32 + 1);
     let mut turn = now;
-    let mut finished = None;
+    let (mut finished, mut in_doubt_since) = (None, None);
     while finished.is_none_or(|at| now < at) {
         let stormy = now < calm;
         while published < blocks.len() && chain.time_of(blocks[published].header.beat) <= now {
@@ -307,12 +321,18 @@ fn run(seed: u64, is_long: bool, is_late: bool, seen: &mut BTreeMap<&'static str
         let status = replica.status();
         let has_all_on_offer =
             || peers.iter().all(|it| it.history_start().unwrap() >= store.history_start().unwrap());
-        if !stormy
-            && status.height.0 == last_final
-            && status.phase == Phase::Running
-            && (!is_late || has_all_on_offer())
-        {
-            finished.get_or_insert(now + 100);
+        if !stormy && status.height.0 == last_final && (!is_late || has_all_on_offer()) {
+            let cannot_know = match status.doubt {
+                Some(Doubt::Undecided) => last_final < length && status.wait.is_none(),
+                Some(Doubt::Standstill | Doubt::OldBlocks) => blocks.len() == length as usize,
+                _ => false,
+            };
+            if status.phase == Phase::Running {
+                finished.get_or_insert(now + 100);
+            } else if cannot_know && now >= *in_doubt_since.get_or_insert(now) + 12_000 {
+                blocks.push(block_after(&chain, &blocks[length as usize - 1], now));
+                last_final = length + 1;
+            }
         }
         assert!(
             now < calm + 2_000_000,
