@@ -172,3 +172,4 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B104](B104-one-answer-ends-the-sdk.md) | One short answer from any node ended the process of the SDK or the watcher | Fixed |
 | [B108](B108-an-archive-that-asks-for-too-much.md) | An archive that follows could stay in `catching_up`, asking for pruned bodies | Fixed |
 | [B112](B112-a-crowded-key-in-the-index.md) | Senders could crowd one key of the index of nonces, so that one request read many blocks | Fixed |
+| [B113](B113-a-lone-validator-after-a-clean-stop.md) | After a clean stop, a lone validator can take its own store for one that is behind, and wait | Open |
