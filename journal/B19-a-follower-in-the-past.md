@@ -11,6 +11,7 @@ a final block that by its clock was made after its start, or else all must have 
 **What was not enough.** Waiting a slot for the other upstreams fails if the one that is well is paused for longer. The clock alone fails when a restored machine's clock is old too.
 
 **Left.** A follower with a lying upstream, and none that is well, can be shown old blocks as new. Only its clock could tell, and a follower whose clock was ahead would then never start.
+`known_b19_upstreams_that_keep_showing_old_blocks_are_believed_in_the_end` shows it.
 
 **Tests.** `sync`'s `upstreams`, and the model `Upstreams`. On real nodes, `blackbox/edges/follower_answers_from_the_past.py` and the story `stale_upstream`.
 

@@ -1,9 +1,9 @@
-# B64. With syncs of 0.5 s and a third down, finality stops for over five slots
+# B64. With syncs of 0.5 s and a third down, finality stopped for over five slots
 
 **Seen.** In `starved`, at c8dd121, nothing was final for 32.9 s, with the cores 62% idle. That story held at 1f00fe2. Leaders proposed one to two seconds
 into their rounds, and round after round was skipped until the timers had grown.
 
-**Cause.** [B7](B07-a-halt-is-forgotten.md)'s fix syncs `data/confirmed` after each write to the store, so a write takes 1 s on such a disk, for 0.5 s.
+**Cause.** [B7](B07-a-halt-is-forgotten.md)'s fix synced `data/confirmed` after each write to the store, so a write took 1 s on such a disk, for 0.5 s.
 That part of the story was played alone, for 60 s at 50 transfers a second. These are the longest times with nothing final, in one run of each seed.
 
 | | Seed 1 | Seed 2 | Seed 3 |
@@ -12,4 +12,10 @@ That part of the story was played alone, for 60 s at 50 transfers a second. Thes
 | c8dd121 | 22.7 s | 23.2 s | 12.2 s |
 | c8dd121, with that one file's syncs not slowed | 8.2 s | 10.7 s | 11.0 s |
 
-**Open.** `blackbox/stress/run starved` shows it, though not in every run.
+**Fix.** The note is still written before anyone can read the write, but a thread syncs it while the next write goes on. That write then waits for it, and fails if it failed.
+The same three seeds had 14.4, 15.0 and 13.3 s, on a machine that was busy with other work.
+
+**Test.** `a_write_waits_for_one_sync_and_its_note_is_synced_meanwhile`, in the store's `recovery`, counts the syncs. `blackbox/stress/run starved` first showed it.
+
+**Cost.** A power cut can leave the note one write behind. If that very write then rots too, it is taken for a torn one, cut off and saved, and fetched again.
+The node [does not answer from below it](B18-nodes-without-stores.md), and evidence has its own file.

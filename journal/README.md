@@ -149,7 +149,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B15](B15-healthy-with-damage.md) | A node that had read damage ran on, with `/health` at 200 | Fixed |
 | [B16](B16-pruned-bodies-stay.md) | Pruned bodies took up to five times the documented room | In part |
 | [B18](B18-nodes-without-stores.md) | Nodes without stores believed each other, and answered from the genesis | Fixed |
-| [B19](B19-a-follower-in-the-past.md) | A follower with an empty or old disk answered from the past, on one upstream's word | Fixed |
+| [B19](B19-a-follower-in-the-past.md) | A follower with an empty or old disk answered from the past, on one upstream's word | In part |
 | [B20](B20-a-stray-block-hides-a-fork.md) | A stray later block hid a fork from two connected honest validators | Fixed |
 | [B31](B31-a-lost-block-after-eight-skips.md) | A power cut after eight skipped rounds stopped the chain for ever | Fixed |
 | [B32](B32-a-starter-lacks-its-peers-head.md) | A needed starter never fetched its peers' head, so the chain stopped | Fixed |
@@ -166,7 +166,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B58](B58-twenty-minutes-behind.md) | Needed validators that are 20 minutes behind are late on slow links and crowded hosts | Open |
 | [B61](B61-colluders-on-slow-links.md) | With a Byzantine third on slow links, many recoveries are late, some by minutes | Open |
 | [B63](B63-a-crowded-return.md) | With 1,200 processes on one crowded machine, finality takes 36 s to resume as a third return | Open |
-| [B64](B64-two-syncs-on-slow-disks.md) | With syncs of 0.5 s and a third down, the store's second sync stops finality for up to 33 s | Open |
+| [B64](B64-two-syncs-on-slow-disks.md) | With syncs of 0.5 s and a third down, the store's second sync stopped finality for up to 33 s | Fixed |
 | [B59](B59-blocks-too-large-for-their-leader.md) | A slow leader cut blocks that could not be made or executed in time | In part |
 | [B60](B60-honest-peers-in-debt.md) | Honest peers fell into debt, and waited behind colluders | In part |
 | [B104](B104-one-answer-ends-the-sdk.md) | One short answer from any node ended the process of the SDK or the watcher | Fixed |

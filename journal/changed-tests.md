@@ -786,7 +786,8 @@ A second reader **accepts it** as at least as strict. It still needs a skip with
 | `sdk/test/liars.test.ts`, "the requests of a turn share one deadline", again | A real server takes 600 ms of the mocked clock for each request, in place of the stand-in for `fetch`. The deadline and the error are the same | The SDK no longer uses `fetch` ([B104](B104-one-answer-ends-the-sdk.md)) |
 | `sdk/test/drip.test.ts`, "a deadline holds even if fetch forgets its signal" | Replaced by six that see a real connection close | The same |
 
-**A second reader** found the first four as strict as before. The freeze is still the command's own, since the test only mines, and the fork's assertions are unchanged. The last two are that reader's own.
+**A second reader** found the first four as strict as before. The freeze is still the command's own, since the test only mines, and the fork's assertions are unchanged. The last two are that reader's own, and a third accepts them: a real socket is the stricter test.
+
 ## An archive that passed over more than was pruned
 
 | Test | Change | Why |
@@ -860,7 +861,7 @@ These are the changes to `blackbox` from 2c0109d to 0e636e9. PROMISES.md is unto
 
 ## After the third run of the promises
 
-These have had no second reader yet. That run's verdicts stay as they were.
+That run's verdicts stay as they were. A second reader accepts all three: the first asks as much of what is signed and said, and the others only mend the check itself.
 
 | Test | Change | Why |
 |---|---|---|
@@ -895,20 +896,23 @@ These have had no second reader yet. That run's verdicts stay as they were.
 | Two in `restarts/left_open.rs`, and `signer_init_lets_a_wiped_validator_end_a_stall` | They see that the validator has resumed by its event and by its reason for waiting, and no longer by its phase | A validator that signs in a stall may still not answer clients |
 | `a_validator_that_fetches_at_half_its_thin_link_does_not_overflow_it` | 100 transfers a second, for 20. Its limits, seed and expectations are the same | It needs the validator to take a snapshot. At 20 a second the bodies come with their headers, and it took one only when [a fault](B32-a-starter-lacks-its-peers-head.md) had dropped some: on 4 of 8 seeds at 1f00fe2. Now it does on 8 of 8 |
 
+A second reader **accepts these.** The transcripts keep their outputs, and `l03_lost_block.txt` has the case that they gave up. The event of resuming is what the three tests of restarts were about. The thin link's test
+needs a snapshot in order to say anything, and still demands one. Two changes were not listed, and weaken nothing: B53's reproducer became an expected failure, and a call in `acting.rs` has a new argument.
+But `culprits` had come to pass without [its fix](B20-a-stray-block-hides-a-fork.md), and has two more cases.
+
 ## Cancelling in a new journal (B17)
 
 | Test | Change | Why |
 |---|---|---|
 | `sdk/test/withdrawals.test.ts`, "an order that the wallet cannot pay holds up no other" | Its queue has `validSlots: 5`, for 30. What it asserts is the same | Time. `cancel` now waits that long in a new journal too. |
 
+A second reader accepts it: it is a setting of the queue, and no limit of the test.
+
 ## The record of version 4
 
 | Test | Change | Second reader |
 |---|---|---|
 | `a_record_of_version_4_is_read` | Its record also holds its last vote, so that a test of copies can share it | As strict: the assertion is the same |
-A second reader **accepts these.** The transcripts keep their outputs, and `l03_lost_block.txt` has the case that they gave up. The event of resuming is what the three tests of restarts were about. The thin link's test
-needs a snapshot in order to say anything, and still demands one. Two changes were not listed, and weaken nothing: B53's reproducer became an expected failure, and a call in `acting.rs` has a new argument.
-But `culprits` had come to pass without [its fix](B20-a-stray-block-hides-a-fork.md), and has two more cases.
 
 ## Nodes that may not answer yet (B18, B19)
 
@@ -916,6 +920,9 @@ But `culprits` had come to pass without [its fix](B20-a-stray-block-hides-a-fork
 |---|---|---|
 | The same two in `sync/checkpoint.rs`, and `away_since` in `sync/passed.rs` | The follower's clock starts before the upstream's last block, and not after it. Their durations and assertions are the same | They wanted a follower to answer after one step to a block from before its start, which is [B19](B19-a-follower-in-the-past.md) |
 | Two in `forks/main.rs`, of a record that is behind and of an empty disk | They read the same reason for waiting from the status, and no longer from the phase | They wanted a validator to answer clients though no quorum of stores had answered it, which is [B18](B18-nodes-without-stores.md) |
+
+A second reader accepts both: each asserts what it did, but for the answer that was the bug.
+
 ## The store's guards (B6 to B8, B12 to B16), read by someone else
 
 No older test's expectations, limits or scenario changed. In the store's `faults` and `journal`, two helpers moved to `common`, and a folder is copied without `cp`. Both are as strict as they were.

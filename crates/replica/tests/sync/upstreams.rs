@@ -22,8 +22,12 @@ const SILENT_AT_FIRST: Upstream = |slot| (slot > PAST + 3).then_some(slot);
 /// It shows the first blocks one by one, as if they were new.
 const REPLAYING: Upstream = |slot| Some(slot - PAST);
 
-/// Fails if the follower ever answers from the past. Returns its doubt at the end.
 fn doubt_with(upstreams: &[Upstream], clock_ahead_slots: i64) -> Option<Doubt> {
+    follow(upstreams, clock_ahead_slots).unwrap_or_else(|height| panic!("it answers at height {height}"))
+}
+
+/// Returns the follower's doubt at the end, or the height from which it answered if that is in the past.
+fn follow(upstreams: &[Upstream], clock_ahead_slots: i64) -> Result<Option<Doubt>, u32> {
     let history = History::new(Limits::default(), PAST + SLOTS, |_| true);
     let stores =
         Vec::from_iter(upstreams.iter().map(|_| History { blocks: Vec::new(), ..history.clone() }.store()));
@@ -41,13 +45,14 @@ fn doubt_with(upstreams: &[Upstream], clock_ahead_slots: i64) -> Option<Doubt> {
                 upstreams[usize::from(peer)](slot)?;
                 history.answer(&stores[usize::from(peer)], request)
             });
-            let (phase, height) = (follower.replica.status().phase, follower.height());
-            assert!(phase.refusal().is_some() || height >= PAST, "it is {phase:?} at height {height}");
+            if follower.replica.status().phase.refusal().is_none() && follower.height() < PAST {
+                return Err(follower.height());
+            }
         }
     }
     let status = follower.replica.status();
     assert_eq!(status.doubt.is_some(), status.phase.refusal().is_some());
-    status.doubt
+    Ok(status.doubt)
 }
 
 #[test]
@@ -76,4 +81,11 @@ fn an_upstream_that_is_cut_off_does_not_vouch_by_gaining_old_blocks() {
 fn a_wrong_clock_neither_vouches_for_one_that_is_cut_off_nor_matters_if_all_answer() {
     assert_eq!(doubt_with(&[CUT_OFF, DEAD], -i64::from(PAST)), Some(Doubt::Standstill));
     assert_eq!(doubt_with(&[CUT_OFF, WELL], 1_000), None);
+}
+
+/// A follower whose clock is ahead sees just the same of upstreams that are well.
+#[test]
+fn known_b19_upstreams_that_keep_showing_old_blocks_are_believed_in_the_end() {
+    let mended = "B19 is mended: make this an ordinary test, and take it out of the README's known issues";
+    assert!(follow(&[REPLAYING], 0).is_err(), "{mended}");
 }
