@@ -20,7 +20,7 @@ archive is still on its way down is lost.
 but the range that is logged is then wider than what nobody has. Their nonces cannot be counted across the gap, and no message says what a peer holds, so finding them would take a request for each
 height to each peer. Both need new messages. `known_b10_bodies_before_one_that_nobody_has_are_not_fetched` shows it.
 
-**Attacked.** An independent attack turned a pruned store on a real disk into an archive, under load, with kills on its way down and a second snapshot in the middle. Five runs ended with every body that was sampled, and found each of about 2,900 sampled transfers by its id. Two others stalled, which led to [B108](B108-an-archive-that-asks-for-too-much.md).
+**Attacked.** An independent attack turned a pruned store on a real disk into an archive, under load, with kills on its way down and a second snapshot in the middle. Five runs ended with every body that was sampled, and found each of about 2,900 sampled transfers by its id. Two others stalled, which led to [B67](B67-an-archive-that-asks-for-too-much.md).
 It did find a race. The index's floor fell only after the write that went below it, so a compaction in between could drop that write's entries, and the archive would never find those transfers by their ids.
 The floor now falls first: `a_compaction_keeps_the_entries_of_a_write_that_lowers_the_floor_and_has_yet_to_return` failed without that. `a_second_snapshot_on_its_way_back_costs_it_no_body` is new, and found nothing.
 An upstream that drips bodies can keep a follower in `catching_up` for 150 slots with each. That was only read, and left: by silence it could already keep the follower from its snapshot.

@@ -17,5 +17,5 @@ The relayer already asked through the SDK. A node can still pad the proofs of ol
 
 **Cost.** One more request to each node every second. A freeze comes up to two seconds later, or 30 s if its only proof has over 24 descendants.
 
-**Attacked.** An independent attack still ended the watcher, with one answer of under 100 bytes: [B104](B104-one-answer-ends-the-sdk.md), now mended. The watcher keeps only its first evidence and a block's shortest proof,
+**Attacked.** An independent attack still ended the watcher, with one answer of under 100 bytes: [B66](B66-one-answer-ends-the-sdk.md), now mended. The watcher keeps only its first evidence and a block's shortest proof,
 so one that the SDK takes and the contract refuses would disarm it. A comparison of the two, by reading, found none.

@@ -104,59 +104,57 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 
 | | What went wrong | State |
 |---|---|---|
-| [B9](B09-an-archive-forgets.md) | An archive with a new `config.toml` pruned its history | Fixed |
-| [B11](B11-saving-replaces-a-key.md) | Saving a receipt, a proof or an export replaced a key file | Fixed |
-| [B34](B34-evidence-that-takes-memory.md) | Anyone could make a node take 840 MB by handing in "evidence" | Fixed |
-| [B21](B21-hostile-nodes-crash-the-watcher.md) | Hostile nodes crashed the bridge's watcher, and a forked deposit was minted | Fixed |
-| [B22](B22-a-blind-watcher.md) | A watcher whose URL ended in `/` saw nothing, and did not say so | Fixed |
-| [B23](B23-a-freeze-taken-back.md) | The watcher ended on a freeze that a reorganization then took back | Fixed |
-| [B24](B24-check-of-another-contract.md) | `bridge check` passed though `BRIDGE` was another contract | Fixed |
-| [B33](B33-a-dripped-answer.md) | One node that never ended its answer stopped the SDK's feed, and hid `Forked` | Fixed |
-| [B30](B30-spellings-in-the-black-box.md) | The black box's verifier accepted spellings that the format forbids | Fixed |
-| [B10](B10-an-archive-passes-over-bodies.md) | An archive passed over bodies that its upstream still served | In part |
 | [B1](B01-a-third-of-old-disks.md) | A third of old disks forked the chain, and receipts were lost | In part |
 | [B2](B02-one-old-disk.md) | One old disk signed conflicting votes | In part |
 | [B3](B03-skip-votes-leave-no-mark.md) | A peer that had lost its store misled a validator with an empty disk | Fixed |
 | [B4](B04-a-move-leaves-a-record.md) | A move left behind an old record that counted as healthy | Fixed |
 | [B5](B05-killed-as-it-retires.md) | A copy that was killed as it found that its key runs twice signed again | Fixed |
-| [B62](B62-a-third-of-empty-disks.md) | A third of empty disks stall the chain until an operator acts | Open |
-| [B35](B35-old-certificates-for-free.md) | Old certificates kept the core thread on a slow disk for free, so nobody was paid | Fixed |
-| [B50](B50-transfers-make-leaders-deaf.md) | A burst of transfers made coming leaders deaf, and nothing was final | Fixed |
-| [B51](B51-forwarding-in-a-stall.md) | After a stall, the nodes' own forwarding kept finality stopped | Fixed |
-| [B17](B17-paid-twice-after-a-restore.md) | After a restore, a withdrawal was paid twice, or paid and refunded | In part |
-| [B25](B25-an-order-that-was-not-there.md) | An order of which `cancel` said that there was none was paid later | Fixed |
-| [B26](B26-not-paid-yet-after-paying.md) | `withdraw.js` exited 1 after it had paid | Fixed |
-| [B36](B36-a-long-stretch-without-finality.md) | A long stretch without finality blocked the withdrawal queue, and still slows and at last ends feeds | In part |
-| [B43](B43-send-on-a-pruned-node.md) | `send` never ended for a replaced transfer, on a node that had pruned | Fixed |
-| [B44](B44-a-queue-that-waits-in-silence.md) | The withdrawal queue waited for ever, and did not say why | Fixed |
-| [B39](B39-a-silent-name.md) | One upstream with silent name servers hung a follower's API | Fixed |
-| [B28](B28-ready-with-a-slow-clock.md) | `/ready` was a 200 on a node that was cut off, if its clock was behind | Fixed |
-| [B93](B93-room-that-a-body-never-uses.md) | A request was given up to twice the room that it announced, and could be told `busy` for that | Fixed |
-| [B38](B38-dead-neighbours.md) | Machines that were switched off on the subnet blocked the sending thread, and stopped finality | Fixed |
-| [B49](B49-replays-after-a-restart.md) | After a restart the newest datagrams could be replayed, and used up their sender's budget | Fixed |
-| [B27](B27-a-wrong-url.md) | A wrong URL read as "holds 0 units", or "no evidence" | Fixed |
-| [B29](B29-founders-addresses.md) | Two founders could change the others' lines in `peers.txt` | Fixed |
-| [B45](B45-a-made-up-nonce.md) | One liar kept `tessel send` from paying | Fixed |
-| [B46](B46-send-spins.md) | `tessel send` could spin for ever | Fixed |
-| [B47](B47-after-a-fork.md) | The guide to forks could not be followed to its end | Fixed |
-| [B48](B48-a-move-to-ipv6.md) | A move to an IPv6 address could not work | Fixed |
 | [B6](B06-a-failed-sync.md) | After one failed sync, all that a node confirmed from then on was gone at the next reboot | Fixed |
 | [B7](B07-a-halt-is-forgotten.md) | One wrong bit erased a fork's evidence, and the halted node gave receipts again | Fixed |
 | [B8](B08-paid-is-denied.md) | One wrong bit made a node say `nonce_used` of a transfer that it had paid | Fixed |
+| [B9](B09-an-archive-forgets.md) | An archive with a new `config.toml` pruned its history | Fixed |
+| [B10](B10-an-archive-passes-over-bodies.md) | An archive passed over bodies that its upstream still served | In part |
+| [B11](B11-saving-replaces-a-key.md) | Saving a receipt, a proof or an export replaced a key file | Fixed |
 | [B12](B12-a-torn-write.md) | After a torn write a node never started, and was told to drop an intact store | Fixed |
 | [B13](B13-a-stuck-engine.md) | The engine's worker deadlocked in silence, and memory grew without bound | Fixed |
 | [B14](B14-half-a-write.md) | A reader saw half a write, and called a sound store damaged | Fixed |
 | [B15](B15-healthy-with-damage.md) | A node that had read damage ran on, with `/health` at 200 | Fixed |
 | [B16](B16-pruned-bodies-stay.md) | Pruned bodies took up to five times the documented room | In part |
+| [B17](B17-paid-twice-after-a-restore.md) | After a restore, a withdrawal was paid twice, or paid and refunded | In part |
 | [B18](B18-nodes-without-stores.md) | Nodes without stores believed each other, and answered from the genesis | Fixed |
 | [B19](B19-a-follower-in-the-past.md) | A follower with an empty or old disk answered from the past, on one upstream's word | In part |
 | [B20](B20-a-stray-block-hides-a-fork.md) | A stray later block hid a fork from two connected honest validators | Fixed |
+| [B21](B21-hostile-nodes-crash-the-watcher.md) | Hostile nodes crashed the bridge's watcher, and a forked deposit was minted | Fixed |
+| [B22](B22-a-blind-watcher.md) | A watcher whose URL ended in `/` saw nothing, and did not say so | Fixed |
+| [B23](B23-a-freeze-taken-back.md) | The watcher ended on a freeze that a reorganization then took back | Fixed |
+| [B24](B24-check-of-another-contract.md) | `bridge check` passed though `BRIDGE` was another contract | Fixed |
+| [B25](B25-an-order-that-was-not-there.md) | An order of which `cancel` said that there was none was paid later | Fixed |
+| [B26](B26-not-paid-yet-after-paying.md) | `withdraw.js` exited 1 after it had paid | Fixed |
+| [B27](B27-a-wrong-url.md) | A wrong URL read as "holds 0 units", or "no evidence" | Fixed |
+| [B28](B28-ready-with-a-slow-clock.md) | `/ready` was a 200 on a node that was cut off, if its clock was behind | Fixed |
+| [B29](B29-founders-addresses.md) | Two founders could change the others' lines in `peers.txt` | Fixed |
+| [B30](B30-spellings-in-the-black-box.md) | The black box's verifier accepted spellings that the format forbids | Fixed |
 | [B31](B31-a-lost-block-after-eight-skips.md) | A power cut after eight skipped rounds stopped the chain for ever | Fixed |
 | [B32](B32-a-starter-lacks-its-peers-head.md) | A needed starter never fetched its peers' head, so the chain stopped | Fixed |
-| [B42](B42-a-header-that-claims-accounts.md) | A made-up header made a node allocate 15 GB | Fixed |
-| [B41](B41-a-lock-without-its-certificate.md) | A validator that is moved or loses its store can be barred from every block | In part |
+| [B33](B33-a-dripped-answer.md) | One node that never ended its answer stopped the SDK's feed, and hid `Forked` | Fixed |
+| [B34](B34-evidence-that-takes-memory.md) | Anyone could make a node take 840 MB by handing in "evidence" | Fixed |
+| [B35](B35-old-certificates-for-free.md) | Old certificates kept the core thread on a slow disk for free, so nobody was paid | Fixed |
+| [B36](B36-a-long-stretch-without-finality.md) | A long stretch without finality blocked the withdrawal queue, and still slows and at last ends feeds | In part |
 | [B37](B37-a-slow-start-after-a-stretch.md) | A start after a long stretch without finality takes time by its square | Open |
+| [B38](B38-dead-neighbours.md) | Machines that were switched off on the subnet blocked the sending thread, and stopped finality | Fixed |
+| [B39](B39-a-silent-name.md) | One upstream with silent name servers hung a follower's API | Fixed |
 | [B40](B40-clocks-a-day-ahead.md) | Five seconds of a quorum's clocks a day ahead stop the chain for a day | Open |
+| [B41](B41-a-lock-without-its-certificate.md) | A validator that is moved or loses its store can be barred from every block | In part |
+| [B42](B42-a-header-that-claims-accounts.md) | A made-up header made a node allocate 15 GB | Fixed |
+| [B43](B43-send-on-a-pruned-node.md) | `send` never ended for a replaced transfer, on a node that had pruned | Fixed |
+| [B44](B44-a-queue-that-waits-in-silence.md) | The withdrawal queue waited for ever, and did not say why | Fixed |
+| [B45](B45-a-made-up-nonce.md) | One liar kept `tessel send` from paying | Fixed |
+| [B46](B46-send-spins.md) | `tessel send` could spin for ever | Fixed |
+| [B47](B47-after-a-fork.md) | The guide to forks could not be followed to its end | Fixed |
+| [B48](B48-a-move-to-ipv6.md) | A move to an IPv6 address could not work | Fixed |
+| [B49](B49-replays-after-a-restart.md) | After a restart the newest datagrams could be replayed, and used up their sender's budget | Fixed |
+| [B50](B50-transfers-make-leaders-deaf.md) | A burst of transfers made coming leaders deaf, and nothing was final | Fixed |
+| [B51](B51-forwarding-in-a-stall.md) | After a stall, the nodes' own forwarding kept finality stopped | Fixed |
 | [B52](B52-seven-minutes-behind.md) | A needed validator that is seven minutes behind stops finality for over a minute | Open |
 | [B53](B53-old-strikes.md) | Old strikes keep a needed starter out for minutes | Open |
 | [B54](B54-late-with-nobody-byzantine.md) | With nobody Byzantine, a few recoveries on slow links are late | Open |
@@ -164,12 +162,13 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B56](B56-over-three-slots.md) | A block takes over three slots on links of 1.9 s | Open |
 | [B57](B57-a-snapshot-thrown-away.md) | A snapshot is thrown away when it is nearly whole | Open |
 | [B58](B58-twenty-minutes-behind.md) | Needed validators that are 20 minutes behind are late on slow links and crowded hosts | Open |
-| [B61](B61-colluders-on-slow-links.md) | With a Byzantine third on slow links, many recoveries are late, some by minutes | Open |
-| [B63](B63-a-crowded-return.md) | With 1,200 processes on one crowded machine, finality takes 36 s to resume as a third return | Open |
-| [B64](B64-two-syncs-on-slow-disks.md) | With syncs of 0.5 s and a third down, the store's second sync stopped finality for up to 33 s | Fixed |
 | [B59](B59-blocks-too-large-for-their-leader.md) | A slow leader cut blocks that could not be made or executed in time | In part |
 | [B60](B60-honest-peers-in-debt.md) | Honest peers fell into debt, and waited behind colluders | In part |
-| [B104](B104-one-answer-ends-the-sdk.md) | One short answer from any node ended the process of the SDK or the watcher | Fixed |
-| [B108](B108-an-archive-that-asks-for-too-much.md) | An archive that follows could stay in `catching_up`, asking for pruned bodies | Fixed |
-| [B112](B112-a-crowded-key-in-the-index.md) | Senders could crowd one key of the index of nonces, so that one request read many blocks | Fixed |
-| [B113](B113-a-lone-validator-after-a-clean-stop.md) | After a clean stop, a lone validator can take its own store for one that is behind, and wait | Open |
+| [B61](B61-colluders-on-slow-links.md) | With a Byzantine third on slow links, many recoveries are late, some by minutes | Open |
+| [B62](B62-a-third-of-empty-disks.md) | A third of empty disks stall the chain until an operator acts | Open |
+| [B63](B63-a-crowded-return.md) | With 1,200 processes on one crowded machine, finality takes 36 s to resume as a third return | Open |
+| [B64](B64-two-syncs-on-slow-disks.md) | With syncs of 0.5 s and a third down, the store's second sync stopped finality for up to 33 s | Fixed |
+| [B65](B65-room-that-a-body-never-uses.md) | A request was given up to twice the room that it announced, and could be told `busy` for that | Fixed |
+| [B66](B66-one-answer-ends-the-sdk.md) | One short answer from any node ended the process of the SDK or the watcher | Fixed |
+| [B67](B67-an-archive-that-asks-for-too-much.md) | An archive that follows could stay in `catching_up`, asking for pruned bodies | Fixed |
+| [B68](B68-a-crowded-key-in-the-index.md) | Senders could crowd one key of the index of nonces, so that one request read many blocks | Fixed |

@@ -783,7 +783,7 @@ A second reader **accepts it** as at least as strict. It still needs a skip with
 | `bridge/test/devnet.test.ts`, "a real fork freezes the bridge" | It waits for each freeze, mines 64 blocks, and then waits for the commands to end as before | They now end only on a final freeze, and anvil mines nothing unasked |
 | The same test's fork | The old signing records are written into their own files, and each start has an empty mirror. Nothing that it asserts has changed | Since B1's mend, plain copies do not sign, so the devnet never came up. Exact images after a reboot still fork |
 | `bridge/test/relay.test.ts`, the tag that is not registered | It calls `carry`, which is the former body of `relay` | `relay` now returns only on a final freeze, and this test's feed just ends |
-| `sdk/test/liars.test.ts`, "the requests of a turn share one deadline", again | A real server takes 600 ms of the mocked clock for each request, in place of the stand-in for `fetch`. The deadline and the error are the same | The SDK no longer uses `fetch` ([B104](B104-one-answer-ends-the-sdk.md)) |
+| `sdk/test/liars.test.ts`, "the requests of a turn share one deadline", again | A real server takes 600 ms of the mocked clock for each request, in place of the stand-in for `fetch`. The deadline and the error are the same | The SDK no longer uses `fetch` ([B66](B66-one-answer-ends-the-sdk.md)) |
 | `sdk/test/drip.test.ts`, "a deadline holds even if fetch forgets its signal" | Replaced by six that see a real connection close | The same |
 
 **A second reader** found the first four as strict as before. The freeze is still the command's own, since the test only mines, and the fork's assertions are unchanged. The last two are that reader's own, and a third accepts them: a real socket is the stricter test.
@@ -933,3 +933,9 @@ The reason for the copy was that a child process shares the lock of another test
 | Test | Change | Why |
 |---|---|---|
 | `storm.rs` | On the chain that stands still, a node must be level, and a validator signing, as before. If it then says that it cannot know whether it is current, for a reason that is true, one more block is made final, and it must be running. Seeds, faults and the deadline are the same | It demanded answers from a follower whose upstreams might all be cut off, and from a validator below a justified block that might be final |
+
+## Tests that founded one chain twice
+
+| Test | Change | Why |
+|---|---|---|
+| The node's `cluster` and `private_fork` | Each chain has fresh keys, as `tessel devnet` gives it. Nothing else has changed | With the same keys, two tests that began in one millisecond founded the same chain. That is one key in two homes, so each was raised to the other's [mirror](B01-a-third-of-old-disks.md), and waited. With 60 copies at a time, 68 of 180 runs failed, and none does now |

@@ -17,7 +17,8 @@ const PATIENCE: Duration = Duration::from_secs(120);
 
 fn found(folder: &Path, validators: u16) -> Vec<Config> {
     let plan = Plan {
-        seed: 1,
+        // With equal keys, chains that are founded in one millisecond are one, and share their mirrors.
+        seed: rand::random(),
         validators,
         wallets: 10,
         start: tessel_node::now(),

@@ -34,7 +34,7 @@ fn a_stored_block_is_not_found_until_it_is_applied() {
     });
 }
 
-/// B112. If a key were a sum of the two, each address that is tried would have as many chances as it can afford nonces.
+/// B68. If a key were a sum of the two, each address that is tried would have as many chances as it can afford nonces.
 #[test]
 fn no_arithmetic_on_a_sender_and_a_nonce_leads_to_the_blocks_of_another() {
     on_both_engines(|world, store, blocks| {

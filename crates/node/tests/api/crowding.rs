@@ -74,7 +74,7 @@ fn the_headers_of_a_batch_take_no_room() {
     assert!(stage.run(raw(&stage, "/metrics", None)).1.contains(r#"evictions_total{quota="buffers"} 0"#));
 }
 
-/// B93.
+/// B65.
 #[test]
 fn a_body_takes_no_more_room_than_it_announces() {
     let stage = stage();

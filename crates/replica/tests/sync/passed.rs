@@ -134,7 +134,7 @@ fn a_second_snapshot_on_its_way_back_costs_it_no_body() {
     }
 }
 
-/// B108. A link takes few requests at once, and those for hundreds of pruned bodies never end. The one denial that counts
+/// B67. A link takes few requests at once, and those for hundreds of pruned bodies never end. The one denial that counts
 /// must get through, though its body has been asked for most often.
 #[test]
 fn it_takes_a_snapshot_though_more_bodies_are_pruned_than_its_link_takes_requests() {

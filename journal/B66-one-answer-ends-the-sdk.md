@@ -1,4 +1,4 @@
-# B104. One short answer from any node ended the process of the SDK, and so the bridge's watcher
+# B66. One short answer from any node ended the process of the SDK, and so the bridge's watcher
 
 **How it showed.** A node answered with `content-encoding: br,br,br,br,br,br`, and hung up before its body. On Node.js 20.20.2 the process ended with an uncaught error. So did the real `watch` command.
 
@@ -7,7 +7,7 @@
 **Fix.** The SDK no longer uses `fetch`. [http.ts](../sdk/src/http.ts) asks by `node:http`, which undoes no compression and repeats no request, and it closes whatever is unfinished when a request ends.
 That also mends the connections that [B33](B33-a-dripped-answer.md)'s fix left open.
 
-**Tests.** Those that begin "a turn ends and leaves no connection open" in `sdk/test/drip.test.ts`, and the one named B104 in `bridge/test/watch.test.ts`.
+**Tests.** Those that begin "a turn ends and leaves no connection open" in `sdk/test/drip.test.ts`, and the one named B66 in `bridge/test/watch.test.ts`.
 
 **Cost.** Answers are not compressed, even by a proxy that could. A replacement of `fetch`, or of its dispatcher, no longer affects the SDK: set the `globalAgent` of `node:http` and `node:https`.
 

@@ -1,4 +1,4 @@
-# B108. An archive that follows could stay in `catching_up`, asking for pruned bodies
+# B67. An archive that follows could stay in `catching_up`, asking for pruned bodies
 
 **Seen.** With a whole replica in memory, an archive came back some hundreds of blocks too late for its only upstream, and the answers for its next body were lost for 20 s. After that
 all were given, and it still took no snapshot. It has not been seen on real nodes. The three stalls there that led to it were most likely a wait for a flush that nobody had asked for: one was traced to that, and [B13](B13-a-stuck-engine.md)'s fix has since been mended.

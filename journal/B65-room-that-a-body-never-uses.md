@@ -1,4 +1,4 @@
-# B93: A request was given up to twice the room that it announced, and could be told `busy` for that
+# B65: A request was given up to twice the room that it announced, and could be told `busy` for that
 
 **How it showed.** `the_headers_of_a_batch_take_no_room` failed in 4 runs of 360 on busy cores. A batch of 900 kB was told that buffers of 1 MB were full.
 

@@ -1,4 +1,4 @@
-# B112. Senders could crowd one key of the index of nonces, so that one request read many blocks
+# B68. Senders could crowd one key of the index of nonces, so that one request read many blocks
 
 **How it showed.** By a reading of [B8](B08-paid-is-denied.md)'s fix, and in the store. Nobody ground keys against real nodes.
 
