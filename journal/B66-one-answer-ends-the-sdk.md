@@ -12,3 +12,6 @@ That also mends the connections that [B33](B33-a-dripped-answer.md)'s fix left o
 **Cost.** Answers are not compressed, even by a proxy that could. A replacement of `fetch`, or of its dispatcher, no longer affects the SDK: set the `globalAgent` of `node:http` and `node:https`.
 
 **What failed.** Aborting each `fetch` at its end closed most connections. But it caused the same uncaught error, and no abort reaches the second request after a 421.
+
+**Attacked.** By reading only, an independent attack tried a 101, endless 1xx answers, a second answer, a hang-up in the body, and an abort at each step. Each error has a listener, and each wait ends with the turn's deadline.
+No way to end the process was found. After a whole answer the connection is left to Node.js's pool, where a node that goes on sending may keep it open. That holds up no call.

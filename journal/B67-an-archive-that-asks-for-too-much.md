@@ -11,3 +11,7 @@ A request for a pruned body never ends, so the same ones took the link at every 
 **Test.** `it_takes_a_snapshot_though_more_bodies_are_pruned_than_its_link_takes_requests`, in `crates/replica/tests/sync/passed.rs`. Without the fix, the archive stays at its old height.
 
 **Cost.** While one body is that late, a follower fetches none ahead of it.
+
+**Attacked.** By reading only, an independent attack found that a lost block can hold a follower back, but not for good. Every branch's body at the awaited height is asked for. But if the lost block's round is
+later than its sibling's, as in [B32](B32-a-starter-lacks-its-peers-head.md), it stays the one awaited, and the sibling's descendants are not fetched. That ends when the sibling or one of them is final, which takes only headers and certificates, and drops the lost block.
+A final body that is lacking is always the lowest, so none is held back. After a long stretch without finality, such a follower has all of that stretch still to fetch. Validators are not affected.

@@ -10,3 +10,6 @@
 **Test.** `no_arithmetic_on_a_sender_and_a_nonce_leads_to_the_blocks_of_another`, in the store's `store`.
 
 **Cost.** One SHA-256 for each transfer that is applied. It was not measured.
+
+**Attacked.** By reading only, an independent attack found nothing. Two senders can share a key after about 2^24 hashes, as two ids can, and each further one costs more, up to 2^48. A nonce's key may equal an id's.
+Either costs only the reading of a block, since a look-up compares the transfers themselves.

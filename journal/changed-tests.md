@@ -934,8 +934,30 @@ The reason for the copy was that a child process shares the lock of another test
 |---|---|---|
 | `storm.rs` | On the chain that stands still, a node must be level, and a validator signing, as before. If it then says that it cannot know whether it is current, for a reason that is true, one more block is made final, and it must be running. Seeds, faults and the deadline are the same | It demanded answers from a follower whose upstreams might all be cut off, and from a validator below a justified block that might be final |
 
+A second reader agrees that the old test was wrong, and finds the new one **weaker in one respect.** Height, history and signing are demanded on the chain that stands still, as before.
+But the test does not check that the reason is true. It grants the extra block to any follower that says `Standstill` or `OldBlocks`, and to any validator that says `Undecided` below an undecided block,
+even one that started long before and has seen many blocks become final. The old test would have failed such a node. The block should be granted only to one that has not been running since its last start,
+and has not seen the chain move for long enough to know.
+
 ## Tests that founded one chain twice
 
 | Test | Change | Why |
 |---|---|---|
 | The node's `cluster` and `private_fork` | Each chain has fresh keys, as `tessel devnet` gives it. Nothing else has changed | With the same keys, two tests that began in one millisecond founded the same chain. That is one key in two homes, so each was raised to the other's [mirror](B01-a-third-of-old-disks.md), and waited. With 60 copies at a time, 68 of 180 runs failed, and none does now |
+
+A second reader **accepts it.** The seed gave the keys, and no fault. Leaders are drawn from the chain's id, which already changed with each run's start. The load, limits and assertions are the same,
+and the nodes were right to wait. A failing run's keys can no longer be had again.
+
+## The rest since 1f00fe2
+
+By reading only, and by someone who made none of these changes.
+
+| Change | Was the old test wrong? | At least as strict? |
+|---|---|---|
+| The story `backlog` goes on (91c3193) | Too lenient | Stricter. Its first 90 s are judged as before, promise 5 applies for 90 s more, and then all must be settled. Clients ask again before that, so it does not show that nodes alone drain the backlog |
+| `blackbox/proofs.py` and `clients.py` check each spelling (B30) | Too lenient | Stricter. The shapes include the old checks of kind, version and time |
+| `blackbox/network.py` and `stories.py` give each node a memory, and clear it | No, the signer changed | Yes. A wipe and a restore also lose the mirror, which is the hardest form. The backup's pause of 50 ms only moved |
+| `blackbox/restraint.py` and `doctor.py` take `catching_up` too | Yes, as said above | Yes. "old copy" is still required, and the forgery still removes every status that says it |
+| `check/starts.rs` excuses only an exact image | No, there are new forms | Stricter. An image is the default, so older scenarios are judged as before |
+| The meter names the lane `Transfers` | No, the lane is new | The same: 0.5 s, as when transfers were in `Light`. A new assertion pins it |
+| The lab's `halts.rs`, `audits.rs` and `sim.rs`, and `scenarios` | No | They only gain tests and scenarios. `drills.rs` is unchanged, and the one change to `links.rs` has its verdict above |
