@@ -20,9 +20,9 @@ The same three seeds had 14.4, 15.0 and 13.3 s, on a machine that was busy with 
 **Cost.** A power cut can leave the note one write behind. If that very write then rots too, it is taken for a torn one, cut off and saved, and fetched again.
 The node [does not answer from below it](B18-nodes-without-stores.md), and evidence has its own file.
 
-**Attacked.** By reading only, an independent attack found that this brings back part of [B12](B12-a-torn-write.md). The note of one write is synced during the next, so one power cut can
-lose that note and tear that next write. `Tail::was_confirmed` takes a note that is behind the journal for another store's, and says nothing. The torn write is then refused if a page of it
-cannot be read, or if its body imitates a batch. Nothing is lost, but a sound store needs its operator. That has been neither reproduced nor mended.
+**Attacked.** By reading only, an independent attack found that the first fix brought back part of [B12](B12-a-torn-write.md). The note of one write is synced during the next, so one power cut can
+lose that note and tear that next write. `Tail::was_confirmed` took a note that was behind the journal for another store's. The torn write was then refused if a page of it
+could not be read, or if its body imitated a batch. A note that is exactly one write behind now counts. `nor_does_one_whose_power_cut_also_took_the_note_of_the_write_before` fails without that.
 
 Nothing else was found. A write is not seen until the note before its own is synced, so no more than one reported write can pass for torn. A sync that outlives its store writes nothing, and the next start
 makes a new file. If it fails, nobody hears of it, and the note is one write behind.

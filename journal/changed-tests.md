@@ -939,6 +939,8 @@ But the test does not check that the reason is true. It grants the extra block t
 even one that started long before and has seen many blocks become final. The old test would have failed such a node. The block should be granted only to one that has not been running since its last start,
 and has not seen the chain move for long enough to know.
 
+It now is. `Heard::bears_out` grants it only to a node that has not answered since its start, and checks its reason: a justified block above its last final one, a peer whose first status already named that block, or that block being older than the start.
+
 ## Tests that founded one chain twice
 
 | Test | Change | Why |

@@ -13,10 +13,10 @@ use tessel_consensus::{Signal, Standing};
 use tessel_ledger::{Draft, Executed, Origin, Pool, PoolLimits, State};
 use tessel_network::shards;
 use tessel_protocol::fixture::{self, Credulous};
-use tessel_protocol::{Account, Address, Chain, Genesis, Header, Height, Marks, SignedTransfer, Slot};
+use tessel_protocol::{Account, Address, Chain, Genesis, Header, Height, Marks, Round, SignedTransfer, Slot};
 use tessel_protocol::{Certificate, Signature, Signers, Time, Transfer, ValidatorId, Vote, WalletSignature};
 use tessel_replica::{Best, Input, Job, Limits, Machine, Message, Output, PeerStatus, Phase, Recipients};
-use tessel_replica::{Doubt, Replica, Request, Role, Settings, Setup, serve};
+use tessel_replica::{Doubt, Replica, Request, Role, Settings, Setup, Status, serve};
 use tessel_signer::{MemoryMedium, Signer};
 use tessel_store::{Batch, Change, Engine, Key, MemoryEngine, Order, Store, StoreError};
 
@@ -136,6 +136,31 @@ enum Due {
     Save,
 }
 
+/// What a node has been told since its last start.
+#[derive(Default)]
+struct Heard {
+    started: Time,
+    /// Each peer's first status.
+    first: BTreeMap<usize, Best>,
+    has_answered: bool,
+}
+
+impl Heard {
+    /// Whether a node that is level has good reason to doubt it.
+    fn bears_out(&self, chain: &Chain, status: &Status) -> bool {
+        let round = |it: &Option<Certificate>| it.as_ref().map_or(Round(0), |it| it.vote.target().round);
+        let is_true = match status.doubt {
+            Some(Doubt::Undecided) => status.justified.round > status.finalized.round,
+            Some(Doubt::Standstill) => {
+                self.first.values().any(|it| round(&it.finalized) == status.finalized.round)
+            }
+            Some(Doubt::OldBlocks) => chain.time_of(status.final_beat) <= self.started + 500,
+            _ => false,
+        };
+        is_true && !self.has_answered
+    }
+}
+
 fn delay(rng: &mut SmallRng, most_ms: u64) -> u64 {
     1 + if rng.random_ratio(1, 4) { rng.random_range(0..=most_ms) } else { rng.random_range(0..3) }
 }
@@ -178,7 +203,7 @@ fn run(seed: u64, is_long: bool, is_late: bool, seen: &mut BTreeMap<&'static str
     let (mut reported, mut kept, mut away, mut deaf_to_bodies) = (0, BTreeSet::new(), [false; 3], false);
     let mut last_final = blocks.iter().rposition(|it| it.finalized).map_or(0, |it| it as u32 + 1);
     let mut turn = now;
-    let (mut finished, mut in_doubt_since) = (None, None);
+    let (mut finished, mut in_doubt_since, mut heard) = (None, None, Heard::default());
     while finished.is_none_or(|at| now < at) {
         let stormy = now < calm;
         while published < blocks.len() && chain.time_of(blocks[published].header.beat) <= now {
@@ -217,6 +242,7 @@ fn run(seed: u64, is_long: bool, is_late: bool, seen: &mut BTreeMap<&'static str
         let (replica, store) = life.get_or_insert_with(|| {
             disk.1.store(u32::MAX, Relaxed);
             (agenda, saving) = Default::default();
+            heard = Heard { started: now, ..Heard::default() };
             if trusts && (settings.checkpoint.is_none() || rng.random()) {
                 settings.checkpoint = peers[0].checkpoint().unwrap().map(|it| it.verify(&chain).unwrap());
             }
@@ -294,6 +320,9 @@ fn run(seed: u64, is_long: bool, is_late: bool, seen: &mut BTreeMap<&'static str
                                 let standing = if published == blocks.len() { Standing::Stalled(head.round) } else { Standing::Moving };
                                 answer = Some(Message::Status(PeerStatus { best: best.into(), standing, ..status.clone() }));
                             }
+                            if let Some(Message::Status(status)) = &answer {
+                                heard.first.entry(peer).or_insert_with(|| Best::clone(&status.best));
+                            }
                             let is_for_body = matches!(request, Request::Pieces { source, .. }
                                 if matches!(source, tessel_replica::Source::Shards { .. } | tessel_replica::Source::Bodies));
                             let answers = match answer.filter(|_| !(deaf_to_bodies && is_for_body)) {
@@ -319,14 +348,12 @@ fn run(seed: u64, is_long: bool, is_late: bool, seen: &mut BTreeMap<&'static str
             continue;
         }
         let status = replica.status();
+        heard.has_answered |= status.phase.refusal().is_none();
         let has_all_on_offer =
             || peers.iter().all(|it| it.history_start().unwrap() >= store.history_start().unwrap());
         if !stormy && status.height.0 == last_final && (!is_late || has_all_on_offer()) {
-            let cannot_know = match status.doubt {
-                Some(Doubt::Undecided) => last_final < length && status.wait.is_none(),
-                Some(Doubt::Standstill | Doubt::OldBlocks) => blocks.len() == length as usize,
-                _ => false,
-            };
+            let cannot_know =
+                blocks.len() == length as usize && status.wait.is_none() && heard.bears_out(&chain, &status);
             if status.phase == Phase::Running {
                 finished.get_or_insert(now + 100);
             } else if cannot_know && now >= *in_doubt_since.get_or_insert(now) + 12_000 {

@@ -150,7 +150,6 @@ unsafe extern "C" fn read(file: i32, buffer: *mut u8, bytes: usize) -> isize {
     unsafe { readv(file, &[buffer.expose_provenance(), bytes], 1) }
 }
 
-/// B6. The pages of a failed sync can be read until a reboot, and reach the disk only if they are written again.
 /// The files whose data has been synced, and by whom.
 static SYNCED: Mutex<Vec<(PathBuf, ThreadId)>> = Mutex::new(Vec::new());
 
@@ -180,6 +179,7 @@ fn a_write_waits_for_one_sync_and_its_note_is_synced_meanwhile() {
     assert!(syncs(&|path, _| path == data.path("confirmed")) >= 3);
 }
 
+/// B6. The pages of a failed sync can be read until a reboot, and reach the disk only if they are written again.
 #[test]
 fn what_is_confirmed_after_a_failed_sync_survives_a_reboot() {
     let data = Data::with(2);
@@ -254,6 +254,21 @@ fn a_torn_write_that_was_never_confirmed_needs_no_operator_whatever_its_body_hol
         data.commit(3..5);
         assert_eq!(data.heights(), (5, Height(5)));
     }
+}
+
+/// B12 and B64. The note of one write is synced during the next, so one power cut can lose the first and tear the second.
+#[test]
+fn nor_does_one_whose_power_cut_also_took_the_note_of_the_write_before() {
+    let data = Data::with(3);
+    let imitation = [vec![7; 20_000], fs::read(data.journal()).unwrap()].concat();
+    let store = data.open().unwrap();
+    let note = fs::read(data.path("confirmed")).unwrap();
+    write(&store, |batch| data.blocks[3].store(batch)).unwrap();
+    drop(store);
+    let torn = data.write_unconfirmed(imitation).start;
+    fs::write(data.path("confirmed"), note).unwrap();
+    edit(&data.journal(), |bytes| bytes[torn..torn + 4_096].fill(0));
+    assert!(data.open().unwrap().has_body(&data.blocks[3].header.checkpoint()).unwrap());
 }
 
 /// B7 and B12. A sealed journal can go within moments, so no whole batch need come before the last write.
