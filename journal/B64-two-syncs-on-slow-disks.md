@@ -13,7 +13,7 @@ That part of the story was played alone, for 60 s at 50 transfers a second. Thes
 | c8dd121, with that one file's syncs not slowed | 8.2 s | 10.7 s | 11.0 s |
 
 **Fix.** The note is still written before anyone can read the write, but a thread syncs it while the next write goes on. That write then waits for it, and fails if it failed.
-The same three seeds had 14.4, 15.0 and 13.3 s, on a machine that was busy with other work.
+The same three seeds had 14.4, 15.0 and 13.3 s, on a machine that was busy with other work. At 8c157a5 the whole of `starved` held, with 11.4 s in that part.
 
 **Test.** `a_write_waits_for_one_sync_and_its_note_is_synced_meanwhile`, in the store's `recovery`, counts the syncs. `blackbox/stress/run starved` first showed it.
 

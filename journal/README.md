@@ -172,3 +172,4 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B66](B66-one-answer-ends-the-sdk.md) | One short answer from any node ended the process of the SDK or the watcher | Fixed |
 | [B67](B67-an-archive-that-asks-for-too-much.md) | An archive that follows could stay in `catching_up`, asking for pruned bodies | Fixed |
 | [B68](B68-a-crowded-key-in-the-index.md) | Senders could crowd one key of the index of nonces, so that one request read many blocks | Fixed |
+| [B69](B69-a-format-that-is-too-small.md) | The API's description gave two parameters a lower limit than the node has | Fixed |

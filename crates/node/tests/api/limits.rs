@@ -98,3 +98,16 @@ fn a_connection_too_many_is_told_busy() {
     drop(first);
     stage.run(until(async || stage.client.endpoint().status().await.is_ok()));
 }
+
+/// B69. The format `int32` is a limit too, and tools that are made from the description go by the lower one.
+#[test]
+fn the_description_gives_no_parameter_a_format_that_is_too_small_for_its_maximum() {
+    let stage = stage();
+    let description = json(&stage.run(raw(&stage, "/openapi.json", None)).1);
+    let paths = description["paths"].as_object().unwrap().values();
+    let operations = paths.flat_map(|path| path.as_object().unwrap().values());
+    let parameters = Vec::from_iter(operations.filter_map(|it| it["parameters"].as_array()).flatten());
+    let wide = parameters.iter().filter(|it| it["schema"]["maximum"].as_f64() > Some(i32::MAX.into()));
+    assert!(wide.clone().any(|it| it["name"] == "from"));
+    wide.for_each(|parameter| assert_ne!(parameter["schema"]["format"], "int32", "{parameter}"));
+}

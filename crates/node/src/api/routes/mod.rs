@@ -58,7 +58,7 @@ struct Description;
 #[into_params(parameter_in = Query)]
 struct Wait {
     /// How long to wait for news, in milliseconds. Anything over a minute counts as a minute.
-    #[param(minimum = 0, maximum = 4294967295_u32)]
+    #[param(minimum = 0, maximum = 4294967295_u32, format = Int64)]
     wait_ms: Option<u32>,
 }
 

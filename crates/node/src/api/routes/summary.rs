@@ -18,7 +18,7 @@ const LISTED_TRANSFERS: usize = 50;
 #[into_params(parameter_in = Query)]
 pub struct Listing {
     /// How many of the block's transfers to pass over.
-    #[param(minimum = 0, maximum = 4294967295_u32)]
+    #[param(minimum = 0, maximum = 4294967295_u32, format = Int64)]
     from: Option<u32>,
 }
 
