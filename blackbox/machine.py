@@ -12,12 +12,12 @@ RECORD = "data/signing-record"
 
 
 def memory(home):
-    """The folder for the mirror of the signing record."""
+    """The folder for the mirror of the signing record, and for its seal."""
     return Path("/dev/shm", "tessel-blackbox-" + hashlib.sha256(bytes(Path(home).resolve())).hexdigest()[:24])
 
 
 def environment(home):
-    return os.environ | {"TESSEL_MIRROR_DIR": str(memory(home))}
+    return os.environ | dict.fromkeys(["TESSEL_MIRROR_DIR", "TESSEL_SEAL_DIR"], str(memory(home)))
 
 
 def environment_for(arguments):

@@ -40,6 +40,26 @@ is wrong by just enough to stand between the founding and the genesis. A copied 
 
 When every store went back with no reboot, the nodes waited for good, as they must, but named only a store that no longer existed. They now point to the guide, which has a last step for it.
 
-**Still open:** a mirror that has missed a run vouches for a copy from before that run, with no reboot. That takes a node that ran as another user, or with another mirror folder or none.
-Such a run cannot reach the mirror, and all that it leaves is on the disk that goes back. `known_b01_a_mirror_that_has_missed_a_run_vouches_for_an_old_copy` shows it.
 With these fixes `cargo xtask operate` passed its three drills. Pruning and a failed sync of the record were only read. A mirror is pruned only behind 2,048 newer ones of the same user, and a mirror that is ahead of a failed write only raises the record.
+
+**A mirror that had missed a run** vouched for a copy from before that run, with no reboot. That took a node that ran as another user, or with another mirror folder or none. Two rules mend it.
+
+- Each run leaves a seal in `/dev/shm`, and first breaks the key's others, which any user can do with no space. Only a mirror whose seal is whole vouches for a copy, or has a floor.
+  A seal that is missing counts as broken, so a logout, a full tmpfs, a new container or a hostile user costs only time.
+- A mirror has a floor only for the very file that it was written beside, with the same time of change. That needs nothing shared but the disk. So a restored record is raised, and `Signer::mirrored` is none.
+
+The tests are `a_mirror_that_has_missed_a_run_*` and `a_record_that_anything_else_has_written_to_*` in `signer/tests/old_disks.rs`, and
+`a_backup_from_before_a_run_that_the_mirror_missed_counts_as_none` with the real program. Each fails with its rule taken out.
+
+It costs a second write to memory for each signature, and a file in `/dev/shm` for each key. A start has no floor after a restore, a `chown`, a command run as root, or a kill in the instant between the record's write and the mirror's note of it.
+Any user of the machine can take the floor away, and have a restored copy count as lost. A container must mount the host's `/dev/shm` as well, or each new one starts as after a reboot, but for being raised.
+
+**What is left** is a run that cannot write to the folder of seals, as in a container with a `/dev/shm` of its own, between two that can. All that it leaves is on the disk that goes back.
+
+| Then the disk comes back | The start | Why it stays so |
+|---|---|---|
+| By any program that writes files | Has no floor, as an exact image after a reboot. A copy is raised, and not given up | It looks like any restore with no reboot. Giving all those up would stall the chain on each wide one |
+| As a snapshot of the device, from just the mirror's last write | Has its floor | Disk and memory are bit for bit as after a kill |
+
+`known_b01_a_copy_passes_for_an_image_after_a_run_that_could_not_reach_the_seal` shows the first. Two runs of one key at once are not told apart either.
+`Mirror.tla` has one mirror, and no seals.

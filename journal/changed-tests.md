@@ -963,3 +963,11 @@ By reading only, and by someone who made none of these changes.
 | `check/starts.rs` excuses only an exact image | No, there are new forms | Stricter. An image is the default, so older scenarios are judged as before |
 | The meter names the lane `Transfers` | No, the lane is new | The same: 0.5 s, as when transfers were in `Light`. A new assertion pins it |
 | The lab's `halts.rs`, `audits.rs` and `sim.rs`, and `scenarios` | No | They only gain tests and scenarios. `drills.rs` is unchanged, and the one change to `links.rs` has its verdict above |
+
+## The mirror's seal (B1, B90)
+
+| Test | Change | Why |
+|---|---|---|
+| `known_b01_a_mirror_that_has_missed_a_run_vouches_for_an_old_copy` | Is now `a_mirror_that_has_missed_a_run_vouches_for_no_copy` | The bug is mended |
+| `a_copy_is_adopted_only_if_...` | A clock before the founding is refused also where no birth is kept, and two cases are new | Stricter |
+| The drills, `blackbox/machine.py` and `blackbox/disk` | Each node's seal is in the folder that stands for its memory | Twins stand for different machines, and would break each other's seals |

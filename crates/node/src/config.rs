@@ -20,7 +20,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tessel_network::directory::Announcement;
 use tessel_protocol::{Chain, TrustedCheckpoint, ValidatorId, Verified, json};
-use tessel_signer::{FileMedium, Medium, Memory, SharedMemory, Signer};
+use tessel_signer::{FileMedium, Medium, Memory, Seals, SharedMemory, Signer};
 use tessel_store::Store;
 
 use crate::founding::{ACCOUNTS_FILE, GENESIS_FILE, PEERS_FILE};
@@ -32,6 +32,8 @@ const ARCHIVE_MARK: &str = "this store is an archive's, so it keeps every body. 
                             or else prune_archive = true to lose its old bodies for good\n";
 /// Names the folder for the signing record's mirror, in place of the usual ones.
 pub const MIRROR_VARIABLE: &str = "TESSEL_MIRROR_DIR";
+/// Names the folder for the mirrors' seals. Runs that differ in it are as on different machines.
+pub const SEAL_VARIABLE: &str = "TESSEL_SEAL_DIR";
 
 /// In the file, a relative path starts at the file's own folder.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -297,11 +299,15 @@ impl Config {
 
     /// A machine with no memory to use is as one that reboots before every start. But a folder that was named must serve.
     fn open_memory(&self, chain: &Chain, me: ValidatorId) -> Result<Option<Box<dyn Memory>>> {
-        let chosen = std::env::var_os(MIRROR_VARIABLE).map(PathBuf::from);
-        match SharedMemory::open(chosen.as_deref(), (chain.id(), me), &self.record_path()) {
+        let [chosen, shared] =
+            [MIRROR_VARIABLE, SEAL_VARIABLE].map(|it| std::env::var_os(it).map(PathBuf::from));
+        let owner = (chain.id(), me);
+        let seals = || Seals::new(shared.as_deref(), owner);
+        match SharedMemory::open(chosen.as_deref(), owner, &self.record_path(), seals()) {
             Ok(memory) => Ok(Some(Box::new(memory))),
             Err(error) if chosen.is_some() => Err(error).context(format!("cannot use {MIRROR_VARIABLE}")),
             Err(error) => {
+                seals().break_others();
                 tracing::warn!(
                     "the signing record has no mirror ({error}), so an old disk may pass for a new one: set \
                      {MIRROR_VARIABLE} to a private folder on a tmpfs"

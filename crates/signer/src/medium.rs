@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Read, Seek, SeekFrom};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -19,6 +19,10 @@ pub trait Medium: Send {
     /// Which file this is, as far as that can be told.
     fn id(&self) -> io::Result<FileId> {
         Ok(FileId::default())
+    }
+    /// When it last changed, in seconds and nanoseconds. No program can set that back.
+    fn changed(&self) -> io::Result<(i64, i64)> {
+        Ok((0, 0))
     }
     /// Whether the file is known to have had its last write before it was `age` old.
     fn was_written_by(&self, _age: Duration) -> io::Result<bool> {
@@ -69,6 +73,10 @@ impl Medium for FileMedium {
 
     fn id(&self) -> io::Result<FileId> {
         FileId::of(&self.0)
+    }
+
+    fn changed(&self) -> io::Result<(i64, i64)> {
+        self.0.metadata().map(|it| (it.ctime(), it.ctime_nsec()))
     }
 
     fn was_written_by(&self, age: Duration) -> io::Result<bool> {

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use crate::{FileId, Medium, Memory};
+use crate::{FileId, Medium, Memory, Reflection};
 
 /// A medium that never fails, for tests. Clones share their content, as processes share a disk.
 #[derive(Clone, Default)]
@@ -29,8 +29,8 @@ impl MemoryMedium {
 }
 
 impl Memory for MemoryMedium {
-    fn read(&mut self) -> io::Result<(Vec<u8>, Vec<Vec<u8>>)> {
-        Ok((self.bytes().clone(), Vec::new()))
+    fn read(&mut self) -> io::Result<Vec<Reflection>> {
+        Ok(vec![Reflection { bytes: self.bytes().clone(), is_here: true, is_sealed: true }])
     }
 
     fn write(&mut self, bytes: &[u8]) -> io::Result<()> {

@@ -11,18 +11,19 @@ use std::path::{Path, PathBuf};
 
 use tessel_protocol::{ChainId, Hash, ValidatorId};
 
-use crate::Memory;
 use crate::identity::{TMPFS, file_system};
+use crate::seal::Secret;
+use crate::{Memory, Reflection, Seals};
 
 /// The unit's `RuntimeDirectory`. No other user can fill it.
 const SERVICE_FOLDER: &str = "/run/tessel";
-const SHARED_FOLDER: &str = "/dev/shm";
+pub(crate) const SHARED_FOLDER: &str = "/dev/shm";
 const PREFIX: &str = "tessel-mirrors-";
 const SUFFIX: &str = ".mirror";
-/// A mirror is written whole, and within one page.
+/// A mirror is written whole, and within one page. It ends with the secret of its run's seal.
 const MIRROR_BYTES: usize = 512;
-/// Tests and devnets leave mirrors behind. Past this many in a folder, the older half goes.
-const MOST_MIRRORS: usize = 4_096;
+/// Tests and devnets leave mirrors and seals behind. Past this many in a folder, the older half goes.
+const MOST_FILES: usize = 4_096;
 
 pub struct SharedMemory {
     /// All are read, since an earlier life may have had another first choice.
@@ -31,11 +32,18 @@ pub struct SharedMemory {
     key: String,
     path: PathBuf,
     file: File,
+    seals: Seals,
+    has_written: bool,
 }
 
 impl SharedMemory {
     /// The mirrors of the key whose record is the file `record`: in `chosen`, or else in the usual folders.
-    pub fn open(chosen: Option<&Path>, owner: (ChainId, ValidatorId), record: &Path) -> io::Result<Self> {
+    pub fn open(
+        chosen: Option<&Path>,
+        owner: (ChainId, ValidatorId),
+        record: &Path,
+        seals: Seals,
+    ) -> io::Result<Self> {
         let folders = match chosen {
             Some(folder) => vec![make_folder(folder)?],
             None => usual_folders(SERVICE_FOLDER.as_ref(), SHARED_FOLDER.as_ref())?,
@@ -44,19 +52,22 @@ impl SharedMemory {
         let key = Hash::of("tessel/mirror-key", &(boot, owner)).to_string();
         let place = Hash::of("tessel/mirror-place", &fs::canonicalize(record)?.as_os_str().as_bytes());
         let path = folders[0].join(format!("{key}-{place}{SUFFIX}"));
-        prune(&folders[0], MOST_MIRRORS)?;
-        Ok(Self { file: open_mirror(&path)?, folders, key, path })
+        prune(&folders[0], SUFFIX)?;
+        Ok(Self { file: open_mirror(&path)?, folders, key, path, seals, has_written: false })
     }
 }
 
 impl Memory for SharedMemory {
-    fn read(&mut self) -> io::Result<(Vec<u8>, Vec<Vec<u8>>)> {
-        let mut others = Vec::new();
+    fn read(&mut self) -> io::Result<Vec<Reflection>> {
+        let (mut found, secrets) = (Vec::new(), self.seals.secrets());
         for folder in &self.folders {
-            let paths = entries(folder, |name| name.starts_with(&self.key))?;
-            others.extend(paths.iter().filter(|&path| *path != self.path).flat_map(fs::read));
+            for path in entries(folder, |name| name.starts_with(&self.key))? {
+                let bytes = fs::read(&path).unwrap_or_default();
+                let is_sealed = secrets.iter().any(|secret| bytes.ends_with(secret));
+                found.push(Reflection { bytes, is_here: path == self.path, is_sealed });
+            }
         }
-        Ok((fs::read(&self.path).unwrap_or_default(), others))
+        Ok(found)
     }
 
     fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
@@ -66,10 +77,17 @@ impl Memory for SharedMemory {
                 self.path.parent().map(|it| make_folder(it).and_then(|_| open_mirror(&self.path)))
         {
             self.file = file;
+            _ = self.seals.leave();
         }
         let mut page = bytes.to_vec();
-        page.resize(MIRROR_BYTES, 0);
-        self.file.write_all_at(&page, 0)
+        page.resize(MIRROR_BYTES - size_of::<Secret>(), 0);
+        page.extend(self.seals.secret);
+        if std::mem::replace(&mut self.has_written, true) {
+            return self.file.write_all_at(&page, 0);
+        }
+        // In this order, so that a kill leaves the mirror with a seal.
+        _ = self.seals.leave();
+        self.file.write_all_at(&page, 0).map(|()| self.seals.break_others())
     }
 }
 
@@ -89,9 +107,13 @@ fn usual_folders(service: &Path, shared: &Path) -> io::Result<Vec<PathBuf>> {
     folders.insert(0, service.into());
     folders.retain(|folder| is_private_memory(folder));
     if folders.is_empty() {
-        folders.push(make_folder(&shared.join(format!("{PREFIX}{:016x}", RandomState::new().hash_one(0))))?);
+        folders.push(make_folder(&shared.join(format!("{PREFIX}{:016x}", random())))?);
     }
     Ok(folders)
+}
+
+pub(crate) fn random() -> u64 {
+    RandomState::new().hash_one(0)
 }
 
 fn make_folder(folder: &Path) -> io::Result<PathBuf> {
@@ -111,19 +133,21 @@ fn is_private_memory(folder: &Path) -> bool {
         && File::open(folder).and_then(|it| file_system(&it)).is_ok_and(|it| it == TMPFS)
 }
 
-fn entries(folder: &Path, is_wanted: impl Fn(&str) -> bool) -> io::Result<Vec<PathBuf>> {
+pub(crate) fn entries(folder: &Path, is_wanted: impl Fn(&str) -> bool) -> io::Result<Vec<PathBuf>> {
     let wanted = fs::read_dir(folder)?.flatten().filter(|it| it.file_name().to_str().is_some_and(&is_wanted));
     Ok(wanted.map(|entry| entry.path()).collect())
 }
 
+pub(crate) fn prune(folder: &Path, suffix: &str) -> io::Result<()> {
+    entries(folder, |name| name.ends_with(suffix)).map(|files| remove_oldest(files, MOST_FILES))
+}
+
 /// By the time of the last write, so a key's stale mirror never outlasts its latest.
-fn prune(folder: &Path, most: usize) -> io::Result<()> {
-    let mut mirrors = entries(folder, |name| name.ends_with(SUFFIX))?;
-    if mirrors.len() >= most {
-        mirrors.sort_by_cached_key(|path| fs::metadata(path).and_then(|it| it.modified()).ok());
-        mirrors[..mirrors.len() - most / 2].iter().for_each(|path| _ = fs::remove_file(path));
+fn remove_oldest(mut files: Vec<PathBuf>, most: usize) {
+    if files.len() >= most {
+        files.sort_by_cached_key(|path| fs::metadata(path).and_then(|it| it.modified()).ok());
+        files[..files.len() - most / 2].iter().for_each(|path| _ = fs::remove_file(path));
     }
-    Ok(())
 }
 
 #[cfg(test)]
@@ -153,11 +177,12 @@ mod tests {
     fn the_oldest_mirrors_go_once_there_are_too_many() {
         let folder = tempfile::tempdir().unwrap();
         let path = |age: u64| folder.path().join(format!("{age}{SUFFIX}"));
+        let prune = || remove_oldest(entries(folder.path(), |_| true).unwrap(), 4);
         for age in 0..4 {
-            prune(folder.path(), 4).unwrap();
+            prune();
             open_mirror(&path(age)).unwrap().set_modified(UNIX_EPOCH + Duration::from_secs(9 - age)).unwrap();
         }
-        prune(folder.path(), 4).unwrap();
+        prune();
         assert_eq!([0, 1, 2, 3].map(|age| path(age).exists()), [true, true, false, false]);
     }
 }

@@ -4,14 +4,14 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use tempfile::TempDir;
 use tessel_protocol::fixture::{Credulous, checkpoint, credulous_chain, finalize, genesis, justify};
 use tessel_protocol::{
-    Certificate, Chain, Genesis, Hash, Marks, Round, Signature, Time, ValidatorId, encode,
+    Certificate, Chain, Genesis, Hash, Marks, Round, Signature, Time, ValidatorId, Vote, encode,
 };
-use tessel_signer::{FileMedium, Loss, MemoryMedium, SharedMemory, Signer};
+use tessel_signer::{FileMedium, Loss, MemoryMedium, Seals, SharedMemory, Signer};
 
 const ME: ValidatorId = ValidatorId(0);
 const HERE: &str = "data/record";
@@ -42,9 +42,19 @@ impl Machine {
     }
 
     fn open_with(&self, memory: &str, name: &str) -> Signer {
+        self.open_in("", memory, name)
+    }
+
+    /// As in a container, which shares nothing but the disk.
+    fn open_apart(&self, name: &str) -> Signer {
+        self.open_in("apart", "apart", name)
+    }
+
+    fn open_in(&self, seals: &str, memory: &str, name: &str) -> Signer {
+        let seals = Seals::new(Some(&self.path(seals)), (self.chain.id(), ME));
         let (path, owner) = (self.path(name), (self.chain.id(), ME));
         let medium = Box::new(FileMedium::open(&path).unwrap());
-        let memory = Box::new(SharedMemory::open(Some(&self.path(memory)), owner, &path).unwrap());
+        let memory = Box::new(SharedMemory::open(Some(&self.path(memory)), owner, &path, seals).unwrap());
         Signer::open_mirrored(Arc::clone(&self.chain), ME, Box::new(Credulous), medium, Some(memory)).unwrap()
     }
 
@@ -227,27 +237,73 @@ fn a_copy_is_adopted_only_if_it_is_unused_and_the_clock_is_between_its_founding_
     let keeps_births = fs::metadata(machine.path(HERE)).unwrap().created().is_ok();
     machine.vote(HERE, 1);
     let used = fs::read(machine.path(HERE)).unwrap();
+    let undated = version_4_of(&machine.chain, Marks::default(), None);
     for (name, copy, now, is_adopted) in [
         ("in time", &unused, start - 1, true),
         ("late", &unused, start, false),
-        ("before its founding", &unused, Time(1), !keeps_births),
+        ("before its founding", &unused, Time(1), false),
+        ("undated", &undated, start - 1, true),
+        ("undated, by a clock that was reset", &undated, Time(1), !keeps_births),
         ("used", &used, start - 1, false),
     ] {
         machine.reboot();
         machine.restore(name, copy);
+        fs::File::open(machine.path(name)).unwrap().set_modified(UNIX_EPOCH).unwrap();
         machine.open(name).adopt_unused_copy(now).unwrap();
         assert_eq!(machine.open(name).marks().is_some(), is_adopted, "{name}");
     }
 }
 
-#[test]
-fn known_b01_a_mirror_that_has_missed_a_run_vouches_for_an_old_copy() {
+/// A machine whose mirror has a floor, and a backup of the record as that mirror last saw it.
+fn with_floor() -> (Machine, Vec<u8>) {
     let (machine, _) = Machine::with_backup();
+    machine.open(HERE).mirror_floor(after(2).unwrap()).unwrap();
     let backup = fs::read(machine.path(HERE)).unwrap();
+    (machine, backup)
+}
+
+#[test]
+fn a_mirror_that_has_missed_a_run_vouches_for_no_copy() {
+    let (machine, backup) = with_floor();
+    machine.restore("second", &backup);
+    assert_eq!(machine.open("second").marks(), after(2));
     machine.open_with("root", HERE).raise(after(3).unwrap()).unwrap();
+    // Nor does the run that finds this out lend its seal to the mirror of another place.
+    for name in [HERE, "second", HERE] {
+        machine.restore(name, &backup);
+        assert_eq!(machine.open(name).loss(), Some(Loss::Copied), "{name}");
+    }
+}
+
+#[test]
+fn a_mirror_that_has_missed_a_run_has_no_floor_though_its_file_is_untouched() {
+    let (machine, _) = with_floor();
+    machine.open_with("root", "second").raise(after(3).unwrap()).unwrap();
+    for _ in 0..2 {
+        let signer = machine.open(HERE);
+        assert_eq!((signer.marks(), signer.mirrored()), (after(2), None));
+    }
+}
+
+#[test]
+fn a_record_that_anything_else_has_written_to_has_no_floor_though_the_seal_is_whole() {
+    let (machine, backup) = with_floor();
+    // Longer than a tick of the clock by which files are dated.
+    std::thread::sleep(Duration::from_millis(30));
+    machine.open_apart(HERE).raise(after(3).unwrap()).unwrap();
+    fs::write(machine.path(HERE), backup).unwrap();
+    assert_eq!(machine.open(HERE).mirrored(), None);
+}
+
+#[test]
+fn known_b01_a_copy_passes_for_an_image_after_a_run_that_could_not_reach_the_seal() {
+    let (machine, backup) = with_floor();
+    machine.open_apart(HERE).raise(after(3).unwrap()).unwrap();
     machine.restore(HERE, &backup);
+    let signer = machine.open(HERE);
+    assert_eq!(signer.mirrored(), None);
     assert_eq!(
-        machine.open(HERE).marks(),
+        signer.marks(),
         after(2),
         "this part of B1 is mended: make this an ordinary test, and take it out of the README's known issues"
     );
@@ -255,10 +311,13 @@ fn known_b01_a_mirror_that_has_missed_a_run_vouches_for_an_old_copy() {
 
 /// Its last vote finalized round 7.
 fn version_4(chain: &Chain) -> Vec<u8> {
+    version_4_of(chain, after(7).unwrap(), Some(finalize(7, 0)))
+}
+
+fn version_4_of(chain: &Chain, marks: Marks, last: Option<Vote>) -> Vec<u8> {
     let mut file = vec![0; 4 * 4096];
     for number in [1u64, 2] {
-        let votes = [None, Some(finalize(7, 0))];
-        let mut content = encode(&(4u32, number, chain.id(), ME, after(7).unwrap(), votes));
+        let mut content = encode(&(4u32, number, chain.id(), ME, marks, [None, last]));
         content.resize(272, 0);
         let stamp = &Hash::of("tessel/record-stamp", &number).0[..8];
         let cell = [stamp, &content, &Hash::of("tessel/record", &content).0, stamp].concat();
@@ -282,9 +341,12 @@ fn a_backup_from_before_the_upgrade_is_known_by_its_times() {
     };
     // The original, a copy that has kept its time of change, and one that has not.
     for (modified, marks) in [(born + minute, after(7)), (born - minute, None), (born, None)] {
-        machine.reboot();
-        fs::write(machine.path(HERE), version_4(&machine.chain)).unwrap();
-        fs::File::open(machine.path(HERE)).unwrap().set_modified(modified).unwrap();
-        assert_eq!(machine.open(HERE).marks(), marks);
+        // B90: a backup from just after an import holds no vote.
+        for last in [Some(finalize(7, 0)), None] {
+            machine.reboot();
+            fs::write(machine.path(HERE), version_4_of(&machine.chain, after(7).unwrap(), last)).unwrap();
+            fs::File::open(machine.path(HERE)).unwrap().set_modified(modified).unwrap();
+            assert_eq!(machine.open(HERE).marks(), marks);
+        }
     }
 }

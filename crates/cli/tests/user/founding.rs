@@ -144,6 +144,19 @@ fn marks_with_no_mirror(shell: &Shell, command: &str) -> serde_json::Value {
     shell.json(&format!("TESSEL_MIRROR_DIR={} {command}", boot.path().join("boot").display()))["marks"].take()
 }
 
+/// The second run has another folder for its mirror.
+#[test]
+fn a_backup_from_before_a_run_that_the_mirror_missed_counts_as_none() {
+    let shell = Shell::new();
+    found(&shell, &free_addresses(1).unwrap(), -5);
+    shell.ok("signer init --home v0 --accept-risk");
+    let (record, backup) = (shell.path("v0/data/signing-record"), shell.path("backup"));
+    fs::copy(&record, &backup).unwrap();
+    assert!(!marks_with_no_mirror(&shell, "signer show --home v0").is_null());
+    fs::rename(&backup, &record).unwrap();
+    assert!(shell.json("signer show --home v0")["marks"].is_null());
+}
+
 #[test]
 fn a_home_that_is_copied_to_its_machine_before_the_genesis_keeps_its_record() {
     let shell = Shell::new();

@@ -11,7 +11,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::sys::wait::{Id, WaitPidFlag, waitid};
 use nix::unistd::Pid;
 use rayon::prelude::*;
-use tessel_node::config::MIRROR_VARIABLE;
+use tessel_node::config::{MIRROR_VARIABLE, SEAL_VARIABLE};
 use tessel_protocol::{Time, ValidatorId};
 use tessel_replica::{Event, TraceLine};
 use walkdir::WalkDir;
@@ -207,7 +207,8 @@ impl Member<'_> {
         let mut command = Command::new("/proc/self/exe");
         command.arg0("tessel-lab").arg("validator").arg(self.site.file());
         command.args([self.id.to_string(), twin.to_string(), std::process::id().to_string()]);
-        command.env(MIRROR_VARIABLE, self.site.memory(self.instance(twin)));
+        command
+            .envs([MIRROR_VARIABLE, SEAL_VARIABLE].map(|name| (name, self.site.memory(self.instance(twin)))));
         let child = command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(stderr).spawn();
         Ok(Process(child.with_context(|| format!("cannot start validator {}", self.id))?))
     }
