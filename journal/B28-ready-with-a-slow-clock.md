@@ -14,6 +14,11 @@ On real processes, `blackbox/edges/ready_with_a_slow_clock.py`.
 
 **Cost.** After a start, a node is ready one block later. Before the genesis `tessel status` exits 3, for 0. The status has one more field.
 
-**What is left.** A node with a slow clock that is handed an old block while it is running cannot tell, and is ready for five slots.
+**Mended again.** An upstream that doled out old blocks renewed the timer with each, and a block from the clock's future counted as new. A node is now not ready while its last final block
+is over five slots ahead of its clock, and `tessel status` says to set the clock: `blocks_from_a_nodes_future_do_not_make_it_ready`. So a node whose clock is that slow is never ready, though it may be current.
 
-**Attacked.** An independent attack reran the script, which held, and the tests of the SDK, the bridge, the proxy and the pages, none of which needs the old readiness. By reading, an upstream that doles out old blocks can renew those five slots for as long as they are within five slots of the slow clock, or ahead of it.
+**What is left.** Old blocks that come within five slots of a slow clock: `known_b28_old_blocks_in_step_with_a_slow_clock_make_a_node_ready`. If the clock was slow from the start, that cannot be told from
+the past itself, as in [B19](B19-a-follower-in-the-past.md). If it was set back later, the timer shows that the blocks come late. But it shows the same after everyone's clocks were ahead and have been set right,
+and a rule that went by it would then keep every node out of service until it was restarted.
+
+**Attacked.** An independent attack reran the script, which held, and the tests of the SDK, the bridge, the proxy and the pages, none of which needs the old readiness. By reading, an upstream that doles out old blocks can renew those five slots for as long as they are within five slots of the slow clock, or ahead of it. That led to the second mend.

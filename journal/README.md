@@ -131,7 +131,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B25](B25-an-order-that-was-not-there.md) | An order of which `cancel` said that there was none was paid later | Fixed |
 | [B26](B26-not-paid-yet-after-paying.md) | `withdraw.js` exited 1 after it had paid | Fixed |
 | [B27](B27-a-wrong-url.md) | A wrong URL read as "holds 0 units", or "no evidence" | Fixed |
-| [B28](B28-ready-with-a-slow-clock.md) | `/ready` was a 200 on a node that was cut off, if its clock was behind | Fixed |
+| [B28](B28-ready-with-a-slow-clock.md) | `/ready` was a 200 on a node that was cut off, if its clock was behind | In part |
 | [B29](B29-founders-addresses.md) | Two founders could change the others' lines in `peers.txt` | Fixed |
 | [B30](B30-spellings-in-the-black-box.md) | The black box's verifier accepted spellings that the format forbids | Fixed |
 | [B31](B31-a-lost-block-after-eight-skips.md) | A power cut after eight skipped rounds stopped the chain for ever | Fixed |

@@ -971,3 +971,10 @@ By reading only, and by someone who made none of these changes.
 | `known_b01_a_mirror_that_has_missed_a_run_vouches_for_an_old_copy` | Is now `a_mirror_that_has_missed_a_run_vouches_for_no_copy` | The bug is mended |
 | `a_copy_is_adopted_only_if_...` | A clock before the founding is refused also where no birth is kept, and two cases are new | Stricter |
 | The drills, `blackbox/machine.py` and `blackbox/disk` | Each node's seal is in the folder that stands for its memory | Twins stand for different machines, and would break each other's seals |
+## A follower's clock (B19)
+
+| Change | Why |
+|---|---|
+| `sync/upstreams.rs`: a follower whose clock is 1,000 slots ahead must wait, where it had to answer | That exception let replayed blocks be believed. One that is five slots ahead must still answer |
+| The same file expects `OldBlocks` for `SilentUpstream`, and `ClockBehind` for one `Standstill` | It still must not answer. A silent upstream is no longer a reason, and a slow clock now is |
+| `away_since` in `sync/passed.rs` starts a slot sooner, and sees its last block come | Those archives knew that they were current only by blocks from their own future. It now also asserts `Running` |

@@ -3,52 +3,58 @@
 (* in crates/replica/src/sync/upstreams.rs.                                 *)
 (*                                                                          *)
 (* An upstream is well, or cut off at an old block, or lies by showing any  *)
-(* final block that it likes. Each may be silent for any time. If one lies, *)
-(* another is well, and the follower's clock is not behind. Those that are  *)
-(* cut off may gain old blocks, but in fewer than Moves slots.              *)
+(* final block that it likes. Each may be silent for any time, and all may  *)
+(* lie. The follower's clock may be ahead or behind. Time is counted in     *)
+(* rounds, and the clock of one that has just started shows `since`.        *)
 EXTENDS Rules
 
 CONSTANTS Before,  \* The last round that was final when the follower started.
-          Rounds,
-          Moves
+          Rounds
 
-VARIABLES kinds, final,
+VARIABLES kinds, final, since,
           first,    \* The round in each upstream's first answer.
           latest,   \* The highest in any later one.
-          moves,    \* How often an answer was further than all before it.
           reported
 
 Upstreams == 1 .. N
 
 Init ==
-    /\ kinds \in {it \in [Upstreams -> {"well", "cut off", "lies"}] : \A u \in Upstreams : it[u] = "lies" => \E w \in Upstreams : it[w] = "well"}
-    /\ final = Before /\ first = [u \in Upstreams |-> None] /\ latest = 0 /\ moves = 0 /\ reported = 0
+    /\ kinds \in [Upstreams -> {"well", "cut off", "lies"}] /\ since \in 0 .. Rounds
+    /\ final = Before /\ first = [u \in Upstreams |-> None] /\ latest = 0 /\ reported = 0
 
-Shows(u) == CASE kinds[u] = "well" -> {final} [] kinds[u] = "cut off" -> 1 .. Moves [] OTHER -> 0 .. final
+Shows(u) == CASE kinds[u] = "well" -> {final} [] kinds[u] = "cut off" -> {1} [] OTHER -> 0 .. final
 
 Heard == {u \in Upstreams : first[u] # None}
 
 Answer(u, round) ==
-    IF first[u] = None THEN first' = [first EXCEPT ![u] = round] /\ UNCHANGED <<latest, moves>>
-    ELSE /\ latest' = Max(latest, round) /\ UNCHANGED first
-         /\ moves' = IF latest < round /\ \A w \in Heard : first[w] < round THEN Min(moves + 1, Moves) ELSE moves
+    IF first[u] = None THEN first' = [first EXCEPT ![u] = round] /\ UNCHANGED latest
+    ELSE latest' = Max(latest, round) /\ UNCHANGED first
 
 Next ==
-    /\ UNCHANGED kinds
-    /\ \/ final' = Min(final + 1, Rounds) /\ UNCHANGED <<first, latest, moves, reported>>
+    /\ UNCHANGED <<kinds, since>>
+    /\ \/ final' = Min(final + 1, Rounds) /\ UNCHANGED <<first, latest, reported>>
        \/ \E u \in Upstreams : \E round \in Shows(u) :
               \/ Answer(u, round) /\ UNCHANGED <<final, reported>>
-              \/ reported' = Max(reported, round) /\ UNCHANGED <<final, first, latest, moves>>
+              \/ reported' = Max(reported, round) /\ UNCHANGED <<final, first, latest>>
 
-(* By the clock, a block that was made after the start is known as such.    *)
+Clock == since + final - Before
+
+(* The code also goes on doubting a clock that has passed an early block.   *)
 IsCurrent ==
     /\ Heard # {}
     /\ \A u \in Heard : first[u] <= reported
     /\ Rule("an upstream is seen to move on", \A u \in Heard : first[u] < Min(latest, reported))
-    /\ Rule("all upstreams answer, or a new block is final", Heard = Upstreams \/ reported > Before)
-    /\ Rule("they keep moving, or a new block is final", moves = Moves \/ reported > Before)
+    /\ Rule("a new block is final", reported > since)
+    /\ Rule("no block is from the future", reported <= Clock)
 
-NeverFromThePast == IsCurrent => reported >= Before
+(* It takes both a slow clock and an upstream that shows old blocks anew.   *)
+NeverFromThePast == IsCurrent /\ reported < Before => since < Before /\ \E u \in Upstreams : kinds[u] = "lies"
+
+(* Even then they must be in step with that clock.                          *)
+OnlyInStep == IsCurrent /\ reported < Before => reported \in since + 1 .. Clock
+
+(* Must fail: that case remains, as B19.                                    *)
+NeverWhateverTheClock == IsCurrent => reported >= Before
 
 (* Must fail: a dead upstream does not keep it from answering.              *)
 NeverWithoutAll == IsCurrent => Heard = Upstreams

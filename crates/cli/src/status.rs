@@ -133,10 +133,13 @@ fn verdict(status: &NodeStatus, attendance: &Validators) -> (u8, String) {
 
 /// Whatever rests on the node's clock is said to.
 fn why_not_finalizing(status: &NodeStatus) -> (u8, String) {
-    let behind = status.slots_behind_clock();
+    let (behind, ahead) = (status.slots_behind_clock(), status.slots_ahead_of_clock());
     match status.since_final_ms {
         Some(ms) if status.has_waited_too_long() => {
             (4, format!("STALLED: nothing has been final for {} slots", ms / status.slot_ms.max(1)))
+        }
+        _ if ahead > READY_WITHIN_SLOTS => {
+            (3, format!("NOT READY: its clock is at least {ahead} slots behind, so set it"))
         }
         Some(ms) => (
             3,

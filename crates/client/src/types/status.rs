@@ -105,6 +105,7 @@ impl NodeStatus {
         self.since_final_ms.is_some()
             && !self.has_waited_too_long()
             && self.slots_behind_clock() <= READY_WITHIN_SLOTS
+            && self.slots_ahead_of_clock() <= READY_WITHIN_SLOTS
     }
 
     /// Whether it has seen a block become final, and then none for too long.
@@ -115,6 +116,11 @@ impl NodeStatus {
     /// How old its last final block is, if its clock is right.
     pub fn slots_behind_clock(&self) -> u32 {
         self.slot.0.saturating_sub(self.final_slot.0)
+    }
+
+    /// How far its clock is behind, at least. By such a clock a block of any age can look new.
+    pub fn slots_ahead_of_clock(&self) -> u32 {
+        self.final_slot.0.saturating_sub(self.slot.0)
     }
 }
 

@@ -40,7 +40,8 @@ pub enum Rejection {
     #[error("the node is busy, as {0}; try again shortly, or at another node")]
     Busy(&'static str),
     #[error(
-        "this node has finalized nothing lately; it may be cut off, or the chain stalled, so try another node"
+        "this node has finalized nothing lately, or its clock is too far off to tell; it may be cut off, or the chain \
+         stalled, so try another node"
     )]
     NotFinalizing,
     #[error("{0}; ask again once another block is final")]

@@ -228,6 +228,28 @@ fn a_node_that_stops_finalizing_is_not_ready_however_slow_its_clock() {
     assert_eq!(json(&stage.run(raw(&stage, "/ready", None)).1)["code"], "not_finalizing");
 }
 
+/// B28. An upstream that doles out old blocks renews the timer with each.
+#[test]
+fn blocks_from_a_nodes_future_do_not_make_it_ready() {
+    let stage = stage();
+    (0..20).for_each(|_| _ = stage.core().finalize());
+    stage.core().set_clock(stage.chain.start_of(Slot(15)));
+    assert_eq!(stage.run(raw(&stage, "/ready", None)).0, 200);
+    stage.core().set_clock(stage.chain.start_of(Slot(14)));
+    assert_eq!(json(&stage.run(raw(&stage, "/ready", None)).1)["code"], "not_finalizing");
+}
+
+/// The timer says that an hour has passed between two blocks, but so it would if the chain's clocks had been set back.
+#[test]
+fn known_b28_old_blocks_in_step_with_a_slow_clock_make_a_node_ready() {
+    let stage = stage();
+    stage.core().finalize();
+    *stage.core().timer.lock().unwrap() += Duration::from_secs(3_600);
+    stage.core().finalize();
+    let mended = "B28 is mended: make this an ordinary test, and take it out of the README's known issues";
+    assert_eq!(stage.run(raw(&stage, "/ready", None)).0, 200, "{mended}");
+}
+
 #[test]
 fn a_node_is_not_ready_before_the_genesis_nor_for_blocks_that_it_caught_up_on() {
     let stage = stage();

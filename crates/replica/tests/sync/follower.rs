@@ -110,6 +110,13 @@ impl<'a> Follower<'a> {
         self.replica = start(self.history, &self.store, self.upstreams, self.settings.clone(), self.now);
     }
 
+    /// What is on its way then comes at once.
+    pub fn set_clock(&mut self, now: Time) {
+        let inputs = std::mem::take(&mut self.agenda).into_values().flatten().collect();
+        (self.now, self.worker_free) = (now, now);
+        self.agenda.insert(now, inputs);
+    }
+
     pub fn height(&self) -> u32 {
         self.replica.status().height.0
     }

@@ -14,10 +14,12 @@ use crate::{MINUTE_MS, small, with_blocks};
 /// An archive that has followed the chain up to this height, and was then away until its end.
 fn away_since(history: &History, upstreams: u16, height: u32) -> Follower<'_> {
     let mut archive =
-        Follower::starting_at(history.chain.start_of(Slot(height)), history, upstreams, ARCHIVE);
-    let store = store_up_to(history, height);
+        Follower::starting_at(history.chain.start_of(Slot(height - 1)), history, upstreams, ARCHIVE);
+    let store = store_up_to(history, height - 1);
+    archive.run(history.chain.slot_ms(), |_, request| history.answer(&store, request));
+    history.publish(&store, Slot(height));
     archive.run(MINUTE_MS, |_, request| history.answer(&store, request));
-    assert_eq!(archive.height(), height);
+    assert_eq!((archive.height(), archive.replica.status().phase), (height, Phase::Running));
     archive
 }
 

@@ -1,7 +1,7 @@
 //! A follower that has started answers only once its upstreams have shown how far the chain was then.
 
 use tessel_protocol::{Slot, Time};
-use tessel_replica::{Doubt, Limits, Machine};
+use tessel_replica::{Doubt, Limits, Machine, Phase};
 
 use crate::follower::{Follower, PRUNING};
 use crate::history::History;
@@ -68,7 +68,7 @@ fn a_follower_that_cannot_know_says_why() {
     assert_eq!(doubt_with(&[DEAD, DEAD], 0), Some(Doubt::Unheard));
     assert_eq!(doubt_with(&[CUT_OFF], 0), Some(Doubt::Standstill));
     assert_eq!(doubt_with(&[CUT_OFF, DEAD], 0), Some(Doubt::Standstill));
-    assert_eq!(doubt_with(&[REPLAYING, DEAD], 0), Some(Doubt::SilentUpstream));
+    assert_eq!(doubt_with(&[REPLAYING, DEAD], 0), Some(Doubt::OldBlocks));
 }
 
 #[test]
@@ -77,15 +77,58 @@ fn an_upstream_that_is_cut_off_does_not_vouch_by_gaining_old_blocks() {
     assert_eq!(doubt_with(&[GAINING, CUT_OFF], 0), Some(Doubt::OldBlocks));
 }
 
+/// B19.
 #[test]
-fn a_wrong_clock_neither_vouches_for_one_that_is_cut_off_nor_matters_if_all_answer() {
-    assert_eq!(doubt_with(&[CUT_OFF, DEAD], -i64::from(PAST)), Some(Doubt::Standstill));
-    assert_eq!(doubt_with(&[CUT_OFF, WELL], 1_000), None);
+fn old_blocks_are_not_believed_however_long_they_keep_coming() {
+    assert_eq!(doubt_with(&[REPLAYING], 0), Some(Doubt::OldBlocks));
+    assert_eq!(doubt_with(&[REPLAYING, REPLAYING], 2), Some(Doubt::OldBlocks));
 }
 
-/// A follower whose clock is ahead sees just the same of upstreams that are well.
+/// B19. Each of these blocks was made after the start, by that clock.
 #[test]
-fn known_b19_upstreams_that_keep_showing_old_blocks_are_believed_in_the_end() {
+fn a_clock_that_is_seen_to_be_behind_vouches_for_nothing() {
+    let past = i64::from(PAST);
+    assert_eq!(doubt_with(&[GAINING], -past), Some(Doubt::ClockBehind));
+    assert_eq!(doubt_with(&[CUT_OFF, DEAD], -past), Some(Doubt::ClockBehind));
+    assert_eq!(doubt_with(&[WELL], -10), Some(Doubt::ClockBehind));
+    // The clock has passed these by the time that the second comes.
+    let gaining_late: Upstream = |slot| Some(if slot < PAST + SLOTS { 2 } else { 3 });
+    assert_eq!(doubt_with(&[gaining_late], -past), Some(Doubt::ClockBehind));
+}
+
+#[test]
+fn a_clock_that_is_ahead_costs_as_long_as_it_is_ahead() {
+    assert_eq!(doubt_with(&[CUT_OFF, WELL], 5), None);
+    assert_eq!(doubt_with(&[CUT_OFF, WELL], 1_000), Some(Doubt::OldBlocks));
+}
+
+#[test]
+fn a_follower_answers_once_its_clock_is_set_at_once_or_little_by_little() {
+    let history = History::new(Limits::default(), 3 * PAST, |_| true);
+    let slot_ms = history.chain.slot_ms();
+    for (starts_in, is_slewed) in [(PAST + 1_000, false), (PAST - 5, false), (PAST - 5, true)] {
+        let store = History { blocks: Vec::new(), ..history.clone() }.store();
+        let mut follower =
+            Follower::starting_at(history.chain.start_of(Slot(starts_in)), &history, 1, PRUNING);
+        for slot in PAST..2 * PAST {
+            let error_ms = history.chain.start_of(Slot(slot)).since(follower.now);
+            if slot == PAST + 3 {
+                assert_eq!(follower.replica.status().phase, Phase::CatchingUp);
+                if !is_slewed {
+                    follower.set_clock(history.chain.start_of(Slot(slot)));
+                }
+            }
+            history.publish(&store, Slot(slot));
+            let gain_ms = if is_slewed { error_ms.min(slot_ms / 4) } else { 0 };
+            follower.run(slot_ms + gain_ms, |_, request| history.answer(&store, request));
+        }
+        assert_eq!(follower.replica.status().phase, Phase::Running);
+    }
+}
+
+/// The follower gets just what it would have got at the time that its clock shows, when it would have had to answer.
+#[test]
+fn known_b19_a_replay_in_step_with_a_slow_clock_is_believed() {
     let mended = "B19 is mended: make this an ordinary test, and take it out of the README's known issues";
-    assert!(follow(&[REPLAYING], 0).is_err(), "{mended}");
+    assert!(follow(&[REPLAYING], -i64::from(PAST)).is_err(), "{mended}");
 }
