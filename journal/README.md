@@ -173,4 +173,5 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B67](B67-an-archive-that-asks-for-too-much.md) | An archive that follows could stay in `catching_up`, asking for pruned bodies | Fixed |
 | [B68](B68-a-crowded-key-in-the-index.md) | Senders could crowd one key of the index of nonces, so that one request read many blocks | Fixed |
 | [B69](B69-a-format-that-is-too-small.md) | The API's description gave two parameters a lower limit than the node has | Fixed |
+| [B70](B70-two-devnets-on-one-port.md) | Two devnets that started together could choose the same port | Fixed |
 | [B90](B90-an-old-backup-with-no-vote.md) | A backup of version 4 that held no vote was believed after a reboot | Fixed |

@@ -9,15 +9,16 @@
 //! validator-0/  validator-1/  ...
 //! ```
 
-use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use rayon::prelude::*;
 use tessel_protocol::{Account, Chain, Fees, Hash, Marks, Time, ValidatorId, Wallet};
 
 use crate::founding::{self, Founding};
+pub use crate::ports::{free_addresses, keep_addresses};
 use crate::{Config, Keys};
 
 /// What each development wallet starts with.
@@ -105,7 +106,7 @@ impl Devnet {
         Ok(config)
     }
 
-    /// Creates the whole network on this machine, on ports that are free now.
+    /// Creates the whole network on this machine, on ports that this process leases.
     pub fn write_local(&self, folder: &Path) -> Result<Vec<Config>> {
         let addresses = free_addresses(self.chain.size())?;
         self.write_shared(folder, &addresses.iter().map(SocketAddr::to_string).collect::<Vec<_>>())?;
@@ -115,18 +116,4 @@ impl Devnet {
         };
         addresses.par_iter().enumerate().map(write).collect()
     }
-}
-
-/// Loopback addresses whose ports are free for both UDP and TCP. They lie below the range from which
-/// the system numbers outgoing connections, so that a stopped node finds its ports free again.
-pub fn free_addresses(count: usize) -> Result<Vec<SocketAddr>> {
-    let (low, high) = (10_000, 32_000);
-    let first = rand::random_range(low..high);
-    let is_free =
-        |address: &SocketAddr| UdpSocket::bind(address).is_ok() && TcpListener::bind(address).is_ok();
-    let candidates =
-        (first..high).chain(low..first).map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
-    let free: Vec<_> = candidates.filter(is_free).take(count).collect();
-    ensure!(free.len() == count, "fewer than {count} ports from {low} to {high} are free");
-    Ok(free)
 }

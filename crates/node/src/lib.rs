@@ -13,6 +13,7 @@ pub mod founding;
 pub mod handle;
 mod keys;
 mod keystore;
+mod ports;
 mod retirement;
 mod runtime;
 pub mod seed;

@@ -10,7 +10,10 @@ use crate::shell::{Background, Shell, alterations, until};
 pub fn start(shell: &Shell, options: &str) -> (Background, Vec<String>) {
     let mut devnet = shell.start(&format!("devnet --dir net {options}"));
     devnet.wait_until(|| shell.path("net/nodes.json").exists());
-    (devnet, serde_json::from_value(shell.read_json("net/nodes.json")).unwrap())
+    let nodes: Vec<String> = serde_json::from_value(shell.read_json("net/nodes.json")).unwrap();
+    // A test may stop the devnet, and come back to its ports.
+    tessel_node::devnet::keep_addresses(nodes.iter().map(|url| url["http://".len()..].parse().unwrap()));
+    (devnet, nodes)
 }
 
 #[test]

@@ -1,22 +1,28 @@
 //! Running `tessel` in a folder of its own.
 
 use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
-use std::{fs, path::PathBuf, thread};
+use std::{fmt::Display, fs, thread};
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::Value;
-use tempfile::TempDir;
+use tempfile::{NamedTempFile, TempDir};
 
 /// Only so that a broken chain fails a test instead of hanging it.
 const GIVE_UP: Duration = Duration::from_secs(180);
+const LINES_SHOWN: usize = 30;
 
 pub struct Shell(TempDir);
 
-/// A process that is killed when its test ends.
-pub struct Background(Child);
+/// A process that is killed when its test ends. If the test fails, the end of its standard error is shown.
+pub struct Background {
+    child: Child,
+    line: String,
+    errors: NamedTempFile,
+}
 
 impl Shell {
     pub fn new() -> Self {
@@ -88,7 +94,7 @@ impl Shell {
     }
 
     pub fn start(&self, line: &str) -> Background {
-        Background(self.command(line).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap())
+        Background::of(&mut self.command(line))
     }
 
     pub fn answers(&self, url: &str) -> bool {
@@ -102,28 +108,44 @@ impl Shell {
     }
 }
 
+impl Drop for Shell {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            let homes = fs::read_dir(self.path("net")).into_iter().flatten().flatten();
+            homes.map(|home| home.path().join("node.log")).for_each(|log| show_end(log.display(), &log));
+        }
+    }
+}
+
+fn show_end(title: impl Display, log: &Path) {
+    let Ok(text) = fs::read_to_string(log) else { return };
+    let lines: Vec<_> = text.lines().collect();
+    println!("--- {title}\n{}", lines[lines.len().saturating_sub(LINES_SHOWN)..].join("\n"));
+}
+
 impl Background {
-    /// Another program than `tessel`.
     pub fn of(command: &mut Command) -> Self {
-        Self(command.stdout(Stdio::null()).spawn().unwrap())
+        let errors = NamedTempFile::new().unwrap();
+        let child = command.stdout(Stdio::null()).stderr(errors.reopen().unwrap()).spawn().unwrap();
+        Self { child, line: format!("{command:?}"), errors }
     }
 
     pub fn stop(mut self, signal: Signal) -> ExitStatus {
-        kill(Pid::from_raw(self.0.id() as i32), signal).unwrap();
-        self.0.wait().unwrap()
+        kill(Pid::from_raw(self.child.id() as i32), signal).unwrap();
+        self.child.wait().unwrap()
     }
 
     /// Waits for it to end by itself.
     #[track_caller]
     pub fn end(mut self) -> ExitStatus {
-        until(|| self.0.try_wait().unwrap().is_some());
-        self.0.wait().unwrap()
+        until(|| self.child.try_wait().unwrap().is_some());
+        self.child.wait().unwrap()
     }
 
     #[track_caller]
     pub fn wait_until(&mut self, mut condition: impl FnMut() -> bool) {
         until(|| {
-            assert_eq!(self.0.try_wait().unwrap(), None, "the process has ended");
+            assert_eq!(self.child.try_wait().unwrap(), None, "the process has ended");
             condition()
         });
     }
@@ -131,8 +153,10 @@ impl Background {
 
 impl Drop for Background {
     fn drop(&mut self) {
-        _ = self.0.kill();
-        _ = self.0.wait();
+        _ = self.child.kill();
+        _ = self.child.wait();
+        // A test's output is shown only if it fails, which may be after this.
+        show_end(&self.line, self.errors.path());
     }
 }
 
