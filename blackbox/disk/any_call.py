@@ -35,9 +35,11 @@ with Chain(validators=1, slot_ms=400) as chain:
         kind = random.choice(kinds)
         # A start makes about twenty calls.
         node.start(do=kind, path=data, mount=data, at=random.randrange(1, random.choice([30, 400])))
-        wait(has_ended, 3)
+        has_exited = wait(has_ended, 3)
         node.stop()
         has_fault = any("FAULT" in line for line in node.log())
+        if has_exited and not has_fault:
+            failures.append(f"it ended with no fault: {node.log()[-1:]}")
         lives[kind if has_fault else "a plain kill"] += 1
         failures += [line for line in node.log() if "gone back" in line or "damaged" in line]
         if kind == "cut":

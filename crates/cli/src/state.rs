@@ -32,6 +32,12 @@ impl Arguments {
         let chain = founding::read_chain(&config.genesis)?;
         let store = config.open_store(&chain)?;
         let last = store.applied()?.map_or(Height(0), |tip| tip.height);
+        let reported = store.confirmed_height();
+        ensure!(
+            self.height.is_some() || last >= reported,
+            "this store has gone back: its last block is {last}, and the node had reported {reported}; \
+             give --height, or use another store"
+        );
         let height = self.height.map_or(last, Height);
         let block = match store.final_header(height)? {
             _ if height == Height(0) => chain.origin(),

@@ -227,6 +227,26 @@ fn a_wrong_bit_in_a_list_of_tables_has_the_store_refused_and_untouched() {
     }
 }
 
+/// B100. fjall makes room for as many entries as a count says, and panics at a link to a file that is not there.
+#[test]
+fn a_wrong_bit_in_what_fjall_believes_of_a_table_has_the_store_refused_and_untouched() {
+    let data = Data::with(3);
+    data.begin_journal();
+    let find = |file: &Path, text: &str| {
+        fs::read(file).unwrap().windows(text.len()).rposition(|it| it == text.as_bytes()).unwrap()
+    };
+    let files = ["2/tables", "2/blobs", "4/tables"]
+        .map(|it| files_under(&data.path("store/fjall/keyspaces").join(it)).remove(0));
+    for file in &files {
+        let count = 8 * (find(file, "TOC!") + 4);
+        data.assert_refused(file, count + 8..count + 32);
+    }
+    let place = find(&files[0], "linked_blob_files") - 18;
+    let links = 8 * usize::from_le_bytes(*fs::read(&files[0]).unwrap()[place..].first_chunk().unwrap());
+    data.assert_refused(&files[0], links..links + 32 + 64);
+    assert_eq!(data.heights(), (3, Height(3)));
+}
+
 /// B8. fjall's sealed journals are files of 64 MB, so these are cut from a small one.
 #[test]
 fn writes_that_are_missing_from_the_start_or_the_middle_of_the_journal_are_noticed() {

@@ -397,4 +397,10 @@ fn a_halted_nodes_store_gives_the_balances_from_which_a_new_chain_is_founded() {
     let founded = shell
         .ok(&format!("genesis --name anew --balances {}.csv --out anew v0/entry.json", shared["height"]));
     assert!(founded.contains("3 accounts hold 1999999989 units"), "{founded}");
+
+    // B7. A halted node whose damaged store was moved aside has a new one, which stays empty.
+    let store = shell.path("net/validator-0/data/store");
+    fs::remove_dir_all(&store).and_then(|()| fs::create_dir(&store)).unwrap();
+    shell.fails("state --home net/validator-0 --balances last.csv", "has gone back");
+    state(0, "");
 }

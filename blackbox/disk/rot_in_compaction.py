@@ -1,0 +1,26 @@
+"""One bit rots in a table that no request reads, and the node goes on until a compaction meets it.
+
+docs/forks.md: a node whose store is damaged "stops when it reads the damage", and its operator then moves the store aside.
+So the node must say that it is damaged, at that stop and at the next.
+"""
+
+import signal
+
+from rig import Chain, flip, verdict, wait
+
+with Chain(validators=1, slot_ms=400) as chain:
+    source = chain.validators[0].configure("archive = true")
+    chain.start()
+    node = chain.follower("follower", source).start()
+    chain.load(3000, 600, source)
+    wait(lambda: len([*node.fjall.glob("keyspaces/4/tables/*")]) >= 3, 200, "the index is not flushed")
+    node.stop(signal.SIGTERM)
+    table = node.fjall / "keyspaces/4/tables/1"
+    flip(table, table.stat().st_size // 2, 1)
+    failures = []
+    for _ in range(3):
+        node.start()
+        wait(lambda: not node.is_up(), 400, "no compaction meets the table")
+        print(*node.log()[-3:], sep="\n")
+        failures += [f"it does not say that its store is damaged: {node.log()[-1]}"] * ("damaged" not in node.log()[-1])
+verdict(failures)
