@@ -6,7 +6,7 @@
 
 **Fix.** `sync/passed.rs` fetches the bodies before `history_start`, newest first, eight at a time. A worker checks each against its header, counts its nonces back from the
 present state, and checks the transfers' root. The store then indexes it and lowers `history_start` in the same write, so a restart needs no other note. A body that nobody gives is
-logged with the range of its gap, and asked for again for ever. Since `history_start` can now fall, the API reads it on both sides of a search before it trusts an absence.
+asked for again for ever. Since `history_start` can now fall, the API reads it on both sides of a search before it trusts an absence.
 
 At first a follower said `running` while it was still going back, and the black box caught it lacking 943 bodies that were on offer. It now says `catching_up` until then.
 
@@ -16,9 +16,16 @@ At first a follower said `running` while it was still going back, and the black 
 **Cost.** Such a follower serves later, by the time that the bodies take. 8 bytes of memory for each account while a gap is open. When a first body arrives after a start, all later bodies are read once, to count the nonces. What peers prune while the
 archive is still on its way down is lost.
 
-**Still open.** It stops at the first body that nobody gives, so it misses older ones that another archive, with a gap of its own, still has. They are not lost, since that archive prunes nothing,
-but the range that is logged is then wider than what nobody has. Their nonces cannot be counted across the gap, and no message says what a peer holds, so finding them would take a request for each
-height to each peer. Both need new messages. `known_b10_bodies_before_one_that_nobody_has_are_not_fetched` shows it.
+**Behind a gap.** That first fix stopped at the first body that nobody gave, and missed older ones that another archive, with a gap of its own, still had. Nonces cannot be counted across a gap, and
+no message said what a peer holds. There are now two more: `Held` asks for the last body that a peer has up to a round, and `Nonces` for a body's nonces, which the transfers' root checks.
+Each time that the next body is not given, `sync/sweep.rs` goes down all the store's gaps, asks every peer about each, fetches what any has, and logs each range that none has.
+A peer that names a body and does not give it within 30 slots is left out of that sweep, and counted as unheard.
+
+`it_fetches_the_bodies_before_one_that_nobody_has` was the expected failure. Four more tests beside it have several gaps, power cuts, six lies and nonces of 18 pages. `so_it_does_if_they_have_gaps_of_their_own`,
+in `storm.rs`, has validators too, and passed 1,000 seeds.
+
+It costs one small request to each peer for each gap, and two more to each that is silent, at most every 150 slots once it has settled. Behind a gap, bodies come one at a time, and a follower says `catching_up`
+until its first sweep has ended. After each start, the first sweep reads the list of its own bodies once. Each colluder can hold up each sweep for 30 slots, which is 13 hours for 399 of them.
 
 **Attacked.** An independent attack turned a pruned store on a real disk into an archive, under load, with kills on its way down and a second snapshot in the middle. Five runs ended with every body that was sampled, and found each of about 2,900 sampled transfers by its id. Two others stalled, which led to [B67](B67-an-archive-that-asks-for-too-much.md).
 It did find a race. The index's floor fell only after the write that went below it, so a compaction in between could drop that write's entries, and the archive would never find those transfers by their ids.

@@ -113,7 +113,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B7](B07-a-halt-is-forgotten.md) | One wrong bit erased a fork's evidence, and the halted node gave receipts again | Fixed |
 | [B8](B08-paid-is-denied.md) | One wrong bit made a node say `nonce_used` of a transfer that it had paid | Fixed |
 | [B9](B09-an-archive-forgets.md) | An archive with a new `config.toml` pruned its history | Fixed |
-| [B10](B10-an-archive-passes-over-bodies.md) | An archive passed over bodies that its upstream still served | In part |
+| [B10](B10-an-archive-passes-over-bodies.md) | An archive passed over bodies that its upstream still served | Fixed |
 | [B11](B11-saving-replaces-a-key.md) | Saving a receipt, a proof or an export replaced a key file | Fixed |
 | [B12](B12-a-torn-write.md) | After a torn write a node never started, and was told to drop an intact store | Fixed |
 | [B13](B13-a-stuck-engine.md) | The engine's worker deadlocked in silence, and memory grew without bound | Fixed |

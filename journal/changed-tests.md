@@ -978,3 +978,10 @@ By reading only, and by someone who made none of these changes.
 | `sync/upstreams.rs`: a follower whose clock is 1,000 slots ahead must wait, where it had to answer | That exception let replayed blocks be believed. One that is five slots ahead must still answer |
 | The same file expects `OldBlocks` for `SilentUpstream`, and `ClockBehind` for one `Standstill` | It still must not answer. A silent upstream is no longer a reason, and a slow clock now is |
 | `away_since` in `sync/passed.rs` starts a slot sooner, and sees its last block come | Those archives knew that they were current only by blocks from their own future. It now also asserts `Running` |
+
+## Bodies behind a gap (B10)
+
+| Change | Why |
+|---|---|
+| `known_b10` is now `it_fetches_the_bodies_before_one_that_nobody_has` | The same scenario, with the right outcome required |
+| `History::add` lets each funded account pay, and `storm.rs` has a third kind of run | For new tests. Older histories have one funded account, and older runs draw the same numbers |

@@ -165,8 +165,9 @@ fn delay(rng: &mut SmallRng, most_ms: u64) -> u64 {
     1 + if rng.random_ratio(1, 4) { rng.random_range(0..=most_ms) } else { rng.random_range(0..3) }
 }
 
-/// If it `is_late`, the node is an archive, and all its peers prune.
-fn run(seed: u64, is_long: bool, is_late: bool, seen: &mut BTreeMap<&'static str, u32>) {
+/// If it `is_late`, the node is an archive, and all its peers prune. Once the last block is made, they get back three in
+/// every five old bodies between them, if it `has_gaps`.
+fn run(seed: u64, is_long: bool, [is_late, has_gaps]: [bool; 2], seen: &mut BTreeMap<&'static str, u32>) {
     let rng = &mut SmallRng::seed_from_u64(seed);
     let account = Account { address: Address([1; 32]), balance: 1 << 60, nonce: 0 };
     let genesis = State::new(vec![account], 0).unwrap();
@@ -209,6 +210,14 @@ fn run(seed: u64, is_long: bool, is_late: bool, seen: &mut BTreeMap<&'static str
         while published < blocks.len() && chain.time_of(blocks[published].header.beat) <= now {
             published += 1;
             (0..3).for_each(|it| publish(&peers[it], &chain, limits, &blocks[..published], keeps[it]));
+            for block in
+                blocks[..last_final as usize].iter().filter(|_| has_gaps && published == length as usize)
+            {
+                let mut batch = Batch::default();
+                batch.recover(block.header.clone(), block.body.clone(), block.executed.transfers.clone());
+                let holder = [Some(0), Some(0), Some(1), None, None][block.header.height.0 as usize % 5];
+                holder.into_iter().for_each(|peer: usize| peers[peer].write(batch.clone()).unwrap());
+            }
             let Block { header, body, finalized, .. } = &blocks[published - 1];
             let finalize = Vote::Finalize { target: header.checkpoint() };
             let justified = quorum(&chain, header.link());
@@ -349,8 +358,12 @@ fn run(seed: u64, is_long: bool, is_late: bool, seen: &mut BTreeMap<&'static str
         }
         let status = replica.status();
         heard.has_answered |= status.phase.refusal().is_none();
-        let has_all_on_offer =
-            || peers.iter().all(|it| it.history_start().unwrap() >= store.history_start().unwrap());
+        let has = |store: &Store, block: &Block| store.has_body(&block.header.checkpoint()).unwrap();
+        let is_missed = |block| !has(store, block) && peers.iter().any(|it| has(it, block));
+        let has_all_on_offer = || {
+            peers.iter().all(|it| it.history_start().unwrap() >= store.history_start().unwrap())
+                && !(has_gaps && blocks[..last_final as usize].iter().any(is_missed))
+        };
         if !stormy && status.height.0 == last_final && (!is_late || has_all_on_offer()) {
             let cannot_know =
                 blocks.len() == length as usize && status.wait.is_none() && heard.bears_out(&chain, &status);
@@ -390,19 +403,25 @@ fn run(seed: u64, is_long: bool, is_late: bool, seen: &mut BTreeMap<&'static str
 
 #[test]
 fn it_is_level_and_running_once_the_storm_is_over() {
-    run_seeds(false);
+    run_seeds([false, false]);
 }
 
 #[test]
 fn an_archive_among_peers_that_prune_ends_with_every_body_that_any_of_them_has() {
-    run_seeds(true);
+    run_seeds([true, false]);
 }
 
-fn run_seeds(is_late: bool) {
+/// B10.
+#[test]
+fn so_it_does_if_they_have_gaps_of_their_own() {
+    run_seeds([true, true]);
+}
+
+fn run_seeds(kind: [bool; 2]) {
     let number = |name, or| std::env::var(name).map_or(or, |it| it.parse().unwrap());
     let (first, mut seen, mut failed) = (number("FIRST_SEED", 0), BTreeMap::new(), Vec::new());
     for seed in first..first + number("SEEDS", 50) {
-        let run = std::panic::AssertUnwindSafe(|| run(seed, number("LONG", 0) == 1, is_late, &mut seen));
+        let run = std::panic::AssertUnwindSafe(|| run(seed, number("LONG", 0) == 1, kind, &mut seen));
         failed.extend(std::panic::catch_unwind(run).err().map(|_| seed));
     }
     println!("{seen:?}");

@@ -78,11 +78,11 @@ fn piece(piece: Piece) {
             let is_all = page.verify(&summary) && Page::count(&summary) == 1;
             assert!(State::from_chunks(&summary, [page]).is_ok() || !is_all);
         }
-        Piece::Best(_) | Piece::Pruned(_) => {}
+        Piece::Best(_) | Piece::Pruned(_) | Piece::Held { .. } | Piece::Nonces { .. } => {}
     }
 }
 
-pub fn requests() -> [Request; 5] {
+pub fn requests() -> [Request; 7] {
     let header = &SAMPLE.block().proof.header;
     let pieces = |source, first: u32| Request::Pieces { source, indices: vec![first, first + 1] };
     [
@@ -91,6 +91,8 @@ pub fn requests() -> [Request; 5] {
         Request::Offence { charge: 1 },
         pieces(Source::Bodies, header.round.0),
         pieces(Source::Shards { block: header.checkpoint(), body: header.body }, 0),
+        pieces(Source::Held, header.round.0),
+        pieces(Source::Nonces { round: header.round }, 0),
     ]
 }
 

@@ -3,6 +3,7 @@
 //! It took the snapshot because one body was denied, and peers may well have the later ones. They are fetched newest
 //! first, since only those after a body tell its nonces. So the store's history grows backward, and a restart goes on
 //! from where that starts. A body that nobody gives is asked for again, ever more rarely, and never given up.
+//! Each time that fails, a `sweep` looks for older ones, and logs what nobody has.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -11,11 +12,12 @@ use tessel_ledger::State;
 use tessel_network::shards::Gathered;
 use tessel_protocol::{BodyRef, Header, Height, Round, Time, ValidatorId};
 
-use super::asking::Want;
+use super::asking::{Asking, Want};
 use super::bodies::{STUCK_SLOTS, shards, whole};
+use super::sweep::Sweeps;
 use crate::chain::Blocks;
 use crate::context::Context;
-use crate::interface::{Fault, Lack, Output, Step};
+use crate::interface::{Fault, Step};
 use crate::message::Piece;
 use crate::notice::Notice;
 use crate::work::{Arrival, Recovered, Recovery, Rewound, Task};
@@ -32,19 +34,19 @@ pub(super) struct Passed {
     next: Option<(Height, Time)>,
     /// Since when nothing is asked for, and for how long.
     rest: Option<(Time, Duration)>,
-    /// A snapshot was taken, and since then no body has turned out to be beyond reach.
+    /// A snapshot was taken, and since then no sweep has come to its end.
     is_under_way: bool,
     is_at_worker: bool,
     /// A root to count back from, once the store has it. A slow disk may never have the latest one.
     base: Option<(Height, State)>,
     rewound: Option<Rewound>,
-    told: Option<Lack>,
+    pub sweeps: Sweeps,
 }
 
-struct Wanted {
-    header: Header,
+pub(super) struct Wanted {
+    pub header: Header,
     stage: Stage,
-    since: Time,
+    pub since: Time,
     deniers: BTreeSet<ValidatorId>,
 }
 
@@ -58,23 +60,45 @@ enum Stage {
 impl Passed {
     pub fn on_skipped(&mut self) {
         (self.rest, self.is_under_way) = (None, true);
+        self.sweeps.stop();
     }
 
     pub fn is_under_way(&self) -> bool {
         self.is_under_way
     }
 
-    /// Starts the next job if it can, and returns what to ask for.
+    /// Starts the next jobs if it can, and returns what to ask for.
     pub fn review(
         &mut self,
         cx: &mut Context,
         blocks: &Blocks,
+        asking: &mut Asking,
         is_follower: bool,
     ) -> Result<Vec<Want>, Fault> {
-        self.rest.take_if(|(since, length)| cx.now.distance_to(*since) >= *length);
-        if self.rest.is_some() || blocks.anchor().height() > blocks.root().height() + cx.limits.near_blocks {
+        if blocks.anchor().height() > blocks.root().height() + cx.limits.near_blocks {
             return Ok(Vec::new());
         }
+        let mut wants = Vec::new();
+        match self.sweeps.start() {
+            Some(start) if start + 1 == blocks.store().history_start()? => {
+                wants = self.sweeps.review(cx, blocks, asking, is_follower)?;
+                self.is_under_way &= self.sweeps.start().is_some();
+            }
+            // The body that was in the way has come.
+            Some(_) => {
+                self.sweeps.stop();
+                self.rest = None;
+            }
+            None => {}
+        }
+        self.rest.take_if(|(since, length)| cx.now.distance_to(*since) >= *length);
+        if self.rest.is_none() {
+            wants.extend(self.go_back(cx, blocks, is_follower)?);
+        }
+        Ok(wants)
+    }
+
+    fn go_back(&mut self, cx: &mut Context, blocks: &Blocks, is_follower: bool) -> Result<Vec<Want>, Fault> {
         let (next, slot) = (blocks.store().history_start()? - 1, cx.chain.slot_duration());
         let &mut (_, since) = self.next.insert(self.next.filter(|it| it.0 == next).unwrap_or((next, cx.now)));
         let waited = cx.now.distance_to(since);
@@ -87,10 +111,10 @@ impl Passed {
             Some(Wanted { stage: Stage::Asked(_), since, deniers, .. }) => {
                 let (denials, peers) = (deniers.len(), cx.peers.others());
                 if denials >= peers || cx.now.distance_to(*since) >= PATIENCE_SLOTS * slot {
-                    self.tell(cx, blocks, next, peers.saturating_sub(denials))?;
+                    self.sweeps.begin(next);
+                    cx.notify(Notice::Changed);
                     self.rest =
                         (denials >= peers).then(|| (cx.now, waited.clamp(slot, PATIENCE_SLOTS * slot)));
-                    self.is_under_way = false;
                     self.window.clear();
                 }
             }
@@ -107,20 +131,9 @@ impl Passed {
             if !self.window.contains_key(&height)
                 && let Some(header) = blocks.store().final_header(height)?
             {
-                let is_at_hand =
-                    header.body == BodyRef::EMPTY || blocks.store().has_body(&header.checkpoint())?;
-                let stage =
-                    if is_at_hand { Stage::AtHand } else { Stage::Asked(Gathered::none_of(header.body)) };
-                self.window.insert(height, Wanted { header, stage, since: cx.now, deniers: BTreeSet::new() });
+                let is_stored = blocks.store().has_body(&header.checkpoint())?;
+                self.window.insert(height, Wanted::new(cx, header, is_stored));
             }
-        }
-        Ok(())
-    }
-
-    fn tell(&mut self, cx: &mut Context, blocks: &Blocks, next: Height, unheard: usize) -> Step {
-        let lack = Lack { heights: blocks.store().last_body_before(next)? + 1..=next, unheard };
-        if self.told.as_ref().is_none_or(|told| told.heights != lack.heights || told.unheard > unheard) {
-            cx.output(Output::Lacking(self.told.insert(lack).clone()));
         }
         Ok(())
     }
@@ -145,25 +158,11 @@ impl Passed {
         self.is_at_worker = true;
     }
 
-    /// Takes a piece that this peer was asked for, if it is of a body in the window.
+    /// Takes a piece that this peer was asked for, if it is of a body in the window, or for the sweep.
     pub fn on_piece(&mut self, cx: &mut Context, from: ValidatorId, round: Round, piece: &Piece) {
-        let Some(wanted) = self.window.values_mut().find(|it| it.header.round == round) else { return };
-        let Stage::Asked(gathered) = &mut wanted.stage else { return };
-        let arrival = match piece {
-            Piece::Block(block) if block.header == wanted.header => {
-                block.body.clone().map(|bytes| Arrival::Whole { from, bytes })
-            }
-            Piece::Shard(shard) if !gathered.add(shard) => return cx.distrust(from),
-            Piece::Shard(_) => (gathered.short() == 0).then(|| Arrival::Shards(gathered.clone())),
-            Piece::Pruned(_) => {
-                wanted.deniers.insert(from);
-                None
-            }
-            _ => None,
-        };
-        if let Some(arrival) = arrival {
-            wanted.stage = Stage::Arrived(arrival);
-            cx.notify(Notice::Changed);
+        self.sweeps.on_piece(cx, from, round, piece);
+        if let Some(wanted) = self.window.values_mut().find(|it| it.header.round == round) {
+            wanted.on_piece(cx, from, piece);
         }
     }
 
@@ -182,13 +181,39 @@ impl Passed {
 }
 
 impl Wanted {
-    fn want(&self, is_follower: bool) -> Option<Want> {
+    pub fn new(cx: &Context, header: Header, is_stored: bool) -> Self {
+        let is_at_hand = is_stored || header.body == BodyRef::EMPTY;
+        let stage = if is_at_hand { Stage::AtHand } else { Stage::Asked(Gathered::none_of(header.body)) };
+        Self { header, stage, since: cx.now, deniers: BTreeSet::new() }
+    }
+
+    pub fn on_piece(&mut self, cx: &mut Context, from: ValidatorId, piece: &Piece) {
+        let Stage::Asked(gathered) = &mut self.stage else { return };
+        let arrival = match piece {
+            Piece::Block(block) if block.header == self.header => {
+                block.body.clone().map(|bytes| Arrival::Whole { from, bytes })
+            }
+            Piece::Shard(shard) if !gathered.add(shard) => return cx.distrust(from),
+            Piece::Shard(_) => (gathered.short() == 0).then(|| Arrival::Shards(gathered.clone())),
+            Piece::Pruned(_) => {
+                self.deniers.insert(from);
+                None
+            }
+            _ => None,
+        };
+        if let Some(arrival) = arrival {
+            self.stage = Stage::Arrived(arrival);
+            cx.notify(Notice::Changed);
+        }
+    }
+
+    pub fn want(&self, is_follower: bool) -> Option<Want> {
         let Stage::Asked(gathered) = &self.stage else { return None };
         let want = if is_follower { whole(&self.header) } else { shards(&self.header, gathered) };
         Some(Want { avoided: self.deniers.clone(), ..want })
     }
 
-    fn take_arrival(&mut self) -> Option<(Height, BodyRef, Arrival)> {
+    pub fn take_arrival(&mut self) -> Option<(Height, BodyRef, Arrival)> {
         match std::mem::replace(&mut self.stage, Stage::AtHand) {
             Stage::Arrived(arrival) => return Some((self.header.height, self.header.body, arrival)),
             other => self.stage = other,

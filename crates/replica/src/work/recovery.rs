@@ -70,8 +70,7 @@ impl Recovery {
             let nonces = rewound.nonces.undo(slot, &body).map_err(|_| wrong("cannot be read"))?;
             (rewound.height, bytes) = (height - 1, bytes + body.len());
             if height <= next {
-                let transfers = Transfers::expand(&body, &nonces, slot, chain.id(), &state).ok();
-                let transfers = transfers.filter(|it| it.root() == header.transfers_root);
+                let transfers = expand(chain, &header, &body, &nonces, &state);
                 let transfers = transfers.ok_or_else(|| wrong("does not fit those after it"))?;
                 done.blocks.push((header.into(), body, transfers.into()));
             }
@@ -82,15 +81,59 @@ impl Recovery {
 
 impl Recovered {
     fn check(&mut self, height: Height, name: BodyRef, arrival: Arrival) {
-        let body = match arrival {
-            Arrival::Whole { from, bytes } => {
-                let is_true = bytes.len() <= MAX_BODY_BYTES && Body::new(bytes.clone()).name() == name;
-                self.liars.extend((!is_true).then_some(from));
-                is_true.then_some(bytes)
-            }
-            Arrival::Shards(gathered) => gathered.rebuild().ok().map(|body| body.bytes().clone()),
-            Arrival::Checked(bytes) => Some(bytes),
-        };
-        self.bodies.extend(body.map(|body| (height, body)));
+        let sender = if let Arrival::Whole { from, .. } = arrival { Some(from) } else { None };
+        match arrival.check(name) {
+            Some(body) => _ = self.bodies.insert(height, body),
+            None => self.liars.extend(sender),
+        }
     }
+}
+
+impl Arrival {
+    fn check(self, name: BodyRef) -> Option<Bytes> {
+        match self {
+            Self::Whole { bytes, .. } => {
+                (bytes.len() <= MAX_BODY_BYTES && Body::new(bytes.clone()).name() == name).then_some(bytes)
+            }
+            Self::Shards(gathered) => gathered.rebuild().ok().map(|body| body.bytes().clone()),
+            Self::Checked(bytes) => Some(bytes),
+        }
+    }
+}
+
+/// A body from behind a gap, with the nonces that one peer gave for it.
+pub struct Salvage {
+    pub from: ValidatorId,
+    pub header: Header,
+    /// An empty body has none.
+    pub arrival: Option<Arrival>,
+    pub nonces: Vec<u8>,
+    /// After this block or any later one.
+    pub state: State,
+}
+
+pub struct Salvaged {
+    pub from: ValidatorId,
+    pub height: Height,
+    /// `None` if the peer lied.
+    pub block: Option<(Arc<Header>, Bytes, Arc<Transfers>)>,
+}
+
+impl Salvage {
+    pub fn run(self, chain: &Chain) -> Salvaged {
+        let Self { from, header, arrival, nonces, state } = self;
+        let height = header.height;
+        let body = arrival.map_or(Some(Bytes::new()), |arrival| arrival.check(header.body));
+        let block = body.and_then(|body| {
+            let transfers = expand(chain, &header, &body, &nonces, &state)?;
+            Some((header.into(), body, transfers.into()))
+        });
+        Salvaged { from, height, block }
+    }
+}
+
+/// The transfers, if these are their nonces.
+fn expand(chain: &Chain, header: &Header, body: &[u8], nonces: &[u8], later: &State) -> Option<Transfers> {
+    let transfers = Transfers::expand(body, nonces, chain.slot_of(header.beat), chain.id(), later).ok();
+    transfers.filter(|it| it.root() == header.transfers_root)
 }

@@ -43,30 +43,39 @@ impl History {
     ) -> Self {
         let account = Account { address: Address([1; 32]), balance: 1 << 40, nonce: 0 };
         let empty = |number| Account { address: Address(Hash::of("idle", &number).0), balance: 0, nonce: 0 };
-        let genesis = State::new([account].into_iter().chain((0..idle).map(empty)).collect(), 0).unwrap();
-        let founded = Genesis { state: genesis.summary(), supply: account.balance, ..fixture::genesis(1) };
-        let chain = Arc::new(Chain::with_scheme(founded, Box::new(Credulous)).unwrap());
-        let mut history = Self { chain, genesis, limits, blocks: Vec::new() };
+        let mut history = Self::founded(limits, [account].into_iter().chain((0..idle).map(empty)).collect());
         (1..=length).for_each(|slot| history.add(slot, finalized(slot)));
         history
     }
 
-    /// Adds a block in which the first account pays itself.
+    /// A chain with no block yet.
+    pub fn founded(limits: Limits, accounts: Vec<Account>) -> Self {
+        let supply = accounts.iter().map(|account| account.balance).sum();
+        let genesis = State::new(accounts, 0).unwrap();
+        let founded = Genesis { state: genesis.summary(), supply, ..fixture::genesis(1) };
+        let chain = Arc::new(Chain::with_scheme(founded, Box::new(Credulous)).unwrap());
+        Self { chain, genesis, limits, blocks: Vec::new() }
+    }
+
+    /// Adds a block in which each account pays itself, up to the first that is empty.
     pub fn add(&mut self, slot: u32, finalized: bool) {
         let (chain, parent) = (&self.chain, self.blocks.last());
         let state = parent.map_or(&self.genesis, |parent| &parent.executed.state);
-        let Account { address: from, nonce, .. } = state.get(0).unwrap();
-        let (amount, fee, last_valid_slot, tag) = (1, 1_000, Slot(slot), None);
-        let transfer =
-            Transfer { chain: chain.id(), from, to: from, amount, fee, nonce, last_valid_slot, tag };
-        let signed = SignedTransfer { transfer, signature: WalletSignature([0; 64]) };
         let mut pool = Pool::new(chain, PoolLimits::default(), state.clone(), Slot(0));
-        pool.admit(signed.verify(chain).unwrap(), Origin::Client, Time(0)).unwrap();
+        for Account { address: from, nonce, .. } in
+            (0..).map_while(|it| state.get(it).filter(|it| it.balance > 0))
+        {
+            let (amount, fee, last_valid_slot, tag) = (1, 1_000, Slot(slot), None);
+            let transfer =
+                Transfer { chain: chain.id(), from, to: from, amount, fee, nonce, last_valid_slot, tag };
+            let signed = SignedTransfer { transfer, signature: WalletSignature([0; 64]) };
+            pool.admit(signed.verify(chain).unwrap(), Origin::Client, Time(0)).unwrap();
+        }
         let mut draft = Draft::new(state, chain, Slot(slot));
-        let (body, executed) = (pool.fill(&mut draft, 1_000), draft.finish());
+        let (body, executed) = (pool.fill(&mut draft, 200_000), draft.finish());
         let header = Header {
             body: shards::commit(&body),
-            transfers: 1,
+            transfers: executed.transfers.len() as u32,
             transfers_root: executed.transfers.root(),
             state: executed.state.summary(),
             ..fixture::header(chain, parent.map(|parent| &*parent.header), slot)

@@ -3,8 +3,8 @@
 use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering::Relaxed;
 
-use tessel_protocol::{Height, Slot};
-use tessel_replica::{Lack, Limits, Machine, Phase, Request, Source};
+use tessel_protocol::{Account, Address, Hash, Height, Round, Slot};
+use tessel_replica::{Lack, Limits, MAX_PIECES, Machine, Message, Phase, Piece, Request, Source};
 use tessel_store::{Batch, Store};
 
 use crate::follower::{ARCHIVE, Follower};
@@ -154,9 +154,20 @@ fn it_takes_a_snapshot_though_more_bodies_are_pruned_than_its_link_takes_request
     }
 }
 
-/// Nonces are counted back through every later body, so it stops at the first that nobody has.
+/// The store of a node that has the bodies of these heights, and those after its older snapshot.
+fn store_with(history: &History, heights: impl IntoIterator<Item = u32>) -> Store {
+    let (store, mut batch) = (history.store(), Batch::default());
+    (0..history.blocks.len()).step_by(256).for_each(|_| batch.prune(Height(u32::MAX)));
+    for block in heights.into_iter().map(|height| &history.blocks[height as usize - 1]) {
+        batch.recover(block.header.clone(), block.body.clone(), block.executed.transfers.clone());
+    }
+    store.write(batch).unwrap();
+    store
+}
+
+/// B10. The other archive was away too, but not for as long.
 #[test]
-fn known_b10_bodies_before_one_that_nobody_has_are_not_fetched() {
+fn it_fetches_the_bodies_before_one_that_nobody_has() {
     let history = History::new(small(), 100, |_| true);
     let (mut archive, pruned) = (away_since(&history, 2, 10), history.store_from(31));
     archive.run(MINUTE_MS, |_, request| history.answer(&pruned, request));
@@ -167,9 +178,98 @@ fn known_b10_bodies_before_one_that_nobody_has_are_not_fetched() {
     archive.run(20 * MINUTE_MS, |peer, request| {
         history.answer([&pruned, &other.store][usize::from(peer)], request)
     });
-    assert_eq!(
-        archive.holes(),
-        Vec::from_iter(11..=30),
-        "B10 is mended: make this an ordinary test, and take it out of the README's known issues"
-    );
+    assert_lacks(&archive, &history, 21..=30);
+    assert_eq!(archive.lacks, [lack(11..=30, 0), lack(21..=30, 0)]);
+}
+
+#[test]
+fn it_fills_every_gap_from_several_peers_through_a_power_cut_and_names_each_that_is_left() {
+    let history = History::new(small(), 100, |_| true);
+    let upstreams =
+        [store_with(&history, (20..=25).chain(50..=60)), store_with(&history, (24..=30).chain([70]))];
+    let gaps = [71..=88, 61..=69, 31..=49, 11..=19];
+    let lost = || gaps.iter().rev().cloned().flatten();
+    for writes in (0..60).step_by(3).chain([u32::MAX]) {
+        let mut archive = away_since(&history, 2, 10);
+        archive.disk.writes_left.store(writes, Relaxed);
+        let answer = |peer, request: &_| history.answer(&upstreams[usize::from(peer)], request);
+        if writes == u32::MAX {
+            while (archive.height(), archive.replica.status().phase) != (100, Phase::Running) {
+                archive.run(10, answer);
+                assert!(archive.now < history.chain.start_of(Slot(100)));
+            }
+            assert_eq!(archive.lacks, gaps.clone().map(|gap| lack(gap, 0)));
+        } else {
+            archive.run(MINUTE_MS, answer);
+        }
+        assert_lacks(&archive, &history, lost());
+
+        // A gap that is not the newest is filled too, once a peer has it.
+        let upstream = store_with(&history, 11..=49);
+        archive.run(2 * MINUTE_MS, |_, request| history.answer(&upstream, request));
+        assert_lacks(&archive, &history, (61..=69).chain(71..=88));
+    }
+}
+
+#[test]
+fn it_puts_together_nonces_that_take_several_requests_though_half_of_their_pages_are_lost() {
+    let payer = |it| Account { address: Address(Hash::of("payer", &it).0), balance: 1 << 30, nonce: 1 << 60 };
+    let mut history = History::founded(small(), (0..2_000).map(payer).collect());
+    (1..=16).for_each(|slot| history.add(slot, true));
+    assert!(history.blocks[4].executed.transfers.nonces().len() > MAX_PIECES * 1_024);
+    let (mut archive, upstream) = (away_since(&history, 1, 2), store_with(&history, [5]));
+    archive.run(MINUTE_MS, |_, request| {
+        let mut answer = history.answer(&upstream, request)?;
+        if let (Message::Pieces(pieces), Request::Pieces { source: Source::Nonces { .. }, .. }) =
+            (&mut answer, request)
+        {
+            pieces.drain(..pieces.len() / 2);
+        }
+        Some(answer)
+    });
+    assert_lacks(&archive, &history, [3, 4, 6, 7, 8]);
+}
+
+/// More bodies lie between the gaps than it looks over at a time.
+#[test]
+fn it_finds_a_gap_of_its_own_behind_a_long_run_of_bodies() {
+    let history = History::new(small(), 1_200, |_| true);
+    let mut archive = away_since(&history, 1, 10);
+    for (held, lost) in [(21..=1_150, Some(11..=20)), (11..=20, None)] {
+        let upstream = store_with(&history, held);
+        archive.run(5 * MINUTE_MS, |_, request| history.answer(&upstream, request));
+        assert_lacks(&archive, &history, lost.into_iter().flatten().chain(1_151..=1_192));
+    }
+    assert_eq!(archive.lacks, [lack(1_151..=1_192, 0), lack(11..=20, 0)]);
+}
+
+/// Upstream 0 says that it has body 80, and is then counted as one that has not answered.
+#[test]
+fn a_peer_that_names_a_body_and_withholds_or_falsifies_it_costs_it_no_other() {
+    let history = History::new(small(), 100, |_| true);
+    let upstreams = [store_with(&history, [80]), store_with(&history, 20..=25)];
+    for lie in 0..6 {
+        let mut archive = away_since(&history, 2, 10);
+        archive.run(4 * MINUTE_MS, |peer, request| {
+            let mut answer = history.answer(&upstreams[usize::from(peer)], request)?;
+            if let (0, Message::Pieces(pieces), Request::Pieces { .. }) = (peer, &mut answer, request) {
+                match (lie, &mut pieces[0]) {
+                    (0, Piece::Nonces { .. }) => return None,
+                    (1, Piece::Nonces { bytes, .. }) => *bytes = vec![0].into(),
+                    (2, Piece::Nonces { pages, .. }) => *pages = u32::MAX,
+                    (3, piece @ Piece::Nonces { .. }) => *piece = Piece::Pruned(Round(80)),
+                    (4, Piece::Block(it)) if it.body.is_some() && it.header.height == Height(80) => {
+                        return None;
+                    }
+                    (5, Piece::Block(it)) if it.body.is_some() && it.header.height == Height(80) => {
+                        it.body = Some(vec![7; 80].into())
+                    }
+                    _ => {}
+                }
+            }
+            Some(answer)
+        });
+        assert_lacks(&archive, &history, (11..=19).chain(26..=88));
+        assert_eq!(archive.lacks[..2], [lack(26..=88, 1), lack(11..=19, 1)], "lie {lie}");
+    }
 }
