@@ -32,6 +32,14 @@ def as_batch(text, signed):
     return {"transfers": said}
 
 
+def proofs_in(value):
+    if isinstance(value, dict) and "descendants" in value:
+        yield value
+    elif isinstance(value, dict | list):
+        for each in value.values() if isinstance(value, dict) else value:
+            yield from proofs_in(each)
+
+
 class Clients:
     def __init__(self, network, note):
         self.network, self.note = network, note
@@ -57,8 +65,23 @@ class Clients:
             answer = as_batch(text, body["transfers"]) if (path, status) == (STREAM, 200) else overhear(text)
         except ValueError:
             answer = {"not_json": text}
+        try:
+            await self.complete(node, answer)
+        except (TimeoutError, aiohttp.ClientError):
+            status, answer = 0, {}
         self.note("call", node=node, path=path, body=body, sent=sent, status=status, answer=answer, **labels)
         return answer
+
+    async def complete(self, node, answer):
+        """Puts back, as docs/api.md says to, the descendants that were left out of the proofs in an answer."""
+        for proof in proofs_in(answer):
+            end, header = proof["certificate"]["vote"]["target"]["round"], proof["header"]
+            is_abridged = not proof["descendants"]
+            while is_abridged and end > header["round"]:
+                url = f"{self.network.nodes[node].url}/v1/headers/{end}?after={header['height']}"
+                async with self.http.get(url, raise_for_status=True) as reply:
+                    proof["descendants"][:0] = overhear(await reply.text())["headers"]
+                end = proof["descendants"][0]["parent"]["round"]
 
     def any_node(self):
         return random.choice(list(self.network.nodes))

@@ -1,4 +1,4 @@
-# B36: A long stretch without finality blocked the withdrawal queue, and still slows and at last ends feeds
+# B36: A long stretch without finality blocked the withdrawal queue, and slowed and at last ended feeds
 
 **How it showed.** After 32 s without finality, 250 withdrawals were paid and never reported, and `onBlocked` said `nonce` for good. Feeds slow down by the square of such a stretch, and end after about 7.6 hours of it.
 
@@ -9,16 +9,25 @@
 **Tests.** "orders are reported paid though all their receipts do not fit in one answer", in `sdk/test/withdrawals.test.ts`. `sdk/test/bare.drill.ts` is the case that first showed it, on real validators, and is run by hand.
 There the queue passed 321 descendants, with one answer that was too long and no alarm.
 
-**Cost.** A node that fails a batch costs up to four more requests. The journal holds the long proof once for each order.
+**Cost.** A node that fails a batch costs up to four more requests.
 
-**Still open.** A single proof grows with the stretch. One that is over 32 MB, or that takes more than two slots to fetch, stops the queue too. Proofs must come in pages.
-No fix has been tried for that, or for feeds. These figures are from 1f00fe2, among 1,200 validators at a block a second.
+**The rest of it.** A single proof grew with the stretch too. These figures are from 1f00fe2, among 1,200 validators at a block a second.
 
 - **Proofs.** A proof holds every header up to the next finalize certificate, at 1,225 bytes each. After 28,800 such blocks it was 35 MB, and neither client could get a receipt or take its feed past that block.
   Every node gives the same answer for ever, so no later deposit is credited. Receipts still passed at 27,000.
 - **Feeds.** `FeedBlock::verify` checks every descendant's certificate again for each block. After half an hour without finality the Rust feed took 2.4 s for each of the first blocks.
   The SDK's remembers the certificates, and still parses and hashes them all: 77 s for the first block, and 0.36 s for each after it.
 
-The two tests named `known_b36_...`, in `node/tests/api/long_proofs.rs`, show both at a small size. One weighs what each descendant adds to an answer. The other counts the Rust feed's checks: 2,129 for 60 blocks.
+**Fix, for those.** A node leaves a long run out of a proof, and gives it in pages ([api.md](../docs/api.md#long-proofs)). A client fetches them backwards from the certificate, so it keeps
+only final headers, and one run for each node. Proofs share that run, and a feed remembers what it has checked of it. The formats are as they were, and so is what a client returns.
+A node searches for a stretch's certificate once. The queue's journal and the relayer's file hold proofs without their runs, and the relayer goes on from the headers that the contract has.
+With no honest answer growing any more, the Rust client takes 16 MB and a sixth as many values ([B34](B34-evidence-that-takes-memory.md)).
+
+**Tests.** `b36_no_answer_grows_...` in `node/tests/api/long_proofs.rs`, and `sdk/test/stretch.test.ts`. They count bytes, pages and checks. `STRETCH=28800` makes either eight hours long.
+
+**Cost.** A saved receipt still holds the whole run. Only headers that commit to all their ancestors could shorten it, which would change every verifier and the contract.
+A program that reads the API by itself must complete a proof of over 2,048 descendants. A client stops at 131,072 unless it is told otherwise, since a liar can name a far certificate.
+A feed checks every certificate of the stretch before its first block, as S6 asks. `pay` needs a node to return a receipt with over 16 descendants.
+A node still reads a stretch's headers in one step, once as it reports the first block and once for the API.
 
 **Attacked.** An independent attack read the queue's part. A node that fails each batch keeps the others' batches small only while it has a turn, and receipts that came before a step's end are saved. It found nothing, and did not run the drill again.

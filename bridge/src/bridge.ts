@@ -114,15 +114,28 @@ export class Bridge {
    * transactions, so verify it first, or you may pay for its true end before its false start is refused.
    */
   async accept(finality: formats.Finality): Promise<TransactionReceipt | undefined> {
-    const known = await this.read<string>("hashAt", finality.header.height);
-    if (known === `0x${checkpointOf(finality.header).hash}`) return undefined;
+    if (await this.knows(finality.header)) return undefined;
     const { descendants } = finality;
-    const joint = descendants[MAX_DESCENDANTS - 1];
-    if (joint && descendants.length > MAX_DESCENDANTS) {
-      await this.accept({ ...finality, header: joint, descendants: descendants.slice(MAX_DESCENDANTS) });
-      finality = { ...finality, descendants: descendants.slice(0, MAX_DESCENDANTS) };
+    // An earlier block of the same run has left accepted headers all along it, so only the first stage is new.
+    let end = descendants.length;
+    for (const [at, header] of end > MAX_DESCENDANTS ? descendants.slice(0, MAX_DESCENDANTS).entries() : [])
+      if (await this.knows(header)) end = Math.min(end, at + 1);
+    for (
+      let start = Math.floor((end - 1) / MAX_DESCENDANTS) * MAX_DESCENDANTS;
+      start > 0;
+      start -= MAX_DESCENDANTS
+    ) {
+      const stage = { header: descendants[start - 1]!, descendants: descendants.slice(start, end) };
+      if (!(await this.knows(stage.header)))
+        await this.send("accept", ...acceptArguments({ ...finality, ...stage }));
+      end = start;
     }
-    return this.send("accept", ...acceptArguments(finality));
+    return this.send("accept", ...acceptArguments({ ...finality, descendants: descendants.slice(0, end) }));
+  }
+
+  /** Whether the contract has accepted this header. */
+  async knows(header: formats.Header): Promise<boolean> {
+    return (await this.read<string>("hashAt", header.height)) === `0x${checkpointOf(header).hash}`;
   }
 
   pay(proof: Proof): Promise<TransactionReceipt> {

@@ -8,7 +8,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { ZeroAddress, getBytes } from "ethers";
 import { type Client, type Cursor, type Evidence, type FeedBlock, Forked } from "tessel-sdk";
-import { addressOf, transferId } from "tessel-sdk";
+import { abridged, addressOf, isAbridged, transferId } from "tessel-sdk";
 
 import { type Bridge, type Proof, Refused, Reverted } from "./bridge.js";
 import { Tree } from "./tree.js";
@@ -59,7 +59,7 @@ export async function carry(
       const deposits = await depositsIn(block, bridge, vault, leastAmount);
       if (deposits.length > 0) await bridge.accept(block.finality);
       progress.waiting.push(...deposits);
-      for (let next; (next = progress.waiting[0]) && (await settle(bridge, next, log));)
+      for (let next; (next = progress.waiting[0]) && (await settle(bridge, client, next, log));)
         progress.waiting.shift();
       progress.cursor = cursor;
       writeFileSync(`${file}.new`, JSON.stringify(progress), { flush: true });
@@ -80,16 +80,23 @@ async function depositsIn(block: FeedBlock, bridge: Bridge, vault: string, least
     if (to !== vault || from === vault || !tag || BigInt(amount) < leastAmount) continue;
     if ((await bridge.read("recipientOf", tag)) === ZeroAddress) continue;
     tree ??= new Tree(block.transfers);
-    deposits.push({ transfer, index, path: tree.path(index), finality: block.finality });
+    deposits.push({ transfer, index, path: tree.path(index), finality: abridged(block.finality) });
   }
   return deposits;
 }
 
 /** Whether we are done with the deposit: it is paid, by us or by anyone, or it cannot be. */
-async function settle(bridge: Bridge, deposit: Proof, log: RelayOptions["log"]): Promise<boolean> {
+async function settle(
+  bridge: Bridge,
+  client: Client,
+  deposit: Proof,
+  log: RelayOptions["log"],
+): Promise<boolean> {
   try {
     // The block is known already, unless the EVM chain has reorganized.
-    await bridge.accept(deposit.finality);
+    const { finality } = deposit;
+    if (!(await bridge.knows(finality.header)))
+      await bridge.accept(isAbridged(finality) ? await client.whole(finality) : finality);
     const { hash } = await bridge.pay(deposit);
     log(`paid ${deposit.transfer.amount} for ${transferId(deposit.transfer)} in ${hash}`);
     return true;

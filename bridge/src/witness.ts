@@ -90,7 +90,10 @@ export class Witness {
     if (finality.header.height !== block.height) throw new Error(`that is not block ${block.height}`);
     // Only what the contract checks is checked. A block's other certificates could take minutes.
     if (checkpointOf(finality.header).hash === block.hash) this.findings.confirmed(block);
-    else this.findings.contradicted(verifyFinality(this.nodes.chain, finality));
+    else {
+      await ask.complete(finality);
+      this.findings.contradicted(verifyFinality(this.nodes.chain, finality));
+    }
     if (this.#open.get(block.height)?.block === block) this.#open.delete(block.height);
   }
 }

@@ -23,7 +23,7 @@ export class Feed {
   readonly #signal: AbortSignal | undefined;
   readonly #pacer: Pacer;
   readonly #lookout: Lookout;
-  readonly #checkedHeaders = new Set<string>();
+  readonly #checkedHeaders = new Map<string, number>();
   /** Set once two blocks of one height are final. No block is yielded after that. */
   #inquest: Inquest | undefined;
 
@@ -65,7 +65,7 @@ export class Feed {
   async #inquire(inquest: Inquest): Promise<never> {
     const blockAt = async (ask: Ask, height: number) => {
       try {
-        return (await this.#verify(height, await ask(`/v1/blocks/${height}`))).block;
+        return (await this.#verify(height, await ask(`/v1/blocks/${height}`), ask)).block;
       } catch (trouble) {
         if (trouble instanceof Problem && trouble.code === "not_found") return undefined;
         throw trouble;
@@ -107,7 +107,7 @@ export class Feed {
     ensure(Array.isArray(blocks), "the answer is no page of blocks");
     const steps: FeedStep[] = [];
     for (const json of blocks.slice(0, PAGE_BLOCKS)) {
-      const step = await this.#verify(cursor.height + 1, json);
+      const step = await this.#verify(cursor.height + 1, json, ask);
       const ours = cursor.finalized_by;
       // Even a block that follows can leave the branch through which the cursor became final.
       if (ours) checkNoConflict(this.#chain, [ours], step.block);
@@ -125,7 +125,8 @@ export class Feed {
   }
 
   /** A true proof may hold any number of headers, so timers, the signal and the lookout get a turn before each. */
-  async #verify(height: number, json: unknown): Promise<FeedStep> {
+  async #verify(height: number, json: any, ask: Ask): Promise<FeedStep> {
+    await ask.complete(json?.finality);
     const checks = checkFeedBlock(this.#chain, height, json, this.#checkedHeaders);
     for (;;) {
       const check = checks.next();

@@ -4,8 +4,9 @@
 // one link that ends there or jumps over it, and that link convicts.
 
 import type { Chain } from "./chain.js";
+import { same } from "./encoding.js";
 import { evidenceBetween, verifyEvidence } from "./evidence.js";
-import type { FeedBlock, Finalization } from "./formats.js";
+import { type FeedBlock, type Finalization, Vote } from "./formats.js";
 import { checkpointOf } from "./header.js";
 import { Forked } from "./nodes.js";
 
@@ -14,6 +15,10 @@ const MAX_HEIGHT = 2 ** 32 - 1;
 /** Throws `Forked` if a certificate of a verified block conflicts with one of those held. */
 export function checkNoConflict(chain: Chain, held: Finalization[], block: FeedBlock): void {
   const { header, descendants, certificate } = block.finality;
+  // The links that lead to a checkpoint conflict with neither of its own certificates.
+  const isSameEnd = ({ justify, finalize }: Finalization) =>
+    same(Vote, justify.vote, block.justification.vote) && same(Vote, finalize.vote, certificate.vote);
+  if (held.every(isSameEnd)) return;
   const links = [header, ...descendants].flatMap((each) => each.parent_certificate ?? []);
   const ours = held.flatMap(({ justify, finalize }) => [justify, finalize]);
   const evidence = evidenceBetween(chain, ours, [...links, block.justification, certificate]);

@@ -101,6 +101,8 @@ export type Header = Json<typeof Header>;
 export const Finality = struct({ header: Header, descendants: longList(Header), certificate: Certificate });
 export type Finality = Json<typeof Finality>;
 
+export const HeaderPage = struct({ headers: list(Header, 256) });
+
 export const Receipt = struct({
   kind: kind("receipt"),
   version,

@@ -21,8 +21,12 @@ export async function exchange(
   signal: AbortSignal,
 ): Promise<Answer> {
   signal.throwIfAborted();
+  // A long run of descendants is then left out of each proof, to be fetched once.
+  const headers = { prefer: "return=minimal" };
   const options =
-    json === undefined ? {} : { method: "POST", headers: { "content-type": "application/json" } };
+    json === undefined
+      ? { headers }
+      : { method: "POST", headers: { ...headers, "content-type": "application/json" } };
   const request = (url.protocol === "https:" ? httpsRequest : httpRequest)(url, options);
   let abort = () => {};
   try {

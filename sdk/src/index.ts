@@ -36,4 +36,5 @@ export { checkpointOf, linkOf } from "./header.js";
 // For a program that questions each node by itself, such as a bridge's watcher, within the client's own bounds.
 export { forkIn } from "./evidence.js";
 export { type Ask, Nodes } from "./nodes.js";
+export { abridged, isAbridged } from "./runs.js";
 export { verifyFinality } from "./proofs.js";

@@ -8,20 +8,23 @@ import { encode, ensure, outline, parse, same } from "./encoding.js";
 import { Account, AccountProof, Checkpoint, type Cursor, FailureProof, FeedBlock } from "./formats.js";
 import { FeedPage, Finality, Header, Receipt, Vote, transferId } from "./formats.js";
 import { checkExtends, checkWellFormed, checkpointOf, linkOf } from "./header.js";
+import { isLinked } from "./runs.js";
 import { climb, rootOver } from "./tree.js";
+
+const KNOWN_HEADERS_PER_PAUSE = 256;
 
 /**
  * S4. Returns the header that the certificate names. This parses the descendants, from that header backwards, so
  * the first that is made up ends the work.
  */
 function checkFinality(chain: Chain, { header, descendants, certificate }: Finality): Header {
-  const headers = [header, ...descendants];
-  const last = parse(Header, headers.at(-1));
+  const last = parse(Header, descendants.length > 0 ? descendants.at(-1) : header);
   const finalizes = same(Vote, certificate.vote, { kind: "finalize", target: checkpointOf(last) });
   ensure(finalizes, "the certificate does not finalize the last header");
   chain.checkQuorum(certificate);
-  for (let at = descendants.length; at > 0; at--)
-    checkExtends(chain, headers[at]!, parse(Header, headers[at - 1]));
+  const unchecked = isLinked(chain, descendants) ? Math.min(descendants.length, 1) : descendants.length;
+  for (let at = unchecked - 1; at >= 0; at--)
+    checkExtends(chain, descendants[at]!, parse(Header, at > 0 ? descendants[at - 1] : header));
   return last;
 }
 
@@ -85,7 +88,7 @@ export interface FeedStep {
 
 /** This is the whole of the final block after `cursor`, with its certificates whole (S6). Also returns the next cursor. */
 export function verifyFeedBlock(chain: Chain, cursor: Cursor, json: unknown): FeedStep {
-  const checks = checkFeedBlock(chain, cursor.height + 1, json, new Set());
+  const checks = checkFeedBlock(chain, cursor.height + 1, json, new Map());
   for (;;) {
     const check = checks.next();
     if (!check.done) continue;
@@ -117,26 +120,29 @@ export function follows(block: FeedBlock, cursor: Cursor): boolean {
 /**
  * This is the whole of a final block of `height`, on some branch. There is a pause before each header.
  * `checkedHeaders` holds the hashes of later final headers that have passed already, since each may be in
- * the proof of every block before it.
+ * the proof of every block before it. With each is the height from which all up to it have passed.
  */
 export function* checkFeedBlock(
   chain: Chain,
   height: number,
   json: unknown,
-  checkedHeaders: Set<string>,
+  checkedHeaders: Map<string, number>,
 ): Generator<void, FeedStep> {
   const block = outline(FeedBlock, json);
   const { finality, justification, transfers } = block;
   const { header, descendants } = finality;
   ensure(header.height === height, "the block is of another height");
   const last = checkFinality(chain, finality);
-  for (const each of [header, ...descendants]) {
+  const isKnown = (checkedHeaders.get(checkpointOf(last).hash) ?? Infinity) <= height;
+  for (const each of isKnown ? [] : [header, ...descendants]) {
     const { hash } = checkpointOf(each);
-    if (checkedHeaders.has(hash)) continue;
-    yield;
-    checkWellFormed(chain, each);
-    if (each.parent_certificate) chain.checkQuorum(each.parent_certificate);
-    checkedHeaders.add(hash);
+    // Even hashing them all takes seconds, in a run of hours.
+    if (!checkedHeaders.has(hash) || each.height % KNOWN_HEADERS_PER_PAUSE === 0) yield;
+    if (!checkedHeaders.has(hash)) {
+      checkWellFormed(chain, each);
+      if (each.parent_certificate) chain.checkQuorum(each.parent_certificate);
+    }
+    checkedHeaders.set(hash, height);
   }
   ensure(same(Vote, justification.vote, linkOf(last)), "the certificate does not justify the last header");
   chain.checkQuorum(justification);

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use reqwest::{Method, RequestBuilder, header::CONTENT_TYPE};
 use serde::de::DeserializeOwned;
 use tessel_protocol::{AccountProof, Address, Chain, Cursor, Evidence, FailureProof, FeedBlock, Height};
-use tessel_protocol::{SignedTransfer, Transfer, TransferId};
+use tessel_protocol::{FinalityProof, SignedTransfer, Transfer, TransferId};
 
 use crate::endpoint::{PATIENCE, json};
 use crate::{Batch, BatchStatus, Endpoint, Error, EvidenceStatus, FailureRequest, Feed, Outcome, Pipeline};
@@ -64,7 +64,7 @@ impl Client {
     /// from the node, "busy" too, is returned as [`Outcome::Refused`].
     pub async fn submit(&self, signed: &SignedTransfer, wait: Duration) -> Result<Outcome, Error> {
         match json(self.waiting(Method::POST, "/v1/transfers", wait).json(signed)).await {
-            Ok(status) => self.check(signed.transfer.id(), status),
+            Ok(status) => self.check(signed.transfer.id(), status).await,
             Err(Error::Node(problem)) => Ok(Outcome::Refused(problem)),
             Err(error) => Err(error),
         }
@@ -79,8 +79,11 @@ impl Client {
         let request = self.waiting(Method::POST, "/v1/transfers/batch", wait);
         match json(request.json(&Batch { transfers: batch.to_vec() })).await {
             Ok(BatchStatus { transfers }) if transfers.len() == batch.len() => {
-                let check = |(signed, status): (&SignedTransfer, _)| self.check(signed.transfer.id(), status);
-                batch.iter().zip(transfers).map(check).collect()
+                let mut outcomes = Vec::new();
+                for (signed, status) in batch.iter().zip(transfers) {
+                    outcomes.push(self.check(signed.transfer.id(), status).await?);
+                }
+                Ok(outcomes)
             }
             Ok(_) => Err(Error::nonsense("it answers for another number of transfers")),
             Err(Error::Node(problem)) => Ok(vec![Outcome::Refused(problem); batch.len()]),
@@ -92,7 +95,7 @@ impl Client {
     pub async fn submit_raw(&self, body: Bytes) -> Result<Outcome, Error> {
         let request = self.waiting(Method::POST, "/v1/transfers", Duration::ZERO);
         match json::<TransferStatus>(request.header(CONTENT_TYPE, "application/json").body(body)).await {
-            Ok(status) => self.check(status.id, status),
+            Ok(status) => self.check(status.id, status).await,
             Err(Error::Node(problem)) => Ok(Outcome::Refused(problem)),
             Err(error) => Err(error),
         }
@@ -101,16 +104,18 @@ impl Client {
     /// Looks a transfer up, waiting up to `wait` if it is pending. `None` if the node knows nothing of it.
     pub async fn transfer(&self, id: TransferId, wait: Duration) -> Result<Option<Outcome>, Error> {
         let status = found(json(self.waiting(Method::GET, &format!("/v1/transfers/{id}"), wait)).await)?;
-        status.map(|status| self.check(id, status)).transpose()
+        let Some(status) = status else { return Ok(None) };
+        self.check(id, status).await.map(Some)
     }
 
     /// An account after the node's latest final block. `None` if the node says that it was never paid.
     pub async fn account_proof(&self, address: Address) -> Result<Option<AccountProof>, Error> {
         let path = format!("/v1/accounts/{address}/proof");
-        let Some(proof) = self.find::<AccountProof>(&path).await? else { return self.none().await };
+        let Some(mut proof) = self.find::<AccountProof>(&path).await? else { return self.none().await };
         if proof.account.address != address {
             return Err(Error::nonsense("it is about another account"));
         }
+        self.complete(&mut proof.finality).await?;
         proof.verify(self.chain())?;
         Ok(Some(proof))
     }
@@ -137,10 +142,11 @@ impl Client {
         rival: Option<TransferId>,
     ) -> Result<FailureProof, Error> {
         let request = self.endpoint.request(Method::POST, "/v1/failures").timeout(PATIENCE);
-        let proof: FailureProof = json(request.json(&FailureRequest { transfer, rival })).await?;
+        let mut proof: FailureProof = json(request.json(&FailureRequest { transfer, rival })).await?;
         if proof.transfer != transfer {
             return Err(Error::nonsense("it is about another transfer"));
         }
+        self.complete(proof.reason.finality_mut()).await?;
         proof.verify(self.chain())?;
         Ok(proof)
     }
@@ -148,10 +154,11 @@ impl Client {
     /// A final block. `None` if the node has none at that height yet.
     pub async fn block(&self, height: Height) -> Result<Option<FeedBlock>, Error> {
         let path = format!("/v1/blocks/{height}");
-        let Some(block) = self.find::<FeedBlock>(&path).await? else { return Ok(None) };
+        let Some(mut block) = self.find::<FeedBlock>(&path).await? else { return Ok(None) };
         if block.finality.header.height != height {
             return Err(Error::nonsense("it is another block"));
         }
+        self.complete(&mut block.finality).await?;
         block.verify(self.chain(), &Cursor::before(&block.finality.header))?;
         Ok(Some(block))
     }
@@ -176,6 +183,10 @@ impl Client {
         fork.clone().verify(self.chain()).is_ok().then(|| Evidence::of(fork.clone(), self.chain()))
     }
 
+    pub(crate) async fn complete(&self, proof: &mut FinalityProof) -> Result<(), Error> {
+        self.verifier.complete(&self.endpoint, proof).await
+    }
+
     pub(crate) async fn find<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>, Error> {
         found(self.endpoint.get(path).await)
     }
@@ -192,9 +203,10 @@ impl Client {
         self.endpoint.request(method, &path).timeout(wait + PATIENCE)
     }
 
-    fn check(&self, id: TransferId, status: TransferStatus) -> Result<Outcome, Error> {
+    async fn check(&self, id: TransferId, mut status: TransferStatus) -> Result<Outcome, Error> {
         let mut named = status.id == id;
-        if let Outcome::Finalized { receipt } = &status.outcome {
+        if let Outcome::Finalized { receipt } = &mut status.outcome {
+            self.complete(Arc::make_mut(&mut receipt.finality)).await?;
             self.verifier.receipt(receipt)?;
             named &= receipt.transfer.id() == id;
         }

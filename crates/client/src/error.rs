@@ -32,6 +32,11 @@ pub enum Error {
          stop crediting and paying, and ask again, an archive if need be"
     )]
     Diverged,
+    #[error(
+        "the node's proof runs through {0} later blocks, which is more than this client holds; \
+         try another node, and if all say so raise Verifier::holding"
+    )]
+    TooManyDescendants(u32),
 }
 
 impl Error {

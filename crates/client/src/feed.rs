@@ -20,6 +20,7 @@ const MIN_GRACE: Duration = Duration::from_secs(1);
 const SEARCH_GRACES: u32 = 5;
 /// How long the nodes have to take evidence.
 const EVIDENCE_TIME: Duration = Duration::from_secs(5);
+const UNREAD_TIME: Duration = Duration::from_secs(5);
 
 /// Every final block after a cursor, each verified to be whole and to follow the one before.
 pub struct Feed {
@@ -112,9 +113,13 @@ impl Feed {
         if !self.reader.is_searching() {
             let patience = self.if_there_is_another(PATIENCE_SLOTS * node.chain().slot_duration());
             let streamed = timeout(patience, self.stream(&node)).await;
-            let (link, block) = streamed.map_err(|_| Error::Unreachable("it brings no block".into()))??;
+            let (link, mut block) =
+                streamed.map_err(|_| Error::Unreachable("it brings no block".into()))??;
+            let began = Instant::now();
+            self.complete(&node, &mut block).await?;
             if self.judge(&node, Some(&block))? == Verdict::Next {
-                self.link = Some(link);
+                // A node hangs up on a stream that is left unread for long.
+                self.link = (began.elapsed() < UNREAD_TIME).then_some(link);
                 return Ok(block);
             }
         }
@@ -126,9 +131,23 @@ impl Feed {
     /// Ends only with an error, which is at best [`Error::Forked`].
     async fn search(&mut self, node: &Client) -> Result<FeedBlock, Error> {
         loop {
-            let block = node.find(&format!("/v1/blocks/{}", self.reader.wanted())).await?;
+            let mut block = node.find(&format!("/v1/blocks/{}", self.reader.wanted())).await?;
+            if let Some(block) = &mut block {
+                self.complete(node, block).await?;
+            }
             self.judge(node, block.as_ref())?;
         }
+    }
+
+    /// Fetches and checks a long run of descendants. What is done of that is kept, whatever ends the call.
+    async fn complete(&mut self, node: &Client, block: &mut FeedBlock) -> Result<(), Error> {
+        let wait = self.if_there_is_another(self.circuits() * PATIENCE_SLOTS * node.chain().slot_duration());
+        let fetched = timeout(wait, node.complete(&mut block.finality)).await;
+        fetched.map_err(|_| Error::Unreachable("it is slow to send a proof's headers".into()))??;
+        while self.reader.prepare(node.chain(), &block.finality)? {
+            tokio::task::yield_now().await;
+        }
+        Ok(())
     }
 
     /// The only node is never left.

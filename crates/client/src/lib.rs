@@ -22,6 +22,7 @@ mod pacer;
 mod pipeline;
 mod reader;
 mod resolver;
+mod runs;
 mod types;
 mod upstream;
 mod verifier;

@@ -9,6 +9,10 @@
 use std::ops::RangeInclusive;
 
 use tessel_protocol::{Chain, Cursor, Evidence, FeedBlock, Finalization, Header, Height, ProofError};
+use tessel_protocol::{CheckedHeaders, FinalityProof};
+
+/// How many descendants [`FeedReader::prepare`] checks at a time.
+const STEP_HEADERS: usize = 64;
 
 /// What to do after an answer.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -27,6 +31,7 @@ pub struct FeedReader {
     cursor: Cursor,
     /// Once there is a search, no block is ever credited again.
     search: Option<Search>,
+    checked: CheckedHeaders,
 }
 
 struct Search {
@@ -42,7 +47,7 @@ struct Search {
 
 impl FeedReader {
     pub fn new(cursor: Cursor) -> Self {
-        Self { cursor, search: None }
+        Self { cursor, search: None, checked: CheckedHeaders::default() }
     }
 
     /// The last block credited.
@@ -65,6 +70,14 @@ impl FeedReader {
         self.search.iter_mut().for_each(|search| search.seek(0));
     }
 
+    /// Does a little of the work that [`Self::offer`] would do for a long proof, and says whether more is left.
+    pub fn prepare(&mut self, chain: &Chain, proof: &FinalityProof) -> Result<bool, ProofError> {
+        if proof.header.height != self.wanted() {
+            return Err(ProofError::BrokenChain);
+        }
+        Ok(proof.descendants.len() > STEP_HEADERS && self.checked.advance(chain, proof, STEP_HEADERS)?)
+    }
+
     /// A node has answered with the block that was wanted, or said that it has none that high. An error
     /// is the node's fault, and changes nothing.
     pub fn offer(&mut self, chain: &Chain, block: Option<&FeedBlock>) -> Result<Verdict, ProofError> {
@@ -75,11 +88,13 @@ impl FeedReader {
         if header.height != self.wanted() {
             return Err(ProofError::BrokenChain);
         }
-        let after = block.verify(chain, &Cursor::before(header))?;
+        let after = block.verify_with(chain, &Cursor::before(header), &mut self.checked)?;
         // Even a block that follows can leave the branch through which the cursor became final.
         let sides = self.search.as_ref().map_or(self.cursor.finalized_by.as_slice(), |search| &search.sides);
         let held: Vec<_> = sides.iter().flat_map(Finalization::certificates).collect();
-        let evidence = Evidence::between(&held, block.certificates(), chain);
+        // The links that lead to a checkpoint conflict with neither of its own certificates.
+        let is_same_end = matches!(sides, [ours] if ours.justify.vote == block.justification.vote && ours.target() == ours.justify.vote.target());
+        let evidence = if is_same_end { None } else { Evidence::between(&held, block.certificates(), chain) };
         if let Some(search) = &mut self.search {
             return Ok(evidence.map_or_else(|| search.go_on(Some(header)), Verdict::Forked));
         }

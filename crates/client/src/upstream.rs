@@ -8,11 +8,12 @@ use serde::Deserialize;
 use tessel_protocol::{Evidence, SignedTransfer};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::endpoint::{MAX_ANSWER_BYTES, PATIENCE, parse, problem};
+use crate::endpoint::{PATIENCE, parse, problem};
 use crate::{Batch, Endpoint, Error};
 
 /// For all the answers that are arriving from one node. Beside the longest, there is room to catch up.
 const BUDGET_BYTES: usize = MAX_ANSWER_BYTES + (16 << 20);
+const MAX_ANSWER_BYTES: usize = 32 << 20;
 /// A problem is a code and a sentence or two.
 const MAX_PROBLEM_BYTES: usize = 16 << 10;
 

@@ -5,9 +5,12 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use tessel_protocol::{Chain, FinalityProof, ProofError, Receipt, Verified};
 
+use crate::runs::{MOST_DESCENDANTS, Runs};
+use crate::{Endpoint, Error};
+
 /// A few collectors may each make a certificate for one block, so this covers a few slots.
 const REMEMBERED_CERTIFICATES: usize = 64;
-/// A proof may run through any number of descendants, and so be as long as an answer.
+/// A proof may run through any number of descendants.
 const REMEMBERED_DESCENDANTS: usize = 256;
 
 /// A chain, and the latest proofs of finality checked against it. Clones share their memory, so one
@@ -16,11 +19,23 @@ const REMEMBERED_DESCENDANTS: usize = 256;
 pub struct Verifier {
     chain: Arc<Chain>,
     checked: Arc<Mutex<VecDeque<Verified<FinalityProof>>>>,
+    runs: Arc<Runs>,
+    most_descendants: u32,
 }
 
 impl Verifier {
     pub fn new(chain: Arc<Chain>) -> Self {
-        Self { chain, checked: Arc::default() }
+        Self { chain, checked: Arc::default(), runs: Arc::default(), most_descendants: MOST_DESCENDANTS }
+    }
+
+    /// Sets how many descendants it fetches for a proof, and keeps for each node. The default is 131,072.
+    pub fn holding(self, most_descendants: u32) -> Self {
+        Self { most_descendants, ..self }
+    }
+
+    /// Fetches what a node has left out of a proof, unless that is here already.
+    pub(crate) async fn complete(&self, node: &Endpoint, proof: &mut FinalityProof) -> Result<(), Error> {
+        self.runs.complete(node, &self.chain, proof, self.most_descendants).await
     }
 
     pub fn chain(&self) -> &Arc<Chain> {
@@ -32,6 +47,10 @@ impl Verifier {
         let mut checked = self.checked.lock().unwrap_or_else(PoisonError::into_inner);
         if let Some(known) = checked.iter().find(|known| ***known == *proof) {
             return Ok(known.clone());
+        }
+        let mut within = checked.iter().filter_map(|known| known.of_descendant(proof.header.height));
+        if let Some(known) = within.find(|known| **known == *proof) {
+            return Ok(known);
         }
         let verified = proof.clone().verify(&self.chain)?;
         checked.push_front(verified.clone());
@@ -65,8 +84,8 @@ mod tests {
         }
         let certificate =
             fixture::quorum(&chain, Vote::Finalize { target: headers.last().unwrap().checkpoint() });
-        for first in 0..3 {
-            let (header, descendants) = (headers[first].clone(), headers[first + 1..].to_vec());
+        for first in (0..3).rev() {
+            let (header, descendants) = (headers[first].clone(), headers[first + 1..].to_vec().into());
             verifier
                 .finality(&FinalityProof { header, descendants, certificate: certificate.clone() })
                 .unwrap();

@@ -68,7 +68,11 @@ impl Story {
         let header = self.blocks[block].0.clone();
         let descendants = Vec::from_iter((block == 1).then(|| self.blocks[2].0.clone()));
         let target = descendants.last().unwrap_or(&header).checkpoint();
-        FinalityProof { header, descendants, certificate: quorum(&self.chain, Vote::Finalize { target }) }
+        FinalityProof {
+            header,
+            descendants: descendants.into(),
+            certificate: quorum(&self.chain, Vote::Finalize { target }),
+        }
     }
 
     fn receipt(&self, block: usize, index: u32) -> Receipt {
@@ -154,7 +158,8 @@ impl Story {
         };
         let vote = self.finality(0).certificate.vote;
         let mut finality = self.finality(1);
-        finality.descendants[0].beat = finality.header.beat;
+        finality.descendants =
+            vec![Header { beat: finality.header.beat, ..finality.descendants[0].clone() }].into();
         let target = finality.descendants[0].checkpoint();
         finality.certificate = quorum(&self.chain, Vote::Finalize { target });
         let at_one_beat = Receipt { finality: finality.into(), ..self.receipt(1, 0) };
@@ -333,7 +338,7 @@ impl Story {
             .map_or(identity, |key| self.chain.scheme().aggregate(&[&key.sign(&message)]).unwrap());
         let signers = Signers::of(4, signers.iter().copied().map(ValidatorId));
         let certificate = Certificate { vote, signers, signature };
-        let finality = FinalityProof { header, descendants: Vec::new(), certificate }.into();
+        let finality = FinalityProof { header, descendants: Vec::new().into(), certificate }.into();
         (genesis, Receipt { transfer, path: Vec::new(), finality, ..self.receipt(0, 0) })
     }
 }

@@ -5,11 +5,14 @@
 //! way, as S6 asks of a node. So whatever it accepts can be reverted only by a fork that convicts a
 //! third, however many validators collude.
 
+use std::collections::HashSet;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::kind::{BlockKind, FeedKind};
 use crate::{Certificate, Chain, Checkpoint, FinalityProof, Header, Height, ProofError, Transfer, merkle};
+use crate::{Descendants, Hash};
 
 /// The last block that a client has taken from the feed. It is all that the client must remember.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,21 +82,25 @@ impl FeedBlock {
 
     /// Checks that this is the whole of the final block that follows `cursor`, and returns the next cursor.
     pub fn verify(&self, chain: &Chain, cursor: &Cursor) -> Result<Cursor, ProofError> {
+        self.verify_with(chain, cursor, &mut CheckedHeaders::default())
+    }
+
+    /// The same for one of many blocks of one chain, whose proofs may repeat each other.
+    pub fn verify_with(
+        &self,
+        chain: &Chain,
+        cursor: &Cursor,
+        checked: &mut CheckedHeaders,
+    ) -> Result<Cursor, ProofError> {
         if self.version != Self::VERSION {
             return Err(ProofError::Version(self.version));
         }
-        let FinalityProof { header, descendants, .. } = &self.finality;
+        let header = &self.finality.header;
         if header.parent != cursor.checkpoint || cursor.height.0.checked_add(1) != Some(header.height.0) {
             return Err(ProofError::BrokenChain);
         }
-        self.finality.clone().verify(chain)?;
-        for header in std::iter::once(header).chain(descendants) {
-            if !header.is_well_formed(chain) {
-                return Err(ProofError::BrokenChain);
-            }
-            header.parent_certificate.clone().map(|certificate| certificate.verify(chain)).transpose()?;
-        }
-        if self.justification.vote != descendants.last().unwrap_or(header).link() {
+        checked.check(chain, &self.finality)?;
+        if self.justification.vote != self.finality.last().link() {
             return Err(ProofError::NotJustified);
         }
         self.justification.clone().verify(chain)?;
@@ -108,6 +115,56 @@ impl FeedBlock {
             checkpoint: header.checkpoint(),
             finalized_by: Some(self.finalization()),
         })
+    }
+}
+
+/// The later headers that have passed already, since each may be in the proof of every block before it.
+#[derive(Default)]
+pub struct CheckedHeaders {
+    /// The end of the last proof: each of these is certified, and extends the one before.
+    ending: Descendants,
+    /// Final headers that are certified. Another node's proof may hold them too, and end elsewhere.
+    certified: HashSet<Hash>,
+}
+
+impl CheckedHeaders {
+    /// Checks up to `most` more of a proof's descendants, and says whether any are left. It goes backwards from the
+    /// certificate, so the first header that is made up ends the work.
+    pub fn advance(&mut self, chain: &Chain, proof: &FinalityProof, most: usize) -> Result<bool, ProofError> {
+        proof.check_certificate(chain)?;
+        let all = &proof.descendants;
+        let is_shared = self.ending.ending(all.len()) == all.ending(self.ending.len());
+        let left = if is_shared { all.len().saturating_sub(self.ending.len()) } else { all.len() };
+        let next = left.saturating_sub(most);
+        for at in (next..left).rev() {
+            self.certify(chain, &all[at], all.get(at + 1))?;
+        }
+        self.ending = all.ending(all.len() - next);
+        Ok(next > 0)
+    }
+
+    fn check(&mut self, chain: &Chain, proof: &FinalityProof) -> Result<(), ProofError> {
+        self.advance(chain, proof, usize::MAX)?;
+        let hash = self.certify(chain, &proof.header, proof.descendants.first())?;
+        self.certified.remove(&hash);
+        Ok(())
+    }
+
+    fn certify(
+        &mut self,
+        chain: &Chain,
+        header: &Header,
+        child: Option<&Header>,
+    ) -> Result<Hash, ProofError> {
+        if !header.is_well_formed(chain) || child.is_some_and(|child| !child.extends(chain, Some(header))) {
+            return Err(ProofError::BrokenChain);
+        }
+        let hash = header.checkpoint().hash;
+        if !self.certified.contains(&hash) {
+            header.parent_certificate.clone().map(|certificate| certificate.verify(chain)).transpose()?;
+            self.certified.insert(hash);
+        }
+        Ok(hash)
     }
 }
 
@@ -129,7 +186,9 @@ impl BlockPage {
     pub fn verify(&self, chain: &Chain) -> Result<(Cursor, Cursor), ProofError> {
         let first = &self.blocks.first().ok_or(ProofError::NoBlock)?.finality.header;
         let start = if first.height > Height(1) { Cursor::before(first) } else { Cursor::genesis(chain) };
-        let end = self.blocks.iter().try_fold(start.clone(), |cursor, block| block.verify(chain, &cursor))?;
+        let mut checked = CheckedHeaders::default();
+        let next = |cursor, block: &FeedBlock| block.verify_with(chain, &cursor, &mut checked);
+        let end = self.blocks.iter().try_fold(start.clone(), next)?;
         Ok((start, end))
     }
 }

@@ -11,7 +11,7 @@ use utoipa::ToSchema;
 
 use crate::kind::{BalanceKind, ReceiptKind};
 use crate::{Account, AccountNumber, Certificate, CertificateError, Chain, Hash, Header, Transfer};
-use crate::{Verified, Vote, merkle};
+use crate::{Descendants, Height, Verified, Vote, merkle};
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum ProofError {
@@ -23,6 +23,11 @@ pub enum ProofError {
     BrokenChain,
     #[error("the certificate does not finalize the last header")]
     NotFinalized,
+    #[error(
+        "the certificate does not finalize the last header, since those up to it are left out: \
+         fetch the proof with a client, or add them from /v1/headers"
+    )]
+    Abridged,
     #[error("a certificate is invalid: {0}")]
     Certificate(#[from] CertificateError),
     #[error("the block does not commit to what the proof claims")]
@@ -43,14 +48,16 @@ pub enum ProofError {
 #[serde(deny_unknown_fields)]
 pub struct FinalityProof {
     pub header: Header,
-    /// The headers after it, up to the one that `certificate` names. Usually none.
-    pub descendants: Vec<Header>,
+    /// The headers after it, up to the one that `certificate` names. Usually none. A node leaves out a long run of
+    /// them, and the proof is false until they are put back from `/v1/headers`.
+    #[schema(value_type = Vec<Header>)]
+    pub descendants: Descendants,
     pub certificate: Certificate,
 }
 
 impl FinalityProof {
     pub fn headers(&self) -> impl Iterator<Item = &Header> {
-        std::iter::once(&self.header).chain(&self.descendants)
+        std::iter::once(&self.header).chain(self.descendants.iter())
     }
 
     /// Those in the headers, which [`Self::verify`] does not check, and then the one that finalizes.
@@ -58,19 +65,52 @@ impl FinalityProof {
         self.headers().filter_map(|header| header.parent_certificate.as_ref()).chain([&self.certificate])
     }
 
+    /// The header that the certificate must name.
+    pub fn last(&self) -> &Header {
+        self.descendants.last().unwrap_or(&self.header)
+    }
+
+    /// The proof of one of its own headers, which shares the rest.
+    pub fn at(&self, height: Height) -> Option<Self> {
+        let at = height.0.checked_sub(self.header.height.0)? as usize;
+        let (header, certificate) = (self.headers().nth(at)?.clone(), self.certificate.clone());
+        Some(Self { header, descendants: self.descendants.ending(self.descendants.len() - at), certificate })
+    }
+
+    /// What a node sends in its place: with no descendants, if it has more than `most`.
+    pub fn abridged(mut self, most: usize) -> Self {
+        if self.descendants.len() > most {
+            self.descendants = Descendants::default();
+        }
+        self
+    }
+
+    pub fn is_abridged(&self) -> bool {
+        self.descendants.is_empty() && self.certificate.vote.target().round > self.header.round
+    }
+
     pub fn verify(self, chain: &Chain) -> Result<Verified<Self>, ProofError> {
-        let mut last = &self.header;
-        for header in &self.descendants {
-            if !header.extends(chain, Some(last)) {
-                return Err(ProofError::BrokenChain);
-            }
-            last = header;
+        let mut pairs = self.headers().zip(self.descendants.iter());
+        if !pairs.all(|(parent, header)| header.extends(chain, Some(parent))) {
+            return Err(ProofError::BrokenChain);
         }
-        if self.certificate.vote != (Vote::Finalize { target: last.checkpoint() }) {
-            return Err(ProofError::NotFinalized);
-        }
-        self.certificate.clone().verify(chain)?;
+        drop(pairs);
+        self.check_certificate(chain)?;
         Ok(Verified::new(self))
+    }
+
+    pub(crate) fn check_certificate(&self, chain: &Chain) -> Result<(), ProofError> {
+        if self.certificate.vote != (Vote::Finalize { target: self.last().checkpoint() }) {
+            return Err(if self.is_abridged() { ProofError::Abridged } else { ProofError::NotFinalized });
+        }
+        Ok(self.certificate.clone().verify(chain).map(drop)?)
+    }
+}
+
+impl Verified<FinalityProof> {
+    /// A proof proves each of its descendants too.
+    pub fn of_descendant(&self, height: Height) -> Option<Self> {
+        self.at(height).map(Self::new)
     }
 }
 

@@ -30,7 +30,7 @@ fn proofs(chain: &Chain, descendants: u32) -> (Receipt, AccountProof) {
         headers.push(header(chain, headers.last(), round));
     }
     let certificate = quorum(chain, Vote::Finalize { target: headers.last().unwrap().checkpoint() });
-    let finality = FinalityProof { header: headers.remove(0), descendants: headers, certificate };
+    let finality = FinalityProof { header: headers.remove(0), descendants: headers.into(), certificate };
     let (transfer, path) = (transfer(chain, 2), transfers.path(2));
     (
         Receipt {

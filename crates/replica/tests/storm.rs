@@ -304,7 +304,7 @@ fn run(seed: u64, is_long: bool, [is_late, has_gaps]: [bool; 2], seen: &mut BTre
                         reported += 1;
                         kept.insert(reported);
                         if reported % 16 == 0 {
-                            block.proof.to_proof().verify(&chain).expect(&case);
+                            block.proof.clone().verify(&chain).expect(&case);
                         }
                     }
                     Output::Skipped { header, state } => {

@@ -159,7 +159,7 @@ impl Reader {
         loop {
             match updates.next().await? {
                 Update::Pending { lines } => self.accept(&lines),
-                Update::Finalized { finality, included } => self.finalize(&finality, included)?,
+                Update::Finalized { finality, included } => self.finalize(*finality, included).await?,
                 Update::Refused { line, problem } => self.take(line)?.settle(Ok(Outcome::Refused(problem))),
                 Update::Expired { line } => self.take(line)?.settle(Ok(Outcome::Expired)),
                 Update::Heartbeat if self.close_if_idle() => return Ok(()),
@@ -179,8 +179,9 @@ impl Reader {
         }
     }
 
-    fn finalize(&self, finality: &FinalityProof, included: Vec<Inclusion>) -> Result<(), Error> {
-        let block = self.client.verifier().finality(finality)?;
+    async fn finalize(&self, mut finality: FinalityProof, included: Vec<Inclusion>) -> Result<(), Error> {
+        self.client.complete(&mut finality).await?;
+        let block = self.client.verifier().finality(&finality)?;
         for inclusion in included {
             let waiter = self.take(inclusion.line)?;
             let receipt = Box::new(inclusion.into_receipt(waiter.transfer, block.shared()));

@@ -1,10 +1,25 @@
 //! The feed of final blocks.
 
 use serde::{Deserialize, Serialize};
-use tessel_protocol::FeedBlock;
+use tessel_protocol::{FeedBlock, Header};
 use utoipa::ToSchema;
 
 use crate::Problem;
+
+/// The header of a request whose client fetches long runs of descendants in pages, and keeps them.
+pub const PREFER_BRIEF: (&str, &str) = ("prefer", "return=minimal");
+
+/// Consecutive final headers, oldest first.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct HeaderPage {
+    pub headers: Vec<Header>,
+}
+
+impl HeaderPage {
+    /// How many a page holds, unless fewer are asked for.
+    pub const HEADERS: u32 = 256;
+}
 
 /// One line of the stream of blocks.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -6,7 +6,7 @@ mod status;
 mod transfer;
 mod validators;
 
-pub use feed::FeedUpdate;
+pub use feed::{FeedUpdate, HeaderPage, PREFER_BRIEF};
 pub use problem::Problem;
 pub use status::{AccountStatus, EvidenceStatus, NodeStatus, Phase, READY_WITHIN_SLOTS, RoundSummary};
 pub use tessel_protocol::BlockPage;

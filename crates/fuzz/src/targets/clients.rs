@@ -72,7 +72,7 @@ pub fn answer_seeds() -> Vec<Vec<u8>> {
         account,
         number: 2,
         path,
-        finality: block.proof.to_proof(),
+        finality: block.proof.clone(),
     };
     let rival = FailureReason::Replaced { rival: receipt.clone() };
     let justification = SAMPLE.store.certificate_for(last.proof.header.link()).ok().flatten();
@@ -81,7 +81,7 @@ pub fn answer_seeds() -> Vec<Vec<u8>> {
     let fed = FeedBlock {
         kind: FeedBlock::KIND,
         version: FeedBlock::VERSION,
-        finality: last.proof.to_proof(),
+        finality: last.proof.clone(),
         justification,
         transfers,
     };
@@ -96,7 +96,7 @@ pub fn answer_seeds() -> Vec<Vec<u8>> {
         to_json(&FailureProof::new(&SAMPLE.chain, Transfer { amount: 0, ..receipt.transfer }, rival)),
         to_json(&BlockPage::of(vec![fed])),
         to_json(&BatchStatus { transfers: vec![status] }),
-        to_json(&Update::Finalized { finality: block.proof.to_proof().into(), included }),
+        to_json(&Update::Finalized { finality: block.proof.clone().into(), included }),
     ]
 }
 

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::future::poll_fn;
 use std::net::IpAddr;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
@@ -26,6 +26,10 @@ const REMEMBERED_CLIENTS: usize = 16_384;
 const HEADER_BYTES: usize = 1_000;
 /// A proof with no more descendants than this is small beside a connection's own buffers.
 const FREE_DESCENDANTS: usize = 16;
+/// No answer's proof has more descendants than this, which is 2.5 MB among 1,200 validators.
+pub(super) const MOST_DESCENDANTS: usize = 2_048;
+/// The same for a client that prefers to fetch each run of headers once.
+const BRIEF_DESCENDANTS: usize = 8;
 
 pub struct Callers {
     limits: Limits,
@@ -42,6 +46,8 @@ pub struct Caller {
     all: Arc<Callers>,
     holder: Arc<Holder>,
     solvent_at: Arc<Mutex<Instant>>,
+    /// What its present request prefers. A connection has one request at a time.
+    is_brief: AtomicBool,
 }
 
 /// An open connection. It counts against the client of its latest request, and before that against its peer.
@@ -81,7 +87,12 @@ impl Callers {
             known.retain(|_, time| Arc::strong_count(time) > 1);
         }
         let solvent_at = known.entry(holder.client).or_insert_with(|| Mutex::new(Instant::now()).into());
-        let caller = Caller { all: Arc::clone(self), holder: holder.into(), solvent_at: solvent_at.clone() };
+        let caller = Caller {
+            all: Arc::clone(self),
+            holder: holder.into(),
+            solvent_at: solvent_at.clone(),
+            is_brief: AtomicBool::new(false),
+        };
         drop(known);
         let place = self.connections.barge_in(&caller.holder);
         (caller.into(), Some(place))
@@ -99,6 +110,8 @@ impl Connection {
             current.1 = None;
             *current = all.enter(holder.successor(all.next_holder.fetch_add(1, Relaxed), client));
         }
+        let (name, brief) = tessel_client::PREFER_BRIEF;
+        current.0.is_brief.store(headers.get_all(name).iter().any(|value| value == brief), Relaxed);
         Arc::clone(&current.0)
     }
 
@@ -135,9 +148,15 @@ impl Caller {
         self.all.bytes.take(&self.holder, bytes, None)
     }
 
-    /// Room to write out a proof. Nothing bounds its descendants, since finalize votes can be withheld.
+    /// A proof with more descendants than this is sent without them.
+    pub fn most_descendants(&self) -> usize {
+        if self.is_brief.load(Relaxed) { BRIEF_DESCENDANTS } else { MOST_DESCENDANTS }
+    }
+
+    /// Room to write out a proof with this number of descendants.
     pub fn reserve_proof(&self, descendants: usize) -> Result<Claim, Rejection> {
-        self.reserve(descendants.saturating_sub(FREE_DESCENDANTS) * HEADER_BYTES)
+        let sent = if descendants > self.most_descendants() { 0 } else { descendants };
+        self.reserve(sent.saturating_sub(FREE_DESCENDANTS) * HEADER_BYTES)
     }
 
     /// Pays for a large answer, and takes room for it until it is written. Clones of the same bytes

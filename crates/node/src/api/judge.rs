@@ -104,7 +104,7 @@ fn with_room(
         {
             previous.room.clone()
         }
-        _ => Some(Arc::new(waiter.caller().reserve_proof(proof.finality.descendants().len())?)),
+        _ => Some(Arc::new(waiter.caller().reserve_proof(proof.finality.descendants.len())?)),
     };
     Ok(proof)
 }

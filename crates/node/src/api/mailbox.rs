@@ -7,8 +7,7 @@ use std::sync::Arc;
 
 use tessel_client::{Inclusion, Outcome};
 use tessel_ledger::{Refusal, Transfers};
-use tessel_protocol::{Hash, Receipt, Transfer};
-use tessel_replica::SharedProof;
+use tessel_protocol::{FinalityProof, Hash, Receipt, Transfer};
 use tokio::sync::mpsc;
 
 use super::Rejection;
@@ -27,7 +26,7 @@ pub enum Answer {
 /// A receipt that shares its block's proof, and keeps nothing else of the block alive.
 #[derive(Clone)]
 pub struct Proof {
-    pub finality: Arc<SharedProof>,
+    pub finality: Arc<FinalityProof>,
     /// The room that `finality` takes, if it was read from the store and may wait in a mailbox.
     pub room: Option<Arc<Claim>>,
     transfer: Transfer,
@@ -98,7 +97,7 @@ impl Waiter {
 
 impl Proof {
     /// `index` must be a position in `transfers`, the block that `finality` is about.
-    pub fn new(finality: &Arc<SharedProof>, transfers: &Transfers, index: u32) -> Self {
+    pub fn new(finality: &Arc<FinalityProof>, transfers: &Transfers, index: u32) -> Self {
         let (transfer, path) = (transfers.list()[index as usize], transfers.path(index));
         Self { finality: Arc::clone(finality), room: None, transfer, index, path }
     }
@@ -109,21 +108,24 @@ impl Proof {
 
     pub fn into_receipt(self) -> Receipt {
         let Self { finality, transfer, index, path, .. } = self;
-        Receipt {
-            kind: Receipt::KIND,
-            version: Receipt::VERSION,
-            transfer,
-            index,
-            path,
-            finality: finality.to_proof().into(),
-        }
+        Receipt { kind: Receipt::KIND, version: Receipt::VERSION, transfer, index, path, finality }
     }
 }
 
 impl Answer {
+    /// Leaves out the descendants that this caller is to fetch in pages.
+    pub fn abridge(&mut self, caller: &Caller) {
+        let most = caller.most_descendants();
+        if let Self::Final(proof) = self
+            && proof.finality.descendants.len() > most
+        {
+            proof.finality = Arc::new(FinalityProof::clone(&proof.finality).abridged(most));
+        }
+    }
+
     /// How many headers its receipt carries after its own block's.
     pub fn descendants(&self) -> usize {
-        if let Self::Final(proof) = self { proof.finality.descendants().len() } else { 0 }
+        if let Self::Final(proof) = self { proof.finality.descendants.len() } else { 0 }
     }
 
     /// A word for the metrics.

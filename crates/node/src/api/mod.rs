@@ -32,6 +32,7 @@ mod rejection;
 mod routes;
 mod server;
 mod status;
+mod stretches;
 mod timeline;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -74,7 +75,7 @@ impl Api {
             intake: intake::Intake::new(),
             desk: desk::Desk::new(node.tip().height),
             judge: judge::Judge::new(),
-            history: History::new(node.store().clone()),
+            history: History::abridging(node.store().clone(), callers::MOST_DESCENDANTS),
             timeline: timeline::Timeline::default(),
             metrics: metrics::Metrics::new(),
             has_read_damage: AtomicBool::new(false),

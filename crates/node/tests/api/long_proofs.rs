@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use tessel_client::{Client, Verifier};
 use tessel_protocol::fixture::Credulous;
 use tessel_protocol::{Address, Chain, Cursor, Scheme, Share, Signature, SignedTransfer, Signers};
-use tessel_protocol::{TransferId, WalletSignature};
+use tessel_protocol::{Receipt, TransferId, WalletSignature};
 
 use crate::*;
 
@@ -82,24 +82,59 @@ fn a_pipeline_holds_one_copy_of_a_proof_for_all_of_a_blocks_receipts() {
     });
 }
 
-/// Eight hours of real signatures take minutes to make, so this weighs a few descendants.
+/// `STRETCH=28800 VALIDATORS=1200` makes this eight hours among all the validators, which takes minutes.
 #[test]
-fn known_b36_a_proof_through_eight_hours_without_finality_is_longer_than_clients_take() {
-    const EIGHT_HOURS_OF_BLOCKS: usize = 28_800;
-    const MAX_ANSWER_BYTES: usize = 32 << 20;
-    let stage = Stage::new(1_200, Limits::default());
-    paid_long_before(&stage, 3);
-    let [longer, shorter] = [2, 5].map(|height| {
-        let (status, answer) = stage.run(raw(&stage, &format!("/v1/blocks/{height}"), None));
-        assert_eq!(status, 200, "{answer}");
-        answer.len()
+fn b36_no_answer_grows_with_a_stretch_without_finality_and_a_client_fetches_and_checks_it_once() {
+    let setting = |name, usual| std::env::var(name).map_or(usual, |it| it.parse().unwrap());
+    let (blocks, checks) = (setting("STRETCH", 2_060), Arc::new(AtomicUsize::new(0)));
+    let limits = Limits { points_per_second: 1_000_000_000.try_into().unwrap(), ..Limits::default() };
+    let stage = Stage::new(setting("VALIDATORS", 4).try_into().unwrap(), limits);
+    let paid = paid_long_before(&stage, blocks);
+    let rival = stage.transfer(0, 0, |transfer| transfer.amount += 1).transfer;
+    let chain =
+        Chain::with_scheme(stage.chain.genesis().clone(), Box::new(Counting(checks.clone()))).unwrap();
+    let client = Client::new(&stage.url, Verifier::new(chain.into())).unwrap();
+    stage.run(async {
+        let id = paid[0].transfer.id();
+        for path in ["/v1/blocks/1", &format!("/v1/transfers/{id}"), &format!("/v1/headers/{blocks}?after=0")]
+        {
+            let (status, answer) = raw(&stage, path, None).await;
+            assert!(status == 200 && answer.len() < 320_000, "{path}: {status}, {} bytes", answer.len());
+        }
+        let mut outcomes = client.submit_batch(&paid, LONG).await.unwrap();
+        outcomes.push(client.transfer(id, NOW).await.unwrap().unwrap());
+        outcomes.push(client.pipeline().submit(paid[1]).settled().await.unwrap());
+        for outcome in outcomes {
+            let Outcome::Finalized { receipt } = outcome else { panic!("no receipt: {outcome:?}") };
+            let saved: Receipt = serde_json::from_str(&serde_json::to_string(&receipt).unwrap()).unwrap();
+            assert_eq!(saved.verify(&stage.chain), Ok(()));
+        }
+        client.failure(rival, Some(id)).await.unwrap().verify(&stage.chain).unwrap();
+
+        let mut feed = client.feed(Cursor::genesis(&stage.chain));
+        let first = feed.next().await.unwrap();
+        for _ in 0..blocks + 2 {
+            let later = feed.next().await.unwrap().finality;
+            let is_shared = std::ptr::eq(later.last(), first.finality.last());
+            assert!(is_shared || later.descendants.len() <= 8, "block {} has a copy", later.header.height);
+        }
+        let metrics = raw(&stage, "/metrics", None).await.1;
+        let pages = metrics.lines().find(|line| line.contains("/v1/headers")).unwrap();
+        assert!(pages.ends_with(&format!(" {}", 1 + (blocks + 2).div_ceil(256))), "{pages}");
     });
-    let each = longer.saturating_sub(shorter) / 3;
-    println!("each descendant adds {each} bytes to a block's answer");
-    assert!(
-        each * EIGHT_HOURS_OF_BLOCKS > MAX_ANSWER_BYTES,
-        "B36's long proofs are mended: make this an ordinary test, and take them out of the README's known issues"
-    );
+    let checks = checks.load(Relaxed);
+    assert!(checks < 4 * blocks, "{checks} certificates were checked for {blocks} blocks");
+}
+
+#[test]
+fn a_client_fetches_no_more_descendants_than_it_was_told_to_hold() {
+    let stage = stage();
+    let [signed, _] = paid_long_before(&stage, 20);
+    let receipt = |most| {
+        let client = Client::new(&stage.url, Verifier::new(Arc::clone(&stage.chain)).holding(most)).unwrap();
+        stage.run(client.transfer(signed.transfer.id(), NOW)).map(drop)
+    };
+    assert_eq!([receipt(21), receipt(22)], [Err(Error::TooManyDescendants(22)), Ok(())]);
 }
 
 /// Believes every certificate, and counts them.
@@ -118,26 +153,4 @@ impl Scheme for Counting {
     fn verify_transfers(&self, batch: &[(Address, TransferId, WalletSignature)]) -> bool {
         Credulous.verify_transfers(batch)
     }
-}
-
-#[test]
-fn known_b36_a_feed_checks_certificates_by_the_square_of_a_stretch_without_finality() {
-    const BLOCKS: usize = 60;
-    let (stage, checks) = (stage(), Arc::new(AtomicUsize::new(0)));
-    paid_long_before(&stage, BLOCKS);
-    let chain =
-        Chain::with_scheme(stage.chain.genesis().clone(), Box::new(Counting(checks.clone()))).unwrap();
-    let client = Client::new(&stage.url, Verifier::new(chain.into())).unwrap();
-    stage.run(async {
-        let mut feed = client.feed(Cursor::genesis(&stage.chain));
-        for _ in 0..BLOCKS {
-            feed.next().await.unwrap();
-        }
-    });
-    let checks = checks.load(Relaxed);
-    println!("{checks} certificates were checked for {BLOCKS} blocks");
-    assert!(
-        checks >= BLOCKS * BLOCKS / 2,
-        "B36's slow feed is mended: make this an ordinary test, and take it out of the README's known issues"
-    );
 }

@@ -276,11 +276,8 @@ impl Core {
         }
         self.event(start + finalized, Event::Reported { checkpoint, beat, height });
         let proof = self.store.finality_proof(height).unwrap().unwrap();
-        let block = FinalBlock {
-            proof: proof.into(),
-            transfers: executed.transfers.clone(),
-            state: executed.state.clone(),
-        };
+        let block =
+            FinalBlock { proof, transfers: executed.transfers.clone(), state: executed.state.clone() };
         let told = Instant::now();
         (self.status.justified, self.status.finalized) = (checkpoint, checkpoint);
         (self.status.height, self.status.anchored) = (height, height);

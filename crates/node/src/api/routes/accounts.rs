@@ -36,7 +36,8 @@ pub async fn account_proof(
 ) -> Result<Response, Rejection> {
     api.check_serving()?;
     let proof = api.prove(&caller, move |api, tip| api.history.account(tip, &address)).await?;
-    let proof =
+    let mut proof =
         proof.ok_or(Rejection::NotFound("no final block has paid this address; ask again once one has"))?;
+    proof.finality = proof.finality.abridged(caller.most_descendants());
     with_proof(&caller, proof.finality.descendants.len(), &proof)
 }

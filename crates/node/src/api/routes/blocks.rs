@@ -10,13 +10,17 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use serde::Deserialize;
-use tessel_client::{BlockPage, FeedUpdate};
-use tessel_protocol::{FeedBlock, Height};
+use tessel_client::{BlockPage, FeedUpdate, HeaderPage};
+use tessel_ledger::Refusal;
+use tessel_protocol::{FeedBlock, Height, Round};
 use utoipa::IntoParams;
 
-use super::{Called, HEARTBEAT_INTERVAL, JSON, JSON_LINES, Shared, Wait, body_of, to_line, unless_evicted};
+use super::{
+    Called, HEARTBEAT_INTERVAL, JSON, JSON_LINES, Shared, Wait, body_of, to_json, to_line, unless_evicted,
+};
 use crate::api::callers::Caller;
 use crate::api::extract::{Path, Query};
+use crate::api::history::final_in;
 use crate::api::{Api, Rejection};
 
 const MAX_PAGE_BLOCKS: u8 = 100;
@@ -51,6 +55,32 @@ pub async fn block(
         api.check_serving()?;
     }
     Ok(([(CONTENT_TYPE, JSON)], read(&api, &caller, height).await?).into_response())
+}
+
+/// A page of the descendants that were left out of a proof.
+///
+/// It ends with the final header of `round`, and goes back for 256 headers, or to the one that follows `after`. Start
+/// with the round that the proof's certificate names, and go on with that of the first header's parent. Each page
+/// can then be checked as it comes.
+#[utoipa::path(get, path = "/v1/headers/{round}", tag = "blocks", params(("round" = Round, Path), Cursor),
+    responses((status = OK, body = HeaderPage, description = "The headers, oldest first.")))]
+pub async fn headers(
+    State(api): Shared,
+    Extension(caller): Called,
+    Path(round): Path<Round>,
+    Query(Cursor { after }): Query<Cursor>,
+) -> Result<Response, Rejection> {
+    let holder = Arc::clone(&caller);
+    let read = move |api: &Api, _: &_| {
+        let store = api.node.store();
+        let none = Rejection::NotFound("this node has no final header of that round above that height");
+        let last = final_in(store, round)?.filter(|last| last.height > after).ok_or(none)?.height;
+        let first = after.max(last - HeaderPage::HEADERS) + 1;
+        // A node that began at a checkpoint may not have fetched the earlier ones yet.
+        store.final_header(first)?.ok_or(Refusal::HistoryUnavailable)?;
+        holder.hold(to_json(&HeaderPage { headers: store.final_headers(first..=last)? }).into())
+    };
+    Ok(([(CONTENT_TYPE, JSON)], api.prove(&caller, read).await?).into_response())
 }
 
 /// The final blocks after a cursor.
@@ -156,7 +186,9 @@ async fn wait_beyond(api: &Api, after: Height, wait: Duration) -> Result<Height,
 }
 
 async fn read(api: &Arc<Api>, caller: &Arc<Caller>, height: Height) -> Result<Bytes, Rejection> {
-    let holder = Arc::clone(caller);
-    api.prove(caller, move |api, tip| holder.hold(api.history.block(tip, height)?.json(api.node.store())?))
-        .await
+    let (holder, most) = (Arc::clone(caller), caller.most_descendants());
+    api.prove(caller, move |api, tip| {
+        holder.hold(api.history.block(tip, height)?.json(api.node.store(), most)?)
+    })
+    .await
 }

@@ -46,11 +46,9 @@ pub async fn failure(
         },
     };
     let wrong = Rejection::Unprovable("that rival has another sender or nonce; name the one with this nonce");
-    let proof = FailureProof::new(api.node.chain(), transfer, reason).ok_or(wrong)?;
-    let finality = match &proof.reason {
-        FailureReason::Expired { sender } => &sender.finality,
-        FailureReason::Replaced { rival } => &rival.finality,
-    };
+    let mut proof = FailureProof::new(api.node.chain(), transfer, reason).ok_or(wrong)?;
+    let finality = proof.reason.finality_mut();
+    *finality = finality.clone().abridged(caller.most_descendants());
     with_proof(&caller, finality.descendants.len(), &proof)
 }
 

@@ -47,7 +47,9 @@ type Called = Extension<Arc<Caller>>;
         title = "Tessel",
         description = "A node of the Tessel payments chain. Only a receipt means that a transfer was paid. \
                        Amounts and nonces are strings of digits, since they may exceed 2^53. \
-                       Other numbers are written without a fraction or an exponent.",
+                       Other numbers are written without a fraction or an exponent. \
+                       A proof that has over 2,048 descendants is sent without them, and with the header \
+                       `Prefer: return=minimal` so is one that has over 8. `/v1/headers` has them.",
         license(name = "Apache-2.0")
     ),
     components(schemas(Problem))
@@ -80,6 +82,7 @@ pub fn router(api: Arc<Api>) -> Router {
         .routes(routes!(blocks::feed))
         .routes(routes!(blocks::feed_stream))
         .routes(routes!(blocks::block))
+        .routes(routes!(blocks::headers))
         .routes(routes!(summary::summary))
         .routes(routes!(node::status))
         .routes(routes!(node::rounds))

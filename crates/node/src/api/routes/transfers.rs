@@ -67,7 +67,8 @@ pub async fn submit_batch(
     let (transfers, room) = read_batch(&caller, text).inspect_err(|_| caller.charge(points))?;
 
     let ids: Vec<_> = transfers.iter().map(|signed| signed.transfer.id()).collect();
-    let letters = submit_and_wait(&api, &caller, transfers, wait.or(DEFAULT_WAIT)).await?;
+    let mut letters = submit_and_wait(&api, &caller, transfers, wait.or(DEFAULT_WAIT)).await?;
+    letters.iter_mut().for_each(|letter| letter.answer.abridge(&caller));
     let all_final = letters.iter().all(|letter| matches!(letter.answer, Answer::Final(_)));
     let status = if all_final { StatusCode::OK } else { StatusCode::MULTI_STATUS };
     // A thousand receipts are 3 MB, so each is written out only when the client is ready for it.
@@ -159,12 +160,13 @@ async fn submit_and_wait(
 }
 
 /// Only a receipt is ever a 200.
-fn respond(caller: &Caller, id: TransferId, answer: Answer) -> Result<Response, Rejection> {
+fn respond(caller: &Caller, id: TransferId, mut answer: Answer) -> Result<Response, Rejection> {
     let status = match &answer {
         Answer::Final(_) => StatusCode::OK,
         Answer::Pending => StatusCode::ACCEPTED,
         Answer::Rejected(rejection) => rejection.status(),
     };
+    answer.abridge(caller);
     let body = with_proof(caller, answer.descendants(), &TransferStatus { id, outcome: answer.into() })?;
     Ok((status, body).into_response())
 }

@@ -1,0 +1,112 @@
+// Fetching the descendants that a node has left out of a proof.
+//
+// They come in pages, backwards from the header that the certificate names, so nothing is kept that is not final. A
+// run serves every block in it, and what has come outlives the turn, so that a slow link still gets there. Each node
+// has a place for one run: a liar can neither fill the memory nor push out what an honest node has sent.
+
+import type { Chain } from "./chain.js";
+import { ensure, parse, same } from "./encoding.js";
+import { Checkpoint, Finality, type Header, HeaderPage } from "./formats.js";
+import { checkExtends, checkpointOf } from "./header.js";
+
+/**
+ * 36 hours of a block a second. No proof shows that there is no nearer certificate, so without a limit a node could
+ * make a client fetch the whole chain.
+ */
+export const MAX_DESCENDANTS = 2 ** 17;
+const PAGE_HEADERS = 256;
+/** A proof with no more descendants than this is small enough to copy for each transfer. */
+const FEW_DESCENDANTS = 16;
+
+type Get = (path: string) => Promise<unknown>;
+
+interface Run {
+  end: Checkpoint;
+  /** Oldest first. */
+  headers: Header[];
+  /** The page that is on its way. */
+  coming?: Promise<void> | undefined;
+}
+
+/** Lists in which each header is known to extend the one before, on that chain. They are frozen, so that stays true. */
+const linked = new WeakMap<Header[], Chain>();
+
+export function isLinked(chain: Chain, descendants: Header[]): boolean {
+  return linked.get(descendants) === chain;
+}
+
+/** The proof without a long run of descendants, to be saved many times over. `Client.whole` puts them back. */
+export function abridged(finality: Finality): Finality {
+  return finality.descendants.length > FEW_DESCENDANTS ? { ...finality, descendants: [] } : finality;
+}
+
+export function isAbridged(json: any): boolean {
+  return json?.descendants?.length === 0 && json.certificate?.vote?.target?.round > json.header?.round;
+}
+
+function freeze(value: unknown): void {
+  if (typeof value === "object" && value !== null) Object.values(Object.freeze(value)).forEach(freeze);
+}
+
+export class Runs {
+  readonly #latest = new Map<number, Run>();
+
+  constructor(
+    readonly chain: Chain,
+    readonly maxDescendants: number,
+  ) {}
+
+  /** Puts the descendants back, if this is an abridged proof. It is then still to be verified. */
+  async complete(node: number, get: Get, json: unknown): Promise<void> {
+    if (!isAbridged(json)) return;
+    const finality = parse(Finality, json);
+    const [run, after] = [this.#runTo(node, finality), finality.header.height];
+    while ((run.headers[0]?.height ?? Infinity) > after + 1) {
+      // Another call's page may fail with that call's deadline, which is no reason for this one to.
+      if (run.coming) await run.coming.catch(() => {});
+      else await (run.coming = this.#extend(run, get, after).finally(() => (run.coming = undefined)));
+    }
+    const descendants = run.headers.slice(after + 1 - run.headers[0]!.height);
+    linked.set(Object.freeze(descendants) as Header[], this.chain);
+    (json as Finality).descendants = descendants;
+  }
+
+  #runTo(node: number, { certificate }: Finality): Run {
+    const { kind, target } = certificate.vote;
+    const fits = (run?: Run) => run !== undefined && same(Checkpoint, run.end, target);
+    if (!fits(this.#latest.get(node))) {
+      ensure(kind === "finalize", "the certificate does not finalize the last header");
+      this.chain.checkQuorum(certificate);
+      this.#latest.set(node, { end: { ...target }, headers: [] });
+    }
+    const run = this.#latest.get(node)!;
+    // It takes what other nodes have sent, and waits for none of them.
+    for (const other of [...this.#latest.values()].filter(fits))
+      if (other.headers.length > run.headers.length) run.headers = other.headers;
+    return run;
+  }
+
+  async #extend(run: Run, get: Get, after: number): Promise<void> {
+    const later = run.headers;
+    const end = later[0]?.parent ?? run.end;
+    const json = await get(`/v1/headers/${end.round}?after=${after}`);
+    const { headers } = parse(HeaderPage, json);
+    const last = headers.at(-1);
+    ensure(last && same(Checkpoint, checkpointOf(last), end), "the headers do not lead to the certificate");
+    // A short page would buy the node more time.
+    ensure(
+      headers.length === Math.min(last.height - after, PAGE_HEADERS),
+      "the page of headers is not whole",
+    );
+    ensure(
+      last.height - after + later.length <= this.maxDescendants,
+      "the proof has more descendants than this client holds: if every node's has, raise maxDescendants",
+    );
+    for (const [at, header] of headers.entries()) {
+      const child = headers[at + 1] ?? later[0];
+      if (child) checkExtends(this.chain, child, header);
+    }
+    freeze(headers);
+    if (headers.length + later.length > run.headers.length) run.headers = headers.concat(later);
+  }
+}

@@ -1,0 +1,98 @@
+// B36: blocks that are final only through one that is much later. STRETCH=28800 makes it eight hours.
+
+import assert from "node:assert/strict";
+import type { IncomingMessage } from "node:http";
+import { type TestContext, test } from "node:test";
+
+import { Chain, Client, type Header, abridged, checkpointOf, linkOf, transferId } from "../src/index.js";
+import { verifyReceipt } from "../src/index.js";
+import { node, query } from "./node.js";
+import { pinned, vectors } from "./pinned.js";
+
+const BLOCKS = Number(process.env.STRETCH ?? 600);
+const PAGES = Math.ceil((BLOCKS - 1) / 256);
+const timeoutMs = 600_000;
+
+/** Believes every certificate, and counts them. */
+const chain = new Chain(vectors.genesis);
+let checks = 0;
+chain.checkQuorum = () => void checks++;
+
+const paid = pinned("a tagged transfer");
+const certify = (vote: unknown) => ({ ...paid.finality.certificate, vote });
+const headers: Header[] = [paid.finality.header];
+for (let last = headers[0]!; headers.length < BLOCKS; headers.push(last)) {
+  const empty = { body: { root: "0".repeat(64), bytes: 0 }, transfers: 0, transfers_root: "0".repeat(64) };
+  const next = { round: last.round + 1, beat: last.beat + 1, height: last.height + 1 };
+  last = {
+    ...last,
+    ...empty,
+    ...next,
+    parent: checkpointOf(last),
+    parent_certificate: certify(linkOf(last)),
+  };
+}
+const certificate = certify({ kind: "finalize", target: checkpointOf(headers.at(-1)!) });
+const finalityOf = (header: Header) => ({ header, descendants: [], certificate });
+const id = transferId(paid.transfer);
+
+async function archive(t: TestContext, alter = (page: Header[]) => page) {
+  const pages = t.mock.fn((request: IncomingMessage) => {
+    const end = Number(/headers\/(\d+)/.exec(request.url!)![1]) - headers[0]!.round + 1;
+    return { headers: alter(headers.slice(Math.max(query(request, "after"), end - 256), end)) };
+  });
+  const justification = certify(linkOf(headers.at(-1)!));
+  const block = (header: Header) => ({
+    kind: "block",
+    version: 3,
+    finality: finalityOf(header),
+    justification,
+    transfers: [],
+  });
+  const url = await node(t, {
+    "/v1/headers/": pages,
+    "/v1/transfers/": { status: "finalized", receipt: { ...paid, finality: finalityOf(headers[0]!) } },
+    "/v1/feed": (request: IncomingMessage) => ({
+      blocks: headers.slice(query(request, "after"), query(request, "after") + 20).map(block),
+    }),
+    "/v1/evidence": { code: "not_found" },
+  });
+  return { url, pages: pages.mock };
+}
+
+const strict = { timeoutMs, onTrouble: (_: string, trouble: unknown) => assert.fail(String(trouble)) };
+
+test("a run is fetched once for all receipts and the feed, and each certificate is checked once", async (t) => {
+  const { url, pages } = await archive(t);
+  const client = new Client(chain, [url], strict);
+  const [receipt] = await Promise.all([client.receipt(id), client.receipt(id), client.receipt(id)]);
+  verifyReceipt(chain, JSON.parse(JSON.stringify(receipt)));
+  assert.throws(() => verifyReceipt(chain, { ...receipt, finality: abridged(receipt.finality) }));
+  assert.equal((await client.whole(abridged(receipt.finality))).descendants.length, BLOCKS - 1);
+  checks = 0;
+  for await (const { block, cursor } of client.blocks({ height: 1, checkpoint: checkpointOf(headers[0]!) })) {
+    assert.equal(block.finality.descendants.length, BLOCKS - cursor.height);
+    if (cursor.height === BLOCKS) break;
+  }
+  assert.equal(pages.callCount(), PAGES);
+  assert.ok(checks <= 3 * BLOCKS, `${checks} certificates were checked`);
+});
+
+test("a page that is short, made up or beyond the limit ends the node's turn", async (t) => {
+  const cases: [RegExp, (page: Header[]) => Header[], number][] = [
+    [/not whole/, (page) => page.slice(1), BLOCKS],
+    [/do not lead/, (page) => page.slice(0, -1), BLOCKS],
+    [/does not extend/, ([first, ...rest]) => [{ ...first!, transfers: 1 }, ...rest], BLOCKS],
+    [/maxDescendants/, (page) => page, BLOCKS - 2],
+  ];
+  for (const [reason, alter, maxDescendants] of cases) {
+    const [{ url, pages }, over] = [await archive(t, alter), new AbortController()];
+    const client = new Client(chain, [url], {
+      timeoutMs,
+      maxDescendants,
+      onTrouble: (_, why) => over.abort(why),
+    });
+    await assert.rejects(client.receipt(id, { signal: over.signal }), reason);
+    assert.equal(pages.callCount(), 1);
+  }
+});
