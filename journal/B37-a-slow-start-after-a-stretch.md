@@ -7,7 +7,13 @@ Clients also wait about a thirtieth of the stretch's length ([entry 73](73-an-ho
 **Cause.** Blocks that are not final all stay in the tree, and are executed again one at a time. Each result calls for a review, which walks the whole tree several times: in `justify`, `evict` and `needed_states`, among others.
 That is by reading. No profile was made.
 
-**Tried.** Nothing yet. One job could replay a run of stored blocks, and the tree could keep its head and the next block to execute instead of searching for them.
+**Fix, for the square.** `chain/tree.rs` sorts the blocks into classes as they change: open, executed, whole and so on. A review asks for a class, and walks no run of blocks.
+Each answer is meant to be what the walk gave, and the check of invariants compares the classes with the blocks. Certificates with a finalize vote have an index too.
 
-**Test.** `known_b37_a_start_takes_time_by_the_square_of_a_stretch_without_finality`, in `replica/tests/sync/slow.rs`. Nothing counts those walks, so it goes by the clock, prints what it saw and passes either way.
-In one run a start took 57 ms after 300 blocks, and 1.1 s after 1,200.
+**Test.** `b37_the_work_for_each_block_...`, in `replica/tests/sync/slow.rs`, counts how often a block is looked at while a follower fetches a stretch, starts on it, and reports it.
+A start looks 91 times for each of 600 blocks, and 86 times for each of 28,800.
+
+**Cost.** Each unfinalized block is in about four sets, and every change to one sorts its neighbours again. Once a round, the set of stored blocks and the pool's renewal still pass over the stretch, and so does each finalization until it is reported.
+
+**Still open.** A start executes every block of the stretch again, and so does its finalization if the results were evicted. With full blocks each takes a thirtieth of the stretch, so ten minutes of them use up five slots.
+That needs the state of a justified block on the disk, and each block's changes beside it. Neither has been tried. `known_b37_a_start_executes_every_block_...` counts the jobs.

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use tessel_protocol::{Checkpoint, Round};
 
-use super::{Blocks, Place, Stage};
+use super::{Block, Blocks, Class, Place, Stage};
 
 /// The rules may vote to finalize this many, whatever their size.
 pub const NEWEST_BLOCKS: usize = 4;
@@ -15,33 +15,43 @@ pub const NEWEST_BLOCKS: usize = 4;
 impl Blocks {
     /// Evicts the justified blocks that are synced, but for the newest `spared_bytes` of them.
     pub(super) fn evict(&mut self, spared_bytes: u64) {
-        let (needed, mut bytes) = (self.needed_states(), 0);
-        let executed =
-            self.tree.values_mut().filter(|it| it.place >= Place::Justified && it.executed().is_some());
-        for (newer, block) in executed.rev().enumerate() {
-            bytes += u64::from(block.header.body.bytes);
-            let is_spared =
-                newer < NEWEST_BLOCKS || bytes <= spared_bytes || needed.contains(&block.checkpoint);
-            if !is_spared && self.stored.contains(&block.checkpoint) {
-                (block.stage, block.body, block.is_on_disk) = (Stage::Evicted, None, true);
+        let (needed, mut bytes) = (self.needed_states(), self.tree.body_bytes(Class::Executed));
+        let older = self.tree.count(Class::Executed).saturating_sub(NEWEST_BLOCKS);
+        let is_replayed =
+            |child: &Block| child.place == Place::Final && matches!(child.stage, Stage::Evicted);
+        let mut evicted = Vec::new();
+        for &Block { checkpoint, ref header, .. } in self.of(Class::Executed).take(older) {
+            if bytes <= spared_bytes {
+                break;
             }
+            bytes -= u64::from(header.body.bytes);
+            let is_needed = needed.contains(&checkpoint) || self.tree.children(checkpoint).any(is_replayed);
+            evicted.extend((!is_needed && self.stored.contains(&checkpoint)).then_some(checkpoint));
+        }
+        for checkpoint in evicted {
+            self.tree
+                .update(checkpoint, |it| (it.stage, it.body, it.is_on_disk) = (Stage::Evicted, None, true));
         }
     }
 
-    /// The blocks whose state is needed to execute a child.
+    /// The blocks whose state is needed to execute a child that is not final, or has never been executed.
     pub(super) fn needed_states(&self) -> BTreeSet<Checkpoint> {
         let heads_parent = self.header(self.head()).map(|head| head.parent);
         // S5: a quorum is locked on the head's parent, so no leader can make this node go further back.
         let lock = heads_parent.map_or(Round(0), |parent| parent.round);
-        let mut needed = BTreeSet::from_iter(heads_parent);
-        for block in self.iter().rev() {
+        let is_due = |block: &&Block| {
             let is_votable = block.header.round == self.round() && block.header.parent.round >= lock;
-            let is_due = match block.stage {
-                Stage::Waiting => block.is_whole() && (block.place >= Place::Justified || is_votable),
-                Stage::Evicted => block.place == Place::Final || needed.contains(&block.checkpoint),
-                Stage::Executing | Stage::Valid(_) | Stage::Invalid => false,
-            };
-            needed.extend(is_due.then_some(block.header.parent));
+            matches!(block.stage, Stage::Waiting)
+                && block.is_whole()
+                && (block.place >= Place::Justified || is_votable)
+        };
+        let mut needed = BTreeSet::new();
+        for parent in
+            self.of(Class::Front).filter(is_due).map(|block| block.header.parent).chain(heads_parent)
+        {
+            let is_evicted = |it: &&Block| it.place < Place::Final && matches!(it.stage, Stage::Evicted);
+            needed.insert(parent);
+            needed.extend(self.ancestry(parent).take_while(is_evicted).map(|block| block.header.parent));
         }
         needed
     }

@@ -10,7 +10,7 @@ use tessel_network::shards::Body;
 use tessel_protocol::{Certificate, Checkpoint, Header, ValidatorId};
 
 use super::intake::verify;
-use super::{Blocks, Place};
+use super::{Blocks, Class, Place};
 use crate::context::Context;
 use crate::interface::{Fault, Step};
 use crate::message::Message;
@@ -51,14 +51,16 @@ impl Blocks {
         {
             return Ok(());
         }
-        let block = self.insert(Arc::new(header.clone()));
-        let body = body.filter(|bytes| {
-            !block.is_whole() && header.body.is_inline() && bytes.len() == header.body.size()
-        });
-        if body.is_some_and(|bytes| block.fill(&Body::new(bytes.clone()))) || is_news {
+        let checkpoint = self.insert(Arc::new(header.clone()));
+        let is_lacking = |blocks: &Self| blocks.tree.is(Class::Lacking, &checkpoint);
+        let body = body
+            .filter(|bytes| is_lacking(self) && header.body.is_inline() && bytes.len() == header.body.size());
+        let filled =
+            body.and_then(|bytes| self.tree.update(checkpoint, |it| it.fill(&Body::new(bytes.clone()))));
+        if filled == Some(true) || is_news {
             cx.notify(Notice::Changed);
         }
-        if !block.is_whole() {
+        if is_lacking(self) {
             cx.notify(Notice::Holder { peer: from, is_news });
         }
         Ok(())

@@ -237,7 +237,8 @@ fn a_large_tree_is_checked_at_its_ends_every_time_and_in_between_as_the_clock_mo
     }
     for round in (1..=100).map(Round) {
         let set = |blocks: &mut Blocks, place| {
-            blocks.tree.values_mut().find(|block| block.header.round == round).unwrap().place = place;
+            let checkpoint = blocks.of_round(round).next().unwrap().checkpoint;
+            blocks.tree.update(checkpoint, |block| block.place = place);
         };
         set(&mut bench.blocks, Place::Final);
         let found = (0..=100).filter(|&ms| bench.blocks.check(Time(ms)).is_err()).count();

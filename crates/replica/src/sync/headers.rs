@@ -9,7 +9,7 @@ use tessel_protocol::{Beat, Certificate, Round, ValidatorId, Vote};
 
 use super::CatchUp;
 use super::asking::{FEW_WANTS, Want};
-use crate::chain::{Blocks, Place};
+use crate::chain::{Blocks, Class, Place};
 use crate::context::Context;
 use crate::interface::Step;
 use crate::message::{JustifiedBlock, MAX_PIECES, Source};
@@ -44,19 +44,20 @@ impl Headers {
     pub fn wants(&self, cx: &Context, blocks: &Blocks) -> Vec<Want> {
         let (anchored, best) = (blocks.anchor().checkpoint.round, blocks.certificates().best());
         let highest = best.justified.iter().chain(&best.finalized).map(|best| best.vote.target());
-        let parents =
-            blocks.iter().filter(|block| block.place == Place::Loose).map(|block| block.header.parent);
+        let parents = blocks
+            .of(Class::Open)
+            .filter(|block| block.place == Place::Loose)
+            .map(|block| block.header.parent);
         let missing =
             highest.chain(parents).filter(|block| block.round > anchored && blocks.get(block).is_none());
         let missing: BTreeSet<_> = missing.map(|block| block.round).collect();
         if missing.is_empty() || blocks.queued_writes() > cx.limits.queued_writes {
             return Vec::new();
         }
-        let certified = blocks.iter().filter(|block| blocks.is_certified(block));
-        let (here, reach): (BTreeSet<_>, _) =
-            (certified.map(|block| block.header.round).collect(), reach(cx, blocks));
         let between = |&round: &Round| {
-            here.range(anchored..round).last().unwrap_or(&anchored).0 + 1..=round.min(reach).0
+            let below = blocks.before(round).rfind(|block| blocks.is_certified(block));
+            below.map_or(anchored, |block| block.header.round.max(anchored)).0 + 1
+                ..=round.min(reach(cx, blocks)).0
         };
         self.want(missing.iter().flat_map(between).collect(), is_near(cx, blocks))
     }

@@ -3,7 +3,7 @@
 use tessel_consensus::{Head, Justified, Proposed, View};
 use tessel_signer::Signer;
 
-use crate::chain::{Block, Blocks, NEWEST_BLOCKS, Place, Stage};
+use crate::chain::{Block, Blocks, Class, NEWEST_BLOCKS, Place};
 
 /// What a transfer between two known accounts takes in a body.
 const USUAL_TRANSFER_BYTES: usize = 75;
@@ -16,8 +16,7 @@ pub(super) fn of(blocks: &Blocks, signer: &Signer, waiting: usize) -> View {
         bytes: header.map_or(0, |header| header.body.size()),
         is_kept: blocks.is_kept(checkpoint),
     };
-    let valid =
-        blocks.iter().rev().filter(|block| block.place == Place::Justified && block.executed().is_some());
+    let valid = blocks.of(Class::Executed).rev().take_while(|block| block.place == Place::Justified);
     let describe = |&Block { checkpoint, .. }| Justified { checkpoint, is_kept: blocks.is_kept(checkpoint) };
     // Older justified blocks get no finalize vote, which would cost a sync each. They are final with the newer ones.
     let mut justified: Vec<_> = valid.take(NEWEST_BLOCKS).map(describe).collect();
@@ -30,8 +29,7 @@ pub(super) fn of(blocks: &Blocks, signer: &Signer, waiting: usize) -> View {
         is_valid: block.executed().is_some() && blocks.is_kept(block.header.parent),
     });
     // While the disk holds execution up, the head may be about to rise just the same.
-    let is_executing =
-        !blocks.may_execute() || blocks.iter().any(|block| matches!(block.stage, Stage::Executing));
+    let is_executing = !blocks.may_execute() || blocks.of(Class::Executing).next().is_some();
     View {
         marks: signer.marks(),
         skipped: signer.skipped(),

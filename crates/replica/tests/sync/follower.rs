@@ -66,6 +66,7 @@ pub struct Follower<'a> {
     /// Inputs on their way, by time of arrival.
     agenda: BTreeMap<Time, Vec<Input>>,
     worker_free: Time,
+    pub jobs: u32,
     pub reported: Vec<Arc<FinalBlock>>,
     pub lacks: Vec<Lack>,
     /// Those whose own requests it has answered.
@@ -98,6 +99,7 @@ impl<'a> Follower<'a> {
             calls: Vec::new(),
             agenda: BTreeMap::new(),
             worker_free: now,
+            jobs: 0,
             reported: Vec::new(),
             lacks: Vec::new(),
             served: Vec::new(),
@@ -157,6 +159,7 @@ impl<'a> Follower<'a> {
         for output in outputs {
             match output {
                 Output::Work(job) => {
+                    self.jobs += 1;
                     self.worker_free = self.worker_free.max(self.now) + cost_ms(&job);
                     self.schedule(self.worker_free, Input::Done(job.run()));
                 }

@@ -1,28 +1,61 @@
 //! Ways in which catching up still takes longer than it should.
 
 use std::collections::BTreeSet;
-use std::time::Instant;
 
 use tessel_ledger::Page;
 
 use crate::*;
 
-/// Nothing counts the walks through the tree, so this goes by the clock, and either outcome passes.
+/// `STRETCH=28800` makes the longer one eight hours.
 #[test]
-fn known_b37_a_start_takes_time_by_the_square_of_a_stretch_without_finality() {
-    let start_after = |blocks: u32| {
-        let history = History::new(Limits::default(), blocks, |_| false);
-        let (upstream, mut node) = (history.store(), Follower::new(&history, 1, PRUNING));
-        node.run(MINUTE_MS, |_, request| history.answer(&upstream, request));
+fn b37_the_work_for_each_block_of_a_stretch_without_finality_does_not_grow_with_its_length() {
+    let visits_per_block = |blocks: u32| {
+        // With room for few results, the blocks are executed a third time as they become final.
+        let limits =
+            Limits { segment_headers: 64, window_blocks: 16, prefetch_bytes: 1_000, ..Limits::default() };
+        let history = History::new(limits, blocks, |_| false);
+        let (upstream, mut node) = (history.store(), Follower::new(&history, 1, ARCHIVE));
+        let ms = 20_000 + 20 * u64::from(blocks);
+        node.round_trips_ms = vec![2];
+        node.run(ms, |_, request| history.answer(&upstream, request));
         assert_eq!(node.store.stored_after(Round(0)).unwrap().len(), blocks as usize);
-        let began = Instant::now();
+        let (fetching, began) = (node.replica.visits(), std::time::Instant::now());
+
         node.restart();
-        node.run(5_000, |_, _| None);
-        began.elapsed()
+        node.run(ms, |_, _| None);
+        let (starting, took) = (node.replica.visits(), began.elapsed());
+
+        let finalize = Vote::Finalize { target: history.blocks.last().unwrap().header.checkpoint() };
+        let finalized = Some(fixture::quorum(&history.chain, finalize));
+        node.tell(0, certified(Best { finalized, ..Best::default() }));
+        node.run(ms, |_, _| None);
+        assert_eq!(node.reported.len(), blocks as usize);
+        let visits = [fetching, starting, node.replica.visits() - starting].map(|it| it / u64::from(blocks));
+        println!(
+            "{blocks} blocks: {visits:?} visits each. A start took {took:.1?}, and reporting {:.1?}",
+            began.elapsed() - took
+        );
+        visits
     };
-    let (short, long) = (start_after(300), start_after(1_200));
-    let verdict = if long > 8 * short { "B37 shows" } else { "B37 did not show, and may be mended" };
-    println!("{verdict}: a start took {short:.1?} after 300 blocks, and {long:.1?} after four times as many");
+    let longer = std::env::var("STRETCH").map_or(1_000, |it| it.parse().unwrap());
+    let (short, long) = (visits_per_block(250), visits_per_block(longer));
+    assert!((0..3).all(|phase| 2 * long[phase] < 3 * short[phase]), "{short:?} grew to {long:?}");
+}
+
+/// No state is saved but that of a final block, so the time goes with the transfers of the stretch.
+#[test]
+fn known_b37_a_start_executes_every_block_of_a_stretch_without_finality_again() {
+    const BLOCKS: u32 = 300;
+    let history = History::new(Limits::default(), BLOCKS, |_| false);
+    let (upstream, mut node) = (history.store(), Follower::new(&history, 1, PRUNING));
+    node.run(MINUTE_MS, |_, request| history.answer(&upstream, request));
+    node.restart();
+    node.jobs = 0;
+    node.run(5_000, |_, _| None);
+    assert!(
+        node.jobs >= BLOCKS,
+        "B37 is mended: make this an ordinary test, and take it out of the README's known issues"
+    );
 }
 
 /// As under loss, each try brings a share of the pages that are lacking: here half of them, every three seconds.
