@@ -58,6 +58,10 @@ impl Checker {
         Ok(Self { java, jar, threads, pool })
     }
 
+    pub fn threads(&self) -> usize {
+        self.threads
+    }
+
     /// Does a job for each item, as many at a time as there are threads for their checkers.
     pub fn each<T: Sync, R: Send>(
         &self,

@@ -2,6 +2,7 @@
 
 mod bridge;
 mod checker;
+mod everything;
 mod fuzz;
 mod mutants;
 mod operate;
@@ -42,7 +43,7 @@ enum Task {
     Quick,
     /// Run the Rust and TypeScript tests, the proofs, the model checks and the trace replay.
     Test {
-        /// Model-check the larger scopes too.
+        /// Model-check the larger scopes too, and run `planted`.
         #[arg(long)]
         large: bool,
     },
@@ -122,17 +123,7 @@ fn main() -> Result<()> {
     let checker = || Checker::fetch(jar, threads);
     match task {
         Task::Quick => quick::test(),
-        Task::Test { large } => {
-            let checker = checker()?;
-            shell::run(shell::cargo().args(["test", "--workspace"]))?;
-            sdk::test_if_possible()?;
-            bridge::test_if_possible()?;
-            proof::check(&checker, false)?;
-            spec::check(&checker, large, None)?;
-            replay::random::check(&checker, &replay::random::Options::USUAL)?;
-            replay::generated::check(&checker)?;
-            replay::fresh::check(&checker)
-        }
+        Task::Test { large } => everything::test(&checker()?, large),
         Task::Spec { large, filter } => spec::check(&checker()?, large, filter.as_deref()),
         Task::Fuzz { targets, inputs, seconds } => fuzz::run(&targets, inputs, seconds, threads),
         Task::Replay { out } => {

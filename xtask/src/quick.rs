@@ -4,6 +4,7 @@
 //! otherwise. Whatever runs, runs exactly as it does in `cargo xtask test`.
 
 use std::collections::BTreeSet;
+use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
@@ -33,15 +34,21 @@ struct Target {
 }
 
 pub fn test() -> Result<()> {
-    let mut programs = test_programs()?;
-    for name in SLOW {
-        ensure!(programs.remove(name), "no test program is called {name}: update SLOW in {}", file!());
-    }
-    let mut cargo = shell::cargo();
-    cargo.args(["test", "--quiet", "--workspace", "--lib", "--bins"]);
-    shell::run(cargo.args(programs.iter().flat_map(|name| ["--test", name])))?;
+    shell::run(all_but(&SLOW)?.arg("--quiet"))?;
     println!("Left for `cargo xtask test`: {}, the SDK, the model checks and the replay.", SLOW.join(", "));
     Ok(())
+}
+
+/// The command that runs the unit tests, and every test program but these.
+pub fn all_but(left_out: &[&str]) -> Result<Command> {
+    let mut programs = test_programs()?;
+    for &name in left_out {
+        ensure!(programs.remove(name), "no test program is called {name}: take it off its list in xtask/src");
+    }
+    let mut cargo = shell::cargo();
+    cargo.args(["test", "--workspace", "--lib", "--bins"]);
+    cargo.args(programs.iter().flat_map(|name| ["--test", name]));
+    Ok(cargo)
 }
 
 fn test_programs() -> Result<BTreeSet<String>> {
