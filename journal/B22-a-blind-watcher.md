@@ -7,9 +7,13 @@
 **Fix.** The SDK's requests drop the slash. Any refusal but the route's own is logged, and each node is asked for its chain. The watcher raises [an alarm](../bridge/README.md#the-relayer-and-the-watcher)
 if no node answers, if it cannot read the contract, or if no node confirms an accepted block. A `--from-block` that is no number, which also blinded it, is refused, and one beyond the chain's end raises the alarm.
 
-**Tests.** The two named B22 in `bridge/test/watch.test.ts`.
+**Tests.** Those named B22 in `bridge/test/watch.test.ts`.
 
-**Cost.** A request to each node every second. A node that lies can keep two of the alarms quiet, though not the lines about the other nodes.
+**Cost.** A request to each node every second.
 
 **Attacked.** An independent attack gave the watcher a provider that answers but has stopped following its chain. It saw nothing and said nothing. Now two minutes with no new EVM block raise an alarm,
-which "a watcher that can see nothing says so" waits for. A liar can still keep the two alarms about nodes quiet, since it can repeat what the contract was shown.
+which "a watcher that can see nothing says so" waits for.
+
+**A liar could keep the two alarms about nodes quiet,** since each was about all nodes together, and it can repeat what the contract was shown. No proof tells it from an honest node.
+So each node now has both alarms to itself. "a node that repeats what the contract was shown silences no alarm about the others" fails without that.
+The cost is an alarm for any listed node that is down or behind for 30 s, which a liar can raise about itself. A node that has pruned the block is excused, so the watcher still needs one honest archive.

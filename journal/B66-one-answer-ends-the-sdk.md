@@ -15,3 +15,6 @@ That also mends the connections that [B33](B33-a-dripped-answer.md)'s fix left o
 
 **Attacked.** By reading only, an independent attack tried a 101, endless 1xx answers, a second answer, a hang-up in the body, and an abort at each step. Each error has a listener, and each wait ends with the turn's deadline.
 No way to end the process was found. After a whole answer the connection is left to Node.js's pool, where a node that goes on sending may keep it open. That holds up no call.
+
+A second attack ran it, on Node.js 20.20: 14,594 requests, with answers drawn at random from odd statuses, headers and bodies, up to three at once, and with resets and aborts. Then came six endless floods.
+No error went uncaught, each call ended by its deadline, and no flood held the event loop for over 62 ms. Up to four connections stayed open.

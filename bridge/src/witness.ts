@@ -5,6 +5,7 @@ import { checkpointOf, forkIn, type formats, verifyFinality } from "tessel-sdk";
 
 /** So that a long list of old blocks holds up neither the next question for evidence nor a new block. */
 const BLOCKS_PER_ROUND = 256;
+const PRUNED = "history_unavailable";
 
 /** A block that the contract accepted, and when the watcher learned of that. */
 export interface Accepted {
@@ -26,7 +27,7 @@ export class Witness {
   /** When it last said that it is a node of this chain. */
   heardMs = Date.now();
   /** What the contract accepted and this node has not confirmed, by height. */
-  readonly #open = new Map<number, { block: Accepted; tries: number }>();
+  readonly #open = new Map<number, { block: Accepted; tries: number; isPruned?: boolean }>();
 
   constructor(
     readonly nodes: Nodes,
@@ -36,6 +37,11 @@ export class Witness {
 
   get url(): string {
     return this.nodes.urls[this.node] as string;
+  }
+
+  /** What it has not confirmed, but for blocks that it says it keeps no longer, of which only an archive can know. */
+  get owed(): Accepted[] {
+    return [...this.#open.values()].flatMap(({ block, isPruned }) => (isPruned ? [] : [block]));
   }
 
   add(block: Accepted): void {
@@ -84,7 +90,12 @@ export class Witness {
   }
 
   async #compare(ask: Ask, block: Accepted, lacking: number[]): Promise<void> {
-    const json = await unless(["not_found", "history_unavailable"], ask(`/v1/blocks/${block.height}`));
+    const answer = ask(`/v1/blocks/${block.height}`).catch((trouble) => {
+      const open = this.#open.get(block.height);
+      if (open?.block === block) open.isPruned = trouble instanceof Problem && trouble.code === PRUNED;
+      throw trouble;
+    });
+    const json = await unless(["not_found", PRUNED], answer);
     if (!json) return void lacking.push(block.height);
     const { finality } = json as FeedBlock;
     if (finality.header.height !== block.height) throw new Error(`that is not block ${block.height}`);
