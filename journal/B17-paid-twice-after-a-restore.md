@@ -22,7 +22,7 @@ and 1,715 were not. The feed showed 1,715 transfers, one for each of those. With
 that was never paid. An order that was saved before a restart waits until it is asked for again. The journal has two new kinds of entry, which an older SDK refuses.
 
 **What was not taken.** Waiting at every `open` would make `recover` needless, and stop withdrawals for two minutes at each restart. Telling a copy by its files' inodes misses snapshots and databases.
-So paying safely after a restore still takes the guide's call of `recover`.
+So at first, paying safely after a restore took the guide's call of `recover`.
 
 **Attacked.** An independent attack on real nodes broke the first fix in four ways. Each now has a test in `restore.test.ts`, which failed before its mend.
 
@@ -33,6 +33,29 @@ So paying safely after a restore still takes the guide's call of `recover`.
 | With a slow clock and a first node that lagged, `cancel` was true of an order that was paid, though the other nodes kept up | The wait does not end until every node has been asked once. A frozen node can make it as long as one timeout |
 | With a slow clock, the next process signed on a proof from before `recover` | The journal keeps the beat at which it resumed |
 
-**Still open.** A restore that nobody knows of, and so without `recover`, can pay twice. The lost journal had signed order B with nonce 1. The restored one pays it with nonce 0, which
-lets the other through. Any transfer may do that, and no proof shows what is pending, so only waiting is safe. The guide now says to call `recover` at every start where that can happen.
-"known B17" shows it. A slow clock with *no* node that keeps up still shortens the waits, and so does a `validSlots` lower than the lost journal's.
+## Without the operator's step
+
+A restore that nobody knew of, and so without `recover`, still paid twice. The lost journal had signed order B with nonce 1. The restored one paid it with nonce 0, which let the other through.
+A slow clock or a lowered `validSlots` did the same with `recover`. So the design changed, and the figures for waits above are those of the first fix.
+
+**Fix.** [reach.ts](../sdk/src/withdrawals/reach.ts) has it. Two transfers with one nonce exclude each other, so only a lost one that is *ahead* of the wallet's nonce is a danger.
+
+- A transfer that is signed ahead expires within eight slots of the block that paid the wallet's last. That is a constant, and the block is proved, so no clock and no option has a say.
+- A new process waits for that, and signs only the next nonce. Once a transfer from its own time is paid, nothing that was lost can be, and it signs ahead.
+- No transfer is valid for over eight slots, and `cancel` waits for at least that.
+- An order whose transfers have expired is signed again by a new process only if it is asked for. It may have been refunded.
+- A process that outlives a restore throws at its next write.
+
+**Tests.** In `restore.test.ts`: the three that begin "without recover", "...because validSlots was lowered", and "a process that outlives a restore". Each failed before.
+
+**Measured.** MEASURED
+
+**Cost.** A start within eight slots of the wallet's last payment waits out the rest, up to 32 s. So does each run of `withdraw.js` that follows another. A burst after a start or a pause takes one more round,
+since its first transfer goes alone. Under congestion transfers are signed again every eight slots, and not every 30. Each write of the journal reads the entry before it. `cancel` now waits for 32 s, and not two minutes.
+
+**What was not taken.** A wait from each `open` rests on the clock, and delays an idle wallet too. Using up 250 nonces with empty transfers needs no wait, and costs 250 fees at each start.
+
+**Still open.** With a slow clock and *only* nodes that replay the past, `cancel` after a restore is true of an order that was paid. "known B17" shows it. The process then has the journal, the time and the answers
+that it had before the payment, when true was right. Only a payment of its own could tell it otherwise, and `cancel` spends nothing.
+By reasoning only: a slow clock and a node that replays the very block on which the lost journal signed the same transfer can make an old receipt pass for news. That can pay twice within eight slots of the last payer's end.
+And the rules bind only this SDK, so what an older one had in flight still takes `recover`.

@@ -985,3 +985,11 @@ By reading only, and by someone who made none of these changes.
 |---|---|
 | `known_b10` is now `it_fetches_the_bodies_before_one_that_nobody_has` | The same scenario, with the right outcome required |
 | `History::add` lets each funded account pay, and `storm.rs` has a third kind of run | For new tests. Older histories have one funded account, and older runs draw the same numbers |
+## The withdrawal queue without `recover` (B17)
+
+| Test | Change | Why |
+|---|---|---|
+| "known B17: without recover..." | Is now "without recover, an order is paid once though its lost transfer waits for an earlier nonce", with a slow clock and a lower `validSlots` too | The bug is mended |
+| That one, and "orders that changed nonces since the backup..." | The wallet first pays an order of 1 | A new process no longer signs two nonces at once, which both need |
+| "...through kills and restores at random" | Calls `recover` after one restore in five, and not after each | Stricter |
+| The SDK's devnet | Funds 30 wallets, and not 25 | Each new test has its own |

@@ -3,7 +3,7 @@
 // An order gets a nonce with its first signature, and all its later transfers have the same one. The chain pays a
 // nonce once, so it pays the order at most once. No two orders have one nonce, so no transfer counts for two.
 // An order changes its nonce only on proof that none of its transfers can be paid: a receipt that shows some other
-// transfer using the nonce or, after a restore, a final block in which they have expired with the nonce unused.
+// transfer using the nonce or a final block in which they have expired with the nonce unused.
 
 import { type Receipt, type SignedTransfer, type Transfer, transferId } from "../formats.js";
 import type { Journal } from "./journal.js";
@@ -55,9 +55,16 @@ export class Books {
   nextNonce = 0n;
   /** Of the latest receipt or recovery. A proof from before it could hide a payment. */
   beat = 0;
+  /** Of the latest receipt. */
+  paidBeat: number | undefined;
+  /** Whether a transfer has been paid that was signed, by any process, since `countFromNow`. */
+  hasPaidAnew = false;
+  /** The ids of such transfers, until one is. */
+  #anew: Set<string> | undefined;
   readonly #journal: Journal;
   readonly #onRestored: () => void;
   #entries = 0;
+  #lastText: string | undefined;
   #turn: Promise<unknown> = Promise.resolve();
 
   /** `onRestored` is told of each call of `recover`, by any process, as it is read or written. */
@@ -73,19 +80,32 @@ export class Books {
     const committed = this.#turn.then(async () => {
       for (;;) {
         for (let text; (text = await this.#journal.read(this.#entries)) !== undefined;) {
-          this.#enter(JSON.parse(text));
+          this.#enter(JSON.parse(text), text);
         }
         const facts = decide();
         if (facts.length === 0) return;
-        if (await this.#journal.create(this.#entries, JSON.stringify(facts))) return this.#enter(facts);
+        await this.#checkEnd();
+        const text = JSON.stringify(facts);
+        if (await this.#journal.create(this.#entries, text)) return this.#enter(facts, text);
       }
     });
     this.#turn = committed.catch(() => {});
     return committed;
   }
 
+  /** Whatever is entered from now on was decided after any loss of entries. */
+  countFromNow(): void {
+    [this.#anew, this.hasPaidAnew] = [new Set(), false];
+  }
+
   orderOf(id: string): Order | undefined {
     return (this.open.get(id) ?? this.closed.get(id))?.order;
+  }
+
+  /** Whether this is a transfer of an open order's. */
+  hasSigned(transfer: Transfer): boolean {
+    const [id, open] = [transferId(transfer), this.signed.get(BigInt(transfer.nonce))];
+    return open?.signings.some((signed) => transferId(signed.transfer) === id) ?? false;
   }
 
   /** The lowest nonce of which the books do not know what it paid. */
@@ -105,9 +125,16 @@ export class Books {
     return new Map(facts.flatMap((fact) => (fact.kind === "paid" ? [[fact.id, fact.receipt]] : [])));
   }
 
-  #enter(facts: Fact[]): void {
+  /** A process that outlived a restore would write where no later one reads, and both would pay. */
+  async #checkEnd(): Promise<void> {
+    if (this.#entries > 0 && (await this.#journal.read(this.#entries - 1)) !== this.#lastText)
+      throw new Error("the journal has gone back, as to a backup: open the queue again");
+  }
+
+  #enter(facts: Fact[], text: string): void {
     for (const fact of facts) this.#apply(fact);
     this.#entries++;
+    this.#lastText = text;
   }
 
   #apply(fact: Fact): void {
@@ -122,10 +149,13 @@ export class Books {
         const [open, nonce] = [this.open.get(fact.id) as Open, BigInt(fact.signed.transfer.nonce)];
         open.signings.push(fact.signed);
         this.signed.set(nonce, open);
+        this.#anew?.add(transferId(fact.signed.transfer));
         if (nonce === this.nextNonce) this.nextNonce++;
         return;
       }
       case "paid":
+        if (this.#anew?.has(transferId(fact.receipt.transfer)))
+          [this.#anew, this.hasPaidAnew] = [undefined, true];
         this.#spend(fact.receipt);
         return this.#close(fact.id, { entry: this.#entries, nonce: BigInt(fact.receipt.transfer.nonce) });
       case "cancelled":
@@ -140,6 +170,7 @@ export class Books {
       }
       case "restored":
         this.isRecovering = true;
+        this.countFromNow();
         return this.#onRestored();
       case "resumed":
         this.beat = Math.max(this.beat, fact.beat);
@@ -152,10 +183,13 @@ export class Books {
   /** A nonce is used, so nothing that was signed with it can be paid from now on. */
   #spend({ transfer, finality }: Receipt): void {
     const nonce = BigInt(transfer.nonce);
+    // Whoever signed a transfer that the books lack may have more in flight.
+    if (this.hasPaidAnew && !this.hasSigned(transfer)) this.countFromNow();
     this.#release(nonce);
     this.unclaimed.get(termsOf(transfer))?.delete(transferId(transfer));
     if (nonce === this.nextNonce) this.nextNonce++;
-    this.beat = Math.max(this.beat, finality.header.beat);
+    this.paidBeat = Math.max(this.paidBeat ?? 0, finality.header.beat);
+    this.beat = Math.max(this.beat, this.paidBeat);
   }
 
   #resume(unused: bigint): void {

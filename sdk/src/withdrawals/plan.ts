@@ -2,6 +2,7 @@
 
 import type { Transfer } from "../formats.js";
 import type { Books, Open, Order } from "./books.js";
+import { MOST_VALID_SLOTS, type Reach } from "./reach.js";
 
 /** The most orders that are signed and not yet paid. Signing blocks the event loop, at about 2 ms each. */
 export const WINDOW = 250;
@@ -11,6 +12,7 @@ export interface View {
   /** The wallet, as proved in a final block of `slot`. No order in the books has a lower nonce. */
   balance: bigint;
   slot: number;
+  reach: Reach;
   /** The orders that have no nonce and may be given one, in the order in which they came. */
   wanted: Order[];
   /** The least fee for each payee, as far as known. */
@@ -25,6 +27,8 @@ export interface Plan {
   payments: { id: string; payment: Omit<Transfer, "chain" | "from"> }[];
   /** Orders that the balance does not cover. They hold no nonce, so they hold up no other. */
   unfunded: string[];
+  /** Whether it may sign nothing yet, since transfers that the journal has lost could be in flight. */
+  isWaiting: boolean;
 }
 
 const min = (a: bigint, b: bigint) => (a < b ? a : b);
@@ -32,9 +36,13 @@ const max = (a: bigint, b: bigint) => (a > b ? a : b);
 const latest = ({ signings }: Open) => signings.at(-1)!;
 
 export function plan(books: Books, view: View, maxFee: bigint, validSlots: number): Plan {
-  const made: Plan = { payments: [], unfunded: [] };
+  const made: Plan = { payments: [], unfunded: [], isWaiting: view.reach.next === undefined };
+  const usual = view.slot + Math.min(validSlots, MOST_VALID_SLOTS);
   const sign = ({ id, to, amount, tag }: Order, nonce: bigint, fee: bigint) => {
-    const last_valid_slot = view.slot + validSlots;
+    const limit = nonce === view.reach.next ? usual : view.reach.aheadUntil;
+    // What is out of reach keeps its share of the balance, and is signed in a later round.
+    if (limit === undefined) return;
+    const last_valid_slot = Math.min(usual, limit);
     made.payments.push({
       id,
       payment: { to, amount, fee: String(fee), nonce: String(nonce), last_valid_slot, tag },

@@ -8,8 +8,7 @@ import { type Books, type Fact, type Order, termsOf } from "./books.js";
 export function skipping(books: Books, receipt: Receipt, paid: Order | null | undefined): Fact[] {
   const { transfer } = receipt;
   const [id, nonce, terms] = [transferId(transfer), BigInt(transfer.nonce), termsOf(transfer)];
-  const isOwn = books.signed.get(nonce)?.signings.some((signed) => transferId(signed.transfer) === id);
-  ensure(!isOwn, "the queue signed that transfer");
+  ensure(!books.hasSigned(transfer), "the queue signed that transfer");
   ensure(nonce <= books.nextNonce, `first skip the transfer with nonce ${books.nextNonce}`);
   const isNew = books.signed.has(nonce) || books.vacated.has(nonce) || nonce === books.nextNonce;
   const isFree = isNew || books.unclaimed.get(terms)?.has(id);
