@@ -42,13 +42,15 @@ When every store went back with no reboot, the nodes waited for good, as they mu
 
 With these fixes `cargo xtask operate` passed its three drills. Pruning and a failed sync of the record were only read. A mirror is pruned only behind 2,048 newer ones of the same user, and a mirror that is ahead of a failed write only raises the record.
 
-**A mirror that had missed a run** vouched for a copy from before that run, with no reboot. That took a node that ran as another user, or with another mirror folder or none. Two rules mend it.
+**A mirror that had missed a run** vouched for a copy from before that run, with no reboot. That took a node that ran as another user, or with another mirror folder or none. Three rules mend it.
 
 - Each run leaves a seal in `/dev/shm`, and first breaks the key's others, which any user can do with no space. Only a mirror whose seal is whole vouches for a copy, or has a floor.
   A seal that is missing counts as broken, so a logout, a full tmpfs, a new container or a hostile user costs only time.
 - A mirror has a floor only for the very file that it was written beside, with the same time of change. That needs nothing shared but the disk. So a restored record is raised, and `Signer::mirrored` is none.
+- A backup that is written over the file itself counts as a copy, if another run has left its seal, and the file has changed and gained no entry.
+  One that was taken during the missed run has gained some, and passes for an exact image after a reboot. So does any, for a user who has no mirror yet.
 
-The tests are `a_mirror_that_has_missed_a_run_*` and `a_record_that_anything_else_has_written_to_*` in `signer/tests/old_disks.rs`, and
+The tests are `a_backup_that_is_written_over_the_file_*`, `a_mirror_that_has_missed_a_run_*` and `a_record_that_anything_else_has_written_to_*` in `signer/tests/old_disks.rs`, and
 `a_backup_from_before_a_run_that_the_mirror_missed_counts_as_none` with the real program. Each fails with its rule taken out.
 
 It costs a second write to memory for each signature, and a file in `/dev/shm` for each key. A start has no floor after a restore, a `chown`, a command run as root, or a kill in the instant between the record's write and the mirror's note of it.

@@ -307,7 +307,7 @@ impl Config {
             Ok(memory) => Ok(Some(Box::new(memory))),
             Err(error) if chosen.is_some() => Err(error).context(format!("cannot use {MIRROR_VARIABLE}")),
             Err(error) => {
-                seals().break_others();
+                seals().take_over();
                 tracing::warn!(
                     "the signing record has no mirror ({error}), so an old disk may pass for a new one: set \
                      {MIRROR_VARIABLE} to a private folder on a tmpfs"

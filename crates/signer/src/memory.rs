@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use crate::{FileId, Medium, Memory, Reflection};
+use crate::{FileId, Medium, Memory, Reflection, Seal};
 
 /// A medium that never fails, for tests. Clones share their content, as processes share a disk.
 #[derive(Clone, Default)]
@@ -30,7 +30,7 @@ impl MemoryMedium {
 
 impl Memory for MemoryMedium {
     fn read(&mut self) -> io::Result<Vec<Reflection>> {
-        Ok(vec![Reflection { bytes: self.bytes().clone(), is_here: true, is_sealed: true }])
+        Ok(vec![Reflection { bytes: self.bytes().clone(), is_here: true, seal: Seal::Whole }])
     }
 
     fn write(&mut self, bytes: &[u8]) -> io::Result<()> {

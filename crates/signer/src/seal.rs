@@ -13,6 +13,7 @@ use std::path::{Path, PathBuf};
 use rustix::fs::OFlags;
 use tessel_protocol::{ChainId, Hash, ValidatorId};
 
+use crate::Seal;
 use crate::shared_memory::{SHARED_FOLDER, entries, prune, random};
 
 const SUFFIX: &str = ".tessel-seal";
@@ -39,8 +40,14 @@ impl Seals {
         Self { folder, key, path, secret: random().to_le_bytes() }
     }
 
+    /// For a run that has no mirror.
+    pub fn take_over(&self) {
+        _ = self.leave();
+        self.break_others();
+    }
+
     /// Tells the mirrors of earlier runs that they will miss this one. It needs no space.
-    pub fn break_others(&self) {
+    pub(crate) fn break_others(&self) {
         for path in self.paths().iter().filter(|&path| *path != self.path) {
             // Only its owner can remove it. What cannot be opened was planted, and must not stop the run.
             _ = open(path, File::options().write(true)).and_then(|seal| seal.set_len(0));
@@ -48,8 +55,16 @@ impl Seals {
         }
     }
 
+    /// What has become of the seal of a mirror, which ends with its secret.
+    pub(crate) fn of(&self, mirror: &[u8]) -> Seal {
+        if self.secrets().iter().any(|secret| mirror.ends_with(secret)) {
+            return Seal::Whole;
+        }
+        if self.paths().is_empty() { Seal::Gone } else { Seal::Broken }
+    }
+
     /// The secrets of the seals that this user can read.
-    pub(crate) fn secrets(&self) -> Vec<Secret> {
+    fn secrets(&self) -> Vec<Secret> {
         let read = |path: &PathBuf| {
             let mut secret = Secret::default();
             open(path, File::options().read(true))?.read_exact(&mut secret).map(|()| secret)

@@ -59,12 +59,12 @@ impl SharedMemory {
 
 impl Memory for SharedMemory {
     fn read(&mut self) -> io::Result<Vec<Reflection>> {
-        let (mut found, secrets) = (Vec::new(), self.seals.secrets());
+        let mut found = Vec::new();
         for folder in &self.folders {
             for path in entries(folder, |name| name.starts_with(&self.key))? {
                 let bytes = fs::read(&path).unwrap_or_default();
-                let is_sealed = secrets.iter().any(|secret| bytes.ends_with(secret));
-                found.push(Reflection { bytes, is_here: path == self.path, is_sealed });
+                let seal = self.seals.of(&bytes);
+                found.push(Reflection { bytes, is_here: path == self.path, seal });
             }
         }
         Ok(found)

@@ -15,6 +15,8 @@ use tessel_signer::{FileMedium, Loss, MemoryMedium, Seals, SharedMemory, Signer}
 
 const ME: ValidatorId = ValidatorId(0);
 const HERE: &str = "data/record";
+/// Longer than a tick of the clock by which files are dated.
+const TICK: Duration = Duration::from_millis(30);
 
 /// Its disk is a tmpfs too, since that of the machine that runs the test may keep nothing to know a file by.
 struct Machine {
@@ -286,10 +288,30 @@ fn a_mirror_that_has_missed_a_run_has_no_floor_though_its_file_is_untouched() {
 }
 
 #[test]
+fn a_backup_that_is_written_over_the_file_after_a_missed_run_is_lost() {
+    for is_restored in [false, true] {
+        let (machine, backup) = with_floor();
+        std::thread::sleep(TICK);
+        machine.open_with("root", HERE).raise(after(3).unwrap()).unwrap();
+        if is_restored {
+            fs::write(machine.path(HERE), backup).unwrap();
+        }
+        assert_eq!(machine.open(HERE).marks(), after(3).filter(|_| !is_restored));
+    }
+}
+
+#[test]
+fn a_new_mode_is_no_copy_in_a_new_container_either() {
+    let (machine, _) = with_floor();
+    std::thread::sleep(TICK);
+    fs::set_permissions(machine.path(HERE), PermissionsExt::from_mode(0o640)).unwrap();
+    assert_eq!(machine.open_in("apart", "memory", HERE).marks(), after(2));
+}
+
+#[test]
 fn a_record_that_anything_else_has_written_to_has_no_floor_though_the_seal_is_whole() {
     let (machine, backup) = with_floor();
-    // Longer than a tick of the clock by which files are dated.
-    std::thread::sleep(Duration::from_millis(30));
+    std::thread::sleep(TICK);
     machine.open_apart(HERE).raise(after(3).unwrap()).unwrap();
     fs::write(machine.path(HERE), backup).unwrap();
     assert_eq!(machine.open(HERE).mirrored(), None);
