@@ -23,7 +23,7 @@ nonce, so the chain itself pays at most one. The queue then needs no failure pro
 
 - Two processes on one journal were killed 301 times. Of five nodes, one lied and handed in old transfers, one froze on batches, one answered from the past and one never answered.
   The fifth passed nothing on for 6 s in every 16. For 1,588 orders, half of them equal, 2,188 transfers were sent, each saved first. The feed showed 1,588 paid, one for each order.
-  `TESSEL_KILLS=300 TESSEL_GIVE_UP_MS=900000` repeats that in `sdk/test/withdrawals.test.ts`, which otherwise kills 20 times.
+  `TESSEL_KILLS=300 TESSEL_GIVE_UP_MS=900000` repeats that in `sdk/test/kills.test.ts`, which otherwise kills 20 times.
 - 5,000 orders took 21 s, since 250 go into each block. Their journal had 14 MB, and was read again in 0.1 s.
 - Four planted bugs each failed a test: a new nonce for a new signature, a lost race for an entry taken as won, signing past a stranger's nonce, and signatures kept only in memory.
   The last failed by never finishing.

@@ -48,8 +48,6 @@ A slow clock or a lowered `validSlots` did the same with `recover`. So the desig
 
 **Tests.** In `restore.test.ts`: the three that begin "without recover", "...because validSlots was lowered", and "a process that outlives a restore". Each failed before.
 
-**Measured.** MEASURED
-
 **Cost.** A start within eight slots of the wallet's last payment waits out the rest, up to 32 s. So does each run of `withdraw.js` that follows another. A burst after a start or a pause takes one more round,
 since its first transfer goes alone. Under congestion transfers are signed again every eight slots, and not every 30. Each write of the journal reads the entry before it. `cancel` now waits for 32 s, and not two minutes.
 

@@ -993,3 +993,5 @@ By reading only, and by someone who made none of these changes.
 | That one, and "orders that changed nonces since the backup..." | The wallet first pays an order of 1 | A new process no longer signs two nonces at once, which both need |
 | "...through kills and restores at random" | Calls `recover` after one restore in five, and not after each | Stricter |
 | The SDK's devnet | Funds 30 wallets, and not 25 | Each new test has its own |
+| "two processes that are killed again and again..." | Has a file of its own, `kills.test.ts`. About a fourth of the kills wait until something new has been signed | Most would now come while the process waits to sign. The file runs beside the others |
+| "an order is paid once though a node calls it expired..." | If the kept transfer has really expired, the node keeps the next | It is valid for eight slots, and not 30. The assertions are the same |

@@ -1,4 +1,4 @@
-// An exchange's process, for withdrawals.test.ts to kill. It prints the id of each order's transfer once that is paid.
+// An exchange's process, for kills.test.ts to kill. It prints the id of each order's transfer once that is paid.
 //
 //   node payer.js GENESIS DEV_WALLET JOURNAL ORDERS_FILE URL...
 
