@@ -5,7 +5,19 @@ A wrong year would stop the chain for a year, and no command helps. One bad time
 
 **Cause.** A voter bounds a block's beat by its own clock alone (`link_to_justify`), and each later block needs a later beat.
 
-**Tried.** Nothing yet. A voter could refuse a block that is further past its parent than it has held that parent, by a monotonic clock, plus a few slots. After a real stall the chain's time would then catch up in steps.
-Or a validator could stop signing when its clock jumps ahead of the monotonic one. Neither helps a quorum that starts under the wrong clock.
+**Fix.** The rules are as they were, and are given another time. The host compares the clock with the time since the boot, which counts suspension, and says when the clock has been set (`Input::ClockSet`).
+`replica/src/reckoning.rs` then goes by the earlier of the clock and the time from before, until [the jump has lasted as long as it is large, or is borne out](../docs/operators.md#the-clock).
+So an error that lasts T holds the chain up for T at most, and one that is larger than T for no time at all. Time that passes is never doubted, so a stall or a pause costs nothing more.
+`data/clock` carries the time over a restart within one boot.
 
-**Test.** `known_b40_five_seconds_of_clocks_that_are_a_day_ahead_stop_the_chain`, in `lab/tests/lateness.rs`, runs `scenarios/outages/clocks-ahead`.
+A clock that was behind and is put right looks just like the error. A final block that is later than the old time tells them apart. In a stall there may be none, so a peer's status now has its time, and over a third are believed.
+
+**Not chosen.** Believing a jump gradually would shorten every timer meanwhile, and move the chain's time with each error. A rule that bounds a block by how long its parent was held needs the same escapes, inside the spec.
+
+**Cost.** A status has 8 bytes more. A validator that distrusts its clock in a stall asks everyone for theirs, and again whenever its wait has doubled.
+If two thirds were behind together by D, and no final block shows it, the chain goes on at the old time for D, and transfers expire that much later. If a validator's peers that are right number a third or fewer, it waits as long.
+A time that was once believed is believed again if the clock returns to it within an hour. Booting under a wrong clock is [B105](B105-booting-under-a-wrong-clock.md).
+
+**Tests.** `lab/tests/clocks.rs` runs `scenarios/outages/clocks-ahead`, and clocks that flap, race, or jump during a restart or a pause, with a liar too. Those fail without the fix.
+Two more fail without the word of final blocks, or of peers. `node/tests/cluster.rs` has a real node.
+With four processes under libfaketime, a day ahead for 5 s, aa2c5ed went to slot 21,604 and stood still. This build stayed ready, and made a block a second throughout.

@@ -143,7 +143,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B37](B37-a-slow-start-after-a-stretch.md) | A start after a long stretch without finality takes time by its square | In part |
 | [B38](B38-dead-neighbours.md) | Machines that were switched off on the subnet blocked the sending thread, and stopped finality | Fixed |
 | [B39](B39-a-silent-name.md) | One upstream with silent name servers hung a follower's API | Fixed |
-| [B40](B40-clocks-a-day-ahead.md) | Five seconds of a quorum's clocks a day ahead stop the chain for a day | Open |
+| [B40](B40-clocks-a-day-ahead.md) | Five seconds of a quorum's clocks a day ahead stop the chain for a day | Fixed, but for B105 |
 | [B41](B41-a-lock-without-its-certificate.md) | A validator that is moved or loses its store can be barred from every block | In part |
 | [B42](B42-a-header-that-claims-accounts.md) | A made-up header made a node allocate 15 GB | Fixed |
 | [B43](B43-send-on-a-pruned-node.md) | `send` never ended for a replaced transfer, on a node that had pruned | Fixed |
@@ -175,3 +175,4 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B69](B69-a-format-that-is-too-small.md) | The API's description gave two parameters a lower limit than the node has | Fixed |
 | [B70](B70-two-devnets-on-one-port.md) | Two devnets that started together could choose the same port | Fixed |
 | [B90](B90-an-old-backup-with-no-vote.md) | A backup of version 4 that held no vote was believed after a reboot | Fixed |
+| [B105](B105-booting-under-a-wrong-clock.md) | A quorum that boots under clocks that are a day ahead stops the chain for a day | Open |

@@ -995,3 +995,10 @@ By reading only, and by someone who made none of these changes.
 | The SDK's devnet | Funds 30 wallets, and not 25 | Each new test has its own |
 | "two processes that are killed again and again..." | Has a file of its own, `kills.test.ts`. About a fourth of the kills wait until something new has been signed | Most would now come while the process waits to sign. The file runs beside the others |
 | "an order is paid once though a node calls it expired..." | If the kept transfer has really expired, the node keeps the next | It is valid for eight slots, and not 30. The assertions are the same |
+## Clocks that are not believed (B40)
+
+A validator now believes little of a `clock_skew` ahead, so older tests would no longer bring the rules to a wrong time. A scenario's `unseen_skew` does that as before. No limit, seed or check is changed.
+
+- `clock-creep`, `clock-creep-far` and the 160 seeds of `any_number_of_wrong_clocks_costs_only_time` have it. The last gains 24 seeds without.
+- The two older tests of `lab/tests/clocks.rs`, and `half_of_the_clocks_jumping_together_costs_only_as_long_as_it_lasts`, run each seed both ways. Of `explore`'s creeping clocks, two in three have it.
+- `known_b40` is now an ordinary test, in `clocks.rs`.

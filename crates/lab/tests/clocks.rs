@@ -1,11 +1,18 @@
-//! Promise 5, for a validator that the quorum needs, and whose clock was far ahead.
+//! Promise 5, after clocks were far off: that of a validator that the quorum needs, or a whole quorum's.
 
+use std::path::Path;
+
+use rayon::prelude::*;
+use serde_json::{Value, json};
+use tessel_lab::check::{Promise, Violation};
+use tessel_lab::record::Fact;
 use tessel_lab::scenario::{Action, Fault, Group, Scenario};
 use tessel_lab::sim::{self, Funds};
 use tessel_protocol::ValidatorId;
 
 const STEPS: i64 = 100;
 const STEP_MS: i64 = 1_900;
+const DAY_MS: i64 = 86_400_000;
 
 /// Of four validators, one is down for good. From 20 s on, validator 0's clock is ahead by each of
 /// `steps` in turn, for a tenth of a second.
@@ -21,7 +28,8 @@ fn recovers(faults: &str, steps: impl Iterator<Item = i64>) {
     }
     scenario.faults.sort_by_key(Fault::at_ms);
     let funds = Funds::new(2).unwrap();
-    for seed in 0..4 {
+    for (seed, is_unseen) in (0..4).flat_map(|seed| [(seed, true), (seed, false)]) {
+        scenario.unseen_skew = is_unseen;
         assert_eq!(sim::run(&scenario, seed, &funds, None).unwrap().check().violations, [], "seed {seed}");
     }
 }
@@ -35,4 +43,135 @@ fn a_clock_that_crept_ahead_while_cut_off_is_put_right() {
 #[test]
 fn a_clock_that_jumped_ahead_creeps_back() {
     recovers("", (0..=STEPS).rev());
+}
+
+fn skew(at_s: impl Into<f64>, validators: &[u16], ms: i64) -> Value {
+    json!({"at_s": at_s.into(), "do": "clock_skew", "validators": validators, "ms": ms})
+}
+
+fn fault(at_s: u32, action: &str, validators: &[u16]) -> Value {
+    json!({"at_s": at_s, "do": action, "validators": validators})
+}
+
+/// Four validators, and clients who pay throughout.
+fn story(duration_s: u32, faults: &[Value]) -> Scenario {
+    let load = json!({"per_second": 1, "wallets": 20, "traffic": "scattered"});
+    let scenario =
+        json!({"validators": 4, "duration_s": duration_s, "network": "lan", "load": load, "faults": faults});
+    serde_json::from_value(scenario).unwrap()
+}
+
+struct Outcome {
+    violations: Vec<Violation>,
+    /// For each final block in turn, by how much its beat was later than the true time.
+    leads_ms: Vec<i64>,
+}
+
+fn outcomes(scenario: &Scenario) -> Vec<Outcome> {
+    let funds = Funds::new(scenario.funded_wallets()).unwrap();
+    let outcome = |seed| {
+        let run = sim::run(scenario, seed, &funds, None).unwrap();
+        let leads_ms = run.record.entries.iter().filter_map(|entry| match &entry.fact {
+            Fact::Finalized(block) => Some(run.chain.time_of(block.beat).0 as i64 - entry.at.0 as i64),
+            _ => None,
+        });
+        Outcome { leads_ms: leads_ms.collect(), violations: run.check().violations }
+    };
+    (0..3).into_par_iter().map(outcome).collect()
+}
+
+/// Every promise holds, no block is over `most_lead_ms` early, and the chain ends at the true time.
+fn keeps_time(scenario: &Scenario, most_lead_ms: i64) {
+    for Outcome { violations, leads_ms } in outcomes(scenario) {
+        assert_eq!(violations, []);
+        assert!(leads_ms.iter().max() <= Some(&most_lead_ms), "{leads_ms:?}");
+        assert!(leads_ms.last() > Some(&-4_000), "{leads_ms:?}");
+    }
+}
+
+/// B40.
+#[test]
+fn five_seconds_of_a_quorums_clocks_a_day_ahead_cost_nothing() {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/outages/clocks-ahead");
+    keeps_time(&Scenario { wallets: Some(2), ..Scenario::read(&folder).unwrap() }, 500);
+}
+
+#[test]
+fn clocks_that_flap_by_a_year_are_never_believed() {
+    let flaps =
+        (2..12).map(|step| skew(5 * step, &[0, 1, 2, 3], [365 * DAY_MS, -DAY_MS, 0][step as usize % 3]));
+    keeps_time(&story(70, &flaps.collect::<Vec<_>>()), 500);
+}
+
+#[test]
+fn clocks_that_race_ahead_in_small_steps_are_not_believed() {
+    let steps = (1..=STEPS).chain([0]).zip(100..);
+    let steps = steps.map(|(step, tenths)| skew(f64::from(tenths) / 10.0, &[0, 1, 2], step * STEP_MS));
+    keeps_time(&story(40, &steps.collect::<Vec<_>>()), 500);
+}
+
+#[test]
+fn an_error_that_is_believed_holds_the_chain_up_for_no_longer_than_it_lasted() {
+    keeps_time(&story(50, &[skew(5, &[0, 1, 2], 10_000), skew(17, &[0, 1, 2], 0)]), 10_500);
+}
+
+#[test]
+fn a_restart_a_pause_or_a_stall_makes_nobody_believe_a_jump() {
+    for (stop, go_on) in [("kill", "restart"), ("pause", "resume")] {
+        let (all, most) = (&[0, 1, 2, 3], &[0, 1, 2]);
+        let faults = [fault(5, stop, most), skew(20, all, DAY_MS), fault(21, go_on, most), skew(40, all, 0)];
+        keeps_time(&story(50, &faults), 500);
+    }
+}
+
+#[test]
+fn liars_cannot_bear_a_jump_out() {
+    let faults = [fault(5, "pause", &[0, 1]), skew(15, &[0, 1, 2, 3], DAY_MS), fault(25, "resume", &[0, 1])];
+    let mut scenario = story(50, &[&faults[..], &[skew(35, &[0, 1, 2, 3], 0)]].concat());
+    // An attacker believes its clock, and says so.
+    scenario.byzantine = serde_json::from_value(json!([{"validators": [3], "behaviour": "lure"}])).unwrap();
+    keeps_time(&scenario, 500);
+}
+
+/// The clock is behind by less than the stall has lasted, so no final block shows that. Only peers can.
+#[test]
+fn a_needed_validator_that_boots_behind_in_a_stall_is_put_right_at_once() {
+    let down = [fault(5, "power_loss", &Vec::from_iter(0..=10)), skew(5, &[0], -100_000)];
+    let back = [fault(120, "restart", &[0]), skew(121, &[0], 0)];
+    let scenario = Scenario { validators: 31, ..story(140, &[down, back].concat()) };
+    for Outcome { violations, leads_ms } in outcomes(&scenario) {
+        assert_eq!(violations, []);
+        assert!(leads_ms.iter().rev().take(20).all(|&ms| ms > -4_000), "{leads_ms:?}");
+    }
+}
+
+/// No peer can bear the time out, but the last final block shows that the clocks were wrong before.
+#[test]
+fn validators_that_all_boot_a_day_behind_are_put_right_at_once() {
+    let all = &[0, 1, 2, 3];
+    let faults =
+        [fault(10, "power_loss", all), skew(10, all, -DAY_MS), fault(15, "restart", all), skew(25, all, 0)];
+    keeps_time(&story(45, &faults), 500);
+}
+
+#[test]
+fn a_needed_validator_that_boots_far_ahead_is_put_right() {
+    let boot = r#", {"at_s": 19, "do": "power_loss", "validators": [0]}, {"at_s": 20.05, "do": "restart", "validators": [0]}"#;
+    recovers(boot, (0..=STEPS).rev());
+    let cut_off = r#", {"at_s": 19, "do": "partition", "sides": [[0], [1, 2]]}, {"at_s": 32, "do": "heal"}"#;
+    recovers(&format!("{boot}{cut_off}"), [STEPS; STEPS as usize].into_iter().chain([0]));
+}
+
+#[test]
+fn known_b105_a_quorum_that_boots_under_clocks_a_day_ahead_stops_the_chain() {
+    let most = &[0, 1, 2];
+    let faults =
+        [fault(5, "power_loss", most), skew(5, most, DAY_MS), fault(6, "restart", most), skew(20, most, 0)];
+    for Outcome { violations, leads_ms } in outcomes(&story(50, &faults)) {
+        assert!(
+            violations.iter().any(|it| it.promise == Promise::Recovery)
+                && leads_ms.last() > Some(&(DAY_MS / 2)),
+            "B105 is mended: make this an ordinary test, and take it out of the README's known issues"
+        );
+    }
 }

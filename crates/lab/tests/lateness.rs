@@ -68,13 +68,6 @@ fn count_late(validators: usize, runs: &[(Before, Faulty, Links, u64)]) -> usize
     runs.par_iter().filter(is_late).count()
 }
 
-#[test]
-fn known_b40_five_seconds_of_clocks_that_are_a_day_ahead_stop_the_chain() {
-    let scenario = Scenario { wallets: Some(2), ..read("outages/clocks-ahead") };
-    let ms = last_recovery_ms(&scenario, 1);
-    assert!(ms > scenario.end_ms() - 20_000, "finality resumed after {ms} ms. B40 {MENDED}");
-}
-
 /// Slow processors stand in for a heavy load. The same node is much sooner if it is made to take a snapshot.
 #[test]
 fn known_b52_a_needed_validator_executes_every_block_that_it_missed() {

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use tessel_client::{Client, Outcome, Verifier};
@@ -112,6 +113,32 @@ fn a_node_that_is_level_and_below_what_it_once_reported_says_why_it_does_not_ans
         std::thread::sleep(Duration::from_millis(50));
     }
     assert_eq!(node.handle().status().phase, Phase::CatchingUp);
+}
+
+/// B40. It is a quorum by itself.
+#[test]
+fn a_validator_goes_by_the_time_from_before_its_clock_jumped_ahead_even_after_a_restart() {
+    const DAY_MS: u64 = 86_400_000;
+    static AHEAD_MS: AtomicU64 = AtomicU64::new(0);
+    let folder = tempfile::tempdir().unwrap();
+    let config = found(folder.path(), 1).remove(0);
+    let start = || {
+        let clock = Arc::new(|| tessel_node::now() + AHEAD_MS.load(Relaxed));
+        Node::start(config.clone(), Hooks { clock, ..Hooks::default() }).unwrap()
+    };
+    // A day of these slots would expire the payment.
+    let pay_under = |node: &Node, nonce, ahead_ms| {
+        AHEAD_MS.store(ahead_ms, Relaxed);
+        pay(node, nonce);
+        assert_eq!(node.handle().status().distrusted_clock.is_some(), ahead_ms > 0);
+        assert!(node.handle().now() < tessel_node::now() + DAY_MS / 2);
+    };
+    let node = start();
+    pay_under(&node, 0, DAY_MS);
+    node.stop().unwrap();
+    let node = start();
+    pay_under(&node, 1, DAY_MS);
+    pay_under(&node, 2, 0);
 }
 
 #[test]

@@ -55,6 +55,8 @@ pub fn add(scenario: &mut Scenario, seed: u64, spare: &[ValidatorId], drifter: V
             add(lost_ms, Action::restore_image(victim.clone()));
         }
     }
+    // A validator that sees the creep believes little of it, and the rules must withstand all.
+    scenario.unseen_skew = seed % 96 < 64;
     // The chain can usually do without it, so its silence would otherwise go unnoticed.
     if is_long && is_honest {
         scenario.expect.voting_at_end = victim;

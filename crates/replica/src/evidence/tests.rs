@@ -1,5 +1,5 @@
 use tessel_consensus::{Signal, Standing};
-use tessel_protocol::{SigningKey, Statement, fixture};
+use tessel_protocol::{SigningKey, Statement, Time, fixture};
 
 use super::*;
 use crate::testing::{Bench, Effects, context};
@@ -161,8 +161,16 @@ fn a_follower_hands_the_fork_to_each_upstream_in_every_slot_until_that_one_has_h
 fn a_peer_that_keeps_claiming_more_evidence_is_asked_once_in_a_slot() {
     let ((mut accuser, mut cx), blocks) = (accuser(), Bench::new().blocks);
     let (standing, best) = (Standing::NoRecord, Arc::default());
-    let mut status =
-        PeerStatus { nonce: 0, standing, best, askers_vote: None, charges: 9, culprits: 9, halted: false };
+    let mut status = PeerStatus {
+        nonce: 0,
+        standing,
+        best,
+        askers_vote: None,
+        charges: 9,
+        culprits: 9,
+        halted: false,
+        time: Time(0),
+    };
     for _slot in 0..2 {
         for halted in [false, true] {
             status.halted = halted;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use tessel_consensus::Standing;
 use tessel_ledger::{Pool, PoolLimits};
 use tessel_protocol::fixture::{self, Credulous};
-use tessel_protocol::{Header, Marks, Round, Slot, ValidatorId, Vote};
+use tessel_protocol::{Header, Marks, Round, Slot, Time, ValidatorId, Vote};
 use tessel_signer::{Loss, MemoryMedium, Signer};
 
 use super::Validator;
@@ -33,6 +33,7 @@ fn status(nonce: u64, standing: Standing) -> PeerStatus {
         charges: 0,
         culprits: 0,
         halted: false,
+        time: Time(0),
     }
 }
 

@@ -1,0 +1,163 @@
+//! The time that a validator goes by, when its clock has been set.
+//!
+//! Each block needs a later beat than its parent. So if a quorum believes clocks that are a day ahead, for one block, every
+//! transfer expires and the chain stands still for a day. A validator therefore reckons the time from what its clock showed
+//! before it was set, and goes by the earlier of the two. It believes a clock that is ahead of that reckoning once:
+//!
+//! - it has been ahead for as long as it is ahead, so an error holds the chain up for no longer than it lasted; or
+//! - a final block is later than the reckoning, which must then be what is wrong; or
+//! - more peers than can be lying go by such a time too. That is for a stall, which has no new final blocks.
+//!
+//! The passing of time is never doubted, so a stall or a pause of any length costs nothing here. Nor is the time at the start,
+//! so a host that knows what the process before it went by starts with that, and then tells of the clock as newly set.
+//!
+//! Invariant: the time given is never later than the clock's.
+
+use std::collections::BTreeMap;
+
+use tessel_protocol::{Chain, Time, ValidatorId};
+
+use crate::chain::Blocks;
+use crate::clock::clock_tolerance_ms;
+use crate::context::Context;
+use crate::interface::DistrustedClock;
+use crate::message::{Message, Recipients, Request};
+
+/// A clock that was set back may return at once for this long. After that, the time it left is taken for the error.
+const RETURN_MS: u64 = 3_600_000;
+
+#[derive(Default)]
+pub struct Reckoning {
+    /// How far the clock is ahead of the reckoning, or behind it. Every time below is by the reckoning.
+    lead_ms: i64,
+    /// When the clock got ahead, or was last set back.
+    since: Time,
+    /// The greatest lead that each peer's answer bears out.
+    answers: BTreeMap<ValidatorId, u64>,
+    /// When to ask those who have not answered, and when to ask everyone anew.
+    ask_at: Time,
+    ask_all_at: Time,
+}
+
+impl Reckoning {
+    /// The clock has been set by `by_ms`, and now shows `clock`.
+    pub fn on_set(&mut self, clock: Time, by_ms: i64) {
+        let lead_ms = self.lead_ms.saturating_add(by_ms);
+        if self.lead_ms <= 0 || lead_ms <= 0 {
+            *self = Self { since: reckon(clock, lead_ms), ..Self::default() };
+        }
+        self.lead_ms = lead_ms;
+    }
+
+    /// The time to go by when the clock shows `clock`. `final_time` is that of the last final block's beat.
+    pub fn read(&mut self, chain: &Chain, clock: Time, final_time: Option<Time>) -> Time {
+        let reckoned = reckon(clock, self.lead_ms);
+        let has_lasted = reckoned.since(self.since) >= self.lead_ms.try_into().unwrap_or(RETURN_MS);
+        let is_refuted = final_time > Some(reckoned + clock_tolerance_ms(chain));
+        if self.lead_ms != 0 && (has_lasted || (self.lead_ms > 0 && is_refuted) || self.is_borne_out(chain)) {
+            *self = Self::default();
+        }
+        clock - self.held_ms()
+    }
+
+    /// By how much the time given is earlier than the clock's.
+    pub fn held_ms(&self) -> u64 {
+        self.lead_ms.try_into().unwrap_or(0)
+    }
+
+    /// A lead within the tolerance is over too soon to speak of.
+    pub fn distrust(&self, chain: &Chain, now: Time) -> Option<DistrustedClock> {
+        let ahead_ms = self.held_ms();
+        (ahead_ms > clock_tolerance_ms(chain)).then_some(DistrustedClock { time: now, ahead_ms })
+    }
+
+    /// A peer says what time it goes by. The tolerance allows for its answer's way here.
+    pub fn on_answer(&mut self, chain: &Chain, now: Time, from: ValidatorId, time: Time) {
+        if self.distrust(chain, now).is_some() {
+            self.answers.insert(from, time.since(now).saturating_add(clock_tolerance_ms(chain)));
+        }
+    }
+
+    fn is_borne_out(&self, chain: &Chain) -> bool {
+        let most_liars = chain.size() - chain.quorum();
+        self.answers.len() > most_liars
+            && self.answers.values().filter(|&&ms| ms >= self.held_ms()).count() > most_liars
+    }
+
+    /// Asks peers for the time, unless blocks are becoming final. Those who have answered are asked again whenever the wait
+    /// has doubled, since all 1,200 may be asking.
+    pub fn ask(&mut self, cx: &mut Context, blocks: &Blocks) {
+        let slot_ms = cx.chain.slot_ms();
+        let is_stalled = cx.now.since(cx.chain.time_of(blocks.anchor().beat)) > slot_ms;
+        if self.distrust(&cx.chain, cx.now).is_none() || !is_stalled || cx.now < self.ask_at {
+            return;
+        }
+        self.ask_at = cx.now + slot_ms;
+        let asks_all = cx.now >= self.ask_all_at;
+        if asks_all {
+            self.ask_all_at = cx.now + cx.now.since(self.since);
+        }
+        let mut asked = cx.some_peers(cx.chain.size());
+        asked.retain(|peer| asks_all || !self.answers.contains_key(peer));
+        if !asked.is_empty() {
+            cx.send(Recipients::Some(asked), Message::Ask(Request::Status { nonce: 0 }));
+        }
+    }
+}
+
+fn reckon(clock: Time, lead_ms: i64) -> Time {
+    Time(clock.0.saturating_add_signed(lead_ms.saturating_neg()))
+}
+
+#[cfg(test)]
+mod tests {
+    use tessel_protocol::fixture::credulous_chain;
+
+    use super::*;
+
+    const START: Time = Time(1_000_000_000);
+    const DAY_MS: i64 = 86_400_000;
+
+    /// Each step is a true time in seconds, and the clock's error then. Returns the errors of the time given.
+    fn errors<const N: usize>(steps: [(u64, i64); N]) -> [i64; N] {
+        let (chain, mut reckoning, mut before) = (credulous_chain(4), Reckoning::default(), 0);
+        steps.map(|(seconds, error_ms)| {
+            let truth = START + 1_000 * seconds;
+            let clock = reckon(truth, -error_ms);
+            if error_ms != before {
+                reckoning.on_set(clock, error_ms - std::mem::replace(&mut before, error_ms));
+            }
+            reckoning.read(&chain, clock, None).0 as i64 - truth.0 as i64
+        })
+    }
+
+    #[test]
+    fn a_lead_is_believed_once_it_has_lasted_as_long_as_it_is() {
+        assert_eq!(errors([(0, 9_000), (8, 9_000), (9, 9_000), (10, 0)]), [0, 0, 9_000, 0]);
+    }
+
+    #[test]
+    fn neither_a_pause_nor_earlier_errors_count_towards_a_lead() {
+        let steps = [(0, DAY_MS), (50_000, DAY_MS), (50_001, 0), (200_000, DAY_MS), (250_000, DAY_MS)];
+        assert_eq!(errors(steps), [0; 5]);
+        assert_eq!(errors([(0, -9_000), (60, 9_000)]), [-9_000, 0]);
+    }
+
+    #[test]
+    fn a_clock_that_was_set_back_may_return_at_once_for_an_hour() {
+        assert_eq!(errors([(0, -DAY_MS), (3_599, -DAY_MS), (3_600, 0)]), [-DAY_MS, -DAY_MS, 0]);
+        assert_eq!(errors([(0, -DAY_MS), (3_600, -DAY_MS), (3_601, 0)]), [-DAY_MS; 3]);
+    }
+
+    #[test]
+    fn it_takes_more_peers_than_can_lie_to_bear_a_lead_out() {
+        let (chain, mut reckoning, clock) = (credulous_chain(4), Reckoning::default(), START + DAY_MS as u64);
+        reckoning.on_set(clock, DAY_MS);
+        let answers = [(1, Time(u64::MAX)), (1, clock), (2, START), (3, clock - 3_001), (3, clock - 3_000)];
+        let times = answers.map(|(from, time)| {
+            reckoning.on_answer(&chain, START, ValidatorId(from), time);
+            reckoning.read(&chain, clock, Some(START + 3_000))
+        });
+        assert_eq!(times, [START, START, START, START, clock]);
+    }
+}
