@@ -28,4 +28,5 @@ keeps one flag for each item of an upstream's JSON. The Rust client has limits o
 answers to forwarded transfers raised a follower's peak from 80 to 690 MB, and evidence from 8 addresses a validator's from 81 to 231 MB. Now `json::count` refuses a string of over 64 KiB, and every
 answer that a follower or the Rust client reads goes through it, refusals too. The same runs end at 130 and 82 MB. A node's words are cut at 1,000 characters.
 The tests are `a_string_of_over_64_kib_is_not_parsed` and `a_long_string_is_not_parsed_and_a_nodes_words_are_cut_short`. The cost: a genesis with a name of that length is no longer read.
-Borsh was again only read. The Rust client's limits on values are as they were: the worst of two answers of 5 MB that fill them took `tessel evidence` to 237 MB.
+Borsh was again only read. The Rust client's limits on values then stayed as they were: the worst of two answers of 5 MB that fill them took `tessel evidence` to 237 MB.
+Since [B36](B36-a-long-stretch-without-finality.md) they are a sixth of that. An answer of 15 MB that nearly fills them took it to 77 MB.

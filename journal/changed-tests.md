@@ -1002,3 +1002,12 @@ A validator now believes little of a `clock_skew` ahead, so older tests would no
 - `clock-creep`, `clock-creep-far` and the 160 seeds of `any_number_of_wrong_clocks_costs_only_time` have it. The last gains 24 seeds without.
 - The two older tests of `lab/tests/clocks.rs`, and `half_of_the_clocks_jumping_together_costs_only_as_long_as_it_lasts`, run each seed both ways. Of `explore`'s creeping clocks, two in three have it.
 - `known_b40` is now an ordinary test, in `clocks.rs`.
+
+## A stretch without finality (B36, B37)
+
+| Change | Why |
+|---|---|
+| The two `known_b36` tests are now `b36_no_answer_grows_...`, and the `known_b37` that went by the clock is `b37_the_work_for_each_block_...` | They count bytes, checks and visits, and require the right outcome |
+| `long_proofs_are_not_hoarded` offers its three proofs from the shortest to the longest | In the old order the later ones are found within the first, and nothing would be there to hoard |
+| `json_that_would_grow_into_a_huge_tree_is_not_parsed` has two smaller cases too | The limits are lower |
+| Three planted bugs of S4, and finding 132 of `refind.toml`, quote the new code | They plant the same faults |

@@ -6,8 +6,9 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
 
-import { type Client, Forked } from "tessel-sdk";
+import { type Client, Forked, type Header, abridged } from "tessel-sdk";
 
+import { MAX_DESCENDANTS } from "../src/bridge.js";
 import { carry, relay } from "../src/relay.js";
 import { finalizeAll, startEvm } from "./evm.js";
 import { finalize } from "./forge.js";
@@ -29,6 +30,24 @@ test("a waiting deposit whose tag is no longer registered holds up no other", as
   assert.match(lines[0] ?? "", /not registered/);
   assert.equal(await scene.bridge.read("balanceOf", RECIPIENT), 5n);
   assert.deepEqual(JSON.parse(readFileSync(file, "utf8")).waiting, []);
+});
+
+test("B36: a waiting deposit's long proof is fetched again, and a later block of its run takes one transaction", async (t) => {
+  const [scene, folder] = [await Scene.set(evm), mkdtempSync(join(tmpdir(), "tessel-relay-"))];
+  t.after(() => rmSync(folder, { recursive: true }));
+  const [file, cursor, deposits] = [join(folder, "progress.json"), forge.chain.firstCursor, scene.deposits()];
+  const headers: [Header, ...Header[]] = [forge.header(undefined, deposits)];
+  while (headers.length <= MAX_DESCENDANTS + 3) headers.push(forge.header(headers.at(-1), []));
+  const finality = forge.finality(headers);
+  const waiting = [forge.receipt(deposits, 0, abridged(finality))];
+  writeFileSync(file, JSON.stringify({ bridge: scene.bridge.address, cursor, waiting }));
+  const client = { blocks: () => [{ block: { transfers: [] }, cursor }], whole: async () => finality };
+  await carry(scene.bridge, client as unknown as Client, { file, leastAmount: 1n, log: () => {} });
+  assert.equal(await scene.bridge.read("balanceOf", RECIPIENT), 5n);
+
+  const send = t.mock.method(scene.bridge, "send");
+  await scene.bridge.accept({ ...finality, header: headers[1]!, descendants: headers.slice(2) });
+  assert.deepEqual([send.mock.callCount(), await scene.bridge.knows(headers[1]!)], [1, true]);
 });
 
 test("B23: a relayer proves a fork again if its freeze is taken back, and ends once that is final", async (t) => {

@@ -1,11 +1,14 @@
 // B36: blocks that are final only through one that is much later. STRETCH=28800 makes it eight hours.
 
 import assert from "node:assert/strict";
+import { mkdtempSync, readFileSync, readdirSync, rmSync } from "node:fs";
 import type { IncomingMessage } from "node:http";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
 import { type TestContext, test } from "node:test";
 
 import { Chain, Client, type Header, abridged, checkpointOf, linkOf, transferId } from "../src/index.js";
-import { verifyReceipt } from "../src/index.js";
+import { Wallet, Withdrawals, verifyReceipt } from "../src/index.js";
 import { node, query } from "./node.js";
 import { pinned, vectors } from "./pinned.js";
 
@@ -95,4 +98,27 @@ test("a page that is short, made up or beyond the limit ends the node's turn", a
     await assert.rejects(client.receipt(id, { signal: over.signal }), reason);
     assert.equal(pages.callCount(), 1);
   }
+});
+
+test("the queue returns whole receipts, and its journal does not hold the run for each order", async (t) => {
+  const folder = mkdtempSync(join(tmpdir(), "tessel-stretch-"));
+  t.after(() => rmSync(folder, { recursive: true }));
+  const [client, wallet] = [new Client(chain, [(await archive(t)).url], strict), Wallet.dev(0)];
+  const receipt = await client.receipt(id);
+  // The wallet is rich, and whatever it signs is paid at the start of the stretch.
+  let nonce = 0;
+  const account = () => ({ address: wallet.address, balance: "1000000", nonce: String(nonce) });
+  client.account = async () =>
+    ({ account: account(), finality: { header: { beat: chain.beatNow() } } }) as any;
+  client.accountAtEach = async () => {};
+  client.leastFee = async () => 1n;
+  client.sendAll = async (transfers, onReceipt) =>
+    transfers.forEach(({ transfer }) => (nonce++, onReceipt({ ...receipt, transfer })));
+
+  const queue = await Withdrawals.open(client, wallet, folder, { maxFee: 1000n });
+  const orders = ["a", "b"].map((id) => queue.pay({ id, to: Wallet.dev(1).address, amount: "5" }));
+  for (const { finality } of await Promise.all(orders)) assert.deepEqual(finality, receipt.finality);
+  const entries = readdirSync(folder).filter((name) => /^\d+$/.test(name));
+  const bytes = entries.reduce((sum, name) => sum + readFileSync(join(folder, name)).length, 0);
+  assert.ok(bytes < 20_000, `the journal has ${bytes} bytes`);
 });

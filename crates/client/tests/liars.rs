@@ -61,7 +61,7 @@ async fn finished_answers_give_their_bytes_back() {
 
 #[tokio::test]
 async fn json_that_would_grow_into_a_huge_tree_is_not_parsed() {
-    for (item, count) in [("[0],", 600_000), ("0,", 2_200_000)] {
+    for (item, count) in [("[0],", 600_000), ("0,", 2_200_000), ("[0],", 100_000), ("0,", 400_000)] {
         let endpoint = Endpoint::new(&liar(format!("[{}0]", item.repeat(count)), 0)).unwrap();
         assert!(matches!(endpoint.get::<IgnoredAny>("/").await, Err(Error::Nonsense(_))), "{item}");
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use tessel_client::{Client, Verifier};
+use tessel_client::{Client, MAX_BATCH_TRANSFERS, Verifier};
 use tessel_protocol::fixture::Credulous;
 use tessel_protocol::{Address, Chain, Cursor, Scheme, Share, Signature, SignedTransfer, Signers};
 use tessel_protocol::{Receipt, TransferId, WalletSignature};
@@ -124,6 +124,16 @@ fn b36_no_answer_grows_with_a_stretch_without_finality_and_a_client_fetches_and_
     });
     let checks = checks.load(Relaxed);
     assert!(checks < 4 * blocks, "{checks} certificates were checked for {blocks} blocks");
+}
+
+#[test]
+fn a_client_takes_a_full_batch_of_the_longest_proofs_that_it_is_sent_whole() {
+    let stage = stage();
+    // The first block's header has no certificate, and so is smaller.
+    let [_, signed] = paid_long_before(&stage, 7);
+    let outcomes = stage.run(stage.client.submit_batch(&vec![signed; MAX_BATCH_TRANSFERS], LONG)).unwrap();
+    let Outcome::Finalized { receipt } = &outcomes[0] else { panic!("no receipt") };
+    assert_eq!(receipt.finality.descendants.len(), 8);
 }
 
 #[test]
