@@ -6,6 +6,7 @@
 //! data/signing-record   never copy it to a second machine that could run at the same time
 //! data/do-not-sign      if it is there, the validator refuses to start
 //! data/addresses        where peers have moved to, which they can tell again
+//! data/checked-genesis  the id of the genesis whose keys this node has checked, which it can do again
 //! data/evidence         proof against validators, and of any fork: it may be the only copy
 //! data/confirmed        how far the store had come, so that one that has gone back is noticed
 //! data/store/           blocks, certificates and snapshots, which peers can supply again
@@ -19,11 +20,11 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tessel_network::directory::Announcement;
-use tessel_protocol::{Chain, TrustedCheckpoint, ValidatorId, Verified, json};
+use tessel_protocol::{Chain, ChainId, TrustedCheckpoint, ValidatorId, Verified, encode, json};
 use tessel_signer::{FileMedium, Medium, Memory, Seals, SharedMemory, Signer};
 use tessel_store::Store;
 
-use crate::founding::{ACCOUNTS_FILE, GENESIS_FILE, PEERS_FILE};
+use crate::founding::{self, ACCOUNTS_FILE, GENESIS_FILE, PEERS_FILE};
 use crate::{Keys, Retirement, api, files};
 
 pub const CONFIG_FILE: &str = "config.toml";
@@ -236,6 +237,32 @@ impl Config {
             _ => {}
         }
         Ok(self.kept_bodies(chain))
+    }
+
+    /// Reads the genesis, and checks its keys unless this node has before. With 1,200 of them that is most of what a
+    /// start costs, and a stalled chain may be waiting for this start.
+    pub(crate) fn read_chain(&self) -> Result<Chain> {
+        founding::read_chain_by(&self.genesis, |genesis| match self.checked_genesis() {
+            Some(checked) => Chain::reopen(genesis, checked),
+            None => Chain::new(genesis),
+        })
+    }
+
+    /// Spares the next start that check. The store must be open, so that no other node has this folder.
+    pub(crate) fn note_checked(&self, chain: &Chain) {
+        if self.checked_genesis() != Some(chain.id())
+            && let Err(error) = files::overwrite(&self.checked_genesis_path(), &encode(&chain.id()))
+        {
+            tracing::warn!("the next start will check the genesis again: {error:#}");
+        }
+    }
+
+    fn checked_genesis(&self) -> Option<ChainId> {
+        borsh::from_slice(&files::read(&self.checked_genesis_path()).ok()?).ok()
+    }
+
+    fn checked_genesis_path(&self) -> PathBuf {
+        self.data.join("checked-genesis")
     }
 
     pub fn trusted_checkpoint(&self, chain: &Chain) -> Result<Option<Verified<TrustedCheckpoint>>> {

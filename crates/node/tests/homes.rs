@@ -6,7 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use tessel_node::devnet::{self, Devnet, Plan};
 use tessel_node::founding::PeerAddress;
 use tessel_node::{Config, Hooks, Keys, Node, founding};
-use tessel_protocol::{Marks, Time, ValidatorId, fixture};
+use tessel_protocol::{Marks, Time, ValidatorId, encode, fixture};
 
 const PLAN: Plan =
     Plan { seed: 7, validators: 3, wallets: 5, start: Time(1_000), slot_ms: 500, blocks_per_slot: 4 };
@@ -75,6 +75,31 @@ fn a_damaged_file_is_named() {
     };
     assert!(refusal(peers("a:1\nb:1\n")).contains("2 addresses for 3 validators"));
     assert!(refusal(peers("a:1\nb\nc:1\n")).contains("`b` is not of the form host:port"));
+}
+
+/// B63. Only a proof that is wrong can show whether the proofs were checked.
+#[test]
+fn a_node_checks_the_keys_of_a_genesis_at_its_first_start_and_not_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut config = Devnet::derive(PLAN).unwrap().write_local(folder.path()).unwrap().remove(0);
+    config.http.set_port(0);
+    config.validator.as_mut().unwrap().udp.set_port(0);
+    let (note, chain) = (config.data.join("checked-genesis"), founding::read_chain(&config.genesis).unwrap());
+    Node::start(config.clone(), Hooks::default()).unwrap().stop().unwrap();
+    assert_eq!(fs::read(&note).unwrap(), encode(&chain.id()));
+
+    let mut rogue = chain.genesis().clone();
+    rogue.validators[2].proof_of_possession = rogue.validators[1].proof_of_possession;
+    fs::write(&config.genesis, serde_json::to_vec(&rogue).unwrap()).unwrap();
+    let is_checked = || {
+        let error = Node::start(config.clone(), Hooks::default()).err().expect("the disk is another chain's");
+        format!("{error:#}").contains("validator 2 has an invalid key")
+    };
+    assert!(is_checked(), "the note of one genesis served for another");
+    for (noted, is_due) in [(encode(&rogue.id()), false), (encode(&rogue.id())[..31].to_vec(), true)] {
+        fs::write(&note, noted).unwrap();
+        assert_eq!(is_checked(), is_due);
+    }
 }
 
 #[test]

@@ -118,6 +118,12 @@ impl Keys {
         Self::all_at_once(entries).map_or_else(|| Self::one_by_one(entries), Ok)
     }
 
+    /// Only for the very entries that [`Self::new`] once accepted.
+    pub(crate) fn proved_before(entries: &[ValidatorEntry]) -> Option<Self> {
+        let keys = entries.iter().map(|entry| min_pk::PublicKey::uncompress(&entry.vote_key.0).ok());
+        keys.collect::<Option<_>>().map(Self)
+    }
+
     /// Checks the proofs together, which takes about 60% of the time.
     fn all_at_once(entries: &[ValidatorEntry]) -> Option<Self> {
         let keys: Vec<_> = entries.iter().map(|entry| entry.vote_key.point()).collect::<Option<_>>()?;
