@@ -128,6 +128,10 @@ impl Machine for Recorded {
         self.inner.deadline()
     }
 
+    fn payer(&self, sender: ValidatorId) -> ValidatorId {
+        self.inner.payer(sender)
+    }
+
     fn check(&self) -> Result<(), String> {
         self.inner.check()
     }

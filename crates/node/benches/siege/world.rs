@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tessel_node::{Hooks, Node, devnet};
-use tessel_protocol::Time;
+use tessel_protocol::{Time, ValidatorId};
 use tessel_replica::{Event, Fault, Input, Machine, Message, Output, Status};
 use tessel_store::Store;
 
@@ -55,6 +55,10 @@ impl Machine for Observer {
 
     fn status(&self) -> Status {
         self.0.status()
+    }
+
+    fn payer(&self, sender: ValidatorId) -> ValidatorId {
+        self.0.payer(sender)
     }
 
     fn check(&self) -> Result<(), String> {
