@@ -8,6 +8,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use common::{chain, noise, secret};
+use nix::sys::socket::{setsockopt, sockopt};
 use tessel_network::Priority;
 use tessel_network::transport::{Datagram, Delivery, Purpose, Setup, Transport, UdpWire, Wire};
 use tessel_protocol::ValidatorId;
@@ -104,19 +105,53 @@ const DEAD_SUBNET: &str = "PATH=$PATH:/usr/sbin:/sbin; ip link set lo up && ip l
     && ip address add 192.0.2.254/24 dev near && ip link set near up && ip link set far up \
     && ip ntable change name arp_cache dev near retrans 600000";
 
-/// B38. It runs itself again in a network namespace of its own, which leads nowhere and needs no root.
+/// Makes the loopback a link of 20 Mbit/s, whose queue holds 300 kB.
+const SLOW_LINK: &str = "PATH=$PATH:/usr/sbin:/sbin; ip link set lo up \
+    && tc qdisc add dev lo root tbf rate 20mbit burst 4k limit 300k";
+
+/// Says whether this is a network namespace that `setup` has prepared. If not, it runs `test` again in one, which leads
+/// nowhere and needs no root.
+fn is_in_namespace(setup: &str, test: &str) -> bool {
+    if std::env::var_os("IN_NAMESPACE").is_some() {
+        return true;
+    }
+    let inside = |script: &str| {
+        let mut command = Command::new("unshare");
+        command.args(["--map-root-user", "--net", "sh", "-c", script]).env("IN_NAMESPACE", "1");
+        command.arg(std::env::current_exe().unwrap()).status().is_ok_and(|status| status.success())
+    };
+    if inside(setup) {
+        assert!(inside(&format!(r#"{setup} && exec "$0" {test}"#)));
+    } else {
+        println!("NOT RUN: {test}, which needs iproute2, `unshare` and user namespaces");
+    }
+    false
+}
+
+/// B95. What left by the spare socket would overflow the link's queue.
+#[test]
+fn a_slow_link_is_waited_for() {
+    if !is_in_namespace(SLOW_LINK, "a_slow_link_is_waited_for") {
+        return;
+    }
+    let [sender, receiver] = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+    setsockopt(&sender, sockopt::SndBuf, &20_000).unwrap();
+    receiver.set_read_timeout(Some(PATIENCE)).unwrap();
+    let (first, address) = (sender.local_addr().unwrap(), receiver.local_addr().unwrap());
+    let datagram = |_| Datagram { to: ValidatorId(1), address, bytes: vec![0; 1_400], is_unproved: false };
+    let mut wire = UdpWire::new(sender.into()).with_patience(u16::MAX);
+    for _ in 0..3 {
+        // More than the sender's buffer holds, and less than the receiver's.
+        wire.send((0..50).map(datagram).collect());
+        assert!((0..50).all(|_| receiver.recv_from(&mut [0; 1_400]).unwrap().1 == first));
+    }
+}
+
+/// B38.
 #[test]
 fn dead_neighbours_neither_hold_up_nor_crowd_out_the_living() {
-    if std::env::var_os("IN_DEAD_SUBNET").is_none() {
-        let inside = |script: &str| {
-            let mut command = Command::new("unshare");
-            command.args(["--map-root-user", "--net", "sh", "-c", script]).env("IN_DEAD_SUBNET", "1");
-            command.arg(std::env::current_exe().unwrap()).status().is_ok_and(|status| status.success())
-        };
-        if !inside(DEAD_SUBNET) {
-            return println!("NOT RUN: dead neighbours, which need `ip`, `unshare` and user namespaces");
-        }
-        return assert!(inside(&format!(r#"{DEAD_SUBNET} && exec "$0" dead_neighbours"#)));
+    if !is_in_namespace(DEAD_SUBNET, "dead_neighbours") {
+        return;
     }
     let [sender, living] = ["0.0.0.0:0", "127.0.0.1:0"].map(|address| UdpSocket::bind(address).unwrap());
     // A wire that waits would do so for the half hour. This ends each wait, with the datagram lost.
