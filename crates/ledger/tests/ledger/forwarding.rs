@@ -67,6 +67,21 @@ fn a_burst_is_paced_and_repeated_with_back_off_until_its_proposer_answers() {
     assert_eq!(repeats, [500, 1_500, 3_500, 7_500]);
 }
 
+/// B96. The leader answers nothing for four seconds, and then turns out to have missed all but the last repeat.
+#[test]
+fn a_busy_leader_is_sent_nothing_twice_but_the_newest_datagram() {
+    let mut node = Node::new(2, RICH_BALANCE);
+    (0..700).for_each(|nonce| node.submit(1, nonce).unwrap());
+    node.pool.aim(Round(1), &[FIRST]);
+    let mut sent: Vec<_> = (0..400).flat_map(|tick| node.pool.forward(node.now + 10 * tick)).collect();
+    let (repeats, newest) = (sent.split_off(100), sent.pop().unwrap());
+    assert!(repeats == vec![newest.clone(); 3], "{} repeats", repeats.len());
+    node.pool.check().unwrap();
+    node.pool.acknowledge(FIRST, newest.batch);
+    assert!((400..410).flat_map(|tick| node.pool.forward(node.now + 10 * tick)).eq(sent));
+    node.pool.check().unwrap();
+}
+
 #[test]
 fn a_transfer_behind_a_gap_rests_until_its_account_changes() {
     let (mut node, mut elsewhere) = (Node::new(3, RICH_BALANCE), Node::new(3, RICH_BALANCE));
