@@ -288,17 +288,15 @@ fn known_b59_transfers_wait_for_over_15_slots_behind_blocks_that_are_not_full() 
     );
 }
 
-/// A batch of transfers takes these a second to check, and a block is made only after it. The timers grow after eight lost rounds.
+/// A batch of transfers takes these a second to check. When a block was made only after it, no round was in time until
+/// the timers grew, which is after eight lost ones.
 #[test]
-fn known_b59_very_slow_leaders_lose_eight_rounds_in_a_row() {
+fn very_slow_leaders_do_not_wait_for_transfers_to_be_checked() {
     let mut most_lost = 0;
     run(&slow_backlog(40), 1, |deed| {
         if let Some(Event::Proposed { checkpoint, parent, .. }) = deed.honest_event() {
             most_lost = most_lost.max(checkpoint.round.0 - parent.round.0 - 1);
         }
     });
-    assert!(
-        most_lost >= 8,
-        "B59 is mended: make this an ordinary test, and take it out of the README's known issues"
-    );
+    assert!(most_lost < 8, "{most_lost} rounds were lost in a row");
 }
