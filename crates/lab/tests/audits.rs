@@ -279,11 +279,17 @@ fn leaders_fill_their_blocks_if_those_can_be_executed_in_time() {
     assert_eq!(broken_in_overload(12, 6_000, 30), []);
 }
 
-/// A full block takes these 6 s. So it is either lost or not made.
+/// A full block takes these 6 s, so they keep up only if no round is lost.
+#[test]
+fn slow_leaders_that_lose_no_rounds_keep_no_transfer_waiting() {
+    assert_eq!(broken_in_overload(24, 1_500, 70), []);
+}
+
+/// A full block takes these 20 s. So it is either lost or not made.
 #[test]
 fn known_b59_transfers_wait_for_over_15_slots_behind_blocks_that_are_not_full() {
     assert!(
-        broken_in_overload(24, 1_500, 70).contains(&Promise::Inclusion),
+        broken_in_overload(80, 700, 100).contains(&Promise::Inclusion),
         "B59 is mended: make this an ordinary test, and take it out of the README's known issues"
     );
 }
