@@ -14,8 +14,18 @@ with 22 to 41 s between receipts. With its first form, which allowed half a slot
 
 **Cost.** A slow leader pays fewer in a block: those runs paid 14,859, 25,205 and 26,224, for 13,177, 27,084 and 19,656. Those are of the first form too. Where 1 MB takes under 0.5 s, blocks of up to 1 MB are not bound.
 
-**Left.** A leader that has timed no block since its start has no bound. And on processors 40 times slower even a small block is late, seemingly since its job waits for a batch of transfers that takes a second to check.
-The timers have to grow sooner for that, which changes the rules. `known_b59_very_slow_leaders_lose_eight_rounds_in_a_row` shows it.
+**A second cause.** On processors 40 times slower even a small block was late, since its job waited for a batch of transfers that took a second to check. Those checks were urgent jobs. They now run in the background,
+so one worker is always free for blocks. The simulator has one worker for urgent jobs, and so always showed this. A real node did only with two workers, of which one had a background job.
+
+| The partition above, on seeds 1 to 4 and 9 | Paid | Runs that broke promise 5 |
+|---|---|---|
+| 20 times slower: before, and after | 7,068 to 26,661, and 19,543 to 49,174 | 0, and 0 |
+| 40 times slower | 2,804 to 5,544, and 11,370 to 20,325 | 2, and 0 |
+
+`very_slow_leaders_do_not_wait_for_transfers_to_be_checked` and `slow_leaders_that_lose_no_rounds_keep_no_transfer_waiting` show it. The cost is that on a node with two workers, transfers and history take turns at one.
+
+**Left.** A leader that has timed no block since its start has no bound. And where a full block takes well over a slot, lasting overload breaks `inclusion` and `not_lost`, since such a block is either lost or not made,
+and only full blocks excuse a wait. That was seen at 32, 48 and 80 times slower, with three to six times the load that was paid: `known_b59_transfers_wait_for_over_15_slots_behind_blocks_that_are_not_full`.
 
 **Attacked.** The first form came with a check that took a leader's word for when its block was full. An independent attack restored the older check, and found that the fix then broke promises which held without it.
 Seven validators were simulated on processors 12 times slower, at 5,000 transfers a second for 80 s, with seed 1:
@@ -27,7 +37,3 @@ Seven validators were simulated on processors 12 times slower, at 5,000 transfer
 | A slot, as now | 151,610 | Nothing |
 
 `leaders_fill_their_blocks_if_those_can_be_executed_in_time` has a smaller case. No way was found to keep a leader's blocks small for good: one quick block of anyone's, of the least size, ends it.
-
-Two things are left besides. The partition above, on seeds 1 to 11, still breaks promise 5 with seed 9 and `not_lost` with seed 4. Half a slot broke promise 5 with seeds 3 and 9, and `not_lost` with seed 2.
-And where a full block takes over a slot, lasting overload breaks `inclusion` with the bound and without it, since such a block is either lost or not made:
-`known_b59_transfers_wait_for_over_15_slots_behind_blocks_that_are_not_full`.

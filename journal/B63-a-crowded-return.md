@@ -3,10 +3,20 @@
 **How it shows.** `tessel-lab drill scenarios/outages/crowded-stall-1200 --seed 7`, on 32 cores at 1f00fe2, resumed finality after 35.9 s. That is one run. The processors were full, at 0.025 core for each validator,
 and those who returned took 28 s to vote at the median. Every transfer was paid. With 600 on 23 cores, `crowded-stall` took 12.6 s.
 
-**Cause.** Not traced. The load is light, so it is not [B50](B50-transfers-make-leaders-deaf.md). [Entry 83](83-overloaded-hosts.md) suspects the starters' questions: each asks everyone, and again each second until it has its answers.
-What a start itself costs is another candidate.
+**Causes.** One real node of 1,200 was profiled alone.
 
-**Tried.** With [B54](B54-late-with-nobody-byzantine.md)'s trial rules, the 600 took 17.3 s. The drill has not been run again since B50 was mended.
+- **A start took 1.16 s of a core,** nearly all for the proofs of possession and the other checks of the genesis's keys. For 409 who return that is 470 s of processor, or 15 s of all 32 cores, which were full already.
+- **A starter asks all who have not answered, each second.** Sending 1,199 questions takes it about 10 ms, and each peer must read one and answer. If the answers are late, 409 starters so make a million datagrams a second, which keeps them late.
+  [Entry 83](83-overloaded-hosts.md) suspected that.
 
-**Test.** The simulator shares no processors, so only the drill shows the bug. `known_b63_a_third_that_returns_in_a_stall_asks_questions_by_the_square_of_the_size`, in `lab/tests/lateness.rs`, counts the suspect:
+**Fix, in part.** A node notes the id of the genesis that it has checked, in `data/checked-genesis`, and does not check that one's keys again. The id covers every key and proof. A start then took 0.10 s.
+A note that is missing, torn or of another genesis costs only the check. `a_node_checks_the_keys_of_a_genesis_at_its_first_start_and_not_again`, in `node/tests/homes.rs`, shows that.
+
+**Cost.** One more file. Whoever can write it and the genesis can have a rogue key accepted, and could as well name a genesis of its own keys.
+
+**Left.** The questions. A node that returns with an empty disk still pays for the whole check. The drill of 1,200 has not been run with this fix.
+
+**Tried.** With [B54](B54-late-with-nobody-byzantine.md)'s trial rules, the 600 took 17.3 s.
+
+**Test.** The simulator shares no processors, so only the drill shows the bug. `known_b63_a_third_that_returns_in_a_stall_asks_questions_by_the_square_of_the_size`, in `lab/tests/lateness.rs`, counts the questions:
 360 questions in one slot among 30 validators, and 5,040 among 120.

@@ -166,7 +166,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B60](B60-honest-peers-in-debt.md) | Honest peers fell into debt, and waited behind colluders | In part |
 | [B61](B61-colluders-on-slow-links.md) | With a Byzantine third on slow links, many recoveries are late, some by minutes | Open |
 | [B62](B62-a-third-of-empty-disks.md) | A third of empty disks stall the chain until an operator acts | Open |
-| [B63](B63-a-crowded-return.md) | With 1,200 processes on one crowded machine, finality takes 36 s to resume as a third return | Open |
+| [B63](B63-a-crowded-return.md) | With 1,200 processes on one crowded machine, finality takes 36 s to resume as a third return | In part |
 | [B64](B64-two-syncs-on-slow-disks.md) | With syncs of 0.5 s and a third down, the store's second sync stopped finality for up to 33 s | Fixed |
 | [B65](B65-room-that-a-body-never-uses.md) | A request was given up to twice the room that it announced, and could be told `busy` for that | Fixed |
 | [B66](B66-one-answer-ends-the-sdk.md) | One short answer from any node ended the process of the SDK or the watcher | Fixed |
@@ -176,3 +176,6 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B70](B70-two-devnets-on-one-port.md) | Two devnets that started together could choose the same port | Fixed |
 | [B90](B90-an-old-backup-with-no-vote.md) | A backup of version 4 that held no vote was believed after a reboot | Fixed |
 | [B105](B105-booting-under-a-wrong-clock.md) | A quorum that boots under clocks that are a day ahead stops the chain for a day | Open |
+| [B95](B95-a-slow-link-that-is-not-waited-for.md) | On an overloaded link, votes were delayed and dropped with the shards | Fixed |
+| [B96](B96-repeats-for-a-busy-leader.md) | A leader that was slow to answer was sent each transfer up to five times | Fixed |
+| [B97](B97-pings-behind-shards.md) | On a starved core, shards kept pings, votes and certificates waiting for seconds | Fixed |

@@ -1011,3 +1011,12 @@ A validator now believes little of a `clock_skew` ahead, so older tests would no
 | `long_proofs_are_not_hoarded` offers its three proofs from the shortest to the longest | In the old order the later ones are found within the first, and nothing would be there to hoard |
 | `json_that_would_grow_into_a_huge_tree_is_not_parsed` has two smaller cases too | The limits are lower |
 | Three planted bugs of S4, and finding 132 of `refind.toml`, quote the new code | They plant the same faults |
+## Busy leaders and slow links (B59, B95, B97)
+
+| Change | Why |
+|---|---|
+| `known_b59_very_slow_leaders_lose_eight_rounds_in_a_row` is now `very_slow_leaders_do_not_wait_for_transfers_to_be_checked` | The same scenario and seed, with the right outcome required |
+| The scenario of `known_b59_transfers_wait_...` must now keep every promise, in a test of its own. The expected failure has processors 80 times slower, for 24 | That case is mended, and the bug still shows in a harder one |
+| The meter counts checks of transfers with urgent jobs, though they now run in the background | So they keep the account and the bound that they had |
+| `no_forged_certificate_is_checked_while_a_shard_waits` is unchanged, but says less | Its clock stands still, and signed messages now have turns by the clock. A new test holds those to a tenth of the time |
+| `dead_neighbours_neither_hold_up_nor_crowd_out_the_living` enters its namespace by a function | A second test needs one. Its checks are the same |
