@@ -25,6 +25,9 @@ With no honest answer growing any more, the Rust client takes 16 MB and a sixth 
 
 **Tests.** `b36_no_answer_grows_...` in `node/tests/api/long_proofs.rs`, and `sdk/test/stretch.test.ts`. They count bytes, pages and checks. `STRETCH=28800` makes either eight hours long.
 
+With real signatures of 1,200 validators and 28,800 descendants, block 1's answer had 2,253 bytes, both clients got the receipt, and a new archive passed it all in 64 s (one run each, unoptimized, on a busy machine).
+The SDK's feed passed that many only with its signature checks stubbed out. At the rate above, real ones take it 20 minutes.
+
 **Cost.** A saved receipt still holds the whole run. Only headers that commit to all their ancestors could shorten it, which would change every verifier and the contract.
 A program that reads the API by itself must complete a proof of over 2,048 descendants. A client stops at 131,072 unless it is told otherwise, since a liar can name a far certificate.
 A feed checks every certificate of the stretch before its first block, as S6 asks. `pay` needs a node to return a receipt with over 16 descendants.

@@ -13,6 +13,9 @@ Each answer is meant to be what the walk gave, and the check of invariants compa
 **Test.** `b37_the_work_for_each_block_...`, in `replica/tests/sync/slow.rs`, counts how often a block is looked at while a follower fetches a stretch, starts on it, and reports it.
 A start looks 91 times for each of 600 blocks, and 86 times for each of 28,800.
 
+A real validator with 28,800 empty blocks that were not final had its next one final 9.7 s after its start, in one run of the unoptimized build on a busy machine.
+The lab's `outages/bare` gives the same waits as before.
+
 **Cost.** Each unfinalized block is in about four sets, and every change to one sorts its neighbours again. Once a round, the set of stored blocks and the pool's renewal still pass over the stretch, and so does each finalization until it is reported.
 
 **Still open.** A start executes every block of the stretch again, and so does its finalization if the results were evicted. With full blocks each takes a thirtieth of the stretch, so ten minutes of them use up five slots.
