@@ -1020,3 +1020,10 @@ A validator now believes little of a `clock_skew` ahead, so older tests would no
 | The meter counts checks of transfers with urgent jobs, though they now run in the background | So they keep the account and the bound that they had |
 | `no_forged_certificate_is_checked_while_a_shard_waits` is unchanged, but says less | Its clock stands still, and signed messages now have turns by the clock. A new test holds those to a tenth of the time |
 | `dead_neighbours_neither_hold_up_nor_crowd_out_the_living` enters its namespace by a function | A second test needs one. Its checks are the same |
+
+## Tests that could fail by chance (B70)
+
+| Change | Why |
+|---|---|
+| The SDK's guard against a hang, `signal` in `test/devnet.ts`, gives its 300 s to each test, and no longer to each file | It is no check of speed. `withdrawals.test.ts` takes 139 s on an idle machine, so each new test brought a sound run nearer to it, and on a busy machine it ended one |
+| `.ci/run` fixes the seeds of proptest and schemathesis | A rare find must not refuse a change that has nothing to do with it. The cases are as many, and by hand they are random as before |

@@ -39,7 +39,9 @@ async function until(condition: () => boolean | Promise<boolean>): Promise<void>
 }
 
 function start(program: string, args: string[], env = process.env): ChildProcess {
-  const child = spawn(program, args, { env, stdio: "ignore" });
+  // A devnet that ends by itself says why.
+  const errors = program === TESSEL ? "inherit" : "ignore";
+  const child = spawn(program, args, { env, stdio: ["ignore", "ignore", errors] });
   running.add(child);
   return child;
 }

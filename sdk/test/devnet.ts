@@ -5,7 +5,7 @@ import { once } from "node:events";
 import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { after } from "node:test";
+import { after, beforeEach } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 
@@ -16,8 +16,14 @@ export const tessel = process.env.TESSEL ?? here("../../../target/debug/tessel")
 export const dir = mkdtempSync(join(tmpdir(), "tessel-sdk-"));
 export const genesis = join(dir, "genesis.json");
 export const read = (name: string) => JSON.parse(readFileSync(join(dir, name), "utf8"));
+
+const givingUp = new AbortController();
+const giveUp = () => givingUp.abort(new Error("a test hangs"));
+const patience = setTimeout(giveUp, Number(process.env.TESSEL_GIVE_UP_MS ?? 300_000)).unref();
+// From each test's start, so that it does not matter how many a file has.
+beforeEach(() => void patience.refresh());
 /** Only so that a broken chain fails the tests instead of hanging them. */
-export const signal = AbortSignal.timeout(Number(process.env.TESSEL_GIVE_UP_MS ?? 300_000));
+export const { signal } = givingUp;
 
 export async function until(condition: () => boolean): Promise<void> {
   while (!condition()) await sleep(50, undefined, { signal });

@@ -1,6 +1,6 @@
 //! The API as outside tools see it: the status page in Chromium, and the OpenAPI description under
 //! schemathesis. `CHROMIUM` and `SCHEMATHESIS` name the programs, if they are not on the path.
-//! Screenshots are left in `target/tmp`.
+//! Screenshots are left in `target/tmp`. `SCHEMATHESIS_SEED` repeats a run, which is otherwise random.
 
 #[expect(dead_code, reason = "the other tests use the rest of it")]
 mod stage;
@@ -245,5 +245,7 @@ fn schemathesis_finds_no_error_and_no_mismatch() {
         ("PAID", &serde_json::to_string(&paid).unwrap()),
         ("PAID_ID", &paid.transfer.id().to_string()),
     ];
-    println!("{}", run("schemathesis", &["--config-file", &settings, "run", &description], &environment));
+    let seed = std::env::var("SCHEMATHESIS_SEED").unwrap_or_else(|_| rand::random::<u64>().to_string());
+    let arguments = ["--config-file", &settings, "run", "--seed", &seed, &description];
+    println!("{}", run("schemathesis", &arguments, &environment));
 }

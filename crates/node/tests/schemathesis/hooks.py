@@ -5,12 +5,15 @@ PAID is a signed transfer that is final, as JSON, and PAID_ID is its id.
 
 import json
 import os
+import random
 import re
 
 import schemathesis
 
 PAID = json.loads(os.environ["PAID"])
 ADDRESS = re.compile(r"tsl1[02-9ac-hj-np-z]{58}")
+# Seeded, so that a run's own seed repeats it.
+COIN = random.Random(0)
 
 
 def spelled(value):
@@ -29,7 +32,7 @@ def before_call(context, case, kwargs):
     case.body = spelled(case.body)
     case.path_parameters = spelled(case.path_parameters)
     # Half of the valid cases go on to the answers that only a real transfer gets.
-    if case.meta is None or not case.meta.generation.mode.is_positive or ord(case.id[0]) % 2:
+    if case.meta is None or not case.meta.generation.mode.is_positive or COIN.getrandbits(1):
         return
     if case.path == "/v1/transfers/{id}":
         case.path_parameters = {"id": os.environ["PAID_ID"]}
