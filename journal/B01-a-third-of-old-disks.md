@@ -51,7 +51,7 @@ With these fixes `cargo xtask operate` passed its three drills. Pruning and a fa
   One that was taken during the missed run has gained some, and passes for an exact image after a reboot. So does any, for a user who has no mirror yet.
 
 The tests are `a_backup_that_is_written_over_the_file_*`, `a_mirror_that_has_missed_a_run_*` and `a_record_that_anything_else_has_written_to_*` in `signer/tests/old_disks.rs`, and
-`a_backup_from_before_a_run_that_the_mirror_missed_counts_as_none` with the real program. Each fails with its rule taken out.
+`a_backup_from_before_a_run_that_the_mirror_missed_counts_as_none` with the real program. Those of the signer fail with their rule taken out. With two real users, by hand, the second broke the first one's seal, and the first then gave up a restored copy.
 
 It costs a second write to memory for each signature, and a file in `/dev/shm` for each key. A start has no floor after a restore, a `chown`, a command run as root, or a kill in the instant between the record's write and the mirror's note of it.
 Any user of the machine can take the floor away, and have a restored copy count as lost. A container must mount the host's `/dev/shm` as well, or each new one starts as after a reboot, but for being raised.
