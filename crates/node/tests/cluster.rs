@@ -141,6 +141,27 @@ fn a_validator_goes_by_the_time_from_before_its_clock_jumped_ahead_even_after_a_
     pay_under(&node, 2, 0);
 }
 
+/// B106. An answer that was on its way would wake it too, so the clock is set several times.
+#[test]
+fn a_follower_goes_on_when_its_clock_is_set_back() {
+    static BEHIND_MS: AtomicU64 = AtomicU64::new(0);
+    let folder = tempfile::tempdir().unwrap();
+    let upstream = start(&found(folder.path(), 1)[0]);
+    let config = Config::follower(folder.path(), vec![upstream.url()], "127.0.0.1:0".parse().unwrap());
+    let config = config.write(&folder.path().join("follower")).unwrap();
+    let clock = Arc::new(|| tessel_node::now() - BEHIND_MS.load(Relaxed));
+    let follower = Node::start(config, Hooks { clock, ..Hooks::default() }).unwrap();
+    await_running(&follower);
+    for _ in 0..3 {
+        BEHIND_MS.fetch_add(3_600_000, Relaxed);
+        let (goal, began) = (upstream.handle().status().height + 3, Instant::now());
+        while follower.handle().status().height < goal {
+            assert!(began.elapsed() < PATIENCE, "stuck at {:?}", follower.handle().status());
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    }
+}
+
 #[test]
 fn a_lone_validator_finalizes_and_traces_across_a_restart() {
     let folder = tempfile::tempdir().unwrap();
