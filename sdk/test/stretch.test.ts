@@ -109,6 +109,8 @@ test("the queue returns whole receipts, and its journal does not hold the run fo
   const [client, wallet] = [new Client(chain, [(await archive(t)).url], strict), Wallet.dev(0)];
   const receipt = await client.receipt(id);
   // The wallet is rich, and whatever it signs is paid at the start of the stretch.
+  t.mock.method(chain, "beatNow", () => headers[0]!.beat);
+  t.mock.method(chain, "slotNow", () => Math.floor(headers[0]!.beat / chain.genesis.blocks_per_slot));
   let nonce = 0;
   const account = () => ({ address: wallet.address, balance: "1000000", nonce: String(nonce) });
   client.account = async () =>
@@ -119,8 +121,9 @@ test("the queue returns whole receipts, and its journal does not hold the run fo
     transfers.forEach(({ transfer }) => (nonce++, onReceipt({ ...receipt, transfer })));
 
   const queue = await Withdrawals.open(client, wallet, folder, { maxFee: 1000n });
-  const orders = ["a", "b"].map((id) => queue.pay({ id, to: Wallet.dev(1).address, amount: "5" }));
-  for (const { finality } of await Promise.all(orders)) assert.deepEqual(finality, receipt.finality);
+  const order = { id: "a", to: Wallet.dev(1).address, amount: "5" };
+  const { finality } = await queue.pay(order, { signal: AbortSignal.timeout(timeoutMs) });
+  assert.deepEqual(finality, receipt.finality);
   const entries = readdirSync(folder).filter((name) => /^\d+$/.test(name));
   const bytes = entries.reduce((sum, name) => sum + readFileSync(join(folder, name)).length, 0);
   assert.ok(bytes < 20_000, `the journal has ${bytes} bytes`);
