@@ -22,7 +22,7 @@ Each time that the next body is not given, `sync/sweep.rs` goes down all the sto
 A peer that names a body and does not give it within 30 slots is left out of that sweep, and counted as unheard.
 
 `it_fetches_the_bodies_before_one_that_nobody_has` was the expected failure. Four more tests beside it have several gaps, power cuts, six lies and nonces of 18 pages. `so_it_does_if_they_have_gaps_of_their_own`,
-in `storm.rs`, has validators too, and passed 1,000 seeds.
+in `storm.rs`, has validators too, and passed 1,000 seeds. `blackbox/disk/archive_behind_a_gap.py` has real nodes.
 
 It costs one small request to each peer for each gap, and two more to each that is silent, at most every 150 slots once it has settled. Behind a gap, bodies come one at a time, and a follower says `catching_up`
 until its first sweep has ended. After each start, the first sweep reads the list of its own bodies once. Each colluder can hold up each sweep for 30 slots, which is 13 hours for 399 of them.

@@ -8,9 +8,10 @@
 
 **Test.** `pruning_gives_the_disk_back`, in the store's `strain`.
 
-**What is left.** fjall keeps the options that a tree was created with, and has no call to change them. So a store from an earlier release is as before, until it is moved aside and fetched again.
-`known_b16_a_store_from_an_earlier_release_gives_the_disk_back_late` shows that.
+**Older stores.** fjall keeps the options that a tree was created with, and has no call to change them. So in a store from an earlier release, `reclaiming.rs` compacts the tree of bodies whole, on a thread, each
+time that an eighth of its entries have been removed. No file is converted or moved, and the result takes its place in one step, as any compaction's does. `so_does_a_store_from_an_earlier_release` was the expected failure.
+A process that wrote and pruned such a store was killed 120 times, 73 of them during that compaction, and each start found exactly the bodies that it had to. No power was cut.
 
-**Cost.** One more read for a block's nonces.
+**Cost.** One more read for a block's nonces. An older store that prunes rewrites up to 1 kB for each kept block, about six times in the time that it keeps them.
 
 **Attacked.** An independent attack ran both tests three times on one busy core, and they gave the same result each time.

@@ -15,3 +15,6 @@ A request for a pruned body never ends, so the same ones took the link at every 
 **Attacked.** By reading only, an independent attack found that a lost block can hold a follower back, but not for good. Every branch's body at the awaited height is asked for. But if the lost block's round is
 later than its sibling's, as in [B32](B32-a-starter-lacks-its-peers-head.md), it stays the one awaited, and the sibling's descendants are not fetched. That ends when the sibling or one of them is final, which takes only headers and certificates, and drops the lost block.
 A final body that is lacking is always the lowest, so none is held back. After a long stretch without finality, such a follower has all of that stretch still to fetch. Validators are not affected.
+
+A second attack asked whether it can keep a needed validator from catching up in a stall. It cannot: validators never narrow, archives among them, and fetch nothing from followers.
+`only_a_follower_asks_for_a_late_body_alone` now pins that, and `a_lost_block_holds_a_follower_back_no_longer_than_finality` runs the follower's case.

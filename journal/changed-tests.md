@@ -1027,3 +1027,6 @@ A validator now believes little of a `clock_skew` ahead, so older tests would no
 |---|---|
 | The SDK's guard against a hang, `signal` in `test/devnet.ts`, gives its 300 s to each test, and no longer to each file | It is no check of speed. `withdrawals.test.ts` takes 139 s on an idle machine, so each new test brought a sound run nearer to it, and on a busy machine it ended one |
 | `.ci/run` fixes the seeds of proptest and schemathesis | A rare find must not refuse a change that has nothing to do with it. The cases are as many, and by hand they are random as before |
+## Pruned bodies in an older store (B16)
+
+`known_b16` is now `so_does_a_store_from_an_earlier_release`. It has the same workload and the bound of a new store, and also reopens the store and counts what is kept.

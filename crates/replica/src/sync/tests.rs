@@ -372,6 +372,25 @@ fn an_archives_patience_does_not_run_on_the_word_of_fewer_than_a_third() {
     assert!(!node.gives_up_after(149) && node.gives_up_after(1));
 }
 
+/// B67. The next body may be a lost block's, and the chain may need this vote for its sibling's descendants.
+#[test]
+fn only_a_follower_asks_for_a_late_body_alone() {
+    for (policy, bodies) in
+        [(Policy::validator(false), 3), (Policy::validator(true), 3), (Policy::follower(true), 1)]
+    {
+        let mut node = Behind::new(3, policy);
+        node.bench.cx.limits = Limits::default();
+        (0..100).for_each(|_| drop(node.fetch(100)));
+        let round = |(_, request)| match request {
+            Request::Pieces { source: Source::Shards { block, .. }, .. } => Some(block.round.0),
+            Request::Pieces { source: Source::Bodies, indices } => Some(indices[0]),
+            _ => None,
+        };
+        let asked: BTreeSet<_> = (0..100).flat_map(|_| node.fetch(100)).filter_map(round).collect();
+        assert_eq!(asked.len(), bodies);
+    }
+}
+
 #[test]
 fn a_jump_of_the_clock_uses_up_no_patience() {
     let mut node = Behind::new(10, Policy::validator(true));
