@@ -66,14 +66,14 @@ impl Reckoning {
     }
 
     /// A lead within the tolerance is over too soon to speak of.
-    pub fn distrust(&self, chain: &Chain, now: Time) -> Option<DistrustedClock> {
+    pub fn distrust(&self, chain: &Chain) -> Option<DistrustedClock> {
         let ahead_ms = self.held_ms();
-        (ahead_ms > clock_tolerance_ms(chain)).then_some(DistrustedClock { time: now, ahead_ms })
+        (ahead_ms > clock_tolerance_ms(chain)).then_some(DistrustedClock { ahead_ms })
     }
 
     /// A peer says what time it goes by. The tolerance allows for its answer's way here.
     pub fn on_answer(&mut self, chain: &Chain, now: Time, from: ValidatorId, time: Time) {
-        if self.distrust(chain, now).is_some() {
+        if self.distrust(chain).is_some() {
             self.answers.insert(from, time.since(now).saturating_add(clock_tolerance_ms(chain)));
         }
     }
@@ -89,7 +89,7 @@ impl Reckoning {
     pub fn ask(&mut self, cx: &mut Context, blocks: &Blocks) {
         let slot_ms = cx.chain.slot_ms();
         let is_stalled = cx.now.since(cx.chain.time_of(blocks.anchor().beat)) > slot_ms;
-        if self.distrust(&cx.chain, cx.now).is_none() || !is_stalled || cx.now < self.ask_at {
+        if self.distrust(&cx.chain).is_none() || !is_stalled || cx.now < self.ask_at {
             return;
         }
         self.ask_at = cx.now + slot_ms;

@@ -33,8 +33,9 @@ impl Trace {
     }
 
     /// Appends one step's events in one write, so that a kill leaves all of them or none.
-    pub fn record(&mut self, at: Time, outputs: &[Output]) {
+    pub fn record(&mut self, at: impl FnOnce() -> Time, outputs: &[Output]) {
         let Some(file) = &mut self.0 else { return };
+        let at = at();
         let mut write = || {
             let mut lines = Vec::new();
             for output in outputs {

@@ -126,6 +126,7 @@ impl Stage {
 impl Core {
     fn new(chain: Arc<Chain>, state: State) -> Self {
         let status = Status {
+            stepped: Default::default(),
             distrusted_clock: None,
             phase: Phase::Running,
             doubt: None,
