@@ -82,13 +82,13 @@ fn a_pipeline_holds_one_copy_of_a_proof_for_all_of_a_blocks_receipts() {
     });
 }
 
-/// `STRETCH=28800 VALIDATORS=1200` makes this eight hours among all the validators, which takes minutes.
+/// `STRETCH=28800` makes this eight hours, which takes minutes.
 #[test]
 fn b36_no_answer_grows_with_a_stretch_without_finality_and_a_client_fetches_and_checks_it_once() {
-    let setting = |name, usual| std::env::var(name).map_or(usual, |it| it.parse().unwrap());
-    let (blocks, checks) = (setting("STRETCH", 2_060), Arc::new(AtomicUsize::new(0)));
+    let blocks = std::env::var("STRETCH").map_or(2_060, |it| it.parse().unwrap());
+    let checks = Arc::new(AtomicUsize::new(0));
     let limits = Limits { points_per_second: 1_000_000_000.try_into().unwrap(), ..Limits::default() };
-    let stage = Stage::new(setting("VALIDATORS", 4).try_into().unwrap(), limits);
+    let stage = Stage::new(4, limits);
     let paid = paid_long_before(&stage, blocks);
     let rival = stage.transfer(0, 0, |transfer| transfer.amount += 1).transfer;
     let chain =
