@@ -1026,6 +1026,7 @@ A validator now believes little of a `clock_skew` ahead, so older tests would no
 | Change | Why |
 |---|---|
 | The SDK's guard against a hang, `signal` in `test/devnet.ts`, gives its 300 s to each test, and no longer to each file | It is no check of speed. `withdrawals.test.ts` takes 139 s on an idle machine, so each new test brought a sound run nearer to it, and on a busy machine it ended one |
+| In `an order is paid once though a node calls it expired, ...`, the node stops lying once it has had the kept transfer paid | One answer that takes 3 s has the client ask about each transfer by itself, and its only node then denied the payment for ever. A delay of 3.5 s hung the old test, and does not hang this one. The attack and the assertions are the same |
 | `.ci/run` fixes the seeds of proptest and schemathesis | A rare find must not refuse a change that has nothing to do with it. The cases are as many, and by hand they are random as before |
 ## Pruned bodies in an older store (B16)
 

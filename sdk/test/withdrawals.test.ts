@@ -45,12 +45,15 @@ test("a transfer that expires is signed again, also at the highest fee", async (
 
 test("an order is paid once though a node calls it expired, and hands it in after it was signed again", async (t) => {
   let kept: SignedTransfer | undefined;
+  let isPaid = false;
   const sly = await gate(t, async (transfers, path) => {
     kept ??= transfers[0]!;
-    if (transfers.every(({ signature }) => signature === kept!.signature))
+    // After one slow answer, a client asks about each transfer by itself. This is its only node, so the lie must end.
+    if (!isPaid && transfers.every(({ signature }) => signature === kept!.signature))
       return saying(transfers, { status: "expired" });
     const earlier = kept;
-    if ((await client.send(earlier, { signal })).paid) return forward(path, { transfers });
+    if ((await client.send(earlier, { signal })).paid) isPaid = true;
+    if (isPaid) return forward(path, { transfers });
     // On a busy machine it can really have expired by now. Then the next one is kept.
     if (kept === earlier) kept = transfers[0]!;
     return saying(transfers, { status: "expired" });
