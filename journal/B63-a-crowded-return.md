@@ -15,6 +15,7 @@ A note that is missing, torn or of another genesis costs only the check. `a_node
 **Cost.** One more file. Whoever can write it and the genesis can have a rogue key accepted, and could as well name a genesis of its own keys.
 
 **Left.** The questions. A node that returns with an empty disk still pays for the whole check. The drill of 1,200 has not been run with this fix.
+The same outage with 150 processes, on four busy cores, resumed finality in 8.9 s and kept every promise.
 
 **Tried.** With [B54](B54-late-with-nobody-byzantine.md)'s trial rules, the 600 took 17.3 s.
 

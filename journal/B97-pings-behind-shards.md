@@ -8,6 +8,9 @@ A count of steps showed core threads that got a hundredth of a processor. For up
 **Fix.** It has turns like the lanes after it. [B96](B96-repeats-for-a-busy-leader.md) and the second fix of [B59](B59-blocks-too-large-for-their-leader.md) come from the same search.
 Two shortened runs then had 6.9 and 7.9 s at most with nothing final. Other work on the machine varied too much to call that a gain, and the pings to coming leaders were no quicker.
 
+The drill `overload` was run with seed 21 on four cores that other work also used. Before these three changes it paid 112,499 of 345,000 and missed 7 slots. With them, two runs paid 246,703 and 202,855, and missed 4 each.
+All three kept promise 5, and broke `inclusion` and `not_lost`.
+
 **Test.** `signed_messages_get_a_tenth_of_the_time_beside_shards_and_no_more`, in `replica/src/inbox/tests.rs`.
 
 **Cost.** Forged certificates can take a tenth of the time while shards wait, where they took none.
