@@ -51,6 +51,7 @@ A slow clock or a lowered `validSlots` did the same with `recover`. So the desig
 **Measured,** on four real validators and twenty wallets, with `recover` after only one restore in five: 603 kills and 513 restores, in nine minutes on three cores. Of 2,261 orders, 398 were refunded and 1,863 were not.
 The chain showed 1,863 transfers, one for each of those. For this run the test's operator read a node's blocks without verifying them, and the wallets shared one count of restores.
 With verification it fell minutes behind on those cores, and that run was stopped after 175 restores, with no fault seen and no final audit.
+The first fix also passed 158 restores of this kind, so the drill shows that the new rules break nothing. It is the tests above that show what they mend.
 
 **Cost.** A start within eight slots of the wallet's last payment waits out the rest, up to 32 s. So does each run of `withdraw.js` that follows another. A burst after a start or a pause takes one more round,
 since its first transfer goes alone. Under congestion transfers are signed again every eight slots, and not every 30. Each write of the journal reads the entry before it. `cancel` now waits for 32 s, and not two minutes.
