@@ -17,5 +17,5 @@ The other denials were read for the same fault. `expired` and failure proofs res
 and 4.2 MB of writes, for 3.0. The store ended at 444 MB with its journal, for 357. That includes B7's sync. Blocks that an earlier release applied lack the new ones, so for a rival in those the answer is `history_unavailable`. A failure proof that names the rival is still given.
 
 **Attacked.** An independent attack found no way to a false `nonce_used`. The new index could be crowded, which is [B68](B68-a-crowded-key-in-the-index.md).
-fjall is now held to one exact version, since its files are read. The lists' format is lsm-tree's, which only `Cargo.lock` holds.
+fjall is now held to one exact version, since its files are read. So is lsm-tree, whose format the lists have.
 The store's version stays 3 because each release can run on the other's store, and a new number would make every archive fetch its history again.

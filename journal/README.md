@@ -180,3 +180,4 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B96](B96-repeats-for-a-busy-leader.md) | A leader that was slow to answer was sent each transfer up to five times | Fixed |
 | [B97](B97-pings-behind-shards.md) | On a starved core, shards kept pings, votes and certificates waiting for seconds | Fixed |
 | [B106](B106-a-follower-that-sleeps.md) | A follower whose clock was set back stood still for as long | Fixed |
+| [B100](B100-rot-that-only-a-compaction-reads.md) | Rot that only a compaction read ended the node at every start, and was not called damage | Fixed |

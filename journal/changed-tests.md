@@ -941,6 +941,11 @@ and has not seen the chain move for long enough to know.
 
 It now is. `Heard::bears_out` grants it only to a node that has not answered since its start, and checks its reason: a justified block above its last final one, a peer whose first status already named that block, or that block being older than the start.
 
+Another reader finds that change **at least as strict as the test before it.** Each clause only narrows who gets the extra block. `last_final < length` has gone, but a level node can hold a higher justified block only if there is one.
+Against the test of 1f00fe2 it still excuses one thing, by design: a node that has never answered since its start. For `Undecided` it does not check that the block was justified before the node had heard from a quorum.
+Demanding that a peer's first status name it passed 300 seeds of both tests. It was not kept: a correct validator can hear of a higher block while it waits for that quorum.
+Neither form catches, in the usual 50 seeds, a validator whose bar follows each new justified block.
+
 ## Tests that founded one chain twice
 
 | Test | Change | Why |

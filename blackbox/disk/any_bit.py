@@ -4,6 +4,7 @@ The store has snapshots, a sealed journal and pruning. In every other flip it ha
 what is wrong, or else have its height, its evidence, and a receipt from each block that it is asked about.
 """
 
+import os
 import random
 import shutil
 import signal
@@ -61,6 +62,9 @@ with Chain(validators=1, slot_ms=400) as chain:
     node = chain.follower("follower", source).configure("keep_bodies = 100").start()
     chain.load(6000, 600, source)
     wait(lambda: len(node.journals()) > 1 and node.status()["history_start"] > 1, 500, "no journal is sealed")
+    # The engine removes it within moments. With it, the store is as after a kill just before that.
+    sealed = node.journals()[0]
+    os.link(sealed, chain.root / "sealed")
     chain.stop_load()
     ours = chain.save_feed(source, "ours")
     source.stop()
@@ -68,6 +72,8 @@ with Chain(validators=1, slot_ms=400) as chain:
     height, first = node.height(), node.status()["history_start"]
     summaries = [node.call(f"/v1/blocks/{at}/summary")[1] for at in range(first, height + 1)]
     ids = [it["transfers"][0]["id"] for it in summaries if it["transfers"]]
+    if not sealed.exists():
+        os.link(chain.root / "sealed", sealed)
     # It is idle. A start would flush the sealed journal.
     copy(node.home / "data", chain.root / "running")
     chain.halt(node, ours, theirs)
@@ -76,6 +82,7 @@ with Chain(validators=1, slot_ms=400) as chain:
     copy(node.home / "data", chain.root / "halted")
     files = sum(file.is_file() for file in (chain.root / "halted").rglob("*"))
     print(f"height {height}, bodies from {first}, {files} files, {len(node.journals())} journals", flush=True)
+    assert all((chain.root / it / "store/fjall" / sealed.name).exists() for it in ("running", "halted"))
 
     nodes = [chain.follower(f"copy-{number}", source).configure("keep_bodies = 100") for number in range(WORKERS)]
     outcomes = sum(ThreadPoolExecutor(WORKERS).map(work, nodes), Counter())

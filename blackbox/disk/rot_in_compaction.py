@@ -8,15 +8,14 @@ import signal
 
 from rig import Chain, flip, verdict, wait
 
-with Chain(validators=1, slot_ms=400) as chain:
-    source = chain.validators[0].configure("archive = true")
+with Chain(validators=1, slot_ms=50) as chain:
     chain.start()
-    node = chain.follower("follower", source).start()
-    chain.load(3000, 600, source)
-    wait(lambda: len([*node.fjall.glob("keyspaces/4/tables/*")]) >= 3, 200, "the index is not flushed")
+    node = chain.follower("follower", *chain.validators).start()
+    tables = node.fjall / "keyspaces/1/tables"
+    wait(lambda: (tables / "2").exists(), 200, "the records are not flushed")
     node.stop(signal.SIGTERM)
-    table = node.fjall / "keyspaces/4/tables/1"
-    flip(table, table.stat().st_size // 2, 1)
+    # The old certificates come first in it.
+    flip(tables / "1", 10_000, 1)
     failures = []
     for _ in range(3):
         node.start()
