@@ -3,10 +3,15 @@
 **How it shows.** Needed validators are 20 minutes behind, on links of 1.9 s that lose 5%. At 1f00fe2 finality resumed after 36 to 40 s, on three seeds of `scenarios/outages/far-behind-lossy`.
 In `cargo xtask siege far-and-lossy` a node dropped a state of which it lacked 77 pages of 25,000, and later a whole one. It was level after 92 s.
 
-**Cause.** `Download::is_stalled` wants each sixteenth of the pages within two slots. Under loss, each try brings a share of what is lacking, so the last sixteenth takes the most tries. A stalled download gives way to any other snapshot.
-And `snapshot_wanted` drops even a whole one once bodies have brought the root within 512 blocks.
+**Cause.** `Download::is_stalled` wanted each sixteenth of the pages within two slots. Under loss, each try brings a share of what is lacking, so the last sixteenth takes the most tries. A stalled download gave way to any other snapshot.
+And `snapshot_wanted` dropped even a whole one once bodies had brought the root within 512 blocks.
 
-**Tried, at 1f00fe2.** Counting each halving of what is lacking as progress. The siege took 33 s, and the scenario 24 to 28 s, which is still late by [B58](B58-twenty-minutes-behind.md).
-Colluders who trickle pages could then hold a node for 27 stages of 8 s, for 16. It is not in. Keeping a begun snapshot while it is above the root was not tried.
+**Fix.** Stalling no longer ends a download. The node takes the next best way beside it, and goes on asking for an eighth of its pages at a time. It keeps the downloads of the last state and of the newest saved one,
+the one that it aims at, and the one other that has got furthest, if that is half done. One that was begun to save work is kept until the root passes it. One that stood in for denied bodies still ends when they turn up, so an archive loses none by this.
+Each halving of what is lacking counts as progress, and the last pages are asked of up to four peers at once.
 
-**Test.** `known_b57_a_snapshot_that_is_nearly_whole_and_still_coming_is_thrown_away`, in `replica/tests/sync/slow.rs`. Its follower begins again when it has 1,008 pages of 1,024.
+**Cost.** Up to four states' pages in memory, for one. Colluders who alone have a saved snapshot, and trickle its pages, can hold a node for about 27 stages of 8 s, for 16. They cannot once the chain has stopped for five slots: a validator then turns to the last state.
+
+**Measured.** With this alone, `far-behind-lossy` took 26.0 s on seed 3. That is still late, by [B58](B58-twenty-minutes-behind.md), which has its present figures. The siege was not run again.
+
+**Tests.** `a_snapshot_that_is_nearly_whole_and_still_coming_is_finished` and `a_snapshot_that_has_stalled_is_kept_while_other_ways_are_tried`, in `replica/tests/sync/slow.rs`.

@@ -1036,3 +1036,10 @@ A validator now believes little of a `clock_skew` ahead, so older tests would no
 ## Pruned bodies in an older store (B16)
 
 `known_b16` is now `so_does_a_store_from_an_earlier_release`. It has the same workload and the bound of a new store, and also reopens the store and counts what is kept.
+## Catching up by work (B52, B57)
+
+| Test | Change | Why |
+|---|---|---|
+| `known_b52_a_needed_validator_executes_every_block_that_it_missed` | Is now `a_needed_validator_does_not_execute_every_block_that_it_missed`, and must keep every promise. It misses the same 15,000 transfers in 100 s, for 300 s | Its slow processors stood in for a heavy load, but they also made 300 certificates take 17 s, which is B58 and has its own test. As it was, it now takes 21 to 23 s, for 67 s. As it is, the old code takes 40 to 44 s |
+| `known_b57_a_snapshot_that_is_nearly_whole_and_still_coming_is_thrown_away` | Is now `a_snapshot_that_is_nearly_whole_and_still_coming_is_finished` | The bug is mended |
+| `scenarios/outages/far-behind-needed` and `-lossy` | None, but nobody in them takes a snapshot any more | So `far-behind-busy` is new, in which they must |

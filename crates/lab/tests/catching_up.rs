@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use rayon::prelude::*;
+use serde_json::json;
 use tessel_lab::explore::{self, Findings};
 use tessel_lab::record::{Entry, Fact};
 use tessel_lab::report::Report;
@@ -38,6 +39,43 @@ fn a_third_that_is_300_blocks_behind_on_slow_links_finalizes_within_five_slots()
             assert!(matches!(report.recoveries_ms[..], [ms] if ms <= 20_000), "{:?}", report.recoveries_ms);
         },
     );
+}
+
+/// B52. Slow processors stand in for a heavy load. It returns to a chain that waits for it, or is needed soon after.
+#[test]
+fn a_needed_validator_does_not_execute_every_block_that_it_missed() {
+    [(105, 1), (105, 2), (119, 3), (119, 4)].into_par_iter().for_each(|(needed_at_s, seed)| {
+        let scenario = json!({"validators": 4, "duration_s": 120, "drain_s": 80, "network": "lan", "slowdown": 80,
+            "limits": {"prefetch_bytes": 500_000}, "expect": {"snapshot_taken": [3]},
+            "load": {"per_second": 150, "wallets": 1000, "traffic": "scattered"},
+            "phases": [{"name": "quiet", "at_s": 100, "per_second": 1}],
+            "faults": [{"at_s": 1, "do": "kill", "validators": [3]},
+                {"at_s": needed_at_s, "do": "kill", "validators": [0]}, {"at_s": 115, "do": "restart", "validators": [3]}]});
+        let (report, _) = simulate(&serde_json::from_value(scenario).unwrap(), seed, &[]);
+        println!("seed {seed}: finality resumed after {:?} ms", report.recoveries_ms);
+    });
+}
+
+/// B58. The bodies are 200 kB and the state is 12 MB.
+#[test]
+fn a_validator_that_missed_twenty_quiet_minutes_gets_the_bodies_with_their_headers() {
+    let scenario = json!({"validators": 4, "duration_s": 1260, "drain_s": 40, "network": "world",
+        "load": {"per_second": 2, "wallets": 140_000, "traffic": "scattered"},
+        "faults": [{"at_s": 20, "do": "partition", "sides": [["0-2"], [3]]}, {"at_s": 1220, "do": "kill", "validators": [0]},
+            {"at_s": 1240, "do": "delay", "one_way_ms": 1900, "exact": true}, {"at_s": 1240, "do": "heal"}]});
+    let scenario: Scenario = serde_json::from_value(scenario).unwrap();
+    let funds = Funds::new(scenario.funded_wallets()).unwrap();
+    (1..=2).into_par_iter().for_each(|seed| {
+        let run = sim::run(&scenario, seed, &funds, None).unwrap();
+        assert_eq!(run.check().violations, [], "seed {seed}");
+        assert!(!run.tally.branches.contains_key("takes up a snapshot"), "seed {seed}");
+        let is_it = |entry: &&Entry| {
+            entry.validator.0 == 3 && matches!(&entry.fact, Fact::Finalized(it) if it.height == Height(1_100))
+        };
+        let ms = run.record.entries.iter().find(is_it).unwrap().at.since(run.record.start) - 1_240_000;
+        println!("seed {seed}: it had executed 1,100 blocks after {ms} ms");
+        assert!(ms < 3 * 3_800, "seed {seed}: that took three round trips");
+    });
 }
 
 /// The first returns by blocks, and the second by a snapshot of seven chunks and the blocks after it.

@@ -35,17 +35,16 @@ fn assert_only_late(violations: &[Violation], seed: u64) {
     assert!(violations.iter().all(is_lateness), "seed {seed}: {violations:?}");
 }
 
-/// Also says whether a snapshot was taken up.
-fn simulate(scenario: &Scenario, seed: u64) -> (Report, bool) {
+fn simulate(scenario: &Scenario, seed: u64) -> Report {
     let funds = Funds::new(scenario.funded_wallets()).unwrap();
     let run = sim::run(scenario, seed, &funds, None).unwrap();
     let report = Report::new(&run.scenario, &run.chain, &run.record, &run.check());
     assert_only_late(&report.violations, seed);
-    (report, run.tally.branches.contains_key("takes up a snapshot"))
+    report
 }
 
 fn last_recovery_ms(scenario: &Scenario, seed: u64) -> u64 {
-    *simulate(scenario, seed).0.recoveries_ms.last().expect("the quorum was lost and came back")
+    *simulate(scenario, seed).recoveries_ms.last().expect("the quorum was lost and came back")
 }
 
 /// Runs of the recovery table. Returns how many were late.
@@ -66,25 +65,6 @@ fn count_late(validators: usize, runs: &[(Before, Faulty, Links, u64)]) -> usize
         trial.recovery_ms > FIVE_SLOTS_MS
     };
     runs.par_iter().filter(is_late).count()
-}
-
-/// Slow processors stand in for a heavy load. The same node is much sooner if it is made to take a snapshot.
-#[test]
-fn known_b52_a_needed_validator_executes_every_block_that_it_missed() {
-    let recover = |snapshot_gap_blocks: u32| {
-        let scenario = json!({"validators": 4, "duration_s": 320, "drain_s": 80, "network": "lan", "slowdown": 80,
-            "limits": {"snapshot_gap_blocks": snapshot_gap_blocks, "prefetch_bytes": 500_000},
-            "load": {"per_second": 50, "wallets": 1000, "traffic": "scattered"},
-            "phases": [{"name": "quiet", "at_s": 300, "per_second": 1}],
-            "faults": [{"at_s": 1, "do": "kill", "validators": [3]}, {"at_s": 305, "do": "kill", "validators": [0]},
-                {"at_s": 315, "do": "restart", "validators": [3]}]});
-        let (report, took_snapshot) = simulate(&parse(scenario), 1);
-        (report.recoveries_ms[0], took_snapshot)
-    };
-    let (by_blocks, by_snapshot) = rayon::join(|| recover(512), || recover(64));
-    println!("by blocks {} ms, and by a snapshot {} ms", by_blocks.0, by_snapshot.0);
-    assert!(!by_blocks.1 && by_blocks.0 > FIVE_SLOTS_MS, "B52 {MENDED}");
-    assert!(by_snapshot.1 && by_snapshot.0 < by_blocks.0, "it is late for another reason");
 }
 
 /// About one run in a hundred of these rows is late, so either outcome passes. These seeds once were, by four causes.
@@ -148,7 +128,7 @@ fn known_b56_a_block_takes_over_three_slots_on_the_slowest_links() {
     let load = Some(Load { per_second: 10.0, wallets: 100, traffic: Traffic::Home });
     let scenario = Scenario { duration_s: 80.0, load, ..read("rounds/links-1900") };
     let longest_ms: Vec<_> =
-        (1..=2).into_par_iter().map(|seed| simulate(&scenario, seed).0.whole.block_finality_ms.max).collect();
+        (1..=2).into_par_iter().map(|seed| simulate(&scenario, seed).whole.block_finality_ms.max).collect();
     println!("the slowest blocks took {longest_ms:?} ms");
     assert!(longest_ms.iter().any(|&ms| ms > 12_000), "B56 {MENDED}");
 }

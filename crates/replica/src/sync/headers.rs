@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tessel_protocol::{Beat, Certificate, Round, ValidatorId, Vote};
+use tessel_protocol::{Beat, Certificate, Header, Round, ValidatorId, Vote};
 
 use super::CatchUp;
 use super::asking::{FEW_WANTS, Want};
@@ -41,7 +41,7 @@ pub(super) struct Headers {
 
 impl Headers {
     /// For each certified block that is missing, the rounds between it and the one below it that is here.
-    pub fn wants(&self, cx: &Context, blocks: &Blocks) -> Vec<Want> {
+    pub fn wants(&self, cx: &Context, blocks: &Blocks, with_bodies: bool) -> Vec<Want> {
         let (anchored, best) = (blocks.anchor().checkpoint.round, blocks.certificates().best());
         let highest = best.justified.iter().chain(&best.finalized).map(|best| best.vote.target());
         let parents = blocks
@@ -59,7 +59,7 @@ impl Headers {
             below.map_or(anchored, |block| block.header.round.max(anchored)).0 + 1
                 ..=round.min(reach(cx, blocks)).0
         };
-        self.want(missing.iter().flat_map(between).collect(), is_near(cx, blocks))
+        self.want(missing.iter().flat_map(between).collect(), with_bodies || is_near(cx, blocks))
     }
 
     /// One window of the hole in each beat, which leaves the processors to the present.
@@ -89,6 +89,13 @@ impl Headers {
         let stripes = rounds.chunk_by(|&one, &next| stripe(one) == stripe(next));
         let copies = if stripes.clone().count() > FEW_WANTS { 1 } else { COPIES };
         stripes.map(|rounds| Want::all(source, stripe(rounds[0]), rounds.to_vec(), copies)).collect()
+    }
+
+    /// Takes the finalize certificates off those of the waiting blocks that turn out not to need them.
+    pub fn skip_finalized(&mut self, is_skipped: impl Fn(&Header) -> bool) {
+        for (_, block) in self.waiting.values_mut().filter(|(_, block)| is_skipped(&block.header)) {
+            block.finalized = None;
+        }
     }
 
     fn is_unchecked(&self, round: Round) -> bool {

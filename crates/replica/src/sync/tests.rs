@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 
 use tessel_network::shards::{Body, Coded};
-use tessel_protocol::{Header, Height, MAX_BODY_BYTES, Round, ValidatorId, fixture};
+use tessel_protocol::{Header, Height, MAX_BODY_BYTES, Round, StateSummary, ValidatorId, fixture};
 
 use super::{CatchUp, Freshness, Policy, Serving};
 use crate::interface::{Doubt, Phase, Recipients};
@@ -102,6 +102,26 @@ impl Behind {
             }
         }
         jobs
+    }
+
+    /// Lets time pass, and returns the height of the snapshot that it then aims at.
+    fn aim(&mut self, after_ms: u64) -> Option<u32> {
+        let Bench { cx, blocks, .. } = &mut self.bench;
+        cx.now = cx.now + after_ms;
+        let height = self.catch_up.snapshot_wanted(cx, blocks);
+        self.catch_up.fetch(cx, blocks, height).unwrap();
+        height.map(|height| height.0)
+    }
+
+    /// The chain finalizes a block of this slot, with a body like its parent's and so many accounts.
+    fn hear_of(&mut self, slot: u32, accounts: u32) {
+        let parent = self.headers.last().unwrap();
+        let next = fixture::header(&self.bench.cx.chain, Some(parent), slot);
+        let next = Header { body: parent.body, state: StateSummary { accounts, ..parent.state }, ..next };
+        self.bench.offer(&next, &[]);
+        self.bench.certify(next.link());
+        self.bench.finalize(&next);
+        self.headers.push(next);
     }
 
     fn has_first_body(&self) -> bool {
@@ -218,12 +238,9 @@ fn a_slow_answer_is_still_taken_after_many_pieces_have_been_asked_for_again() {
 #[test]
 fn the_last_final_state_is_wanted_only_while_the_chain_stands_still_and_peers_give_it() {
     let wanted = |node: &mut Behind, after_ms| {
-        let Bench { cx, blocks, .. } = &mut node.bench;
-        (cx.now, cx.limits.snapshot_interval_blocks, cx.limits.snapshot_gap_blocks) =
-            (cx.now + after_ms, 4, 4);
-        let height = node.catch_up.snapshot_wanted(cx, blocks);
-        node.catch_up.fetch(cx, blocks, height).unwrap();
-        height.map(|height| height.0)
+        let limits = &mut node.bench.cx.limits;
+        (limits.snapshot_interval_blocks, limits.snapshot_gap_blocks) = (4, 4);
+        node.aim(after_ms)
     };
     let mut unanswered = Behind::among_many();
     assert_eq!([0, 8_000, 1, 1].map(|ms| wanted(&mut unanswered, ms)), [10, 10, 10, 8].map(Some));
@@ -235,6 +252,59 @@ fn the_last_final_state_is_wanted_only_while_the_chain_stands_still_and_peers_gi
     overtaken.bench.certify(next.link());
     overtaken.bench.finalize(&next);
     assert_eq!(wanted(&mut overtaken, 4_000), Some(8));
+}
+
+/// B52. It is ten blocks behind, which by their count is near.
+#[test]
+fn a_chain_that_stands_still_makes_a_validator_take_the_last_state_if_the_bodies_are_more_work() {
+    let aim = |policy, prefetch_bytes, accounts| {
+        let mut node = Behind::new(10, policy);
+        node.bench.cx.limits.prefetch_bytes = prefetch_bytes;
+        node.hear_of(11, accounts);
+        node.aim(8_000)
+    };
+    assert_eq!(aim(Policy::validator(false), 100, 1), Some(11));
+    assert_eq!(aim(Policy::validator(false), 1_000, 1), None, "one round trip brings the bodies");
+    assert_eq!(aim(Policy::validator(false), 100, 100_000), None, "the state is more work");
+    assert_eq!(aim(Policy::validator(true), 100, 1), None, "an archive keeps every body");
+    assert_eq!(aim(Policy::follower(false), 100, 1), None, "nobody waits for a follower");
+}
+
+/// B52. It may come to be needed at any time while it catches up.
+#[test]
+fn a_validator_makes_no_hole_while_the_chain_moves_and_takes_the_last_state_a_slot_after_it_stops() {
+    let mut node = Behind::among_many();
+    for slot in 11..20 {
+        node.bench.at(slot, 0);
+        node.hear_of(slot, 1);
+        assert_eq!([0, 3_999].map(|ms| node.aim(ms)), [None; 2]);
+    }
+    assert_eq!(node.aim(1), Some(19));
+}
+
+/// The first peers to answer show an old block as the last, and they alone have its state.
+#[test]
+fn liars_keep_a_validator_from_the_last_state_for_a_slot_at_most() {
+    let mut node = Behind::among_many();
+    node.bench.at(100, 0);
+    assert_eq!([0, 2_000].map(|ms| node.aim(ms)), [Some(10); 2]);
+    node.hear_of(11, 1);
+    assert_eq!([0, 4_000].map(|ms| node.aim(ms)), [Some(10), Some(11)]);
+}
+
+#[test]
+fn bodies_are_fetched_beside_a_last_state_that_does_not_come_which_is_still_asked_for() {
+    let mut node = Behind::among_many();
+    let mut asks_for_pages_and_shards = |after_ms| {
+        (0..20).for_each(|step| _ = node.aim(if step == 0 { after_ms } else { 10 }));
+        let asked = node.bench.effects().asked();
+        let has = |is_it: fn(&Source) -> bool| {
+            asked.iter().any(|(_, it)| matches!(it, Request::Pieces { source, .. } if is_it(source)))
+        };
+        [has(|it| matches!(it, Source::Pages { .. })), has(|it| matches!(it, Source::Shards { .. }))]
+    };
+    assert_eq!(asks_for_pages_and_shards(4_000), [true, false]);
+    assert_eq!(asks_for_pages_and_shards(8_000), [true, true]);
 }
 
 #[test]

@@ -1,8 +1,6 @@
-//! Ways in which catching up still takes longer than it should.
+//! Ways in which catching up has taken longer than it should.
 
 use std::collections::BTreeSet;
-
-use tessel_ledger::Page;
 
 use crate::*;
 
@@ -58,36 +56,73 @@ fn known_b37_a_start_executes_every_block_of_a_stretch_without_finality_again() 
     );
 }
 
-/// As under loss, each try brings a share of the pages that are lacking: here half of them, every three seconds.
-#[test]
-fn known_b57_a_snapshot_that_is_nearly_whole_and_still_coming_is_thrown_away() {
-    const BEGUN: Height = Height(40);
-    let history =
-        History::with_idle_accounts(16_383, Limits { segment_headers: 64, ..small() }, 48, |_| true);
-    let pages = Page::count(&history.genesis.summary());
-    let upstream = History { blocks: Vec::new(), ..history.clone() }.store();
-    let mut node = Follower::starting_at(history.chain.start_of(Slot(49)), &history, 1, PRUNING);
-    let (mut given, mut given_at_restart) = (BTreeSet::new(), None);
-    for halvings in 1..=pages.ilog2() + 1 {
-        // Peers save their next snapshot, and keep the one that was begun.
-        history.publish(&upstream, Slot(if halvings < 5 { 44 } else { 48 }));
-        node.run(3_000, |_, request| match request {
-            Request::Pieces { source: source @ Source::Pages { height: BEGUN }, indices } => {
-                let indices = Vec::from_iter(indices.iter().copied().filter(|&it| it >= pages >> halvings));
-                given.extend(indices.iter().copied());
-                history.answer(&upstream, &Request::Pieces { source: *source, indices })
-            }
-            Request::Pieces { source: Source::Pages { height }, .. } if *height > BEGUN => {
-                given_at_restart.get_or_insert(given.len() as u32);
-                None
-            }
-            _ if is_for_pages(request) => None,
-            _ => denial(request, history.answer(&upstream, request)),
-        });
+/// A follower that is far behind, and a state of 1,024 pages. Peers have its snapshot of `BEGUN`, and give no other.
+struct Trickle {
+    history: History,
+    upstream: Store,
+}
+
+const BEGUN: Height = Height(40);
+const PAGES: u32 = 1_024;
+
+impl Trickle {
+    fn new() -> Self {
+        let limits = Limits { segment_headers: 64, ..small() };
+        let history = History::with_idle_accounts(16 * PAGES - 1, limits, 48, |_| true);
+        let upstream = History { blocks: Vec::new(), ..history.clone() }.store();
+        history.publish(&upstream, Slot(44));
+        Self { history, upstream }
     }
-    let given = given_at_restart
-        .filter(|&given| given < pages)
-        .expect("B57 is mended: make this an ordinary test, and take it out of the README's known issues");
-    println!("it began another snapshot when it had {given} pages of {pages}");
-    assert!(100 * given > 95 * pages, "it gave up for another reason, with {given} pages of {pages}");
+
+    fn follower(&self) -> Follower<'_> {
+        Follower::starting_at(self.history.chain.start_of(Slot(49)), &self.history, 1, PRUNING)
+    }
+
+    /// Gives the pages from `first_page` on, and the bodies up to `last_body`. Notes which pages it gave.
+    fn run(&self, node: &mut Follower, ms: u64, first_page: u32, last_body: u32) -> BTreeSet<u32> {
+        let mut given = BTreeSet::new();
+        node.run(ms, |_, request| {
+            let Request::Pieces { source, indices } = request else {
+                return denial(request, self.history.answer(&self.upstream, request));
+            };
+            let is_given = |index: &u32| match *source {
+                Source::Pages { height } => height == BEGUN && *index >= first_page,
+                Source::Bodies => *index <= last_body,
+                _ => true,
+            };
+            let indices = Vec::from_iter(indices.iter().copied().filter(is_given));
+            given.extend(indices.iter().copied().filter(|_| is_for_pages(request)));
+            let answer = self.history.answer(&self.upstream, &Request::Pieces { source: *source, indices });
+            if *source == Source::Bodies { answer } else { denial(request, answer) }
+        });
+        given
+    }
+}
+
+/// B57. As under loss, each try brings a share of the pages that are lacking: here half of them, every three seconds.
+#[test]
+fn a_snapshot_that_is_nearly_whole_and_still_coming_is_finished() {
+    let peers = Trickle::new();
+    let mut node = peers.follower();
+    for halvings in 1..=PAGES.ilog2() + 1 {
+        // Peers save their next snapshot, and keep the one that was begun.
+        peers.history.publish(&peers.upstream, Slot(if halvings < 5 { 44 } else { 48 }));
+        peers.run(&mut node, 3_000, PAGES >> halvings, 0);
+    }
+    assert_eq!(node.height(), BEGUN.0);
+}
+
+/// B57. Its last pages do not come for a minute. Meanwhile peers save another, or bodies bring the node near.
+#[test]
+fn a_snapshot_that_has_stalled_is_kept_while_other_ways_are_tried() {
+    for (last_slot, last_body) in [(48, 0), (44, 32)] {
+        let peers = Trickle::new();
+        let mut node = peers.follower();
+        peers.run(&mut node, 3_000, 10, 0);
+        peers.history.publish(&peers.upstream, Slot(last_slot));
+        peers.run(&mut node, MINUTE_MS, PAGES, last_body);
+        assert_eq!(node.height(), last_body);
+        assert_eq!(peers.run(&mut node, 3_000, 0, last_body), (0..10).collect());
+        assert_eq!(node.height(), BEGUN.0);
+    }
 }

@@ -1,0 +1,70 @@
+//! Which is less work for a validator: the bodies up to a block, or the state after it.
+//!
+//! Work is counted in bytes of pages. Certified headers give every figure, so no peer has a say in them.
+
+use tessel_ledger::Page;
+use tessel_protocol::{Header, StateSummary};
+
+use crate::chain::Blocks;
+use crate::context::Context;
+use crate::message::Piece;
+
+/// A byte of a body takes about as long as this many of a page, since its signatures must be verified.
+const BODY_BYTE_WEIGHT: u64 = 4;
+/// Blocks are executed and synced one after another, so even an empty one takes about as long as this.
+const BLOCK_WEIGHT: u64 = 8_000;
+/// A smaller state comes in half a second at the usual pace, which many blocks cannot beat however small they are.
+const LARGE_STATE_BYTES: u64 = 12_000_000;
+
+/// Bodies that one round trip brings are never worth a hole.
+pub(super) fn state_is_lighter(cx: &Context, blocks: &Blocks, last: &Header) -> bool {
+    let left = Left::up_to(blocks, last);
+    left.body_bytes > cx.limits.prefetch_bytes && left.weight() > page_bytes(&last.state)
+}
+
+/// On a quiet chain with many accounts, that holds even for a node that has missed many blocks.
+pub(super) fn bodies_are_lighter(cx: &Context, blocks: &Blocks, last: &Header) -> bool {
+    page_bytes(&last.state) > LARGE_STATE_BYTES
+        && last.height <= blocks.root().height() + cx.limits.segment_headers as u32
+        && Left::up_to(blocks, last).weight() <= page_bytes(&last.state)
+}
+
+/// Whether a validator asks for small bodies with their headers from afar, before those can tell it which way is lighter.
+/// That adds little to so large a state, and may save all of it.
+pub(super) fn bodies_may_be_lighter(cx: &Context, blocks: &Blocks) -> bool {
+    let root = blocks.root();
+    let state = root.header.as_ref().map_or(&cx.chain.genesis().state, |header| &header.state);
+    page_bytes(state) > LARGE_STATE_BYTES
+        && blocks.frontier() <= root.checkpoint.round + cx.limits.segment_headers as u32
+}
+
+fn page_bytes(state: &StateSummary) -> u64 {
+    u64::from(Page::count(state)) * Piece::BYTES
+}
+
+/// The blocks that have yet to be executed.
+struct Left {
+    blocks: u64,
+    body_bytes: u64,
+}
+
+impl Left {
+    /// Headers that are on their way, or were left to the store, are taken to be like the others.
+    fn up_to(blocks: &Blocks, last: &Header) -> Self {
+        let before = blocks.iter().take_while(|it| it.header.round <= last.round);
+        let (mut executed, mut known, mut known_bytes) = (0, 0, 0);
+        for block in before.filter(|it| blocks.is_certified(it)) {
+            if block.is_valid() {
+                executed += 1;
+            } else {
+                (known, known_bytes) = (known + 1, known_bytes + u64::from(block.header.body.bytes));
+            }
+        }
+        let left = u64::from(last.height.0.saturating_sub(blocks.root().height().0 + executed));
+        Self { blocks: left, body_bytes: known_bytes * left / known.max(1) }
+    }
+
+    fn weight(&self) -> u64 {
+        self.blocks * BLOCK_WEIGHT + self.body_bytes * BODY_BYTE_WEIGHT
+    }
+}
