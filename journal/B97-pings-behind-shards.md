@@ -6,7 +6,7 @@
 A count of steps showed core threads that got a hundredth of a processor. For up to two seconds they read shards, and transfers in their turns, and not one signed message. That lane was the only one in credit that could be passed and had no turns.
 
 **Fix.** It has turns like the lanes after it. [B96](B96-repeats-for-a-busy-leader.md) and the second fix of [B59](B59-blocks-too-large-for-their-leader.md) come from the same search.
-Two shortened runs then had 6.9 and 7.9 s at most with nothing final. Other work on the machine varied too much to call that a gain, and the pings to coming leaders were no quicker.
+Two shortened runs then had 6.9 and 7.9 s at most with nothing final, and the whole story 7.1 s, with seed 4 on full cores. Other work on the machine varied too much to call that a gain, and the pings to coming leaders were no quicker.
 
 The drill `overload` was run with seed 21 on four cores that other work also used. Before these three changes it paid 112,499 of 345,000 and missed 7 slots. With them, two runs paid 246,703 and 202,855, and missed 4 each.
 All three kept promise 5, and broke `inclusion` and `not_lost`.
