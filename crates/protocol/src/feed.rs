@@ -131,10 +131,26 @@ impl CheckedHeaders {
     /// Checks up to `most` more of a proof's descendants, and says whether any are left. It goes backwards from the
     /// certificate, so the first header that is made up ends the work.
     pub fn advance(&mut self, chain: &Chain, proof: &FinalityProof, most: usize) -> Result<bool, ProofError> {
-        proof.check_certificate(chain)?;
-        let all = &proof.descendants;
+        if self.left(&proof.descendants) == 0 {
+            return Ok(false);
+        }
+        self.check_ending(chain, proof, most)
+    }
+
+    /// How many at the start of these are still to be checked.
+    fn left(&self, all: &Descendants) -> usize {
         let is_shared = self.ending.ending(all.len()) == all.ending(self.ending.len());
-        let left = if is_shared { all.len().saturating_sub(self.ending.len()) } else { all.len() };
+        if is_shared { all.len().saturating_sub(self.ending.len()) } else { all.len() }
+    }
+
+    fn check_ending(
+        &mut self,
+        chain: &Chain,
+        proof: &FinalityProof,
+        most: usize,
+    ) -> Result<bool, ProofError> {
+        proof.check_certificate(chain)?;
+        let (all, left) = (&proof.descendants, self.left(&proof.descendants));
         let next = left.saturating_sub(most);
         for at in (next..left).rev() {
             self.certify(chain, &all[at], all.get(at + 1))?;
@@ -144,7 +160,7 @@ impl CheckedHeaders {
     }
 
     fn check(&mut self, chain: &Chain, proof: &FinalityProof) -> Result<(), ProofError> {
-        self.advance(chain, proof, usize::MAX)?;
+        self.check_ending(chain, proof, usize::MAX)?;
         let hash = self.certify(chain, &proof.header, proof.descendants.first())?;
         self.certified.remove(&hash);
         Ok(())
