@@ -13,18 +13,23 @@ Scaled(ms)            == DivCeil(ms * SlotLength, 4000)
 
 LeastHop       == Scaled(150)
 SlowHop        == Scaled(500)
+FarHop         == Scaled(800)
 MostHop        == Scaled(2200)
 CallInterval   == Scaled(500)
 EarlyInterval  == Scaled(500)
 RepeatInterval == Scaled(500)
 ProbeInterval  == Scaled(1000)
 AskInterval    == Scaled(1000)
+GraceInterval  == Scaled(1000)
+LagsInAHop     == 4
 FreeStrikes    == 8
 MostStrikes    == 36
 OverdueStrikes == 6
 WaitHops       == 2
 FetchHops      == 2
 RoundHops      == 5
+HurriedHops    == 3
+StarterHops    == 2
 MostHops       == WaitHops + FetchHops + RoundHops
 
 (* The calendar: crates/protocol/src/calendar.rs.                           *)
@@ -48,11 +53,20 @@ HopOf(sent, now) == (Since(now, sent) * 11) \div 20
 MeasuredHop(s)   == IF s.open = <<>> THEN s.hop ELSE Max(s.hop, Min(HopOf(s.open[1].sent, s.now), MostHop))
 StruckHop(s)     == Min(Scaled(150 + 75 * Max(0, s.strikes - FreeStrikes)), MostHop)
 Hop(s)           == Max(MeasuredHop(s), StruckHop(s))
-StruckTime(s)    == MostHops * (StruckHop(s) - LeastHop)
+StruckTime(s)    == Min(MostHops * (StruckHop(s) - LeastHop), SlotLength)
+LinksAreSlow(s)  == Hop(s) > SlowHop
 
 (* The strikes after a skip. A round that was far overdue counts for more.  *)
-Struck(s) ==
-    Min(s.strikes + (IF s.now > s.entered + BeatLength + MostHops * Hop(s) + SlotLength THEN OverdueStrikes ELSE 1), MostStrikes)
+IsOverdue(s) == s.now > s.entered + BeatLength + MostHops * Hop(s) + SlotLength
+Struck(s)    == Min(s.strikes + (IF IsOverdue(s) THEN OverdueStrikes ELSE 1), MostStrikes)
+
+(* L13. Finality lags unless it has lately got further twice.               *)
+IsLagging(s) == s.now >= s.finalized_at[2] + 2 * BeatLength + GraceInterval
+IsHurried(s) == IsLagging(s) /\ s.is_far
+
+(* L12. A starter has asked, and may sit this round out.                    *)
+IsWanted(s)          == s.wanted # None /\ s.round <= s.wanted
+MayWaitForStarter(s) == IsWanted(s) /\ s.is_stalled
 
 IsWary(s)      == s.round < s.wary_until
 FollowsSkip(s) == s.promise + 1 < s.round
@@ -65,13 +79,19 @@ TimeToFetch(s, view) ==
 (* L3. What a leader waits for, and how much its block may hold.            *)
 FetchPatience(s, view) == TimeToFetch(s, view) + RoundHops * Hop(s)
 
-LeadersWait(s) == WaitHops * (IF IsWary(s) THEN Hop(s) ELSE StruckHop(s))
+(* A skipped round that has the votes of over a third may yet be justified. *)
+IsInDoubt(s) ==
+    \E round \in {s.shares[i].round : i \in DOMAIN s.shares} :
+        /\ s.justified < round /\ round < s.round
+        /\ Len(SelectSeq(s.shares, LAMBDA share : share.kind = "justify" /\ share.round = round)) > N - Quorum
+
+LeadersWait(s) == Max(WaitHops * (IF IsWary(s) THEN Hop(s) ELSE StruckHop(s)), IF IsInDoubt(s) THEN Hop(s) ELSE 0)
 
 NextBeat(s, view) ==
     LET byClock == When(s, TimeOf(view.head.beat + 1))
     IN  IF view.head.checkpoint = Genesis THEN byClock ELSE Min(byClock, s.entered + BeatLength + EarlyInterval)
 
-MostBytes(s) == IF Hop(s) <= SlowHop THEN UsualBytes ELSE IF FollowsSkip(s) /\ ~IsWary(s) THEN InlineBytes ELSE SlotBytes - HeaderBytes
+MostBytes(s) == IF ~LinksAreSlow(s) THEN UsualBytes ELSE IF FollowsSkip(s) /\ ~IsWary(s) THEN InlineBytes ELSE SlotBytes - HeaderBytes
 
 RoomAt(s, parent, beat) == Min(Room(parent, beat), MostBytes(s))
 
@@ -89,8 +109,13 @@ ProposedBy(s, view) ==
     LET told == s.entered + (IF FollowsSkip(s) THEN WaitHops * Hop(s) ELSE 0)
     IN  Max(Max(told, Min(s.justified_at, told) + TimeToFetch(s, view)), NextBeat(s, view))
 
+HopsOfRound(s, view) ==
+    IF ~IsHurried(s) THEN RoundHops
+    ELSE IF MayWaitForStarter(s) /\ ~FollowsSkip(s) THEN StarterHops
+    ELSE HurriedHops + (IF view.proposed # None /\ view.proposed.bytes > InlineBytes THEN 1 ELSE 0)
+
 End(s, view) ==
-    ProposedBy(s, view) + RoundHops * Hop(s)
+    ProposedBy(s, view) + HopsOfRound(s, view) * Hop(s)
     + TimeToSend(IF view.proposed = None THEN 0 ELSE view.proposed.bytes)
     + (IF view.is_executing THEN SlotLength ELSE s.paused)
 

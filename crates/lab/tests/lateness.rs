@@ -142,15 +142,15 @@ fn known_b55_one_restart_on_slow_links_can_stop_finality_for_over_five_slots() {
     println!("B55 showed in {late} runs of 12, which took {took:?} ms");
 }
 
-/// A block takes six hops from its proposal, and this counts from its beat.
+/// In a hurry a block takes five hops from its proposal. This counts from its beat.
 #[test]
-fn known_b56_a_block_takes_over_three_slots_on_the_slowest_links() {
+fn a_block_is_final_within_three_slots_on_the_slowest_links() {
     let load = Some(Load { per_second: 10.0, wallets: 100, traffic: Traffic::Home });
     let scenario = Scenario { duration_s: 80.0, load, ..read("rounds/links-1900") };
     let longest_ms: Vec<_> =
         (1..=2).into_par_iter().map(|seed| simulate(&scenario, seed).0.whole.block_finality_ms.max).collect();
     println!("the slowest blocks took {longest_ms:?} ms");
-    assert!(longest_ms.iter().any(|&ms| ms > 12_000), "B56 {MENDED}");
+    assert!(longest_ms.iter().all(|&ms| ms <= 12_000));
 }
 
 /// `outages/far-behind-crowded` with four validators.

@@ -3,7 +3,7 @@
 //! An attestation's epochs are the source and target numbers of S5, a block's `slot` is its round,
 //! and `genesis_validators_root` is the chain's id. An export is the EIP's minimal form, which
 //! holds only the marks. An import takes either form, and keeps the highest of each number.
-//! One field is Tessel's own: `skipped_round`, the highest skip vote that the record has noted.
+//! Two fields are Tessel's own: `skipped_round` and `kept_round`, the highest skip vote and keep vote that the record has noted.
 
 use serde::{Deserialize, Serialize};
 use tessel_protocol::{Chain, Marks, Round, ValidatorId, decimal};
@@ -55,6 +55,8 @@ struct KeyHistory {
     signed_attestations: Vec<SignedAttestation>,
     #[serde(default, with = "decimal", skip_serializing_if = "is_zero")]
     skipped_round: u64,
+    #[serde(default, with = "decimal", skip_serializing_if = "is_zero")]
+    kept_round: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -122,7 +124,8 @@ impl KeyHistory {
         let highest = source.max(target);
         u32::try_from(highest / 2).map_err(|_| InterchangeError::OutOfRange(highest))?;
         let marks = Marks { source, target, proposal: round_of(round)? };
-        Ok(History { marks, skipped: round_of(self.skipped_round)?, ..History::default() })
+        let (skipped, kept) = (round_of(self.skipped_round)?, round_of(self.kept_round)?);
+        Ok(History { marks, skipped, kept, ..History::default() })
     }
 }
 
@@ -143,7 +146,7 @@ impl Signer {
 
     /// The marks, for another machine. Call [`Self::hand_over`] before they leave the process.
     pub fn export(&self) -> Result<Interchange, SignerError> {
-        let History { marks: Marks { source, target, proposal }, skipped, .. } = self.exported()?;
+        let History { marks: Marks { source, target, proposal }, skipped, kept, .. } = self.exported()?;
         let history = KeyHistory {
             pubkey: pubkey_of(self.chain(), self.id()),
             signed_blocks: vec![SignedBlock { slot: proposal.0.into() }],
@@ -153,6 +156,7 @@ impl Signer {
                 target_epoch: target.max(source),
             }],
             skipped_round: skipped.0.into(),
+            kept_round: kept.0.into(),
         };
         let metadata = Metadata {
             interchange_format_version: FORMAT_VERSION.into(),

@@ -32,6 +32,10 @@ impl Driver {
         self.certified(justify((round - 1).0, round.0, 0));
         self.hold(round);
         self.poll();
+        if self.chance(85) {
+            self.held();
+            self.poll();
+        }
         if self.chance(60) {
             self.certified(finalize(round.0, 0));
         }

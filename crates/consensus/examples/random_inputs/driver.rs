@@ -10,7 +10,7 @@ use tessel_protocol::{Chain, Marks, Round, Time, ValidatorId, Vote};
 type Move = fn(&mut Driver);
 
 /// Each with how often it is usually made. A temper makes some far more often, and some never.
-const MOVES: [(Move, u32); 21] = [
+const MOVES: [(Move, u32); 23] = [
     (Driver::wait, 24),
     (Driver::set_clock, 1),
     (Driver::restart, 1),
@@ -27,7 +27,9 @@ const MOVES: [(Move, u32); 21] = [
     (Driver::fetch, 8),
     (Driver::sync, 10),
     (Driver::votes, 5),
-    (Driver::stray_signal, 5),
+    (Driver::stray_signal, 6),
+    (Driver::held, 6),
+    (Driver::asked, 2),
     (Driver::pongs, 5),
     (Driver::answers, 8),
     (Driver::go_on, 3),
@@ -61,7 +63,10 @@ impl Driver {
         let head = Head { checkpoint: chain.origin(), beat: chain.beat_of(None), bytes: 0, is_kept: true };
         let view = View {
             marks: Some(Marks::default()),
+            mirrored: None,
+            voted: Vec::new(),
             skipped: Round(0),
+            kept: Round(0),
             synced_round: Round(1),
             head,
             justified: Vec::new(),
@@ -144,7 +149,12 @@ impl Driver {
 
     fn carry_out(&mut self, action: Action) {
         match action {
-            Action::Vote { vote, .. } => self.view.marks = self.view.marks.map(|marks| marks.after(&vote)),
+            Action::Vote { vote, .. } => {
+                self.view.marks = self.view.marks.map(|marks| marks.after(&vote));
+                self.view.voted.retain(|last| last.is_finalize() != vote.is_finalize());
+                self.view.voted.push(vote);
+            }
+            Action::Keep { round, .. } => self.view.kept = self.view.kept.max(round),
             Action::Rejoin(floor) => self.view.marks = Some(self.view.marks.unwrap_or_default().join(floor)),
             Action::Certify(certificate) if self.chance(80) => self.certified(certificate.vote),
             Action::CertifySkip(certificate) if self.chance(80) => self.skipped(certificate.round),
@@ -157,7 +167,8 @@ impl Driver {
     }
 
     pub fn certified(&mut self, vote: Vote) {
-        let Highest { justified, finalized, .. } = &mut self.highest;
+        let Highest { justified, finalized, source, .. } = &mut self.highest;
+        *source = vote.source().round.max(*source);
         let highest = if vote.is_finalize() { finalized } else { justified };
         *highest = vote.target().round.max(*highest);
         self.give(Input::Certified(vote));
@@ -197,6 +208,8 @@ impl Driver {
 
     fn restart(&mut self) {
         self.view.marks = self.pick(&[self.view.marks, self.view.marks, Some(Marks::default()), None]);
+        let sitting_out = Marks::floor(Round(0), self.rules.round() + self.pick(&[0, 1, 8]));
+        self.view.mirrored = self.pick(&[None, self.view.marks, self.view.marks, Some(sitting_out)]);
         self.begin();
     }
 
@@ -210,6 +223,7 @@ impl Driver {
     /// As an import of a history does.
     fn shift_marks(&mut self) {
         self.view.skipped = self.view.synced_round + self.pick(&[0, 0, 7, 8]);
+        self.view.kept = self.justified() + self.pick(&[0, 0, 1]);
         let round = self.rules.round();
         let mut number = |distances| self.near(round - 1, distances).number();
         let (source, target) = (number(&[1, 2]), number(&[1]) + 1);

@@ -3,7 +3,7 @@
 use rand::seq::SliceRandom;
 use tessel_consensus::{Input, Signal, Standing};
 use tessel_protocol::fixture::{finalize, justify};
-use tessel_protocol::{Round, Share, ValidatorId};
+use tessel_protocol::{KeepCertificate, Round, Share, Signature, Signers, ValidatorId};
 
 use crate::driver::Driver;
 
@@ -23,7 +23,12 @@ impl Driver {
     }
 
     fn some_round(&mut self) -> Round {
-        let around = self.pick(&[self.rules.round(), self.rules.round(), self.justified()]);
+        let around = self.pick(&[
+            self.rules.round(),
+            self.rules.round(),
+            self.justified(),
+            self.view.head.checkpoint.round,
+        ]);
         self.near(around, &[1, 1, 8, 9])
     }
 
@@ -34,6 +39,7 @@ impl Driver {
             0 => Signal::Skip { round, share, again },
             1 => Signal::Vote { vote: finalize(round.0, branch), share, again },
             2 => Signal::Vote { vote: justify((round - 1).0, round.0, branch), share, again },
+            3 => Signal::Keep { round, share, again },
             _ => Signal::Vote { vote: justify(round.0, round.0, branch), share, again },
         };
         self.signal(from, signal);
@@ -41,7 +47,7 @@ impl Driver {
 
     /// Votes for one thing, during which the chain may move on.
     pub fn votes(&mut self) {
-        let kind = self.pick(&[0, 0, 0, 1, 1, 2, 2, 3]);
+        let kind = self.pick(&[0, 0, 0, 1, 1, 2, 2, 2, 3, 3, 4]);
         let round = self.some_round() + self.pick(&[0, 0, 2]);
         let voters = self.everyone();
         let count = self.pick(&[
@@ -83,20 +89,40 @@ impl Driver {
         let anyone = self.everyone()[0];
         let coming = self.rules.round() + self.pick(&[0, 1, 2]);
         let from = self.pick(&[anyone, self.rules.leader(round), self.rules.leader(coming)]);
-        match self.pick(&[0, 1, 2, 3, 4, 4, 4, 5, 5, 6]) {
-            kind @ 0..=3 => self.vote(from, kind, round),
-            4 => self.signal(from, Signal::Call(round)),
-            5 => self.signal(from, Signal::Ping(self.clock - 7)),
+        match self.pick(&[0, 0, 1, 2, 3, 4, 5, 5, 5, 6, 6, 7, 7, 8]) {
+            kind @ 0..=4 => self.vote(from, kind, round),
+            5 => self.signal(from, Signal::Call(round)),
+            6 => self.signal(from, Signal::Ping(self.clock - 7)),
+            7 => self.signal(from, Signal::Hurry),
             _ => self.signal(from, Signal::Certified),
         }
+    }
+
+    /// A keep certificate, usually for the head and usually true.
+    pub fn held(&mut self) {
+        let (round, voters) = (self.near(self.view.head.checkpoint.round, &[1, 1, 9]), self.everyone());
+        let count = if self.chance(90) { voters.len() } else { self.chain.quorum() - 1 };
+        let signers = Signers::of(self.chain.size(), voters.iter().copied().take(count));
+        let signature = Signature([u8::from(self.forgers.contains(&voters[0])); 96]);
+        self.signal(voters[0], Signal::Held(KeepCertificate { round, signers, signature }.into()));
+    }
+
+    pub fn asked(&mut self) {
+        self.give(Input::Asked);
     }
 
     pub fn pongs(&mut self) {
         let age = self.pick(&[0, 0, 0, 0, 1, 2, 7, 8]);
         let Some(&sent) = self.pings.get(age).or(self.pings.last()) else { return };
         let (delay, able) = (self.pick(&[0, 0, 100, 1_500, 9_000]), self.pick(&[100, 100, 80, 10]));
-        // This round trip makes the longest hop that is not slow.
-        let edge = self.chance(25).then(|| sent + self.chain.scaled(910));
+        // These round trips make the longest hop that is not slow, and the longest that is not far, or just more.
+        let trip = self.pick(&[910, 910, 1_455, 1_457, 3_800]);
+        let edge = self.chance(50).then(|| sent + self.chain.scaled(trip));
+        // A host that keeps up is polled at each deadline.
+        while self.chance(95) && edge.is_some_and(|edge| self.rules.deadline() < edge) {
+            self.clock = self.rules.deadline();
+            self.poll();
+        }
         self.pass(delay);
         for from in self.everyone() {
             if !self.dead.contains(&from) {

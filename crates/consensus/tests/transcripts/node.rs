@@ -11,6 +11,9 @@ pub const FIRST: Round = Round(10);
 
 pub struct Node {
     pub marks: Option<Marks>,
+    pub has_mirror: bool,
+    pub voted: Vec<Vote>,
+    pub kept: Round,
     /// The justified blocks that are here.
     pub blocks: BTreeMap<Round, Head>,
     pub finalized: Round,
@@ -28,6 +31,9 @@ impl Node {
         let head = Head { checkpoint, beat, bytes: 0, is_kept: true };
         Self {
             marks: Some(Marks::default().after(&Vote::Finalize { target: checkpoint })),
+            has_mirror: true,
+            voted: Vec::new(),
+            kept: Round(0),
             blocks: BTreeMap::from([(checkpoint.round, head)]),
             finalized: checkpoint.round,
             proposed: BTreeMap::new(),
@@ -66,7 +72,10 @@ impl Node {
                 .collect(),
             proposed: proposed
                 .map(|&it| Proposed { is_valid: it.is_valid && is_kept(it.parent.round), ..it }),
+            mirrored: self.marks.filter(|_| self.has_mirror),
+            voted: self.voted.clone(),
             skipped: Round(0),
+            kept: self.kept,
             waiting_bytes: self.waiting_bytes,
             is_executing: self.is_executing,
         }
@@ -79,5 +88,7 @@ impl Node {
         assert!(self.blocks[&vote.source().round].is_kept, "S7 forbids {vote:?}");
         assert!(vote.target().round <= self.synced_round, "S8 forbids {vote:?}");
         *marks = marks.after(&vote);
+        self.voted.retain(|last| last.is_finalize() != vote.is_finalize());
+        self.voted.push(vote);
     }
 }

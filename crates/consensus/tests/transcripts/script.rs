@@ -53,6 +53,13 @@ impl Stage {
             ["watch", ref words @ ..] => self.watched = words.iter().map(|&word| word.into()).collect(),
             ["it", "leads", round] => self.me = self.leader(round),
             [count, "bytes", "are", "waiting"] => self.node.waiting_bytes = number(count) as usize,
+            ["it", "helps", "in", "this", "beat"] => {
+                self.me = self.roster.helpers(self.chain.beat_at(self.now))[0]
+            }
+            ["it", "has", "no", "mirror"] => self.node.has_mirror = false,
+            ["it", "has", "voted", "keep", round] => self.node.kept = Round(number(round)),
+            ["it", "has", "voted", "finalize", round] => self.node.sign(finalize(number(round), 0)),
+            ["it", "keeps", "alone"] => self.links.keeps_alone = true,
             ["it", "has", "no", "record"] => self.node.marks = None,
             ["it", "has", "proposed", "in", round] => {
                 self.node.marks.as_mut().unwrap().proposal = Round(number(round))
@@ -137,6 +144,18 @@ impl Stage {
     fn deliver(&mut self, words: &[&str]) -> bool {
         match *words {
             ["at", seconds] => self.wait_until(ZERO + ms(seconds)),
+            ["it", "is", "frozen", "until", seconds] => self.freeze_until(ZERO + ms(seconds)),
+            ["held", round, "by", signers] => self.show_held(Round(number(round)), number(signers) as usize),
+            ["a", "starter", "may", "sit", "out"] => self.give(Input::Asked),
+            ["validators", first, "to", last, "hurry"] => {
+                for from in (number(first)..=number(last)).map(|it| ValidatorId(it as u16)) {
+                    self.give(Input::Signal { from, signal: Signal::Hurry });
+                }
+            }
+            ["the", "leader", "of", leads, "skips", round] => {
+                let signal = Signal::Skip { round: Round(number(round)), share: SHARE, again: false };
+                self.give(Input::Signal { from: self.leader(leads), signal });
+            }
             ["the", "leader", "of", leads, "calls", round] => {
                 self.give(Input::Signal {
                     from: self.leader(leads),
@@ -166,6 +185,7 @@ impl Stage {
                         Signal::Vote { vote: justify(number(source), number(target), 0), share, again }
                     }
                     ["finalize", round] => Signal::Vote { vote: finalize(number(round), 0), share, again },
+                    ["keep", round] => Signal::Keep { round: Round(number(round)), share, again },
                     ["skip", round] => Signal::Skip { round: Round(number(round)), share, again },
                     _ => return false,
                 };
@@ -200,6 +220,7 @@ impl Stage {
         let seen = match *words {
             ["its", "round?"] => format!("round {}", self.rules.round()),
             ["its", "hop?"] => format!("a hop takes {:?}", self.rules.hop()),
+            ["may", "it", "sit", "out?"] => self.rules.may_sit_out().to_string(),
             ["its", "standing?"] => format!("{:?}", self.rules.standing()),
             ["who", "leads", first, "to", last] => {
                 let leaders =

@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 
 use tessel_consensus::{Action, Consensus, Highest, Input, Proposed, Roster, Signal};
 use tessel_protocol::fixture::{self, Credulous, checkpoint};
-use tessel_protocol::{Chain, Genesis, Round, Time, ValidatorId, Vote};
+use tessel_protocol::{Chain, Genesis, KeepCertificate, Round, Signature, Signers, Time, ValidatorId, Vote};
 
 use crate::node::{FIRST, Node};
 
@@ -14,9 +14,11 @@ pub const ZERO: Time = Time(400_000);
 
 pub static GENESIS: LazyLock<Genesis> = LazyLock::new(|| fixture::genesis(1_200));
 
-/// How pings are answered.
+/// How pings and keep votes are answered.
 #[derive(Default)]
 pub struct Links {
+    /// Otherwise a keep vote has its certificate at once.
+    pub keeps_alone: bool,
     /// The round trip, if there is an answer.
     pub usual_ms: Option<u64>,
     /// So many of each sample take so long instead.
@@ -38,6 +40,8 @@ pub struct Stage {
     pongs: BTreeMap<Time, Vec<Input>>,
     /// Its own block is ready at once, and the rules have yet to see it.
     has_built: bool,
+    /// Its keep votes, which the others are about to match.
+    keeps: Vec<Round>,
     /// Only lines that start with one of these words are written down.
     pub watched: Vec<String>,
     pub transcript: String,
@@ -49,7 +53,7 @@ impl Stage {
         let (roster, node, me) =
             (Roster::new(&chain), Node::on(checkpoint(FIRST.0, 0), chain.beat_at(ZERO) - 1), ValidatorId(0));
         let rules = Consensus::new(Arc::clone(&chain), me, ZERO, Highest::default());
-        let (links, skew_ms, pongs, has_built, watched, transcript) = Default::default();
+        let (links, skew_ms, pongs, has_built, keeps, watched, transcript) = Default::default();
         Self {
             chain,
             roster,
@@ -61,6 +65,7 @@ impl Stage {
             skew_ms,
             pongs,
             has_built,
+            keeps,
             watched,
             transcript,
         }
@@ -79,7 +84,7 @@ impl Stage {
     }
 
     pub fn start_after(&mut self, finalized: Round) {
-        let highest = Highest { justified: finalized, finalized, skipped: Round(0) };
+        let highest = Highest { justified: finalized, finalized, ..Highest::default() };
         self.rules = Consensus::new(Arc::clone(&self.chain), self.me, self.clock(), highest);
     }
 
@@ -104,9 +109,25 @@ impl Stage {
     pub fn poll(&mut self) {
         let view = self.node.view(self.rules.round());
         self.give(Input::Poll(view));
-        if std::mem::take(&mut self.has_built) {
+        let keeps = std::mem::take(&mut self.keeps);
+        keeps.iter().for_each(|&round| self.show_held(round, self.chain.quorum()));
+        if std::mem::take(&mut self.has_built) || !keeps.is_empty() {
             self.poll();
         }
+    }
+
+    pub fn show_held(&mut self, round: Round, signers: usize) {
+        let signers = Signers::of(self.chain.size(), self.chain.validators().take(signers));
+        let proof = KeepCertificate { round, signers, signature: Signature([0; 96]) };
+        self.give(Input::Signal { from: ValidatorId(1), signal: Signal::Held(proof.into()) });
+    }
+
+    /// As if the process had not run for a while.
+    pub fn freeze_until(&mut self, end: Time) {
+        let waiting = self.pongs.split_off(&(end + 1));
+        let due = std::mem::replace(&mut self.pongs, waiting).into_values().flatten().collect();
+        self.now = end;
+        self.pongs.insert(end, due);
     }
 
     pub fn give(&mut self, input: Input) {
@@ -146,6 +167,14 @@ impl Stage {
                 self.node.proposed.insert(round, block);
                 self.has_built = true;
             }
+            Action::Keep { round, .. } => {
+                assert!(
+                    self.node.head().is_kept && round <= self.node.head().checkpoint.round,
+                    "S9 forbids it"
+                );
+                self.node.kept = self.node.kept.max(round);
+                self.keeps.extend(Some(round).filter(|_| !self.links.keeps_alone));
+            }
             Action::Certify(certificate) => self.certify(certificate.vote),
             Action::CertifySkip(certificate) => self.give(Input::Skipped(certificate.round)),
             Action::Rejoin(floor) => self.node.marks = Some(floor.join(self.node.marks.unwrap_or_default())),
@@ -155,7 +184,7 @@ impl Stage {
     }
 
     fn answer_pings(&mut self, to: &[ValidatorId], sent: Time) {
-        let Links { usual_ms, odd: (count, odd_ms), dead, unable_to_lead } = &self.links;
+        let Links { usual_ms, odd: (count, odd_ms), dead, unable_to_lead, .. } = &self.links;
         let odd = &self.roster.sample(self.chain.beat_at(self.clock()))[..*count];
         for &from in to.iter().filter(|peer| !dead.contains(peer)) {
             if let Some(ms) = if odd.contains(&from) { Some(*odd_ms) } else { *usual_ms } {

@@ -35,6 +35,16 @@ impl Stage {
                 let verb = if *again { "repeat skip" } else { "skip" };
                 format!("{verb} {round}, to {}", self.list(to, *round + 1))
             }
+            Action::Keep { round, to, again } => {
+                let verb = if *again { "repeat keep" } else { "keep" };
+                format!("{verb} {round}, to {}", self.list(to, *round + 1))
+            }
+            Action::Announce(Signal::Held(it)) => {
+                format!("announce held {}, by {}", it.round, it.signers.count())
+            }
+            Action::Announce(Signal::Hurry) => "ask for all votes".into(),
+            Action::Answer(_, Signal::Held(it)) => format!("answer held {}", it.round),
+            Action::Distrust(validator) => format!("distrust {validator}"),
             Action::Announce(Signal::Call(round)) => format!("call {round}"),
             Action::Announce(Signal::Certified) => "announce certificates".into(),
             Action::Tell { to, signal: Signal::Certified } => {
@@ -57,6 +67,9 @@ impl Stage {
 
     /// Names the run of leaders from round `first` on, and counts the rest.
     fn list(&self, to: &[ValidatorId], first: Round) -> String {
+        if to.len() == self.chain.size() {
+            return "everyone".into();
+        }
         let leaders = (0..16).map(|ahead| self.roster.leader(first + ahead));
         let run: Vec<_> = leaders.take_while(|leader| to.contains(leader) || *leader == self.me).collect();
         let sample = self.roster.sample(self.chain.beat_at(self.clock()));

@@ -59,7 +59,7 @@ impl Tactic for Hush {
         if self.round != round {
             *self = Self { round, uncalled: hand.collectors(round), ..Self::default() };
         }
-        let ask = || Message::Ask(Request::Status { nonce: 1 });
+        let ask = || Message::Ask(Request::Status { nonce: 1, sits_out: false });
         let say = |signal| Message::Signal { signal, best: None };
         let pong = || say(Signal::Pong { sent: Time(0), can_lead: true });
         if place == 0 {

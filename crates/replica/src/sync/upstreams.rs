@@ -46,7 +46,9 @@ impl Upstreams {
     pub fn ask(&mut self, cx: &mut Context) {
         if self.asked_at.is_none_or(|at| cx.now.distance_to(at) >= cx.chain.duration_of(ASK_INTERVAL)) {
             self.asked_at = Some(cx.now);
-            cx.peers.upstreams().for_each(|upstream| cx.ask(upstream, Request::Status { nonce: 0 }));
+            cx.peers
+                .upstreams()
+                .for_each(|upstream| cx.ask(upstream, Request::Status { nonce: 0, sits_out: false }));
         }
     }
 

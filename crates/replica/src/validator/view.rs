@@ -32,7 +32,10 @@ pub(super) fn of(blocks: &Blocks, signer: &Signer, waiting: usize) -> View {
     let is_executing = !blocks.may_execute() || blocks.of(Class::Executing).next().is_some();
     View {
         marks: signer.marks(),
+        mirrored: signer.mirrored(),
+        voted: signer.last_votes(),
         skipped: signer.skipped(),
+        kept: signer.kept(),
         synced_round: blocks.certificates().synced_round(),
         head,
         justified,

@@ -56,7 +56,7 @@ fn everyone_telling_everyone_is_reported() {
     let reports = |speakers: usize| {
         let (mut deliveries, slots) = (Deliveries::default(), (0..10).map(|slot| 4_000 * slot));
         let times = slots.flat_map(|ms| std::iter::repeat_n(ms, speakers));
-        times.filter_map(|ms| deliveries.count(&chain, &broadcast, ms)).count()
+        times.filter_map(|ms| deliveries.count(&chain, (ValidatorId(0), &broadcast), &[], ms)).count()
     };
     assert_eq!((reports(64), reports(1_200)), (0, 1));
 }

@@ -6,10 +6,12 @@ mod starting;
 
 use std::sync::Arc;
 
-use tessel_consensus::Standing;
+use tessel_consensus::{Signal, Standing};
 use tessel_ledger::{Pool, PoolLimits};
 use tessel_protocol::fixture::{self, Credulous};
-use tessel_protocol::{Header, Marks, Round, Slot, Time, ValidatorId, Vote};
+use tessel_protocol::{
+    Header, KeepCertificate, Marks, Round, Signers, Slot, Statement, Time, ValidatorId, Vote,
+};
 use tessel_signer::{Loss, MemoryMedium, Signer};
 
 use super::Validator;
@@ -50,7 +52,12 @@ struct Starter {
 }
 
 impl Starter {
+    /// A validator with a record has its mirror too.
     fn new(record: Option<Marks>) -> Self {
+        Self::with(record, record.is_some())
+    }
+
+    fn with(record: Option<Marks>, has_mirror: bool) -> Self {
         let ledger = Ledger::new();
         let mut bench = Bench::on(&ledger);
         bench.at(1_000, 0);
@@ -64,9 +71,13 @@ impl Starter {
         bench.execute(&tip);
         bench.sync();
         bench.effects();
-        let medium = Box::<MemoryMedium>::default();
-        let mut signer = Signer::open(Arc::clone(&ledger.chain), ME, Box::new(Credulous), medium).unwrap();
+        let [medium, memory] = [(); 2].map(|()| Box::<MemoryMedium>::default());
+        let chain = Arc::clone(&ledger.chain);
+        let mut signer = Signer::open_mirrored(chain, ME, Box::new(Credulous), medium, Some(memory)).unwrap();
         record.into_iter().for_each(|marks| signer.raise(marks).unwrap());
+        if has_mirror {
+            signer.mirror_floor(Marks::default()).unwrap();
+        }
         let validator = Validator::start(&mut bench.cx, &bench.blocks, signer).unwrap();
         let pool = Pool::new(&ledger.chain, PoolLimits::default(), ledger.state(0).clone(), Slot(0));
         let mut starter = Self {
@@ -98,7 +109,7 @@ impl Starter {
         let is_retired = self.validator.signer.loss() == Some(Loss::SignedElsewhere);
         assert_eq!(is_retired, self.signed_elsewhere, "the record itself says so, before the host is told");
         for sent in effects.sent() {
-            if let (Recipients::Some(to), Message::Ask(Request::Status { nonce })) = sent {
+            if let (Recipients::Some(to), Message::Ask(Request::Status { nonce, .. })) = sent {
                 (self.nonce, self.asked) = (*nonce, to.iter().map(|peer| peer.0).collect());
             }
         }
@@ -133,6 +144,16 @@ impl Starter {
 
     fn sync(&mut self) {
         self.bench.sync();
+        self.advance();
+    }
+
+    /// A quorum keeps the tip too.
+    fn hold(&mut self) {
+        let signers = Signers::of(4, (1..=3).map(ValidatorId));
+        let statement = Statement::Keep(self.tip.round);
+        let signature = fixture::signature(&self.bench.cx.chain, &statement, &[1, 2, 3]);
+        let proof = KeepCertificate { round: self.tip.round, signers, signature };
+        self.validator.on_signal(&mut self.bench.cx, ValidatorId(1), Signal::Held(proof.into()));
         self.advance();
     }
 
