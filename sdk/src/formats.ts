@@ -78,6 +78,7 @@ export const Statement = variants({
   proposal: { block: Checkpoint },
   probe: {},
   skip: { round: u32 },
+  keep: { round: u32 },
 });
 export type Statement = Json<typeof Statement>;
 

@@ -167,9 +167,10 @@ fn a_home_that_is_copied_to_its_machine_before_the_genesis_keeps_its_record() {
     assert_eq!(marks_with_no_mirror(&shell, "signer show --home v0")["target"], 0);
 }
 
-/// The key has signed, by its history, so a clock that is before the genesis is wrong.
+/// The key has signed, by its history, so a clock that is before the genesis is wrong. Nothing shows that after a reboot.
+/// The blank record is then as an old image, which is safe since its validator has no mirror, and sits out (L12).
 #[test]
-fn known_b02_init_under_an_early_clock_after_a_reboot_starts_a_blank_record() {
+fn init_under_an_early_clock_after_a_reboot_starts_a_blank_record() {
     let shell = Shell::new();
     found(&shell, &free_addresses(1).unwrap(), 3_600);
     shell.ok("signer export --home v0 history.json");
@@ -179,11 +180,7 @@ fn known_b02_init_under_an_early_clock_after_a_reboot_starts_a_blank_record() {
     shell.ok("signer import --home v0 history.json");
     fs::remove_dir_all(shell.path("v0/data")).unwrap();
     fs::remove_file(shell.path("v0/config.toml")).unwrap();
-    assert_eq!(
-        marks_with_no_mirror(&shell, "init --home v0 --network net")["target"],
-        0,
-        "this part of B2 is mended: make this an ordinary test, and take it out of the README's known issues"
-    );
+    assert_eq!(marks_with_no_mirror(&shell, "init --home v0 --network net")["target"], 0);
 }
 
 #[test]
