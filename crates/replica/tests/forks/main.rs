@@ -35,13 +35,8 @@ fn author(validators: u16, seed: u64) -> Author {
 fn start(author: &mut Author, me: u16, store: &Store, record: Option<Marks>, now: Time) -> Replica {
     let chain = author.chain.clone();
     let (key, medium) = (Box::new(Credulous), Box::new(MemoryMedium::default()));
-    let memory = Box::new(MemoryMedium::default());
-    let mut signer =
-        Signer::open_mirrored(chain.clone(), ValidatorId(me), key, medium, Some(memory)).unwrap();
-    // The mirror has missed a run, if the record is old. With none, two validators of three would be too few to resume.
-    record
-        .into_iter()
-        .for_each(|marks| signer.raise(marks).and_then(|()| signer.mirror_floor(marks)).unwrap());
+    let mut signer = Signer::open(chain.clone(), ValidatorId(me), key, medium).unwrap();
+    record.into_iter().for_each(|marks| signer.raise(marks).unwrap());
     let state = store.load_state(&chain, || Ok(author.state.clone())).unwrap();
     let (role, seed) = (Role::Validator(signer), author.rng.random());
     Replica::new(Setup { chain, role, store: store.clone(), state, seed, settings: Default::default() }, now)
