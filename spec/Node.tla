@@ -29,6 +29,7 @@ EmptyDisk ==
      blocks    |-> {Genesis},
      anchor    |-> Genesis,    \* The last header known to be final.
      reported  |-> Genesis,    \* The last block reported final.
+     vouched   |-> 0,          \* Its highest keep vote, which the record notes.
      halted    |-> FALSE]
 
 MemoryFrom(stored) ==
@@ -36,6 +37,8 @@ MemoryFrom(stored) ==
      highest   |-> stored.highest,
      valid     |-> {},         \* The links of the unreported blocks that it has executed.
      anchor    |-> stored.anchor,
+     held      |-> 0,          \* The highest round for which it has seen a quorum's keep votes.
+     keepers   |-> <<>>,       \* For each later one: whose it has seen.
      conflict  |-> FALSE,      \* Two certificates conflict, and nobody is accused yet.
      halted    |-> stored.halted]
 
@@ -59,6 +62,11 @@ IsSynced(block) ==
 
 IsKept(checkpoint) == IsJustified(checkpoint) /\ checkpoint \in disk.blocks /\ IsSynced(checkpoint)
 
+(* S9. A quorum keeps a block as high. The signers of a certificate had     *)
+(* seen that of its source.                                                 *)
+IsKeptByQuorum(checkpoint) ==
+    checkpoint.round <= memory.held \/ \E vote \in memory.certified : checkpoint.round <= vote.source.round
+
 Running == phase # "down" /\ Must("a conflict between certificates is accused at once", ~memory.conflict)
 NotHalted == Must("a node that knows of a fork stops", ~memory.halted)
 Remember(changed) == memory' = changed /\ UNCHANGED <<signer, parent, disk>>
@@ -77,6 +85,13 @@ AcceptSkip(round, signers) ==
     /\ Running
     /\ Must("S1 a skip certificate has a quorum", HasQuorum([signers |-> signers]))
     /\ Remember([memory EXCEPT !.highest = AfterSkip(@, round)])
+
+(* Keep votes come singly, or as a certificate.                             *)
+AcceptKeeps(round, signers) ==
+    LET all  == signers \cup (IF round \in DOMAIN memory.keepers THEN memory.keepers[round] ELSE {})
+        held == IF HasQuorum([signers |-> all]) THEN Max(memory.held, round) ELSE memory.held
+        seen == (round :> all) @@ memory.keepers
+    IN  Remember([memory EXCEPT !.held = held, !.keepers = [later \in {later \in DOMAIN seen : later > held} |-> seen[later]]])
 
 Execute(link) ==
     /\ Running
@@ -164,7 +179,15 @@ SignVote(vote) ==
     /\ Must("S3 a justify vote is for a valid child of its source", vote.kind = "justify" => vote \in memory.valid)
     /\ Must("S3, S4 a vote's source is justified", IsJustified(vote.source))
     /\ Must("S7 a vote's source is kept", IsKept(vote.source))
+    /\ Must("S9 a vote's source is held", IsKeptByQuorum(vote.source))
     /\ SignerOnly(Sign(vote, disk.highest.ended))
+
+SignKeep(round) ==
+    /\ Running /\ NotHalted
+    /\ Must("L12 nothing is signed until the start is complete", phase = "signing")
+    /\ Must("S9 a keep vote is for no more than is kept", {block \in DOMAIN parent : block.round >= round /\ IsKept(block)} # {})
+    /\ disk' = [disk EXCEPT !.vouched = Max(@, round)]
+    /\ UNCHANGED <<signer, parent, memory>>
 
 SignProposal(proposal) ==
     /\ NotHalted
@@ -190,7 +213,7 @@ Open(found) ==
     /\ Must("S6 a start finds what was synced", Extends(found.anchored, disk.anchor) /\ Extends(found.reported, disk.reported))
     /\ Must("a halted node stays halted", disk.halted => found.halted)
     /\ disk' = [disk EXCEPT !.anchor = found.anchored, !.reported = found.reported, !.halted = found.halted,
-                            !.blocks = @ \cup {found.reported}]
+                            !.blocks = @ \cup {found.reported}, !.vouched = IF found.marks = None THEN 0 ELSE @]
     /\ memory' = MemoryFrom(disk')
     /\ UNCHANGED parent
 =============================================================================

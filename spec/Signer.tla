@@ -59,6 +59,14 @@ OpenRecord(found) ==
     /\ phase' = "starting"
     /\ UNCHANGED <<marks, unrecorded, sent>>
 
+(* A record names its last votes, and they may be repeated, whichever life  *)
+(* signed them.                                                             *)
+Recall(votes) ==
+    /\ phase = "starting"
+    /\ Must("a record's marks cover its votes", \A vote \in votes : Higher(record.marks, MarksOf(vote)) = record.marks)
+    /\ record' = [record EXCEPT !.signed = @ \cup votes]
+    /\ UNCHANGED <<phase, marks, unrecorded, sent>>
+
 (* The validator's own signature turns up on a vote that its record lacks.  *)
 Denies(vote) == record.exists /\ TargetNumber(vote) > record.marks.target
 

@@ -22,15 +22,17 @@ Give(s, input) == Handle(s, 0, input, {})
 Init ==
     /\ voters \in {some \in SUBSET (Peers \cup {0}) : Cardinality(some \cup Byzantine) >= Quorum}
     /\ empty \in SUBSET Peers /\ disk \in {"same", "empty", "record"}
-    /\ rules = New(0, 0, [justified |-> IF HasVoted /\ disk = "same" THEN 1 ELSE 0, finalized |-> 0, skipped |-> 0])
+    /\ rules = New(0, 0, [justified |-> IF HasVoted /\ disk = "same" THEN 1 ELSE 0, finalized |-> 0, skipped |-> 0, source |-> 0])
 
 Answer(from, knows, standing) ==
     LET told == IF knows THEN Give(rules, <<"Certified", JustifyVote(Genesis, Block)>>) ELSE rules
     IN  rules' = Give(told, <<"Answer", [from |-> from, standing |-> standing]>>)
 
+Record == IF disk = "empty" THEN None ELSE IF HasVoted THEN MarksOf(FinalizeVote(Block)) ELSE NoMarks
+
 Polled ==
-    rules' = Give(rules, <<"Poll",
-        [marks |-> IF disk = "empty" THEN None ELSE IF HasVoted THEN MarksOf(FinalizeVote(Block)) ELSE NoMarks,
+    \E mirrored \in {None, Record} : rules' = Give(rules, <<"Poll",
+        [marks |-> Record, mirrored |-> mirrored, voted |-> <<>>, kept |-> 0,
          skipped |-> 0, synced_round |-> rules.round, justified |-> <<>>, proposed |-> None, is_executing |-> FALSE, waiting_bytes |-> 0,
          head |-> [checkpoint |-> Genesis, beat |-> 0, bytes |-> 0, is_kept |-> TRUE]]>>)
 

@@ -4,6 +4,8 @@
 (*  - Time. The model says which timers have run out. Nobody pings.         *)
 (*  - Counting and repeating (L6, L7). A certificate exists once a quorum   *)
 (*    has voted, and may be shown to anyone, at any time or never.          *)
+(*  - Who has cast a keep vote. A keep certificate may be shown as soon as  *)
+(*    a quorum could have, but is owed only for votes that are cast.        *)
 (*  - The disk. Fetching, executing and syncing a block are one slow step.  *)
 EXTENDS Validator
 
@@ -38,16 +40,18 @@ IsOut(s, timer, time) == timer = "beat" \/ \E i \in 1 .. s.timers : Timers[i] = 
 Unchanged(s, time)    == s
 
 (* Only timers, pings and repeats read the other fields.                    *)
-Blank == [New(0, 0, [justified |-> 0, finalized |-> 0, skipped |-> 0]) EXCEPT !.has_told = TRUE]
-Slim(s) == [field \in {"me", "round", "promise", "lead", "skipping", "justified", "finalized", "held", "floor", "timers", "marks", "kept"} |-> s[field]]
+Blank == [has_told |-> TRUE, has_mirror |-> TRUE, offer |-> None] @@ New(0, 0, [justified |-> 0, finalized |-> 0, skipped |-> 0, source |-> 0])
+Slim(s) == [field \in {"me", "round", "promise", "lead", "skipping", "skip_out", "justified", "finalized", "held", "keeping", "floor",
+                       "timers", "marks", "kept", "offer"} |-> s[field]]
 
-Give(s, input) == LET next == Handle(s, 0, input, {}) IN IF next.round = s.round THEN next ELSE [next EXCEPT !.timers = 0]
+Give(s, input) == LET next == Handle(s, 0, input, {}) IN IF next.round = s.round THEN next ELSE [next EXCEPT !.timers = 0, !.offer = None]
 
 RECURSIVE InOrder(_)
 InOrder(blocks) == IF blocks = {} THEN <<>> ELSE Append(InOrder(blocks \ {Top(blocks)}), [checkpoint |-> Top(blocks), is_kept |-> TRUE])
 
 ViewOf(s, offer) ==
-    [marks |-> s.marks, skipped |-> 0, synced_round |-> s.round, justified |-> InOrder(s.kept), is_executing |-> FALSE, waiting_bytes |-> 0,
+    [marks |-> s.marks, mirrored |-> IF s.has_mirror THEN s.marks ELSE None, voted |-> <<>>, skipped |-> 0, kept |-> 0,
+     synced_round |-> s.round, justified |-> InOrder(s.kept), is_executing |-> FALSE, waiting_bytes |-> 0,
      head |-> [checkpoint |-> Top(s.kept), beat |-> 0, bytes |-> 0, is_kept |-> TRUE],
      proposed |-> IF offer = None THEN None
                   ELSE [checkpoint |-> offer, parent |-> Parent(offer), beat |-> 0, bytes |-> 0, is_valid |-> TRUE]]
@@ -55,13 +59,17 @@ ViewOf(s, offer) ==
 Node(v) == nodes[v] @@ Blank
 
 (* A validator is polled after each change, and signs whatever is decided.  *)
-Polled(v, before, offer) ==
-    \E s \in {Give(before, <<"Poll", ViewOf(before, offer)>>)} :
+(* It is shown a block only once, unless that waits for its parent to be    *)
+(* held.                                                                    *)
+Polled(v, before, new) ==
+    \E offer \in {IF new = None THEN before.offer ELSE new} :
+    \E s \in {Give([before EXCEPT !.attended = before.round], <<"Poll", ViewOf(before, offer)>>)} :
     \E votes \in {{action[2].vote : action \in {action \in Range(s.actions) : action[1] = "Vote"}}},
        proposals \in {{Proposal(action[2].parent, Child(action[2].parent, s.round)) : action \in {action \in Range(s.actions) : action[1] = "Propose"}}} :
         LET matters == s.round \in (1 .. Rounds) \ Skipped  \* No other round needs its skip votes.
             Highest(field) == -Least({-MarksOf(message)[field] : message \in votes \cup proposals})
         IN  /\ nodes' = [nodes EXCEPT ![v] = Slim([s EXCEPT !.skipping = IF matters THEN @ ELSE None,
+                                                           !.offer = IF offer = None \/ IsHeld(s, [source |-> Parent(offer)]) THEN None ELSE offer,
                                                            !.marks = Higher(@, [field \in DOMAIN NoMarks |-> Highest(field)])])]
             /\ signed' = [signed EXCEPT ![v].votes = @ \cup votes, ![v].proposals = @ \cup proposals,
                              ![v].skips = IF ~matters THEN @ ELSE @ \cup {action[2].round : action \in {action \in Range(s.actions) : action[1] = "Skip"}}]
@@ -77,6 +85,12 @@ LearnSkip(v, round) ==
     /\ round \in nodes[v].round .. Rounds /\ (round \in Skipped \/ IsEnough(Skippers(round)))
     /\ Polled(v, Give(Node(v), <<"Skipped", round>>), None)
 
+(* It matters only to one with a keep vote that it answers.                 *)
+LearnHeld(v, round) ==
+    /\ nodes[v].keeping # <<>> /\ nodes[v].keeping[1] <= round /\ round \in {block.round : block \in Blocks}
+    /\ IsEnough({w \in Honest : Top(nodes[w].kept).round >= round})
+    /\ Polled(v, Give(Node(v), <<"Signal", [from |-> v, signal |-> <<"Held", [round |-> round, signers |-> Validators]>>]>>), None)
+
 Keeping(s, block) == [s EXCEPT !.kept = @ \cup Ancestry(block)]
 
 Fetchable(v)    == {block \in Blocks : block.round <= nodes[v].justified /\ block.round \notin Lost}
@@ -87,7 +101,10 @@ Offer(v, block) ==
     /\ block.round = nodes[v].round /\ Parent(block) \in nodes[v].kept \cup {Genesis}
     /\ Polled(v, Node(v), block)
 
-Mislead(v) == Leader(nodes[v].round) \in Byzantine /\ \E parent \in nodes[v].kept \cup {Genesis} : Offer(v, Child(parent, nodes[v].round))
+(* A block that would only wait for its parent may as well come later.      *)
+Mislead(v) ==
+    /\ Leader(nodes[v].round) \in Byzantine
+    /\ \E parent \in nodes[v].kept \cup {Genesis} : IsHeld(nodes[v], [source |-> parent]) /\ Offer(v, Child(parent, nodes[v].round))
 
 (* Only a leader has the first two timers.                                  *)
 Expire(v) ==

@@ -1,6 +1,8 @@
 ------------------------------- MODULE Holding -------------------------------
-(* The keep vote, which is designed and not yet built: journal/84. It would *)
-(* leave promise 4 no open case below a third, by two rules.                *)
+(* Why the keep vote (S9) and sitting out (L12) leave promise 4 no open     *)
+(* case below a third. Restarts.tla checks L12 as it is built. This has     *)
+(* just the two rules, and the peers' disks grow, and go back, step by      *)
+(* step.                                                                    *)
 (*  - A vote is signed only once its source is held: a quorum has said that *)
 (*    it keeps a justified block of that round or a later one.              *)
 (*  - A starter that may have an old disk hears two thirds besides itself.  *)

@@ -1,7 +1,8 @@
 ------------------------------ MODULE Keeping ------------------------------
 (* The actions of Node.tla, against which traces are replayed, give what    *)
-(* S6 and S7 are for. One node is handed two blocks and their certificates  *)
-(* in any order. Its disk syncs any part at any time, and it loses power.   *)
+(* S6, S7 and S9 are for. One node is handed two blocks and their           *)
+(* certificates in any order. Its disk syncs any part at any time, and it   *)
+(* loses power. Every round counts as held, which permits more.             *)
 EXTENDS Node
 
 First  == Checkpoint(1, 1)
@@ -25,7 +26,8 @@ Writing ==
 (* Signing is the business of Crashes.tla: here one vote is enough.         *)
 Signing ==
     \/ \E block \in DOMAIN parent : GoOnAt(block, Rejoin(Marks(2 * block.round, 0, 0)))
-    \/ unrecorded \cup record.signed = {} /\ \E vote \in Votes : SignVote(vote)
+    \/ /\ unrecorded \cup record.signed = {} /\ disk.vouched = 0
+       /\ (\E vote \in Votes : SignVote(vote)) \/ (\E block \in Blocks : SignKeep(block.round))
     \/ \E vote \in unrecorded : SignerOnly(Record(vote))
 
 PowerCut == Stop \/ Open([marks |-> record.marks, anchored |-> disk.anchor, reported |-> disk.reported, halted |-> disk.halted])
@@ -35,6 +37,9 @@ Next == Learning \/ Writing \/ Signing \/ PowerCut
 (* S7. The disk alone holds the block that binds the signer, and its proof. *)
 SourceMarkIsKept == \E block \in Justified(disk.certified) \cap disk.blocks : 2 * block.round = record.marks.source
 
+(* S9. And a block as high as its keep vote.                                *)
+KeepVoteIsTrue == \E block \in Justified(disk.certified) \cap disk.blocks : block.round >= disk.vouched
+
 (* S6. The disk alone proves what was reported.                             *)
 ReportsAreProved ==
     disk.reported # Genesis =>
@@ -42,4 +47,6 @@ ReportsAreProved ==
 
 (* Must fail.                                                               *)
 NeverVotesAndReports == record.marks.source = 0 \/ disk.reported = Genesis
+
+Always(checkpoint) == TRUE
 =============================================================================

@@ -27,20 +27,30 @@ Proposed == {proposal.target : proposal \in UNION {signed[v].proposals : v \in H
 Deliver(v) ==
     \E block \in Proposed : <<v, block.round>> \notin offered /\ Offer(v, block) /\ offered' = offered \cup {<<v, block.round>>}
 
-(* It resumes from its record, and has forgotten its promise and its timers.*)
+HasMirror == TRUE
+
+(* It resumes from its record, and has forgotten its promise, its timers    *)
+(* and its keep certificate. With no mirror it sits out, but not the last   *)
+(* round.                                                                   *)
 Restart(v) ==
     LET old     == nodes[v]
-        started == [timers |-> 0, marks |-> old.marks, kept |-> old.kept,
+        source  == Parent(Top({block \in Blocks : block.round = old.justified})).round
+        started == [timers |-> 0, marks |-> old.marks, kept |-> old.kept, offer |-> None, has_mirror |-> HasMirror,
                     answers |-> [peer \in Honest \ {v} |-> <<"Stalled", 0>>]]
-                   @@ New(v, 0, [justified |-> old.justified, finalized |-> old.finalized, skipped |-> old.round - 1])
-    IN  restarts < Restarts /\ old.round < Rounds /\ restarts' = restarts + 1 /\ Polled(v, started, None)
+                   @@ New(v, 0, [justified |-> old.justified, finalized |-> old.finalized, skipped |-> old.round - 1, source |-> source])
+    IN  /\ restarts < Restarts /\ restarts' = restarts + 1
+        /\ (IF HasMirror THEN old.round ELSE LastSigned(old)) < Rounds /\ Polled(v, started, None)
 
 (* What L2, L6, L7 and fetching owe: a certificate that one honest validator*)
 (* holds, or that the honest can make alone, reaches all, and so do blocks. *)
+(* A keep certificate is owed only to one whose own keep vote is open.      *)
 IsQuiet ==
     \A v \in Honest :
         /\ \A w \in Honest : \A field \in {"round", "justified", "finalized"} : nodes[v][field] = nodes[w][field]
-        /\ \A vote \in signed[v].votes : Voters(vote) = Honest /\ vote.target.round <= Rounds => IsSettled(nodes[v], vote.kind, vote.target.round)
+        /\ \A vote \in signed[v].votes : Voters(vote) = Honest /\ vote.target.round <= Rounds => IsSettled(Node(v), vote.kind, vote.target.round)
+        /\ \A round \in Range(nodes[v].keeping) :
+              /\ \E w \in Honest : round \notin Range(nodes[w].keeping)
+              /\ Rule("L6 a repeated keep vote is answered", \A w \in Honest : nodes[w].held < round)
         /\ nodes[v].round <= Rounds => Skippers(nodes[v].round) # Honest
         /\ Top(nodes[v].kept).round = (IF nodes[v].justified \in Lost THEN Top(Fetchable(v)).round ELSE nodes[v].justified)
         /\ \A block \in Proposed : block.round = nodes[v].round => <<v, block.round>> \in offered
@@ -53,7 +63,7 @@ IsInTime(v) ==
 Step == \E v \in Honest :
     \/ /\ UNCHANGED <<offered, restarts>>
        /\ \/ \E vote \in Certified : ~IsKnown(nodes[v], vote) /\ Learn(v, vote)
-          \/ \E round \in 1 .. Rounds : LearnSkip(v, round)
+          \/ \E round \in 1 .. Rounds : LearnSkip(v, round) \/ LearnHeld(v, round)
           \/ \E block \in Blocks : Fetch(v, block)
           \/ Mislead(v)
           \/ IsInTime(v) /\ Expire(v)

@@ -40,7 +40,11 @@ Other            == JustifyVote(Genesis, Checkpoint(1, 4))
 Given(input) == Line("handled", [input |-> input, actions |-> <<>>])
 Polled(view) ==
     Given(<<"Poll", view @@ [marks |-> NoMarks, synced_round |-> 1, head |-> [checkpoint |-> Genesis, is_kept |-> TRUE],
-                             justified |-> <<>>, proposed |-> None]>>)
+                             justified |-> <<>>, proposed |-> None, kept |-> 0, voted |-> <<>>, mirrored |-> None]>>)
+Heard(from, signal) == Given(<<"Signal", [from |-> from, signal |-> signal]>>)
+KeepOf(block)       == <<"Keep", [round |-> block.round, again |-> FALSE]>>
+Kept(block)         == Reached(block) \o Synced([certificates |-> {LinkTo(block)}, blocks |-> {block}])
+Replaced            == Line("disk_replaced", [step |-> 1]) \o Line("disk_replaced", [step |-> 2])
 ShowingA == [head |-> [checkpoint |-> A, is_kept |-> FALSE], justified |-> <<[checkpoint |-> A, is_kept |-> FALSE]>>]
 Compared(fields) == Line("compared", fields @@ [at |-> 0, input |-> <<"Skipped", 0>>, actions |-> <<>>, deadline |-> 0, shown |-> <<>>])
 
@@ -85,11 +89,17 @@ Cases == <<
     Case("S3 a justify vote is for a valid child of its source", Signing \o Of("voted", LinkTo(A))),
     Case("S3, S4 a vote's source is justified", Signing \o Of("voted", FinalizeVote(A))),
     Case("S5 the marks permit what is signed", Signing \o Valid(A) \o Signed(LinkTo(A)) \o Of("voted", LinkTo(A))),
+    Case("S9 a vote's source is held", Signing \o Kept(A) \o Heard(1, KeepOf(A)) \o Heard(2, KeepOf(A)) \o Of("voted", FinalizeVote(A))),
+    Case("S9 a vote's source is held",
+         Signing \o Kept(A) \o Heard(1, <<"Held", [round |-> 1, signers |-> Three]>>) \o Signed(FinalizeVote(A))
+         \o Kept(B) \o Of("voted", FinalizeVote(B))),
+    Case("S9 a keep vote is for no more than is kept", Signing \o Reached(A) \o Line("signalled", [signal |-> KeepOf(A)])),
+    Case("a record's marks cover its votes", Starting \o Polled([voted |-> <<LinkTo(A)>>])),
+    Case("L12 a question says whether the rules may sit out", Starting \o Line("asked", [sits_out |-> TRUE])),
     Case("only what was signed is recorded", Signing \o Of("recorded", LinkTo(A))),
     Case("a record is given up only for a vote that it denies", Signing \o Valid(A) \o Signed(LinkTo(A)) \o Of("record_lost", LinkTo(A))),
     Case("an honest validator is never slashable",
-         Signing \o Valid(A) \o Signed(LinkTo(A)) \o Line("disk_replaced", [step |-> 1]) \o Line("disk_replaced", [step |-> 2])
-         \o Signing \o Valid(Other.target) \o Signed(Other)),
+         Signing \o Valid(A) \o Signed(LinkTo(A)) \o Replaced \o Signing \o Valid(Other.target) \o Signed(Other)),
     Case("a node proposes only what its rules decide", Signing \o At("proposed", A)),
     Case("S2 a proposal's parent is justified",
          Signing \o With(Given(<<"Skipped", 0>>), [actions |-> <<<<"Propose", [round |-> 2, parent |-> A]>>>>]) \o At("proposed", B)),
@@ -100,6 +110,10 @@ Cases == <<
     Case("S3 a valid block with its certificate is justified", Starting \o Valid(A) \o Certified(A) \o Polled(<<>>)),
     Case("S4 a justified block with a finalize certificate is final", Starting \o Reached(A) \o Of("accepted", FinalizeVote(A)) \o Polled(ShowingA)),
     Case("the view has the record's marks", Starting \o Polled([marks |-> None])),
+    Case("the view has the record's last votes",
+         Signing \o Valid(A) \o Signed(LinkTo(A)) \o Restarted([marks |-> MarksOf(LinkTo(A))]) \o Polled([marks |-> MarksOf(LinkTo(A))])),
+    Case("L12 a mirror covers every earlier life",
+         Signing \o Valid(A) \o Signed(LinkTo(A)) \o Replaced \o Starting \o Polled([mirrored |-> NoMarks])),
     Case("the view's head is the highest valid block that is justified", Starting \o Reached(A) \o Polled(<<>>)),
     Case("S3, S7 the view says whether the round's block is valid",
          Starting \o Polled([proposed |-> [checkpoint |-> A, parent |-> Genesis, is_valid |-> TRUE]]))
@@ -107,7 +121,7 @@ Cases == <<
 
 -----------------------------------------------------------------------------
 InStep(highest) ==
-    [floor |-> NoMarks, head |-> 0] @@ New(0, 0, [justified |-> highest.justified, finalized |-> highest.finalized, skipped |-> highest.ended])
+    [floor |-> NoMarks, head |-> 0] @@ New(0, 0, [justified |-> highest.justified, finalized |-> highest.finalized, skipped |-> highest.ended, source |-> 0])
 
 Begin == trace \in DOMAIN Cases /\ position = 1 /\ rules = InStep(NoRounds) /\ Untied
 

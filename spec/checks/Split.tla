@@ -1,6 +1,7 @@
 -------------------------------- MODULE Split --------------------------------
 (* Two honest validators go through a fork to their evidence. The Byzantine *)
 (* are too many: they lead every round, and make a quorum with either one.  *)
+(* So whatever one keeps is held at once, and keep votes are left out.      *)
 EXTENDS Cluster
 
 VARIABLES held,     \* For each honest validator: the votes of the certificates that it has been shown.
@@ -36,7 +37,8 @@ AccountableSafety ==
 NeverThroughAFork ==
     ~(Fork(UNION {held[v] : v \in Honest}) /\ \A v \in Honest : nodes[v].finalized > 0 /\ accused[v] # {})
 
-(* Replacements for broken variants.                                        *)
+(* Replacements. The last is for a broken variant.                          *)
+NoKeeps(s, view)         == s
 Anything(marks, message) == TRUE
 NoOffence(a, b)          == FALSE
 =============================================================================

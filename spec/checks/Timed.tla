@@ -14,12 +14,12 @@ CONSTANTS Honest,
           Draws,    \* Each number's digits are the leaders of the rounds, over and over.
           Begins,   \* When the fault may begin, and
           Lengths,  \* how long it may last.
-          Faults,   \* What befalls one validator: it is "deaf", "mute", or "restarted" when the fault ends.
+          Faults,   \* What befalls one validator: it is "deaf" or "mute", or down and then "restarted", or "rebooted" with no mirror.
           Slow,     \* The delay of a slow link.
           SlowLinks \* How many links may be slow. Each way counts by itself.
 
 VARIABLES plan, now,
-          nodes,    \* For each honest validator: its rules, its marks, the certificates and blocks that it holds, and whom it told "moving".
+          nodes,    \* For each honest validator: its rules, its record and mirror, the certificates and blocks that it holds, and whom it told "moving".
           network,  \* The messages on their way.
           inputs,   \* What one validator's rules must be given before anything else happens.
           blocks,   \* For each round with a block: its parent's round and its beat.
@@ -29,15 +29,17 @@ Quick == 100
 Links == {link \in Honest \X Honest : link[1] # link[2]}
 Plans == [draw : Draws, begin : Begins, length : Lengths, fault : Faults, victim : Honest,
           slow : {links \in SUBSET Links : Cardinality(links) \in SlowLinks}]
-Healed == plan.begin + plan.length
+Healed   == plan.begin + plan.length
+Restarts == plan.fault \in {"restarted", "rebooted"}
 
 Drawn(round) == LET digits == CHOOSE n \in 1 .. 9 : plan.draw < 10 ^ n /\ plan.draw >= 10 ^ (n - 1)
                 IN  (plan.draw \div 10 ^ (digits - 1 - (round % digits))) % 10
 Everyone(beat) == [i \in 1 .. N |-> i - 1]
 
-Delay(from, to)  == IF now >= Healed /\ <<from, to>> \in plan.slow THEN Slow ELSE Quick
-IsLost(from, to) == /\ now \in plan.begin .. Healed - 1
-                    /\ (from = plan.victim /\ plan.fault # "deaf") \/ (to = plan.victim /\ plan.fault # "mute")
+Delay(from, to) == IF now >= Healed /\ <<from, to>> \in plan.slow THEN Slow ELSE Quick
+IsDropped(from, to) ==
+    /\ now \in plan.begin .. Healed - 1
+    /\ (from = plan.victim /\ plan.fault # "deaf") \/ (to = plan.victim /\ plan.fault # "mute")
 
 -----------------------------------------------------------------------------
 (* What the replica does around the rules. Leaders are honest, so a block   *)
@@ -51,7 +53,8 @@ Ancestry(round) == IF round = 0 THEN {} ELSE {round} \cup Ancestry(blocks[round]
 
 Kept(node)     == {round \in node.justified : Ancestry(round) \subseteq node.held}
 Reported(node) == Top(node.finalized \cap Kept(node))
-Highest(node)  == [justified |-> Top(node.justified), finalized |-> Top(node.finalized), skipped |-> node.skipped]
+Highest(node)  == [justified |-> Top(node.justified), finalized |-> Top(node.finalized), skipped |-> node.skipped,
+                   source |-> IF node.justified = {} THEN 0 ELSE blocks[Top(node.justified)].parent]
 
 RECURSIVE LastOf(_, _)
 LastOf(rounds, count) ==
@@ -60,7 +63,8 @@ LastOf(rounds, count) ==
 
 ViewOf(node) ==
     LET kept == Kept(node)  head == Top(kept)  final == Reported(node)  round == node.rules.round
-    IN  [marks |-> node.marks, skipped |-> 0, synced_round |-> round, is_executing |-> FALSE, waiting_bytes |-> 0,
+    IN  [marks |-> node.marks, mirrored |-> IF node.floor = None THEN None ELSE Higher(node.marks, node.floor),
+         voted |-> node.voted, skipped |-> 0, kept |-> node.vouched, synced_round |-> round, is_executing |-> FALSE, waiting_bytes |-> 0,
          head |-> [checkpoint |-> Block(head), beat |-> IF head = 0 THEN BeatsPerSlot - 1 ELSE blocks[head].beat, bytes |-> 0, is_kept |-> TRUE],
          justified |-> LastOf({other \in kept : other > final}, 4),
          proposed |-> IF round \notin node.held THEN None
@@ -74,11 +78,11 @@ With(node, message) == [highest |-> Highest(node)] @@ message
 
 Signal(v, signal) ==
     LET message == [inputs |-> <<<<"Signal", [from |-> v, signal |-> signal]>>>>] @@ Blank
-    IN  IF signal[1] \in {"Call", "Certified", "Skip"} \/ (signal[1] = "Vote" /\ signal[2].again) THEN With(nodes[v], message) ELSE message
+    IN  IF signal[1] \in {"Call", "Certified", "Skip"} \/ (signal[1] \in {"Vote", "Keep"} /\ signal[2].again) THEN With(nodes[v], message) ELSE message
 
 Letters(from, to, message) ==
     SelectSeq([i \in 1 .. N |-> [from |-> from, to |-> i - 1, at |-> now + (IF i - 1 = from THEN 0 ELSE Delay(from, i - 1)), message |-> message]],
-              LAMBDA letter : letter.to \in to \cap Honest /\ (letter.to = from \/ ~IsLost(from, letter.to)))
+              LAMBDA letter : letter.to \in to \cap Honest /\ (letter.to = from \/ ~IsDropped(from, letter.to)))
 
 (* A header comes with its parent's certificate, and after a skip with the  *)
 (* parent itself. A skip vote comes with the head, for the next leader.     *)
@@ -92,36 +96,44 @@ Sent(v, name, it) ==
     CASE name = "Vote"     -> Letters(v, it.to, Signal(v, <<"Vote", [vote |-> it.vote, again |-> it.again]>>))
       [] name = "Skip"     -> Letters(v, {Leader(it.round + 1)} \ {v}, Shown(Top(Kept(nodes[v]))))
                               \o Letters(v, it.to, Signal(v, <<"Skip", [round |-> it.round, again |-> it.again]>>))
+      [] name = "Keep"     -> Letters(v, it.to, Signal(v, <<"Keep", [round |-> it.round, again |-> it.again]>>))
       [] name = "Announce" -> Letters(v, Honest \ {v}, Signal(v, it))
       [] name = "Tell"     -> Letters(v, it.to, Signal(v, it.signal))
       [] name = "Answer"   -> Letters(v, {it[1]} \ {v}, Signal(v, it[2]))
       [] name = "Propose"  -> Letters(v, Honest, Offer(it.round, it.parent.round))
       [] name = "Remind"   -> Letters(v, Honest \ {v}, Offer(it, blocks'[it].parent))
-      [] name = "Ask"      -> Letters(v, it, [asks |-> "status"] @@ Blank)
+      [] name = "Ask"      -> Letters(v, it, [asks |-> "status", inputs |-> IF MaySitOut(nodes'[v].rules) THEN <<<<"Asked">>>> ELSE <<>>] @@ Blank)
       [] name = "Certify"  -> Letters(v, {v}, [highest |-> [Blank.highest EXCEPT ![IF it.vote.kind = "justify" THEN "justified" ELSE "finalized"] = it.vote.target.round]] @@ Blank)
       [] name = "CertifySkip" -> Letters(v, {v}, [highest |-> [Blank.highest EXCEPT !.skipped = it.round]] @@ Blank)
       [] OTHER             -> <<>>
 
-RECURSIVE AllSent(_, _), MarksAfter(_, _)
+RECURSIVE AllSent(_, _), Noting(_, _)
 AllSent(v, actions) == IF actions = <<>> THEN <<>> ELSE Sent(v, actions[1][1], actions[1][2]) \o AllSent(v, Tail(actions))
 
-MarksAfter(marks, actions) ==
-    IF actions = <<>> THEN marks
-    ELSE LET name == actions[1][1]  it == actions[1][2]
-         IN  MarksAfter(Higher(marks, CASE name = "Vote" -> MarksOf(it.vote) [] name = "Propose" -> Marks(0, 0, it.round)
-                                        [] name = "Rejoin" -> it [] OTHER -> NoMarks), Tail(actions))
+(* What the signer writes to its record and its mirror.                     *)
+Noted(node, name, it) ==
+    CASE name = "Vote" /\ ~it.again ->
+            [node EXCEPT !.marks = Higher(@, MarksOf(it.vote)), !.voted = Append(SelectSeq(@, LAMBDA vote : vote.kind # it.vote.kind), it.vote)]
+      [] name = "Keep"    -> [node EXCEPT !.vouched = Max(@, it.round)]
+      [] name = "Propose" -> [node EXCEPT !.marks = Higher(@, Marks(0, 0, it.round))]
+      [] name \in {"Rejoin", "Resume"} ->
+            [node EXCEPT !.marks = IF name = "Rejoin" THEN Higher(@, it) ELSE @, !.floor = IF @ = None THEN it ELSE @]
+      [] OTHER -> node
+
+Noting(node, actions) == IF actions = <<>> THEN node ELSE Noting(Noted(node, actions[1][1], actions[1][2]), Tail(actions))
 
 -----------------------------------------------------------------------------
 Started(v, node) == [node EXCEPT !.rules = New(v, now, Highest(node)), !.has_changed = TRUE, !.askers = {}]
 
 Init ==
     /\ plan \in Plans /\ now = Epoch /\ network = <<>> /\ inputs = <<>> /\ blocks = <<>> /\ old = None
-    /\ nodes = [v \in Honest |-> Started(v, [rules |-> None, has_changed |-> TRUE, marks |-> NoMarks, askers |-> {},
+    /\ nodes = [v \in Honest |-> Started(v, [rules |-> None, has_changed |-> TRUE, askers |-> {},
+                                            marks |-> NoMarks, floor |-> NoMarks, voted |-> <<>>, vouched |-> 0,
                                             justified |-> {}, finalized |-> {}, skipped |-> 0, held |-> {}])]
 
 Feed(v, input) ==
     \E s \in {Handle(nodes[v].rules, now, input, {})} : \E told \in {Misinformed([nodes[v] EXCEPT !.rules = s])} :
-        /\ nodes' = [nodes EXCEPT ![v].rules = [s EXCEPT !.actions = <<>>], ![v].marks = MarksAfter(@, s.actions), ![v].askers = @ \ told]
+        /\ nodes' = [nodes EXCEPT ![v] = [Noting(@, s.actions) EXCEPT !.rules = [s EXCEPT !.actions = <<>>], !.askers = @ \ told]]
         /\ blocks' = blocks @@ [round \in {action[2].round : action \in {action \in Range(s.actions) : action[1] = "Propose"}} |->
                         LET it == (CHOOSE action \in Range(s.actions) : action[1] = "Propose")[2] IN [parent |-> it.parent.round, beat |-> it.beat]]
         /\ network' = network \o AllSent(v, s.actions) \o Letters(v, told, Status(v, nodes'[v]))
@@ -158,7 +170,8 @@ Wake(v) ==
 
 Heal ==
     /\ old' = Top(DOMAIN blocks)
-    /\ nodes' = IF plan.fault = "restarted" THEN [nodes EXCEPT ![plan.victim] = Started(plan.victim, @)] ELSE nodes
+    /\ nodes' = IF ~Restarts THEN nodes
+                ELSE [nodes EXCEPT ![plan.victim] = Started(plan.victim, [@ EXCEPT !.floor = IF plan.fault = "rebooted" THEN None ELSE @])]
     /\ UNCHANGED <<plan, now, network, inputs, blocks>>
 
 Wait ==
@@ -185,4 +198,6 @@ NoRepeat(s)      == s
 NoProbe(s, view) == s
 Nobody(s, round) == FALSE
 NeverAgain(node) == {}
+Never(s)         == FALSE
+NoSkipOut(s, marks) == s
 =============================================================================

@@ -8,7 +8,7 @@ DrawnLeader(round) == DrawnLeaders[round]
 
 Write(v, line) == PrintT("line " \o ToString([plan |-> <<plan.begin, plan.length, plan.fault, plan.victim, Cardinality(plan.slow)>>, me |-> v, at |-> now] @@ line))
 
-IsRestarting == inputs = <<>> /\ old = None /\ now = Healed /\ plan.fault = "restarted"
+IsRestarting == inputs = <<>> /\ old = None /\ now = Healed /\ Restarts
 
 Written ==
     /\ inputs # <<>> => Write(inputs[1][1], [input |-> inputs[1][2]])

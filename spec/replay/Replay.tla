@@ -26,6 +26,15 @@ ShowsKept(block) ==
     ELSE /\ block.checkpoint # disk.reported
          /\ block.checkpoint \in written /\ block.checkpoint.round > memory.anchor.round => ~IsKept(block.checkpoint)
 
+(* Only a start goes by these. A kill may have cut the last vote from the   *)
+(* trace, so the record may have more than the trace.                       *)
+ShowsEarlierLives(view) ==
+    /\ Must("the view has the record's last votes",
+            \A old \in record.signed :
+                record.exists /\ old.kind # "proposal" /\ TargetNumber(old) = record.marks.target => old \in Range(view.voted))
+    /\ Must("L12 a mirror covers every earlier life",
+            view.mirrored # None => \A old \in sent : Higher(view.mirrored, MarksOf(old)) = view.mirrored)
+
 IsFaithful(view) ==
     LET head      == view.head.checkpoint
         justified == {block.checkpoint : block \in Range(view.justified)}
@@ -39,6 +48,8 @@ IsFaithful(view) ==
                     link.target \notin stale /\ link.source = memory.anchor => IsJustified(link.target))
         /\ Must("S4 a justified block with a finalize certificate is final", \A block \in open : FinalizeVote(block) \notin memory.certified)
         /\ Must("the view has the record's marks", view.marks = IF record.exists THEN record.marks ELSE None)
+        /\ Must("S9 the view has the highest keep vote", view.kept >= disk.vouched)
+        /\ phase = "starting" => ShowsEarlierLives(view)
         /\ Must("S8 the view has the round that is synced", view.synced_round = disk.highest.ended + 1)
         /\ Must("the view's head is the highest valid block that is justified",
                 /\ head \in Held \/ (IsJustified(head) /\ Extends(memory.anchor, head) /\ head.round >= disk.reported.round)
@@ -58,11 +69,19 @@ IsGenuine(input) ==
       [] input[1] = "Skipped"    -> Must("the rules are given only accepted certificates", input[2] <= memory.highest.ended)
       [] OTHER                   -> TRUE
 
+(* What the node itself learns from an input to its rules.                  *)
+Learn(line) ==
+    LET it == line.input[2]  kind == IF line.input[1] = "Signal" /\ it.from \notin Forged(line) THEN it.signal[1] ELSE "other"
+    IN  CASE kind = "Keep" -> AcceptKeeps(it.signal[2].round, {it.from})
+          [] kind = "Held" -> AcceptKeeps(it.signal[2].round, it.signal[2].signers)
+          [] line.input[1] = "Poll" /\ phase = "starting" -> SignerOnly(Recall(Range(it.voted)))
+          [] OTHER -> UNCHANGED node
+
 -----------------------------------------------------------------------------
 (* What carries out their actions. A duty has some fields of an event.      *)
 (* Certificates go with whatever shows that two may be in different rounds. *)
 Signalled(to, signal) ==
-    LET withCertificates == signal[1] \in {"Call", "Certified", "Skip"} \/ (signal[1] = "Vote" /\ signal[2].again)
+    LET withCertificates == signal[1] \in {"Call", "Certified", "Skip"} \/ (signal[1] \in {"Vote", "Keep"} /\ signal[2].again)
     IN  [event |-> "signalled", to |-> to, signal |-> signal, round |-> IF withCertificates THEN "present" ELSE None]
 
 Told(to, signal) ==
@@ -76,6 +95,7 @@ DutiesOf(name, it) ==
       [] name = "Skip" ->
             (IF it.again THEN <<>> ELSE <<[event |-> "voted_to_skip", round |-> it.round]>>)
             \o Told(it.to, <<"Skip", [round |-> it.round, again |-> it.again]>>)
+      [] name = "Keep"        -> Told(it.to, <<"Keep", [round |-> it.round, again |-> it.again]>>)
       [] name = "Announce"    -> <<Signalled(None, it)>>
       [] name = "Tell"        -> Told(it.to, it.signal)
       [] name = "Answer"      -> <<Signalled({it[1]}, it[2]) @@ [may_be |-> "withheld"]>>
@@ -98,7 +118,8 @@ NeedsDuty(line) ==
     \/ line.event = "handled" /\ line.input[1] = "Signal" /\ line.input[2].from = Me
 
 (* A node that cannot write to its disk stops where it is.                  *)
-MayStop == Must("every action is carried out", owed = <<>> \/ owed[1].event \in {"recorded", "resumed"})
+IsKeepVote(line) == line.event = "signalled" /\ line.signal[1] = "Keep"
+MayStop == Must("every action is carried out", owed = <<>> \/ owed[1].event \in {"recorded", "resumed"} \/ IsKeepVote(owed[1]))
 
 (* What an action leads to is done before the next action. A halt ends all. *)
 Owe(line) ==
@@ -139,7 +160,7 @@ WithResult(block, it) ==
 Or(value, otherwise) == IF value = None THEN otherwise ELSE value
 
 Happen(line) ==
-    CASE line.event = "handled"       -> (IsGenuine(line.input) = TRUE) /\ UNCHANGED node
+    CASE line.event = "handled"       -> (IsGenuine(line.input) = TRUE) /\ Learn(line)
       [] line.event = "accepted"      -> Accept(line)
       [] line.event = "accepted_skip" -> AcceptSkip(line.round, line.signers)
       [] line.event = "rooted"        -> Must("a state that is loaded is the one that its header names", line.state = line.claimed) /\ UNCHANGED node
@@ -169,7 +190,9 @@ Happen(line) ==
             /\ Must("L12 an answer has the rules' standing and the highest certificate",
                     line.standing = Standing(rules) /\ line.round = rules.round)
             /\ UNCHANGED node
-      [] line.event \in {"begun", "signalled", "withheld", "asked", "distrusted"} -> UNCHANGED node
+      [] line.event = "asked" -> Must("L12 a question says whether the rules may sit out", line.sits_out = MaySitOut(rules)) /\ UNCHANGED node
+      [] line.event = "signalled" -> IF IsKeepVote(line) THEN SignKeep(line.signal[2].round) ELSE UNCHANGED node
+      [] line.event \in {"begun", "withheld", "distrusted"} -> UNCHANGED node
 
 Tie(line) ==
     /\ cutting' = IF line.event = "proposed" THEN None

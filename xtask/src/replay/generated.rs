@@ -11,13 +11,13 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tessel_consensus::{Consensus, Highest, Roster};
 use tessel_protocol::fixture::{checkpoint, credulous_chain};
-use tessel_protocol::{Chain, Round, Share, Time, ValidatorId};
+use tessel_protocol::{Chain, Round, Share, Signature, Signers, Time, ValidatorId};
 
 use super::{Judge, Run, Trace};
 use crate::checker::{self, Checker, Model};
 use crate::shell;
 
-const PLANS: &str = r#"Draws = {1} Begins = {7100} Lengths = {6000} Faults = {"deaf", "mute", "restarted"}
+const PLANS: &str = r#"Draws = {1} Begins = {7100} Lengths = {6000} Faults = {"deaf", "mute", "restarted", "rebooted"}
     Slots = 5 Slow = 1999 SlowLinks = {0, 6}"#;
 /// More than any of these behaviours comes to.
 const DRAWN_ROUNDS: u32 = 200;
@@ -86,7 +86,7 @@ fn drive(chain: &Arc<Chain>, me: ValidatorId, lines: Vec<Line>) -> Result<Vec<Va
     Ok(events)
 }
 
-/// Undoes the spec's spelling: of variants, of hashes, of a finalize vote's source, and of the shares that it lacks.
+/// Undoes the spec's spelling: of variants, of hashes, of a finalize vote's source, and of the signatures that it lacks.
 fn in_rust(chain: &Chain, value: Value) -> Value {
     match value {
         Value::Array(items) => match &items[..] {
@@ -101,6 +101,11 @@ fn in_rust(chain: &Chain, value: Value) -> Value {
             }
             if fields.contains_key("again") {
                 fields.insert("share".into(), json!(Share([0; 192])));
+            }
+            if let Some(Value::Array(signers)) = fields.get("signers") {
+                let signers = signers.iter().filter_map(Value::as_u64).map(|it| ValidatorId(it as u16));
+                fields["signers"] = json!(Signers::of(chain.size(), signers));
+                fields.insert("signature".into(), json!(Signature([0; 96])));
             }
             if fields.get("kind").is_some_and(|kind| kind == "finalize") {
                 fields.remove("source");
