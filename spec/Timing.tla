@@ -53,7 +53,7 @@ HopOf(sent, now) == (Since(now, sent) * 11) \div 20
 MeasuredHop(s)   == IF s.open = <<>> THEN s.hop ELSE Max(s.hop, Min(HopOf(s.open[1].sent, s.now), MostHop))
 StruckHop(s)     == Min(Scaled(150 + 75 * Max(0, s.strikes - FreeStrikes)), MostHop)
 Hop(s)           == Max(MeasuredHop(s), StruckHop(s))
-StruckTime(s)    == Min(MostHops * (StruckHop(s) - LeastHop), SlotLength)
+StruckTime(s)    == MostHops * (StruckHop(s) - LeastHop)
 LinksAreSlow(s)  == Hop(s) > SlowHop
 
 (* The strikes after a skip. A round that was far overdue counts for more.  *)
