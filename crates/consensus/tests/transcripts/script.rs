@@ -59,6 +59,7 @@ impl Stage {
             ["it", "has", "no", "mirror"] => self.node.has_mirror = false,
             ["it", "has", "voted", "keep", round] => self.node.kept = Round(number(round)),
             ["it", "has", "voted", "finalize", round] => self.node.sign(finalize(number(round), 0)),
+            ["its", "store", "goes", "back"] => self.node.blocks.retain(|&round, _| round <= FIRST),
             ["it", "keeps", "alone"] => self.links.keeps_alone = true,
             ["it", "has", "no", "record"] => self.node.marks = None,
             ["it", "has", "proposed", "in", round] => {
