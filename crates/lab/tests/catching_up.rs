@@ -81,7 +81,7 @@ fn a_validator_that_missed_twenty_quiet_minutes_gets_the_bodies_with_their_heade
 /// The first returns by blocks, and the second by a snapshot of seven chunks and the blocks after it.
 #[test]
 fn pieces_that_are_false_or_never_come_are_fetched_elsewhere() {
-    let scenario = r#"{"validators": 22, "duration_s": 190, "slot_ms": 1000, "network": "world", "limits": {"snapshot_gap_blocks": 400},
+    let scenario = r#"{"validators": 22, "duration_s": 190, "slot_ms": 1000, "network": "world", "limits": {"snapshot_gap_blocks": 280},
         "load": {"per_second": 500, "wallets": 100000, "traffic": "scattered"}, "expect": {"snapshot_taken": [21], "voting_at_end": [20, 21]},
         "byzantine": [{"validators": [1, 4, 7, 10], "behaviour": "false_history"}, {"validators": [13], "behaviour": "silent"}],
         "faults": [{"at_s": 1, "do": "kill", "validators": [20, 21]},
