@@ -50,6 +50,9 @@ impl Stage {
             Action::Tell { to, signal: Signal::Certified } => {
                 format!("tell {}", self.list(to, self.rules.round()))
             }
+            Action::Tell { to, signal: Signal::Held(it) } => {
+                format!("tell held {} to {}", it.round, self.list(to, self.rules.round()))
+            }
             Action::Tell { to, signal: Signal::Ping(_) } => {
                 format!("ping {}", self.list(to, self.rules.round()))
             }
