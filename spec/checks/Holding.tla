@@ -5,7 +5,7 @@
 (* step.                                                                    *)
 (*  - A vote is signed only once its source is held: a quorum has said that *)
 (*    it keeps a justified block of that round or a later one.              *)
-(*  - A starter that may have an old disk hears two thirds besides itself.  *)
+(*  - A starter that may have an old disk hears a quorum, itself included.  *)
 (*    It then signs no source below their heads, and only skip votes until  *)
 (*    a whole run and one round after their highest certificate.            *)
 (* One validator signs one thing, and may then lose its record any number   *)
@@ -76,7 +76,7 @@ Answer ==
         floor = None /\ heard' = [who |-> heard.who \cup {peer}, highest |-> Above(heard.highest, disks[peer])] /\ UNCHANGED floor
 
 Resume ==
-    LET enough == (2 * N) \div 3 - (IF Rule("it hears two thirds besides itself", FALSE) THEN 1 ELSE 0)
+    LET enough == Quorum - (IF Rule("it hears a quorum with itself", FALSE) THEN 2 ELSE 1)
         last   == heard.highest.certificate + LongestRun + (IF Rule("it skips out a run and one round", FALSE) THEN 0 ELSE 1)
         source == IF Rule("it signs no source below their heads", FALSE) THEN 0 ELSE heard.highest.head
     IN  /\ floor = None /\ Liars + Cardinality(heard.who) >= enough
