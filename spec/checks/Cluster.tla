@@ -69,6 +69,7 @@ Polled(v, before, new) ==
         LET matters == s.round \in (1 .. Rounds) \ Skipped  \* No other round needs its skip votes.
             Highest(field) == -Least({-MarksOf(message)[field] : message \in votes \cup proposals})
         IN  /\ nodes' = [nodes EXCEPT ![v] = Slim([s EXCEPT !.skipping = IF matters THEN @ ELSE None,
+                                                           !.keeping = SelectSeq(@, LAMBDA round : round > s.held),  \* Those that it repeats.
                                                            !.offer = IF offer = None \/ IsHeld(s, [source |-> Parent(offer)]) THEN None ELSE offer,
                                                            !.marks = Higher(@, [field \in DOMAIN NoMarks |-> Highest(field)])])]
             /\ signed' = [signed EXCEPT ![v].votes = @ \cup votes, ![v].proposals = @ \cup proposals,

@@ -190,14 +190,9 @@ Next ==
              ELSE IF due # {} THEN Wake(Least(due))
              ELSE ~HasResumed /\ Wait
 
-(* Two cases are known to be late, on links that are all slow, and get one  *)
-(* slot more. B110: a leader is restarted in its own round, whose block was *)
-(* lost. B111: a validator comes back with no mirror before the others have *)
-(* stalled.                                                                 *)
-IsKnownToBeLate ==
-    /\ plan.slow = Links /\ old # None
-    /\ \/ "B110" \notin Dropped /\ plan.fault = "restarted" /\ plan.length > 0 /\ Leader(old) = plan.victim
-       \/ "B111" \notin Dropped /\ plan.fault = "rebooted" /\ plan.length = 0
+(* B111 gets one slot more: all links are slow, and a validator is back     *)
+(* with no mirror before the others have stalled.                           *)
+IsKnownToBeLate == "B111" \notin Dropped /\ plan.slow = Links /\ plan.fault = "rebooted" /\ plan.length = 0
 
 (* Time passes only until then.                                             *)
 IsInTime == now <= Healed + (Slots + (IF IsKnownToBeLate THEN 1 ELSE 0)) * SlotLength
