@@ -1043,3 +1043,12 @@ A validator now believes little of a `clock_skew` ahead, so older tests would no
 | `known_b52_a_needed_validator_executes_every_block_that_it_missed` | Is now `a_needed_validator_does_not_execute_every_block_that_it_missed`, and must keep every promise. It misses the same 15,000 transfers in 100 s, for 300 s | Its slow processors stood in for a heavy load, but they also made 300 certificates take 17 s, which is B58 and has its own test. As it was, it now takes 21 to 23 s, for 67 s. As it is, the old code takes 40 to 44 s |
 | `known_b57_a_snapshot_that_is_nearly_whole_and_still_coming_is_thrown_away` | Is now `a_snapshot_that_is_nearly_whole_and_still_coming_is_finished` | The bug is mended |
 | `scenarios/outages/far-behind-needed` and `-lossy` | None, but nobody in them takes a snapshot any more | So `far-behind-busy` is new, in which they must |
+
+## The stories of old disks, under the keep vote (B2)
+
+| Change | Why |
+|---|---|
+| `old_disk`, in its three forms, waits until its victim keeps the block, and no longer until it votes to finalize. Meanwhile the others hear keep votes and their certificates, where they heard nothing | By S9 nobody locks alone on a justify certificate, and nobody votes for a block until its parent is held. As an image it still shows conflicting votes at aa2c5ed |
+| It then plays a second fault: the victim alone gets the keep certificate, votes to finalize, and forgets that | That is the only way left to forget a lock that nobody else has. The story says so if anyone else locked |
+| `old_disk.py init` pauses its victim a second before the first block is due, and no longer as soon as all have resumed | A new chain first skips nine rounds, which needs the victim |
+| `unfinalized` and `long_stretch` also require that blocks were justified | Lost keep votes would stop finality too, and make no stretch |

@@ -278,6 +278,8 @@ async def long_stretch(s):
     await until(lambda: s.crowd.status["v0"]["round"] > first + 400, 120)
     if s.height() > height + 3:
         s.note("missed", why="blocks became final all the same")
+    if s.justified() < first + 300:
+        s.note("missed", why=f"blocks were justified only from round {first} to {s.justified()}")
     s.net.kill("v0", "v1", "v2")
     s.net.heal()
     s.net.start("v0")

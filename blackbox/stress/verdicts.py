@@ -25,8 +25,8 @@ def promises():
 
 
 def kind(run):
-    """A story of old disks counts for the same promises in each of its forms."""
-    return run.story.removesuffix("_copied").removesuffix("_imaged")
+    """A story of old disks, or of restarts, counts for the same promises in each of its forms."""
+    return run.story.removesuffix("_copied").removesuffix("_imaged").removesuffix("_rebooted")
 
 
 def fixed_bugs():
@@ -114,7 +114,8 @@ def publish(out):
     for index in range(head + 2, head + 2 + len(cells)):
         lines[index] += f" {cells[lines[index].split('|')[1].strip()]} |"
     played = [name for name in run["runs"] if not name.startswith("test_")]
-    seeds = ", ".join(["1", *(f"`{name}`" for name in played if not name.endswith("-1"))])
+    usual = min((name.partition("-")[2] for name in played), key=int)
+    seeds = ", ".join([usual, *(f"`{name}`" for name in played if not name.endswith(f"-{usual}"))])
     what = f"{len(played)} stories and {len(run['runs']) - len(played)} named tests, on {run['cores']} cores"
     others = "".join(f". {': '.join(line.split(': ')[:2]).capitalize()}" for line in run["others"])
     lines.insert(last + 1, f"| {number} | {run['commit']} | {what} | {seeds} | {tally(run['promises'])}{others} |")
