@@ -12,8 +12,8 @@ use crate::messages::Kind;
 use crate::scenario::{Action, Fault, Group, Load, Network, Scenario, Traffic};
 
 const SIZES: [usize; 8] = [4, 4, 4, 4, 5, 6, 7, 10];
-/// A disk is copied before this, so the copy lacks votes that every peer can show. A copy that lacks
-/// only votes which nobody has seen is the case that promise 4 leaves out.
+/// A disk is copied before this, so the copy lacks votes that every peer can show. `images` draws
+/// copies that lack only votes which nobody has seen.
 const TROUBLE_FROM_MS: u64 = 20_000;
 const SLOW_DISK_MS: u64 = 12_000;
 
