@@ -1052,3 +1052,33 @@ A validator now believes little of a `clock_skew` ahead, so older tests would no
 | It then plays a second fault: the victim alone gets the keep certificate, votes to finalize, and forgets that | That is the only way left to forget a lock that nobody else has. The story says so if anyone else locked |
 | `old_disk.py init` pauses its victim a second before the first block is due, and no longer as soon as all have resumed | A new chain first skips nine rounds, which needs the victim |
 | `unfinalized` and `long_stretch` also require that blocks were justified | Lost keep votes would stop finality too, and make no stretch |
+## The keep vote and sitting out (B2, B41), read by someone else
+
+| Change | Why | Verdict |
+|---|---|---|
+| `known_b02` of `no_case_left.rs` is part of `an_old_disk_signs_no_conflict_in_any_form`, and `left_open.rs` is folded into that | The case is closed | Each of the seven scripts still makes its fault, and ends in a conflict once some clause is out. The half in which the answers come late had been dropped, and is back. Two scripts now restart the victim once more |
+| The `World` of `restarts` casts keep votes, and its honest peers name no head below theirs. The scripts have two liars of twelve, for three | S9 binds honest peers, and an image counts among the faults | Sound, but it took the peers' half of S9 on trust. Real peers now answer in four tests, and two of those found faults ([B2](B02-one-old-disk.md)) |
+| The random attack puts old disks back in stalls too, with one liar fewer. One seed in four keeps the old mix where n is a multiple of 3 | The same | Stricter |
+| `known_b41` of `lost_locks.rs` requires that the chain goes on, within five slots for five minutes. The failing uplink lets through the keep vote for the block before | Nobody would otherwise vote in that round | Stricter. It still requires that one validator alone has the certificate, and fails if the finalize vote does not wait |
+| `forks`' `start` and `private_fork.rs` gave their validators a mirror | A start with none needed two thirds of others | Both are as they were again, since it now needs a bare quorum |
+| The validator's unit tests start with a mirror, and two show it a keep certificate | They are about resuming in the round that it finds | As strict. A new one has no mirror |
+| `known_b02_init_under_an_early_clock_...` has lost its prefix, and asserts what it did | A blank record is as an image, which is now safe under a third | It shows no safety by itself. `a_one_way_cut_and_a_disk_of_the_first_moments` does, and now plays an image |
+| `lab/tests/old_disks.rs` plays images too, and has no `known_b02`. The story of a third keeps its two forms | The case is closed | Stricter |
+| `check/starts.rs` holds an image's marks to cover its earlier lives, while images and liars are fewer than two quorums share | The promise is wider | Stricter. It excuses nothing new |
+| Transcripts: a keep vote has its certificate at once unless the validator `keeps alone`, and it has a mirror unless it `has no mirror` | So that each still shows one rule | The changed lines follow from the rules: the call comes before the finalize vote, a collector announces `held`, only collectors and helpers announce, and a leader that will not lead tells everyone |
+
+Each clause was then taken out in turn. The five in bold failed no test of the rules, the signer's old disks or the replica's starts until those named were added.
+
+| Taken out | What fails |
+|---|---|
+| The finalize vote's wait for `held` | The scripts, `lost_locks`, a transcript, a unit test |
+| **The justify vote's wait** | `s09_keeping`. The wait of the finalize vote before it had hidden it |
+| Sitting out, or its bar on sources below the head | The scripts, a transcript, a unit test |
+| Its last round | A transcript, a unit test |
+| One answer of the stalled quorum | The scripts, a unit test |
+| A resumer's wait for a block that is being executed | `l12_the_round_found`, which has that case now. Two scripts of `left_open.rs` had shown it, and under S9 they pass without it |
+| The floor in the mirror | The scripts, a unit test, `random_stalls_with_images_...` |
+| The mirror's marks in a resumer's floor, or the noted keep vote in `has_store` | Transcripts |
+| The keep vote in an answer's head | A transcript, `a_peer_that_has_lost_the_block_of_its_keep_vote` |
+| **Noting a keep vote, showing it to the rules, exporting it, or keeping it when a record is raised** | `a_peer_that_has_lost_the_block_of_its_keep_vote` |
+| Holding a certificate's source, and not its target, when it comes or at a start | `lost_locks` |
