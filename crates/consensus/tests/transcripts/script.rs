@@ -127,6 +127,10 @@ impl Stage {
             ["final", round, "without", "its", "block"] => {
                 self.give(Input::Certified(finalize(number(round), 0)))
             }
+            ["justified", round, "and", "held"] => {
+                self.certify(justify(FIRST.0, number(round), 0));
+                self.show_held(Round(number(round)), self.chain.quorum());
+            }
             ["skipped", round] => self.give(Input::Skipped(Round(number(round)))),
             ["skipped", first, "and", second, "at", "once"] => {
                 [first, second].into_iter().for_each(|round| self.give(Input::Skipped(Round(number(round)))));

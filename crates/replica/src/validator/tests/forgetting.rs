@@ -162,7 +162,6 @@ fn only_a_vote_that_no_earlier_life_can_have_signed_stops_the_node() {
 
     node.hear(1..=3, Standing::Moving);
     node.keep(START + 9);
-    node.hold();
     assert!(node.may_sign());
     for replayed in [justify(START, START + 5, 0), justify(START, START + 9, 0), finalize(START + 9, 0)] {
         assert!(!stops_at(&mut node, replayed) && node.may_sign());

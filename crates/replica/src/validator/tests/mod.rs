@@ -140,6 +140,7 @@ impl Starter {
     fn keep(&mut self, round: u32) {
         self.see(round);
         self.sync();
+        self.hold();
     }
 
     fn sync(&mut self) {
