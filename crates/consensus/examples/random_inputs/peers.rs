@@ -101,7 +101,7 @@ impl Driver {
     /// A keep certificate, usually for the head and usually true.
     pub fn held(&mut self) {
         let (round, voters) = (self.near(self.view.head.checkpoint.round, &[1, 1, 9]), self.everyone());
-        let count = if self.chance(90) { voters.len() } else { self.chain.quorum() - 1 };
+        let count = if self.chance(90) { voters.len() } else { self.chain.quorum().saturating_sub(1) };
         let signers = Signers::of(self.chain.size(), voters.iter().copied().take(count));
         let signature = Signature([u8::from(self.forgers.contains(&voters[0])); 96]);
         self.signal(voters[0], Signal::Held(KeepCertificate { round, signers, signature }.into()));
