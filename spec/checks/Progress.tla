@@ -89,7 +89,7 @@ IsFinalAtRest == IsIdle => IsFinal
 (* Sooner still: one that the last block's parent bars is one too many.     *)
 NobodyIsBarred ==
     \A v \in Honest, block \in {block \in Proposed : block.round = Rounds} :
-        JustifyVote(Parent(block), block) \in signed[v].votes \/ nodes[v].marks.source <= 2 * Parent(block).round
+        nodes[v].round = Rounds => nodes[v].marks.source <= 2 * Parent(block).round
 
 View ==
     LET Of(v) == <<{round \in 1 .. Rounds : Leader(round) = v}, [nodes[v] EXCEPT !.me = 0], signed[v], {it[2] : it \in {it \in offered : it[1] = v}}>>
