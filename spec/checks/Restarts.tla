@@ -80,7 +80,8 @@ Answers ==
 Mirrored == IF record = None \/ mirror = None THEN None ELSE Higher(record, mirror)
 
 GoOnAt(head) ==
-    \E s \in {Start([rules EXCEPT !.actions = <<>>],
+    \E held \in {0, head} :
+    \E s \in {Start([rules EXCEPT !.actions = <<>>, !.held = held],
                     [marks |-> record, mirrored |-> Mirrored, voted |-> <<>>, skipped |-> 0, kept |-> 0, synced_round |-> rules.round,
                      is_executing |-> FALSE, head |-> [checkpoint |-> Checkpoint(head, 0), is_kept |-> TRUE]])} :
         /\ rules' = s /\ UNCHANGED <<synced, signed, disk>>

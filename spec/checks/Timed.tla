@@ -203,5 +203,5 @@ NoProbe(s, view) == s
 Nobody(s, round) == FALSE
 NeverAgain(node) == {}
 Never(s)         == FALSE
-NoSkipOut(s, marks) == s
+NoSkipOut(s, view, marks) == s
 =============================================================================
