@@ -5,13 +5,21 @@ a leader with two blocks, or `tessel init` under an early clock was enough.
 
 **Cause.** A resumer's floor is the present round and head. An earlier life can have signed up to nine rounds further, and locked on a certificate that nobody else holds.
 
-**Fix.** [B1](B01-a-third-of-old-disks.md)'s mirror and marking close it with no reboot, and for a restore into new files.
-`an_old_disk_signs_no_conflict_with_no_reboot_or_in_new_files` and `lab/tests/old_disks.rs` play each way in both forms. The cost is B1's.
+**Fix.** [B1](B01-a-third-of-old-disks.md)'s mirror and marking close it with no reboot, and for a restore into new files. [The keep vote](84-the-keep-vote.md) closes the rest, while liars and
+exact images together are under a third: nobody locks on a block until a quorum keeps it, and a resumer with no mirror signs only skips for nine rounds. That covers a blank record from `tessel init` too.
+The documents said that no protocol can close this. That is true only of rules for starting.
 
-**Open:** an exact image after a reboot, and `tessel init` on an empty disk after a reboot under an early clock. The two tests named `known_b02_…` show the first.
-The documents said that no protocol can close this. That is true only of rules for starting. Below a third, two changes to the voting rules do:
-a keep vote, by which a quorum holds a block before anyone locks on it; and a resumer with no mirror signs only skips for nine rounds.
-[They are specified](84-the-keep-vote.md), and not built. The record has room for the highest keep vote, and `Signer::mirrored` says whether a start had a mirror.
+**Tests.** `an_old_disk_signs_no_conflict_in_any_form` scripts seven ways against a real replica, and `lab/tests/old_disks.rs` plays five stories in the simulator. Both have all three forms, and required a conflict of an image before.
+`tessel-lab explore --images` draws images beside liars. On real processes there are `blackbox/old_disk.py` and the `old_disk` stories.
 
-**Attacked.** An independent attack ran `blackbox/old_disk.py` in each mode and form. Only the open cases conflicted, and [B1](B01-a-third-of-old-disks.md) has the variants that did too.
-`known_b02_init_under_an_early_clock_after_a_reboot_starts_a_blank_record` now shows the second open case.
+**Cost.** That of the keep vote, which its entry gives.
+
+**Attacked.** An independent attack made a real replica sign a conflict in two more ways, and both are mended, with tests in `replica/tests/restarts`.
+
+| What was done | Cause |
+|---|---|
+| A peer's store was moved aside. It resumed, and at once answered a validator with an empty disk | Resuming counted its store as sound until the next poll. That was so before the keep vote too |
+| A peer that had rejoined, or come from an older release, lost its store and answered an image | Its record had a lock and no keep vote, and its answer named a head below that lock |
+
+It also took each clause out in turn. Five failed no test, among them the wait before a justify vote, and each has a test now.
+A vote that was signed before the upgrade has no keep certificate behind it, so it is not covered.

@@ -5,8 +5,11 @@ Three of four are then honest and connected, and nothing is final until the four
 
 **Cause.** Its marks outlive the store, and the certificate does not. The others build on the block's parent, and S5 bars it from every such block.
 
-**Done.** It no longer says `running`. Its status says that its store lacks certificates, and what would end that. It answers starters as one with no record ([B18](B18-nodes-without-stores.md)).
+**Fix.** By [the keep vote](84-the-keep-vote.md), nobody locks on a block until a quorum keeps it. So the others have whatever it is locked on, and an export need not carry it.
+A resumer also repeats its record's last votes. Until it has fetched the block, its status says that its store lacks certificates, and it answers starters as one with no record ([B18](B18-nodes-without-stores.md)).
 
-**Open.** The chain still stalls. A resumer could repeat the justify vote that its record holds, so that the others complete the certificate, as [B55](B55-one-restart-on-slow-links.md) needs too. An export could carry the lock's certificate and block. Neither has been tried.
+**Test.** `a_validator_that_alone_had_a_certificate_votes_again_though_it_loses_its_store`, in `cluster`, which required a stall before.
 
-**Test.** `known_b41_a_validator_that_loses_the_only_certificate_of_its_lock_is_barred_from_every_block`, in `cluster`.
+**Attacked.** An independent attack got the same stall by way of rejoining, which raised the record to a head that was not held. Rejoining now waits for that, up to two hops:
+`a_validator_does_not_rejoin_on_a_certificate_that_it_alone_has`. One with no record does not wait in a stall, since the chain may need it, and one that sits out has its head in its mirror.
+Either could be barred if it alone had that certificate and then lost its store. Neither was reproduced.

@@ -6,7 +6,9 @@ While it was down, colluders helped to skip every round, which built up strikes.
 **Cause.** A new head clears the stall (`notice_stall`), and only eight more rounds, or one that outlasts what strikes add, set it again. Until then peers tell a starter that the chain is moving.
 With old strikes each of those rounds takes over 10 s. [Entry 78](78-the-round-that-a-resumer-finds.md) says that none of them is lengthened, which holds only if there were no strikes before.
 
-**Tried, at 1f00fe2.** Letting a new head clear the stall only while strikes add no time made the test pass. So did capping at one slot what strikes add to the wait for a stall, as one of [B54](B54-late-with-nobody-byzantine.md)'s trial rules.
-Neither was kept. Each counts the chain as stalled for longer, and that is when [an old disk](B02-one-old-disk.md) is trusted.
+**Fix.** Two slots with no new head are a stall too. That was not done earlier because an old disk was trusted in a stall, which [the keep vote](84-the-keep-vote.md) has made safe.
+Capping what strikes add to one round mended this test, and not [B60](B60-honest-peers-in-debt.md)'s seed, where each round stayed just under the cap.
 
-**Test.** `known_b53_old_strikes_keep_a_needed_starter_out`, in `replica/tests/cluster/starters.rs`.
+**Test.** `old_strikes_do_not_keep_a_needed_starter_out`, in `replica/tests/cluster/starters.rs`, which required over five slots before.
+
+**Cost.** Colluders who lead for two slots can have a starter resume where it would have rejoined.

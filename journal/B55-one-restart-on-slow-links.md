@@ -9,8 +9,11 @@
 
 Restarts at a random proposal or vote were late in 2 of 42.
 
-**Tried, at 1f00fe2.** The resumed leader sent its skip vote to everyone, and a silent leader's own skip vote made the others skip. All 7 tries then took 14 to 15 s. That changes the rules and the specification, and is not in.
-For the second way, a resumer could send its record's last vote again. That was not tried.
+**Fix.** A resumer repeats its record's last votes if they are unanswered. A leader that will not lead sends its skip vote to everyone, and whoever has no block from it then skips at once.
+[The hurry](84-the-keep-vote.md) saves hops besides. A reboot is slower than it was, and can be late: that is [B115](B115-a-reboot-on-slow-links.md).
 
-**Test.** `known_b55_one_restart_on_slow_links_can_stop_finality_for_over_five_slots`, in `lab/tests/lateness.rs`, aims a kill at a vote on each of twelve seeds. It prints each outcome and passes either way.
-Eight were late when it was written, by up to 5 s. Only the story shows the first way.
+**Tests.** `a_vote_that_was_recorded_and_not_sent_costs_under_five_slots`, in `lab/tests/lateness.rs`, aims a kill at a vote on each of twelve seeds. Eight were late before.
+The transcripts `l12_taking_up_votes` and `l08_lost_rounds` have the rules.
+
+**Attacked.** The model `Timed` found a third way, of 21.3 s: a leader that restarted repeated its vote for a block that had reached nobody, and waited its round out. It now gives that round up.
+The random test of restarts found a repeat of a vote whose source the store had lost, which is no longer made.

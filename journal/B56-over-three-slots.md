@@ -4,6 +4,8 @@
 
 **Cause.** A block takes six hops, which is 11.4 s, since each of its two certificates goes through a collector. Its proposal comes up to a second into its beat.
 
-**Tried, at 1f00fe2.** With every vote sent to everyone it takes four hops, and the slowest took 8.6 s. That was not kept, for its cost among 1,200: see [B54](B54-late-with-nobody-byzantine.md).
+**Fix.** On such links votes go to everyone, in [a hurry](84-the-keep-vote.md). A block then takes five hops, the keep vote's included.
 
-**Test.** `known_b56_a_block_takes_over_three_slots_on_the_slowest_links`, in `lab/tests/lateness.rs`. Each of four seeds gave 12.4 to 12.5 s.
+**Test.** `a_block_is_final_within_three_slots_on_the_slowest_links`, in `lab/tests/lateness.rs`, which required over 12 s before.
+
+**Cost.** Three votes to everyone in each round, while the links are that slow.

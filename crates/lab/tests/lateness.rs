@@ -114,12 +114,10 @@ fn recovery_from_a_lost_vote(seed: u64) -> u64 {
     last_recovery_ms(&parse(scenario), seed)
 }
 
-/// Whether it is late depends on who leads next, so either outcome passes.
 #[test]
-fn known_b55_one_restart_on_slow_links_can_stop_finality_for_over_five_slots() {
+fn a_vote_that_was_recorded_and_not_sent_costs_under_five_slots() {
     let took: Vec<_> = (0..12).into_par_iter().map(recovery_from_a_lost_vote).collect();
-    let late = took.iter().filter(|&&ms| ms > FIVE_SLOTS_MS).count();
-    println!("B55 showed in {late} runs of 12, which took {took:?} ms");
+    assert!(took.iter().all(|&ms| ms <= FIVE_SLOTS_MS), "{took:?} ms");
 }
 
 /// In a hurry a block takes five hops from its proposal. This counts from its beat.
