@@ -12,4 +12,4 @@ A resumer also repeats its record's last votes. Until it has fetched the block, 
 
 **Attacked.** An independent attack got the same stall by way of rejoining, which raised the record to a head that was not held. Rejoining now waits for that, up to two hops:
 `a_validator_does_not_rejoin_on_a_certificate_that_it_alone_has`. One with no record does not wait in a stall, since the chain may need it, and one that sits out has its head in its mirror.
-Either could be barred if it alone had that certificate and then lost its store. Neither was reproduced.
+Either could be barred if it alone had that certificate and then lost its store. The first is reproduced, as `known_b41`, and the second is not.

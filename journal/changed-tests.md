@@ -1059,7 +1059,7 @@ A validator now believes little of a `clock_skew` ahead, so older tests would no
 | `known_b02` of `no_case_left.rs` is part of `an_old_disk_signs_no_conflict_in_any_form`, and `left_open.rs` is folded into that | The case is closed | Each of the seven scripts still makes its fault, and ends in a conflict once some clause is out. The half in which the answers come late had been dropped, and is back. Two scripts now restart the victim once more |
 | The `World` of `restarts` casts keep votes, and its honest peers name no head below theirs. The scripts have two liars of twelve, for three | S9 binds honest peers, and an image counts among the faults | Sound, but it took the peers' half of S9 on trust. Real peers now answer in four tests, and two of those found faults ([B2](B02-one-old-disk.md)) |
 | The random attack puts old disks back in stalls too, with one liar fewer. One seed in four keeps the old mix where n is a multiple of 3 | The same | Stricter |
-| `known_b41` of `lost_locks.rs` requires that the chain goes on, within five slots for five minutes. The failing uplink lets through the keep vote for the block before | Nobody would otherwise vote in that round | Stricter. It still requires that one validator alone has the certificate, and fails if the finalize vote does not wait |
+| The first `known_b41` of `lost_locks.rs` requires that the chain goes on, within five slots for five minutes. The failing uplink lets through the keep vote for the block before | Nobody would otherwise vote in that round | Stricter. It still requires that one validator alone has the certificate, and fails if the finalize vote does not wait |
 | `forks`' `start` and `private_fork.rs` gave their validators a mirror | A start with none needed two thirds of others | Both are as they were again, since it now needs a bare quorum |
 | The validator's unit tests start with a mirror, and two show it a keep certificate | They are about resuming in the round that it finds | As strict. A new one has no mirror |
 | `known_b02_init_under_an_early_clock_...` has lost its prefix, and asserts what it did | A blank record is as an image, which is now safe under a third | It shows no safety by itself. `a_one_way_cut_and_a_disk_of_the_first_moments` does, and now plays an image |
