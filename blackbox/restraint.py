@@ -1,5 +1,6 @@
 """The promises about what a node must not sign or claim. Each check takes a Record, and yields every breach."""
 
+import re
 from collections import deque
 from math import inf
 
@@ -62,10 +63,15 @@ def never_signs_ahead(record):
 
 
 def clocks_were_wrong(record):
-    """Shows that the fault took hold."""
+    """Shows that the fault took hold. A node that distrusts a jump leaves it out of its time, and gives its whole seconds."""
+
+    def error(call):
+        jump = re.search(r"clock has jumped (\d+) s ahead", call["answer"]["detail"] or "")
+        return call["answer"]["time"] / 1000 + (int(jump[1]) + 0.5 if jump else 0) - call["at"]
+
     for fault in record["clock"]:
         calls = statuses(record, fault["node"], fault["at"], fault["at"] + record.slot_s)
-        if not any(abs(call["answer"]["time"] / 1000 - call["at"] - fault["offset_s"]) < 1 for call in calls):
+        if not any(abs(error(call) - fault["offset_s"]) < 1 for call in calls):
             yield f"the clock of {fault['node']} was not off by {fault['offset_s']} s after {fault['at']:.2f}"
 
 

@@ -7,3 +7,5 @@ and at most 23.1 s. After 8 s away, or on quick links, it was in time.
 Five slots hold ten hops.
 
 **What shows it.** `cargo xtask spec B111` must find a late run. The other checks give just these plans a sixth slot. No mend has been tried.
+
+**With real nodes** on links of 1.9 s, `slow_restarts_rebooted` was late in 7 of 14 reboots at 214fc2b1, and the worst took 24.8, 29.9 and 34.0 s. That is more than the model's bound. Its reboots follow each other closely, and some are of three at once.

@@ -183,3 +183,4 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B100](B100-rot-that-only-a-compaction-reads.md) | Rot that only a compaction read ended the node at every start, and was not called damage | Fixed |
 | [B110](B110-a-leader-that-restarts-in-its-round.md) | A leader that restarted in its own round kept the others waiting for the round's end | Fixed |
 | [B111](B111-a-quick-reboot-on-slow-links.md) | On links of 2 s, finality takes up to six slots after a validator that the chain needs reboots at once | Open |
+| [B115](B115-needed-while-sitting-out.md) | On slow links, validators that come to be needed while they sit out stop finality for up to 57 s | Open |

@@ -1082,3 +1082,14 @@ Each clause was then taken out in turn. The five in bold failed no test of the r
 | The keep vote in an answer's head | A transcript, `a_peer_that_has_lost_the_block_of_its_keep_vote` |
 | **Noting a keep vote, showing it to the rules, exporting it, or keeping it when a record is raised** | `a_peer_that_has_lost_the_block_of_its_keep_vote` |
 | Holding a certificate's source, and not its target, when it comes or at a start | `lost_locks` |
+
+## After the fourth run of the promises
+
+| Change | Why |
+|---|---|
+| The nemesis no longer picks the archive for a long absence. It draws as before, and leaves that name out | The story was wrong: every other node pruned what the archive missed, so nobody had those bodies. `late_archive` and `archives` keep an archive away |
+| `clocks_were_wrong` adds the jump that a node says it distrusts to the time that it gives | Since B40 that time leaves the jump out. The check only shows that the fault took hold, and run 4's record passes it |
+| `deposits_are_credited_once` adds up the payments that have one tag | An order of the queue may pay the feed's wallet under a deposit's tag. The books rightly had the sum, and the check had the last |
+| `lost_block` slows the disks only in a round that a voter leads | If the witness led it, the voters could enter no other, and no block was lost |
+| `old_disk` drops keep certificates once a quorum has voted for the block, and not at the first vote | It could drop that of the block's parent, and then the block was never justified |
+| `old_disk.py` says so if its `init` came after the genesis | Those validators have no record, and the chain cannot start |

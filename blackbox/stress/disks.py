@@ -161,6 +161,8 @@ async def lost_block(s):
     s.net.link(s.all, s.all, (0.01, 0.02), sieve=shards)
     await until(lambda: status()["round"] > status()["justified"]["round"] + 10, 120)
     before = status()["justified"]["round"]
+    # With no syncs they enter no later round (S8), so the block must be this round's.
+    await s.event(lambda node, event: event["event"] == "proposed" and node != witness)
     for cache in caches.values():
         cache.set(sync_ms=60_000)
     s.net.link(voters, voters, (0.01, 0.02))

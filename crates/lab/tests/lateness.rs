@@ -120,6 +120,21 @@ fn a_vote_that_was_recorded_and_not_sent_costs_under_five_slots() {
     assert!(took.iter().all(|&ms| ms <= FIVE_SLOTS_MS), "{took:?} ms");
 }
 
+/// After a power cut two come back a little after the others, and so sit out further. Then they are needed.
+/// About three seeds in four are late.
+#[test]
+fn known_b115_validators_that_are_needed_while_they_sit_out_make_finality_late() {
+    let scenario = parse(
+        json!({"validators": 7, "duration_s": 70, "network": "lan", "wallets": 2, "faults": [
+        {"at_s": 0, "do": "power_loss", "validators": ["0-6"]}, {"at_s": 0, "do": "delay", "one_way_ms": 300, "exact": true},
+        {"at_s": 1, "do": "restart", "validators": [0, "3-6"]}, {"at_s": 1.8, "do": "restart", "validators": [1, 2]},
+        {"at_s": 6, "do": "kill", "validators": [5, 6]}, {"at_s": 6, "do": "delay", "one_way_ms": 1900, "exact": true}]}),
+    );
+    let late: Vec<_> = (0..8).into_par_iter().flat_map(|seed| simulate(&scenario, seed).violations).collect();
+    println!("{late:#?}");
+    assert!(late.iter().any(|it| it.promise == Promise::Recovery), "B115 {MENDED}");
+}
+
 /// In a hurry a block takes five hops from its proposal. This counts from its beat.
 #[test]
 fn a_block_is_final_within_three_slots_on_the_slowest_links() {
