@@ -4,6 +4,7 @@
 //! process leases a block by holding a UDP socket on the block's first port, which no node gets. The lease ends
 //! with the process, however that ends.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::ops::Range;
@@ -37,10 +38,11 @@ pub fn free_addresses(count: usize) -> Result<Vec<SocketAddr>> {
 /// Leases addresses that were chosen earlier, whether or not another process still does.
 pub fn keep_addresses(addresses: impl IntoIterator<Item = SocketAddr>) {
     let ports = addresses.into_iter().map(|address| address.port()).filter(|port| PORTS.contains(port));
-    let mut blocks: Vec<_> = ports.map(|port| port - (port - PORTS.start) % BLOCK_PORTS).collect();
-    blocks.dedup();
-    // If some other program has a block's first port, that keeps others out just as well.
-    blocks.into_iter().for_each(|block| _ = lease(block, true));
+    let ports: BTreeSet<_> = ports.collect();
+    let blocks: BTreeSet<_> = ports.iter().map(|port| port - (port - PORTS.start) % BLOCK_PORTS).collect();
+    // If some other program has a block's first port, that keeps others out just as well. So does a node of an
+    // older chain, which may have any port, and could not bind one that is leased.
+    blocks.difference(&ports).for_each(|&block| _ = lease(block, true));
 }
 
 /// Two sockets share a port only if both allow it. So one that allows it only once it is bound was the first.
@@ -68,6 +70,20 @@ mod tests {
     fn chains_that_have_not_started_yet_get_different_ports() {
         let addresses: HashSet<_> = (0..150).flat_map(|_| free_addresses(30).unwrap()).collect();
         assert_eq!(addresses.len(), 150 * 30);
+    }
+
+    /// A chain from before there were leases, or one whose homes were edited, may have any ports.
+    #[test]
+    fn keeping_an_address_leaves_it_free_for_its_node() {
+        let mut firsts = PORTS.step_by(BLOCK_PORTS.into()).map(loopback);
+        // This socket lets a lease share its port, and keeps everyone else's nodes and leases off it.
+        let bound = firsts.find_map(|first| Some((UdpSocket::bind(first).ok()?, first)));
+        let (socket, first) = bound.unwrap();
+        sockopt::set_socket_reuseaddr(&socket, true).unwrap();
+        keep_addresses([first, loopback(first.port() + 1)]);
+        let leases = LEASES.lock();
+        let mut ports = leases.iter().map(|lease| UdpSocket::from(lease.try_clone().unwrap()).local_addr());
+        assert!(ports.all(|port| port.unwrap() != first));
     }
 
     #[test]
