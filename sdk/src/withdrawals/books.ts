@@ -5,6 +5,8 @@
 // An order changes its nonce only on proof that none of its transfers can be paid: a receipt that shows some other
 // transfer using the nonce or a final block in which they have expired with the nonce unused.
 
+import { randomUUID } from "node:crypto";
+
 import { type Receipt, type SignedTransfer, type Transfer, transferId } from "../formats.js";
 import type { Journal } from "./journal.js";
 
@@ -79,13 +81,12 @@ export class Books {
   commit(decide: () => Fact[]): Promise<void> {
     const committed = this.#turn.then(async () => {
       for (;;) {
-        for (let text; (text = await this.#journal.read(this.#entries)) !== undefined;) {
-          this.#enter(JSON.parse(text), text);
-        }
+        await this.#readOn();
         const facts = decide();
         if (facts.length === 0) return;
         await this.#checkEnd();
-        const text = JSON.stringify(facts);
+        // The same facts may be written in the same place after a restore, and must not pass for this entry.
+        const text = JSON.stringify([{ ...facts[0], salt: randomUUID() }, ...facts.slice(1)]);
         if (await this.#journal.create(this.#entries, text)) return this.#enter(facts, text);
       }
     });
@@ -125,7 +126,16 @@ export class Books {
     return new Map(facts.flatMap((fact) => (fact.kind === "paid" ? [[fact.id, fact.receipt]] : [])));
   }
 
-  /** A process that outlived a restore would write where no later one reads, and both would pay. */
+  async #readOn(): Promise<void> {
+    const first = this.#entries;
+    for (let text; (text = await this.#journal.read(this.#entries)) !== undefined;) {
+      // Since a restore, others may have written more entries than were lost.
+      if (this.#entries === first) await this.#checkEnd();
+      this.#enter(JSON.parse(text), text);
+    }
+  }
+
+  /** A process that outlived a restore would write where no later one reads, or miss what that one wrote. Both would pay. */
   async #checkEnd(): Promise<void> {
     if (this.#entries > 0 && (await this.#journal.read(this.#entries - 1)) !== this.#lastText)
       throw new Error("the journal has gone back, as to a backup: open the queue again");
