@@ -81,6 +81,16 @@ test("a feed that glimpses an older private branch searches its own", async (t) 
   assert.equal(handed.length, 1);
 });
 
+test("a block that follows the cursor but leaves the branch that finalized it is a fork", async (t) => {
+  const [[first, ours], theirs] = [branch(t, [1, 2]), branch(t, [1, 3])];
+  const finality = {
+    ...ours!.finality,
+    header: first!.finality.header,
+    descendants: [ours!.finality.header],
+  };
+  await provedFork([await node(t, holder(theirs, []))], cursorAfter([{ ...ours!, finality }]));
+});
+
 test("no block is yielded until every node has been asked for evidence, at the start and after a rest", async (t) => {
   let [nowMs, evidence] = [Date.now(), pinned("a fork by double vote")];
   t.mock.method(Date, "now", () => nowMs);

@@ -8,7 +8,7 @@ import { join } from "node:path";
 import { type TestContext, test } from "node:test";
 
 import { Chain, Client, type Header, abridged, checkpointOf, linkOf, transferId } from "../src/index.js";
-import { Invalid, Wallet, Withdrawals, verifyReceipt } from "../src/index.js";
+import { Invalid, Wallet, Withdrawals, verifyFinality, verifyReceipt } from "../src/index.js";
 import { node, query } from "./node.js";
 import { pinned, vectors } from "./pinned.js";
 
@@ -101,6 +101,15 @@ test("a page that is short, made up or beyond the limit ends the node's turn", a
     await assert.rejects(client.receipt(id, { signal: over.signal }), reason);
     assert.equal(pages.callCount(), 1);
   }
+});
+
+test("a run that is held proves no header but its own, and cannot be changed", async (t) => {
+  const client = new Client(chain, [(await archive(t)).url], strict);
+  const { finality } = await client.receipt(id);
+  for (const header of [{ ...finality.header, proposer: 1 ^ finality.header.proposer }, headers[1]!])
+    assert.throws(() => verifyFinality(chain, { ...finality, header }), /does not extend/);
+  assert.throws(() => finality.descendants.splice(1, 1), TypeError);
+  assert.throws(() => finality.descendants[1]!.parent.round++, TypeError);
 });
 
 test("the queue returns whole receipts, and its journal does not hold the run for each order", async (t) => {

@@ -1,7 +1,7 @@
 //! A reader of the feed that has credited one branch, and is shown another.
 
 use tessel_client::{FeedReader, Verdict};
-use tessel_protocol::{Chain, Cursor, FeedBlock, Header, ProofError, fixture};
+use tessel_protocol::{Chain, CheckedHeaders, Cursor, FeedBlock, Header, ProofError, fixture};
 
 /// A node's final blocks, of which only every `stride`th and the last has a finalize certificate.
 fn node(chain: &Chain, headers: &[Header], stride: usize) -> Vec<FeedBlock> {
@@ -88,4 +88,34 @@ fn less_than_a_quorum_cannot_stop_a_reader() {
     assert!(matches!(reader.offer(&chain, Some(&forged)), Err(ProofError::Certificate(_))));
     assert_eq!(reader.offer(&chain, ours.first()), Err(ProofError::BrokenChain));
     assert_eq!(reader.offer(&chain, ours.last()), Ok(Verdict::Next));
+}
+
+/// Each proof is spliced from two branches, with gaps. The second has a link that too few have signed.
+#[test]
+fn b36_what_was_checked_of_one_proof_lets_no_false_one_pass() {
+    let chain = fixture::chain(4);
+    let (sound, mut weak) = (fixture::branch(&chain, 1..=4), fixture::branch(&chain, [2, 3]));
+    weak[1].parent_certificate = Some(fixture::certificate(&chain, weak[0].link(), [0, 1]));
+    (4..=5).for_each(|round| weak.push(fixture::header(&chain, weak.last(), round)));
+    let branches = [sound, weak];
+    let ends = branches.each_ref().map(|headers| fixture::feed_block(&chain, &headers[3..]));
+    let block = |headers: &[Header], end: &FeedBlock| {
+        let mut block = end.clone();
+        (block.finality.header, block.finality.descendants) =
+            (headers[0].clone(), headers[1..].to_vec().into());
+        block
+    };
+    let mut checked = CheckedHeaders::default();
+    for (known, end) in branches.iter().zip(&ends) {
+        for choice in 0..27 {
+            let picked = |at: usize| Some(branches.get(choice / 3_usize.pow(at as u32) % 3)?[at].clone());
+            let headers: Vec<_> = (0..3).filter_map(picked).chain([known[3].clone()]).collect();
+            let is_true = branches[0].ends_with(&headers) || branches[1][2..].ends_with(&headers);
+            // As far as it passes, a step at a time.
+            while checked.advance(&chain, &block(known, end).finality, 1) == Ok(true) {}
+            let verified =
+                block(&headers, end).verify_with(&chain, &Cursor::before(&headers[0]), &mut checked);
+            assert_eq!(verified.is_ok(), is_true, "choice {choice}: {verified:?}");
+        }
+    }
 }
