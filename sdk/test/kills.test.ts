@@ -10,7 +10,7 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { type Order, type SignedTransfer, Wallet, transferId } from "../src/index.js";
-import { dir, genesis, here, signal, stop, until } from "./devnet.js";
+import { chain, dir, genesis, here, signal, stop, until } from "./devnet.js";
 import { never, node } from "./node.js";
 import { client, entriesOf, forward, gate, journalOf, paidBy, saying, to } from "./queues.js";
 
@@ -36,9 +36,14 @@ test("two processes that are killed again and again pay each order once, through
   const startMs = Date.now();
   // For 6 s in every 16, which outlasts a transfer, no node passes anything on.
   const isCutOff = () => (Date.now() - startMs) % 16_000 > 10_000;
+  // Nor does the first transfer with every eighth nonce get in, so it and those signed ahead of it are signed again.
+  const isLost = ({ transfer: { nonce, last_valid_slot }, signature }: SignedTransfer) =>
+    Number(nonce) % 8 === 1 &&
+    last_valid_slot >= chain.slotNow() &&
+    [...sent.values()].find(({ transfer }) => transfer.nonce === nonce)?.signature === signature;
   const honest = await gate(t, async (transfers, path) => {
     note(transfers);
-    const answer = isCutOff() ? null : await forward(path, { transfers });
+    const answer = isCutOff() || transfers.some(isLost) ? null : await forward(path, { transfers });
     receipt = answer?.transfers?.[0]?.receipt ?? receipt;
     return answer;
   });
