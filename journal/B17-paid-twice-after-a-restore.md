@@ -44,7 +44,7 @@ A slow clock or a lowered `validSlots` did the same with `recover`. So the desig
 - A new process waits for that, and signs only the next nonce. Once a transfer from its own time is paid, nothing that was lost can be, and it signs ahead.
 - No transfer is valid for over eight slots, and `cancel` waits for at least that.
 - An order whose transfers have expired is signed again by a new process only if it is asked for. It may have been refunded.
-- A process that outlives a restore throws at its next write.
+- A process that outlives a restore throws at its next write, if it had seen an entry that is lost.
 
 **Tests.** In `restore.test.ts`: the three that begin "without recover", "...because validSlots was lowered", and "a process that outlives a restore". Each failed before.
 
@@ -62,3 +62,13 @@ since its first transfer goes alone. Under congestion transfers are signed again
 that it had before the payment, when true was right. Only a payment of its own could tell it otherwise, and `cancel` spends nothing.
 By reasoning only: a slow clock and a node that replays the very block on which the lost journal signed the same transfer can make an old receipt pass for news. That can pay twice within eight slots of the last payer's end.
 And the rules bind only this SDK, so what an older one had in flight still takes `recover`.
+
+**Attacked again,** with several processes on real nodes. That found two ways to pay twice, with no liar and no wrong clock. Both need a journal that goes back while a process runs, as when a database fails over.
+
+- *Mended.* A process was idle while another refilled the journal beyond its old end. It read on from there, so its last entry matched again. It then saved an order that had been paid in the part that it had missed,
+  which opened the order again, and the chain paid it twice. Now a process checks its last entry before it reads on too, and each entry has a random `salt`, so that the same order in the same place is another entry.
+  The test is "nor does one that was idle while another refilled the journal...", which failed before. The cost is 46 bytes for each entry, and one more read when others have written.
+- *Open.* One process signs ahead, those entries are lost, and a second had read none of them. It may sign at once, pays the order with an earlier nonce, and so lets the lost transfer through.
+  "known B17: a process that had read nothing of what another lost..." shows it. By reasoning, its `cancel` is true of such an order too. Its journal and the chain are just as if nothing had happened, so no check can tell.
+  No mend was built. One that is left to try: only the process that signed the wallet's last payment signs ahead, it also signs what the others are asked for, and `cancel` counts its wait from an entry of its own.
+  The guide now says to run one process on a store that can lose writes.

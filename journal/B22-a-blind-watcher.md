@@ -17,3 +17,5 @@ which "a watcher that can see nothing says so" waits for.
 **A liar could keep the two alarms about nodes quiet,** since each was about all nodes together, and it can repeat what the contract was shown. No proof tells it from an honest node.
 So each node now has both alarms to itself. "a node that repeats what the contract was shown silences no alarm about the others" fails without that.
 The cost is an alarm for any listed node that is down or behind for 30 s, which a liar can raise about itself. A node that has pruned the block is excused, so the watcher still needs one honest archive.
+
+A second attack read the alarms for each node, and found no way for one node to silence another's. Their test fails on the code before them. A node that answers all but `/v1/evidence` is logged, and raises no alarm of its own.

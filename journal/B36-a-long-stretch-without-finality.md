@@ -34,3 +34,10 @@ A feed checks every certificate of the stretch before its first block, as S6 ask
 A node still reads a stretch's headers in one step, once as it reports the first block and once for the API.
 
 **Attacked.** An independent attack read the queue's part. A node that fails each batch keeps the others' batches small only while it has a turn, and receipts that came before a step's end are saved. It found nothing, and did not run the drill again.
+
+A second attack looked for a false proof that passes on what a client remembers, or a fork that the shortcut for proofs with the same end would miss, and found neither.
+No test had offered a false proof to a client with a run in memory. `b36_what_was_checked_of_one_proof_lets_no_false_one_pass` and "a run that is held proves no header but its own" now do, and the SDK has the test
+of a block that leaves the cursor's branch. The Rust tests fail if the node sends whole proofs, or the client checks or fetches a run again, ignores its limit, or takes either shortcut always. The relayer's and the watcher's fail on the code before the fix.
+
+By reading only: behind a proxy that drops `Prefer`, the Rust client refuses a full batch whose receipts have about nine descendants or more, and a smaller batch passes. And a node has one run, so calls about two stretches at once
+push out each other's. That costs only time while a run can be fetched in one turn.

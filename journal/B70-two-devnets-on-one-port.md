@@ -11,3 +11,6 @@ A failed test of the CLI now shows what its processes and nodes last wrote. Dril
 **Left.** A devnet that is not running holds no lease. A new one of up to 15 validators takes its block once in 1,375 times, and the old one then cannot resume until that stops, and says which port it lacks.
 
 **Test.** `chains_that_have_not_started_yet_get_different_ports`, in the same file.
+
+**Attacked.** An independent attack resumed a devnet that was founded before there were leases. One in four of those with four validators has a node on a block's first port. The devnet leased that port, and so its own node
+could never bind it. Such a block is now left to the node. `keeping_an_address_leaves_it_free_for_its_node` failed before.

@@ -1093,3 +1093,15 @@ Each clause was then taken out in turn. The five in bold failed no test of the r
 | `lost_block` slows the disks only in a round that a voter leads | If the witness led it, the voters could enter no other, and no block was lost |
 | `old_disk` drops keep certificates once a quorum has voted for the block, and not at the first vote | It could drop that of the block's parent, and then the block was never justified |
 | `old_disk.py` says so if its `init` came after the genesis | Those validators have no record, and the chain cannot start |
+## The clients' tests (B17, B22, B36, B70), read by someone else
+
+| Change | Verdict |
+|---|---|
+| The test of kills, in `kills.test.ts` | **It had become weaker.** A process's first transfer now goes alone, so an outage made few orders be signed again: two runs sent 92 and 133 transfers, for about 150 before. The first transfer with every eighth nonce is now lost too, and runs sent 170 and 190 for 84 orders. The kills and the assertions are as they were |
+| "an order is paid once though a node calls it expired..." | As strict. The kept transfer is still handed in only after another was signed, and must be the one that is reported. No client can get past an only node that denies a payment for ever |
+| "known B17: without recover...", the order of 1, `recover` after one restore in five, 30 wallets | Stricter, or the same. On a busy machine the two that need a transfer signed ahead can pass without one |
+| The guard against a hang is for each test | Sound. It asserts nothing, and a hang still fails the run after 300 s |
+| Fixed seeds in `.ci/run` | The same cases in number, and the same checks. But CI no longer searches, since each run has the same ones. Only runs by hand find new ones |
+| The two `known_b36` tests | Stricter. The new one fails if proofs are sent whole, or a run is fetched or checked again. It has 4 validators for 1,200, which changes only a header's size |
+| `long_proofs_are_not_hoarded`, `json_that_would_grow_...` | As strict, and stricter. Three long proofs are still verified, and one is kept |
+| `signAhead` in `restore.test.ts` takes a step to run at the backup | For a new test. The older ones give none |
