@@ -3,10 +3,15 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
+use rayon::prelude::*;
+use serde_json::{Value, json};
+use tessel_consensus::{Roster, Signal};
+use tessel_lab::check::Promise;
 use tessel_lab::record::Fact;
 use tessel_lab::report::{Figures, Report};
 use tessel_lab::scenario::{Load, Scenario, SharedLinks, Traffic};
-use tessel_lab::sim::{self, Drops, Funds};
+use tessel_lab::sim::{self, Drops, Funds, Simulation};
+use tessel_replica::{Message, Output, Recipients};
 
 const SLOT_MS: u64 = 4_000;
 
@@ -112,7 +117,7 @@ fn a_link_that_overflows_all_the_same_costs_no_slot() {
 fn a_validator_that_fetches_at_half_its_thin_link_does_not_overflow_it() {
     let dropped = |fetch_mbit_s: u32| {
         // Bodies that could come with their headers would leave no need of the snapshot.
-        let scenario = serde_json::json!({"validators": 10, "duration_s": 60, "network": "world",
+        let scenario = json!({"validators": 10, "duration_s": 60, "network": "world",
             "load": {"per_second": 100, "wallets": 30000}, "limits": {"snapshot_gap_blocks": 16, "snapshot_interval_blocks": 16},
             "thin_links": {"validators": [9], "mbit_s": 20, "queue_kb": 64, "fetch_mbit_s": fetch_mbit_s},
             "faults": [{"at_s": 1, "do": "kill", "validators": [9]}, {"at_s": 36, "do": "restart", "validators": [9]}],
@@ -121,4 +126,61 @@ fn a_validator_that_fetches_at_half_its_thin_link_does_not_overflow_it() {
     };
     let (paced, usual) = (dropped(10), dropped(200));
     assert!(paced < 5.0 && usual > 30.0, "{paced:.1}% and {usual:.1}%");
+}
+
+/// When, in seconds, honest validators sent a vote to more than its collectors and helpers, in a minute on `world`.
+fn wide_votes(changes: Value) -> Vec<u64> {
+    let mut scenario = json!({"validators": 25, "duration_s": 60, "drain_s": 0, "network": "world",
+        "load": {"per_second": 10, "wallets": 3000, "traffic": "scattered"}});
+    scenario.as_object_mut().unwrap().extend(changes.as_object().unwrap().clone());
+    let scenario: Scenario = serde_json::from_value(scenario).unwrap();
+    let (funds, mut wide) = (Funds::new(scenario.funded_wallets()).unwrap(), Vec::new());
+    let mut simulation = Simulation::new(&scenario, 1, &funds, None).unwrap();
+    simulation.listen(|at, by, output| {
+        let Output::Send { to: Recipients::Some(to), message } = output else { return };
+        let skipped = match **message {
+            Message::Signal { signal: Signal::Vote { .. } | Signal::Keep { .. }, .. } => None,
+            Message::Signal { signal: Signal::Skip { round, .. }, .. } => Some(round),
+            _ => return,
+        };
+        if scenario.is_honest(by) && to.iter().filter(|&&it| scenario.is_honest(it)).count() > 8 {
+            wide.push((at, by, skipped));
+        }
+    });
+    simulation.run_until(scenario.end_ms());
+    let run = simulation.finish().unwrap();
+    assert!(run.check().violations.iter().all(|it| it.promise != Promise::Resources), "{changes}");
+    let (start, roster) = (run.record.start, Roster::new(&run.chain));
+    drop(run);
+    // A leader tells everyone that it gives its round up.
+    wide.retain(|&(_, by, skipped)| skipped.is_none_or(|round| roster.leader(round) != by));
+    wide.iter().map(|(at, ..)| at.since(start) / 1_000).collect()
+}
+
+#[test]
+fn on_quick_links_no_vote_goes_to_everyone() {
+    let kill = |validators| json!({"at_s": 5, "do": "kill", "validators": [validators]});
+    let tactics =
+        json!({"block": "phantom", "drag": true, "pongs": "late", "hurry": true, "pleas": "always"});
+    let cases = [
+        json!({}),
+        json!({"faults": [kill("0-7")]}),
+        json!({"faults": [kill("0-7"), {"at_s": 5, "do": "delay", "loss_percent": 20}]}),
+        json!({"faults": [kill("0-14")]}),
+        json!({"faults": [{"at_s": 5, "do": "pause", "validators": ["0-7"]}, {"at_s": 25, "do": "resume", "validators": ["0-7"]}]}),
+        json!({"slowdown": 80, "transfer_ns": 8500, "duration_s": 30, "load": {"per_second": 700, "wallets": 3000}}),
+        json!({"byzantine": [{"validators": ["0-7"], "behaviour": "snare"}], "tactics": tactics}),
+    ];
+    cases.into_par_iter().for_each(|case| assert_eq!(wide_votes(case.clone()), [0; 0], "{case}"));
+}
+
+#[test]
+fn votes_go_to_everyone_on_slow_links_only_while_those_last_and_there_is_a_quorum() {
+    let slow = json!({"at_s": 0, "do": "delay", "one_way_ms": 1900, "exact": true});
+    [json!({"at_s": 24, "do": "kill", "validators": ["0-9"]}), json!({"at_s": 24, "do": "delay"})]
+        .into_par_iter()
+        .for_each(|fault| {
+            let seconds = wide_votes(json!({"duration_s": 100, "faults": [slow, fault]}));
+            assert!(seconds.len() > 25 && seconds.iter().all(|&second| second < 44), "{fault}: {seconds:?}");
+        });
 }

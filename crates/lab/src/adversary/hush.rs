@@ -46,7 +46,7 @@ impl Tactic for Hush {
 
     fn alter(&mut self, hand: &mut Hand, output: Output) -> Option<Output> {
         match sent(&output) {
-            None | Some(Message::Signal { signal: Signal::Certified, .. }) => Some(output),
+            None | Some(Message::Signal { signal: Signal::Certified | Signal::Held(_), .. }) => Some(output),
             Some(_) => (!is_trap(hand, hand.replica.status().round)).then_some(output),
         }
     }

@@ -7,7 +7,7 @@ use tessel_replica::{Message, Output, Recipients};
 
 use super::{holders, tactics};
 use crate::adversary::{Hand, Tactic};
-use crate::scenario::tactics::Reveal;
+use crate::scenario::tactics::{Keeps, Reveal};
 
 #[derive(Default)]
 pub struct Help {
@@ -36,12 +36,15 @@ impl Tactic for Help {
     }
 }
 
-/// A finalize vote can wait at the collectors until the honest validators' come.
+/// A finalize vote, and the keep vote that it needs, can wait at the collectors until the honest validators' come.
 pub(super) fn vote(hand: &mut Hand, header: &Header) {
     let tactics = tactics(hand, header.round);
     let justify = (tactics.reveal == Reveal::AtOnce).then(|| header.link());
     let finalize = tactics.finalize.then(|| Vote::Finalize { target: header.checkpoint() });
     for vote in justify.into_iter().chain(finalize) {
         hand.send(hand.collectors(header.round), hand.vote(vote, false));
+    }
+    if tactics.finalize && tactics.keeps == Keeps::Withheld {
+        hand.send(hand.collectors(header.round), hand.keep(header.round));
     }
 }

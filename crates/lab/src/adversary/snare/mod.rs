@@ -1,15 +1,20 @@
 //! The attacks on the rounds themselves. [`Tactics`] says what the colluders do, and each file here plays one role:
 //! `leading` a colluder's own rounds, `helping` an ally's, `hiding` the collector's, and `steering` the honest timers.
+//! `confiding` completes keep certificates, and `pleading` says what nobody can check.
 
+mod confiding;
 mod helping;
 mod hiding;
 mod leading;
+mod pleading;
 mod steering;
 
 use rand::{SeedableRng, rngs::Xoshiro256PlusPlus};
 use tessel_protocol::{Hash, Round, ValidatorId};
 
-pub use self::{helping::Help, hiding::Hide, leading::Lead, steering::Steer};
+pub use self::{
+    confiding::Confide, helping::Help, hiding::Hide, leading::Lead, pleading::Plead, steering::Steer,
+};
 use super::Hand;
 use crate::scenario::tactics::Holders;
 use crate::scenario::{Behaviour, Tactics};
@@ -48,6 +53,13 @@ fn by_turn(hand: &Hand, round: Round) -> Vec<ValidatorId> {
     honest.sort_by_cached_key(|it| {
         std::cmp::Reverse(coming.iter().position(|leader| leader == it).unwrap_or(usize::MAX))
     });
+    honest
+}
+
+/// The fewest honest validators that make a quorum with the colluders, and the same ones each time.
+fn fewest(hand: &Hand) -> Vec<ValidatorId> {
+    let mut honest = hand.honest();
+    honest.truncate(hand.chain.quorum().saturating_sub(hand.chain.size() - honest.len()));
     honest
 }
 

@@ -1,4 +1,6 @@
-//! L13: a vote goes beyond its counters only in a hurry, and then only once. Colluders who ask for votes get them too.
+//! L13: a vote goes beyond its counters only in a hurry, and within a bound of its own. Colluders who ask for votes get them too.
+//!
+//! This takes a validator's word that it is in a hurry. `tests/links.rs` checks when it says so.
 
 use std::collections::BTreeMap;
 
@@ -20,7 +22,13 @@ pub struct Hurries {
 
 impl Hurries {
     /// How many of a signal's recipients a hurry accounts for.
-    pub fn excused(&mut self, sent: Sent, is_honest: &[bool], chain: &Chain, now_ms: u64) -> usize {
+    pub fn excused(
+        &mut self,
+        sent: Sent,
+        is_asking_liar: impl Fn(&ValidatorId) -> bool,
+        chain: &Chain,
+        now_ms: u64,
+    ) -> usize {
         let Sent { by, to, signal } = sent;
         if *signal == Signal::Hurry {
             self.asked_ms.insert(by, now_ms);
@@ -31,7 +39,7 @@ impl Hurries {
         match (signal, to) {
             (Signal::Hurry, _) => chain.size() - 1,
             (Signal::Vote { .. } | Signal::Skip { .. } | Signal::Keep { .. }, Recipients::Some(to)) => {
-                to.iter().filter(|peer| has_asked(&by) || has_asked(peer) || !is_honest[peer.index()]).count()
+                to.iter().filter(|peer| has_asked(&by) || has_asked(peer) || is_asking_liar(peer)).count()
             }
             _ => 0,
         }

@@ -56,9 +56,29 @@ fn everyone_telling_everyone_is_reported() {
     let reports = |speakers: usize| {
         let (mut deliveries, slots) = (Deliveries::default(), (0..10).map(|slot| 4_000 * slot));
         let times = slots.flat_map(|ms| std::iter::repeat_n(ms, speakers));
-        times.filter_map(|ms| deliveries.count(&chain, (ValidatorId(0), &broadcast), &[], ms)).count()
+        times.filter_map(|ms| deliveries.count(&chain, (ValidatorId(0), &broadcast), |_| false, ms)).count()
     };
     assert_eq!((reports(64), reports(1_200)), (0, 1));
+}
+
+#[test]
+fn votes_to_everyone_are_reported_unless_a_hurry_accounts_for_them() {
+    let chain = chain();
+    let say = |signal, to| Output::Send { to, message: Arc::new(Message::Signal { signal, best: None }) };
+    let vote = Signal::Keep { round: Round(1), share: Share([0; 192]), again: false };
+    let vote = say(vote, Recipients::Some(chain.validators().collect()));
+    let hurry = say(Signal::Hurry, Recipients::Everyone);
+    // In each of 20 slots, 64 validators cast so many votes. They say that they are in a hurry in the first few.
+    let is_reported = |votes: usize, hurried_slots: u64| {
+        let mut deliveries = Deliveries::default();
+        (0..20).flat_map(|slot| (0..64).map(move |by| (slot, ValidatorId(by)))).any(|(slot, by)| {
+            let said = (slot < hurried_slots).then_some(&hurry);
+            let mut outputs = said.into_iter().chain(std::iter::repeat_n(&vote, votes));
+            outputs.any(|it| deliveries.count(&chain, (by, it), |_| false, 4_000 * slot).is_some())
+        })
+    };
+    assert!(!is_reported(12, 20));
+    assert!(is_reported(12, 0) && is_reported(12, 1) && is_reported(20, 20));
 }
 
 #[test]
