@@ -184,3 +184,6 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B110](B110-a-leader-that-restarts-in-its-round.md) | A leader that restarted in its own round kept the others waiting for the round's end | Fixed |
 | [B111](B111-a-quick-reboot-on-slow-links.md) | On links of 2 s, finality takes up to six slots after a validator that the chain needs reboots at once | Open |
 | [B115](B115-needed-while-sitting-out.md) | On slow links, validators that come to be needed while they sit out stop finality for up to 57 s | Open |
+| [B125](B125-a-keep-certificate-for-one.md) | A keep certificate that was shown to one validator stopped the chain | Fixed |
+| [B126](B126-a-plea-to-half.md) | A false "I have no mirror" to half of the honest left only the colluders their rounds | Fixed |
+| [B127](B127-restarts-in-a-skip-out.md) | On slow links, a restart during or just after a skip-out makes finality late | In part |

@@ -1105,3 +1105,17 @@ Each clause was then taken out in turn. The five in bold failed no test of the r
 | The two `known_b36` tests | Stricter. The new one fails if proofs are sent whole, or a run is fetched or checked again. It has 4 validators for 1,200, which changes only a header's size |
 | `long_proofs_are_not_hoarded`, `json_that_would_grow_...` | As strict, and stricter. Three long proofs are still verified, and one is kept |
 | `signAhead` in `restore.test.ts` takes a step to run at the backup | For a new test. The older ones give none |
+## What the keep vote and the hurry cost (B2, B53, B56)
+
+Each change was read by someone who did not make it. Figures are from the tests' own scenarios and seeds, at aa2c5ed and with the keep vote.
+
+| Change | Why | Verdict |
+|---|---|---|
+| A healthy slot may cost each validator 112 deliveries, for 80 | Four rounds each have a keep vote to four collectors, and four copies of its certificate: 32 | Only that price, and as tight. It cost 79.0 and costs 110.0, so the margin was 1.2% and is 1.8% |
+| On shared links a block may take 1,500 ms from its proposal, for 1,000 | Two more hops | Nearly as tight: the slowest took 979 ms and takes 1,435. The median rose by 194 ms, which is two hops on `world`. The slowest rose by 456 ms. Queues on the full links would explain that, but it was not traced |
+| `very_slow_leaders_do_not_wait_...` does not count the first nine rounds | A new chain has no mirrors, and skips them out | As strict for every later round. Its backlog builds up only afterwards |
+| `known_b53` and `known_b56` are ordinary tests | The bugs are mended | The same scenarios and seeds, and the limits are the promised ones. On links of 500, 700, 800, 1,000 and 1,400 ms the slowest block took at most 7.9 s |
+| A ping may go to 56 peers before it counts as a broadcast, for 48 | The sample of 40, and the leaders of a skip-out and of the run after it | Right: that is the most that L10 gives. It spares only pings to between 49 and 56 |
+| The meter counts votes in a hurry apart, up to 16 to everyone for each validator and slot | L13 | **It was weaker in two ways, both put right.** It excused every vote to a colluder, asked for or not, and now does so only for one that has asked that node. And it takes a validator's word that it is in a hurry, so a chain that always hurried would have passed. Two new tests in `links.rs` say when votes may go to everyone, and one of the meter's shows that each bound bites |
+
+`sabotage`, `hide_certificates`, `withhold` and `spoil_shares` now use the new messages, and `snare` draws the new tactics after the old ones. So every seed keeps its scenario, and meets colluders who do more.

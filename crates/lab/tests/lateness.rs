@@ -135,6 +135,64 @@ fn known_b115_validators_that_are_needed_while_they_sit_out_make_finality_late()
     assert!(late.iter().any(|it| it.promise == Promise::Recovery), "B115 {MENDED}");
 }
 
+/// A bare quorum on slow links. Each outage says what strikes, when, when they are back, and who they are.
+fn outages(
+    validators: usize,
+    down: &[u16],
+    one_way_ms: u32,
+    outages: &[(&str, f64, f64, &[u16])],
+) -> Scenario {
+    let mut faults = vec![
+        json!({"at_s": 0, "do": "kill", "validators": down}),
+        json!({"at_s": 0, "do": "delay", "one_way_ms": one_way_ms, "exact": true}),
+    ];
+    for (harm, lost_s, back_s, who) in outages {
+        faults.push(json!({"at_s": lost_s, "do": harm, "validators": who}));
+        faults.push(json!({"at_s": back_s, "do": "restart", "validators": who}));
+    }
+    parse(
+        json!({"validators": validators, "duration_s": 80, "drain_s": 60, "network": "world", "faults": faults,
+        "load": {"per_second": 2, "wallets": 64, "traffic": "scattered"}}),
+    )
+}
+
+/// Some begin to skip out two rounds before the rest. Each round up to the last was once waited out (B127).
+#[test]
+fn validators_that_disagree_on_where_a_skip_out_ends_come_to_agree() {
+    let scenario = outages(
+        10,
+        &[5, 6, 7],
+        600,
+        &[
+            ("kill", 26.214, 26.266, &[1, 3]),
+            ("power_loss", 28.66, 30.469, &[0, 1, 2, 3, 4, 8, 9]),
+            ("kill", 33.72, 39.009, &[3]),
+            ("power_loss", 39.687, 39.739, &[0]),
+            ("kill", 42.482, 42.534, &[8]),
+        ],
+    );
+    let took = last_recovery_ms(&scenario, 290);
+    assert!(took <= FIVE_SLOTS_MS, "{took} ms");
+}
+
+/// The leaders after a skip-out keep their turn, though the one who has just lost power cannot vote for them.
+#[test]
+fn known_b127_a_second_power_loss_just_after_a_skip_out_is_late_on_slow_links() {
+    let scenario = outages(
+        4,
+        &[2],
+        1_900,
+        &[
+            ("power_loss", 33.3, 33.8, &[0, 1, 3]),
+            ("power_loss", 41.4, 47.7, &[0, 3]),
+            ("power_loss", 50.8, 50.9, &[0]),
+        ],
+    );
+    let took: Vec<_> = (330..342).into_par_iter().map(|seed| last_recovery_ms(&scenario, seed)).collect();
+    println!("the recoveries took {took:?} ms");
+    assert!(took.iter().any(|&ms| ms > FIVE_SLOTS_MS), "B127 {MENDED}");
+}
+
 /// In a hurry a block takes five hops from its proposal. This counts from its beat.
 #[test]
 fn a_block_is_final_within_three_slots_on_the_slowest_links() {
