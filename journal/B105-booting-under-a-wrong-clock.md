@@ -9,3 +9,5 @@ It is enough that over a third boot so or lie, if the others' clocks are as wron
 To doubt that would leave the chain's time a day behind after every such outage. A mend needs a second source of time, or a rule that lets a chain go on from a beat that is yet to come.
 
 **Test.** `known_b105_a_quorum_that_boots_under_clocks_a_day_ahead_stops_the_chain`, in `lab/tests/clocks.rs`.
+
+**Attacked.** An independent attack confirmed the smaller case: of four validators whose clocks are all a day ahead, one that lies and one that boots are enough.

@@ -7,3 +7,5 @@
 **Fix.** The thread sees within 250 ms that the clock has been set, and tells the replica ([B40](B40-clocks-a-day-ahead.md)). It costs nothing.
 
 **Test.** `a_follower_goes_on_when_its_clock_is_set_back`, in `node/tests/cluster.rs`.
+
+**Attacked.** By reading only. The clock is read before each step and after each sleep, and a follower has no note to start from. Nothing was found.

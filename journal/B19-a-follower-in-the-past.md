@@ -27,3 +27,6 @@ If its clock is more than 3 s behind the chain's, it does not answer after a sta
 that was cut off a little later. On real nodes the follower then answered from height 5, when 17 had been final before its start (`blackbox/edges/upstream_gains_old_blocks.py`).
 The clock now decides. `an_upstream_that_is_cut_off_does_not_vouch_by_gaining_old_blocks` fails without that, and so does the model. `follower_answers_from_the_past.py` and `stale_upstream` held under the first fix.
 `old_blocks_are_not_believed_however_long_they_keep_coming` and `a_clock_that_is_seen_to_be_behind_vouches_for_nothing` both answered from the past under the second.
+
+A second attack, by reading, looked for a sound follower that waits for ever. A forged first status cannot raise the bar, since its sender is distrusted before the status counts, and each upstream raises it only once.
+But a follower with a right clock waits for as long as the chain's own time is behind: [B140](B140-slow-clocks-that-are-put-right.md).

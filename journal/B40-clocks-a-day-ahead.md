@@ -21,3 +21,10 @@ A time that was once believed is believed again if the clock returns to it withi
 **Tests.** `lab/tests/clocks.rs` runs `scenarios/outages/clocks-ahead`, and clocks that flap, race, or jump during a restart or a pause, with a liar too. Those fail without the fix.
 Two more fail without the word of final blocks, or of peers. `node/tests/cluster.rs` has a real node.
 With four processes under libfaketime, a day ahead for 5 s, aa2c5ed went to slot 21,604 and stood still. This build stayed ready, and made a block a second throughout.
+
+**Attacked.** An independent attack broke the fix twice, in the simulator, and both are mended.
+
+- Of four validators one lied, and one was ten seconds behind. All clocks then jumped by a day, for ten seconds. Final blocks refuted the slow one's time, so it believed the whole day, and with the liar it was witness enough.
+  The chain stopped for a day. A final block must now bear out half of a jump, unless it was held at the start: `a_validator_that_is_a_little_behind_is_no_witness_for_a_jump`.
+- With nobody lying, three of four came back from an outage with clocks that were 100, 85 and 70 s behind, and were put right. Each kept its own old time, so only the slowest could lead, and nothing was final
+  for up to 38 s at a time. A validator now believes as much of a jump as over a third bear out: `a_bare_quorum_whose_clocks_were_behind_by_different_amounts_goes_on`. What is left is [B140](B140-slow-clocks-that-are-put-right.md).

@@ -23,3 +23,5 @@ transfers got one short step after each long check of forgeries. With that mende
 `a_debt_is_paid_off_while_its_peer_waits` now looks at what is served, and fails if time pays no debt.
 Then 444 fresh sieges (`--sieges --seeds 5000 --first-seed 99000000`) and 500 fresh scenarios from 99100000 broke no promise.
 Findings 18 and 19 of `xtask/refind.toml`, planted by hand, were found by 6 and 10 of the first 103 sieges.
+
+A later attack read `Machine::payer`. While it reads a message, a follower can catch only that message's sender, so it never charges an account that it lacks. A distrusted peer adds no shares, so others cannot keep charging it.

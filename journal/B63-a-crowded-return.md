@@ -21,3 +21,6 @@ The same outage with 150 processes, on four busy cores, resumed finality in 8.9 
 
 **Test.** The simulator shares no processors, so only the drill shows the bug. `known_b63_a_third_that_returns_in_a_stall_asks_questions_by_the_square_of_the_size`, in `lab/tests/lateness.rs`, counts the questions:
 360 questions in one slot among 30 validators, and 5,040 among 120.
+
+**Attacked.** By reading only. The note is written only for a chain that has passed the whole check, and is compared with a hash of the whole genesis that was just read. So no other genesis passes by it.
+A `data` folder from somebody else brings that person's note with it.

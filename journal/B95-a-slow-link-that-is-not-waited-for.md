@@ -13,3 +13,5 @@ That is too few runs to say how much is gained.
 
 **Cost.** A node with dead neighbours sends nothing for 200 ms in each minute. A link under about 5 Mbit/s, or a slow one with dead neighbours too, is still not waited for.
 Nor is any link whose queue is smaller than the socket's buffer, since that then never fills. For those `pace_mbit_s` must be lowered.
+
+**Attacked.** By reading only. A wait that succeeds has freed half the buffer, and one that fails or is interrupted is the last for a minute. No way was found to hold the sending thread for longer.

@@ -20,3 +20,5 @@ L9 takes any leader that is slower than two hops for absent, and votes to skip i
 
 **Not taken.** With the workers five steps nicer, the slowest hundredth of ordinary pings took 0.4 s for 1.5 s, in one pair of runs. But the longest time with nothing final hardly moved, there or in a second pair,
 and clients' requests would gain on the execution of blocks.
+
+**Attacked.** With 399 forged certificates waiting and the clock running, no shard waits for more than one: `as_the_clock_runs_a_shard_waits_for_one_forged_certificate_at_most`.

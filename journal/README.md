@@ -187,3 +187,4 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B125](B125-a-keep-certificate-for-one.md) | A keep certificate that was shown to one validator stopped the chain | Fixed |
 | [B126](B126-a-plea-to-half.md) | A false "I have no mirror" to half of the honest left only the colluders their rounds | Fixed |
 | [B127](B127-restarts-in-a-skip-out.md) | On slow links, a restart during or just after a skip-out makes finality late | In part |
+| [B140](B140-slow-clocks-that-are-put-right.md) | A quorum whose slow clocks are put right stays behind for as long | Open |

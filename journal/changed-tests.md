@@ -984,6 +984,8 @@ By reading only, and by someone who made none of these changes.
 | The same file expects `OldBlocks` for `SilentUpstream`, and `ClockBehind` for one `Standstill` | It still must not answer. A silent upstream is no longer a reason, and a slow clock now is |
 | `away_since` in `sync/passed.rs` starts a slot sooner, and sees its last block come | Those archives knew that they were current only by blocks from their own future. It now also asserts `Running` |
 
+A second reader **accepts these.** A clock that is 1,000 slots ahead sees what a right one sees of a replay, so the old test demanded the bug. That is a loss of availability, which B19 records.
+
 ## Bodies behind a gap (B10)
 
 | Change | Why |
@@ -1008,6 +1010,12 @@ A validator now believes little of a `clock_skew` ahead, so older tests would no
 - The two older tests of `lab/tests/clocks.rs`, and `half_of_the_clocks_jumping_together_costs_only_as_long_as_it_lasts`, run each seed both ways. Of `explore`'s creeping clocks, two in three have it.
 - `known_b40` is now an ordinary test, in `clocks.rs`.
 
+A second reader finds those as strict, but **two things had become weaker, and are put right.** The other jumps that `explore` draws, and a third of its creeping clocks, no longer reached the rules.
+`random_jumps_ahead_break_no_promise_when_they_are_believed` plays those of the 500 scripted seeds, and of the seeds that once failed, as before. And `rejoin` and `rejoin-slowly` no longer started a validator
+an hour ahead, so they have `unseen_skew` too.
+
+`it_takes_more_peers_than_can_lie_to_bear_a_lead_out` now expects the part of a lead that two peers bear out to be believed, where it expected none. One peer still moves nothing.
+
 ## A stretch without finality (B36, B37)
 
 | Change | Why |
@@ -1025,6 +1033,10 @@ A validator now believes little of a `clock_skew` ahead, so older tests would no
 | The meter counts checks of transfers with urgent jobs, though they now run in the background | So they keep the account and the bound that they had |
 | `no_forged_certificate_is_checked_while_a_shard_waits` is unchanged, but says less | Its clock stands still, and signed messages now have turns by the clock. A new test holds those to a tenth of the time |
 | `dead_neighbours_neither_hold_up_nor_crowd_out_the_living` enters its namespace by a function | A second test needs one. Its checks are the same |
+
+A second reader **accepts these.** Both older cases of B59 keep their scenario and seed, and must now come out right. The nine rounds that are no longer counted are those with which every chain begins.
+Checks of transfers have the account and the bound that they had. The test of forged certificates had stopped saying how long a shard waits, so
+`as_the_clock_runs_a_shard_waits_for_one_forged_certificate_at_most` says that. The old bound of none cannot be kept together with B97's turns.
 
 ## Tests that could fail by chance (B70)
 

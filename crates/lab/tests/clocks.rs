@@ -133,6 +133,43 @@ fn liars_cannot_bear_a_jump_out() {
     keeps_time(&scenario, 500);
 }
 
+/// Final blocks show that validator 0 is ten seconds behind. If it took that for a day, it and the liar would be enough.
+#[test]
+fn a_validator_that_is_a_little_behind_is_no_witness_for_a_jump() {
+    let all = &[0, 1, 2, 3];
+    let behind = [fault(5, "power_loss", &[0]), skew(5, &[0], -10_000), fault(6, "restart", &[0])];
+    let mut scenario = story(50, &[&behind[..], &[skew(25, all, DAY_MS), skew(35, all, 0)]].concat());
+    scenario.byzantine = serde_json::from_value(json!([{"validators": [3], "behaviour": "lure"}])).unwrap();
+    keeps_time(&scenario, 500);
+}
+
+/// All lose power, and some boot with clocks that are behind by so many seconds. Those are put right a second later.
+/// The outage is so long that no final block shows an error.
+fn put_right_after_an_outage(validators: u16, behind_s: &[(u16, u32)]) -> Scenario {
+    let (all, back_s) = (Vec::from_iter(0..validators), 10 + behind_s.iter().map(|it| it.1).max().unwrap());
+    let mut faults = vec![fault(10, "power_loss", &all)];
+    faults.extend(behind_s.iter().map(|&(id, seconds)| skew(10, &[id], -1_000 * i64::from(seconds))));
+    let back: Vec<_> = behind_s.iter().map(|it| it.0).collect();
+    faults.extend([fault(back_s, "restart", &back), skew(back_s + 1, &all, 0)]);
+    Scenario { validators: validators.into(), ..story(back_s + 70, &faults) }
+}
+
+#[test]
+fn a_bare_quorum_whose_clocks_were_behind_by_different_amounts_goes_on() {
+    keeps_time(&put_right_after_an_outage(4, &[(0, 100), (1, 85), (2, 70)]), 500);
+}
+
+/// Followers, which go by their clocks, are not ready meanwhile.
+#[test]
+fn known_b140_a_quorum_whose_slow_clocks_are_put_right_stays_behind() {
+    for Outcome { leads_ms, .. } in outcomes(&put_right_after_an_outage(4, &[(0, 300), (1, 300), (2, 300)])) {
+        assert!(
+            leads_ms.last() < Some(&-200_000),
+            "B140 is mended: make this an ordinary test, and take it out of the README's known issues"
+        );
+    }
+}
+
 /// The clock is behind by less than the stall has lasted, so no final block shows that. Only peers can.
 #[test]
 fn a_needed_validator_that_boots_behind_in_a_stall_is_put_right_at_once() {

@@ -5,8 +5,12 @@
 //! before it was set, and goes by the earlier of the two. It believes a clock that is ahead of that reckoning once:
 //!
 //! - it has been ahead for as long as it is ahead, so an error holds the chain up for no longer than it lasted; or
-//! - a final block is later than the reckoning, which must then be what is wrong; or
+//! - a final block bears out over half of the lead. That the reckoning is a little behind says nothing for a day's jump; or
+//! - a block that was final before the start is later than the reckoning, which was then never any good; or
 //! - more peers than can be lying go by such a time too. That is for a stall, which has no new final blocks.
+//!
+//! If so many peers bear out only a part of the lead, it believes that part. So reckonings that were behind by different
+//! amounts come together. Otherwise only the slowest could lead, since nobody votes for a block from its future.
 //!
 //! The passing of time is never doubted, so a stall or a pause of any length costs nothing here. Nor is the time at the start,
 //! so a host that knows what the process before it went by starts with that, and then tells of the clock as newly set.
@@ -28,36 +32,57 @@ const RETURN_MS: u64 = 3_600_000;
 
 #[derive(Default)]
 pub struct Reckoning {
+    /// The time of the last final block that the store held at the start.
+    stored: Option<Time>,
     /// How far the clock is ahead of the reckoning, or behind it. Every time below is by the reckoning.
     lead_ms: i64,
     /// When the clock got ahead, or was last set back.
     since: Time,
-    /// The greatest lead that each peer's answer bears out.
+    /// How far each peer's answer was ahead, and how far more of them were than can be lying.
     answers: BTreeMap<ValidatorId, u64>,
+    borne_out_ms: u64,
     /// When to ask those who have not answered, and when to ask everyone anew.
     ask_at: Time,
     ask_all_at: Time,
 }
 
 impl Reckoning {
+    pub fn new(stored: Option<Time>) -> Self {
+        Self { stored, ..Self::default() }
+    }
+
     /// The clock has been set by `by_ms`, and now shows `clock`.
     pub fn on_set(&mut self, clock: Time, by_ms: i64) {
         let lead_ms = self.lead_ms.saturating_add(by_ms);
         if self.lead_ms <= 0 || lead_ms <= 0 {
-            *self = Self { since: reckon(clock, lead_ms), ..Self::default() };
+            *self = Self { since: reckon(clock, lead_ms), ..Self::new(self.stored) };
         }
         self.lead_ms = lead_ms;
     }
 
     /// The time to go by when the clock shows `clock`. `final_time` is that of the last final block's beat.
     pub fn read(&mut self, chain: &Chain, clock: Time, final_time: Option<Time>) -> Time {
-        let reckoned = reckon(clock, self.lead_ms);
+        let (reckoned, tolerance_ms) = (reckon(clock, self.lead_ms), clock_tolerance_ms(chain));
         let has_lasted = reckoned.since(self.since) >= self.lead_ms.try_into().unwrap_or(RETURN_MS);
-        let is_refuted = final_time > Some(reckoned + clock_tolerance_ms(chain));
-        if self.lead_ms != 0 && (has_lasted || (self.lead_ms > 0 && is_refuted) || self.is_borne_out(chain)) {
-            *self = Self::default();
+        let is_refuted = final_time > Some(reckoned + tolerance_ms.max(self.held_ms() / 2))
+            || self.stored > Some(reckoned + tolerance_ms);
+        // The tolerance allows for an answer's way here.
+        let is_borne_out =
+            self.borne_out_ms > 0 && self.borne_out_ms.saturating_add(tolerance_ms) >= self.held_ms();
+        if self.lead_ms != 0 && (has_lasted || (self.lead_ms > 0 && is_refuted) || is_borne_out) {
+            *self = Self::new(self.stored);
+        } else if self.borne_out_ms > tolerance_ms {
+            self.join_peers();
         }
         clock - self.held_ms()
+    }
+
+    /// Believes the part of the lead that is borne out, which must be less than all of it.
+    fn join_peers(&mut self) {
+        let by_ms = std::mem::take(&mut self.borne_out_ms);
+        self.lead_ms -= by_ms as i64;
+        self.since = self.since + by_ms;
+        self.answers.values_mut().for_each(|ms| *ms = ms.saturating_sub(by_ms));
     }
 
     /// By how much the time given is earlier than the clock's.
@@ -71,25 +96,24 @@ impl Reckoning {
         (ahead_ms > clock_tolerance_ms(chain)).then_some(DistrustedClock { ahead_ms })
     }
 
-    /// A peer says what time it goes by. The tolerance allows for its answer's way here.
+    /// A peer says what time it goes by.
     pub fn on_answer(&mut self, chain: &Chain, now: Time, from: ValidatorId, time: Time) {
         if self.distrust(chain).is_some() {
-            self.answers.insert(from, time.since(now).saturating_add(clock_tolerance_ms(chain)));
+            self.answers.insert(from, time.since(now));
+            let most_liars = chain.size() - chain.quorum();
+            if self.answers.len() > most_liars {
+                let mut leads_ms: Vec<_> = self.answers.values().copied().collect();
+                self.borne_out_ms = *leads_ms.select_nth_unstable_by(most_liars, |a, b| b.cmp(a)).1;
+            }
         }
     }
 
-    fn is_borne_out(&self, chain: &Chain) -> bool {
-        let most_liars = chain.size() - chain.quorum();
-        self.answers.len() > most_liars
-            && self.answers.values().filter(|&&ms| ms >= self.held_ms()).count() > most_liars
-    }
-
-    /// Asks peers for the time, unless blocks are becoming final. Those who have answered are asked again whenever the wait
-    /// has doubled, since all 1,200 may be asking.
+    /// Asks peers for the time, unless blocks of its own time are becoming final. Those who have answered are asked again
+    /// whenever the wait has doubled, since all 1,200 may be asking.
     pub fn ask(&mut self, cx: &mut Context, blocks: &Blocks) {
         let slot_ms = cx.chain.slot_ms();
-        let is_stalled = cx.now.since(cx.chain.time_of(blocks.anchor().beat)) > slot_ms;
-        if self.distrust(&cx.chain).is_none() || !is_stalled || cx.now < self.ask_at {
+        let is_in_step = cx.now.0.abs_diff(cx.chain.time_of(blocks.anchor().beat).0) <= slot_ms;
+        if self.distrust(&cx.chain).is_none() || is_in_step || cx.now < self.ask_at {
             return;
         }
         self.ask_at = cx.now + slot_ms;
@@ -150,14 +174,27 @@ mod tests {
     }
 
     #[test]
+    fn a_final_block_must_bear_out_half_of_a_lead_unless_it_was_stored() {
+        let (chain, clock, half) = (credulous_chain(4), START + DAY_MS as u64, DAY_MS as u64 / 2);
+        let cases = [(3_000, 10_000), (3_000, half), (3_000, half + 1), (3_001, 3_001)];
+        let times = cases.map(|(stored_ms, final_ms)| {
+            let mut reckoning = Reckoning::new(Some(START + stored_ms));
+            reckoning.on_set(clock, DAY_MS);
+            reckoning.read(&chain, clock, Some(START + final_ms))
+        });
+        assert_eq!(times, [START, START, clock, clock]);
+    }
+
+    #[test]
     fn it_takes_more_peers_than_can_lie_to_bear_a_lead_out() {
         let (chain, mut reckoning, clock) = (credulous_chain(4), Reckoning::default(), START + DAY_MS as u64);
         reckoning.on_set(clock, DAY_MS);
         let answers = [(1, Time(u64::MAX)), (1, clock), (2, START), (3, clock - 3_001), (3, clock - 3_000)];
         let times = answers.map(|(from, time)| {
-            reckoning.on_answer(&chain, START, ValidatorId(from), time);
+            let now = reckoning.read(&chain, clock, None);
+            reckoning.on_answer(&chain, now, ValidatorId(from), time);
             reckoning.read(&chain, clock, Some(START + 3_000))
         });
-        assert_eq!(times, [START, START, START, START, clock]);
+        assert_eq!(times, [START, START, START, clock - 3_001, clock]);
     }
 }
