@@ -10,9 +10,8 @@ In the six worst rows of the table it was 35 of 3,000, and on other seeds 22 of 
 | Waited out | 8 | 23.8 s | Those who catch up in small steps have not pinged the dead leader, so the skip waits for their timers |
 | Hops | 9 | 23.3 s | Two skips and a block take over ten hops, since each certificate takes two |
 
-**Tried, at 1f00fe2.** Trial rules sent every vote to everyone once nothing had been final for 2 s, shortened rounds on slow links, and gave up a lost round at once. None of 1,800 fresh runs was late.
-But a Byzantine third sets that trigger off cheaply, and among 1,200 each such vote is 1.44 million deliveries. A stricter trigger left 7 of 1,800 late, and still broke the bound on deliveries: 3.3 million in a slot on slow links.
-With 600 real processes it recovered in 17.3 s, for 12.6 s without, in one run each. So the rules were not kept.
+**Fixed in part.** On very slow links votes go to everyone, in [a hurry](84-the-keep-vote.md). A leader waits a hop if it has seen a third vote for a skipped block, and a round whose block passes over the head is not waited out.
+On the same 3,600 fresh seeds, 9 runs are late, by up to 3.9 s, where 23 were, by up to 22.9 s. None of the twelve seeds that showed the four causes is late. Those that are left follow `swap`, and have not been traced.
 
-**Test.** `known_b54_a_few_recoveries_are_late_with_nobody_byzantine`, in `lab/tests/lateness.rs`, runs twelve seeds that were late at 1f00fe2. Any change of timing draws them anew, so it prints each and passes either way.
-Nine were late when it was written. `scenarios/recovery` has seven of the twelve.
+**Test.** `known_b54_a_few_recoveries_are_late_with_nobody_byzantine`, in `lab/tests/lateness.rs`, runs five seeds that are late. Any change of timing draws them anew, so it prints each and passes either way.
+`recoveries_that_were_late_by_four_causes_are_in_time` has the twelve, and `scenarios/recovery` has seven of those.

@@ -14,9 +14,9 @@ until each colluder's cheap messages had cost as much. A debt that was paid off 
 **The search for a spoilt share** was charged to the voter whose share completed the sum, which by calculation could put it in debt for half an hour. A step that finds another peer out is now charged to that peer, also if it was
 distrusted already: `the_search_for_a_spoilt_share_is_charged_to_its_sender`, in `replica/tests/cluster`.
 
-**Left.** Seed 84002966 still breaks `inclusion`. It is late without its siege too, so the inbox is not its cause: a validator restarts and catches up at once, but does not sign again for a minute, while
-two Byzantine validators of seven let a block through every 10 to 15 s. That lies in the rules for starting. Strikes have made each round last 11 s, and the colluders help to skip. So the others answer
-"moving" until eight rounds are lost, and the starter can neither resume nor rejoin. `known_b60_a_transfer_waits_for_over_15_slots_while_a_restarted_validator_does_not_vote` shows it.
+**Seed 84002966** broke `inclusion` for another reason: colluders helped to skip rounds of 11 s, so a needed starter could neither resume nor rejoin. [B53](B53-old-strikes.md)'s fix mends that, and the seed is in the test.
+
+**Left.** In one of 1,200 fresh scenarios, colluders took 511 ms of a core ahead of an honest peer's transfers. That has not been traced. `known_b60_colluders_go_ahead_of_an_honest_peers_transfers_for_just_over_the_bound` shows it.
 
 **Attacked.** The bound for transfers had been raised to 1 s, and an independent attack put 0.5 s back. Seed 97001894 then broke it, with 509 ms. The cause was in [B35](B35-old-certificates-for-free.md)'s turns:
 transfers got one short step after each long check of forgeries. With that mended, the seed stays under 300 ms, and it is in the test.

@@ -10,3 +10,5 @@ but made 6 of 200 late on `world`, for none. Neither was kept.
 **What no rule can mend.** Five slots are ten such hops, and leaders are public. With one leader at a time, a few bad ones in a row use those up. So the odds can be better, and never certain.
 
 **Test.** `known_b61_colluders_beside_a_slow_third_make_recoveries_late`, in `lab/tests/lateness.rs`, wants one late run in twelve, among 16 validators. Of 20 seeds 17 were late, and the longest took 117 s.
+
+**With [the hurry](84-the-keep-vote.md),** at b708127, 103 of 360 runs were late, and the longest took 91 s, where 149 were at 1f00fe2. Once `sabotage` had learnt the new messages, 62 of 144 were, and the longest took 88 s.

@@ -91,7 +91,7 @@ order in which they were first committed, and each gives its date. They describe
 | [81](81-fees-that-are-never-paid.md) | What may a fee buy before it is paid? | As many nonces as twice what its wallet lately paid. Beyond that, its peer's equal share | Yes. Credit counts nonces, not fees |
 | [82](82-twenty-bugs.md) | How many of a stranger's bugs does the spec catch? | 16 of 20, and the tests the rest. All four misses were in the replica | Three have a scenario now. Replay still cannot see a stale answer to a start |
 | [83](83-overloaded-hosts.md) | Why did runs on many hosts go so much worse than simulations? | Slow hosts, duplicates on slow links, and live leaders taken for absent | The last is not mended |
-| [84](84-the-keep-vote.md) | What closes promise 4's last case below a third? | One more vote in each round, and nine rounds of skips after a reboot | It is model-checked, and not built |
+| [84](84-the-keep-vote.md) | What closes promise 4's last case below a third? | One more vote in each round, and nine rounds of skips after a reboot | It costs 0.1 s on a healthy chain, and makes close reboots on slow links late |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
 
@@ -100,12 +100,12 @@ A new entry takes the next number and a row here. If it overturns an older one, 
 Each bug has a number and an entry: how it showed, its cause, its fix, its test, and what the fix cost. B1 to B63 were known at 1f00fe2.
 
 On a healthy chain the fixes up to fc84b50 cost no time that could be measured. Sixteen real validators on one machine, with the delays of `world` and 3,000 transfers a second for 40 s, had a p99 wait of
-1,645 to 1,661 ms in three runs, for 1,628 to 1,686 ms at 1f00fe2. Each took 0.29 of a core as before, and at most 101 MB, for 97.
+1,645 to 1,661 ms in three runs, for 1,628 to 1,686 ms at 1f00fe2. Each took 0.29 of a core as before, and at most 101 MB, for 97. [The keep vote](84-the-keep-vote.md) has since added about 0.1 s.
 
 | | What went wrong | State |
 |---|---|---|
 | [B1](B01-a-third-of-old-disks.md) | A third of old disks forked the chain, and receipts were lost | In part |
-| [B2](B02-one-old-disk.md) | One old disk signed conflicting votes | In part |
+| [B2](B02-one-old-disk.md) | One old disk signed conflicting votes | Fixed |
 | [B3](B03-skip-votes-leave-no-mark.md) | A peer that had lost its store misled a validator with an empty disk | Fixed |
 | [B4](B04-a-move-leaves-a-record.md) | A move left behind an old record that counted as healthy | Fixed |
 | [B5](B05-killed-as-it-retires.md) | A copy that was killed as it found that its key runs twice signed again | Fixed |
@@ -156,10 +156,10 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B50](B50-transfers-make-leaders-deaf.md) | A burst of transfers made coming leaders deaf, and nothing was final | Fixed |
 | [B51](B51-forwarding-in-a-stall.md) | After a stall, the nodes' own forwarding kept finality stopped | Fixed |
 | [B52](B52-seven-minutes-behind.md) | A needed validator that is seven minutes behind stops finality for over a minute | Fixed |
-| [B53](B53-old-strikes.md) | Old strikes keep a needed starter out for minutes | Open |
-| [B54](B54-late-with-nobody-byzantine.md) | With nobody Byzantine, a few recoveries on slow links are late | Open |
-| [B55](B55-one-restart-on-slow-links.md) | One plain restart on slow links stops finality for up to 28 s | Open |
-| [B56](B56-over-three-slots.md) | A block takes over three slots on links of 1.9 s | Open |
+| [B53](B53-old-strikes.md) | Old strikes keep a needed starter out for minutes | Fixed |
+| [B54](B54-late-with-nobody-byzantine.md) | With nobody Byzantine, a few recoveries on slow links are late | In part |
+| [B55](B55-one-restart-on-slow-links.md) | One plain restart on slow links stops finality for up to 28 s | Fixed |
+| [B56](B56-over-three-slots.md) | A block takes over three slots on links of 1.9 s | Fixed |
 | [B57](B57-a-snapshot-thrown-away.md) | A snapshot is thrown away when it is nearly whole | Fixed |
 | [B58](B58-twenty-minutes-behind.md) | Needed validators that are 20 minutes behind are late on slow links and crowded hosts | In part |
 | [B59](B59-blocks-too-large-for-their-leader.md) | A slow leader cut blocks that could not be made or executed in time | In part |
@@ -182,7 +182,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B106](B106-a-follower-that-sleeps.md) | A follower whose clock was set back stood still for as long | Fixed |
 | [B100](B100-rot-that-only-a-compaction-reads.md) | Rot that only a compaction read ended the node at every start, and was not called damage | Fixed |
 | [B110](B110-a-leader-that-restarts-in-its-round.md) | A leader that restarted in its own round kept the others waiting for the round's end | Fixed |
-| [B111](B111-a-quick-reboot-on-slow-links.md) | On links of 2 s, finality takes up to six slots after a validator that the chain needs reboots at once | Open |
+| [B111](B111-a-quick-reboot-on-slow-links.md) | On links of 2 s, finality is late after a validator that the chain needs reboots at once | Open |
 | [B115](B115-needed-while-sitting-out.md) | On slow links, validators that come to be needed while they sit out stop finality for up to 57 s | Open |
 | [B125](B125-a-keep-certificate-for-one.md) | A keep certificate that was shown to one validator stopped the chain | Fixed |
 | [B126](B126-a-plea-to-half.md) | A false "I have no mirror" to half of the honest left only the colluders their rounds | Fixed |

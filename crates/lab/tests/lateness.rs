@@ -67,9 +67,16 @@ fn count_late(validators: usize, runs: &[(Before, Faulty, Links, u64)]) -> usize
     runs.par_iter().filter(is_late).count()
 }
 
-/// About one run in a hundred of these rows is late, so either outcome passes. These seeds once were, by four causes.
+/// A few runs in a hundred of these rows are late, so either outcome passes.
 #[test]
 fn known_b54_a_few_recoveries_are_late_with_nobody_byzantine() {
+    let runs = [(Fixed, 2), (Fixed, 8), (Fixed, 25), (ThirdSlow, 8), (ThirdSlow, 25)];
+    let late = count_late(40, &runs.map(|(links, seed)| (Swap, Crash, links, 8_100_000 + seed)));
+    println!("B54 showed in {late} runs of 5. If in none, look for new seeds with `tessel-lab recovery`");
+}
+
+#[test]
+fn recoveries_that_were_late_by_four_causes_are_in_time() {
     let both_ways =
         [(Chaos, Crash, Fixed, 940393), (Chaos, Crash, Fixed, 940396), (Chaos, Crash, ThirdSlow, 940145)];
     let bounce =
@@ -77,8 +84,7 @@ fn known_b54_a_few_recoveries_are_late_with_nobody_byzantine() {
     let waited_out =
         [(Swap, Crash, Fixed, 940051), (Swap, Crash, Fixed, 940242), (Swap, Crash, ThirdSlow, 940296)];
     let hops = [(Swap, Crash, Fixed, 940329), (Swap, Crash, Fixed, 940152), (Swap, Crash, ThirdSlow, 940021)];
-    let late = count_late(40, [both_ways, bounce, waited_out, hops].as_flattened());
-    println!("B54 showed in {late} runs of 12. If in none, look for new seeds with `tessel-lab recovery`");
+    assert_eq!(count_late(40, [both_ways, bounce, waited_out, hops].as_flattened()), 0);
 }
 
 /// The first run finds when a validator that does not lead the round votes. The second kills it with that vote unsent.
