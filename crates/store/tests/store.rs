@@ -4,7 +4,7 @@ mod common;
 
 use std::sync::Arc;
 
-use common::{Block, World, write};
+use common::{Block, Filmed, World, write};
 use tessel_protocol::Transfer;
 use tessel_protocol::fixture::{finalize, justify};
 use tessel_protocol::{Certificate, ChainId, Evidence, Height, Round, SkipCertificate, Verified, Vote};
@@ -214,4 +214,24 @@ fn the_last_skip_certificate_is_kept() {
             assert_eq!(store.skip_certificate().unwrap(), Some(skipped));
         }
     });
+}
+
+/// B10. Any peer can ask, and on a real disk a scan steps over every removed entry that has not been compacted away.
+#[test]
+fn the_last_body_is_not_sought_among_those_that_were_pruned() {
+    let (world, engine) = (World::new(50), Arc::new(Filmed::default()));
+    let store = Store::new(engine.clone(), world.chain.id()).unwrap();
+    let blocks: Vec<_> = world.blocks(1).take(14).collect();
+    blocks.iter().for_each(|block| world.commit(&store, block, 0).unwrap());
+    let last = |round| store.last_body_up_to(Round(round)).unwrap().0;
+
+    engine.scans.lock().unwrap().clear();
+    assert_eq!([0, 16, 17, 18, 99].map(last), [0, 0, 0, 9, 14]);
+    assert_eq!(store.first_body_of_run(Height(14), 99).unwrap(), Height(9));
+    let after_pruned = [&b"b"[..], &17_u32.to_be_bytes()].concat();
+    assert!(engine.scans.lock().unwrap().iter().all(|first| *first > after_pruned));
+
+    let Block { header, body, transfers, .. } = blocks[2].clone();
+    write(&store, |batch| batch.recover(header, body, transfers)).unwrap();
+    assert_eq!([5, 6, 17].map(last), [0, 3, 3]);
 }

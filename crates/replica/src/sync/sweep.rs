@@ -5,6 +5,7 @@
 //! across a gap, so they come with the body. They can be checked only all together, so all come from the one peer.
 //!
 //! What a peer says that it has cannot be checked. One that then fails to give it is left out of the rest of the sweep.
+//! One that gives slowly loses its turn to any other that has not been as slow.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -46,6 +47,10 @@ struct Sweep {
     fetch: Option<Fetch>,
     /// It gave the body after `top`.
     supplier: Option<ValidatorId>,
+    /// When the supplier was chosen, and how many bodies it has given since.
+    turn: (Time, u32),
+    /// How many bodies each gave in its last turn that ran out of time.
+    paces: BTreeMap<ValidatorId, u32>,
     failed: BTreeSet<ValidatorId>,
 }
 
@@ -81,6 +86,8 @@ impl Sweeps {
             survey: None,
             fetch: None,
             supplier: None,
+            turn: (Time(0), 0),
+            paces: BTreeMap::new(),
             failed,
         });
     }
@@ -145,13 +152,14 @@ impl Sweeps {
         let Some(survey) = &sweep.survey else { return Ok(()) };
         let claims = survey.claims.iter().filter(|(peer, _)| !sweep.failed.contains(peer));
         let in_gap = claims.filter(|(_, height)| (survey.first..=sweep.top).contains(height));
-        let Some((&peer, &height)) = in_gap.max_by_key(|(_, height)| **height) else {
+        let pace = |peer| sweep.paces.get(peer).copied().unwrap_or(u32::MAX);
+        let Some((&peer, &height)) = in_gap.max_by_key(|&(peer, height)| (*height, pace(peer))) else {
             let below = survey.first - 1;
             self.go_on_from(cx, below, below);
             return Ok(());
         };
         match blocks.store().final_header(height)? {
-            Some(header) => sweep.fetch = Some(Fetch::new(cx, peer, header)),
+            Some(header) => (sweep.fetch, sweep.turn) = (Some(Fetch::new(cx, peer, header)), (cx.now, 0)),
             None => _ = sweep.failed.insert(peer),
         }
         Ok(())
@@ -210,7 +218,7 @@ impl Sweeps {
             return;
         }
         if is_true {
-            sweep.supplier = Some(from);
+            sweep.credit(cx, from);
             self.go_on_from(cx, height, height - 1);
         } else {
             sweep.failed.insert(from);
@@ -219,6 +227,17 @@ impl Sweeps {
 }
 
 impl Sweep {
+    /// A peer has given a body. It is asked for the next too, unless its turn is over.
+    fn credit(&mut self, cx: &Context, peer: ValidatorId) {
+        let (since, bodies) = &mut self.turn;
+        *bodies += 1;
+        if cx.now.distance_to(*since) < FETCH_SLOTS * cx.chain.slot_duration() {
+            self.supplier = Some(peer);
+        } else {
+            self.paces.insert(peer, *bodies);
+        }
+    }
+
     fn give_up_on_peer(&mut self) {
         self.failed.extend(self.fetch.take().map(|fetch| fetch.peer));
     }

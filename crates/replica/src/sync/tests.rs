@@ -270,6 +270,20 @@ fn a_chain_that_stands_still_makes_a_validator_take_the_last_state_if_the_bodies
     assert_eq!(aim(Policy::follower(false), 100, 1), None, "nobody waits for a follower");
 }
 
+/// It could take the state, vote, and then go back for the bodies. The other validator shows that the state is less work.
+#[test]
+fn known_b52_an_archive_that_the_chain_waits_for_executes_every_block_that_it_missed() {
+    let aims = [false, true].map(|is_archive| {
+        let mut node = Behind::new(10, Policy::validator(is_archive));
+        (0..60).find_map(|_| node.aim(4_000))
+    });
+    assert_eq!(aims[0], Some(10));
+    assert_eq!(
+        aims[1], None,
+        "B52 is mended: make this an ordinary test, and take it out of the README's known issues"
+    );
+}
+
 /// B52. It may come to be needed at any time while it catches up.
 #[test]
 fn a_validator_makes_no_hole_while_the_chain_moves_and_takes_the_last_state_a_slot_after_it_stops() {

@@ -273,3 +273,17 @@ fn a_peer_that_names_a_body_and_withholds_or_falsifies_it_costs_it_no_other() {
         assert_eq!(archive.lacks[..2], [lack(26..=88, 1), lack(11..=19, 1)], "lie {lie}");
     }
 }
+
+/// B10. Upstream 1 has every body too, and gives each just before it would be left out.
+#[test]
+fn a_peer_that_drips_bodies_has_one_turn_and_then_another_is_asked() {
+    let history = History::new(small(), 100, |_| true);
+    let (mut archive, upstream) = (away_since(&history, 2, 10), store_with(&history, 12..=80));
+    for mut is_due in [false, true, true, true] {
+        archive.run(25 * history.chain.slot_ms(), |peer, request| {
+            let drips = peer == 1 && matches!(request, Request::Pieces { source: Source::Nonces { .. }, .. });
+            history.answer(&upstream, request).filter(|_| !drips || std::mem::take(&mut is_due))
+        });
+    }
+    assert_lacks(&archive, &history, [11].into_iter().chain(81..=88));
+}

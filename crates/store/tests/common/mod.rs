@@ -165,6 +165,8 @@ pub fn batch_starts(journal: &[u8]) -> Vec<usize> {
 pub struct Filmed {
     pub now: MemoryEngine,
     pub frames: Mutex<Vec<MemoryEngine>>,
+    /// The lowest key of each scan.
+    pub scans: Mutex<Vec<Key>>,
 }
 
 impl Engine for Filmed {
@@ -178,6 +180,7 @@ impl Engine for Filmed {
         order: Order,
         limit: usize,
     ) -> Result<Vec<(Key, Bytes)>, StoreError> {
+        self.scans.lock().unwrap().push(range.start().clone());
         self.now.scan(range, order, limit)
     }
 
