@@ -296,6 +296,21 @@ fn a_validator_makes_no_hole_while_the_chain_moves_and_takes_the_last_state_a_sl
     assert_eq!(node.aim(1), Some(19));
 }
 
+/// B52. On slow links a chain that moves stands for two slots at each block, and a large state may not come in the time
+/// that peers keep it. Should the chain really stop, the last state is still taken.
+#[test]
+fn a_validator_whose_downloads_the_chain_keeps_overtaking_goes_on_by_bodies() {
+    let mut node = Behind::among_many();
+    let aims = Vec::from_iter((11..51).step_by(2).flat_map(|slot| {
+        node.bench.at(slot + 2, 0);
+        node.hear_of(slot, 1);
+        [0, 4_000, 3_999].map(|ms| node.aim(ms))
+    }));
+    assert!(aims[..9].iter().any(Option::is_some));
+    assert_eq!(aims[30..], [None; 30]);
+    assert_eq!(node.aim(1), Some(30));
+}
+
 /// The first peers to answer show an old block as the last, and they alone have its state.
 #[test]
 fn liars_keep_a_validator_from_the_last_state_for_a_slot_at_most() {

@@ -1,6 +1,6 @@
 //! Which is less work for a validator: the bodies up to a block, or the state after it.
 //!
-//! Work is counted in bytes of pages. Certified headers give every figure, so no peer has a say in them.
+//! Work is counted in bytes of pages. Certified headers give every figure. Peers choose only which of them come first.
 
 use tessel_ledger::Page;
 use tessel_protocol::{Header, StateSummary};
