@@ -25,9 +25,16 @@ A peer that names a body and does not give it within 30 slots is left out of tha
 in `storm.rs`, has validators too, and passed 1,000 seeds. `blackbox/disk/archive_behind_a_gap.py` has real nodes.
 
 It costs one small request to each peer for each gap, and two more to each that is silent, at most every 150 slots once it has settled. Behind a gap, bodies come one at a time, and a follower says `catching_up`
-until its first sweep has ended. After each start, the first sweep reads the list of its own bodies once. Each colluder can hold up each sweep for 30 slots, which is 13 hours for 399 of them.
+until its first sweep has ended. After each start, the first sweep reads the list of its own bodies once. Each colluder can hold up each sweep for 30 slots by giving nothing, which is 13 hours for 399 of them, and for 60 more by giving slowly.
 
 **Attacked.** An independent attack turned a pruned store on a real disk into an archive, under load, with kills on its way down and a second snapshot in the middle. Five runs ended with every body that was sampled, and found each of about 2,900 sampled transfers by its id. Two others stalled, which led to [B67](B67-an-archive-that-asks-for-too-much.md).
 It did find a race. The index's floor fell only after the write that went below it, so a compaction in between could drop that write's entries, and the archive would never find those transfers by their ids.
 The floor now falls first: `a_compaction_keeps_the_entries_of_a_write_that_lowers_the_floor_and_has_yet_to_return` failed without that. `a_second_snapshot_on_its_way_back_costs_it_no_body` is new, and found nothing.
 An upstream that drips bodies can keep a follower in `catching_up` for 150 slots with each. That was only read, and left: by silence it could already keep the follower from its snapshot.
+
+**The sweep, attacked.** A second attack found two faults, and both are mended.
+
+- A peer that had the bodies could give one every 29 slots, and stayed the only one asked, however many others had them. Now a turn lasts 30 slots. Of the peers that name the same body, the next
+  goes to one whose turn has never run out, or else to the one that gave most in it. That costs a survey in each turn. `a_peer_that_drips_bodies_has_one_turn_and_then_another_is_asked` failed without it.
+- To answer `Held`, a node that prunes stepped over every removed entry that had not been compacted away. With 21,000 blocks pruned on a real disk, one request of 16 rounds took 300 ms on a busy machine, and any peer may
+  send dozens a second. The search now starts after the pruned blocks, and takes 0.2 ms. `the_last_body_is_not_sought_among_those_that_were_pruned` failed without that.

@@ -17,3 +17,6 @@ Of 600 flips in the tables and files of values of a small store, each followed b
 
 **What is left.** A link that rots while the node runs still makes it panic, once: the next start names the file. A link that rots into the number of another listed file is not noticed.
 By a reading of lsm-tree, that can cost a pruning node a file of bodies that two tables share. It was not reproduced.
+
+**Attacked.** An independent attack asked, by reading lsm-tree, whether a sound table can link to a file that is not listed, which would refuse a sound store. It cannot: a link is noted only after its entry is written, and a file that
+another table links to is never copied away. The 24 starts after failed compactions in [B16](B16-pruned-bodies-stay.md) all passed the check.

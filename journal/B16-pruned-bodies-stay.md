@@ -15,3 +15,7 @@ A process that wrote and pruned such a store was killed 120 times, 73 of them du
 **Cost.** One more read for a block's nonces. An older store that prunes rewrites up to 1 kB for each kept block, about six times in the time that it keeps them.
 
 **Attacked.** An independent attack ran both tests three times on one busy core, and they gave the same result each time.
+
+A second attack failed each of the first 24 syncs of that thread in turn: tables, folders, lists and `current`. Each time a later write failed, and the next start found exactly the bodies that it had to.
+By a reading of lsm-tree, one window is left. If a sync fails just after `current` has been renamed, a flush that ends before the node does writes the same list anew. If that fails too, or the node is killed in it, the next start
+calls the store damaged. That was not reproduced. Still no power was cut.

@@ -20,3 +20,6 @@ The lab's `outages/bare` gives the same waits as before.
 
 **Still open.** A start executes every block of the stretch again, and so does its finalization if the results were evicted. With full blocks each takes a thirtieth of the stretch, so ten minutes of them use up five slots.
 That needs the state of a justified block on the disk, and each block's changes beside it. Neither has been tried. `known_b37_a_start_executes_every_block_...` counts the jobs.
+
+**Attacked.** An independent attack put the old walks back beside the classes, and compared them at each step of 600 random scenarios: the head, the blocks shown to the rules, those that are whole or ready to execute,
+the finalize certificates in the index, and the bodies to fetch. None differed. `is_kept` reads the same set as before. By reading, `needed_states` still walks a run of evicted blocks while a deep branch is executed again.
