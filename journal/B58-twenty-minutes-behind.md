@@ -18,9 +18,15 @@ and goes on by blocks if [that is less work](B52-seven-minutes-behind.md). It co
 | `far-behind-thin` | **22.6 s,** on one | The last headers came after 11 s and the last pages after 13 s. Most likely the first answers overflow a link whose speed the node was not told |
 | `far-behind-crowded` | **About 30 s,** as before | 1,300 certificates take both workers 20 s, and S6 needs them all |
 
+**With the keep vote.** Those figures are from before it. These are one run each on seed 1, with it. `far-behind-lossy` is late again.
+
+| `far-behind-needed` | `far-behind-lossy` | `far-behind-busy` | `far-behind-thin` |
+|---|---|---|---|
+| 16.4 s | **22.2 s** | **22.1 s** | **23.0 s** |
+
 **Tried.** A lower `fetch_mbit_s` did not help. Nor did asking four peers at once for the last pages: by the time that a node knows which those are, another round trip is due.
 Not tried: coding the state as bodies are, so that no page is the last; having the first poll bring pages; spreading the first requests for headers over time; and letting a validator vote on a snapshot whose block has both certificates,
 before it has checked the headers. The last would change S3, and would not make its own receipts any sooner.
 
 **Tests.** `a_validator_that_missed_twenty_quiet_minutes_gets_the_bodies_with_their_headers`, in `lab/tests/catching_up.rs`, shows what is mended.
-`known_b58_a_needed_validator_that_is_twenty_minutes_behind_is_late_on_a_crowded_host`, in `lab/tests/lateness.rs`, is `far-behind-crowded` with four validators. The other two take minutes, and are run by hand.
+`known_b58_a_needed_validator_that_is_twenty_minutes_behind_is_late_on_a_crowded_host`, in `lab/tests/lateness.rs`, is `far-behind-crowded` with four validators. The others take minutes, and are run by hand.

@@ -1131,3 +1131,14 @@ Each change was read by someone who did not make it. Figures are from the tests'
 | The meter counts votes in a hurry apart, up to 16 to everyone for each validator and slot | L13 | **It was weaker in two ways, both put right.** It excused every vote to a colluder, asked for or not, and now does so only for one that has asked that node. And it takes a validator's word that it is in a hurry, so a chain that always hurried would have passed. Two new tests in `links.rs` say when votes may go to everyone, and one of the meter's shows that each bound bites |
 
 `sabotage`, `hide_certificates`, `withhold` and `spoil_shares` now use the new messages, and `snare` draws the new tactics after the old ones. So every seed keeps its scenario, and meets colluders who do more.
+
+## Catching up (B10, B16, B37, B52, B57), read by someone else
+
+| Change | Verdict |
+|---|---|
+| `pieces_that_are_false_or_never_come_are_fetched_elsewhere` has a `snapshot_gap_blocks` of 280, for 400 | As strict. The test failed because its second validator no longer needed a snapshot, and no promise was broken. On seed 0 the two returned at heights 289 and 484 before the keep vote, and do at 229 and 394 now, which is a fifth fewer. 280 lies between them as 400 did: the first still goes by blocks, and the second must take a snapshot |
+| `known_b10` and `known_b16` became ordinary tests | Stricter, with the same scenarios |
+| `History::add`, and the storm's third kind of run | As strict. The storm now looks at each body, and not only at where the history starts |
+| `known_b37` became `b37_the_work_for_each_block_...` | Stricter: either outcome passed before. It runs only a follower, so it counts nothing that only a validator does |
+| `known_b52` became `a_needed_validator_does_not_execute_every_block_that_it_missed`, with 100 s missed for 300 s | Sound, since the old code fails it too. It is easier than the old scenario, which is still late, by the certificates that `known_b58` has |
+| `known_b57` became `a_snapshot_that_is_nearly_whole_and_still_coming_is_finished` | Stricter, with the same trickle |
