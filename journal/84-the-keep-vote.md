@@ -29,7 +29,7 @@ A resumer hears a bare quorum, itself included. With two thirds besides itself, 
 | The same on `world`: longest | 4.9 s | 6.0 s |
 
 Both columns have the same seeds, from 8100000, on which nothing was tuned. Each round takes one more sync of the record. The wire has version 2, so all validators must upgrade together.
-A new chain's first block is of round 10 or later. With slots of 1 s on `world`, rounds no longer fit in a beat, and about 30% fewer blocks are made.
+A new chain's first block is of round 10 or later. With slots of 1 s on `world`, rounds no longer fit in a beat, and about 20% fewer blocks are made.
 
 **Reboots that follow each other closely on slow links are later than they were:** [B111](B111-a-quick-reboot-on-slow-links.md), [B115](B115-needed-while-sitting-out.md) and [B127](B127-restarts-in-a-skip-out.md).
 
