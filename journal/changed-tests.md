@@ -334,6 +334,18 @@ with a figure here were run. The black box, the SDK, the spec and the planted bu
 | Not listed before: `blocks_shrink_to_what_can_be_checked_and_grow_back`, deleted | Leaders no longer size blocks by their speed. No test runs `slow-processors`, the scenario of that case |
 | Not listed before: `xtask/refind.toml` | Findings 3, 11 and 12 left with their mechanisms. Findings 2, 4, 6 to 8, 10 and 13 have new edits, and no run is recorded that finds them. That of 7 named a field that is gone, which is mended |
 
+These were added by [a later reading](#the-rest-since-aa2c5ed), of changes since aa2c5ed.
+
+| Test | Why it is weaker |
+|---|---|
+| The spec's `Timed` | **The old check was not wrong, and the system fails it.** Any restart had five slots. A reboot at once, with all links slow, now has six ([B111](B111-a-quick-reboot-on-slow-links.md)). Reboots also have fewer plans than restarts: none lasts 30 s, and none has only some links slow |
+| The spec's `Restarts` and `Holding` | An old disk beside one liar of six used to pass, in `Restarts` but for one case. It is now a counterexample, since a resumer hears a bare quorum. No passing scope of either has a multiple of 3 for its size, as 1,200 is |
+| The spec's `Progress` | After a Byzantine past, TLC no longer looks for runs that never come to rest: that there are none is argued. Without L5, or L3's wait, it shows a barred validator and not a stall. A lost block with either leader needs `--large` |
+| The nemesis | It no longer keeps the archive away for long, so nothing has an archive return from pruned peers into a burst of faults. The story was wrong, but its fault was taken out where the check could have been mended |
+| `a_needed_validator_does_not_execute_every_block_that_it_missed` | **Its workload was changed, and the old one is still late:** 21 to 23 s, of an allowed 20. No test runs that one now. `known_b58` has the cause that is blamed, but on slow links and 20 minutes behind |
+| `far-behind-needed` and `far-behind-lossy` | Nobody takes a snapshot in them. `far-behind-busy` has no loss, does not expect `snapshot_taken`, and is itself late |
+| `blackbox/old_disk.py`, and the story `clocks` | Forced. The first can no longer make a lone lock, and in the second a jump ahead that is distrusted no longer reaches the rules. `old_disk` and the simulator's `unseen_skew` do those |
+
 **Weaker, and put right.** Each was run once, and passed.
 
 | Test | Why it was weaker | Now |
@@ -976,6 +988,9 @@ By reading only, and by someone who made none of these changes.
 | `known_b01_a_mirror_that_has_missed_a_run_vouches_for_an_old_copy` | Is now `a_mirror_that_has_missed_a_run_vouches_for_no_copy` | The bug is mended |
 | `a_copy_is_adopted_only_if_...` | A clock before the founding is refused also where no birth is kept, and two cases are new | Stricter |
 | The drills, `blackbox/machine.py` and `blackbox/disk` | Each node's seal is in the folder that stands for its memory | Twins stand for different machines, and would break each other's seals |
+
+A second reader finds these **stricter, or the same.** The first has the old steps, and now requires the loss. What is left of its bug has a new `known_b01`.
+
 ## A follower's clock (B19)
 
 | Change | Why |
@@ -992,6 +1007,9 @@ A second reader **accepts these.** A clock that is 1,000 slots ahead sees what a
 |---|---|
 | `known_b10` is now `it_fetches_the_bodies_before_one_that_nobody_has` | The same scenario, with the right outcome required |
 | `History::add` lets each funded account pay, and `storm.rs` has a third kind of run | For new tests. Older histories have one funded account, and older runs draw the same numbers |
+
+A second reader finds the first **stricter,** and the older histories and runs unchanged.
+
 ## The withdrawal queue without `recover` (B17)
 
 | Test | Change | Why |
@@ -1002,6 +1020,7 @@ A second reader **accepts these.** A clock that is 1,000 slots ahead sees what a
 | The SDK's devnet | Funds 30 wallets, and not 25 | Each new test has its own |
 | "two processes that are killed again and again..." | Has a file of its own, `kills.test.ts`. About a fourth of the kills wait until something new has been signed | Most would now come while the process waits to sign. The file runs beside the others |
 | "an order is paid once though a node calls it expired..." | If the kept transfer has really expired, the node keeps the next | It is valid for eight slots, and not 30. The assertions are the same |
+
 ## Clocks that are not believed (B40)
 
 A validator now believes little of a `clock_skew` ahead, so older tests would no longer bring the rules to a wrong time. A scenario's `unseen_skew` does that as before. No limit, seed or check is changed.
@@ -1015,6 +1034,7 @@ A second reader finds those as strict, but **two things had become weaker, and a
 an hour ahead, so they have `unseen_skew` too.
 
 `it_takes_more_peers_than_can_lie_to_bear_a_lead_out` now expects the part of a lead that two peers bear out to be believed, where it expected none. One peer still moves nothing.
+A second reader finds that **as strict.** The rule changed on purpose, and two of four are more than can lie. The answers are the same, each time is still exact, and the whole lead is still believed at 3,000 ms short and not at 3,001.
 
 ## A stretch without finality (B36, B37)
 
@@ -1024,6 +1044,9 @@ an hour ahead, so they have `unseen_skew` too.
 | `long_proofs_are_not_hoarded` offers its three proofs from the shortest to the longest | In the old order the later ones are found within the first, and nothing would be there to hoard |
 | `json_that_would_grow_into_a_huge_tree_is_not_parsed` has two smaller cases too | The limits are lower |
 | Three planted bugs of S4, and finding 132 of `refind.toml`, quote the new code | They plant the same faults |
+
+A second reader finds B37's test **stricter,** since the old one only printed, and the planted faults the same. B36's have their verdict [below](#the-clients-tests-b17-b22-b36-b70-read-by-someone-else).
+
 ## Busy leaders and slow links (B59, B95, B97)
 
 | Change | Why |
@@ -1045,9 +1068,12 @@ Checks of transfers have the account and the bound that they had. The test of fo
 | The SDK's guard against a hang, `signal` in `test/devnet.ts`, gives its 300 s to each test, and no longer to each file | It is no check of speed. `withdrawals.test.ts` takes 139 s on an idle machine, so each new test brought a sound run nearer to it, and on a busy machine it ended one |
 | In `an order is paid once though a node calls it expired, ...`, the node stops lying once it has had the kept transfer paid | One answer that takes 3 s has the client ask about each transfer by itself, and its only node then denied the payment for ever. A delay of 3.5 s hung the old test, and does not hang this one. The attack and the assertions are the same |
 | `.ci/run` fixes the seeds of proptest and schemathesis | A rare find must not refuse a change that has nothing to do with it. The cases are as many, and by hand they are random as before |
+
 ## Pruned bodies in an older store (B16)
 
 `known_b16` is now `so_does_a_store_from_an_earlier_release`. It has the same workload and the bound of a new store, and also reopens the store and counts what is kept.
+A second reader finds it **stricter.**
+
 ## Catching up by work (B52, B57)
 
 | Test | Change | Why |
@@ -1055,6 +1081,9 @@ Checks of transfers have the account and the bound that they had. The test of fo
 | `known_b52_a_needed_validator_executes_every_block_that_it_missed` | Is now `a_needed_validator_does_not_execute_every_block_that_it_missed`, and must keep every promise. It misses the same 15,000 transfers in 100 s, for 300 s | Its slow processors stood in for a heavy load, but they also made 300 certificates take 17 s, which is B58 and has its own test. As it was, it now takes 21 to 23 s, for 67 s. As it is, the old code takes 40 to 44 s |
 | `known_b57_a_snapshot_that_is_nearly_whole_and_still_coming_is_thrown_away` | Is now `a_snapshot_that_is_nearly_whole_and_still_coming_is_finished` | The bug is mended |
 | `scenarios/outages/far-behind-needed` and `-lossy` | None, but nobody in them takes a snapshot any more | So `far-behind-busy` is new, in which they must |
+
+A second reader finds B57's **stricter:** the pages come as they did, and the snapshot must be finished. **The other two are weaker.** B52's reproducer passes only with a new workload, though that does fail on the old code,
+and it gains three seeds and a validator that is needed after it has returned. Nothing in `far-behind-busy` requires its snapshot, and none of the three fetches one under loss.
 
 ## The stories of old disks, under the keep vote (B2)
 
@@ -1064,6 +1093,10 @@ Checks of transfers have the account and the bound that they had. The test of fo
 | It then plays a second fault: the victim alone gets the keep certificate, votes to finalize, and forgets that | That is the only way left to forget a lock that nobody else has. The story says so if anyone else locked |
 | `old_disk.py init` pauses its victim a second before the first block is due, and no longer as soon as all have resumed | A new chain first skips nine rounds, which needs the victim |
 | `unfinalized` and `long_stretch` also require that blocks were justified | Lost keep votes would stop finality too, and make no stretch |
+
+A second reader finds the stories of `blackbox/stress` **as strict, or stricter.** The first fault cannot be made as it was. The second is its heir, with the same restarts, witness and limits after it, and a fault that misses fails the run.
+No run is recorded in which the second shows a conflict with a rule taken out, so only the scripts of `restarts` show that. **`old_disk.py` is weaker, and forced:** its victim now forgets a vote and a certificate, and no lock.
+
 ## The keep vote and sitting out (B2, B41), read by someone else
 
 | Change | Why | Verdict |
@@ -1105,6 +1138,14 @@ Each clause was then taken out in turn. The five in bold failed no test of the r
 | `lost_block` slows the disks only in a round that a voter leads | If the witness led it, the voters could enter no other, and no block was lost |
 | `old_disk` drops keep certificates once a quorum has voted for the block, and not at the first vote | It could drop that of the block's parent, and then the block was never justified |
 | `old_disk.py` says so if its `init` came after the genesis | Those validators have no record, and the chain cannot start |
+
+A second reader finds **the first weaker.** The story was wrong: P66 lets an archive pass over what all its sources have pruned, and the check allowed no gap. But it was changed after seed 4103 failed, by removing the fault.
+That also removes the absences that its peers' bodies did outlast. `late_archive` has a chain that stands still, and `archives` has another archive to fetch from. Neither has random faults.
+A replacement as strict would keep the absence, and either add a second archive or excuse only heights that no node had. A long burst of kills and pauses can still keep the archive away, and fail for the old reason.
+
+The rest are **as strict.** A deposit that is credited twice still differs from the sum. `lost_block` and `old_disk` only aim better, and must still take hold. `clocks_were_wrong` allows half a second more, and judges no promise,
+but it now passes when the jump was distrusted, and so never reached the rules.
+
 ## The clients' tests (B17, B22, B36, B70), read by someone else
 
 | Change | Verdict |
@@ -1117,6 +1158,10 @@ Each clause was then taken out in turn. The five in bold failed no test of the r
 | The two `known_b36` tests | Stricter. The new one fails if proofs are sent whole, or a run is fetched or checked again. It has 4 validators for 1,200, which changes only a header's size |
 | `long_proofs_are_not_hoarded`, `json_that_would_grow_...` | As strict, and stricter. Three long proofs are still verified, and one is kept |
 | `signAhead` in `restore.test.ts` takes a step to run at the backup | For a new test. The older ones give none |
+
+Another reader finds the test of kills, with its lost transfers, **at least as strict as before it moved.** The kills, outages, liars and assertions are all there, and the loss only adds a fault. It ends when that transfer expires, so it cannot hang the test.
+How many orders are signed again is printed and not required, as before.
+
 ## What the keep vote and the hurry cost (B2, B53, B56)
 
 Each change was read by someone who did not make it. Figures are from the tests' own scenarios and seeds, at aa2c5ed and with the keep vote.
@@ -1142,3 +1187,39 @@ Each change was read by someone who did not make it. Figures are from the tests'
 | `known_b37` became `b37_the_work_for_each_block_...` | Stricter: either outcome passed before. It runs only a follower, so it counts nothing that only a validator does |
 | `known_b52` became `a_needed_validator_does_not_execute_every_block_that_it_missed`, with 100 s missed for 300 s | Sound, since the old code fails it too. It is easier than the old scenario, which is still late, by the certificates that `known_b58` has |
 | `known_b57` became `a_snapshot_that_is_nearly_whole_and_still_coming_is_finished` | Stricter, with the same trickle |
+
+## The models and planted bugs, under the keep vote
+
+Someone who made none of these changes read them, and ran nothing.
+
+| Change | Why | Verdict |
+|---|---|---|
+| `Progress` after a Byzantine past checks `IsFinalAtRest`, and no longer `FinalityResumes`. The temporal property is kept from the genesis | Keep votes add states | **Weaker.** The two agree only if no run goes round in a circle, which TLC no longer checks there. The scopes are the same |
+| Its variants with no promise and no wait must violate `NobodyIsBarred` | That is found sooner | **A little weaker.** The honest are a bare quorum, so a barred one costs the round, but that step is argued. The sound scopes gain the invariant, and the second variant no longer needs `--large` |
+| Its lost block has one leader for the past, and either only with `--large` | More states | **Weaker** on under 16 cores, where CI leaves `--large` out. Its broken variant keeps both leaders, so the two no longer share a scope |
+| It assumes that a repeated keep vote is answered, and a Byzantine leader's block comes only once its parent is held | S9 | Sound. The first has a broken variant. A block that waited would be voted on at that same point |
+| `Split` takes every round as held | Its liars make a quorum with either honest validator | As strict. That only permits more votes, and the fork must still be reached |
+| `Restarts` has old disks among 4 and 7, for 3 and 6. `Holding` has no scope of 6 | A resumer hears a bare quorum, so its own old disk counts among the faults | **Weaker at exactly a third,** where an offence is now expected. **Stricter below it:** no case is excused, and later votes reach past the rounds that are sat out |
+| `Restarts` has lost three broken variants and the case that was left, and has four new ones | Sitting out covers what they showed | As strict. But two of those rules still apply with a mirror, and a record that is shown to be behind still counts as none. No model now shows a need for them |
+| `Timed` gives a sixth slot to a reboot at once on slow links, and must find such a run late | B111 | **Weaker.** The excuse is as narrow as it can be, and is an expected failure. But at aa2c5ed a restart stood for a reboot too, and had five slots. The older plans keep their five, with a mirror |
+| `Upstreams` has a clock that may be wrong, lets all upstreams lie, and has 4 rounds for 5 | B19 | Stricter, but for that round. What it excuses was outside the old model, and must be found |
+| `Answering`, `Keeping`, `Refusals`, and the plans of `behaviours` | The new fields | They only gain cases |
+| Planted: the good block that is distrusted is of round 12, for 3 | A new chain skips nine | As strict |
+| Planted: quorums that need not meet have `halved.json`, for `partitioned.json` | Each half must make blocks of its own | As strict. The bug and the rule that must name it are the same |
+| Planted: L2, L6, L7 and L8 quote new code, and nine bugs are new | The lines moved | As strict. Those of L6 and L7 now touch only helpers, and so are no easier to catch |
+
+## The rest since aa2c5ed
+
+These were not listed when they were made. The same reader read them, and ran nothing. All that was found weaker is in [one table](#a-fifth-reading-of-all-that-changed-since-4ad34a8).
+
+| Change | Verdict |
+|---|---|
+| The twelve runs of `known_b54` must now be in time, and it has five new ones. `known_b55` is an ordinary test | Stricter. Both only printed |
+| The seed of `known_b60` must now keep every promise, and it has a new one | Stricter |
+| `known_b19` has a slow clock | Stricter. Its old case must now be doubted, in `old_blocks_are_not_believed_...` |
+| The black box's clients fetch the descendants that a proof leaves out | As strict. The whole proof is still verified. A page that does not come counts as no answer |
+| `any_call.py` fails if a node ends with no fault | Stricter |
+| Schemathesis picks its real transfers by a seeded coin | The same half |
+| `planted` moved from `.ci/run` into `cargo xtask test --large` | It runs when it did |
+| Four more entries of `xtask/refind.toml` quote new code | By reading, the same faults |
+| The CLI's `Shell`, the node's `Stage`, the vectors, and the unit tests of `chain`, `evidence` and `sync` | New types, logs and cases. No expectation is changed |
