@@ -155,16 +155,11 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B49](B49-replays-after-a-restart.md) | After a restart the newest datagrams could be replayed, and used up their sender's budget | Fixed |
 | [B50](B50-transfers-make-leaders-deaf.md) | A burst of transfers made coming leaders deaf, and nothing was final | Fixed |
 | [B51](B51-forwarding-in-a-stall.md) | After a stall, the nodes' own forwarding kept finality stopped | Fixed |
-| [B52](B52-seven-minutes-behind.md) | A needed validator that is seven minutes behind stops finality for over a minute | Fixed |
+| [B52](B52-seven-minutes-behind.md) | A needed validator that is seven minutes behind stops finality for over a minute | In part |
 | [B53](B53-old-strikes.md) | Old strikes keep a needed starter out for minutes | Fixed |
 | [B54](B54-late-with-nobody-byzantine.md) | With nobody Byzantine, a few recoveries on slow links are late | In part |
 | [B55](B55-one-restart-on-slow-links.md) | One plain restart on slow links stops finality for up to 28 s | Fixed |
 | [B56](B56-over-three-slots.md) | A block takes over three slots on links of 1.9 s | Fixed |
-| [B52](B52-seven-minutes-behind.md) | A needed validator that is seven minutes behind stops finality for over a minute | In part |
-| [B53](B53-old-strikes.md) | Old strikes keep a needed starter out for minutes | Open |
-| [B54](B54-late-with-nobody-byzantine.md) | With nobody Byzantine, a few recoveries on slow links are late | Open |
-| [B55](B55-one-restart-on-slow-links.md) | One plain restart on slow links stops finality for up to 28 s | Open |
-| [B56](B56-over-three-slots.md) | A block takes over three slots on links of 1.9 s | Open |
 | [B57](B57-a-snapshot-thrown-away.md) | A snapshot is thrown away when it is nearly whole | Fixed |
 | [B58](B58-twenty-minutes-behind.md) | Needed validators that are 20 minutes behind are late on slow links and crowded hosts | In part |
 | [B59](B59-blocks-too-large-for-their-leader.md) | A slow leader cut blocks that could not be made or executed in time | In part |
