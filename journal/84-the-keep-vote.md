@@ -31,14 +31,14 @@ A resumer hears a bare quorum, itself included. With two thirds besides itself, 
 Both columns have the same seeds, from 8100000, on which nothing was tuned. Each round takes one more sync of the record. The wire has version 2, so all validators must upgrade together.
 A new chain's first block is of round 10 or later. With slots of 1 s on `world`, rounds no longer fit in a beat, and about 20% fewer blocks are made.
 
-**Reboots that follow each other closely on slow links are later than they were:** [B111](B111-a-quick-reboot-on-slow-links.md), [B115](B115-needed-while-sitting-out.md) and [B127](B127-restarts-in-a-skip-out.md).
+**Reboots that follow each other closely on slow links are later than they were:** [B79](B79-a-quick-reboot-on-slow-links.md), [B80](B80-needed-while-sitting-out.md) and [B83](B83-restarts-in-a-skip-out.md).
 
 **A hurry among 1,200 has not been run.** Its simulation did not end within 200 s. By arithmetic it is 4.3 million deliveries in a round. A clean tally of real shares takes 5.2 ms.
 With 399 spoilt ones it takes 1.6 to 3.3 s of the core thread, after which their senders are ignored for 256 slots.
 
 ## Attacked
 
-Independent attacks found two more ways to a conflict ([B2](B02-one-old-disk.md)), a lock that was not held ([B41](B41-a-lock-without-its-certificate.md)), and three ways to be late: [B125](B125-a-keep-certificate-for-one.md), [B126](B126-a-plea-to-half.md) and B127.
+Independent attacks found two more ways to a conflict ([B2](B02-one-old-disk.md)), a lock that was not held ([B41](B41-a-lock-without-its-certificate.md)), and three ways to be late: [B81](B81-a-keep-certificate-for-one.md), [B82](B82-a-plea-to-half.md) and B83.
 In 13,000 seeds of `explore --images`, over three commits, nobody honest signed a conflict and nothing forked. 24 of them recovered late, in 20 to 30 s.
 Against colluders who know the new messages, none of 420 runs on `world` was late, though one took 19.9 s. On slow links 62 of 144 were, and the longest took 88 s.
 

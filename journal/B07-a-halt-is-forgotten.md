@@ -33,7 +33,7 @@ It said that its store was damaged and stopped 2,881 times, and said so and fail
 
 The checks of the trees' seals come after fjall has opened the store. So a store that only they refuse may have been flushed or cut.
 
-**Attacked again.** A second attack read the guards and `inspect.rs` against fjall's recovery, and [repeated the flips and the faults](../docs/results/disk.md). It found no wrong answer and no forgotten fork, but [B100](B100-rot-that-only-a-compaction-reads.md), and this:
+**Attacked again.** A second attack read the guards and `inspect.rs` against fjall's recovery, and [repeated the flips and the faults](../docs/results/disk.md). It found no wrong answer and no forgotten fork, but [B75](B75-rot-that-only-a-compaction-reads.md), and this:
 
 - `tessel state` did not look at the note. A halted node whose store was moved aside stays at height 0, so without `--height` the command wrote the genesis's balances as the node's last. It now refuses.
   The test is the end of `a_halted_nodes_store_gives_the_balances_...`.

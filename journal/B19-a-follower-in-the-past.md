@@ -29,4 +29,4 @@ The clock now decides. `an_upstream_that_is_cut_off_does_not_vouch_by_gaining_ol
 `old_blocks_are_not_believed_however_long_they_keep_coming` and `a_clock_that_is_seen_to_be_behind_vouches_for_nothing` both answered from the past under the second.
 
 A second attack, by reading, looked for a sound follower that waits for ever. A forged first status cannot raise the bar, since its sender is distrusted before the status counts, and each upstream raises it only once.
-But a follower with a right clock waits for as long as the chain's own time is behind: [B140](B140-slow-clocks-that-are-put-right.md).
+But a follower with a right clock waits for as long as the chain's own time is behind: [B84](B84-slow-clocks-that-are-put-right.md).

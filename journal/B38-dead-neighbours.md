@@ -28,5 +28,5 @@ with the dead after a power cut, when all are silent. One for each peer takes 1,
 | 1,500, and 400 kB | 19 blocks, p99 1.8 s | The same, with 174 datagrams dropped |
 | 5,000, which the link cannot carry, and 1.5 MB | 17 blocks, the longest wait 5.0 s | 13 blocks, 10.4 s, with 11,000 dropped |
 
-So it cost finality on a link that is overloaded, which is [B95](B95-a-slow-link-that-is-not-waited-for.md). Since that was mended, a slow link is waited for again. By reading, the second port does no harm: no node or relay of ours looks at a datagram's source, and a token is tied to
+So it cost finality on a link that is overloaded, which is [B72](B72-a-slow-link-that-is-not-waited-for.md). Since that was mended, a slow link is waited for again. By reading, the second port does no harm: no node or relay of ours looks at a datagram's source, and a token is tied to
 the address that it was sent to. No firewall or NAT was tried.

@@ -16,7 +16,7 @@ A clock that was behind and is put right looks just like the error. A final bloc
 
 **Cost.** A status has 8 bytes more. A validator that distrusts its clock in a stall asks everyone for theirs, and again whenever its wait has doubled.
 If two thirds were behind together by D, and no final block shows it, the chain goes on at the old time for D, and transfers expire that much later. If a validator's peers that are right number a third or fewer, it waits as long.
-A time that was once believed is believed again if the clock returns to it within an hour. Booting under a wrong clock is [B105](B105-booting-under-a-wrong-clock.md).
+A time that was once believed is believed again if the clock returns to it within an hour. Booting under a wrong clock is [B76](B76-booting-under-a-wrong-clock.md).
 
 **Tests.** `lab/tests/clocks.rs` runs `scenarios/outages/clocks-ahead`, and clocks that flap, race, or jump during a restart or a pause, with a liar too. Those fail without the fix.
 Two more fail without the word of final blocks, or of peers. `node/tests/cluster.rs` has a real node.
@@ -27,4 +27,4 @@ With four processes under libfaketime, a day ahead for 5 s, aa2c5ed went to slot
 - Of four validators one lied, and one was ten seconds behind. All clocks then jumped by a day, for ten seconds. Final blocks refuted the slow one's time, so it believed the whole day, and with the liar it was witness enough.
   The chain stopped for a day. A final block must now bear out half of a jump, unless it was held at the start: `a_validator_that_is_a_little_behind_is_no_witness_for_a_jump`.
 - With nobody lying, three of four came back from an outage with clocks that were 100, 85 and 70 s behind, and were put right. Each kept its own old time, so only the slowest could lead, and nothing was final
-  for up to 38 s at a time. A validator now believes as much of a jump as over a third bear out: `a_bare_quorum_whose_clocks_were_behind_by_different_amounts_goes_on`. What is left is [B140](B140-slow-clocks-that-are-put-right.md).
+  for up to 38 s at a time. A validator now believes as much of a jump as over a third bear out: `a_bare_quorum_whose_clocks_were_behind_by_different_amounts_goes_on`. What is left is [B84](B84-slow-clocks-that-are-put-right.md).

@@ -10,7 +10,7 @@
 Restarts at a random proposal or vote were late in 2 of 42.
 
 **Fix.** A resumer repeats its record's last votes if they are unanswered. A leader that will not lead sends its skip vote to everyone, and whoever has no block from it then skips at once.
-[The hurry](84-the-keep-vote.md) saves hops besides. A reboot is slower than it was, and can be late: that is [B111](B111-a-quick-reboot-on-slow-links.md).
+[The hurry](84-the-keep-vote.md) saves hops besides. A reboot is slower than it was, and can be late: that is [B79](B79-a-quick-reboot-on-slow-links.md).
 
 **Tests.** `a_vote_that_was_recorded_and_not_sent_costs_under_five_slots`, in `lab/tests/lateness.rs`, aims a kill at a vote on each of twelve seeds. Eight were late before.
 The transcripts `l12_taking_up_votes` and `l08_lost_rounds` have the rules.

@@ -338,7 +338,7 @@ These were added by [a later reading](#the-rest-since-aa2c5ed), of changes since
 
 | Test | Why it is weaker |
 |---|---|
-| The spec's `Timed` | **The old check was not wrong, and the system fails it.** Any restart had five slots. A reboot at once, with all links slow, now has six ([B111](B111-a-quick-reboot-on-slow-links.md)). Reboots also have fewer plans than restarts: none lasts 30 s, and none has only some links slow |
+| The spec's `Timed` | **The old check was not wrong, and the system fails it.** Any restart had five slots. A reboot at once, with all links slow, now has six ([B79](B79-a-quick-reboot-on-slow-links.md)). Reboots also have fewer plans than restarts: none lasts 30 s, and none has only some links slow |
 | The spec's `Restarts` and `Holding` | An old disk beside one liar of six used to pass, in `Restarts` but for one case. It is now a counterexample, since a resumer hears a bare quorum. No passing scope of either has a multiple of 3 for its size, as 1,200 is |
 | The spec's `Progress` | After a Byzantine past, TLC no longer looks for runs that never come to rest: that there are none is argued. Without L5, or L3's wait, it shows a barred validator and not a stall. A lost block with either leader needs `--large` |
 | The nemesis | It no longer keeps the archive away for long, so nothing has an archive return from pruned peers into a burst of faults. The story was wrong, but its fault was taken out where the check could have been mended |
@@ -981,7 +981,7 @@ By reading only, and by someone who made none of these changes.
 | The meter names the lane `Transfers` | No, the lane is new | The same: 0.5 s, as when transfers were in `Light`. A new assertion pins it |
 | The lab's `halts.rs`, `audits.rs` and `sim.rs`, and `scenarios` | No | They only gain tests and scenarios. `drills.rs` is unchanged, and the one change to `links.rs` has its verdict above |
 
-## The mirror's seal (B1, B90)
+## The mirror's seal (B1, B71)
 
 | Test | Change | Why |
 |---|---|---|
@@ -1047,7 +1047,7 @@ A second reader finds that **as strict.** The rule changed on purpose, and two o
 
 A second reader finds B37's test **stricter,** since the old one only printed, and the planted faults the same. B36's have their verdict [below](#the-clients-tests-b17-b22-b36-b70-read-by-someone-else).
 
-## Busy leaders and slow links (B59, B95, B97)
+## Busy leaders and slow links (B59, B72, B74)
 
 | Change | Why |
 |---|---|
@@ -1059,7 +1059,7 @@ A second reader finds B37's test **stricter,** since the old one only printed, a
 
 A second reader **accepts these.** Both older cases of B59 keep their scenario and seed, and must now come out right. The nine rounds that are no longer counted are those with which every chain begins.
 Checks of transfers have the account and the bound that they had. The test of forged certificates had stopped saying how long a shard waits, so
-`as_the_clock_runs_a_shard_waits_for_one_forged_certificate_at_most` says that. The old bound of none cannot be kept together with B97's turns.
+`as_the_clock_runs_a_shard_waits_for_one_forged_certificate_at_most` says that. The old bound of none cannot be kept together with B74's turns.
 
 ## Tests that could fail by chance (B70)
 
@@ -1201,7 +1201,7 @@ Someone who made none of these changes read them, and ran nothing.
 | `Split` takes every round as held | Its liars make a quorum with either honest validator | As strict. That only permits more votes, and the fork must still be reached |
 | `Restarts` has old disks among 4 and 7, for 3 and 6. `Holding` has no scope of 6 | A resumer hears a bare quorum, so its own old disk counts among the faults | **Weaker at exactly a third,** where an offence is now expected. **Stricter below it:** no case is excused, and later votes reach past the rounds that are sat out |
 | `Restarts` has lost three broken variants and the case that was left, and has four new ones | Sitting out covers what they showed | As strict. But two of those rules still apply with a mirror, and a record that is shown to be behind still counts as none. No model now shows a need for them |
-| `Timed` gives a sixth slot to a reboot at once on slow links, and must find such a run late | B111 | **Weaker.** The excuse is as narrow as it can be, and is an expected failure. But at aa2c5ed a restart stood for a reboot too, and had five slots. The older plans keep their five, with a mirror |
+| `Timed` gives a sixth slot to a reboot at once on slow links, and must find such a run late | B79 | **Weaker.** The excuse is as narrow as it can be, and is an expected failure. But at aa2c5ed a restart stood for a reboot too, and had five slots. The older plans keep their five, with a mirror |
 | `Upstreams` has a clock that may be wrong, lets all upstreams lie, and has 4 rounds for 5 | B19 | Stricter, but for that round. What it excuses was outside the old model, and must be found |
 | `Answering`, `Keeping`, `Refusals`, and the plans of `behaviours` | The new fields | They only gain cases |
 | Planted: the good block that is distrusted is of round 12, for 3 | A new chain skips nine | As strict |

@@ -190,9 +190,9 @@ Next ==
              ELSE IF due # {} THEN Wake(Least(due))
              ELSE ~HasResumed /\ Wait
 
-(* B111 gets one slot more: all links are slow, and a validator is back     *)
+(* B79 gets one slot more: all links are slow, and a validator is back     *)
 (* with no mirror before the others have stalled.                           *)
-IsKnownToBeLate == "B111" \notin Dropped /\ plan.slow = Links /\ plan.fault = "rebooted" /\ plan.length = 0
+IsKnownToBeLate == "B79" \notin Dropped /\ plan.slow = Links /\ plan.fault = "rebooted" /\ plan.length = 0
 
 (* Time passes only until then.                                             *)
 IsInTime == now <= Healed + (Slots + (IF IsKnownToBeLate THEN 1 ELSE 0)) * SlotLength

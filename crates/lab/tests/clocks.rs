@@ -161,11 +161,11 @@ fn a_bare_quorum_whose_clocks_were_behind_by_different_amounts_goes_on() {
 
 /// Followers, which go by their clocks, are not ready meanwhile.
 #[test]
-fn known_b140_a_quorum_whose_slow_clocks_are_put_right_stays_behind() {
+fn known_b84_a_quorum_whose_slow_clocks_are_put_right_stays_behind() {
     for Outcome { leads_ms, .. } in outcomes(&put_right_after_an_outage(4, &[(0, 300), (1, 300), (2, 300)])) {
         assert!(
             leads_ms.last() < Some(&-200_000),
-            "B140 is mended: make this an ordinary test, and take it out of the README's known issues"
+            "B84 is mended: make this an ordinary test, and take it out of the README's known issues"
         );
     }
 }
@@ -200,7 +200,7 @@ fn a_needed_validator_that_boots_far_ahead_is_put_right() {
 }
 
 #[test]
-fn known_b105_a_quorum_that_boots_under_clocks_a_day_ahead_stops_the_chain() {
+fn known_b76_a_quorum_that_boots_under_clocks_a_day_ahead_stops_the_chain() {
     let most = &[0, 1, 2];
     let faults =
         [fault(5, "power_loss", most), skew(5, most, DAY_MS), fault(6, "restart", most), skew(20, most, 0)];
@@ -208,7 +208,7 @@ fn known_b105_a_quorum_that_boots_under_clocks_a_day_ahead_stops_the_chain() {
         assert!(
             violations.iter().any(|it| it.promise == Promise::Recovery)
                 && leads_ms.last() > Some(&(DAY_MS / 2)),
-            "B105 is mended: make this an ordinary test, and take it out of the README's known issues"
+            "B76 is mended: make this an ordinary test, and take it out of the README's known issues"
         );
     }
 }

@@ -129,7 +129,7 @@ fn a_vote_that_was_recorded_and_not_sent_costs_under_five_slots() {
 /// After a power cut two come back a little after the others, and so sit out further. Then they are needed.
 /// About three seeds in four are late.
 #[test]
-fn known_b115_validators_that_are_needed_while_they_sit_out_make_finality_late() {
+fn known_b80_validators_that_are_needed_while_they_sit_out_make_finality_late() {
     let scenario = parse(
         json!({"validators": 7, "duration_s": 70, "network": "lan", "wallets": 2, "faults": [
         {"at_s": 0, "do": "power_loss", "validators": ["0-6"]}, {"at_s": 0, "do": "delay", "one_way_ms": 300, "exact": true},
@@ -138,7 +138,7 @@ fn known_b115_validators_that_are_needed_while_they_sit_out_make_finality_late()
     );
     let late: Vec<_> = (0..8).into_par_iter().flat_map(|seed| simulate(&scenario, seed).violations).collect();
     println!("{late:#?}");
-    assert!(late.iter().any(|it| it.promise == Promise::Recovery), "B115 {MENDED}");
+    assert!(late.iter().any(|it| it.promise == Promise::Recovery), "B80 {MENDED}");
 }
 
 /// A bare quorum on slow links. Each outage says what strikes, when, when they are back, and who they are.
@@ -162,7 +162,7 @@ fn outages(
     )
 }
 
-/// Some begin to skip out two rounds before the rest. Each round up to the last was once waited out (B127).
+/// Some begin to skip out two rounds before the rest. Each round up to the last was once waited out (B83).
 #[test]
 fn validators_that_disagree_on_where_a_skip_out_ends_come_to_agree() {
     let scenario = outages(
@@ -183,7 +183,7 @@ fn validators_that_disagree_on_where_a_skip_out_ends_come_to_agree() {
 
 /// The leaders after a skip-out keep their turn, though the one who has just lost power cannot vote for them.
 #[test]
-fn known_b127_a_second_power_loss_just_after_a_skip_out_is_late_on_slow_links() {
+fn known_b83_a_second_power_loss_just_after_a_skip_out_is_late_on_slow_links() {
     let scenario = outages(
         4,
         &[2],
@@ -196,7 +196,7 @@ fn known_b127_a_second_power_loss_just_after_a_skip_out_is_late_on_slow_links() 
     );
     let took: Vec<_> = (330..342).into_par_iter().map(|seed| last_recovery_ms(&scenario, seed)).collect();
     println!("the recoveries took {took:?} ms");
-    assert!(took.iter().any(|&ms| ms > FIVE_SLOTS_MS), "B127 {MENDED}");
+    assert!(took.iter().any(|&ms| ms > FIVE_SLOTS_MS), "B83 {MENDED}");
 }
 
 /// In a hurry a block takes five hops from its proposal. This counts from its beat.

@@ -128,7 +128,7 @@ fn is_in_namespace(setup: &str, test: &str) -> bool {
     false
 }
 
-/// B95. What left by the spare socket would overflow the link's queue.
+/// B72. What left by the spare socket would overflow the link's queue.
 #[test]
 fn a_slow_link_is_waited_for() {
     if !is_in_namespace(SLOW_LINK, "a_slow_link_is_waited_for") {

@@ -141,7 +141,7 @@ fn a_validator_goes_by_the_time_from_before_its_clock_jumped_ahead_even_after_a_
     pay_under(&node, 2, 0);
 }
 
-/// B106. An answer that was on its way would wake it too, so the clock is set several times.
+/// B77. An answer that was on its way would wake it too, so the clock is set several times.
 #[test]
 fn a_follower_goes_on_when_its_clock_is_set_back() {
     static BEHIND_MS: AtomicU64 = AtomicU64::new(0);

@@ -363,7 +363,7 @@ fn a_backup_from_before_the_upgrade_is_known_by_its_times() {
     };
     // The original, a copy that has kept its time of change, and one that has not.
     for (modified, marks) in [(born + minute, after(7)), (born - minute, None), (born, None)] {
-        // B90: a backup from just after an import holds no vote.
+        // B71: a backup from just after an import holds no vote.
         for last in [Some(finalize(7, 0)), None] {
             machine.reboot();
             fs::write(machine.path(HERE), version_4_of(&machine.chain, after(7).unwrap(), last)).unwrap();

@@ -227,7 +227,7 @@ fn a_wrong_bit_in_a_list_of_tables_has_the_store_refused_and_untouched() {
     }
 }
 
-/// B100. fjall makes room for as many entries as a count says, and panics at a link to a file that is not there.
+/// B75. fjall makes room for as many entries as a count says, and panics at a link to a file that is not there.
 #[test]
 fn a_wrong_bit_in_what_fjall_believes_of_a_table_has_the_store_refused_and_untouched() {
     let data = Data::with(3);

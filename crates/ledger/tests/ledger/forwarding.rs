@@ -67,7 +67,7 @@ fn a_burst_is_paced_and_repeated_with_back_off_until_its_proposer_answers() {
     assert_eq!(repeats, [500, 1_500, 3_500, 7_500]);
 }
 
-/// B96. The leader answers nothing for four seconds, and then turns out to have missed all but the last repeat.
+/// B73. The leader answers nothing for four seconds, and then turns out to have missed all but the last repeat.
 #[test]
 fn a_busy_leader_is_sent_nothing_twice_but_the_newest_datagram() {
     let mut node = Node::new(2, RICH_BALANCE);

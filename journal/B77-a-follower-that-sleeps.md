@@ -1,4 +1,4 @@
-# B106. A follower whose clock is set back stands still for as long
+# B77. A follower whose clock is set back stands still for as long
 
 **How it showed.** Under libfaketime, a follower's clock was set back by an hour. At aa2c5ed it stayed at height 9 while its upstream went on to 33.
 

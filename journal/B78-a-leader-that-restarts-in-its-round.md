@@ -1,4 +1,4 @@
-# B110. A leader that restarts in its own round
+# B78. A leader that restarts in its own round
 
 **How it showed.** In [Timed](../spec/checks/Timed.tla), with three validators of four up and links of 1.999 s, finality took 21.3 s after a leader's restart, where five slots are 20 s.
 

@@ -1,6 +1,6 @@
-# B96. A leader that was slow to answer was sent each transfer up to five times
+# B73. A leader that was slow to answer was sent each transfer up to five times
 
-**Seen.** By reading, while tracing [B97](B97-pings-behind-shards.md).
+**Seen.** By reading, while tracing [B74](B74-pings-behind-shards.md).
 
 **Cause.** Each datagram of transfers was repeated after 0.5, 1.5, 3.5 and 7.5 s without an acknowledgment. A busy leader reads transfers last, so the busier it was, the more it was sent.
 All of that passes its one socket, ahead of pings and votes.

@@ -1,11 +1,11 @@
-# B97. On a starved core, shards kept pings, votes and certificates waiting for seconds
+# B74. On a starved core, shards kept pings, votes and certificates waiting for seconds
 
 **Seen.** The story `backlog` once had nothing final for 35.5 s, on cores that other work kept full. That run's traces were not kept. Five more runs, some of them shortened, had 6 to 15 s before this fix.
 
 **Cause.** In those runs most lost rounds had a live leader, whom L9 took to be absent. A tenth of the pings to a coming leader were read after over a second, and of the others' after 0.2 to 0.5 s.
 A count of steps showed core threads that got a hundredth of a processor. For up to two seconds they read shards, and transfers in their turns, and not one signed message. That lane was the only one in credit that could be passed and had no turns.
 
-**Fix.** It has turns like the lanes after it. [B96](B96-repeats-for-a-busy-leader.md) and the second fix of [B59](B59-blocks-too-large-for-their-leader.md) come from the same search.
+**Fix.** It has turns like the lanes after it. [B73](B73-repeats-for-a-busy-leader.md) and the second fix of [B59](B59-blocks-too-large-for-their-leader.md) come from the same search.
 Two shortened runs then had 6.9 and 7.9 s at most with nothing final, and the whole story 7.1 s, with seed 4 on full cores. Other work on the machine varied too much to call that a gain, and the pings to coming leaders were no quicker.
 
 The drill `overload` was run with seed 21 on four cores that other work also used. Before these three changes it paid 112,499 of 345,000 and missed 7 slots. With them, two runs paid 246,703 and 202,855, and missed 4 each.

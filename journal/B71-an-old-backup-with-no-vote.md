@@ -1,4 +1,4 @@
-# B90. A backup of version 4 that held no vote was believed after a reboot
+# B71. A backup of version 4 that held no vote was believed after a reboot
 
 **How it showed.** In an attack on how a copy is told. A record of version 4 was backed up just after its founding or an import, and so held no vote. It was restored by plain `cp`, after a reboot and the upgrade.
 Its old marks were believed. Also, an unused copy that names no time of birth, as on Btrfs, was adopted under any clock before the genesis, such as one that a dead battery had reset.

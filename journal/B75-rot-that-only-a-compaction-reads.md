@@ -1,4 +1,4 @@
-# B100. Rot that only a compaction read ended the node at every start, and was not called damage
+# B75. Rot that only a compaction read ended the node at every start, and was not called damage
 
 **How it showed.** With one wrong bit in an old table, a node ran until a compaction came to that table. It then ended with "check the disk and its free space, then start again", and so at each start after
 (`blackbox/disk/rot_in_compaction.py`). With the bit among a table's links to its files of values, it panicked. [B7](B07-a-halt-is-forgotten.md)'s 5,000 flips had missed both, since their nodes were idle.

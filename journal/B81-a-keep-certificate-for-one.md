@@ -1,4 +1,4 @@
-# B125. A keep certificate that was shown to one validator stopped the chain
+# B81. A keep certificate that was shown to one validator stopped the chain
 
 **How it showed.** With 13 colluders of 40 on `world`, 8 of 24 recoveries were late, and took up to 71 s. Only the first build of [the keep vote](84-the-keep-vote.md) had this.
 

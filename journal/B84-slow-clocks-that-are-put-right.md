@@ -1,4 +1,4 @@
-# B140. A quorum whose slow clocks are put right stays behind for as long as they were slow
+# B84. A quorum whose slow clocks are put right stays behind for as long as they were slow
 
 **How it shows.** Three of four validators boot after an outage with clocks that are five minutes behind, and are put right a second later. The chain goes on, but five minutes in the past, for five minutes.
 Virtual machines that were all frozen look the same. By the rules of [B19](B19-a-follower-in-the-past.md) and [B28](B28-ready-with-a-slow-clock.md), no follower is ready meanwhile, and one that starts does not answer.
@@ -11,4 +11,4 @@ with 7 validators, and in one of three with 31.
 **Tried.** Validators now come forward to the time that over a third bear out. That ended the gaps with 4 and with 10 validators, which had been up to 38 s and 58 s. To go further would take the word of those who may all be lying.
 An operator can [end it at once](../docs/operators.md#the-clock).
 
-**Test.** `known_b140_a_quorum_whose_slow_clocks_are_put_right_stays_behind`, in `lab/tests/clocks.rs`.
+**Test.** `known_b84_a_quorum_whose_slow_clocks_are_put_right_stays_behind`, in `lab/tests/clocks.rs`.

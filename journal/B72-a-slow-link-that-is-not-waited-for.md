@@ -1,4 +1,4 @@
-# B95. On an overloaded link, votes were delayed and dropped with the shards
+# B72. On an overloaded link, votes were delayed and dropped with the shards
 
 **Seen.** [B38](B38-dead-neighbours.md)'s fix took the longest wait for a final block from 5.0 to 10.4 s, on links of 10 Mbit/s with more load than they carry.
 
