@@ -9,8 +9,11 @@
 
 Restarts at a random proposal or vote were late in 2 of 42.
 
-**Fix.** A resumer repeats its record's last votes if they are unanswered. A leader that will not lead sends its skip vote to everyone, and whoever has no block from it then skips at once.
+**Fixed in part.** A resumer repeats its record's last votes if they are unanswered. A leader that will not lead sends its skip vote to everyone, and whoever has no block from it then skips at once.
 [The hurry](84-the-keep-vote.md) saves hops besides. A reboot is slower than it was, and can be late: that is [B79](B79-a-quick-reboot-on-slow-links.md).
+
+**Still late.** In [run 5](../docs/results/promises.md) of the promises, `resumed_leader` took 24.3, 24.3, 17.1 and 20.1 s. That has not been traced. The same restart was in time on 100 seeds of the simulator,
+so no test that CI runs shows it.
 
 **Tests.** `a_vote_that_was_recorded_and_not_sent_costs_under_five_slots`, in `lab/tests/lateness.rs`, aims a kill at a vote on each of twelve seeds. Eight were late before.
 The transcripts `l12_taking_up_votes` and `l08_lost_rounds` have the rules.

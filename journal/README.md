@@ -158,7 +158,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B52](B52-seven-minutes-behind.md) | A needed validator that is seven minutes behind stops finality for over a minute | In part |
 | [B53](B53-old-strikes.md) | Old strikes keep a needed starter out for minutes | Fixed |
 | [B54](B54-late-with-nobody-byzantine.md) | With nobody Byzantine, a few recoveries on slow links are late | In part |
-| [B55](B55-one-restart-on-slow-links.md) | One plain restart on slow links stops finality for up to 28 s | Fixed |
+| [B55](B55-one-restart-on-slow-links.md) | One plain restart on slow links stops finality for up to 28 s | In part |
 | [B56](B56-over-three-slots.md) | A block takes over three slots on links of 1.9 s | Fixed |
 | [B57](B57-a-snapshot-thrown-away.md) | A snapshot is thrown away when it is nearly whole | Fixed |
 | [B58](B58-twenty-minutes-behind.md) | Needed validators that are 20 minutes behind are late on slow links and crowded hosts | In part |

@@ -88,7 +88,8 @@ fn recoveries_that_were_late_by_four_causes_are_in_time() {
 }
 
 /// The first run finds when a validator that does not lead the round votes. The second kills it with that vote unsent.
-fn recovery_from_a_lost_vote(seed: u64) -> u64 {
+/// Any gap counts, since a vote that had left may make a block final just after the restart.
+fn violations_after_a_lost_vote(seed: u64) -> Vec<Violation> {
     let mut scenario = json!({"validators": 7, "duration_s": 100, "network": "lan", "load": {"per_second": 10, "wallets": 64},
         "faults": [{"at_s": 0, "do": "kill", "validators": [5, 6]}, {"at_s": 0, "do": "delay", "one_way_ms": 1900, "exact": true}]});
     let (funds, votes) = (Funds::new(64).unwrap(), RefCell::new(Vec::new()));
@@ -117,13 +118,13 @@ fn recovery_from_a_lost_vote(seed: u64) -> u64 {
         json!({"at_s": at_s + 0.2, "do": "mute", "validators": [victim], "kinds": []}),
         json!({"at_s": at_s + 0.2, "do": "restart", "validators": [victim]}),
     ]);
-    last_recovery_ms(&parse(scenario), seed)
+    simulate(&parse(scenario), seed).violations
 }
 
 #[test]
 fn a_vote_that_was_recorded_and_not_sent_costs_under_five_slots() {
-    let took: Vec<_> = (0..12).into_par_iter().map(recovery_from_a_lost_vote).collect();
-    assert!(took.iter().all(|&ms| ms <= FIVE_SLOTS_MS), "{took:?} ms");
+    let violations: Vec<_> = (0..12).into_par_iter().flat_map(violations_after_a_lost_vote).collect();
+    assert!(violations.iter().all(|it| it.promise != Promise::Recovery), "{violations:?}");
 }
 
 /// After a power cut two come back a little after the others, and so sit out further. Then they are needed.
