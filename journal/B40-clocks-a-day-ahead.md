@@ -7,7 +7,7 @@ A wrong year would stop the chain for a year, and no command helps. One bad time
 
 **Fix.** The rules are as they were, and are given another time. The host compares the clock with the time since the boot, which counts suspension, and says when the clock has been set (`Input::ClockSet`).
 `replica/src/reckoning.rs` then goes by the earlier of the clock and the time from before, until [the jump has lasted as long as it is large, or is borne out](../docs/operators.md#the-clock).
-So an error that lasts T holds the chain up for T at most, and one that is larger than T for no time at all. Time that passes is never doubted, so a stall or a pause costs nothing more.
+So a short error costs nothing. Since [B76](B76-booting-under-a-wrong-clock.md) one that is believed does not stop the chain either, and since [B84](B84-slow-clocks-that-are-put-right.md) a jump is believed sooner. Time that passes is never doubted, so a stall or a pause costs nothing more.
 `data/clock` carries the time over a restart within one boot.
 
 A clock that was behind and is put right looks just like the error. A final block that is later than the old time tells them apart. In a stall there may be none, so a peer's status now has its time, and over a third are believed.
@@ -15,7 +15,7 @@ A clock that was behind and is put right looks just like the error. A final bloc
 **Not chosen.** Believing a jump gradually would shorten every timer meanwhile, and move the chain's time with each error. A rule that bounds a block by how long its parent was held needs the same escapes, inside the spec.
 
 **Cost.** A status has 8 bytes more. A validator that distrusts its clock in a stall asks everyone for theirs, and again whenever its wait has doubled.
-If two thirds were behind together by D, and no final block shows it, the chain goes on at the old time for D, and transfers expire that much later. If a validator's peers that are right number a third or fewer, it waits as long.
+If two thirds were behind together by D, and no final block shows it, the chain goes on at the old time while they doubt that, and transfers expire later. If a validator's peers that are right number a third or fewer, it waits as long.
 A time that was once believed is believed again if the clock returns to it within an hour. Booting under a wrong clock is [B76](B76-booting-under-a-wrong-clock.md).
 
 **Tests.** `lab/tests/clocks.rs` runs `scenarios/outages/clocks-ahead`, and clocks that flap, race, or jump during a restart or a pause, with a liar too. Those fail without the fix.
@@ -27,4 +27,4 @@ With four processes under libfaketime, a day ahead for 5 s, aa2c5ed went to slot
 - Of four validators one lied, and one was ten seconds behind. All clocks then jumped by a day, for ten seconds. Final blocks refuted the slow one's time, so it believed the whole day, and with the liar it was witness enough.
   The chain stopped for a day. A final block must now bear out half of a jump, unless it was held at the start: `a_validator_that_is_a_little_behind_is_no_witness_for_a_jump`.
 - With nobody lying, three of four came back from an outage with clocks that were 100, 85 and 70 s behind, and were put right. Each kept its own old time, so only the slowest could lead, and nothing was final
-  for up to 38 s at a time. A validator now believes as much of a jump as over a third bear out: `a_bare_quorum_whose_clocks_were_behind_by_different_amounts_goes_on`. What is left is [B84](B84-slow-clocks-that-are-put-right.md).
+  for up to 38 s at a time. A validator now believes as much of a jump as over a third bear out: `a_bare_quorum_whose_clocks_were_behind_by_different_amounts_goes_on`. What was left is [B84](B84-slow-clocks-that-are-put-right.md).

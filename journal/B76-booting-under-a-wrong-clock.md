@@ -1,13 +1,26 @@
 # B76. A quorum that boots under clocks that are a day ahead stops the chain for a day
 
-**How it shows.** Three of four machines lose power, and come back with clocks a day ahead. They finalize a block of that day, which expires every transfer. Once the clocks are put right, nothing is final for a day.
+**How it showed.** Three of four machines lose power, and come back with clocks a day ahead. They finalize a block of that day, which expires every transfer. Once the clocks were put right, nothing was final for a day.
 It is enough that over a third boot so or lie, if the others' clocks are as wrong at that moment, since those take their word. An empty `data` is as good as a boot.
 
-**Cause.** What is left of [B40](B40-clocks-a-day-ahead.md). No timer outlasts a boot, so the validator has only its clock.
+**Cause.** Each block needs a later beat than its parent, and a voter waited for its clock to reach that beat. [B40](B40-clocks-a-day-ahead.md)'s fix keeps most wrong clocks from being believed, but no timer outlasts a boot.
+All that a quorum then sees is what it would see after a real outage of a day.
 
-**Tried.** `data/clock` covers a restart without a boot. After one, the store and the record bound the time only from below, and a quorum has nobody else to ask: all that it sees is what it would see after a real outage of a day.
-To doubt that would leave the chain's time a day behind after every such outage. A mend needs a second source of time, or a rule that lets a chain go on from a beat that is yet to come.
+**Fix.** Believing a wrong clock no longer stops the chain. The beat after the head's also opens by the timer, a beat and a half after the head's certificate (L4, `opening` in `consensus/src/voting.rs`). Leaders already proposed by then.
+Every certificate has an honest voter who has waited so long, or whose clock has reached the beat. So colluders cannot gain on the clocks, and a lead shrinks by half a beat or more with each block.
+Safety reads no clock, as before, and leaders are drawn by round.
 
-**Test.** `known_b76_a_quorum_that_boots_under_clocks_a_day_ahead_stops_the_chain`, in `lab/tests/clocks.rs`.
+`tessel send` and `tessel transfer build` counted a transfer's life from their clock, so all of theirs would have expired at once. They now take the slot of the payer's account proof if that is later. A liar cannot raise it. The withdrawal queue always did so.
 
-**Attacked.** An independent attack confirmed the smaller case: of four validators whose clocks are all a day ahead, one that lies and one that boots are enough.
+**Tests.** `l04_chain_ahead.txt`, the two tests of a chain that is ahead in `lab/tests/clocks.rs`, and `both_ways_to_pay_work_on_a_chain_that_is_a_day_ahead` in the CLI's, which has a real node.
+The first 600 scenarios of `explore` were also run once with the chain a day ahead of every clock, and with no clients. None broke a promise.
+
+**Cost.** The chain's time cannot go back, since a proof that a transfer has expired is for good. So it stays ahead, for up to three times the error, with at most two thirds of its blocks and room. With one block in a slot it is nine times, and eight ninths.
+A wallet of someone else's that goes by its clock alone is told `expired` meanwhile. Nodes that catch up cannot tell a stall from a block's age then, and go by their timers only. `tessel send --nonce` asks for a proof that it did not need before.
+Beats are numbered in 32 bits, so clocks that are 136 years ahead would still end a chain.
+
+**Not chosen.**
+
+- To believe every jump, now that this stops nothing, and so be rid of `reckoning.rs`. Five seconds of wrong clocks would then expire every transfer and slow the chain for days, where they now cost nothing.
+- To doubt the clock at a boot, like a jump from the last final block. After every real outage the chain would be in the past for a while.
+- To give the whole replica the chain's time. A validator that restarts in a stall would be behind the others by the stall's length, and refuse their blocks.

@@ -143,7 +143,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B37](B37-a-slow-start-after-a-stretch.md) | A start after a long stretch without finality takes time by its square | In part |
 | [B38](B38-dead-neighbours.md) | Machines that were switched off on the subnet blocked the sending thread, and stopped finality | Fixed |
 | [B39](B39-a-silent-name.md) | One upstream with silent name servers hung a follower's API | Fixed |
-| [B40](B40-clocks-a-day-ahead.md) | Five seconds of a quorum's clocks a day ahead stop the chain for a day | Fixed, but for B76 |
+| [B40](B40-clocks-a-day-ahead.md) | Five seconds of a quorum's clocks a day ahead stop the chain for a day | Fixed |
 | [B41](B41-a-lock-without-its-certificate.md) | A validator that is moved or loses its store can be barred from every block | In part |
 | [B42](B42-a-header-that-claims-accounts.md) | A made-up header made a node allocate 15 GB | Fixed |
 | [B43](B43-send-on-a-pruned-node.md) | `send` never ended for a replaced transfer, on a node that had pruned | Fixed |
@@ -179,7 +179,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B73](B73-repeats-for-a-busy-leader.md) | A leader that was slow to answer was sent each transfer up to five times | Fixed |
 | [B74](B74-pings-behind-shards.md) | On a starved core, shards kept pings, votes and certificates waiting for seconds | Fixed |
 | [B75](B75-rot-that-only-a-compaction-reads.md) | Rot that only a compaction read ended the node at every start, and was not called damage | Fixed |
-| [B76](B76-booting-under-a-wrong-clock.md) | A quorum that boots under clocks that are a day ahead stops the chain for a day | Open |
+| [B76](B76-booting-under-a-wrong-clock.md) | A quorum that boots under clocks that are a day ahead stops the chain for a day | Fixed |
 | [B77](B77-a-follower-that-sleeps.md) | A follower whose clock was set back stood still for as long | Fixed |
 | [B78](B78-a-leader-that-restarts-in-its-round.md) | A leader that restarted in its own round kept the others waiting for the round's end | Fixed |
 | [B79](B79-a-quick-reboot-on-slow-links.md) | On links of 2 s, finality is late after a validator that the chain needs reboots at once | Open |
@@ -187,4 +187,4 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B81](B81-a-keep-certificate-for-one.md) | A keep certificate that was shown to one validator stopped the chain | Fixed |
 | [B82](B82-a-plea-to-half.md) | A false "I have no mirror" to half of the honest left only the colluders their rounds | Fixed |
 | [B83](B83-restarts-in-a-skip-out.md) | On slow links, a restart during or just after a skip-out makes finality late | In part |
-| [B84](B84-slow-clocks-that-are-put-right.md) | A quorum whose slow clocks are put right stays behind for as long | Open |
+| [B84](B84-slow-clocks-that-are-put-right.md) | A quorum whose slow clocks are put right stays behind for as long | Fixed |

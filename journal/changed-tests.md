@@ -1223,3 +1223,10 @@ These were not listed when they were made. The same reader read them, and ran no
 | `planted` moved from `.ci/run` into `cargo xtask test --large` | It runs when it did |
 | Four more entries of `xtask/refind.toml` quote new code | By reading, the same faults |
 | The CLI's `Shell`, the node's `Stage`, the vectors, and the unit tests of `chain`, `evidence` and `sync` | New types, logs and cases. No expectation is changed |
+
+## Clocks that are believed sooner (B76, B84)
+
+| Change | Why |
+|---|---|
+| `known_b76` and `known_b84` are ordinary tests | Both are mended. B76's has no clients, since the lab's sign by the true time, and a block of the next day rightly expires those. A second test, 30 s ahead, has them |
+| `neither_a_pause_nor_earlier_errors_count_towards_a_lead`, in `reckoning.rs`, has errors of 1,000 s, for 50,000 | A day's jump is now believed after 1,452 s. As before, each error is over half of that wait, so the two would be believed if they added up |

@@ -119,9 +119,14 @@ export class Chain {
     return Math.max(0, Math.floor(((Date.now() - start) * blocks_per_slot) / slot_ms));
   }
 
-  /** The current slot, by which transfers expire. */
+  /** The current slot, by this machine's clock. */
   slotNow(): number {
-    return slotOf(this.genesis, this.beatNow());
+    return this.slotOf(this.beatNow());
+  }
+
+  /** A block's slot, by which transfers expire. The chain may be ahead of the clock, so count their life from a recent block's. */
+  slotOf(beat: number): number {
+    return slotOf(this.genesis, beat);
   }
 
   /** The bytes that a validator signs. */

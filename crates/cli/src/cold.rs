@@ -16,7 +16,7 @@ use tessel_protocol::{Chain, SignedTransfer, Transfer, Wallet};
 use crate::mnemonic::Words;
 use crate::printout::{self, Format, Printout};
 use crate::remote::Remote;
-use crate::send::Delivery;
+use crate::send::{Delivery, present_slot};
 use crate::{explain, wallet};
 
 /// Unless told otherwise, the signer burns at most this many times the fee for paying a new account.
@@ -127,7 +127,8 @@ impl Build {
             Some(fee) => fee,
             None => client.fee_for(to).await?,
         };
-        let last_valid_slot = chain.slot_at(now()) + self.valid_for;
+        let proved = client.proved_slot(from).await.ok().flatten();
+        let last_valid_slot = present_slot(chain, proved) + self.valid_for;
         let transfer = Transfer { chain: chain.id(), from, to, amount, fee, nonce, last_valid_slot, tag };
         let cost = check(&transfer, chain)?;
         // The node's word can only stop a file from being written, or add a warning.

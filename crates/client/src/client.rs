@@ -5,7 +5,9 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use reqwest::{Method, RequestBuilder, header::CONTENT_TYPE};
 use serde::de::DeserializeOwned;
-use tessel_protocol::{AccountProof, Address, Chain, Cursor, Evidence, FailureProof, FeedBlock, Height};
+use tessel_protocol::{
+    AccountProof, Address, Chain, Cursor, Evidence, FailureProof, FeedBlock, Height, Slot,
+};
 use tessel_protocol::{FinalityProof, SignedTransfer, Transfer, TransferId};
 
 use crate::endpoint::{PATIENCE, json};
@@ -118,6 +120,11 @@ impl Client {
         self.complete(&mut proof.finality).await?;
         proof.verify(self.chain())?;
         Ok(Some(proof))
+    }
+
+    /// The slot of the final block in which the node proves this account. A liar can only prove one from the past, or none.
+    pub async fn proved_slot(&self, address: Address) -> Result<Option<Slot>, Error> {
+        Ok(self.account_proof(address).await?.map(|it| self.chain().slot_of(it.finality.header.beat)))
     }
 
     /// The least fee for paying `payee`. The sums come from the genesis, and only a proof of the payee's

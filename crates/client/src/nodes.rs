@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use futures_util::stream::{self, SelectAll, Stream, StreamExt};
-use tessel_protocol::{Address, Chain, Cursor, FailureProof, SignedTransfer, Time};
+use tessel_protocol::{Address, Chain, Cursor, FailureProof, SignedTransfer, Slot, Time};
 use tokio::time::{sleep, sleep_until, timeout};
 
 use crate::{Client, Error, Failover, Feed, Heard, Outcome, Patience, Roster, Verifier};
@@ -100,6 +100,14 @@ impl Nodes {
         }
         let all = join_all(self.clients.iter().map(|client| timeout(SECOND_OPINION, proved(client)))).await;
         Ok(all.into_iter().flatten().flatten().fold(first, u64::max))
+    }
+
+    /// The latest slot in which a node proves the wallet. Nodes that are silent get a small part of the time until `deadline`.
+    pub async fn proved_slot(&self, wallet: Address, deadline: Instant) -> Option<Slot> {
+        let patience = SECOND_OPINION.min(deadline.saturating_duration_since(Instant::now()) / 8);
+        let all =
+            join_all(self.clients.iter().map(|client| timeout(patience, client.proved_slot(wallet)))).await;
+        all.into_iter().flatten().flatten().flatten().max()
     }
 
     /// Submits a transfer until it is proved paid or failed, until every node that answers has refused it,

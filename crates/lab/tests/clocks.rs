@@ -4,7 +4,7 @@ use std::path::Path;
 
 use rayon::prelude::*;
 use serde_json::{Value, json};
-use tessel_lab::check::{Promise, Violation};
+use tessel_lab::check::Violation;
 use tessel_lab::record::Fact;
 use tessel_lab::scenario::{Action, Fault, Group, Scenario};
 use tessel_lab::sim::{self, Funds};
@@ -159,14 +159,24 @@ fn a_bare_quorum_whose_clocks_were_behind_by_different_amounts_goes_on() {
     keeps_time(&put_right_after_an_outage(4, &[(0, 100), (1, 85), (2, 70)]), 500);
 }
 
-/// Followers, which go by their clocks, are not ready meanwhile.
+/// B84. Five minutes are doubted for 17 s, in which each of the three reports a block a second.
 #[test]
-fn known_b84_a_quorum_whose_slow_clocks_are_put_right_stays_behind() {
-    for Outcome { leads_ms, .. } in outcomes(&put_right_after_an_outage(4, &[(0, 300), (1, 300), (2, 300)])) {
-        assert!(
-            leads_ms.last() < Some(&-200_000),
-            "B84 is mended: make this an ordinary test, and take it out of the README's known issues"
-        );
+fn a_quorum_whose_slow_clocks_are_put_right_comes_to_the_present() {
+    let scenario = put_right_after_an_outage(4, &[(0, 300), (1, 300), (2, 300)]);
+    for Outcome { violations, leads_ms } in outcomes(&scenario) {
+        assert_eq!(violations, []);
+        let in_the_past = leads_ms.iter().filter(|&&ms| ms < -200_000).count();
+        assert!(in_the_past <= 3 * 20 && leads_ms.last() > Some(&-4_000), "{leads_ms:?}");
+    }
+}
+
+/// B84.
+#[test]
+fn a_larger_bare_quorum_whose_clocks_were_behind_by_different_amounts_goes_on() {
+    for (validators, quorum) in [(7, 5), (31, 21)] {
+        let behind_s =
+            Vec::from_iter((0..quorum).map(|id| (id, 100 - 3 * u32::from(id) * 21 / u32::from(quorum))));
+        keeps_time(&put_right_after_an_outage(validators, &behind_s), 500);
     }
 }
 
@@ -199,16 +209,34 @@ fn a_needed_validator_that_boots_far_ahead_is_put_right() {
     recovers(&format!("{boot}{cut_off}"), [STEPS; STEPS as usize].into_iter().chain([0]));
 }
 
-#[test]
-fn known_b76_a_quorum_that_boots_under_clocks_a_day_ahead_stops_the_chain() {
+/// Three of four boot with clocks that are so far ahead, and are put right at 20 s. The lab's clients sign by the true time.
+fn booted_ahead(duration_s: u32, ms: i64, later: &[Value]) -> Scenario {
     let most = &[0, 1, 2];
     let faults =
-        [fault(5, "power_loss", most), skew(5, most, DAY_MS), fault(6, "restart", most), skew(20, most, 0)];
-    for Outcome { violations, leads_ms } in outcomes(&story(50, &faults)) {
-        assert!(
-            violations.iter().any(|it| it.promise == Promise::Recovery)
-                && leads_ms.last() > Some(&(DAY_MS / 2)),
-            "B76 is mended: make this an ordinary test, and take it out of the README's known issues"
-        );
+        [fault(5, "power_loss", most), skew(5, most, ms), fault(6, "restart", most), skew(20, most, 0)];
+    story(duration_s, &[&faults[..], later].concat())
+}
+
+/// B76.
+#[test]
+fn a_chain_that_is_a_day_ahead_of_its_clocks_goes_on_through_further_faults() {
+    let all = &[0, 1, 2, 3];
+    let later = [fault(45, "kill", &[3]), fault(50, "power_loss", all), fault(60, "restart", &[1, 2, 3])];
+    let scenario = Scenario { load: None, ..booted_ahead(90, DAY_MS, &later) };
+    for Outcome { violations, leads_ms } in outcomes(&scenario) {
+        assert_eq!(violations, []);
+        assert!(leads_ms.last() > Some(&(DAY_MS / 2)), "{leads_ms:?}");
+    }
+}
+
+/// B76. Colluders gain nothing by the timer, so the clocks catch up.
+#[test]
+fn a_chain_that_is_ahead_of_its_clocks_pays_and_comes_back_to_them() {
+    let mut scenario = booted_ahead(130, 30_000, &[]);
+    scenario.byzantine = serde_json::from_value(json!([{"validators": [3], "behaviour": "lure"}])).unwrap();
+    for Outcome { violations, leads_ms } in outcomes(&scenario) {
+        assert_eq!(violations, []);
+        assert!(leads_ms.iter().max() > Some(&25_000), "{leads_ms:?}");
+        assert!(leads_ms.iter().rev().take(10).all(|ms| (-4_000..=500).contains(ms)), "{leads_ms:?}");
     }
 }

@@ -1,10 +1,10 @@
 //! The time that a validator goes by, when its clock has been set.
 //!
 //! Each block needs a later beat than its parent. So if a quorum believes clocks that are a day ahead, for one block, every
-//! transfer expires and the chain stands still for a day. A validator therefore reckons the time from what its clock showed
-//! before it was set, and goes by the earlier of the two. It believes a clock that is ahead of that reckoning once:
+//! transfer expires, and the chain is ahead of the clocks and slow for days (L4). A validator therefore reckons the time from
+//! what its clock showed before it was set, and goes by the earlier of the two. It believes a clock that is ahead of that once:
 //!
-//! - it has been ahead for as long as it is ahead, so an error holds the chain up for no longer than it lasted; or
+//! - the lead has lasted three slots and a sixtieth of its size, or its whole size if that is less; or
 //! - a final block bears out over half of the lead. That the reckoning is a little behind says nothing for a day's jump; or
 //! - a block that was final before the start is later than the reckoning, which was then never any good; or
 //! - more peers than can be lying go by such a time too. That is for a stall, which has no new final blocks.
@@ -29,6 +29,10 @@ use crate::message::{Message, Recipients, Request};
 
 /// A clock that was set back may return at once for this long. After that, the time it left is taken for the error.
 const RETURN_MS: u64 = 3_600_000;
+/// Clocks that were put right look just like clocks that have gone wrong. Doubt keeps the chain in the past while it lasts,
+/// and wrong belief does harm by the size of the jump. So a glitch is outlasted, and a larger jump is doubted for longer.
+const GLITCH_SLOTS: u64 = 3;
+const LEAD_PER_DOUBT: u64 = 60;
 
 #[derive(Default)]
 pub struct Reckoning {
@@ -63,7 +67,7 @@ impl Reckoning {
     /// The time to go by when the clock shows `clock`. `final_time` is that of the last final block's beat.
     pub fn read(&mut self, chain: &Chain, clock: Time, final_time: Option<Time>) -> Time {
         let (reckoned, tolerance_ms) = (reckon(clock, self.lead_ms), clock_tolerance_ms(chain));
-        let has_lasted = reckoned.since(self.since) >= self.lead_ms.try_into().unwrap_or(RETURN_MS);
+        let has_lasted = reckoned.since(self.since) >= self.doubt_ms(chain);
         let is_refuted = final_time > Some(reckoned + tolerance_ms.max(self.held_ms() / 2))
             || self.stored > Some(reckoned + tolerance_ms);
         // The tolerance allows for an answer's way here.
@@ -75,6 +79,12 @@ impl Reckoning {
             self.join_peers();
         }
         clock - self.held_ms()
+    }
+
+    /// For how long the reckoning is kept, unless something speaks for the clock.
+    fn doubt_ms(&self, chain: &Chain) -> u64 {
+        let doubt = |lead_ms: u64| lead_ms.min(GLITCH_SLOTS * chain.slot_ms() + lead_ms / LEAD_PER_DOUBT);
+        self.lead_ms.try_into().map_or(RETURN_MS, doubt)
     }
 
     /// Believes the part of the lead that is borne out, which must be less than all of it.
@@ -161,8 +171,14 @@ mod tests {
     }
 
     #[test]
+    fn a_large_lead_is_believed_after_three_slots_and_a_sixtieth_of_it() {
+        assert_eq!(errors([(0, 300_000), (16, 300_000), (17, 300_000)]), [0, 0, 300_000]);
+        assert_eq!(errors([(0, DAY_MS), (1_451, DAY_MS), (1_452, DAY_MS)]), [0, 0, DAY_MS]);
+    }
+
+    #[test]
     fn neither_a_pause_nor_earlier_errors_count_towards_a_lead() {
-        let steps = [(0, DAY_MS), (50_000, DAY_MS), (50_001, 0), (200_000, DAY_MS), (250_000, DAY_MS)];
+        let steps = [(0, DAY_MS), (1_000, DAY_MS), (1_001, 0), (200_000, DAY_MS), (201_000, DAY_MS)];
         assert_eq!(errors(steps), [0; 5]);
         assert_eq!(errors([(0, -9_000), (60, 9_000)]), [-9_000, 0]);
     }

@@ -1,0 +1,36 @@
+//! Paying on a chain whose time is not the payer's.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use tessel_node::devnet::{Devnet, Plan};
+use tessel_node::{Hooks, Node, now};
+
+use crate::shell::{Shell, until};
+
+/// B76. The only validator starts a day ahead, and is then put right.
+#[test]
+fn both_ways_to_pay_work_on_a_chain_that_is_a_day_ahead() {
+    static AHEAD_MS: AtomicU64 = AtomicU64::new(86_400_000);
+    let shell = Shell::new();
+    let plan = Plan {
+        seed: rand::random(),
+        validators: 1,
+        wallets: 2,
+        start: now(),
+        slot_ms: 500,
+        blocks_per_slot: 4,
+    };
+    let config = Devnet::derive(plan).unwrap().write_local(&shell.path("net")).unwrap().remove(0);
+    let clock = Arc::new(|| now() + AHEAD_MS.load(Relaxed));
+    let node = Node::start(config, Hooks { clock, ..Hooks::default() }).unwrap();
+    until(|| node.handle().status().height.0 > 0 && node.handle().status().phase.refusal().is_none());
+    AHEAD_MS.store(0, Relaxed);
+
+    let (genesis, payment) = ("--genesis net/genesis.json", "--from dev:0 --to dev:1 --amount 5");
+    let remote = format!("--node {} {genesis}", node.url());
+    shell.ok(&format!("send {remote} {payment} --valid-for 1000"));
+    shell.ok(&format!("transfer build {remote} {payment} --nonce 1 --out unsigned.json"));
+    shell.ok(&format!("transfer sign unsigned.json {genesis} --key dev:0 --yes --out signed.json"));
+    shell.ok(&format!("transfer submit signed.json {remote}"));
+}
