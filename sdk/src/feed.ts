@@ -3,8 +3,8 @@
 import { slotOf } from "./calendar.js";
 import type { Chain } from "./chain.js";
 import { ensure } from "./encoding.js";
-import { Inquest, checkNoConflict } from "./fork.js";
-import type { Cursor, Finalization } from "./formats.js";
+import { Inquest, checkNoConflict, checkOneBranch, isSameEnd, reachOf } from "./fork.js";
+import type { Cursor, FeedBlock, Finalization } from "./formats.js";
 import { Lookout } from "./lookout.js";
 import { type Ask, Forked, type Nodes, Problem } from "./nodes.js";
 import { Pacer } from "./pacer.js";
@@ -24,6 +24,10 @@ export class Feed {
   readonly #pacer: Pacer;
   readonly #lookout: Lookout;
   readonly #checkedHeaders = new Map<string, number>();
+  /** The block whose proof reaches furthest. A cursor holds only the end of its own, which may be nearer. */
+  #furthest: FeedBlock | undefined;
+  /** The end of the first cursor's proof, which is all that is left of that, and which later blocks may not reach. */
+  #first: Finalization | undefined;
   /** Set once two blocks of one height are final. No block is yielded after that. */
   #inquest: Inquest | undefined;
 
@@ -40,6 +44,7 @@ export class Feed {
   /** Every final block after `cursor`, until there is proof of a fork. That is then handed to every node. */
   async *follow(cursor: Cursor): AsyncGenerator<FeedStep> {
     const lookout = this.#lookout;
+    this.#first = cursor.finalized_by ?? undefined;
     try {
       for (;;) {
         const serving = this.#pacer.node;
@@ -110,7 +115,9 @@ export class Feed {
       const step = await this.#verify(cursor.height + 1, json, ask);
       const ours = cursor.finalized_by;
       // Even a block that follows can leave the branch through which the cursor became final.
-      if (ours) checkNoConflict(this.#chain, [ours], step.block);
+      if (ours && !isSameEnd(ours, step.block))
+        checkNoConflict(this.#chain, this.#first ? [ours, this.#first] : [ours], step.block);
+      if (this.#furthest) checkOneBranch(this.#chain, this.#furthest, step.block);
       if (!follows(step.block, cursor)) {
         // A cursor that holds no certificate may just be wrong, and there is nothing to compare.
         ensure(ours, "the block does not follow the cursor");
@@ -118,6 +125,7 @@ export class Feed {
         this.#inquest = new Inquest(this.#chain, [ours, theirs], cursor.height, this.#pacer.node);
         return [];
       }
+      if (!this.#furthest || reachOf(step.block) > reachOf(this.#furthest)) this.#furthest = step.block;
       steps.push(step);
       cursor = step.cursor;
     }

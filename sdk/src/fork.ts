@@ -6,23 +6,47 @@
 import type { Chain } from "./chain.js";
 import { same } from "./encoding.js";
 import { evidenceBetween, verifyEvidence } from "./evidence.js";
-import { type FeedBlock, type Finalization, Vote } from "./formats.js";
+import { Checkpoint, type FeedBlock, type Finalization, Vote } from "./formats.js";
 import { checkpointOf } from "./header.js";
 import { Forked } from "./nodes.js";
 
 const MAX_HEIGHT = 2 ** 32 - 1;
 
+/** The links that lead to a checkpoint conflict with neither of its own certificates. */
+export function isSameEnd({ justify, finalize }: Finalization, block: FeedBlock): boolean {
+  const { justification, finality } = block;
+  return same(Vote, justify.vote, justification.vote) && same(Vote, finalize.vote, finality.certificate.vote);
+}
+
 /** Throws `Forked` if a certificate of a verified block conflicts with one of those held. */
 export function checkNoConflict(chain: Chain, held: Finalization[], block: FeedBlock): void {
   const { header, descendants, certificate } = block.finality;
-  // The links that lead to a checkpoint conflict with neither of its own certificates.
-  const isSameEnd = ({ justify, finalize }: Finalization) =>
-    same(Vote, justify.vote, block.justification.vote) && same(Vote, finalize.vote, certificate.vote);
-  if (held.every(isSameEnd)) return;
   const links = [header, ...descendants].flatMap((each) => each.parent_certificate ?? []);
   const ours = held.flatMap(({ justify, finalize }) => [justify, finalize]);
   const evidence = evidenceBetween(chain, ours, [...links, block.justification, certificate]);
   if (evidence) throw new Forked(verifyEvidence(chain, evidence), evidence);
+}
+
+/** The height of the header that a block's finalize certificate names. */
+export function reachOf({ finality }: FeedBlock): number {
+  return finality.header.height + finality.descendants.length;
+}
+
+/**
+ * Throws `Forked` if the proofs of two verified blocks run through different headers. The one that ends in the later
+ * round then has a link that ends at the other's end, or jumps over it.
+ */
+export function checkOneBranch(chain: Chain, one: FeedBlock, other: FeedBlock): void {
+  const [near, far] = reachOf(one) <= reachOf(other) ? [one, other] : [other, one];
+  const { header, descendants } = far.finality;
+  const twin = reachOf(near) === header.height ? header : descendants[reachOf(near) - header.height - 1];
+  if (!twin || same(Checkpoint, checkpointOf(twin), near.finality.certificate.vote.target)) return;
+  const sideOf = (block: FeedBlock) => ({
+    justify: block.justification,
+    finalize: block.finality.certificate,
+  });
+  checkNoConflict(chain, [sideOf(near)], far);
+  checkNoConflict(chain, [sideOf(far)], near);
 }
 
 export class Inquest {

@@ -91,6 +91,29 @@ test("a block that follows the cursor but leaves the branch that finalized it is
   await provedFork([await node(t, holder(theirs, []))], cursorAfter([{ ...ours!, finality }]));
 });
 
+test("B125: a feed credits no block that leaves the branch of a proof that it has checked", async (t) => {
+  const ours = branch(t, [1, 2, 4, 6]);
+  const [header, ...descendants] = ours.map(({ finality }) => finality.header);
+  const first = { ...ours[3]!, finality: { ...ours[3]!.finality, header: header!, descendants } };
+  const cases = [
+    // The cursor's two certificates are of round 6, or else of round 2, and conflict with none in the next block.
+    { start: chain.firstCursor, rounds: [1, 3] },
+    { start: chain.firstCursor, rounds: [1, 2, 3] },
+    // A feed that starts anew has only those, so it takes the link that jumps over them.
+    { start: cursorAfter([first]), rounds: [1, 3, 7] },
+  ];
+  for (const { start, rounds } of cases) {
+    const handed: unknown[] = [];
+    const url = await node(t, holder([first, ...branch(t, rounds).slice(1)], handed));
+    const feed = async () => {
+      for await (const { cursor } of new Client(chain, [url]).blocks(start))
+        assert.ok(cursor.height < rounds.length, "it has credited the block that proves the fork");
+    };
+    await assert.rejects(feed, (error) => error instanceof Forked || assert.ifError(error));
+    assert.equal(handed.length, 1);
+  }
+});
+
 test("no block is yielded until every node has been asked for evidence, at the start and after a rest", async (t) => {
   let [nowMs, evidence] = [Date.now(), pinned("a fork by double vote")];
   t.mock.method(Date, "now", () => nowMs);

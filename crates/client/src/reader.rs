@@ -32,6 +32,16 @@ pub struct FeedReader {
     /// Once there is a search, no block is ever credited again.
     search: Option<Search>,
     checked: CheckedHeaders,
+    /// The proof that reaches furthest. The cursor holds only the end of its own, which may be nearer.
+    furthest: Option<Reach>,
+    /// The end of the first cursor's proof, which is all that is left of that, and which later blocks may not reach.
+    first: Option<Finalization>,
+}
+
+/// A verified block's proof, with the two certificates at its end.
+struct Reach {
+    finality: FinalityProof,
+    end: Finalization,
 }
 
 struct Search {
@@ -47,7 +57,8 @@ struct Search {
 
 impl FeedReader {
     pub fn new(cursor: Cursor) -> Self {
-        Self { cursor, search: None, checked: CheckedHeaders::default() }
+        let first = cursor.finalized_by.clone();
+        Self { cursor, search: None, checked: CheckedHeaders::default(), furthest: None, first }
     }
 
     /// The last block credited.
@@ -91,21 +102,43 @@ impl FeedReader {
         let after = block.verify_with(chain, &Cursor::before(header), &mut self.checked)?;
         // Even a block that follows can leave the branch through which the cursor became final.
         let sides = self.search.as_ref().map_or(self.cursor.finalized_by.as_slice(), |search| &search.sides);
-        let held: Vec<_> = sides.iter().flat_map(Finalization::certificates).collect();
+        let held: Vec<_> = sides.iter().chain(&self.first).flat_map(Finalization::certificates).collect();
         // The links that lead to a checkpoint conflict with neither of its own certificates.
         let is_same_end = matches!(sides, [ours] if ours.justify.vote == block.justification.vote && ours.target() == ours.justify.vote.target());
         let evidence = if is_same_end { None } else { Evidence::between(&held, block.certificates(), chain) };
         if let Some(search) = &mut self.search {
             return Ok(evidence.map_or_else(|| search.go_on(Some(header)), Verdict::Forked));
         }
+        let reach = Reach { finality: block.finality.clone(), end: block.finalization() };
+        let evidence = evidence.or_else(|| self.furthest.as_ref()?.fork_with(&reach, chain));
         if evidence.is_none() && header.parent == self.cursor.checkpoint {
             self.cursor = after;
+            self.furthest = self.furthest.take().into_iter().chain([reach]).max_by_key(Reach::height);
             return Ok(Verdict::Next);
         }
         // A cursor that holds no certificate may just be wrong, and there is nothing to compare.
         let ours = self.cursor.finalized_by.clone().ok_or(ProofError::BrokenChain)?;
         self.search = Some(Search::new([ours, block.finalization()], self.cursor.height));
         Ok(evidence.map_or(Verdict::Ask, Verdict::Forked))
+    }
+}
+
+impl Reach {
+    fn height(&self) -> Height {
+        self.finality.last().height
+    }
+
+    /// If two proofs run through different headers, the one that ends in the later round has a link that ends at the
+    /// other's end, or jumps over it.
+    fn fork_with(&self, other: &Self, chain: &Chain) -> Option<Evidence> {
+        let (near, far) = if self.height() <= other.height() { (self, other) } else { (other, self) };
+        if far.finality.at(near.height())?.header == *near.finality.last() {
+            return None;
+        }
+        [(near, far), (far, near)].into_iter().find_map(|(ours, theirs)| {
+            let links = theirs.finality.certificates().chain([&theirs.end.justify]);
+            Evidence::between(&ours.end.certificates(), links, chain)
+        })
     }
 }
 

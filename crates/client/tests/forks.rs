@@ -78,6 +78,31 @@ fn a_block_that_follows_the_cursor_but_leaves_the_branch_that_finalized_it_is_a_
     assert!(matches!(ask(&chain, &mut reader, &node(&chain, &theirs, 1)).0, Verdict::Forked(_)));
 }
 
+/// The cursor's two certificates are of round 6, or else of round 2, and conflict with none in the next block.
+#[test]
+fn b125_no_block_is_credited_that_leaves_the_branch_of_a_proof_that_was_checked() {
+    let chain = fixture::credulous_chain(4);
+    let first = fixture::feed_block(&chain, &fixture::branch(&chain, [1, 2, 4, 6]));
+    for rounds in [vec![1, 3], vec![1, 2, 3]] {
+        let mut blocks = node(&chain, &fixture::branch(&chain, rounds), 1);
+        blocks[0] = first.clone();
+        let (last, common) = blocks.split_last().unwrap();
+        let verdict = reader_after(&chain, common).offer(&chain, Some(last));
+        let Ok(Verdict::Forked(evidence)) = verdict else { panic!("{verdict:?}") };
+        assert!(evidence.verify(&chain).is_ok() && evidence.proves_fork(&chain));
+    }
+}
+
+#[test]
+fn b125_a_reader_that_starts_anew_holds_its_cursors_certificates_against_every_later_block() {
+    let chain = fixture::credulous_chain(4);
+    let first = fixture::feed_block(&chain, &fixture::branch(&chain, [1, 2, 4, 6]));
+    let mut reader = FeedReader::new(reader_after(&chain, &[first]).cursor().clone());
+    let theirs = node(&chain, &fixture::branch(&chain, [1, 3, 7]), 1);
+    assert_eq!(reader.offer(&chain, Some(&theirs[1])), Ok(Verdict::Next));
+    assert!(matches!(reader.offer(&chain, Some(&theirs[2])), Ok(Verdict::Forked(_))));
+}
+
 #[test]
 fn less_than_a_quorum_cannot_stop_a_reader() {
     let chain = fixture::chain(4);
