@@ -2,7 +2,8 @@
 //
 // They come in pages, backwards from the header that the certificate names, so nothing is kept that is not final. A
 // run serves every block in it, and what has come outlives the turn, so that a slow link still gets there. Each node
-// has a place for one run: a liar can neither fill the memory nor push out what an honest node has sent.
+// has room of its own: a liar can neither fill the memory nor push out what an honest node has sent. That room takes
+// several runs, or a call that needs many turns would start again whenever a block of another stretch is asked for.
 
 import type { Chain } from "./chain.js";
 import { ensure, parse, same } from "./encoding.js";
@@ -17,6 +18,8 @@ export const MAX_DESCENDANTS = 2 ** 17;
 const PAGE_HEADERS = 256;
 /** A proof with no more descendants than this is small enough to copy for each transfer. */
 const FEW_DESCENDANTS = 16;
+/** A run that nobody has asked for in this long makes way for the next. */
+const KEPT_MS = 600_000;
 
 type Get = (path: string) => Promise<unknown>;
 
@@ -24,6 +27,7 @@ interface Run {
   end: Checkpoint;
   /** Oldest first. */
   headers: Header[];
+  usedMs: number;
   /** The page that is on its way. */
   coming?: Promise<void> | undefined;
 }
@@ -49,7 +53,8 @@ function freeze(value: unknown): void {
 }
 
 export class Runs {
-  readonly #latest = new Map<number, Run>();
+  /** For each node, the last used first. */
+  readonly #held = new Map<number, Run[]>();
 
   constructor(
     readonly chain: Chain,
@@ -73,17 +78,29 @@ export class Runs {
 
   #runTo(node: number, { certificate }: Finality): Run {
     const { kind, target } = certificate.vote;
-    const fits = (run?: Run) => run !== undefined && same(Checkpoint, run.end, target);
-    if (!fits(this.#latest.get(node))) {
+    const fits = ({ end }: Run) => end.round === target.round && end.hash === target.hash;
+    const held = this.#held.get(node) ?? [];
+    let run = held.find(fits);
+    if (!run) {
       ensure(kind === "finalize", "the certificate does not finalize the last header");
       this.chain.checkQuorum(certificate);
-      this.#latest.set(node, { end: { ...target }, headers: [] });
+      run = { end: { ...target }, headers: [], usedMs: 0 };
     }
-    const run = this.#latest.get(node)!;
+    run.usedMs = performance.now();
     // It takes what other nodes have sent, and waits for none of them.
-    for (const other of [...this.#latest.values()].filter(fits))
+    for (const other of [...this.#held.values()].flat().filter(fits))
       if (other.headers.length > run.headers.length) run.headers = other.headers;
+    this.#held.set(node, [run, ...this.#worthKeeping(held.filter((other) => other !== run))]);
     return run;
+  }
+
+  /** As many as hold `maxDescendants` together. Each counts as a page at least, which bounds their number. */
+  #worthKeeping(runs: Run[]): Run[] {
+    let room = this.maxDescendants;
+    const isRecent = ({ usedMs }: Run) => performance.now() < usedMs + KEPT_MS;
+    return runs
+      .filter(isRecent)
+      .filter(({ headers }) => (room -= Math.max(headers.length, PAGE_HEADERS)) >= 0);
   }
 
   async #extend(run: Run, get: Get, after: number): Promise<void> {

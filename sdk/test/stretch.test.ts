@@ -84,6 +84,41 @@ test("a run is fetched once for all receipts and the feed, and each certificate 
   assert.ok(checks <= 3 * BLOCKS, `${checks} certificates were checked`);
 });
 
+/** Two stretches, the first of ten blocks. After each page of headers, the node is busy once. */
+async function slowArchive(t: TestContext) {
+  const endOf = ({ height }: Header) => (height <= 10 ? headers[9]! : headers.at(-1)!);
+  const finality = (header: Header) => {
+    const vote = { kind: "finalize", target: checkpointOf(endOf(header)) };
+    return { header, descendants: [], certificate: certify(vote) };
+  };
+  const block = (header: Header) => {
+    const justification = certify(linkOf(endOf(header)));
+    return { kind: "block", version: 3, finality: finality(header), justification, transfers: [] };
+  };
+  const [asked, again] = [new Set<string>(), new AbortController()];
+  let isBusy = false;
+  const url = await node(t, {
+    "/v1/headers/": (request: IncomingMessage) => {
+      const end = Number(/headers\/(\d+)/.exec(request.url!)![1]) - headers[0]!.round + 1;
+      if (end > 10 && (isBusy = !isBusy)) return { code: "busy", retry: true };
+      if (end > 10 && asked.has(request.url!)) again.abort(new Error(`${request.url} was fetched again`));
+      asked.add(request.url!);
+      return { headers: headers.slice(Math.max(query(request, "after"), end - 256), end) };
+    },
+    "/v1/feed": (request: IncomingMessage) => ({
+      blocks: headers.slice(query(request, "after"), query(request, "after") + 20).map(block),
+    }),
+    "/v1/evidence": { code: "not_found" },
+  });
+  return { client: new Client(chain, [url], strict), signal: again.signal };
+}
+
+test("B126: a feed passes a run that takes several turns to fetch, though a shorter one comes just before", async (t) => {
+  const { client, signal } = await slowArchive(t);
+  const start = { height: 1, checkpoint: checkpointOf(headers[0]!) };
+  for await (const { cursor } of client.blocks(start, { signal })) if (cursor.height === 11) break;
+});
+
 test("a page that is short, made up or beyond the limit ends the node's turn", async (t) => {
   const cases: [RegExp, (page: Header[]) => Header[], number][] = [
     [/not whole/, (page) => page.slice(1), BLOCKS],
