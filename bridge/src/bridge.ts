@@ -112,8 +112,12 @@ export class Bridge {
   /**
    * Shows the contract a final block, unless it has that one already. A long proof goes in several
    * transactions, so verify it first, or you may pay for its true end before its false start is refused.
+   * It gives up between two of them if `isOvertaken` says so, which is told how many descendants are left.
    */
-  async accept(finality: formats.Finality): Promise<TransactionReceipt | undefined> {
+  async accept(
+    finality: formats.Finality,
+    isOvertaken = (_left: number) => false,
+  ): Promise<TransactionReceipt | undefined> {
     if (await this.knows(finality.header)) return undefined;
     const { descendants } = finality;
     // An earlier block of the same run has left accepted headers all along it, so only the first stage is new.
@@ -129,6 +133,7 @@ export class Bridge {
       if (!(await this.knows(stage.header)))
         await this.send("accept", ...acceptArguments({ ...finality, ...stage }));
       end = start;
+      if (isOvertaken(end)) return undefined;
     }
     return this.send("accept", ...acceptArguments({ ...finality, descendants: descendants.slice(0, end) }));
   }
