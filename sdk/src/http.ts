@@ -7,6 +7,7 @@ import { type IncomingMessage, request as httpRequest } from "node:http";
 import { request as httpsRequest } from "node:https";
 
 import { ensure } from "./encoding.js";
+import { lookup } from "./names.js";
 
 export interface Answer {
   status: number;
@@ -27,7 +28,7 @@ export async function exchange(
     json === undefined
       ? { headers }
       : { method: "POST", headers: { ...headers, "content-type": "application/json" } };
-  const request = (url.protocol === "https:" ? httpsRequest : httpRequest)(url, options);
+  const request = (url.protocol === "https:" ? httpsRequest : httpRequest)(url, { ...options, lookup });
   let abort = () => {};
   try {
     return await new Promise((resolve, reject) => {
