@@ -51,7 +51,8 @@ pub struct BatchStatus {
 #[serde(deny_unknown_fields)]
 pub struct FailureRequest {
     pub transfer: Transfer,
-    /// The id of the transfer that used its nonce, if one did. Without it, only recent blocks are searched.
+    /// The id of the transfer that used its nonce, if one did. A node needs it only for a block that it applied with
+    /// 1f00fe2 or earlier.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rival: Option<TransferId>,
 }

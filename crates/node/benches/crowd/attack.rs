@@ -28,7 +28,7 @@ pub enum Attack {
     Streams,
     /// Two addresses each ask 10,000 times a second to wait for a transfer behind a gap in its nonces.
     Seats,
-    /// Eight addresses ask on 64 connections each for a proof that makes the node search its blocks.
+    /// Eight addresses ask on 64 connections each for a proof that makes the node read a block.
     Failures,
     /// One client floods through the proxy that the honest ones use.
     Proxy,

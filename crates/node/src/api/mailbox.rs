@@ -29,7 +29,7 @@ pub struct Proof {
     pub finality: Arc<FinalityProof>,
     /// The room that `finality` takes, if it was read from the store and may wait in a mailbox.
     pub room: Option<Arc<Claim>>,
-    transfer: Transfer,
+    pub transfer: Transfer,
     index: u32,
     path: Vec<Hash>,
 }

@@ -52,7 +52,6 @@ fn a_paid_transfer_that_the_index_has_lost_is_not_said_to_have_failed() {
         let stage = stage();
         let paid = stage.payment(0, 0);
         pay_each(&stage, [paid]);
-        // Past the blocks that are searched for a rival.
         fill(&stage, 8..4 * 20);
         stage.core().lose(tessel_store::INDEX_TABLE, |entry| lost.contains(&entry));
         assert_eq!(word(stage.run(stage.client.submit(&paid, NOW))), answer);
@@ -97,9 +96,10 @@ fn failures_are_proved_only_once_they_are_certain() {
             client.failure(expiring, None).await.unwrap().reason,
             FailureReason::Expired { .. }
         ));
-        assert_eq!(code(client.failure(loser, None).await), "unprovable");
-        assert_eq!(code(client.failure(loser, Some(stage.payment(0, 1).transfer.id())).await), "unprovable");
-        assert_eq!(code(client.failure(loser, Some(winner.transfer.id())).await), "ok");
+        for named in [None, Some(stage.payment(0, 1).transfer.id()), Some(winner.transfer.id())] {
+            let reason = client.failure(loser, named).await.unwrap().reason;
+            assert!(matches!(reason, FailureReason::Replaced { rival } if rival.transfer == winner.transfer));
+        }
     });
 }
 
@@ -123,14 +123,30 @@ fn a_transfer_has_expired_only_once_the_last_beat_of_its_slot_is_final() {
 }
 
 #[test]
-fn a_rival_that_is_not_named_is_found_for_sixteen_slots_however_many_blocks_they_hold() {
+fn b129_a_rival_that_is_not_named_is_found_however_old_it_is() {
     let stage = stage();
-    let loser = stage.transfer(0, 0, |transfer| transfer.amount = 6).transfer;
+    let loser = stage.transfer(0, 0, |transfer| transfer.amount = 6);
     stage.core().receive(stage.payment(0, 0));
     fill(&stage, 4..4 * 17);
-    assert_eq!(code(stage.run(stage.client.failure(loser, None))), "ok");
+    assert_eq!(code(stage.run(stage.client.failure(loser.transfer, None))), "ok");
     fill(&stage, [4 * 17]);
-    assert_eq!(code(stage.run(stage.client.failure(loser, None))), "unprovable");
+    assert_eq!(word(stage.run(stage.client.submit(&loser, NOW))), "nonce_used");
+    assert_eq!(code(stage.run(stage.client.failure(loser.transfer, None))), "ok");
+}
+
+/// As in a block that 1f00fe2 applied, whose transfers are indexed by their ids alone.
+#[test]
+fn a_rival_that_the_index_of_nonces_lacks_is_found_if_it_is_named() {
+    let answers = [0, 1].map(|lost| {
+        let stage = stage();
+        let (winner, loser) = (stage.payment(0, 0), stage.transfer(0, 0, |it| it.amount = 6).transfer);
+        pay_each(&stage, [winner]);
+        fill(&stage, 8..4 * 20);
+        stage.core().lose(tessel_store::INDEX_TABLE, |entry| entry == lost);
+        [None, Some(winner.transfer.id())].map(|named| code(stage.run(stage.client.failure(loser, named))))
+    });
+    assert!(answers.iter().any(|codes| codes == &["history_unavailable", "ok"]), "{answers:?}");
+    assert!(answers.iter().any(|codes| codes == &["ok", "ok"]), "{answers:?}");
 }
 
 #[test]
