@@ -8,6 +8,7 @@ use futures_util::stream::{self, SelectAll, Stream, StreamExt};
 use tessel_protocol::{Address, Chain, Cursor, FailureProof, SignedTransfer, Slot, Time};
 use tokio::time::{sleep, sleep_until, timeout};
 
+use crate::endpoint::PATIENCE;
 use crate::{Client, Error, Failover, Feed, Heard, Outcome, Patience, Roster, Verifier};
 
 /// How long a node is asked to hold a request open, and the least time between two such requests.
@@ -23,6 +24,8 @@ const SECOND_OPINION: Duration = Duration::from_secs(4);
 pub struct Nodes {
     clients: Vec<Client>,
     roster: Arc<Mutex<Roster>>,
+    /// How long the first word is waited for, whatever the deadline. A word can take any number of pages of headers.
+    first_word: Duration,
 }
 
 /// What came of sending a transfer. Only a receipt in `outcome`, or a `failure`, proves anything.
@@ -52,7 +55,11 @@ impl Nodes {
         let connect = |url| Client::new(AsRef::as_ref(url), verifier.clone());
         let clients: Vec<_> = urls.iter().map(connect).collect::<Result<_, _>>()?;
         let roster = Arc::new(Mutex::new(Roster::new(clients.len())));
-        if clients.is_empty() { Err(Error::Url(String::new())) } else { Ok(Self { clients, roster }) }
+        if clients.is_empty() {
+            Err(Error::Url(String::new()))
+        } else {
+            Ok(Self { clients, roster, first_word: PATIENCE })
+        }
     }
 
     pub fn clients(&self) -> &[Client] {
@@ -127,7 +134,8 @@ impl Nodes {
     }
 
     /// Gives turns to nodes until one is conclusive, and otherwise returns the word that is worth most. A
-    /// turn lasts until its first word that is not "pending". The deadline holds once any node has spoken.
+    /// turn lasts until its first word that is not "pending". The deadline holds once any node has spoken,
+    /// or all have had time to.
     async fn race<'a, T, S>(&'a self, deadline: Instant, turn: impl Fn(&'a Client) -> S) -> Result<T, Error>
     where
         S: Stream<Item = Word<T>>,
@@ -160,40 +168,42 @@ impl Nodes {
                 (Some(Worth::Refusal), true) if unheard.all(|node| !is_free[node]) => {
                     deadline.min(last_newcomer + LAST_WORD_SLOTS * self.chain().slot_duration())
                 }
+                (None, _) => deadline.max(began + self.first_word),
                 _ => deadline,
             };
             tokio::select! {
-                           biased;
-                           () = sleep_until(end.into()), if best.is_some() => break,
-                           Some((node, (worth, answer))) = turns.next() => {
-                               let heard = match worth {
-                                   Worth::Conclusive => Heard::Served,
-                                   Worth::Pending => Heard::Pending,
-                                   Worth::Unreachable | Worth::Refusal | Worth::NotYet => Heard::Failed,
-                               };
-                               failover.hear(now(), node, heard, &patience, &mut self.roster());
-                               if worth == Worth::Conclusive {
-                                   return answer;
-                               }
-                               is_free[node] = matches!(worth, Worth::Unreachable | Worth::NotYet);
-            words[node] = Some((worth, answer));
-                               is_stuck &= worth == Worth::Pending;
-                           }
-                           () = sleep_until(wake.into()), if !is_stuck => {
-                               match failover.call_another(now(), |node| is_free[node], &patience, &mut self.roster()) {
-                                   Some(node) => {
-                                       is_free[node] = false;
-                                       if words[node].is_none() {
-                                           last_newcomer = Instant::now();
-                                       }
-                                       turns.push(open(node));
-                                   }
-                                   None => is_stuck = true,
-                               }
-                           }
-                       }
+                biased;
+                () = sleep_until(end.into()) => break,
+                Some((node, (worth, answer))) = turns.next() => {
+                    let heard = match worth {
+                        Worth::Conclusive => Heard::Served,
+                        Worth::Pending => Heard::Pending,
+                        Worth::Unreachable | Worth::Refusal | Worth::NotYet => Heard::Failed,
+                    };
+                    failover.hear(now(), node, heard, &patience, &mut self.roster());
+                    if worth == Worth::Conclusive {
+                        return answer;
+                    }
+                    is_free[node] = matches!(worth, Worth::Unreachable | Worth::NotYet);
+                    words[node] = Some((worth, answer));
+                    is_stuck &= worth == Worth::Pending;
+                }
+                () = sleep_until(wake.into()), if !is_stuck => {
+                    match failover.call_another(now(), |node| is_free[node], &patience, &mut self.roster()) {
+                        Some(node) => {
+                            is_free[node] = false;
+                            if words[node].is_none() {
+                                last_newcomer = Instant::now();
+                            }
+                            turns.push(open(node));
+                        }
+                        None => is_stuck = true,
+                    }
+                }
+            }
         }
-        words.into_iter().flatten().max_by_key(|(worth, _)| *worth).expect("a node has spoken").1
+        let best = words.into_iter().flatten().max_by_key(|(worth, _)| *worth);
+        best.map_or_else(|| Err(Error::Unreachable("the time is up".into())), |(_, answer)| answer)
     }
 
     fn roster(&self) -> MutexGuard<'_, Roster> {
@@ -217,11 +227,26 @@ async fn submit(client: &Client, signed: &SignedTransfer, wait: Duration) -> Wor
             // Funds may come, and so may the payee's account, but not by waiting here.
             "insufficient_funds" | "opening_fee_missing" => (Worth::Refusal, false),
             "nonce_used" => (Worth::Refusal, true),
-            // The nonce is used. A node that lacks old blocks may still find a recent rival.
+            // The nonce is used. A node of an earlier release may still find a recent rival.
             "history_unavailable" => (Worth::NotYet, true),
             _ => (if problem.retry { Worth::NotYet } else { Worth::Refusal }, false),
         },
     };
     let failure = if is_called_lost { client.failure(signed.transfer, None).await.ok() } else { None };
     (if failure.is_some() { Worth::Conclusive } else { worth }, Ok(Settlement { outcome, failure }))
+}
+
+#[cfg(test)]
+mod tests {
+    use tessel_protocol::fixture;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn b130_a_deadline_holds_though_no_node_ever_ends_its_first_answer() {
+        let nodes = Nodes::new(&["http://node.test"], &Verifier::new(fixture::credulous_chain(4))).unwrap();
+        let nodes = Nodes { first_word: Duration::ZERO, ..nodes };
+        let asked = nodes.ask(Instant::now(), |_| std::future::pending::<Result<(), Error>>());
+        assert!(matches!(timeout(2 * PATIENCE, asked).await, Ok(Err(Error::Unreachable(_)))));
+    }
 }
