@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use serde_json::json;
-use tessel_client::{NodeStatus, OwnVotes, Phase, Presence, READY_WITHIN_SLOTS, Release, Validators};
+use tessel_client::{Endpoint, NodeStatus, OwnVotes, Phase, Presence, Problem};
+use tessel_client::{READY_WITHIN_SLOTS, Release, Validators};
 use tessel_protocol::{Chain, ValidatorId};
 
 use crate::printout::Printout;
@@ -16,8 +17,8 @@ const LISTED_VALIDATORS: usize = 12;
 /// Show what a node says about itself, the chain, and which validators are alive.
 ///
 /// Exits 0 if all is well, 1 if the node does not answer, 3 if it is not doing its part (starting, behind,
-/// yet to see a block become final, not signing, or unheard by its peers), 4 if nothing has been final for
-/// five slots, and 5 if it has halted on a fork.
+/// yet to see a block become final, not signing, unheard by its peers, or with a damaged store), 4 if nothing
+/// has been final for five slots, and 5 if it has halted on a fork.
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
@@ -33,7 +34,10 @@ impl Arguments {
         let (status, chain) = (client.endpoint().status().await?, client.chain());
         ensure!(status.chain == chain.id(), "the node is on another chain, {}", status.chain);
         let attendance: Validators = client.endpoint().get("/v1/validators").await?;
-        let (exit, verdict) = verdict(&status, &attendance);
+        let (exit, verdict) = match verdict(&status, &attendance) {
+            (0, well) => damage(client.endpoint()).await.map_or((0, well), |words| (3, words)),
+            unwell => unwell,
+        };
 
         let NodeStatus { name, phase, validators, quorum, slot, height, known_height, .. } = &status;
         let role = status.validator.map_or("follower".into(), |me| format!("validator {}", named(chain, me)));
@@ -129,6 +133,12 @@ fn verdict(status: &NodeStatus, attendance: &Validators) -> (u8, String) {
         }
         Phase::Running => (0, "finalizing".into()),
     }
+}
+
+/// Only `/health` tells of damage. A proxy may hide that route, so no other failure counts.
+async fn damage(node: &Endpoint) -> Option<String> {
+    let problem: Problem = node.get("/health").await.ok()?;
+    (problem.code == "internal").then(|| format!("UNHEALTHY: {problem}"))
 }
 
 /// Whatever rests on the node's clock is said to.

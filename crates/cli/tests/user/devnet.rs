@@ -4,6 +4,7 @@ use std::net::TcpListener;
 
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
+use tokio::runtime::Runtime;
 
 use crate::shell::{Background, Shell, alterations, until};
 
@@ -233,6 +234,25 @@ fn liar(answers: Vec<(String, Value)>) -> String {
         }
     });
     url
+}
+
+/// A real node's answers are repeated, with those that depend on the time put right.
+#[test]
+fn b131_status_does_not_call_a_node_well_that_has_read_damage() {
+    let shell = Shell::new();
+    let (_devnet, nodes) = start(&shell, "--validators 1 --wallets 2 --slot-ms 500");
+    let (endpoint, runtime) = (tessel_client::Endpoint::new(&nodes[0]).unwrap(), Runtime::new().unwrap());
+    let [mut status, mut validators] =
+        ["/v1/status", "/v1/validators"].map(|path| runtime.block_on(endpoint.get::<Value>(path)).unwrap());
+    (status["phase"], status["since_final_ms"]) = ("running".into(), 0.into());
+    (status["slot"], validators["own_votes"]) = (status["final_slot"].clone(), "counted".into());
+    let damaged = json!(tessel_node::api::Rejection::Damaged.problem());
+    for (health, exit) in [(status.clone(), 0), (damaged, 3)] {
+        let answers =
+            [("/v1/status", status.clone()), ("/v1/validators", validators.clone()), ("/health", health)];
+        let node = liar(answers.map(|(path, answer)| (path.into(), answer)).into());
+        shell.exits(exit, &format!("status --node {node} --genesis net/genesis.json"));
+    }
 }
 
 #[test]
