@@ -188,3 +188,11 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B82](B82-a-plea-to-half.md) | A false "I have no mirror" to half of the honest left only the colluders their rounds | Fixed |
 | [B83](B83-restarts-in-a-skip-out.md) | On slow links, a restart during or just after a skip-out makes finality late | In part |
 | [B84](B84-slow-clocks-that-are-put-right.md) | A quorum whose slow clocks are put right stays behind for as long | Fixed |
+| [B84](B84-slow-clocks-that-are-put-right.md) | A quorum whose slow clocks are put right stays behind for as long | Open |
+| [B125](B125-a-feed-leaves-a-checked-proof.md) | A feed credited a block of another branch, though it had checked the proof of its rival | Fixed |
+| [B126](B126-two-stretches-in-one-page.md) | The SDK's feed never passed a long stretch that came just after a short one | Fixed |
+| [B127](B127-a-padded-proof-holds-the-watcher.md) | A padded proof kept the watcher from sending a short one, or evidence | Fixed |
+| [B128](B128-a-silent-name-in-the-sdk.md) | One node whose name servers were silent kept the SDK from reaching any node by name | Fixed |
+| [B129](B129-an-old-rival.md) | `send` never ended for a transfer whose nonce was used over 16 slots before | Fixed |
+| [B130](B130-a-deadline-before-the-first-word.md) | The Rust client's deadline did not hold until a node had ended its first answer | Fixed |
+| [B131](B131-status-with-damage.md) | `tessel status` exited 0 for a node that had read damage in its store | Fixed |

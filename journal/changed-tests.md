@@ -1230,3 +1230,12 @@ These were not listed when they were made. The same reader read them, and ran no
 |---|---|
 | `known_b76` and `known_b84` are ordinary tests | Both are mended. B76's has no clients, since the lab's sign by the true time, and a block of the next day rightly expires those. A second test, 30 s ahead, has them |
 | `neither_a_pause_nor_earlier_errors_count_towards_a_lead`, in `reckoning.rs`, has errors of 1,000 s, for 50,000 | A day's jump is now believed after 1,452 s. As before, each error is over half of that wait, so the two would be believed if they added up |
+## Old rivals, and the bridge's tests on a starved machine (B129)
+
+| Test | Change | Why |
+|---|---|---|
+| `failures_are_proved_only_once_they_are_certain` | An old rival that is not named, or is named wrongly, must be proved, and be the true one. It had to be `unprovable` | That was [B129](B129-an-old-rival.md) |
+| `a_rival_that_is_not_named_is_found_for_sixteen_slots_...` | Now `b129_...`: the 17th slot must give a proof too | The same |
+| `bridge/test/devnet.test.ts` | Each wait has 300 s, which the whole file had | The bound is only against hanging, and had become a test of speed |
+| The same: the relayer that is killed, and the two branches' feeds | They start at the last final block before their deposits, and not at the genesis | The chain grew with the clock, faster than a starved feed could check it. With one core shared with seven busy loops, two of the three tests failed before, and none after. Every assertion is as it was. `relay.test.ts` now checks that a relayer with no file starts at the genesis, and carries its deposits |
+| `bridge/test/watch.test.ts`, `impatient` | A node has an hour for an answer, for 10 s | None of these nodes hangs, and B127's test counts the archive's rounds |

@@ -9,22 +9,20 @@ import type { AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 
-import { Chain, Client, type FeedBlock, type Receipt, Wallet } from "tessel-sdk";
+import { Chain, Client, type Cursor, type FeedBlock, type Receipt, Wallet, checkpointOf } from "tessel-sdk";
 
 import { Bridge } from "../src/bridge.js";
 import { acceptArguments, entriesOf } from "../src/calldata.js";
 import { finalizeAll, funded, startEvm } from "./evm.js";
 import { VAULT, noise, range } from "./forge.js";
 import { TESSEL, rustVerdict } from "./rust.js";
-import { outcome } from "./scene.js";
+import { HANG_MS, outcome, until } from "./scene.js";
 
 const CLI = fileURLToPath(new URL("../src/cli.js", import.meta.url));
 const RECIPIENT = funded(9).address;
-/** Only so that a broken chain fails the tests instead of hanging them. */
-const signal = AbortSignal.timeout(300_000);
+const bounded = () => ({ signal: AbortSignal.timeout(HANG_MS) });
 
 const evm = await startEvm();
 const dir = mkdtempSync(join(tmpdir(), "tessel-bridge-"));
@@ -33,10 +31,6 @@ const read = (name: string) => JSON.parse(readFileSync(path(name), "utf8"));
 /** Where signers mirror their records. It stands for the machine's memory. */
 const memory = mkdtempSync("/dev/shm/tessel-bridge-");
 const running = new Set<ChildProcess>();
-
-async function until(condition: () => boolean | Promise<boolean>): Promise<void> {
-  while (!(await condition())) await sleep(50, undefined, { signal });
-}
 
 function start(program: string, args: string[], env = process.env): ChildProcess {
   // A devnet that ends by itself says why.
@@ -104,9 +98,18 @@ async function deploy(delaySeconds: number): Promise<{ bridge: Bridge; tag: stri
 async function deposit(wallet: number, amount: number, tag: string | null): Promise<Receipt> {
   const payment = { chain: chain.id, to: VAULT, amount: String(amount), fee: "1", nonce: "0", tag };
   const signed = Wallet.dev(wallet).sign({ ...payment, last_valid_slot: chain.slotNow() + 1000 });
-  const settlement = await client.send(signed, { signal });
+  const settlement = await client.send(signed, bounded());
   assert.ok(settlement.paid);
   return settlement.receipt;
+}
+
+/**
+ * The chain grows with the clock, and on a starved machine faster than a feed can check it. So each feed starts
+ * at the last final block before what it is to see.
+ */
+async function cursorNow(): Promise<Cursor> {
+  const { header } = (await client.account(VAULT, { minBeat: chain.beatNow(), ...bounded() })).finality;
+  return { height: header.height, checkpoint: checkpointOf(header) };
 }
 
 test("a real receipt is paid once, and each alteration that Rust refuses is refused", async () => {
@@ -162,10 +165,12 @@ test("a relayer that is killed while deposits wait carries each once", async () 
   const { bridge, tag } = await deploy(3600);
   const relayer = () =>
     keepRunning(bridge, 2, "relay", ...urls, "--file", path("relay.json"), "--least", "10");
+  const progress = { bridge: bridge.address, cursor: await cursorNow(), waiting: [] };
+  writeFileSync(path("relay.json"), JSON.stringify(progress));
   const first = relayer();
   await Promise.all([deposit(5, 9, tag), deposit(6, 100_000, null), deposit(7, 100_000, "1")]);
   await Promise.all([deposit(8, 10, tag), deposit(9, 200, tag), deposit(10, 3000, tag)]);
-  await until(() => existsSync(path("relay.json")) && read("relay.json").waiting.length === 3);
+  await until(() => read("relay.json").waiting.length === 3);
   await stop(first, "SIGKILL");
   assert.equal(await bridge.read("totalSupply"), 0n);
 
@@ -179,10 +184,10 @@ test("a relayer that is killed while deposits wait carries each once", async () 
   assert.equal(await bridge.read("balanceOf", RECIPIENT), 3210n);
 });
 
-async function blocksUpTo(height: number): Promise<FeedBlock[]> {
+async function blocksUpTo(after: Cursor, height: number): Promise<FeedBlock[]> {
   const blocks = [];
-  for await (const { block } of client.blocks(chain.firstCursor, { signal }))
-    if (blocks.push(block) >= height) break;
+  for await (const { block } of client.blocks(after, bounded()))
+    if (after.height + blocks.push(block) >= height) break;
   return blocks;
 }
 
@@ -204,17 +209,21 @@ test("a real fork freezes the bridge: by a watcher, by a relayer, and by hand", 
     await deploy(0),
     await deploy(0),
   ];
+  const shared = await cursorNow();
   // Every validator's disk is put back, so the same keys finalize two branches. The first is shown only to a contract.
   await stop(devnet);
   cpSync(path("net"), path("copy"), { recursive: true });
   ({ devnet, urls, client } = await startDevnet());
   const hidden = await deposit(11, 5000, watched.tag);
-  const hiddenBlocks = await blocksUpTo(hidden.finality.header.height);
+  const hiddenBlocks = await blocksUpTo(shared, hidden.finality.header.height);
   await stop(devnet);
   restoreImages();
   ({ devnet, urls, client } = await startDevnet());
   const rival = await deposit(11, 1, null);
-  const blocks = await blocksUpTo(Math.max(rival.finality.header.height, hiddenBlocks.length) + 1);
+  const blocks = await blocksUpTo(
+    shared,
+    Math.max(...[rival, hidden].map(({ finality }) => finality.header.height)) + 1,
+  );
 
   // A liar is listed first. It confirms the hidden block, and has no evidence.
   const liar = createServer(({ url }, response) =>

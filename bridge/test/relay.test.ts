@@ -6,7 +6,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
 
-import { type Client, Forked, type Header, abridged } from "tessel-sdk";
+import { type Client, type Cursor, Forked, type Header, abridged, checkpointOf } from "tessel-sdk";
 
 import { MAX_DESCENDANTS } from "../src/bridge.js";
 import { carry, relay } from "../src/relay.js";
@@ -30,6 +30,24 @@ test("a waiting deposit whose tag is no longer registered holds up no other", as
   assert.match(lines[0] ?? "", /not registered/);
   assert.equal(await scene.bridge.read("balanceOf", RECIPIENT), 5n);
   assert.deepEqual(JSON.parse(readFileSync(file, "utf8")).waiting, []);
+});
+
+test("a relayer with no file starts at the genesis, and saves each block's cursor", async (t) => {
+  const [scene, folder] = [await Scene.set(evm), mkdtempSync(join(tmpdir(), "tessel-relay-"))];
+  t.after(() => rmSync(folder, { recursive: true }));
+  const [file, transfers] = [join(folder, "progress.json"), scene.deposits()];
+  const { finality } = forge.receipt(transfers);
+  const cursor = { height: 1, checkpoint: checkpointOf(finality.header) };
+  const blocks = t.mock.fn((_: Cursor) => [{ block: { finality, transfers }, cursor }]);
+  const client = { chain: forge.chain, blocks } as unknown as Client;
+  await carry(scene.bridge, client, { file, leastAmount: 1n, log: () => {} });
+  assert.deepEqual(blocks.mock.calls[0]?.arguments, [forge.chain.firstCursor]);
+  assert.equal(await scene.bridge.read("balanceOf", RECIPIENT), 25n);
+  assert.deepEqual(JSON.parse(readFileSync(file, "utf8")), {
+    bridge: scene.bridge.address,
+    cursor,
+    waiting: [],
+  });
 });
 
 test("B36: a waiting deposit's long proof is fetched again, and a later block of its run takes one transaction", async (t) => {

@@ -69,8 +69,10 @@ export async function outcome(attempt: Promise<unknown>): Promise<string> {
   }
 }
 
-/** The bound is only so that what never happens fails its test instead of hanging it. */
+/** For each wait by itself, and only so that what never happens fails its test instead of hanging it. */
+export const HANG_MS = 300_000;
+
 export async function until(condition: () => boolean | Promise<boolean>): Promise<void> {
-  for (const endMs = Date.now() + 300_000; !(await condition()); await sleep(50))
+  for (const endMs = Date.now() + HANG_MS; !(await condition()); await sleep(50))
     assert.ok(Date.now() < endMs, `this never came true: ${condition}`);
 }
