@@ -24,3 +24,7 @@ Beats are numbered in 32 bits, so clocks that are 136 years ahead would still en
 - To believe every jump, now that this stops nothing, and so be rid of `reckoning.rs`. Five seconds of wrong clocks would then expire every transfer and slow the chain for days, where they now cost nothing.
 - To doubt the clock at a boot, like a jump from the last final block. After every real outage the chain would be in the past for a while.
 - To give the whole replica the chain's time. A validator that restarts in a stall would be behind the others by the stall's length, and refuse their blocks.
+
+**Attacked,** by its author only. 1,500 random stories of 4 to 40 validators set any clocks by 5 s to a day, both ways, with and without boots. Finality always resumed in time once they were right. One of them showed that
+the rules take a jump ahead, once it is believed, for time that has passed. So the timer can run out early, and a block was final 11 ms sooner than a quorum's clocks allowed. Each such jump of over a third of the clocks can gain one beat.
+Reading found [B115](B115-a-jump-on-a-chain-that-is-ahead.md). Four real validators and a follower went on after boots in 1970, an hour behind and a day ahead. In the last case they made 24 blocks in 40 beats.

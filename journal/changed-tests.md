@@ -1239,3 +1239,4 @@ These were not listed when they were made. The same reader read them, and ran no
 | `bridge/test/devnet.test.ts` | Each wait has 300 s, which the whole file had | The bound is only against hanging, and had become a test of speed |
 | The same: the relayer that is killed, and the two branches' feeds | They start at the last final block before their deposits, and not at the genesis | The chain grew with the clock, faster than a starved feed could check it. With one core shared with seven busy loops, two of the three tests failed before, and none after. Every assertion is as it was. `relay.test.ts` now checks that a relayer with no file starts at the genesis, and carries its deposits |
 | `bridge/test/watch.test.ts`, `impatient` | A node has an hour for an answer, for 10 s | None of these nodes hangs, and B127's test counts the archive's rounds |
+| `a_final_block_must_bear_out_half_of_a_lead`, there too, has lost the case of a stored block | That rule was B115, and is gone. The other three cases are as they were |

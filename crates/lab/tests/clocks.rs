@@ -240,3 +240,30 @@ fn a_chain_that_is_ahead_of_its_clocks_pays_and_comes_back_to_them() {
         assert!(leads_ms.iter().rev().take(10).all(|ms| (-4_000..=500).contains(ms)), "{leads_ms:?}");
     }
 }
+
+/// B115. Each starts with a final block from its clock's future, which says nothing for a jump that is far larger.
+#[test]
+fn a_chain_that_is_ahead_makes_nobody_believe_a_larger_jump() {
+    let all = &[0, 1, 2, 3];
+    let later =
+        [fault(25, "kill", all), fault(26, "restart", all), skew(35, all, 365 * DAY_MS), skew(40, all, 0)];
+    for Outcome { violations, leads_ms } in
+        outcomes(&Scenario { load: None, ..booted_ahead(50, DAY_MS, &later) })
+    {
+        assert_eq!(violations, []);
+        assert!(leads_ms.iter().max() < Some(&(2 * DAY_MS)), "{leads_ms:?}");
+    }
+}
+
+/// The last final block is later than the clocks, by too little to bear the jump out.
+#[test]
+fn validators_that_boot_a_little_behind_their_chain_go_on_while_they_doubt_the_jump() {
+    let all = &[0, 1, 2, 3];
+    let faults = [
+        fault(40, "power_loss", all),
+        skew(40, all, -200_000),
+        fault(210, "restart", all),
+        skew(211, all, 0),
+    ];
+    keeps_time(&story(250, &faults), 500);
+}

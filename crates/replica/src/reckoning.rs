@@ -6,7 +6,6 @@
 //!
 //! - the lead has lasted three slots and a sixtieth of its size, or its whole size if that is less; or
 //! - a final block bears out over half of the lead. That the reckoning is a little behind says nothing for a day's jump; or
-//! - a block that was final before the start is later than the reckoning, which was then never any good; or
 //! - more peers than can be lying go by such a time too. That is for a stall, which has no new final blocks.
 //!
 //! If so many peers bear out only a part of the lead, it believes that part. So reckonings that were behind by different
@@ -36,8 +35,6 @@ const LEAD_PER_DOUBT: u64 = 60;
 
 #[derive(Default)]
 pub struct Reckoning {
-    /// The time of the last final block that the store held at the start.
-    stored: Option<Time>,
     /// How far the clock is ahead of the reckoning, or behind it. Every time below is by the reckoning.
     lead_ms: i64,
     /// When the clock got ahead, or was last set back.
@@ -51,15 +48,11 @@ pub struct Reckoning {
 }
 
 impl Reckoning {
-    pub fn new(stored: Option<Time>) -> Self {
-        Self { stored, ..Self::default() }
-    }
-
     /// The clock has been set by `by_ms`, and now shows `clock`.
     pub fn on_set(&mut self, clock: Time, by_ms: i64) {
         let lead_ms = self.lead_ms.saturating_add(by_ms);
         if self.lead_ms <= 0 || lead_ms <= 0 {
-            *self = Self { since: reckon(clock, lead_ms), ..Self::new(self.stored) };
+            *self = Self { since: reckon(clock, lead_ms), ..Self::default() };
         }
         self.lead_ms = lead_ms;
     }
@@ -68,13 +61,12 @@ impl Reckoning {
     pub fn read(&mut self, chain: &Chain, clock: Time, final_time: Option<Time>) -> Time {
         let (reckoned, tolerance_ms) = (reckon(clock, self.lead_ms), clock_tolerance_ms(chain));
         let has_lasted = reckoned.since(self.since) >= self.doubt_ms(chain);
-        let is_refuted = final_time > Some(reckoned + tolerance_ms.max(self.held_ms() / 2))
-            || self.stored > Some(reckoned + tolerance_ms);
+        let is_refuted = final_time > Some(reckoned + tolerance_ms.max(self.held_ms() / 2));
         // The tolerance allows for an answer's way here.
         let is_borne_out =
             self.borne_out_ms > 0 && self.borne_out_ms.saturating_add(tolerance_ms) >= self.held_ms();
         if self.lead_ms != 0 && (has_lasted || (self.lead_ms > 0 && is_refuted) || is_borne_out) {
-            *self = Self::new(self.stored);
+            *self = Self::default();
         } else if self.borne_out_ms > tolerance_ms {
             self.join_peers();
         }
@@ -190,15 +182,14 @@ mod tests {
     }
 
     #[test]
-    fn a_final_block_must_bear_out_half_of_a_lead_unless_it_was_stored() {
+    fn a_final_block_must_bear_out_half_of_a_lead() {
         let (chain, clock, half) = (credulous_chain(4), START + DAY_MS as u64, DAY_MS as u64 / 2);
-        let cases = [(3_000, 10_000), (3_000, half), (3_000, half + 1), (3_001, 3_001)];
-        let times = cases.map(|(stored_ms, final_ms)| {
-            let mut reckoning = Reckoning::new(Some(START + stored_ms));
+        let times = [10_000, half, half + 1].map(|final_ms| {
+            let mut reckoning = Reckoning::default();
             reckoning.on_set(clock, DAY_MS);
             reckoning.read(&chain, clock, Some(START + final_ms))
         });
-        assert_eq!(times, [START, START, clock, clock]);
+        assert_eq!(times, [START, START, clock]);
     }
 
     #[test]
