@@ -1240,3 +1240,12 @@ These were not listed when they were made. The same reader read them, and ran no
 | The same: the relayer that is killed, and the two branches' feeds | They start at the last final block before their deposits, and not at the genesis | The chain grew with the clock, faster than a starved feed could check it. With one core shared with seven busy loops, two of the three tests failed before, and none after. Every assertion is as it was. `relay.test.ts` now checks that a relayer with no file starts at the genesis, and carries its deposits |
 | `bridge/test/watch.test.ts`, `impatient` | A node has an hour for an answer, for 10 s | None of these nodes hangs, and B127's test counts the archive's rounds |
 | `a_final_block_must_bear_out_half_of_a_lead`, there too, has lost the case of a stored block | That rule was B115, and is gone. The other three cases are as they were |
+
+## After the fifth run of the promises
+
+| Change | Why |
+|---|---|
+| `feed_streams_keep_up` counts from the end of a hole, once the node has told its client of one | The client asks again from there, and the check still counted from its last block. A hole excuses no block that was yet to be final, and a new forgery shows that. Run 5's record passes it |
+| `deposits_are_credited_once` expects no credit for a transfer from the address to itself | [The guide](../docs/exchanges.md) says so. To credit one is now a breach, and each story of the feed makes one on purpose |
+| In `long_stretch` the feed has a core of its own, beside the two that all shared | The story was wrong. Its chain makes nine blocks a second, and the feed verifies 13 with a whole core. At fa403f5 it was 267 blocks behind, had run for 61 s, and had waited 99 s for a processor. With its own core it was in time. The load, the faults and the 60 s are the same, and a late verdict now quotes both times |
+| What a node with a movable clock traces is dated when it is read, up to 50 ms later | Its own date is by that clock. So a clock that was behind made a chain that ran seem to have stopped |

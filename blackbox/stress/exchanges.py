@@ -60,7 +60,14 @@ class Depositor(Program):
     async def catch_up(self):
         owed = self.s.height()
         await until(lambda: self.read()["height"] >= owed, RETURN_S)
-        self.note(owed=owed, within=RETURN_S)
+        self.note(owed=owed, within=RETURN_S, effort=self.effort())
+
+    def effort(self):
+        """Tells a feed that is slow from one that was kept waiting."""
+        if self.process.returncode is not None:
+            return "it has ended"
+        ran, waited, _ = map(int, Path(f"/proc/{self.process.pid}/schedstat").read_text().split())
+        return f"it ran for {ran / 1e9:.0f} s, and waited {waited / 1e9:.0f} s for a processor"
 
 
 class Payer(Program):
@@ -78,8 +85,11 @@ class Payer(Program):
             self.said.clear()
             self.tell("recover")
             await until(lambda: "recovered" in self.said, RETURN_S)
-        for order, fields in self.open.items():
-            self.tell("pay", order=order, **fields)
+        self.ask(self.open)
+
+    def ask(self, orders):
+        for order in orders:
+            self.tell("pay", order=order, **self.open[order])
 
     def tell(self, command, **fields):
         self.process.stdin.write(json.dumps({"command": command, **fields}).encode() + b"\n")
@@ -90,7 +100,7 @@ class Payer(Program):
             payee, amount = self.s.rng.randrange(SPARE), self.s.rng.randrange(1, 100)
             self.s.note("ordered", order=self.count, payee=payee, amount=amount)
             self.open[self.count] = {"to": self.s.net.wallets[payee].address, "amount": str(amount)}
-            self.tell("pay", order=self.count, **self.open[self.count])
+            self.ask([self.count])
 
     def cancel_some(self):
         for order in self.s.rng.sample(sorted(self.open), min(3, len(self.open))):
@@ -121,6 +131,7 @@ class Payer(Program):
 
 
 async def deposit(s):
+    s.crowd.dispatch([s.crowd.sign(EXCHANGE, EXCHANGE, 5)])
     while True:
         s.crowd.dispatch([s.crowd.sign(s.rng.randrange(SPARE), EXCHANGE) for _ in range(2)])
         await sleep(0.3)
@@ -261,14 +272,67 @@ async def restored_queue(s):
     await payer.kill()
 
 
-@story(cores=2)
+@story(cores=1)
+async def shared_queue(s):
+    """Two payers share a journal, are given the same orders, and are killed in turn. Then the journal goes back under one.
+
+    That one had read none of what is lost, and the other's transfers wait at a node that nobody hears."""
+    await s.open(rate=20, size=4, slot_ms=2000, extras=0, followers=False)
+    one, other = Payer(s, urls(s)[:1]), Payer(s, urls(s)[1:])
+    other.open, backup = one.open, s.net.folder / "journal-backup"
+
+    def ask_both(count):
+        one.order(count)
+        other.ask(list(one.open)[-count:])
+
+    await one.start()
+    await until(one.journal.exists, RETURN_S)
+    await other.start()
+    for payer in [one, other] * 3:
+        ask_both(5)
+        await sleep(s.rng.uniform(0, 2))
+        await payer.kill()
+        await payer.start()
+    ask_both(1)
+    await one.drain("two payers were killed in turn")
+    # Whatever a new process waits for has then passed, and each has had a payment of its own.
+    await sleep(9 * s.crowd.slot_s)
+    for payer in other, one:
+        payer.count = max(one.count, other.count)
+        payer.order(1)
+        await payer.drain("a pause")
+    shutil.copytree(one.journal, backup)
+    s.net.mute(["v0"], s.all)
+    one.order(2)
+    await sleep(1)
+    if len(list(one.journal.iterdir())) == len(list(backup.iterdir())):
+        s.note("missed", why="the journal had no entry to lose")
+    await one.kill()
+    shutil.rmtree(one.journal)
+    backup.rename(one.journal)
+    other.ask([one.count])
+    await until(lambda: one.count not in one.open, 3 * s.crowd.slot_s)
+    s.net.heal()
+    await s.recover("the journal has gone back", least=9 * s.crowd.slot_s)
+    await other.kill()
+    await other.start()
+    await other.drain("the journal has gone back")
+    await s.drain()
+    await other.kill()
+
+
+@story(cores=3)
 async def long_stretch(s):
-    """Finalize votes are lost for 400 blocks, with the queue's transfers in flight. Then a validator restarts."""
+    """Finalize votes are lost for 400 blocks, with the queue's transfers in flight. Then a validator restarts.
+
+    This chain makes ten times a real one's blocks, and to verify them takes the feed most of a core. So it has its own."""
+    core = s.net.set_a_core_aside()
     await s.open(rate=5, slot_ms=400, extras=0, followers=False)
     s.crowd.spawn(deposit(s))
     payer, feed = Payer(s, urls(s)), Depositor(s, urls(s))
     await payer.start()
     await feed.start()
+    os.sched_setaffinity(feed.process.pid, [core])
     payer.order(1000)
     await until(lambda: len(payer.open) < 1000, RETURN_S)
     await until(lambda: any(status.get("pending", 0) > 100 for status in s.crowd.status.values()), 10)

@@ -1,10 +1,8 @@
 """Stories of upstreams that lie or are cut off, and of clients that send garbage."""
 
 import asyncio
-import re
 from asyncio import sleep
 from contextlib import asynccontextmanager, suppress
-from pathlib import Path
 
 from aiohttp import web
 from cluster import HTTP_PORT, Node
@@ -107,6 +105,32 @@ async def cut_off_upstream(s):
     await s.drain()
 
 
+@story(cores=0.5)
+async def upstream_in_the_past(s):
+    """All that a follower's one upstream hears is 30 s old. The follower returns with no disk, and a clock as far behind."""
+    await s.open(rate=20, size=4, extras=0, followers=False)
+    s.net.follower("follower", ["v3"], 21600)
+    s.crowd.watch("follower")
+    s.crowd.targets = well = s.all[:3]
+    await s.recover("a follower")
+    s.net.kill("follower")
+    s.net.wipe("follower")
+    s.net.mute(["v3"], well)
+    s.net.link(well, ["v3"], (30, 30))
+    await s.recover("one hears everything late", well, least=36)
+    s.note("excused_nothing", node="follower")
+    s.net.loosen_clocks("follower")
+    s.net.set_clock(-30, "follower")
+    s.net.start("follower")
+    before = s.crowd.status["v3"]["height"]
+    await s.recover("the follower is in the past", well, least=20)
+    if s.crowd.status["v3"]["height"] < before + 3:
+        s.note("missed", why="the upstream did not go through the old blocks")
+    s.net.kill("follower")
+    s.net.heal()
+    await s.drain()
+
+
 def rubbish(rng):
     """Bodies of up to 4 MiB, each of a shape that grows in a parser."""
     room = (4 << 20) - 200
@@ -125,17 +149,13 @@ async def garbage(s):
     await s.open(rate=100, size=4)
     await s.recover("a light load", least=4)
 
-    def peak_mb(name):
-        status = Path(f"/proc/{s.net.nodes[name].process.pid}/status").read_text()
-        return int(re.search(r"VmHWM:\s*(\d+)", status)[1]) // 1000
-
     async def send(http, url, body):
         with suppress(*BROKEN):
             async with asyncio.timeout(20), http.post(url, data=body) as reply:
                 return reply.status
 
     for host, name in enumerate(["v0", "follower"], 240):
-        before, taken = peak_mb(name), []
+        before, taken = s.net.peak_mb(name), []
         async with s.crowd.session(host) as http:
             for body in rubbish(s.rng):
                 for route in "evidence", "transfers", "transfers/batch", "failures", "sync":
@@ -144,6 +164,6 @@ async def garbage(s):
                     taken += [f"{route} gave {each}" for each in statuses if each in (200, 500)]
                 # Its allowance comes back.
                 await sleep(1)
-        s.note("garbage", node=name, grown_mb=peak_mb(name) - before, taken=taken)
+        s.note("garbage", node=name, grown_mb=s.net.peak_mb(name) - before, taken=taken)
         await s.recover(f"garbage at {name}")
     await s.drain()

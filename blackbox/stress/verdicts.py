@@ -25,8 +25,8 @@ def promises():
 
 
 def kind(run):
-    """A story of old disks, or of restarts, counts for the same promises in each of its forms."""
-    return run.story.removesuffix("_copied").removesuffix("_imaged").removesuffix("_rebooted")
+    """A story that has several forms counts for the same promises in each."""
+    return re.sub(r"_(copied|imaged|rebooted|archived)$", "", run.story)
 
 
 def fixed_bugs():
