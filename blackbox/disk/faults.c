@@ -5,10 +5,12 @@
 //   FAULT_DO=cut       the same, after shutting down the ext4 or XFS at FAULT_MOUNT with no flush
 //   FAULT_DO=enospc    from that call on, writes and creations fail with ENOSPC; the first write is cut short
 //   FAULT_DO=eio       that one call fails with EIO
+//   FAULT_DO=unread    the same, but only calls that read, open or look at a file are counted
 //   FAULT_DO=tear      a power cut during the first fdatasync that covers three whole pages or more:
 //                      all of the write reaches the disk but one page in its middle
 //   FAULT_DO=stall     each call takes FAULT_SECONDS longer, and succeeds; and any fdatasync takes 2 ms, as on a network disk
 #define _GNU_SOURCE
+#include <dirent.h>
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
@@ -18,6 +20,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/ioctl.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -47,7 +50,7 @@ static void say(const char *what, const char *path) {
 
 // Whether this call fails. It may not return at all.
 static int fails(const char *what, const char *path, int needs_space) {
-  if (!is_watched(path) || is("tear")) return 0;
+  if (!is_watched(path) || is("tear") || is("unread")) return 0;
   if (getenv("FAULT_OP") && !full && strcmp(getenv("FAULT_OP"), what)) return 0;
   if (is("stall")) return say(what, path), sleep(atoi(getenv("FAULT_SECONDS"))), 0;
   if (__sync_add_and_fetch(&calls, 1) == atol(getenv("FAULT_AT"))) {
@@ -61,6 +64,29 @@ static int fails(const char *what, const char *path, int needs_space) {
     full = 1;
   }
   return full && needs_space ? (errno = ENOSPC, 1) : 0;
+}
+
+static int is_unread(const char *what, const char *path) {
+  if (!is("unread") || !is_watched(path) || __sync_add_and_fetch(&calls, 1) != atol(getenv("FAULT_AT"))) return 0;
+  return say(what, path), errno = EIO, 1;
+}
+
+ssize_t read(int fd, void *bytes, size_t length) {
+  char path[512];
+  return is("unread") && is_unread("read", path_of(fd, path)) ? -1 : syscall(SYS_read, fd, bytes, length);
+}
+
+ssize_t pread64(int fd, void *bytes, size_t length, off64_t offset) {
+  char path[512];
+  return is("unread") && is_unread("pread", path_of(fd, path)) ? -1 : syscall(SYS_pread64, fd, bytes, length, offset);
+}
+
+int statx(int folder, const char *path, int flags, unsigned mask, struct statx *found) {
+  return is_unread("stat", path) ? -1 : syscall(SYS_statx, folder, path, flags, mask, found);
+}
+
+DIR *opendir(const char *path) {
+  return is_unread("list", path) ? NULL : ((DIR * (*)(const char *)) dlsym(RTLD_NEXT, "opendir"))(path);
 }
 
 ssize_t write(int fd, const void *bytes, size_t length) {
@@ -105,6 +131,7 @@ int open64(const char *path, int flags, ...) {
   va_start(rest, flags);
   int mode = va_arg(rest, int);
   va_end(rest);
+  if (!(flags & O_CREAT) && is_unread("open", path)) return -1;
   if (flags & O_CREAT && fails("create", path, access(path, F_OK) != 0)) return -1;
   return syscall(SYS_openat, AT_FDCWD, path, flags, mode);
 }

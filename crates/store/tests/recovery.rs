@@ -128,10 +128,13 @@ unsafe extern "C" fn pwrite64(file: i32, buffer: *const u8, bytes: usize, offset
 /// A file, and a byte of it that the disk cannot read.
 static UNREADABLE: Mutex<Option<(PathBuf, i64)>> = Mutex::new(None);
 
+/// For each of these files, a byte that can be read so many times more. Then a read ends before it, and the next fails.
+static FAILING: Mutex<BTreeMap<PathBuf, (i64, u32)>> = Mutex::new(BTreeMap::new());
+
 /// Takes the place of the C library's.
 #[allow(unsafe_code)]
 #[unsafe(no_mangle)]
-unsafe extern "C" fn read(file: i32, buffer: *mut u8, bytes: usize) -> isize {
+unsafe extern "C" fn read(file: i32, buffer: *mut u8, mut bytes: usize) -> isize {
     unsafe extern "C" {
         fn readv(file: i32, parts: *const [usize; 2], count: i32) -> isize;
         safe fn lseek(file: i32, offset: i64, whence: i32) -> i64;
@@ -139,11 +142,20 @@ unsafe extern "C" fn read(file: i32, buffer: *mut u8, bytes: usize) -> isize {
     }
     const SEEK_CUR: i32 = 1;
     const EIO: i32 = 5;
+    let path = fs::read_link(format!("/proc/self/fd/{file}")).unwrap_or_default();
+    let place =
+        |byte: i64, bytes| usize::try_from(byte - lseek(file, 0, SEEK_CUR)).ok().filter(|&at| at < bytes);
     let unreadable = UNREADABLE.lock().unwrap().clone();
-    if let Some((path, byte)) = unreadable
-        && fs::read_link(format!("/proc/self/fd/{file}")).is_ok_and(|it| it == path)
-        && (0..bytes as i64).contains(&(byte - lseek(file, 0, SEEK_CUR)))
+    let mut fails = unreadable.is_some_and(|(it, byte)| it == path && place(byte, bytes).is_some());
+    if let Some((byte, times)) = FAILING.lock().unwrap().get_mut(&path)
+        && let Some(at) = place(*byte, bytes)
     {
+        match times.checked_sub(1) {
+            Some(left) => *times = left,
+            None => (fails, bytes) = (at == 0, at),
+        }
+    }
+    if fails {
         unsafe { *__errno_location() = EIO };
         return -1;
     }
@@ -259,6 +271,26 @@ fn writes_that_are_missing_from_the_start_or_the_middle_of_the_journal_are_notic
         parts.iter().enumerate().for_each(|(number, part)| fs::write(file(number), part).unwrap());
         fs::remove_file(file(missing)).unwrap();
         assert!(matches!(DiskEngine::open(&data.path("store")), Err(StoreError::Damaged(_))));
+    }
+}
+
+/// B110. The journals are read twice at a start, and the second time a read fails at one byte of a write's first item.
+/// If there are two, the first is a sealed one that has yet to be flushed.
+#[test]
+fn a_read_of_a_journal_that_fails_at_a_start_costs_none_of_its_writes() {
+    for (journals, offset) in [1, 2].into_iter().flat_map(|journals| (13..17).map(move |it| (journals, it))) {
+        let data = Data::with(3);
+        let journal = fs::read(data.journal()).unwrap();
+        let starts = batch_starts(&journal);
+        if journals == 2 {
+            fs::write(data.journal(), &journal[..starts[5]]).unwrap();
+            fs::write(data.path("store/fjall/1.jnl"), &journal[starts[5]..]).unwrap();
+        }
+        FAILING.lock().unwrap().insert(data.journal(), ((starts[2] + offset) as i64, 1));
+        let error = data.open().err();
+        FAILING.lock().unwrap().remove(&data.journal());
+        assert_eq!(data.heights(), (3, Height(3)), "byte {offset} with {journals} journals");
+        assert!(matches!(error, Some(StoreError::Io(_))), "{error:?}");
     }
 }
 
