@@ -4,7 +4,7 @@
 of 465 kB held 8.3 MB. Colluders who give justify votes and no finalize votes can keep that up whenever the quorum needs them.
 
 **The design.** A justified block that is synced is *evicted*, unless it is among the newest four or the newest 12 MB of bodies, or a child needs its state. It is
-executed again from the disk, without checking its signatures, when it becomes final. A start reads no bodies, and goes the same way.
+executed again from the disk, without checking its signatures, when it becomes final. A start read no bodies, and went the same way, until [B37](B37-a-slow-start-after-a-stretch.md).
 Nothing leaves the disk, so S7 is untouched. No leader can force a replay: only a justified block can, or one whose parent is no older than the head's.
 
 A real follower and store, with a block a second and every third one full. One run each on a busy machine. The process also makes the chain.

@@ -18,8 +18,33 @@ The lab's `outages/bare` gives the same waits as before.
 
 **Cost.** Each unfinalized block is in about four sets, and every change to one sorts its neighbours again. Once a round, the set of stored blocks and the pool's renewal still pass over the stretch, and so does each finalization until it is reported.
 
-**Still open.** A start executes every block of the stretch again, and so does its finalization if the results were evicted. With full blocks each takes a thirtieth of the stretch, so ten minutes of them use up five slots.
-That needs the state of a justified block on the disk, and each block's changes beside it. Neither has been tried. `known_b37_a_start_executes_every_block_...` counts the jobs.
-
 **Attacked.** An independent attack put the old walks back beside the classes, and compared them at each step of 600 random scenarios: the head, the blocks shown to the rules, those that are whole or ready to execute,
 the finalize certificates in the index, and the bodies to fetch. None differed. `is_kept` reads the same set as before. By reading, `needed_states` still walks a run of evicted blocks while a deep branch is executed again.
+
+## A start no longer executes the stretch
+
+With full blocks, executing a stretch again takes about a thirtieth of its length, so ten minutes of them used up five slots.
+
+**Fix.** Only valid blocks are stored. So `chain/leaping.rs` takes all but the newest eight for evicted, as they were before the start, and one job adds up their bodies as `load_state` does for final ones.
+That still reads them all. So after every 240 MB of evicted bodies a node saves a *foothold,* the state of its head's parent (`store/src/footholds.rs`), and the job begins at the newest that it can use.
+
+Nothing is taken on trust. A foothold and the sum are each held to their header's root. A foothold that is torn or wrong is passed over, and if the job fails, each block is executed as before.
+No report or answer comes from either, and a snapshot removes the footholds below it. The spec needed no change: the state is `rooted`, like a snapshot's.
+
+A stretch may also have become final, and not yet be reported. A starter then waited for all of it, since the rules were told that the head was about to rise. A final block below the head no longer counts as that.
+
+| One real validator with 400,000 wallets, release build, a busy machine, bodies in the page cache. One run each | At fa403f5 | Now |
+|---|---|---|
+| An hour at 3,000 transfers a second, 68 MB of it after the last foothold: until its next block is justified | Not run | 1.5 s |
+| The same store once that hour is final, with 2,900 blocks or more to report: until a new block is final | 159 s | Under 5 s |
+
+**Tests.** `b37_a_needed_starter_votes_within_five_slots_...`, in `replica/tests/cluster/starters.rs`, has both cases, and each failed without its part of the fix. `b37_a_start_executes_only_the_newest_...` counts jobs and reads,
+and failed without the leap and without footholds. `b37_a_start_whose_leap_fails_...` has the way back. The store's `a_foothold_spares_bodies_...` cuts the power at each write, and spoils both footholds.
+The spec accepted the traces of a simulated stretch with a power cut, an old disk and a leap in each of three validators. No scenario that CI replays has one.
+
+**Cost.** While nothing is final, up to a tenth more is written, and two states lie on the disk, of 19 MB each with 400,000 accounts. A start no longer reads every body of the stretch, so rot in one shows only when it becomes final.
+Headers and certificates are still all read. A store from an earlier release has no foothold at its first start.
+
+**Still open.** When the stretch becomes final, each evicted block is executed again, and clients wait for that. The validator above reported 24 blocks a second, and voted meanwhile.
+A report needs the block's own state and the ids of its transfers, and the index needs those too. Saving each block's changes would spare neither the hashing nor the index, and was not tried.
+`known_b37_clients_wait_...` counts the jobs.

@@ -140,7 +140,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B34](B34-evidence-that-takes-memory.md) | Anyone could make a node take 840 MB by handing in "evidence" | Fixed |
 | [B35](B35-old-certificates-for-free.md) | Old certificates kept the core thread on a slow disk for free, so nobody was paid | Fixed |
 | [B36](B36-a-long-stretch-without-finality.md) | A long stretch without finality blocked the withdrawal queue, and still slows and at last ends feeds | Fixed |
-| [B37](B37-a-slow-start-after-a-stretch.md) | A start after a long stretch without finality takes time by its square | In part |
+| [B37](B37-a-slow-start-after-a-stretch.md) | A start after a long stretch without finality took time by its square. Clients still wait when one ends | In part |
 | [B38](B38-dead-neighbours.md) | Machines that were switched off on the subnet blocked the sending thread, and stopped finality | Fixed |
 | [B39](B39-a-silent-name.md) | One upstream with silent name servers hung a follower's API | Fixed |
 | [B40](B40-clocks-a-day-ahead.md) | Five seconds of a quorum's clocks a day ahead stop the chain for a day | Fixed |

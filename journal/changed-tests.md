@@ -1249,3 +1249,9 @@ These were not listed when they were made. The same reader read them, and ran no
 | `deposits_are_credited_once` expects no credit for a transfer from the address to itself | [The guide](../docs/exchanges.md) says so. To credit one is now a breach, and each story of the feed makes one on purpose |
 | In `long_stretch` the feed has a core of its own, beside the two that all shared | The story was wrong. Its chain makes nine blocks a second, and the feed verifies 13 with a whole core. At fa403f5 it was 267 blocks behind, had run for 61 s, and had waited 99 s for a processor. With its own core it was in time. The load, the faults and the 60 s are the same, and a late verdict now quotes both times |
 | What a node with a movable clock traces is dated when it is read, up to 50 ms later | Its own date is by that clock. So a clock that was behind made a chain that ran seem to have stopped |
+## A start that leaps over a stretch (B37)
+
+| Change | Why |
+|---|---|
+| `known_b37_a_start_executes_...` is `b37_a_start_executes_only_the_newest_...`. A new `known_b37` has the part that is left | That part is mended |
+| `blocks_that_are_justified_and_not_final_leave_memory_...` expects a leap and six executions after a restart, and the head at the hundredth block | It expected all 100 to be executed, which was the bug. It still requires that all are kept, that few are in memory, and that all are reported |

@@ -8,23 +8,19 @@ use tessel_protocol::{Account, AccountNumber, Slot};
 use crate::compact::{Compact, Recipient};
 use crate::{InvalidBlock, State};
 
-/// One side of a transfer. Sums wrap, and come out right in the end.
-struct Posting {
-    account: AccountNumber,
-    is_sender: bool,
-    credit: u64,
-}
-
+/// Its memory goes with the accounts, and not with the blocks, of which there may be hours.
 pub struct Replay {
     start: State,
-    postings: Vec<Posting>,
+    /// For each account, what it has gained and how many transfers it has sent. Sums wrap, and come out right in the end.
+    sums: Vec<(u64, u64)>,
     opened: Vec<Account>,
     burned: u64,
 }
 
 impl Replay {
     pub fn new(start: State) -> Self {
-        Self { burned: start.summary().burned, start, postings: Vec::new(), opened: Vec::new() }
+        let sums = vec![(0, 0); start.tree.len() as usize];
+        Self { burned: start.summary().burned, start, sums, opened: Vec::new() }
     }
 
     /// Adds the next block.
@@ -36,34 +32,33 @@ impl Replay {
                 Recipient::New(address) => {
                     let number = self.start.new_number(self.opened.len()).ok_or(InvalidBlock::Exhausted)?;
                     self.opened.push(Account { address, balance: 0, nonce: 0 });
+                    self.sums.push((0, 0));
                     number
                 }
             };
-            let debit = amount.wrapping_add(fee).wrapping_neg();
-            self.postings.push(Posting { account: from, is_sender: true, credit: debit });
-            self.postings.push(Posting { account: to, is_sender: false, credit: amount });
+            self.post(from, amount.wrapping_add(fee).wrapping_neg(), 1)?;
+            self.post(to, amount, 0)?;
             self.burned = self.burned.wrapping_add(fee);
         }
         Ok(())
     }
 
-    /// `None` if a block named an account that does not exist.
-    pub fn finish(self) -> Option<State> {
-        let Self { start, mut postings, opened, burned } = self;
-        postings.sort_unstable_by_key(|posting| posting.account);
-        let change = |own: &[Posting]| {
-            let number = own[0].account;
-            let new = || opened.get((number - start.tree.len()) as usize).copied();
-            let mut account = start.get(number).or_else(new)?;
-            for posting in own {
-                account.balance = account.balance.wrapping_add(posting.credit);
-                account.nonce = account.nonce.wrapping_add(posting.is_sender.into());
-            }
-            Some((number, account))
+    fn post(&mut self, account: AccountNumber, credit: u64, transfers: u64) -> Result<(), InvalidBlock> {
+        let (gained, sent) = self.sums.get_mut(account as usize).ok_or(InvalidBlock::UnknownAccount)?;
+        (*gained, *sent) = (gained.wrapping_add(credit), *sent + transfers);
+        Ok(())
+    }
+
+    pub fn finish(self) -> State {
+        let Self { start, sums, opened, burned } = self;
+        let known = start.tree.len();
+        let change = |(number, (gained, sent)): (AccountNumber, (u64, u64))| {
+            let mut account = start.get(number).unwrap_or_else(|| opened[(number - known) as usize]);
+            account.balance = account.balance.wrapping_add(gained);
+            account.nonce = account.nonce.wrapping_add(sent);
+            (number, account)
         };
-        let changes: Vec<_> =
-            postings.chunk_by(|a, b| a.account == b.account).map(change).collect::<Option<_>>()?;
-        drop(postings);
-        Some(start.with(&changes, burned))
+        let changed = (0..).zip(sums).filter(|&(number, sums)| sums != (0, 0) || number >= known);
+        start.with(&changed.map(change).collect::<Vec<_>>(), burned)
     }
 }

@@ -11,7 +11,7 @@ use crate::batch::Step;
 use crate::guards::EvidenceFile;
 use crate::timed::Timed;
 use crate::transaction::{Tips, Transaction};
-use crate::{Batch, DiskEngine, Engine, StoreError, key, snapshot};
+use crate::{Batch, DiskEngine, Engine, StoreError, footholds, key, snapshot};
 
 const VERSION: u32 = 3;
 
@@ -105,11 +105,12 @@ impl Store {
         batch.0.iter().try_for_each(|step| transaction.take(step))?;
         let mut changes = transaction.finish();
 
-        let (mut skipped, mut saved, mut evidence) = (None, None, None);
+        let (mut skipped, mut saved, mut foothold, mut evidence) = (None, None, None, None);
         for step in batch.0 {
             match step {
                 Step::SkipTo(header, state) => skipped = Some((header.height, state)),
                 Step::Snapshot(height, state) => saved = Some((height, state)),
+                Step::Foothold(height, state) => foothold = Some((height, state)),
                 Step::Evidence(new) => evidence = Some(new),
                 _ => {}
             }
@@ -123,13 +124,18 @@ impl Store {
             changes.extend(snapshot::stage(self.engine(), height, &state)?);
         }
         self.engine.write(changes)?;
+        if let Some((height, state)) = foothold {
+            let engine = Arc::clone(&self.engine);
+            writer.save(move || footholds::save(engine.as_ref(), height, &state))?;
+        }
         Ok(saved)
     }
 
     /// A store on disk returns at once, and saves the snapshot on a thread.
     pub(crate) fn start_saving(&self, height: Height, state: State) -> Result<(), StoreError> {
         let mut writer = self.writer.lock().unwrap_or_else(PoisonError::into_inner);
-        writer.save(Arc::clone(&self.engine), height, state)
+        let engine = Arc::clone(&self.engine);
+        writer.save(move || engine.write(snapshot::stage(engine.as_ref(), height, &state)?))
     }
 }
 
@@ -153,9 +159,11 @@ impl Store {
 }
 
 impl Writer {
-    fn save(&mut self, engine: Arc<dyn Engine>, height: Height, state: State) -> Result<(), StoreError> {
+    fn save(
+        &mut self,
+        save: impl FnOnce() -> Result<(), StoreError> + Send + 'static,
+    ) -> Result<(), StoreError> {
         self.finish_saving()?;
-        let save = move || engine.write(snapshot::stage(engine.as_ref(), height, &state)?);
         if !self.threaded {
             return save();
         }

@@ -147,3 +147,40 @@ fn a_wrong_record_or_body_is_not_believed() {
     }
     assert!(refused > 200, "{refused}");
 }
+
+/// B37. A foothold of two pieces is saved after each of three blocks, and the power fails after any write.
+#[test]
+fn a_foothold_spares_bodies_if_it_is_whole_and_right_and_goes_with_the_next_snapshot() {
+    let (world, engine) = (World::new(16_001), Arc::new(Filmed::default()));
+    let store = Store::new(engine.clone(), world.chain.id()).unwrap();
+    let blocks = Vec::from_iter(world.blocks(20).take(4));
+    let run = Vec::from_iter(blocks.iter().map(|block| block.header.clone()));
+    write(&store, |batch| blocks.iter().for_each(|block| block.store(batch))).unwrap();
+    let bodies_read = |engine: &MemoryEngine| {
+        let store = Store::new(Arc::new(engine.clone()), world.chain.id()).unwrap();
+        let (state, bytes) = store.state_after(&world.chain, world.genesis.clone(), &run).unwrap();
+        assert_eq!(state.summary(), blocks[3].header.state);
+        (bytes as f64 / blocks[0].body.len() as f64).round() as u32
+    };
+    engine.frames.lock().unwrap().clear();
+    for block in &blocks[..3] {
+        write(&store, |batch| batch.foothold(block.header.height, block.state.clone())).unwrap();
+    }
+    let mut reads = Vec::from_iter(engine.frames.lock().unwrap().iter().map(bodies_read));
+    reads.dedup();
+    assert_eq!((reads, records(&engine.now).len()), (vec![4, 3, 2, 1], 4));
+
+    // A wrong balance in the newest, and then nonsense in the other.
+    let (rotten, mut pieces) = (engine.now.clone(), records(&engine.now));
+    let (key, piece) = pieces.pop_last().unwrap();
+    let mut piece = piece.to_vec();
+    piece[4 + 32] ^= 1;
+    rotten.write(vec![(key, Some(piece.into()))]).unwrap();
+    assert_eq!(bodies_read(&rotten), 2);
+    rotten.write(vec![(pieces.pop_first().unwrap().0, Some(vec![0xff; 9].into()))]).unwrap();
+    assert_eq!(bodies_read(&rotten), 4);
+
+    blocks.iter().for_each(|block| world.commit(&store, block, u32::MAX).unwrap());
+    assert!(records(&engine.now).keys().all(|key| key[1] != 0xfe));
+    assert_eq!(world.audit(&store, &blocks).unwrap(), 4);
+}

@@ -99,7 +99,7 @@ fn a_replay_ends_in_the_state_that_executing_each_block_does() {
         replay.push(draft.slot(), &body).unwrap();
         node.settle(&draft.finish());
     }
-    let state = replay.finish().unwrap();
+    let state = replay.finish();
     assert_eq!(state.summary(), node.state.summary());
     assert_eq!(state.find(&address(39)), Some((39, node.state.get(39).unwrap())));
 }

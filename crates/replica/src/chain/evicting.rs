@@ -29,8 +29,10 @@ impl Blocks {
             evicted.extend((!is_needed && self.stored.contains(&checkpoint)).then_some(checkpoint));
         }
         for checkpoint in evicted {
-            self.tree
-                .update(checkpoint, |it| (it.stage, it.body, it.is_on_disk) = (Stage::Evicted, None, true));
+            self.tree.update(checkpoint, |it| {
+                (it.stage, it.body, it.is_on_disk) = (Stage::Evicted, None, true);
+                self.unsaved_bytes += u64::from(it.header.body.bytes);
+            });
         }
     }
 

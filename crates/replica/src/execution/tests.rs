@@ -116,7 +116,9 @@ fn blocks_that_are_justified_and_not_final_leave_memory_and_stay_kept_and_are_al
     assert_eq!((work(&mut bench), bench.blocks.backlog_bytes()), ((0, 0), 0));
     let mut bench = bench.restart();
     bench.advance();
-    assert_eq!(work(&mut bench), (100, 0));
+    let Some(Outcome::Leapt(leapt)) = bench.effects().run_jobs().pop() else { panic!("it does not leap") };
+    bench.blocks.on_leapt(&mut bench.cx, leapt);
+    assert_eq!((work(&mut bench), bench.blocks.head()), ((6, 0), headers[99].checkpoint()));
     assert!(headers.iter().all(|header| bench.blocks.is_kept(header.checkpoint())));
     bench.finalize(&headers[99]);
     assert_eq!(work(&mut bench), (100 - NEWEST_BLOCKS, 100));

@@ -29,7 +29,9 @@ pub(super) fn of(blocks: &Blocks, signer: &Signer, waiting: usize) -> View {
         is_valid: block.executed().is_some() && blocks.is_kept(block.header.parent),
     });
     // While the disk holds execution up, the head may be about to rise just the same.
-    let is_executing = !blocks.may_execute() || blocks.of(Class::Executing).next().is_some();
+    // A final block below the head is executed only to be reported, and hours of them may follow.
+    let is_awaited = |block: &Block| block.place < Place::Final || block.checkpoint > checkpoint;
+    let is_executing = !blocks.may_execute() || blocks.of(Class::Executing).any(is_awaited);
     View {
         marks: signer.marks(),
         mirrored: signer.mirrored(),

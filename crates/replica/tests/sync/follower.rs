@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 
 use bytes::Bytes;
 use tessel_protocol::{Time, ValidatorId};
@@ -11,7 +11,7 @@ use tessel_replica::{
     Description, FinalBlock, Input, Machine, Message, Output, Recipients, Replica, Request,
 };
 use tessel_replica::{Job, Lack, Role, Settings, Setup};
-use tessel_store::{Change, Engine, Key, MemoryEngine, Order, Store, StoreError};
+use tessel_store::{BODIES_TABLE, Change, Engine, Key, MemoryEngine, Order, Store, StoreError};
 
 use crate::history::{Block, History};
 
@@ -20,15 +20,25 @@ pub const PRUNING: Option<u32> = Some(21_600);
 const SYNC_MS: u64 = 2;
 
 /// A disk that loses power once it has taken a given number of writes.
+#[derive(Default)]
 pub struct Disk {
     engine: MemoryEngine,
     pub writes_left: AtomicU32,
     pub reads: AtomicU32,
+    pub body_reads: AtomicU32,
+    /// The next body that is read seems to be missing.
+    pub hides_a_body: AtomicBool,
 }
 
 impl Engine for Disk {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
         self.reads.fetch_add(1, Relaxed);
+        if key[0] == BODIES_TABLE {
+            self.body_reads.fetch_add(1, Relaxed);
+            if self.hides_a_body.swap(false, Relaxed) {
+                return Ok(None);
+            }
+        }
         self.engine.get(key)
     }
 
@@ -81,8 +91,7 @@ impl<'a> Follower<'a> {
     }
 
     pub fn starting_at(now: Time, history: &'a History, upstreams: u16, keep_bodies: Option<u32>) -> Self {
-        let disk =
-            Arc::new(Disk { engine: MemoryEngine::default(), writes_left: u32::MAX.into(), reads: 0.into() });
+        let disk = Arc::new(Disk { writes_left: u32::MAX.into(), ..Disk::default() });
         let store = Store::new(disk.clone(), history.chain.id()).unwrap();
         let settings = Settings { keep_bodies, limits: history.limits, ..Settings::default() };
         Self {

@@ -40,18 +40,63 @@ fn b37_the_work_for_each_block_of_a_stretch_without_finality_does_not_grow_with_
     assert!((0..3).all(|phase| 2 * long[phase] < 3 * short[phase]), "{short:?} grew to {long:?}");
 }
 
-/// No state is saved but that of a final block, so the time goes with the transfers of the stretch.
-#[test]
-fn known_b37_a_start_executes_every_block_of_a_stretch_without_finality_again() {
-    const BLOCKS: u32 = 300;
-    let history = History::new(Limits::default(), BLOCKS, |_| false);
-    let (upstream, mut node) = (history.store(), Follower::new(&history, 1, PRUNING));
+/// A follower that has fetched a whole stretch without finality.
+fn in_a_stretch(history: &History) -> Follower<'_> {
+    let (upstream, mut node) = (history.store(), Follower::new(history, 1, PRUNING));
     node.run(MINUTE_MS, |_, request| history.answer(&upstream, request));
+    assert_eq!(node.store.stored_after(Round(0)).unwrap().len(), history.blocks.len());
+    node
+}
+
+/// With these limits, a foothold is saved after about every fifty blocks.
+fn stretch() -> History {
+    History::new(Limits { prefetch_bytes: 200, ..Limits::default() }, 300, |_| false)
+}
+
+fn finalize_all(node: &mut Follower, history: &History) {
+    let finalize = Vote::Finalize { target: history.blocks.last().unwrap().header.checkpoint() };
+    let finalized = Some(fixture::quorum(&history.chain, finalize));
+    node.tell(0, certified(Best { finalized, ..Best::default() }));
+    node.run(MINUTE_MS, |_, _| None);
+    let reported = node.reported.iter().map(|block| block.state.summary());
+    assert!(reported.eq(history.blocks.iter().map(|block| block.header.state)));
+}
+
+#[test]
+fn b37_a_start_executes_only_the_newest_blocks_of_a_stretch_and_reads_few_of_the_others() {
+    let history = stretch();
+    let mut node = in_a_stretch(&history);
     node.restart();
     node.jobs = 0;
+    node.disk.body_reads.store(0, Relaxed);
     node.run(5_000, |_, _| None);
+    let bodies = node.disk.body_reads.load(Relaxed);
+    assert!((1..=8).contains(&node.jobs) && bodies < 100, "{} jobs read {bodies} bodies", node.jobs);
+    finalize_all(&mut node, &history);
+}
+
+/// The first body that the start asks for cannot be read, as if it had been pruned just then.
+#[test]
+fn b37_a_start_whose_leap_fails_executes_each_block() {
+    let history = stretch();
+    let mut node = in_a_stretch(&history);
+    node.restart();
+    node.jobs = 0;
+    node.disk.hides_a_body.store(true, Relaxed);
+    node.run(5_000, |_, _| None);
+    assert_eq!(node.jobs, 301);
+    finalize_all(&mut node, &history);
+}
+
+/// A report needs the block's own state and the ids of its transfers, and neither is on the disk.
+#[test]
+fn known_b37_clients_wait_while_every_block_of_a_stretch_is_executed_again_as_it_becomes_final() {
+    let history = stretch();
+    let mut node = in_a_stretch(&history);
+    node.jobs = 0;
+    finalize_all(&mut node, &history);
     assert!(
-        node.jobs >= BLOCKS,
+        node.jobs >= 290,
         "B37 is mended: make this an ordinary test, and take it out of the README's known issues"
     );
 }
