@@ -13,7 +13,7 @@ from rig import Chain, run, verdict, wait
 with Chain(validators=1, slot_ms=400) as chain:
     source = chain.validators[0].configure("archive = true")
     node = chain.follower("follower", source).configure("keep_bodies = 100")
-    kinds, image, data = ["kill", "enospc", "eio"], chain.root / "image", node.home / "data"
+    kinds, image, data = ["kill", "enospc", "eio", "unread"], chain.root / "image", node.home / "data"
     if os.geteuid() == 0:
         kinds.append("cut")
         run("truncate", "-s", "1G", image)
@@ -33,8 +33,9 @@ with Chain(validators=1, slot_ms=400) as chain:
 
     for _ in range(int((sys.argv + [40])[1])):
         kind = random.choice(kinds)
-        # A start makes about twenty calls.
-        node.start(do=kind, path=data, mount=data, at=random.randrange(1, random.choice([30, 400])))
+        # A start makes about twenty calls that write, and up to thousands that read.
+        calls = random.choice([30, 400]) * (20 if kind == "unread" else 1)
+        node.start(do=kind, path=data, mount=data, at=random.randrange(1, calls))
         has_exited = wait(has_ended, 3)
         node.stop()
         has_fault = any("FAULT" in line for line in node.log())
