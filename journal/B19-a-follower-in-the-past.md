@@ -5,28 +5,39 @@ It also asked only one random upstream in a slot, so dead ones kept it `starting
 
 **Cause.** The first status ended the start. But an upstream that is cut off does not know it.
 
-**Fix.** `sync/upstreams.rs`. A follower asks all its upstreams twice a second, until one names a later final block than any did at first. It must also have
-a final block that by its clock was made after its start. A final block from over 3 s in its future shows that its clock is behind, and then nothing counts
-until the clock is set, or a later block comes on time. A dead upstream holds nothing up.
+**Fix.** A follower answers once a random challenge that it drew is in a final block: [the rule](../docs/protocol.md#challenges), and `replica/src/challenges`. Each node on the way hashes its followers'
+challenges together, and a leader begins its body with the last root. A block cannot hold a hash of what was drawn after it was made. No clock is read, no upstream is believed, and a dead one holds nothing up.
 
-**What was not enough.** Waiting a slot for the other upstreams fails if the one that is well is paused for longer. The clock alone fails when a restored machine's clock is old too.
-For a while, upstreams that all got further in five slots were believed whatever the clock said, to spare a follower whose clock was ahead. But a replay looks just the same, so that is gone.
+**What was not enough.** Three rules at the follower alone, each of which was broken.
 
-**Left.** A follower whose clock is behind, with no upstream that is well, believes old blocks that come in step with that clock, or up to 3 s ahead of it.
-`known_b19_a_replay_in_step_with_a_slow_clock_is_believed` shows it. No rule at the follower can mend that. Take a run in which a follower starts at time T with a right clock and
-honest upstreams, and so must answer. Start another later, with a clock that shows T, and let its upstreams answer from their stores as those were from T on. Nothing that they
-send is signed for the asker, so it gets the same bytes at the same readings of its clock, and does the same. Only validators' signatures on a challenge of the follower's would
-tell the two apart. That is a new kind of signed message, which anybody with a node's URL could demand of 401 validators, and it is not built.
+| Rule | Broken by |
+|---|---|
+| Wait a slot for the other upstreams | The one that is well is paused for longer |
+| An upstream is seen to move on | One that is cut off finds a neighbour that was cut off a little later. On real nodes a follower answered from height 5, when 17 had been final (`blackbox/edges/upstream_gains_old_blocks.py`) |
+| Also, a final block was made after the start by the clock, and none is from its future | Old blocks in step with a slow clock. It also kept a follower waiting while its clock was wrong, or the chain's time was ([B84](B84-slow-clocks-that-are-put-right.md)) |
 
-**Tests.** `sync`'s `upstreams`, and the model `Upstreams`. On real nodes, `blackbox/edges/follower_answers_from_the_past.py` and the story `stale_upstream`.
+No such rule can do. Take a run in which a follower starts at time T with a right clock and honest upstreams, and so must answer. Start another later, with a clock that shows T, and let its upstreams answer from
+their stores as those were from T on. Unless something that validators sign depends on the asker, it gets the same bytes at the same readings of its clock, and does the same.
 
-**Cost.** A follower answers a block or two later, and not at all if it starts during a stall. If its clock is ahead it waits as long as that, where it waited five slots at most.
-If its clock is more than 3 s behind the chain's, it does not answer after a start until that is set. It says so in both cases.
+**Other ways, which were weighed and not built.** Validators could sign the challenge with their highest round. That is a new use of the vote key, and takes a quorum with stores, since an honest signer may lag.
+With a roll call for each upstream, 1,200 validators would each sign 1,200 times for one proof each. A field in the header would change every receipt, both clients and the bridge's contract.
+The header commits to the body already, and no client reads that.
 
-**Attacked.** An independent attack broke the first fix with nobody lying. That took one step by an upstream for enough, if all had answered. But an upstream that is cut off takes a step when it finds a neighbour
-that was cut off a little later. On real nodes the follower then answered from height 5, when 17 had been final before its start (`blackbox/edges/upstream_gains_old_blocks.py`).
-The clock now decides. `an_upstream_that_is_cut_off_does_not_vouch_by_gaining_old_blocks` fails without that, and so does the model. `follower_answers_from_the_past.py` and `stale_upstream` held under the first fix.
-`old_blocks_are_not_believed_however_long_they_keep_coming` and `a_clock_that_is_seen_to_be_behind_vouches_for_nothing` both answered from the past under the second.
+**Tests.** `a_replay_in_step_with_a_slow_clock_is_not_believed` was the expected failure. The rest of `sync`'s `upstreams`, the tests of `challenges`, the model `Upstreams`, and on real nodes
+`followers_in_a_row_answer_and_are_ready_whatever_their_clocks_show`, `blackbox/edges/follower_answers_from_the_past.py` and the story `stale_upstream`.
 
-A second attack, by reading, looked for a sound follower that waits for ever. A forged first status cannot raise the bar, since its sender is distrusted before the status counts, and each upstream raises it only once.
-But a follower with a right clock waits for as long as the chain's own time is behind: [B84](B84-slow-clocks-that-are-put-right.md).
+The simulator's nodes draw no challenges, so its seeds are as they were. Once, with every validator made to draw as a real one does, 600 random scenarios broke no promise. That run also gave these times, in seconds.
+The age is that of a validator's latest challenge that is met, just before the next is. The two of 1,200 were stopped before their ends.
+
+| Scenario | Until it is met: median, worst | Age: median, worst |
+|---|---|---|
+| `full-healthy` | 2.0, 3.6 | 6.0, 7.9 |
+| `full-byzantine` | 1.6, 6.0 | 6.0, 16.4 |
+| `lossy-links` | 1.9, 4.4 | 6.0, 11.8 |
+| `slow-links` | 13.9, 16.1 | 19.8, 22.2 |
+| `slower-links` | 21.5, 24.9 | 28.3, 34.2 |
+
+**Cost.** A body may begin with 34 bytes that older releases refuse, so the wire has version 3. Nearly every block has them, so an idle chain's bodies are no longer empty, and are stored, pruned and fetched like any.
+Each validator sends two small messages one to four times a slot, and a leader answers each sender once. A follower answers after those times and a poll or two, a little later for each follower above it, and not at all if it starts during a stall.
+
+**Left.** Clients at over 2,048 addresses can fill an upstream's room for challenges, and so keep its followers from starting. That costs time, and no answer is wrong.

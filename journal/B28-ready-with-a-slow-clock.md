@@ -14,11 +14,14 @@ On real processes, `blackbox/edges/ready_with_a_slow_clock.py`.
 
 **Cost.** After a start, a node is ready one block later. Before the genesis `tessel status` exits 3, for 0. The status has one more field.
 
-**Mended again.** An upstream that doled out old blocks renewed the timer with each, and a block from the clock's future counted as new. A node is now not ready while its last final block
-is over five slots ahead of its clock, and `tessel status` says to set the clock: `blocks_from_a_nodes_future_do_not_make_it_ready`. So a node whose clock is that slow is never ready, though it may be current.
+**What was not enough.** An upstream that doled out old blocks renewed the timer with each. Refusing blocks from the clock's future left those that came in step with a slow clock, and kept a node
+out of service whose clock was wrong though it was current.
 
-**What is left.** Old blocks that come within five slots of a slow clock: `known_b28_old_blocks_in_step_with_a_slow_clock_make_a_node_ready`. If the clock was slow from the start, that cannot be told from
-the past itself, as in [B19](B19-a-follower-in-the-past.md). If it was set back later, the timer shows that the blocks come late. But it shows the same after everyone's clocks were ahead and have been set right,
-and a rule that went by it would then keep every node out of service until it was restarted.
+**Mended again.** Every node, a validator too, draws a [challenge](B19-a-follower-in-the-past.md) at least once in a slot, and notes when. Once that is in a final block, it has all that was final by then: `since_current_ms`.
+That is the greater of what the timer and the clock have counted since, as a frozen machine's timer may stand still. To be ready it must be five slots at most, whatever time the clock shows.
+On links of 1.9 s it is over five slots now and then on a chain that keeps its promises, so ten will do if the clock too says that the last block is recent.
 
-**Attacked.** An independent attack reran the script, which held, and the tests of the SDK, the bridge, the proxy and the pages, none of which needs the old readiness. By reading, an upstream that doles out old blocks can renew those five slots for as long as they are within five slots of the slow clock, or ahead of it. That led to the second mend.
+`old_blocks_in_step_with_a_slow_clock_do_not_make_a_node_ready` was the expected failure. `challenges_are_met_within_a_slot_beside_transfers_and_never_by_a_replay` shows the same of whole validators.
+
+**What that costs.** With both a slow clock and a replay, a node stays ready for ten slots, and not five. A node whose clock is wrong may not be ready on a slow chain. Nor is one whose challenges no leader
+has taken for ten slots, such as a validator that nobody hears. `tessel_slots_since_final` and the status page still go by the last block and the clock alone.

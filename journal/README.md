@@ -122,7 +122,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B16](B16-pruned-bodies-stay.md) | Pruned bodies took up to five times the documented room | Fixed |
 | [B17](B17-paid-twice-after-a-restore.md) | After a restore, a withdrawal was paid twice, or paid and refunded | In part |
 | [B18](B18-nodes-without-stores.md) | Nodes without stores believed each other, and answered from the genesis | Fixed |
-| [B19](B19-a-follower-in-the-past.md) | A follower with an empty or old disk answered from the past, on one upstream's word | In part |
+| [B19](B19-a-follower-in-the-past.md) | A follower with an empty or old disk answered from the past, on one upstream's word | Fixed |
 | [B20](B20-a-stray-block-hides-a-fork.md) | A stray later block hid a fork from two connected honest validators | Fixed |
 | [B21](B21-hostile-nodes-crash-the-watcher.md) | Hostile nodes crashed the bridge's watcher, and a forked deposit was minted | Fixed |
 | [B22](B22-a-blind-watcher.md) | A watcher whose URL ended in `/` saw nothing, and did not say so | Fixed |
@@ -131,7 +131,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B25](B25-an-order-that-was-not-there.md) | An order of which `cancel` said that there was none was paid later | Fixed |
 | [B26](B26-not-paid-yet-after-paying.md) | `withdraw.js` exited 1 after it had paid | Fixed |
 | [B27](B27-a-wrong-url.md) | A wrong URL read as "holds 0 units", or "no evidence" | Fixed |
-| [B28](B28-ready-with-a-slow-clock.md) | `/ready` was a 200 on a node that was cut off, if its clock was behind | In part |
+| [B28](B28-ready-with-a-slow-clock.md) | `/ready` was a 200 on a node that was cut off, if its clock was behind | Fixed |
 | [B29](B29-founders-addresses.md) | Two founders could change the others' lines in `peers.txt` | Fixed |
 | [B30](B30-spellings-in-the-black-box.md) | The black box's verifier accepted spellings that the format forbids | Fixed |
 | [B31](B31-a-lost-block-after-eight-skips.md) | A power cut after eight skipped rounds stopped the chain for ever | Fixed |

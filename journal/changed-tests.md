@@ -1255,3 +1255,17 @@ These were not listed when they were made. The same reader read them, and ran no
 |---|---|
 | `known_b37_a_start_executes_...` is `b37_a_start_executes_only_the_newest_...`. A new `known_b37` has the part that is left | That part is mended |
 | `blocks_that_are_justified_and_not_final_leave_memory_...` expects a leap and six executions after a restart, and the head at the hundredth block | It expected all 100 to be executed, which was the bug. It still requires that all are kept, that few are in memory, and that all are reported |
+## Challenges (B19, B28)
+
+| Test | Change | Why |
+|---|---|---|
+| `known_b19`, `known_b28` | Ordinary tests, which demand the opposite in the same scenario | The bugs are mended |
+| `sync/upstreams.rs` | The three doubts that it named are one, `Unmet`. Each case that had to be doubted for a stale upstream still is | There is one rule now |
+| The same: a wrong clock with an upstream that is well | It must answer, where it had to wait. The test of a clock that is set little by little is gone, since no clock is read | That wait was the old fix's cost |
+| `sync`'s `History`; `away_since` and two tests in `sync/checkpoint.rs` | Each block has a stamp, and the follower draws the challenge that the block made after its start meets. Durations and assertions are the same | A follower needs that to answer |
+| The storm | The block that is added for a follower in doubt is stamped. Every follower now needs it, unless it has answered | The same |
+| `blocks_from_a_nodes_future_do_not_make_it_ready` | Its last block is a replay, over five slots after the last challenge that was met. Its assertions are the same | A node that has just met a challenge is current, whatever its clock shows |
+| The model `Upstreams` | It has no clock, and `NeverFromThePast` excuses nothing. Each of its three rules has a check that must fail | Stricter |
+| The lab's own reading of a body | It passes over a whole stamp at the start | The format has one. Anywhere else, or cut short, it is still a violation |
+| `ready_with_a_slow_clock.py` | The follower must be ready before it loses its upstream | Stricter. One with such a clock was never ready, so the script showed nothing |
+| `xtask operate` | Its made-up releases go from wire version 3 to 4 | The wire has version 3 |

@@ -11,6 +11,7 @@ with Network(validators=1, genesis=["--slot-ms", 1_000]).start() as net:
     follower = net.follower("follower", net.validators[0].url)
     follower.start(LD_PRELOAD=net.library("../clock.c"), CLOCK_OFFSET_FILE=str(offset))
     until(lambda: follower.height() > 5, what="the follower")
+    until(lambda: follower.call("/ready")[0] == 200, what="the follower to be ready")
     net.validators[0].kill()
     time.sleep(20)
     ready, status = follower.call("/ready")[0], net.attempt("status", "--node", follower.url)

@@ -1,60 +1,58 @@
 ------------------------------ MODULE Upstreams ------------------------------
 (* The same for a follower, which no quorum answers. This is its rule, as   *)
-(* in crates/replica/src/sync/upstreams.rs.                                 *)
+(* in crates/replica/src/challenges/mod.rs. It reads no clock.              *)
 (*                                                                          *)
 (* An upstream is well, or cut off at an old block, or lies by showing any  *)
-(* final block that it likes. Each may be silent for any time, and all may  *)
-(* lie. The follower's clock may be ahead or behind. Time is counted in     *)
-(* rounds, and the clock of one that has just started shows `since`.        *)
+(* final block that it likes, and naming any block as the end of a trail.   *)
+(* Each may be silent for any time, and all may lie. Any leader may leave   *)
+(* the challenge out. Hashes are ideal: a trail leads from a challenge only *)
+(* to the stamp of a block that it went into.                               *)
 EXTENDS Rules
 
 CONSTANTS Before,  \* The last round that was final when the follower started.
           Rounds
 
-VARIABLES kinds, final, since,
-          first,    \* The round in each upstream's first answer.
-          latest,   \* The highest in any later one.
+VARIABLES kinds, final,
+          isPassed,  \* The challenge has reached a leader.
+          stamped,   \* The rounds whose blocks it went into.
+          answers,   \* The round that each upstream's trail is said to lead to.
           reported
 
 Upstreams == 1 .. N
 
 Init ==
-    /\ kinds \in [Upstreams -> {"well", "cut off", "lies"}] /\ since \in 0 .. Rounds
-    /\ final = Before /\ first = [u \in Upstreams |-> None] /\ latest = 0 /\ reported = 0
+    /\ kinds \in [Upstreams -> {"well", "cut off", "lies"}]
+    /\ stamped \in {old \in SUBSET (1 .. Before) : Rule("a challenge cannot be foreseen", old = {})}
+    /\ final = Before /\ isPassed = FALSE /\ answers = [u \in Upstreams |-> None] /\ reported = 0
 
 Shows(u) == CASE kinds[u] = "well" -> {final} [] kinds[u] = "cut off" -> {1} [] OTHER -> 0 .. final
 
-Heard == {u \in Upstreams : first[u] # None}
+Names(u) == CASE kinds[u] = "well" -> stamped [] kinds[u] = "cut off" -> {} [] OTHER -> 1 .. Rounds
 
-Answer(u, round) ==
-    IF first[u] = None THEN first' = [first EXCEPT ![u] = round] /\ UNCHANGED latest
-    ELSE latest' = Max(latest, round) /\ UNCHANGED first
+Finalize ==
+    /\ final < Rounds /\ final' = final + 1
+    /\ stamped' = stamped \/ (isPassed /\ stamped' = stamped \cup {final + 1})
+    /\ UNCHANGED <<isPassed, answers, reported>>
 
-Next ==
-    /\ UNCHANGED <<kinds, since>>
-    /\ \/ final' = Min(final + 1, Rounds) /\ UNCHANGED <<first, latest, reported>>
-       \/ \E u \in Upstreams : \E round \in Shows(u) :
-              \/ Answer(u, round) /\ UNCHANGED <<final, reported>>
-              \/ reported' = Max(reported, round) /\ UNCHANGED <<final, first, latest>>
+Serve(u) ==
+    /\ UNCHANGED <<final, stamped>>
+    /\ \/ kinds[u] # "cut off" /\ isPassed' = TRUE /\ UNCHANGED <<answers, reported>>
+       \/ \E round \in Names(u) : answers' = [answers EXCEPT ![u] = round] /\ UNCHANGED <<isPassed, reported>>
+       \/ \E round \in Shows(u) : reported' = Max(reported, round) /\ UNCHANGED <<isPassed, answers>>
 
-Clock == since + final - Before
+Next == UNCHANGED kinds /\ (Finalize \/ \E u \in Upstreams : Serve(u))
 
-(* The code also goes on doubting a clock that has passed an early block.   *)
+Heard == {u \in Upstreams : answers[u] # None}
+
 IsCurrent ==
-    /\ Heard # {}
-    /\ \A u \in Heard : first[u] <= reported
-    /\ Rule("an upstream is seen to move on", \A u \in Heard : first[u] < Min(latest, reported))
-    /\ Rule("a new block is final", reported > since)
-    /\ Rule("no block is from the future", reported <= Clock)
+    \E u \in Heard :
+        /\ Rule("the trail leads to the stamp", answers[u] \in stamped)
+        /\ Rule("the stamped block is reported", answers[u] <= reported)
 
-(* It takes both a slow clock and an upstream that shows old blocks anew.   *)
-NeverFromThePast == IsCurrent /\ reported < Before => since < Before /\ \E u \in Upstreams : kinds[u] = "lies"
+NeverFromThePast == IsCurrent => reported >= Before
 
-(* Even then they must be in step with that clock.                          *)
-OnlyInStep == IsCurrent /\ reported < Before => reported \in since + 1 .. Clock
-
-(* Must fail: that case remains, as B19.                                    *)
-NeverWhateverTheClock == IsCurrent => reported >= Before
+(* Whatever the others say, one that is well is enough.                     *)
+OneIsEnough == \A u \in Heard : kinds[u] = "well" /\ reported = final => IsCurrent
 
 (* Must fail: a dead upstream does not keep it from answering.              *)
 NeverWithoutAll == IsCurrent => Heard = Upstreams

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use serde_json::json;
+use tessel_client::{CURRENT_WITHIN_SLOTS, READY_WITHIN_SLOTS, Release, Validators};
 use tessel_client::{Endpoint, NodeStatus, OwnVotes, Phase, Presence, Problem};
-use tessel_client::{READY_WITHIN_SLOTS, Release, Validators};
 use tessel_protocol::{Chain, ValidatorId};
 
 use crate::printout::Printout;
@@ -147,6 +147,9 @@ fn why_not_finalizing(status: &NodeStatus) -> (u8, String) {
     match status.since_final_ms {
         Some(ms) if status.has_waited_too_long() => {
             (4, format!("STALLED: nothing has been final for {} slots", ms / status.slot_ms.max(1)))
+        }
+        Some(_) if !status.was_current_within(CURRENT_WITHIN_SLOTS) => {
+            (3, "NOT READY: its blocks may be old ones, since none has met its recent challenges".into())
         }
         _ if ahead > READY_WITHIN_SLOTS => {
             (3, format!("NOT READY: its clock is at least {ahead} slots behind, so set it"))

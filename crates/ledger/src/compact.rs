@@ -14,13 +14,18 @@
 //!
 //! The chain's id and the nonce are left out. They are put back before the signature is checked,
 //! so a transfer with any other nonce than its sender's next fails that check.
+//!
+//! Before the first transfer there may be a **stamp**: the bytes `80 00`, which spell no number, and any hash that the
+//! leader likes. It moves no money. It shows that the block was made after all that went into that hash.
 
-use tessel_protocol::{Account, AccountNumber, Address, ChainId, Slot, Transfer, WalletSignature};
+use tessel_protocol::{Account, AccountNumber, Address, ChainId, Hash, Slot, Transfer, WalletSignature};
 
 use crate::InvalidBlock;
 
 /// The shortest that a transfer can be.
 pub(crate) const MIN_BYTES: usize = 5 + 64;
+const STAMP_MARK: [u8; 2] = [0x80, 0];
+pub const STAMP_BYTES: usize = STAMP_MARK.len() + size_of::<Hash>();
 
 #[derive(Clone, Copy)]
 pub(crate) enum Recipient {
@@ -63,6 +68,16 @@ fn read_bytes<const N: usize>(input: &mut &[u8]) -> Option<[u8; N]> {
     input.split_off(..N)?.try_into().ok()
 }
 
+pub(crate) fn write_stamp(stamp: Hash) -> Vec<u8> {
+    [&STAMP_MARK[..], &stamp.0].concat()
+}
+
+/// A body's stamp, if it has one, and its transfers.
+pub(crate) fn split_stamp(body: &[u8]) -> (Option<Hash>, &[u8]) {
+    let stamped = body.strip_prefix(&STAMP_MARK).and_then(<[u8]>::split_first_chunk);
+    stamped.map_or((None, body), |(stamp, transfers)| (Some(Hash(*stamp)), transfers))
+}
+
 impl Compact {
     pub fn write(&self, slot: Slot, out: &mut Vec<u8>) {
         write_number(2 * u64::from(self.from) + u64::from(self.tag.is_some()), out);
@@ -97,7 +112,8 @@ impl Compact {
     }
 
     /// Every transfer in the body of a block of `slot`. Stop at the first error.
-    pub fn read_all(slot: Slot, mut body: &[u8]) -> impl Iterator<Item = Result<Self, InvalidBlock>> {
+    pub fn read_all(slot: Slot, body: &[u8]) -> impl Iterator<Item = Result<Self, InvalidBlock>> {
+        let (_, mut body) = split_stamp(body);
         let next =
             move || (!body.is_empty()).then(|| Self::read(slot, &mut body).ok_or(InvalidBlock::Malformed));
         std::iter::from_fn(next)

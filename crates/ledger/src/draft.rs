@@ -2,10 +2,10 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use tessel_protocol::{Account, AccountNumber, Address, Chain, ChainId, Fees, Header, MAX_BODY_BYTES};
+use tessel_protocol::{Account, AccountNumber, Address, Chain, ChainId, Fees, Hash, Header, MAX_BODY_BYTES};
 use tessel_protocol::{SignedTransfer, Slot, Transfer, TransferId, WalletSignature};
 
-use crate::compact::{Compact, Recipient};
+use crate::compact::{Compact, Recipient, STAMP_BYTES, split_stamp, write_stamp};
 use crate::{InvalidBlock, State, Transfers};
 
 /// Signatures checked in one go. Larger batches gain little, and the arithmetic needs kilobytes for each.
@@ -30,6 +30,7 @@ pub struct Draft {
     list: Vec<Transfer>,
     ids: Vec<TransferId>,
     senders: Vec<AccountNumber>,
+    stamp: Option<Hash>,
     bytes: usize,
 }
 
@@ -61,6 +62,7 @@ impl Draft {
             list: Vec::new(),
             ids: Vec::new(),
             senders: Vec::new(),
+            stamp: None,
             bytes: 0,
         }
     }
@@ -73,6 +75,12 @@ impl Draft {
     /// Executes a body that this node checked before it stored it. Never use it on what a peer sent.
     pub fn replay(self, body: &[u8]) -> Result<Executed, InvalidBlock> {
         self.run(body, |_| true)
+    }
+
+    /// Stamps a block that holds nothing yet, and returns the bytes that its body must begin with.
+    pub fn stamp(&mut self, stamp: Hash) -> Vec<u8> {
+        (self.stamp, self.bytes) = (Some(stamp), STAMP_BYTES);
+        write_stamp(stamp)
     }
 
     pub fn slot(&self) -> Slot {
@@ -94,7 +102,8 @@ impl Draft {
         let mut changes: Vec<_> = self.changes.accounts.into_iter().collect();
         changes.sort_unstable_by_key(|&(number, _)| number);
         let state = self.state.with(&changes, self.state.summary().burned + self.changes.burned);
-        Executed { state, transfers: Arc::new(Transfers::new(self.slot, self.list, self.ids, self.senders)) }
+        let transfers = Transfers::new(self.slot, self.stamp, self.list, self.ids, self.senders);
+        Executed { state, transfers: Arc::new(transfers) }
     }
 
     fn run(
@@ -105,6 +114,7 @@ impl Draft {
         if body.len() > MAX_BODY_BYTES {
             return Err(InvalidBlock::TooLong);
         }
+        self.stamp = split_stamp(body).0;
         let mut claims = Vec::new();
         for compact in Compact::read_all(self.slot, body) {
             let compact = compact?;

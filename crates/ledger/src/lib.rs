@@ -20,6 +20,7 @@ mod transfers;
 mod tree;
 
 pub use chunk::{Chunk, Page, Subtree};
+pub use compact::STAMP_BYTES;
 pub use draft::{Draft, Executed};
 pub use pool::{Forward, Origin, Pool, PoolLimits};
 pub use refusal::{InvalidBlock, Refusal};

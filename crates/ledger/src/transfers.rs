@@ -6,11 +6,12 @@ use std::sync::{Arc, OnceLock};
 
 use tessel_protocol::{Account, AccountNumber, ChainId, Hash, Slot, Transfer, TransferId, merkle};
 
-use crate::compact::{Compact, Recipient, read_number, write_number};
+use crate::compact::{Compact, Recipient, read_number, split_stamp, write_number};
 use crate::{InvalidBlock, State};
 
 pub struct Transfers {
     slot: Slot,
+    stamp: Option<Hash>,
     list: Vec<Transfer>,
     ids: Vec<TransferId>,
     /// Each transfer's, sorted.
@@ -23,6 +24,7 @@ pub struct Transfers {
 impl Transfers {
     pub(crate) fn new(
         slot: Slot,
+        stamp: Option<Hash>,
         mut list: Vec<Transfer>,
         ids: Vec<TransferId>,
         mut senders: Vec<AccountNumber>,
@@ -30,12 +32,17 @@ impl Transfers {
         senders.sort_unstable();
         list.shrink_to_fit();
         let tree = merkle::Tree::new(ids.iter().map(|id| merkle::leaf(&[&id.0])).collect());
-        Self { slot, list, ids, senders: senders.into(), tree, by_id: OnceLock::new() }
+        Self { slot, stamp, list, ids, senders: senders.into(), tree, by_id: OnceLock::new() }
     }
 
     /// The slot of the block, without which its body cannot be read.
     pub fn slot(&self) -> Slot {
         self.slot
+    }
+
+    /// What the leader put before the transfers, if anything.
+    pub fn stamp(&self) -> Option<Hash> {
+        self.stamp
     }
 
     pub fn len(&self) -> usize {
@@ -112,7 +119,10 @@ impl Transfers {
             sender.nonce = sender.nonce.checked_add(1).ok_or(InvalidBlock::Exhausted)?;
         }
         let ids = list.iter().map(Transfer::id).collect();
-        nonces.is_empty().then(|| Self::new(slot, list, ids, numbers)).ok_or(InvalidBlock::Malformed)
+        nonces
+            .is_empty()
+            .then(|| Self::new(slot, split_stamp(body).0, list, ids, numbers))
+            .ok_or(InvalidBlock::Malformed)
     }
 }
 

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use tessel_client::{Client, Outcome, Verifier};
+use tessel_client::{Client, Endpoint, Outcome, Verifier};
 use tessel_ledger::State;
 use tessel_node::devnet::{self, Devnet, Plan};
 use tessel_node::{Config, Hooks, Node};
-use tessel_protocol::{Header, Height, Receipt, Slot, Transfer, Wallet, fixture};
+use tessel_protocol::{Header, Height, Receipt, Slot, Time, Transfer, Wallet, fixture};
 use tessel_replica::{Doubt, Phase};
 use tessel_store::{Batch, Store};
 
@@ -157,6 +157,29 @@ fn a_follower_goes_on_when_its_clock_is_set_back() {
         let (goal, began) = (upstream.handle().status().height + 3, Instant::now());
         while follower.handle().status().height < goal {
             assert!(began.elapsed() < PATIENCE, "stuck at {:?}", follower.handle().status());
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    }
+}
+
+/// B19 and B28. Each follows the one before it, and a dead node.
+#[test]
+fn followers_in_a_row_answer_and_are_ready_whatever_their_clocks_show() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut nodes: Vec<_> = found(folder.path(), 2).iter().map(start).collect();
+    for error_ms in [-3_600_000, 3_600_000] {
+        let upstreams = vec!["http://127.0.0.1:1".into(), nodes[nodes.len() - 1].url()];
+        let config = Config::follower(folder.path(), upstreams, "127.0.0.1:0".parse().unwrap());
+        let config = config.write(&folder.path().join(format!("follower{error_ms}"))).unwrap();
+        let clock = Arc::new(move || Time(tessel_node::now().0.saturating_add_signed(error_ms)));
+        nodes.push(Node::start(config, Hooks { clock, ..Hooks::default() }).unwrap());
+    }
+    let (runtime, began) = (tokio::runtime::Runtime::new().unwrap(), Instant::now());
+    for node in &nodes {
+        let endpoint = Endpoint::new(&node.url()).unwrap();
+        let is_ready = || runtime.block_on(endpoint.status()).is_ok_and(|status| status.is_finalizing());
+        while node.handle().status().met.is_none() || !is_ready() {
+            assert!(began.elapsed() < PATIENCE, "stuck at {:?}", node.handle().status());
             std::thread::sleep(Duration::from_millis(50));
         }
     }

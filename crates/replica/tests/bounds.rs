@@ -6,7 +6,7 @@ use tessel_protocol::fixture::{self, finalize};
 use tessel_protocol::{Account, Height, MAX_BODY_BYTES};
 use tessel_protocol::{Address, BodyRef, Certificate, Hash, Header, Round, Signature};
 use tessel_protocol::{SignedTransfer, Signers, Slot, Transfer, WalletSignature, encode};
-use tessel_replica::{JustifiedBlock, MAX_PIECES, Message, Piece, Request, Source};
+use tessel_replica::{JustifiedBlock, Leg, MAX_PIECES, Message, Piece, Request, Source, Trail};
 
 const BODY: BodyRef = BodyRef { root: Hash::ZERO, bytes: 1 };
 const ROUND: Round = Round(1);
@@ -54,6 +54,17 @@ fn a_request_is_bounded() {
     holds_at_most(512, |count| {
         Message::Ask(Request::Shards { round: ROUND, body: BODY, indices: vec![0; count] })
     });
+    holds_at_most(32, |count| Message::Ask(Request::Challenges(vec![Hash::ZERO; count])));
+}
+
+#[test]
+fn a_trail_is_bounded() {
+    let trail = |legs, siblings| {
+        let leg = Leg { index: 0, count: 1, siblings: vec![Hash::ZERO; siblings] };
+        Message::Trail(Trail { challenge: Hash::ZERO, legs: vec![leg; legs] })
+    };
+    holds_at_most(16, |count| trail(count, 0));
+    holds_at_most(12, |count| trail(1, count));
 }
 
 #[test]

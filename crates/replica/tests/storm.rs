@@ -13,14 +13,18 @@ use tessel_consensus::{Signal, Standing};
 use tessel_ledger::{Draft, Executed, Origin, Pool, PoolLimits, State};
 use tessel_network::shards;
 use tessel_protocol::fixture::{self, Credulous};
-use tessel_protocol::{Account, Address, Chain, Genesis, Header, Height, Marks, Round, SignedTransfer, Slot};
+use tessel_protocol::{Account, Address, Chain, Genesis, Hash, Header, Height, Marks, SignedTransfer, Slot};
 use tessel_protocol::{Certificate, Signature, Signers, Time, Transfer, ValidatorId, Vote, WalletSignature};
-use tessel_replica::{Best, Input, Job, Limits, Machine, Message, Output, PeerStatus, Phase, Recipients};
+use tessel_replica::{
+    Best, Input, Job, Limits, Machine, Message, Output, PeerStatus, Phase, Recipients, Trail,
+};
 use tessel_replica::{Doubt, Replica, Request, Role, Settings, Setup, Status, serve};
 use tessel_signer::{MemoryMedium, Signer};
 use tessel_store::{Batch, Change, Engine, Key, MemoryEngine, Order, Store, StoreError};
 
 const ME: ValidatorId = ValidatorId(3);
+/// A follower's. Only a block that is added after the storm meets it.
+const CHALLENGE: Hash = Hash([7; 32]);
 
 struct Disk(MemoryEngine, AtomicU32);
 
@@ -95,17 +99,20 @@ fn draw_blocks(chain: &Chain, genesis: &State, length: u32, rng: &mut SmallRng) 
     blocks
 }
 
-/// An empty block, which is made at `now` and is final at once.
-fn block_after(chain: &Chain, parent: &Block, now: Time) -> Block {
+/// A block with no transfers, which is made at `now` and is final at once.
+fn block_after(chain: &Chain, parent: &Block, now: Time, stamp: Option<Hash>) -> Block {
     let round = chain.slot_at(now) + 1;
-    let executed = Draft::new(&parent.executed.state, chain, round).finish();
+    let mut draft = Draft::new(&parent.executed.state, chain, round);
+    let body = Bytes::from(stamp.map(|stamp| draft.stamp(stamp)).unwrap_or_default());
+    let executed = draft.finish();
     let header = Header {
+        body: shards::commit(&body),
         transfers_root: executed.transfers.root(),
         state: executed.state.summary(),
         parent_certificate: Some(quorum(chain, parent.header.link())),
         ..fixture::header(chain, Some(&parent.header), round.0)
     };
-    Block { header: header.into(), body: Bytes::new(), executed, finalized: true }
+    Block { header: header.into(), body, executed, finalized: true }
 }
 
 fn publish(store: &Store, chain: &Chain, limits: Limits, blocks: &[Block], keep: Option<u32>) {
@@ -139,22 +146,15 @@ enum Due {
 /// What a node has been told since its last start.
 #[derive(Default)]
 struct Heard {
-    started: Time,
-    /// Each peer's first status.
-    first: BTreeMap<usize, Best>,
     has_answered: bool,
 }
 
 impl Heard {
     /// Whether a node that is level has good reason to doubt it.
-    fn bears_out(&self, chain: &Chain, status: &Status) -> bool {
-        let round = |it: &Option<Certificate>| it.as_ref().map_or(Round(0), |it| it.vote.target().round);
+    fn bears_out(&self, status: &Status) -> bool {
         let is_true = match status.doubt {
             Some(Doubt::Undecided) => status.justified.round > status.finalized.round,
-            Some(Doubt::Standstill) => {
-                self.first.values().any(|it| round(&it.finalized) == status.finalized.round)
-            }
-            Some(Doubt::OldBlocks) => chain.time_of(status.final_beat) <= self.started + 500,
+            Some(Doubt::Unmet) => status.validator.is_none(),
             _ => false,
         };
         is_true && !self.has_answered
@@ -251,7 +251,11 @@ fn run(seed: u64, is_long: bool, [is_late, has_gaps]: [bool; 2], seen: &mut BTre
         let (replica, store) = life.get_or_insert_with(|| {
             disk.1.store(u32::MAX, Relaxed);
             (agenda, saving) = Default::default();
-            heard = Heard { started: now, ..Heard::default() };
+            heard = Heard::default();
+            if !is_validator {
+                let draw = Input::Challenges { own: CHALLENGE, others: Vec::new() };
+                agenda.entry(now).or_default().push(Due::Input(draw));
+            }
             if trusts && (settings.checkpoint.is_none() || rng.random()) {
                 settings.checkpoint = peers[0].checkpoint().unwrap().map(|it| it.verify(&chain).unwrap());
             }
@@ -329,8 +333,8 @@ fn run(seed: u64, is_long: bool, [is_late, has_gaps]: [bool; 2], seen: &mut BTre
                                 let standing = if published == blocks.len() { Standing::Stalled(head.round) } else { Standing::Moving };
                                 answer = Some(Message::Status(PeerStatus { best: best.into(), standing, ..status.clone() }));
                             }
-                            if let Some(Message::Status(status)) = &answer {
-                                heard.first.entry(peer).or_insert_with(|| Best::clone(&status.best));
+                            if let Request::Challenges(asked) = request {
+                                answer = Some(Message::Trail(Trail { challenge: asked[0], legs: Vec::new() }));
                             }
                             let is_for_body = matches!(request, Request::Pieces { source, .. }
                                 if matches!(source, tessel_replica::Source::Shards { .. } | tessel_replica::Source::Bodies));
@@ -366,11 +370,12 @@ fn run(seed: u64, is_long: bool, [is_late, has_gaps]: [bool; 2], seen: &mut BTre
         };
         if !stormy && status.height.0 == last_final && (!is_late || has_all_on_offer()) {
             let cannot_know =
-                blocks.len() == length as usize && status.wait.is_none() && heard.bears_out(&chain, &status);
+                blocks.len() == length as usize && status.wait.is_none() && heard.bears_out(&status);
             if status.phase == Phase::Running {
                 finished.get_or_insert(now + 100);
             } else if cannot_know && now >= *in_doubt_since.get_or_insert(now) + 12_000 {
-                blocks.push(block_after(&chain, &blocks[length as usize - 1], now));
+                let stamp = (!is_validator).then_some(CHALLENGE);
+                blocks.push(block_after(&chain, &blocks[length as usize - 1], now, stamp));
                 last_final = length + 1;
             }
         }

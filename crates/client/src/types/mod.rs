@@ -8,7 +8,9 @@ mod validators;
 
 pub use feed::{FeedUpdate, HeaderPage, PREFER_BRIEF};
 pub use problem::Problem;
-pub use status::{AccountStatus, EvidenceStatus, NodeStatus, Phase, READY_WITHIN_SLOTS, RoundSummary};
+pub use status::{
+    AccountStatus, CURRENT_WITHIN_SLOTS, EvidenceStatus, NodeStatus, Phase, READY_WITHIN_SLOTS, RoundSummary,
+};
 pub use tessel_protocol::BlockPage;
 pub use transfer::{
     Batch, BatchStatus, FailureRequest, Inclusion, MAX_BATCH_TRANSFERS, Outcome, TransferStatus, Update,

@@ -8,6 +8,8 @@ use utoipa::ToSchema;
 
 /// A node whose last final block is older than this is cut off, or the chain has stalled.
 pub const READY_WITHIN_SLOTS: u32 = 5;
+/// Whatever its clock says, a node is not ready unless it has every block that was final this long ago.
+pub const CURRENT_WITHIN_SLOTS: u32 = 2 * READY_WITHIN_SLOTS;
 
 /// What a node is doing.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -82,6 +84,9 @@ pub struct NodeStatus {
     /// How long ago it last saw a block become final while it was caught up, by a timer that setting the clock
     /// does not move. Null if it has seen none since it started.
     pub since_final_ms: Option<u64>,
+    /// It has every block that was final this long ago. It knows that from a random challenge which it drew then, and
+    /// has since found in a final block, or else from its start. Null if it does not know.
+    pub since_current_ms: Option<u64>,
     /// The height of the latest final block that this node has applied.
     pub height: Height,
     /// The height up to which it holds final headers. While it catches up, their blocks lag behind.
@@ -99,13 +104,17 @@ pub struct NodeStatus {
 }
 
 impl NodeStatus {
-    /// Its last final block must be recent in both ways. The clock may be wrong, and a block that has just come
-    /// may be an old one.
+    /// A block that has just come may be an old one, so the node must also be known to be current. On a slow chain a challenge
+    /// takes longer than a block. So it may be twice as old, if the clock too says that the last block is recent.
     pub fn is_finalizing(&self) -> bool {
+        let clock_agrees = self.slots_behind_clock().max(self.slots_ahead_of_clock()) <= READY_WITHIN_SLOTS;
         self.since_final_ms.is_some()
             && !self.has_waited_too_long()
-            && self.slots_behind_clock() <= READY_WITHIN_SLOTS
-            && self.slots_ahead_of_clock() <= READY_WITHIN_SLOTS
+            && self.was_current_within(if clock_agrees { CURRENT_WITHIN_SLOTS } else { READY_WITHIN_SLOTS })
+    }
+
+    pub fn was_current_within(&self, slots: u32) -> bool {
+        self.since_current_ms.is_some_and(|ms| ms <= self.slot_ms.saturating_mul(slots.into()))
     }
 
     /// Whether it has seen a block become final, and then none for too long.

@@ -7,8 +7,8 @@ use tessel_ledger::{Draft, Page, State, Transfers};
 use tessel_network::shards::{Assembler, Gathered};
 use tessel_network::transport::{Intake, Seals, cut};
 use tessel_network::{MAX_MESSAGE_BYTES, Priority};
-use tessel_protocol::{Height, Round, SignedTransfer, Time, ValidatorId, encode};
-use tessel_replica::{Input, Message, Piece, Request, Source, serve};
+use tessel_protocol::{Hash, Height, Round, SignedTransfer, Time, ValidatorId, encode};
+use tessel_replica::{Input, Leg, Message, Piece, Request, Source, Trail, serve};
 
 use super::{binary, sequence};
 use crate::host::Host;
@@ -57,6 +57,7 @@ pub fn message(input: &[u8]) -> bool {
         }
         Message::Pieces(pieces) => pieces.into_iter().for_each(piece),
         Message::Signal { best: Some(best), .. } => drop(best.skipped.clone().map(|it| it.verify(chain))),
+        Message::Trail(trail) => _ = trail.stamp(),
         Message::Offence(offence) => drop(offence.verify(chain)),
         _ => {}
     }
@@ -101,7 +102,12 @@ fn catching_up() -> impl Iterator<Item = Message> {
     let answer = |request| {
         serve(&SAMPLE.store, &SAMPLE.chain, &request).ok().flatten().expect("the sample has an answer")
     };
-    requests().map(answer).into_iter().chain(requests().map(Message::Ask))
+    let legs = vec![Leg { index: 1, count: 2, siblings: vec![Hash::ZERO] }];
+    let challenges = [
+        Message::Ask(Request::Challenges(vec![Hash::ZERO])),
+        Message::Trail(Trail { challenge: Hash::ZERO, legs }),
+    ];
+    requests().map(answer).into_iter().chain(requests().map(Message::Ask)).chain(challenges)
 }
 
 pub fn message_seeds() -> Vec<Vec<u8>> {

@@ -1,6 +1,6 @@
 use proptest::prelude::*;
 use tessel_ledger::{Draft, InvalidBlock, Origin, State, Transfers};
-use tessel_protocol::{Account, MAX_BODY_BYTES, Slot, Transfer, merkle};
+use tessel_protocol::{Account, Hash, MAX_BODY_BYTES, Slot, Transfer, merkle};
 
 use crate::fixture::{Node, RICH_BALANCE, accounts, address, spell};
 
@@ -129,4 +129,24 @@ fn a_full_block_holds_over_twice_the_peak() {
     }
     let count = node.build(usize::MAX).transfers.len();
     assert!((MAX_BODY_BYTES / 76..30_000).contains(&count), "{count} transfers");
+}
+
+#[test]
+fn a_body_may_begin_with_one_whole_stamp_which_moves_no_money() {
+    let (mut node, stamp) = (Node::new(4, RICH_BALANCE), Hash([9; 32]));
+    node.submit(1, 0).unwrap();
+    let (mark, transfers) = (node.draft().stamp(stamp), node.pool.fill(&mut node.draft(), MAX_BODY_BYTES));
+    assert_eq!(mark, [&[0x80, 0][..], &[9; 32]].concat());
+    for rest in [&transfers[..], &[]] {
+        let body = [&mark, rest].concat();
+        let [plain, stamped] = [rest, &body].map(|body| node.draft().apply(body, &node.chain).unwrap());
+        assert_eq!([plain.transfers.stamp(), stamped.transfers.stamp()], [None, Some(stamp)]);
+        assert_eq!(stamped.state.summary(), plain.state.summary());
+        let nonces = stamped.transfers.nonces();
+        let again = Transfers::expand(&body, &nonces, node.slot + 1, node.chain.id(), &node.state).unwrap();
+        assert_eq!((again.stamp(), again.root()), (Some(stamp), plain.transfers.root()));
+    }
+    for parts in [[&mark[..33], &[]], [&mark, &mark], [&transfers, &mark]] {
+        assert_eq!(node.fault(&parts.concat()), Some(InvalidBlock::Malformed));
+    }
 }

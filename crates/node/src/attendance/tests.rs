@@ -42,6 +42,8 @@ impl Watcher {
             pool: 0,
             pending: 0,
             fee_now: 0,
+            met: None,
+            trails: Arc::default(),
         };
         Self { attendance: Attendance::new(chain, now), status, now, pings: 0 }
     }

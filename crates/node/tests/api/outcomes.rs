@@ -232,22 +232,35 @@ fn a_node_that_stops_finalizing_is_not_ready_however_slow_its_clock() {
 #[test]
 fn blocks_from_a_nodes_future_do_not_make_it_ready() {
     let stage = stage();
-    (0..20).for_each(|_| _ = stage.core().finalize());
+    (0..19).for_each(|_| _ = stage.core().finalize());
+    replay_after(&stage, 5 * stage.chain.slot_ms() + 1);
     stage.core().set_clock(stage.chain.start_of(Slot(15)));
     assert_eq!(stage.run(raw(&stage, "/ready", None)).0, 200);
     stage.core().set_clock(stage.chain.start_of(Slot(14)));
     assert_eq!(json(&stage.run(raw(&stage, "/ready", None)).1)["code"], "not_finalizing");
 }
 
-/// The timer says that an hour has passed between two blocks, but so it would if the chain's clocks had been set back.
+/// After so long by the timer, a block comes that meets no challenge.
+fn replay_after(stage: &Stage, ms: u64) {
+    let mut core = stage.core();
+    *core.timer.lock().unwrap() += Duration::from_millis(ms);
+    core.is_replaying = true;
+    core.finalize();
+    core.is_replaying = false;
+}
+
+/// B28. The clock says that each block is new.
 #[test]
-fn known_b28_old_blocks_in_step_with_a_slow_clock_make_a_node_ready() {
+fn old_blocks_in_step_with_a_slow_clock_do_not_make_a_node_ready() {
     let stage = stage();
+    let ready = || stage.run(raw(&stage, "/ready", None)).0;
     stage.core().finalize();
-    *stage.core().timer.lock().unwrap() += Duration::from_secs(3_600);
+    for (ms, status) in [(10 * stage.chain.slot_ms(), 200), (1, 503), (3_600_000, 503)] {
+        replay_after(&stage, ms);
+        assert_eq!(ready(), status);
+    }
     stage.core().finalize();
-    let mended = "B28 is mended: make this an ordinary test, and take it out of the README's known issues";
-    assert_eq!(stage.run(raw(&stage, "/ready", None)).0, 200, "{mended}");
+    assert_eq!(ready(), 200);
 }
 
 #[test]

@@ -42,6 +42,8 @@ pub struct Core {
     tip: Option<(Header, Certificate)>,
     status: Status,
     halting: bool,
+    /// While this is set, its blocks are old ones, and so meet no challenge.
+    pub is_replaying: bool,
     clock: Arc<AtomicU64>,
     /// The API's monotonic clock, which moves only when a test moves it.
     pub timer: Arc<Mutex<Instant>>,
@@ -143,6 +145,8 @@ impl Core {
             pool: 0,
             pending: 0,
             fee_now: chain.fees().least,
+            met: None,
+            trails: Arc::default(),
         };
         let engine = Arc::new(MemoryEngine::default());
         Self {
@@ -158,6 +162,7 @@ impl Core {
             publisher: OnceLock::new(),
             queue: None,
             halting: false,
+            is_replaying: false,
             status,
             state,
             chain,
@@ -284,6 +289,11 @@ impl Core {
         (self.status.justified, self.status.finalized) = (checkpoint, checkpoint);
         (self.status.height, self.status.anchored) = (height, height);
         (self.status.round, self.status.final_beat) = (round + 1, beat);
+        if let Input::Challenges { own, .. } = self.publisher.get().unwrap().draw_challenges()
+            && !self.is_replaying
+        {
+            self.status.met = Some(own);
+        }
         if self.halting {
             self.status.phase = Phase::Halted;
         }

@@ -44,6 +44,7 @@ fn it_serves_with_none_of_the_old_headers_and_then_fills_them_all_in_at_a_window
     let mut node = Follower::starting_at(history.chain.start_of(Slot(1_004)), &history, 1, Some(2));
     trust(&mut node, &history, 1_002);
     // A follower answers only once it has seen the chain move.
+    node.draw_for(1_004);
     for (slot, ms) in [(1_002, 1_000), (1_004, 4_000)] {
         history.publish(&upstream, Slot(slot));
         node.run(ms, |_, request| history.answer(&upstream, request).filter(|_| !asks_before(request, 980)));
@@ -140,6 +141,7 @@ fn a_fork_inside_the_hole_is_proved_once_the_hole_is_filled_that_far() {
         0,
         certified(Best { finalized: Some(fixture::quorum(&ours.chain, finalize)), ..Best::default() }),
     );
+    node.draw_for(121);
     for slot in [120, 121] {
         ours.publish(&upstream, Slot(slot));
         node.run(MINUTE_MS / 2, |_, request| {

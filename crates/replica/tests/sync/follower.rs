@@ -13,7 +13,7 @@ use tessel_replica::{
 use tessel_replica::{Job, Lack, Role, Settings, Setup};
 use tessel_store::{BODIES_TABLE, Change, Engine, Key, MemoryEngine, Order, Store, StoreError};
 
-use crate::history::{Block, History};
+use crate::history::{Block, History, challenge_for};
 
 pub const ARCHIVE: Option<u32> = None;
 pub const PRUNING: Option<u32> = Some(21_600);
@@ -126,6 +126,11 @@ impl<'a> Follower<'a> {
         let inputs = std::mem::take(&mut self.agenda).into_values().flatten().collect();
         (self.now, self.worker_free) = (now, now);
         self.agenda.insert(now, inputs);
+    }
+
+    /// It draws a challenge, which only the block of this slot can meet.
+    pub fn draw_for(&mut self, slot: u32) {
+        self.schedule(self.now, Input::Challenges { own: challenge_for(slot), others: Vec::new() });
     }
 
     pub fn height(&self) -> u32 {

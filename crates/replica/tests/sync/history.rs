@@ -8,7 +8,7 @@ use tessel_network::shards;
 use tessel_protocol::fixture::{self, Credulous};
 use tessel_protocol::{Account, Address, Chain, Genesis, Header, Height, SignedTransfer, Slot, Time};
 use tessel_protocol::{Hash, Transfer, Vote, WalletSignature};
-use tessel_replica::{Limits, Message, Request, serve};
+use tessel_replica::{Limits, Message, Request, Trail, serve};
 use tessel_store::{Batch, MemoryEngine, Store};
 
 #[derive(Clone)]
@@ -72,7 +72,9 @@ impl History {
             pool.admit(signed.verify(chain).unwrap(), Origin::Client, Time(0)).unwrap();
         }
         let mut draft = Draft::new(state, chain, Slot(slot));
-        let (body, executed) = (pool.fill(&mut draft, 200_000), draft.finish());
+        let stamp = draft.stamp(challenge_for(slot));
+        let body = Bytes::from([&stamp[..], &pool.fill(&mut draft, 200_000)].concat());
+        let executed = draft.finish();
         let header = Header {
             body: shards::commit(&body),
             transfers: executed.transfers.len() as u32,
@@ -129,10 +131,20 @@ impl History {
         }
     }
 
-    /// An honest node's answer.
+    /// An honest node's answer. But it says of any challenge that it is a block's stamp, which is for the asker to check.
     pub fn answer(&self, store: &Store, request: &Request) -> Option<Message> {
-        serve(store, &self.chain, request).unwrap()
+        match request {
+            Request::Challenges(asked) => {
+                Some(Message::Trail(Trail { challenge: asked[0], legs: Vec::new() }))
+            }
+            _ => serve(store, &self.chain, request).unwrap(),
+        }
     }
+}
+
+/// The block of each slot is stamped with this, as if a follower had drawn it just before.
+pub fn challenge_for(slot: u32) -> Hash {
+    Hash::of("challenge", &slot)
 }
 
 pub fn prune(store: &Store) {

@@ -15,6 +15,7 @@ use crate::{MINUTE_MS, small, with_blocks};
 fn away_since(history: &History, upstreams: u16, height: u32) -> Follower<'_> {
     let mut archive =
         Follower::starting_at(history.chain.start_of(Slot(height - 1)), history, upstreams, ARCHIVE);
+    archive.draw_for(height);
     let store = store_up_to(history, height - 1);
     archive.run(history.chain.slot_ms(), |_, request| history.answer(&store, request));
     history.publish(&store, Slot(height));

@@ -1,4 +1,4 @@
-//! A follower that has started answers only once its upstreams have shown how far the chain was then.
+//! A follower that has started answers only once it has a block that was made since, whatever its clock shows.
 
 use tessel_protocol::{Slot, Time};
 use tessel_replica::{Doubt, Limits, Machine, Phase};
@@ -37,6 +37,7 @@ fn follow(upstreams: &[Upstream], clock_ahead_slots: i64) -> Result<Option<Doubt
     let mut follower = Follower::starting_at(Time(start), &history, upstreams.len() as u16, PRUNING);
     follower.round_trips_ms = (0..upstreams.len() as u64).map(|place| 10 + 300 * place).collect();
     for slot in PAST..=PAST + SLOTS {
+        follower.draw_for(slot + 1);
         for (upstream, store) in upstreams.iter().zip(&stores) {
             history.publish(store, Slot(upstream(slot).unwrap_or(0)));
         }
@@ -66,69 +67,62 @@ fn one_upstream_that_is_well_is_enough_whatever_a_quicker_one_says() {
 #[test]
 fn a_follower_that_cannot_know_says_why() {
     assert_eq!(doubt_with(&[DEAD, DEAD], 0), Some(Doubt::Unheard));
-    assert_eq!(doubt_with(&[CUT_OFF], 0), Some(Doubt::Standstill));
-    assert_eq!(doubt_with(&[CUT_OFF, DEAD], 0), Some(Doubt::Standstill));
-    assert_eq!(doubt_with(&[REPLAYING, DEAD], 0), Some(Doubt::OldBlocks));
+    assert_eq!(doubt_with(&[CUT_OFF], 0), Some(Doubt::Unmet));
+    assert_eq!(doubt_with(&[CUT_OFF, DEAD], 0), Some(Doubt::Unmet));
+    assert_eq!(doubt_with(&[REPLAYING, DEAD], 0), Some(Doubt::Unmet));
 }
 
 #[test]
 fn an_upstream_that_is_cut_off_does_not_vouch_by_gaining_old_blocks() {
-    assert_eq!(doubt_with(&[GAINING], 0), Some(Doubt::OldBlocks));
-    assert_eq!(doubt_with(&[GAINING, CUT_OFF], 0), Some(Doubt::OldBlocks));
+    assert_eq!(doubt_with(&[GAINING], 0), Some(Doubt::Unmet));
+    assert_eq!(doubt_with(&[GAINING, CUT_OFF], 0), Some(Doubt::Unmet));
 }
 
 /// B19.
 #[test]
 fn old_blocks_are_not_believed_however_long_they_keep_coming() {
-    assert_eq!(doubt_with(&[REPLAYING], 0), Some(Doubt::OldBlocks));
-    assert_eq!(doubt_with(&[REPLAYING, REPLAYING], 2), Some(Doubt::OldBlocks));
+    assert_eq!(doubt_with(&[REPLAYING], 0), Some(Doubt::Unmet));
+    assert_eq!(doubt_with(&[REPLAYING, REPLAYING], 2), Some(Doubt::Unmet));
 }
 
 /// B19. Each of these blocks was made after the start, by that clock.
 #[test]
-fn a_clock_that_is_seen_to_be_behind_vouches_for_nothing() {
+fn a_clock_that_is_behind_vouches_for_nothing() {
     let past = i64::from(PAST);
-    assert_eq!(doubt_with(&[GAINING], -past), Some(Doubt::ClockBehind));
-    assert_eq!(doubt_with(&[CUT_OFF, DEAD], -past), Some(Doubt::ClockBehind));
-    assert_eq!(doubt_with(&[WELL], -10), Some(Doubt::ClockBehind));
+    assert_eq!(doubt_with(&[GAINING], -past), Some(Doubt::Unmet));
+    assert_eq!(doubt_with(&[CUT_OFF, DEAD], -past), Some(Doubt::Unmet));
     // The clock has passed these by the time that the second comes.
     let gaining_late: Upstream = |slot| Some(if slot < PAST + SLOTS { 2 } else { 3 });
-    assert_eq!(doubt_with(&[gaining_late], -past), Some(Doubt::ClockBehind));
+    assert_eq!(doubt_with(&[gaining_late], -past), Some(Doubt::Unmet));
+}
+
+/// B19. But for its challenge, the follower gets just what it would have got at the time that its clock shows.
+#[test]
+fn a_replay_in_step_with_a_slow_clock_is_not_believed() {
+    assert_eq!(doubt_with(&[REPLAYING], -i64::from(PAST)), Some(Doubt::Unmet));
 }
 
 #[test]
-fn a_clock_that_is_ahead_costs_as_long_as_it_is_ahead() {
-    assert_eq!(doubt_with(&[CUT_OFF, WELL], 5), None);
-    assert_eq!(doubt_with(&[CUT_OFF, WELL], 1_000), Some(Doubt::OldBlocks));
-}
-
-#[test]
-fn a_follower_answers_once_its_clock_is_set_at_once_or_little_by_little() {
-    let history = History::new(Limits::default(), 3 * PAST, |_| true);
-    let slot_ms = history.chain.slot_ms();
-    for (starts_in, is_slewed) in [(PAST + 1_000, false), (PAST - 5, false), (PAST - 5, true)] {
-        let store = History { blocks: Vec::new(), ..history.clone() }.store();
-        let mut follower =
-            Follower::starting_at(history.chain.start_of(Slot(starts_in)), &history, 1, PRUNING);
-        for slot in PAST..2 * PAST {
-            let error_ms = history.chain.start_of(Slot(slot)).since(follower.now);
-            if slot == PAST + 3 {
-                assert_eq!(follower.replica.status().phase, Phase::CatchingUp);
-                if !is_slewed {
-                    follower.set_clock(history.chain.start_of(Slot(slot)));
-                }
-            }
-            history.publish(&store, Slot(slot));
-            let gain_ms = if is_slewed { error_ms.min(slot_ms / 4) } else { 0 };
-            follower.run(slot_ms + gain_ms, |_, request| history.answer(&store, request));
-        }
-        assert_eq!(follower.replica.status().phase, Phase::Running);
+fn a_wrong_clock_costs_no_wait() {
+    for ahead_slots in [-i64::from(PAST), -10, 5, 1_000] {
+        assert_eq!(doubt_with(&[CUT_OFF, WELL], ahead_slots), None);
+        assert_eq!(doubt_with(&[REPLAYING, WELL], ahead_slots), None);
     }
 }
 
-/// The follower gets just what it would have got at the time that its clock shows, when it would have had to answer.
 #[test]
-fn known_b19_a_replay_in_step_with_a_slow_clock_is_believed() {
-    let mended = "B19 is mended: make this an ordinary test, and take it out of the README's known issues";
-    assert!(follow(&[REPLAYING], -i64::from(PAST)).is_err(), "{mended}");
+fn a_clock_that_is_set_meanwhile_costs_no_wait() {
+    let history = History::new(Limits::default(), PAST + 1, |_| true);
+    for starts_in in [PAST + 1_000, PAST - 5] {
+        let store = History { blocks: Vec::new(), ..history.clone() }.store();
+        let mut follower =
+            Follower::starting_at(history.chain.start_of(Slot(starts_in)), &history, 1, PRUNING);
+        follower.draw_for(PAST + 1);
+        for (slot, phase) in [(PAST, Phase::CatchingUp), (PAST + 1, Phase::Running)] {
+            history.publish(&store, Slot(slot));
+            follower.run(history.chain.slot_ms(), |_, request| history.answer(&store, request));
+            assert_eq!(follower.replica.status().phase, phase);
+            follower.set_clock(history.chain.start_of(Slot(slot + 1)));
+        }
+    }
 }

@@ -9,6 +9,11 @@ use crate::check::ledger::Ledger;
 pub struct Rest<'a>(pub &'a [u8]);
 
 impl Rest<'_> {
+    /// Passes over the stamp that a body may begin with.
+    pub fn skip_stamp(&mut self) -> Result<()> {
+        if self.0.starts_with(&[0x80, 0]) { self.bytes::<34>().map(drop) } else { Ok(()) }
+    }
+
     /// The next transfer, with the addresses and the nonce that `ledger` gives it.
     pub fn transfer(&mut self, ledger: &Ledger, chain: ChainId, slot: Slot) -> Result<SignedTransfer> {
         let account = |number: u64| {

@@ -8,16 +8,16 @@ use axum::extract::State;
 use axum::http::{StatusCode, header::CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use tessel_protocol::encode;
-use tessel_replica::{Phase, Request};
+use tessel_replica::{Message, Phase, Request};
 
 use super::{Called, Shared};
 use crate::api::{Rejection, extract};
 
 const MAX_REQUEST_BYTES: usize = 8_192;
 
-/// For followers: one request for certificates, headers, a block or a piece of a snapshot.
+/// For followers: one request for certificates, headers, a block, a piece of a snapshot, or a challenge's trail.
 ///
-/// Both bodies are in the nodes' own Borsh encoding. It only reads, and a halted node answers too,
+/// Both bodies are in the nodes' own Borsh encoding. It changes no account, and a halted node answers too,
 /// so that its followers learn of the fork.
 #[utoipa::path(post, path = "/v1/sync", tag = "followers",
     request_body(content_type = "application/octet-stream"),
@@ -32,14 +32,19 @@ pub async fn sync(State(api): Shared, Extension(caller): Called, body: Body) -> 
     }
     let holder = Arc::clone(&caller);
     let answer = api.read(&caller, move |api, _| {
-        let message = tessel_replica::serve(api.node.store(), api.node.chain(), &request)?;
+        let message = match &request {
+            Request::Challenges(challenges) => {
+                api.node.challenge(holder.client(), challenges).map(Message::Trail)
+            }
+            _ => tessel_replica::serve(api.node.store(), api.node.chain(), &request)?,
+        };
         message.map(|message| holder.hold(encode(&message).into_boxed_slice().into())).transpose()
     });
     let Some(answer) = answer.await? else { return Ok(StatusCode::NO_CONTENT.into_response()) };
     Ok(([(CONTENT_TYPE, "application/octet-stream")], answer).into_response())
 }
 
-/// A follower takes a status to mean that the chain is no further, which only a current node knows.
+/// A follower says `starting` until it has a status, which tells its operator that no upstream is serving.
 pub fn withholds_answer(phase: Phase, request: &Request) -> bool {
     matches!(phase, Phase::Starting | Phase::CatchingUp) && matches!(request, Request::Status { .. })
 }

@@ -116,7 +116,9 @@ impl Starter {
         for notice in effects.notices {
             let Bench { cx, blocks, .. } = &mut self.bench;
             match notice {
-                Notice::Decided(action) => self.validator.act(cx, blocks, &self.pool, action).unwrap(),
+                Notice::Decided(action) => {
+                    self.validator.act(cx, blocks, &self.pool, || None, action).unwrap()
+                }
                 Notice::Certified(certificate) => self.validator.on_certified(cx, &certificate),
                 Notice::CertifiedSkip(certificate) => self.validator.on_skipped(cx, &certificate),
                 _ => {}

@@ -1,4 +1,5 @@
-use tessel_protocol::Hash;
+use tessel_ledger::Origin;
+use tessel_protocol::{Slot, Time, Transfer, Wallet};
 
 use super::*;
 use crate::testing::Ledger;
@@ -71,5 +72,22 @@ fn a_block_is_valid_only_when_executed_from_exactly_the_inputs_that_its_header_n
             let valid = ledger.finish(parent, beat, &payments(body)).validate(&header);
             assert_eq!(valid.is_some(), named == executed, "{named:?} named, and {executed:?} executed");
         }
+    }
+}
+
+#[test]
+fn a_stamp_counts_among_the_bytes_that_a_leader_may_cut() {
+    let (ledger, stamp) = (Ledger::new(), Some(Hash([9; 32])));
+    let mut pool = Pool::new(&ledger.chain, Default::default(), ledger.state(0).clone(), Slot(0));
+    let (chain, from) = (ledger.chain.id(), Wallet::dev(0).address());
+    let transfer =
+        Transfer { chain, from, to: from, amount: 1, fee: 1, nonce: 0, last_valid_slot: Slot(9), tag: None };
+    pool.admit(Wallet::dev(0).sign(transfer).verify(&ledger.chain).unwrap(), Origin::Client, Time(0))
+        .unwrap();
+    for (most_bytes, stamped, transfers) in [(33, None, 0), (102, stamp, 0), (103, stamp, 1)] {
+        let execution = Execution::start(&ledger.chain, None, ledger.state(0), Beat(8)).unwrap();
+        let Cut { execution, bytes } = execution.cut(&pool, stamp, most_bytes);
+        let cut = execution.draft.finish().transfers;
+        assert!(bytes.len() <= most_bytes && (cut.stamp(), cut.len()) == (stamped, transfers));
     }
 }
