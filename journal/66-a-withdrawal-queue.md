@@ -29,4 +29,4 @@ nonce, so the chain itself pays at most one. The queue then needs no failure pro
   The last failed by never finishing.
 
 **Left open.** No real power was cut: writes were made to fail, and files were cut short. The journal is never compacted. After a restore from a backup, the queue cannot see
-transfers that are still in flight, so it now [waits for them to expire](B17-paid-twice-after-a-restore.md). `tessel send` does not know of the journal, so it must not share the key. This replaces the example's half of [37](37-paying-once.md).
+transfers that are still in flight, so it now [seals each batch on the chain](B17-paid-twice-after-a-restore.md). `tessel send` does not know of the journal, so it must not share the key. This replaces the example's half of [37](37-paying-once.md).

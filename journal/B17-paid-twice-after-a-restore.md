@@ -6,6 +6,8 @@ if it was asked for after `skip`; and `cancel` was true of an order whose lost t
 
 **Cause.** The queue took its journal's silence for proof. A journal cannot tell that it is a backup.
 
+It took three designs. [The last](#seals) is the one in the code.
+
 **Fix.**
 
 - An order gets a nonce only from a process that was asked to pay it. The exchange's books, and not the journal, say what is open.
@@ -38,7 +40,7 @@ So at first, paying safely after a restore took the guide's call of `recover`.
 A restore that nobody knew of, and so without `recover`, still paid twice. The lost journal had signed order B with nonce 1. The restored one paid it with nonce 0, which let the other through.
 A slow clock or a lowered `validSlots` did the same with `recover`. So the design changed, and the figures for waits above are those of the first fix.
 
-**Fix.** [reach.ts](../sdk/src/withdrawals/reach.ts) has it. Two transfers with one nonce exclude each other, so only a lost one that is *ahead* of the wallet's nonce is a danger.
+**Fix.** Two transfers with one nonce exclude each other, so only a lost one that is *ahead* of the wallet's nonce is a danger.
 
 - A transfer that is signed ahead expires within eight slots of the block that paid the wallet's last. That is a constant, and the block is proved, so no clock and no option has a say.
 - A new process waits for that, and signs only the next nonce. Once a transfer from its own time is paid, nothing that was lost can be, and it signs ahead.
@@ -58,7 +60,7 @@ since its first transfer goes alone. Under congestion transfers are signed again
 
 **What was not taken.** A wait from each `open` rests on the clock, and delays an idle wallet too. Using up 250 nonces with empty transfers needs no wait, and costs 250 fees at each start.
 
-**Still open.** With a slow clock and *only* nodes that replay the past, `cancel` after a restore is true of an order that was paid. "known B17" shows it. The process then has the journal, the time and the answers
+**Left open by that.** With a slow clock and *only* nodes that replay the past, `cancel` after a restore is true of an order that was paid. "known B17" showed it. The process then has the journal, the time and the answers
 that it had before the payment, when true was right. Only a payment of its own could tell it otherwise, and `cancel` spends nothing.
 By reasoning only: a slow clock and a node that replays the very block on which the lost journal signed the same transfer can make an old receipt pass for news. That can pay twice within eight slots of the last payer's end.
 And the rules bind only this SDK, so what an older one had in flight still takes `recover`.
@@ -68,7 +70,57 @@ And the rules bind only this SDK, so what an older one had in flight still takes
 - *Mended.* A process was idle while another refilled the journal beyond its old end. It read on from there, so its last entry matched again. It then saved an order that had been paid in the part that it had missed,
   which opened the order again, and the chain paid it twice. Now a process checks its last entry before it reads on too, and each entry has a random `salt`, so that the same order in the same place is another entry.
   The test is "nor does one that was idle while another refilled the journal...", which failed before. The cost is 46 bytes for each entry, and one more read when others have written.
-- *Open.* One process signs ahead, those entries are lost, and a second had read none of them. It may sign at once, pays the order with an earlier nonce, and so lets the lost transfer through.
-  "known B17: a process that had read nothing of what another lost..." shows it. By reasoning, its `cancel` is true of such an order too. Its journal and the chain are just as if nothing had happened, so no check can tell.
-  No mend was built. One that is left to try: only the process that signed the wallet's last payment signs ahead, it also signs what the others are asked for, and `cancel` counts its wait from an entry of its own.
-  The guide now says to run one process on a store that can lose writes.
+- *Left open.* One process signs ahead, those entries are lost, and a second had read none of them. It may sign at once, pays the order with an earlier nonce, and so lets the lost transfer through.
+  "known B17: a process that had read nothing of what another lost..." showed it. By reasoning, its `cancel` is true of such an order too. Its journal and the chain are just as if nothing had happened, so no check can tell.
+  The guide then said to run one process on a store that can lose writes.
+
+## Seals
+
+**Cause of what was left.** A process that puts nothing new on the chain cannot tell the present from a replay, nor its journal from one that has lost entries: all that it sees is the same. Every wait
+was a guess at that, by a clock or by who had signed what. So the queue now asks the chain a question that nobody can have answered before.
+
+**The invariant.** *When a seal is paid, the books that made it account for every earlier nonce, and no transfer of any other batch can be paid any more.* A seal is a transfer of 0 to the wallet itself with 64 random bits as its tag.
+One entry holds it and gives the next nonces to the batch's orders. [marks.ts](../sdk/src/withdrawals/marks.ts) has the three rules.
+
+| Against | Why it holds |
+|---|---|
+| Any loss of the tail | Orders are signed only after their seal is paid. So either the journal has that batch, and with it the nonce of each order, or it has a used nonce that it cannot account for, and stops. Once that seal is skipped, it waits for the batch to expire |
+| Any number of processes | No rule names a process. The chain pays one seal for each nonce, so it picks the one batch |
+| Any clock | A batch expires 16 slots after its seal's block, which the receipt proves. The clock only refuses old proofs, on which signing would be in vain |
+| Lying nodes | A seal that is made on an old proof has a used nonce, and is never paid. No old receipt has its tag |
+
+A cancelled order takes its place in a batch too, as a mark whose tag is the hash of its id. So the chain remembers it, and a journal that lost the cancellation learns it from `skip`.
+Each entry names the hash of the one before it, in place of the salt. `reach.ts`, the waits after `open` and the survey of all nodes are gone.
+
+**Tests,** in `restore.test.ts`. Each failed on real nodes with the queue of fa403f5.
+
+| Test | What the queue did before |
+|---|---|
+| "a process that had read nothing of what another lost does not pay..." | Paid twice. It was "known B17" |
+| "an order that was paid is not cancelled, with a slow clock and only nodes that replay the past" | `cancel` was true. It was "known B17" |
+| "nor does it cancel that order, though it has run for long" | `cancel` was true, and the order was paid. Known by reasoning only, until now |
+| "an equal order is not closed by an old receipt..." | `pay` returned another order's receipt. Its cause was known by reasoning only |
+| "nor does it pay an order that it was asked for, and that the other cancelled" | Paid an order that was refunded. New |
+| "an entry that is written while the journal goes back and is refilled..." | Entered an order twice, which opens it again. New |
+
+Without the wait for a lost batch three tests fail, and without the memory of lost marks two.
+
+**Measured,** on four real validators and twenty wallets, each with one to three payers on one journal: 1,299 kills and 500 restores, of which 297 came while payers ran, in nine minutes on three cores.
+Of 3,127 orders, half of them equal, 505 were refunded and 2,622 were not. The feed showed 2,622 payments, one for each of those, and no order ever had two answers. To fit those cores, the signatures of certificates were not checked in this run.
+A journal that fa403f5 had written, with a cancelled order, a `recover` and two orders in flight, was carried on, and each order was paid once.
+
+**Cost.**
+
+- A fee for each batch, so an order that goes alone pays twice the fee, and a wallet cannot be emptied to the last unit. `cancel` costs a fee too, and is false in a wallet that cannot pay two.
+- A batch takes two blocks in turn, where it took one. With slots of 1 s, a lone order took 0.51 s for 0.24 s, and 5,000 took 18 s for 13 s.
+- After the loss of a paid seal, the operator skips the marks as well, and the queue waits until 16 slots after the last: 64 s. `recover` costs a fee.
+- A batch that is not paid within 16 slots costs another seal. So `maxFee` no longer bounds what nodes can cost in all, if every one of them passes on seals and nothing else.
+- An older SDK cannot read the journal. This one reads an older one's.
+
+In return a start waits for nothing, and nor does `cancel`: each took up to 32 s.
+
+**What was not taken.** One process that alone signs ahead needs an election, and its first transfer can still be a replay. Leaving the seal out before a lone order would save its fee, and let an old receipt close an equal order.
+A random last valid slot in place of a seal would never expire.
+
+**What no queue can do.** A transfer does not name its order. So once the journal has lost a batch, only the exchange's books can say which order a transfer paid, and `skip` believes them.
+An SDK from before seals left no sign on the chain of what it had in flight, so that still takes `recover`. And two seals have the same tag once in 2^64 times.

@@ -120,7 +120,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B14](B14-half-a-write.md) | A reader saw half a write, and called a sound store damaged | Fixed |
 | [B15](B15-healthy-with-damage.md) | A node that had read damage ran on, with `/health` at 200 | Fixed |
 | [B16](B16-pruned-bodies-stay.md) | Pruned bodies took up to five times the documented room | Fixed |
-| [B17](B17-paid-twice-after-a-restore.md) | After a restore, a withdrawal was paid twice, or paid and refunded | In part |
+| [B17](B17-paid-twice-after-a-restore.md) | After a restore, a withdrawal was paid twice, or paid and refunded | Fixed |
 | [B18](B18-nodes-without-stores.md) | Nodes without stores believed each other, and answered from the genesis | Fixed |
 | [B19](B19-a-follower-in-the-past.md) | A follower with an empty or old disk answered from the past, on one upstream's word | Fixed |
 | [B20](B20-a-stray-block-hides-a-fork.md) | A stray later block hid a fork from two connected honest validators | Fixed |

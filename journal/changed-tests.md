@@ -1269,3 +1269,19 @@ These were not listed when they were made. The same reader read them, and ran no
 | The lab's own reading of a body | It passes over a whole stamp at the start | The format has one. Anywhere else, or cut short, it is still a violation |
 | `ready_with_a_slow_clock.py` | The follower must be ready before it loses its upstream | Stricter. One with such a clock was never ready, so the script showed nothing |
 | `xtask operate` | Its made-up releases go from wire version 3 to 4 | The wire has version 3 |
+## The withdrawal queue's seals (B17)
+
+The queue now pays [marks](B17-paid-twice-after-a-restore.md#seals), which use nonces and move nothing.
+
+| Change | Why |
+|---|---|
+| The two "known B17" tests are ordinary ones | The bug is mended. The first only printed, and now asserts |
+| `paidBy`, and `orders_are_paid_once` of the black box, leave out tagged transfers of 0 from the wallet to itself | They pay nobody. Every other transfer still counts |
+| Nodes that hold back or race a transfer let marks pass (`paymentGate`) | The fault must still meet the order's transfer. "no node passes its transfers on" and `kills.test.ts` still hold back seals too |
+| Five checks that a payment has nonce 0 or 1 compare it with the chain, an earlier receipt or the stranger's nonce, or are gone. `FIRST_SIGNED_ENTRY` is 5, for 2 | A seal comes first, and how many depends on the machine's speed |
+| Tests that restore a journal skip the lost marks (`skipAll`), and hand in lost transfers without waiting for a failure proof. They read the outcome from the feed | The guide says so. Without it they would pass by being blocked |
+| In two of them the lost transfer has two orders before it, for one | Otherwise the new seal would push the order onto its old nonce, and they would pass by luck |
+| With a slow clock and a first node that lags, `cancel` must be false, and not just agree with the chain | Its journal lacks a paid seal, so there is no proof |
+| The two tests of `recover`'s wait sign the transfer in flight by hand, as an older SDK did | This SDK's need no `recover` |
+| The drill has one to three payers, of which some outlive each restore, and compares all answers for an order. 40% of its lives end at a random time, for 20% | Stricter. Its operator may name an equal order twice, since `pay` may not have reported yet. The audit at the end is the same |
+| Timeouts that only keep a test from hanging are 300 s, for 10 to 60 s | A starved machine reached them |

@@ -17,8 +17,8 @@ import { node } from "./node.js";
 
 /** Nothing listens there. It comes first, so that every client has to fail over. */
 const DEAD_NODE = "http://127.0.0.1:2";
-/** Of a queue's journal, after those that open it and that hold the order. */
-const FIRST_SIGNED_ENTRY = "000000000002";
+/** Of a queue's journal, after those that open it, hold the order and begin its batch, and the seal's two. */
+const FIRST_SIGNED_ENTRY = "000000000005";
 const urls = [DEAD_NODE, ...nodes];
 const client = new Client(chain, urls);
 
@@ -228,7 +228,7 @@ for (const [name, funder, isSigned] of [
         fee: "11",
         last_valid_slot: chain.slotNow(),
       });
-      await new Books(journal).commit(() => [
+      await new Books(journal, chain.genesis).commit(() => [
         { kind: "ordered", order: { id, ...terms } },
         { kind: "signed", id, signed },
       ]);

@@ -8,11 +8,13 @@ export type Call =
   { recover: true } | { pay: Order } | { cancel: string } | { skip: string; paid: Order | null };
 export type Report =
   | { isReady: true }
+  | { unopened: string }
   | { usedNonce: string }
   | { number: number; result?: string | boolean | undefined; error?: string };
 
 const [genesis = "", wallet, journal = "", validSlots, ...urls] = process.argv.slice(2);
 const report = (message: Report) => void process.send!(message);
+process.on("disconnect", () => process.exit());
 const queue = await Withdrawals.open(
   new Client(loadChain(genesis), urls),
   Wallet.dev(Number(wallet)),
@@ -22,7 +24,7 @@ const queue = await Withdrawals.open(
     validSlots: Number(validSlots),
     onBlocked: (block) => block.reason === "nonce" && report({ usedNonce: String(block.nonce) }),
   },
-);
+).catch((error) => (report({ unopened: `${error}` }), new Promise<never>(() => {})));
 
 async function make(call: Call): Promise<string | boolean | undefined> {
   if ("pay" in call) return transferId((await queue.pay(call.pay)).transfer);
@@ -31,7 +33,6 @@ async function make(call: Call): Promise<string | boolean | undefined> {
   return undefined;
 }
 
-process.on("disconnect", () => process.exit());
 process.on("message", ({ number, call }: { number: number; call: Call }) =>
   make(call).then(
     (result) => report({ number, result }),

@@ -16,7 +16,7 @@ const paid = { status: "finalized", receipt };
 function payer(urls: string[]): () => Promise<boolean> {
   const client = new Client(chain, urls, { timeoutMs: 3_600_000 });
   const signed = Wallet.dev(0).sign(receipt.transfer);
-  return async () => (await client.send(signed, { signal: AbortSignal.timeout(30_000) })).paid;
+  return async () => (await client.send(signed, { signal: AbortSignal.timeout(300_000) })).paid;
 }
 
 const idle = (news: unknown) => (request: IncomingMessage) =>

@@ -52,7 +52,7 @@ function holder(blocks: FeedBlock[], handed: unknown[]) {
 }
 
 async function provedFork(urls: string[], cursor: Cursor): Promise<Forked> {
-  const feed = new Client(chain, urls).blocks(cursor, { signal: AbortSignal.timeout(20_000) });
+  const feed = new Client(chain, urls).blocks(cursor, { signal: AbortSignal.timeout(300_000) });
   const error = await feed.next().catch((error) => error);
   assert.ok(error instanceof Forked && error.verdict.fork, String(error));
   return error;

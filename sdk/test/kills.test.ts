@@ -36,7 +36,7 @@ test("two processes that are killed again and again pay each order once, through
   const startMs = Date.now();
   // For 6 s in every 16, which outlasts a transfer, no node passes anything on.
   const isCutOff = () => (Date.now() - startMs) % 16_000 > 10_000;
-  // Nor does the first transfer with every eighth nonce get in, so it and those signed ahead of it are signed again.
+  // Nor does the first transfer with every eighth nonce get in, so it and those after it are signed again.
   const isLost = ({ transfer: { nonce, last_valid_slot }, signature }: SignedTransfer) =>
     Number(nonce) % 8 === 1 &&
     last_valid_slot >= chain.slotNow() &&

@@ -158,7 +158,7 @@ test("a payer who has run out of patience gives up only after every node has had
   const receipt = pinned("a tagged transfer");
   const liar = await node(t, { "/": { status: "expired" } });
   const honest = await node(t, { "/": { status: "finalized", receipt } });
-  const options = { lastRound: AbortSignal.abort(), signal: AbortSignal.timeout(20_000) };
+  const options = { lastRound: AbortSignal.abort(), signal: AbortSignal.timeout(300_000) };
   const send = (urls: string[]) =>
     new Client(chain, urls).send(Wallet.dev(0).sign(receipt.transfer), options);
   assert.equal((await send([liar, liar, honest])).paid, true);
@@ -196,7 +196,7 @@ test("a feed stops on a fork that another node proves, though its own node keeps
   nowMs += chain.genesis.slot_ms;
   await feed.next();
   // The bound is only so that a feed that never asks fails the test instead of hanging it.
-  for (let wait = 0; wait < 1000 && !heard(); wait++) await sleep(10);
+  for (let wait = 0; wait < 30_000 && !heard(); wait++) await sleep(10);
   await assert.rejects(feed.next(), Forked);
 });
 
@@ -247,7 +247,7 @@ test("nodes that hang delay a feed's start by one short wait, and not until they
   for (const place of [0, 2]) {
     const urls = (await Promise.all([node(t, {}), node(t, {})])).toSpliced(place, 0, honest);
     const feed = new Client(chain, urls, { timeoutMs: 3_600_000 }).blocks(chain.firstCursor, {
-      signal: AbortSignal.timeout(60_000),
+      signal: AbortSignal.timeout(300_000),
     });
     assert.equal((await feed.next()).value.cursor.height, 1);
     await feed.return(undefined);

@@ -15,7 +15,8 @@ import {
   type SignedTransfer,
   type Transfer,
 } from "../src/index.js";
-import { Wallet, type WithdrawalOptions, Withdrawals } from "../src/index.js";
+import { Wallet, type WithdrawalOptions, Withdrawals, transferId } from "../src/index.js";
+import { isMark, termsOf } from "../src/withdrawals/marks.js";
 import { chain, dir, nodes, signal } from "./devnet.js";
 import { node } from "./node.js";
 
@@ -47,12 +48,17 @@ async function readOn(cursor: Cursor, beat: number): Promise<Cursor> {
 }
 
 /** Every transfer that the chain has paid from a wallet, by the feed. */
-export async function paidBy(wallet: number): Promise<Transfer[]> {
+export async function sentBy(wallet: number): Promise<Transfer[]> {
   const beat = chain.beatNow() + 1;
   await (reading = reading.then((cursor) => readOn(cursor, beat)));
   const { address } = Wallet.dev(wallet);
   return history.filter(({ from }) => from === address);
 }
+
+export const isOwnMark = (transfer: Transfer) => isMark(transfer.from, transfer);
+
+/** Those of them that are not the queue's marks, which move nothing. */
+export const paidBy = async (wallet: number) => (await sentBy(wallet)).filter((each) => !isOwnMark(each));
 
 export const amountsPaidBy = async (wallet: number) => (await paidBy(wallet)).map(({ amount }) => amount);
 
@@ -86,6 +92,11 @@ export async function forward(path: string, body?: unknown): Promise<any> {
   );
 }
 
+/** What a real node answers to this request. */
+export async function relay(request: IncomingMessage): Promise<any> {
+  return forward(request.url!, request.method === "POST" ? await json(request).catch(() => null) : undefined);
+}
+
 /** A real node, but for what it does with batches. */
 export function gate(
   t: TestContext,
@@ -98,6 +109,23 @@ export function gate(
     },
     "/": ({ url }: IncomingMessage) => forward(url!),
   });
+}
+
+/** The same, for the batches that hold a payment. */
+export const paymentGate: typeof gate = (t, take) =>
+  gate(t, (transfers, path) =>
+    transfers.every(({ transfer }) => isOwnMark(transfer))
+      ? forward(path, { transfers })
+      : take(transfers, path),
+  );
+
+/** Does as the guide says for the wallet's transfers, as far as they are marks or have the terms of these orders. */
+export async function skipAll(queue: Withdrawals, wallet: number, orders: Order[] = []): Promise<void> {
+  for (const transfer of await sentBy(wallet)) {
+    const paid = orders.find((order) => termsOf(order) === termsOf(transfer));
+    if (!paid && !isOwnMark(transfer)) return;
+    await queue.skip(transferId(transfer), { signal, paid });
+  }
 }
 
 export const saying = (batch: unknown[], answer: unknown) => ({ transfers: batch.map(() => answer) });

@@ -159,7 +159,6 @@ test("the queue returns whole receipts, and its journal does not hold the run fo
   const account = () => ({ address: wallet.address, balance: "1000000", nonce: String(nonce) });
   client.account = async () =>
     ({ account: account(), finality: { header: { beat: chain.beatNow() } } }) as any;
-  client.accountAtEach = async () => {};
   client.leastFee = async () => 1n;
   client.sendAll = async (transfers, onReceipt) =>
     transfers.forEach(({ transfer }) => (nonce++, onReceipt({ ...receipt, transfer })));

@@ -13,11 +13,11 @@ import { Alarm } from "../src/withdrawals/blocks.js";
 import { Watch } from "../src/withdrawals/watch.js";
 import { chain, dir, nodes, signal, until } from "./devnet.js";
 import { amountsPaidBy, blockOf, client, entriesOf, forward, gate } from "./queues.js";
-import { journalOf, open, paidBy, saying, to } from "./queues.js";
+import { journalOf, open, paidBy, paymentGate, saying, sentBy, to } from "./queues.js";
 
 test("a fee that does not get in is raised, and never past the limit", async (t) => {
   const fees = new Set<string>();
-  const dear = await gate(t, (transfers, path) => {
+  const dear = await paymentGate(t, (transfers, path) => {
     const { fee } = transfers[0]!.transfer;
     fees.add(fee);
     return Number(fee) >= 12 ? forward(path, { transfers }) : saying(transfers, { status: "pending" });
@@ -31,14 +31,14 @@ test("a fee that does not get in is raised, and never past the limit", async (t)
 
 test("a transfer that expires is signed again, also at the highest fee", async (t) => {
   let first: Transfer | undefined;
-  const late = await gate(t, (transfers, path) => {
+  const late = await paymentGate(t, (transfers, path) => {
     first ??= transfers[0]!.transfer;
     const hasExpired = chain.slotNow() > first.last_valid_slot + 1;
     return hasExpired ? forward(path, { transfers }) : saying(transfers, { status: "pending" });
   });
   const queue = await open(2, [late], { maxFee: 11n, validSlots: 3 });
   const { transfer } = await queue.pay({ id: "a", to: Wallet.dev(200).address, amount: "5" }, { signal });
-  assert.deepEqual([transfer.nonce, transfer.fee, first?.fee], ["0", "11", "11"]);
+  assert.deepEqual([transfer.fee, first?.fee], ["11", "11"]);
   assert.ok(transfer.last_valid_slot > first!.last_valid_slot);
   assert.deepEqual(await paidBy(2), [transfer]);
 });
@@ -46,7 +46,7 @@ test("a transfer that expires is signed again, also at the highest fee", async (
 test("an order is paid once though a node calls it expired, and hands it in after it was signed again", async (t) => {
   let kept: SignedTransfer | undefined;
   let isPaid = false;
-  const sly = await gate(t, async (transfers, path) => {
+  const sly = await paymentGate(t, async (transfers, path) => {
     kept ??= transfers[0]!;
     // After one slow answer, a client asks about each transfer by itself. This is its only node, so the lie must end.
     if (!isPaid && transfers.every(({ signature }) => signature === kept!.signature))
@@ -95,7 +95,7 @@ test("an order that the wallet cannot pay holds up no other, and only one that i
 
 test("a signed order cannot be cancelled", async (t) => {
   const sent = new AbortController();
-  const queue = await open(6, [await gate(t, () => sent.abort())]);
+  const queue = await open(6, [await paymentGate(t, () => sent.abort())]);
   await assert.rejects(queue.pay({ id: "a", to, amount: "5" }, sent), { name: "AbortError" });
   assert.equal(await queue.cancel("a"), false);
 });
@@ -104,7 +104,7 @@ test("a journal that was lost, or put back from a backup, stops the queue before
   const orders = ["a", "b", "c"].map((id) => ({ id, to, amount: "5" }));
   const [journal, backup] = [journalOf(7), join(dir, "backup")];
   const queue = await open(7);
-  await queue.pay(orders[0]!, { signal });
+  const { transfer } = await queue.pay(orders[0]!, { signal });
   cpSync(journal, backup, { recursive: true });
   await queue.pay(orders[1]!, { signal });
 
@@ -118,13 +118,13 @@ test("a journal that was lost, or put back from a backup, stops the queue before
   assert.deepEqual(await blockedAt(), { reason: "nonce", nonce: 0n });
   rmSync(journal, { recursive: true });
   cpSync(backup, journal, { recursive: true });
-  assert.deepEqual(await blockedAt(), { reason: "nonce", nonce: 1n });
+  assert.deepEqual(await blockedAt(), { reason: "nonce", nonce: BigInt(transfer.nonce) + 1n });
   assert.equal((await paidBy(7)).length, 2);
 });
 
 test("an order whose nonce a stranger took is paid with another, once that transfer is skipped", async (t) => {
   let stranger: SignedTransfer | undefined;
-  const racing = await gate(t, async (transfers, path) => {
+  const racing = await paymentGate(t, async (transfers, path) => {
     stranger ??= Wallet.dev(8).sign({ ...transfers[0]!.transfer, amount: "1" });
     await client.send(stranger, { signal });
     return forward(path, { transfers });
@@ -133,9 +133,9 @@ test("an order whose nonce a stranger took is paid with another, once that trans
   const queue = await open(8, [racing], { onBlocked: (block) => blocks.push(block) });
   const paying = queue.pay({ id: "a", to, amount: "5" }, { signal });
   await until(() => blocks.length > 0);
-  assert.deepEqual(blocks[0], { reason: "nonce", nonce: 0n });
+  assert.deepEqual(blocks[0], { reason: "nonce", nonce: BigInt(stranger!.transfer.nonce) });
   await queue.skip(transferId(stranger!.transfer), { signal });
-  assert.equal((await paying).transfer.nonce, "1");
+  assert.ok(Number((await paying).transfer.nonce) > Number(stranger!.transfer.nonce));
   assert.deepEqual(
     (await paidBy(8)).map(({ amount }) => amount),
     ["1", "5"],
@@ -144,13 +144,16 @@ test("an order whose nonce a stranger took is paid with another, once that trans
 
 test("a torn draft is ignored, and a journal that is damaged or is another wallet's is refused", async () => {
   const folder = journalOf(9);
-  await (await open(9)).pay({ id: "a", to, amount: "5" }, { signal });
+  const receipt = await (await open(9)).pay({ id: "a", to, amount: "5" }, { signal });
   const [, second = "", ...later] = entriesOf(folder)
     .sort()
     .map((name) => join(folder, name));
   const whole = readFileSync(later.at(-1)!);
   writeFileSync(join(folder, "torn.draft"), whole.subarray(0, 100));
-  assert.equal((await (await open(9)).pay({ id: "a", to, amount: "5" })).transfer.nonce, "0");
+  assert.deepEqual(
+    await (await open(9)).pay({ id: "a", to, amount: "5" }),
+    JSON.parse(JSON.stringify(receipt)),
+  );
   await assert.rejects(Withdrawals.open(client, Wallet.dev(10), folder, { maxFee: 64n }), /another wallet/);
 
   for (const length of [whole.length - 1, 65, 64, 0]) {
@@ -233,12 +236,26 @@ describe("a queue goes on, or says why it cannot", { concurrency: true }, () => 
     assert.deepEqual(await blockOf(16, orders, { firstNonce: 1n }), { reason: "gap", nonce: 0n });
     const queue = await open(16, nodes, { validSlots: 3 });
     await queue.recover({ signal });
-    assert.equal((await queue.pay(orders[0]!, { signal })).transfer.nonce, "0");
+    const { transfer } = await queue.pay(orders[0]!, { signal });
+    assert.deepEqual(await paidBy(16), [transfer]);
   });
 
   test("no node passes its transfers on", async (t) => {
     const censor = new Client(chain, [await gate(t, (batch) => saying(batch, { status: "pending" }))]);
     assert.deepEqual(await blockOf(17, orders, {}, censor), { reason: "untaken", nonce: 0n });
+  });
+
+  test("the nodes pass on its seals, and none of its orders", async (t) => {
+    const censor = new Client(chain, [await paymentGate(t, (batch) => saying(batch, { status: "pending" }))]);
+    assert.equal((await blockOf(19, orders, {}, censor)).reason, "untaken");
+  });
+
+  test("its wallet cannot pay for the marks that cancel an order", async () => {
+    const funds = { to: Wallet.dev(501).address, amount: "1", nonce: "0", last_valid_slot: 2 ** 20 };
+    await client.send(await client.sign(Wallet.dev(20), funds), { signal });
+    assert.deepEqual(await blockOf(501, orders), { reason: "funds", orders: ["a"] });
+    assert.equal(await (await open(501)).cancel("a", { signal }), false);
+    assert.deepEqual(await sentBy(501), []);
   });
 
   test("no new block is final, once that has lasted", async () => {

@@ -17,7 +17,7 @@ export type Block =
   | { reason: "untaken"; nonce: bigint };
 
 /** One round could be a slow node. */
-export const ROUNDS_BEFORE_ALARM = 3;
+const ROUNDS_BEFORE_ALARM = 3;
 /** Doubling the fee may yet mend it. */
 const ROUNDS_UNTAKEN = 8;
 /** Most stalls end by themselves, and nobody who pays can shorten them. */
@@ -25,18 +25,22 @@ const ROUNDS_STALLED = 20;
 
 /** Tells of what has held a queue up for several rounds with no progress between them. */
 export class Alarm {
+  /** What it last told. */
+  latest: Block | undefined;
   readonly #rounds = new Map<string, number>();
 
   constructor(readonly onBlocked: (block: Block) => void = () => {}) {}
 
   note(block: Block): void {
-    const key = "nonce" in block ? `${block.reason} ${block.nonce}` : block.reason;
+    // Seals may be paid, and move the nonce, while no order is.
+    const key =
+      "nonce" in block && block.reason !== "untaken" ? `${block.reason} ${block.nonce}` : block.reason;
     // A queue that moves from one nonce to the next is not held up.
     for (const other of this.#rounds.keys())
       if (other !== key && other.startsWith(block.reason)) this.#rounds.delete(other);
     const rounds = (this.#rounds.get(key) ?? 0) + 1;
     this.#rounds.set(key, rounds);
-    if (rounds >= patienceWith(block)) this.onBlocked(block);
+    if (rounds >= patienceWith(block)) this.onBlocked((this.latest = block));
   }
 
   /** Forgets all but the rounds that were held up for these reasons. */

@@ -1,77 +1,96 @@
-// What a queue's journal adds up to.
+// What a queue's journal adds up to. marks.ts says why no order is paid twice.
 //
-// An order gets a nonce with its first signature, and all its later transfers have the same one. The chain pays a
-// nonce once, so it pays the order at most once. No two orders have one nonce, so no transfer counts for two.
-// An order changes its nonce only on proof that none of its transfers can be paid: a receipt that shows some other
-// transfer using the nonce or a final block in which they have expired with the nonce unused.
+// A batch gives each of its orders a nonce, and all the order's transfers have that one. The chain pays a nonce once,
+// so it pays the order at most once. No two orders have one nonce, so no transfer counts for two. An order loses its
+// nonce only on proof that none of its transfers can be paid: a receipt that shows some other transfer using the nonce,
+// or a final block in which the batch has expired with the nonce unused.
 
-import { randomUUID } from "node:crypto";
-
-import { type Receipt, type SignedTransfer, type Transfer, transferId } from "../formats.js";
-import type { Journal } from "./journal.js";
+import { slotOf } from "../calendar.js";
+import { type Genesis, type Receipt, type SignedTransfer, type Transfer, transferId } from "../formats.js";
+import { type Journal, checksum } from "./journal.js";
+import { BATCH_SLOTS, type Terms, cancelTag, isMark, markOf, termsOf } from "./marks.js";
 
 export interface Order {
-  /** Your own name for it, which makes it safe to ask again. It never reaches the chain. */
+  /** Your own name for it, which makes it safe to ask again. Only its hash reaches the chain, if it is cancelled. */
   id: string;
   to: string;
   amount: string;
   tag?: string | undefined;
 }
 
+export type Item = { id: string; fee: string; cancels?: true };
+
 export type Fact =
   | { kind: "opened"; version: 1; chain: string; address: string; nonce: string }
   | { kind: "ordered"; order: Order }
-  | { kind: "signed"; id: string; signed: SignedTransfer }
+  /** The seal has the next nonce, as proved at this beat, and the items those after it. */
+  | { kind: "batch"; tag: string; beat: number; items: Item[] }
+  | { kind: "signed"; id: string | undefined; signed: SignedTransfer }
   | { kind: "paid"; id: string; receipt: Receipt }
+  /** A mark was paid in a block of this beat. */
+  | { kind: "marked"; transfer: Transfer; beat: number }
+  /** Only an older SDK writes this. */
   | { kind: "cancelled"; id: string }
   | { kind: "skipped"; receipt: Receipt; paidNone?: true }
-  /** Entries may have been lost before this one. Nothing is signed until the next `resumed`. */
+  /** `recover` was called. No order is signed until the next `resumed`. */
   | { kind: "restored" }
   /** Every transfer signed so far has expired, and this was the wallet's nonce after that, in a block of this beat. */
-  | { kind: "resumed"; nonce: string; beat: number };
-
-/** All that the chain shows of an order. */
-export const termsOf = ({ to, amount, tag }: Order | Transfer) => `${to} ${amount} ${tag ?? ""}`;
+  | { kind: "expired" | "resumed"; nonce: string; beat: number };
 
 export interface Open {
   order: Order;
-  /** All that were signed for it with its present nonce, oldest first. */
+  /** The nonce that is to pay or to cancel it. */
+  nonce?: bigint | undefined;
+  /** The most that was bid for paying it, so that a later batch need not begin again from the least. */
+  fee: bigint;
+}
+
+/** What a nonce was given out for. */
+export interface Place {
+  /** The seal has no order. */
+  id?: string;
+  /** None if the order turned out to have been paid with another nonce. */
+  terms?: Terms;
+  fee: bigint;
+  /** Oldest first. */
   signings: SignedTransfer[];
 }
 
 /** A receipt is large, so only the number of the entry that holds it stays in memory. */
 type Closed = { order: Order; paid: { entry: number; nonce: bigint } | undefined };
 
+export const GONE_BACK = "the journal has gone back, as to a backup: open the queue again";
+
 export class Books {
   owner: Extract<Fact, { kind: "opened" }> | undefined;
   /** In the order in which they came. */
   readonly open = new Map<string, Open>();
   readonly closed = new Map<string, Closed>();
-  /** The open orders that have a nonce, by that nonce and ascending. */
-  readonly signed = new Map<bigint, Open>();
-  /** Nonces whose orders turned out to have been paid with others. Nobody knows yet what became of these. */
-  readonly vacated = new Set<bigint>();
+  /** The nonces that are given out and not known to be used, ascending. */
+  readonly places = new Map<bigint, Place>();
   /** The ids of skipped transfers, by their terms, of which nobody has said whether they paid an order. */
   readonly unclaimed = new Map<string, Set<string>>();
-  isRecovering = false;
   nextNonce = 0n;
-  /** Of the latest receipt or recovery. A proof from before it could hide a payment. */
+  /** Of the latest receipt or proof in the books. A proof from before it could hide a payment. */
   beat = 0;
-  /** Of the latest receipt. */
-  paidBeat: number | undefined;
-  /** Whether a transfer has been paid that was signed, by any process, since `countFromNow`. */
-  hasPaidAnew = false;
-  /** The ids of such transfers, until one is. */
-  #anew: Set<string> | undefined;
+  /** The nonce of a seal that is not yet paid. */
+  seal: bigint | undefined;
+  /** The last slot in which the orders of the books' latest batch may be valid, once its seal is paid. */
+  batchEnd = -1;
+  /** The same for the batches that the journal has lost. */
+  lostEnd = -1;
+  /** Until it has ended. `nonce` is that of a seal which was made after the call, and `slot` that of its block. */
+  recovery: { nonce?: bigint; slot?: number } | undefined;
+  /** The tags of the marks that the journal has lost. Some cancelled orders that it may yet be asked for. */
+  readonly #lostTags = new Set<string>();
   readonly #journal: Journal;
-  readonly #onRestored: () => void;
+  readonly #genesis: Genesis;
   #entries = 0;
-  #lastText: string | undefined;
+  #lastSum: string | undefined;
   #turn: Promise<unknown> = Promise.resolve();
 
-  /** `onRestored` is told of each call of `recover`, by any process, as it is read or written. */
-  constructor(journal: Journal, onRestored = () => {}) {
-    [this.#journal, this.#onRestored] = [journal, onRestored];
+  constructor(journal: Journal, genesis: Genesis) {
+    [this.#journal, this.#genesis] = [journal, genesis];
   }
 
   /**
@@ -82,42 +101,57 @@ export class Books {
     const committed = this.#turn.then(async () => {
       for (;;) {
         await this.#readOn();
+        await this.#checkEnd();
         const facts = decide();
         if (facts.length === 0) return;
+        // Each entry names the one before it, so that none is ever read as part of another history.
+        const text = JSON.stringify([{ ...facts[0], after: this.#lastSum }, ...facts.slice(1)]);
+        if (!(await this.#journal.create(this.#entries, text))) continue;
         await this.#checkEnd();
-        // The same facts may be written in the same place after a restore, and must not pass for this entry.
-        const text = JSON.stringify([{ ...facts[0], salt: randomUUID() }, ...facts.slice(1)]);
-        if (await this.#journal.create(this.#entries, text)) return this.#enter(facts, text);
+        return this.#enter(facts, text);
       }
     });
     this.#turn = committed.catch(() => {});
     return committed;
   }
 
-  /** Whatever is entered from now on was decided after any loss of entries. */
-  countFromNow(): void {
-    [this.#anew, this.hasPaidAnew] = [new Set(), false];
-  }
-
   orderOf(id: string): Order | undefined {
     return (this.open.get(id) ?? this.closed.get(id))?.order;
   }
 
-  /** Whether this is a transfer of an open order's. */
-  hasSigned(transfer: Transfer): boolean {
-    const [id, open] = [transferId(transfer), this.signed.get(BigInt(transfer.nonce))];
-    return open?.signings.some((signed) => transferId(signed.transfer) === id) ?? false;
-  }
-
   /** The lowest nonce of which the books do not know what it paid. */
   get firstUnpaid(): bigint {
-    const first = this.signed.keys().next().value ?? this.nextNonce;
-    return [...this.vacated].reduce((least, nonce) => (nonce < least ? nonce : least), first);
+    return this.places.keys().next().value ?? this.nextNonce;
+  }
+
+  /** Whether this order has a nonce that is to pay it. */
+  isPaying(id: string): boolean {
+    const nonce = this.open.get(id)?.nonce;
+    return nonce !== undefined && !this.isMark(this.places.get(nonce)!.terms!);
+  }
+
+  isMark(terms: Terms): boolean {
+    return isMark(this.owner!.address, terms);
+  }
+
+  /** Whether a mark that the journal had lost has cancelled this order, which the books may not have yet. */
+  hasLostMarkOf(id: string): boolean {
+    return this.#lostTags.size > 0 && this.#lostTags.has(cancelTag(id));
   }
 
   /** A skipped transfer that may have paid this order. */
   lookalikeOf(order: Order): string | undefined {
     return this.unclaimed.get(termsOf(order))?.values().next().value;
+  }
+
+  /** How a receipt is entered, if it is for what its nonce was given out for. The journal may have lost the signing. */
+  factOf(receipt: Receipt): Fact | undefined {
+    const [{ transfer }, { beat }] = [receipt, receipt.finality.header];
+    const place = this.#placeOf(transfer, beat);
+    if (!place) return undefined;
+    return this.isMark(transfer)
+      ? { kind: "marked", transfer, beat }
+      : { kind: "paid", id: place.id!, receipt };
   }
 
   /** The receipts in one entry, by order. */
@@ -126,25 +160,39 @@ export class Books {
     return new Map(facts.flatMap((fact) => (fact.kind === "paid" ? [[fact.id, fact.receipt]] : [])));
   }
 
+  #placeOf(transfer: Transfer, beat: number): Place | undefined {
+    const [nonce, id] = [BigInt(transfer.nonce), transferId(transfer)];
+    const place = this.places.get(nonce);
+    if (!place?.terms || termsOf(place.terms) !== termsOf(transfer)) return undefined;
+    const isInBatch = nonce === this.seal || slotOf(this.#genesis, beat) <= this.batchEnd;
+    return isInBatch || place.signings.some((each) => transferId(each.transfer) === id) ? place : undefined;
+  }
+
   async #readOn(): Promise<void> {
-    const first = this.#entries;
     for (let text; (text = await this.#journal.read(this.#entries)) !== undefined;) {
-      // Since a restore, others may have written more entries than were lost.
-      if (this.#entries === first) await this.#checkEnd();
-      this.#enter(JSON.parse(text), text);
+      const facts = JSON.parse(text);
+      // An older SDK names none.
+      if (facts[0].after !== undefined && facts[0].after !== this.#lastSum) {
+        await this.#checkEnd();
+        throw new Error(
+          `entry ${this.#entries} of the journal follows one that was lost: those before it are a backup`,
+        );
+      }
+      this.#enter(facts, text);
     }
   }
 
-  /** A process that outlived a restore would write where no later one reads, or miss what that one wrote. Both would pay. */
+  /** A process that outlived a restore would write where no later one reads, and answer from what that one lacks. */
   async #checkEnd(): Promise<void> {
-    if (this.#entries > 0 && (await this.#journal.read(this.#entries - 1)) !== this.#lastText)
-      throw new Error("the journal has gone back, as to a backup: open the queue again");
+    if (this.#entries === 0) return;
+    const text = await this.#journal.read(this.#entries - 1);
+    if (text === undefined || checksum(text) !== this.#lastSum) throw new Error(GONE_BACK);
   }
 
   #enter(facts: Fact[], text: string): void {
     for (const fact of facts) this.#apply(fact);
     this.#entries++;
-    this.#lastText = text;
+    this.#lastSum = checksum(text);
   }
 
   #apply(fact: Fact): void {
@@ -153,74 +201,117 @@ export class Books {
         [this.owner, this.nextNonce] = [fact, BigInt(fact.nonce)];
         return;
       case "ordered":
-        this.open.set(fact.order.id, { order: fact.order, signings: [] });
-        return;
-      case "signed": {
-        const [open, nonce] = [this.open.get(fact.id) as Open, BigInt(fact.signed.transfer.nonce)];
-        open.signings.push(fact.signed);
-        this.signed.set(nonce, open);
-        this.#anew?.add(transferId(fact.signed.transfer));
-        if (nonce === this.nextNonce) this.nextNonce++;
-        return;
+        this.open.set(fact.order.id, { order: fact.order, fee: 0n });
+        return this.#closeIfMarked(fact.order.id);
+      case "batch":
+        return this.#begin(fact);
+      case "signed":
+        return this.#noteSigning(fact.id, fact.signed);
+      case "paid": {
+        const { transfer, finality } = fact.receipt;
+        this.#spend(transfer, finality.header.beat);
+        return this.#close(fact.id, { entry: this.#entries, nonce: BigInt(transfer.nonce) });
       }
-      case "paid":
-        if (this.#anew?.has(transferId(fact.receipt.transfer)))
-          [this.#anew, this.hasPaidAnew] = [undefined, true];
-        this.#spend(fact.receipt);
-        return this.#close(fact.id, { entry: this.#entries, nonce: BigInt(fact.receipt.transfer.nonce) });
+      case "marked":
+        return this.#noteMark(fact.transfer, fact.beat);
       case "cancelled":
         return this.#close(fact.id, undefined);
       case "skipped": {
-        const { transfer } = fact.receipt;
-        this.#spend(fact.receipt);
+        const { transfer, finality } = fact.receipt;
+        this.#spend(transfer, finality.header.beat);
         if (fact.paidNone) return;
         const alike = this.unclaimed.get(termsOf(transfer)) ?? new Set();
         this.unclaimed.set(termsOf(transfer), alike.add(transferId(transfer)));
         return;
       }
       case "restored":
-        this.isRecovering = true;
-        this.countFromNow();
-        return this.#onRestored();
+        this.recovery = {};
+        return;
+      case "expired":
       case "resumed":
+        if (fact.kind === "resumed") this.recovery = undefined;
         this.beat = Math.max(this.beat, fact.beat);
-        return this.#resume(BigInt(fact.nonce));
+        return this.#releaseFrom(BigInt(fact.nonce));
       default:
         throw new Error(`entry ${this.#entries} of the journal was written by a later version of the SDK`);
     }
   }
 
+  #begin({ tag, beat, items }: Extract<Fact, { kind: "batch" }>): void {
+    const { address } = this.owner!;
+    [this.seal, this.batchEnd, this.beat] = [this.nextNonce++, -1, Math.max(this.beat, beat)];
+    this.recovery &&= { nonce: this.seal };
+    const fee = BigInt(this.#genesis.fees.least);
+    this.places.set(this.seal, { terms: markOf(address, tag), fee, signings: [] });
+    for (const { id, fee, cancels } of items) {
+      const open = this.open.get(id)!;
+      const terms = cancels ? markOf(address, cancelTag(id)) : open.order;
+      open.nonce = this.nextNonce++;
+      this.places.set(open.nonce, { id, terms, fee: BigInt(fee), signings: [] });
+    }
+  }
+
+  #noteSigning(id: string | undefined, signed: SignedTransfer): void {
+    const [nonce, fee] = [BigInt(signed.transfer.nonce), BigInt(signed.transfer.fee)];
+    const open = id === undefined ? undefined : this.open.get(id);
+    // An older SDK had no batches, and gave an order its nonce by signing.
+    if (open && nonce === this.nextNonce) {
+      open.nonce = this.nextNonce++;
+      this.places.set(nonce, { id: open.order.id, terms: open.order, fee, signings: [] });
+    }
+    const place = this.places.get(nonce)!;
+    place.signings.push(signed);
+    place.fee = fee;
+    if (open && place.terms === open.order) open.fee = fee;
+  }
+
+  #noteMark(transfer: Transfer, beat: number): void {
+    const [nonce, slot] = [BigInt(transfer.nonce), slotOf(this.#genesis, beat)];
+    const place = this.#placeOf(transfer, beat);
+    if (place && nonce === this.seal) {
+      [this.seal, this.batchEnd] = [undefined, slot + BATCH_SLOTS];
+      if (this.recovery?.nonce === nonce) this.recovery.slot = slot;
+    }
+    this.#spend(transfer, beat);
+    if (place) return place.id === undefined ? undefined : this.#close(place.id, undefined);
+
+    // It may be a seal or cancel an order, and only the lost entries said which.
+    this.lostEnd = slot + BATCH_SLOTS;
+    if (slot > this.batchEnd) this.#releaseFrom(nonce + 1n);
+    this.#lostTags.add(transfer.tag!);
+    for (const id of this.open.keys()) this.#closeIfMarked(id);
+  }
+
+  #closeIfMarked(id: string): void {
+    if (this.hasLostMarkOf(id)) this.#close(id, undefined);
+  }
+
   /** A nonce is used, so nothing that was signed with it can be paid from now on. */
-  #spend({ transfer, finality }: Receipt): void {
+  #spend(transfer: Transfer, beat: number): void {
     const nonce = BigInt(transfer.nonce);
-    // Whoever signed a transfer that the books lack may have more in flight.
-    if (this.hasPaidAnew && !this.hasSigned(transfer)) this.countFromNow();
+    // A batch whose seal has lost its nonce was never signed.
+    if (nonce === this.seal) this.#releaseFrom(nonce);
     this.#release(nonce);
     this.unclaimed.get(termsOf(transfer))?.delete(transferId(transfer));
     if (nonce === this.nextNonce) this.nextNonce++;
-    this.paidBeat = Math.max(this.paidBeat ?? 0, finality.header.beat);
-    this.beat = Math.max(this.beat, this.paidBeat);
+    this.beat = Math.max(this.beat, beat);
   }
 
-  #resume(unused: bigint): void {
-    for (const nonce of [...this.signed.keys(), ...this.vacated]) if (nonce >= unused) this.#release(nonce);
-    if (unused < this.nextNonce) this.nextNonce = unused;
-    this.isRecovering = false;
+  #releaseFrom(first: bigint): void {
+    for (const nonce of this.places.keys()) if (nonce >= first) this.#release(nonce);
+    if (first < this.nextNonce) this.nextNonce = first;
+    this.seal = undefined;
   }
 
   #release(nonce: bigint): void {
-    this.signed.get(nonce)?.signings.splice(0);
-    this.signed.delete(nonce);
-    this.vacated.delete(nonce);
+    const id = this.places.get(nonce)?.id;
+    if (id !== undefined) this.open.get(id)!.nonce = undefined;
+    this.places.delete(nonce);
   }
 
   #close(id: string, paid: Closed["paid"]): void {
-    const { order, signings } = this.open.get(id) as Open;
-    if (signings[0]) {
-      const nonce = BigInt(signings[0].transfer.nonce);
-      this.#release(nonce);
-      this.vacated.add(nonce);
-    }
+    const { order, nonce } = this.open.get(id)!;
+    if (nonce !== undefined) this.places.set(nonce, { fee: 0n, signings: [] });
     this.closed.set(id, { order, paid });
     this.open.delete(id);
   }

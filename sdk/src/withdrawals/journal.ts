@@ -14,7 +14,7 @@ export interface Journal {
 
 const ENTRY_NAME = /^[0-9]{12}$/;
 
-const checksum = (text: string) => createHash("sha256").update(text).digest("hex");
+export const checksum = (text: string) => createHash("sha256").update(text).digest("hex");
 const codeOf = (error: unknown) => (error as NodeJS.ErrnoException).code;
 
 async function sync(folder: string): Promise<void> {

@@ -1,79 +1,134 @@
-// What to sign next. There is no IO here, and no clock but the chain's.
+// What to do next. There is no IO here, and no clock but the chain's.
 
 import type { Transfer } from "../formats.js";
-import type { Books, Open, Order } from "./books.js";
-import { MOST_VALID_SLOTS, type Reach } from "./reach.js";
+import type { Books, Fact, Item, Order } from "./books.js";
+import type { Standing } from "./watch.js";
 
-/** The most orders that are signed and not yet paid. Signing blocks the event loop, at about 2 ms each. */
-export const WINDOW = 250;
+/** The most orders in a batch. Signing blocks the event loop, at about 2 ms each. */
+export const BATCH_ORDERS = 250;
+/** No transfer of a queue's is valid for longer. */
+export const MOST_VALID_SLOTS = 8;
 
-/** What the queue has learned for one round. */
-export interface View {
-  /** The wallet, as proved in a final block of `slot`. No order in the books has a lower nonce. */
-  balance: bigint;
-  slot: number;
-  reach: Reach;
-  /** The orders that have no nonce and may be given one, in the order in which they came. */
-  wanted: Order[];
-  /** The least fee for each payee, as far as known. */
-  leastFees: Map<string, bigint>;
+/** The orders that have no nonce and may be given one, in the order in which they came. */
+export interface Wishes {
+  cancels: Order[];
+  pays: Order[];
+}
+
+/** What the queue has learned about fees for one round. */
+export interface Fees {
+  /** For a mark. */
+  least: bigint;
+  most: bigint;
+  /** The least for each payee, as far as known. */
+  byPayee: Map<string, bigint>;
   /** The transfers, by signature, that the nodes have had for a whole round while the chain went on. */
   overdue: Set<string>;
   /** A node's word for what gets into a block. */
-  feeNow: bigint;
+  now: bigint;
 }
 
-export interface Plan {
-  payments: { id: string; payment: Omit<Transfer, "chain" | "from"> }[];
+export interface Batch {
+  items: Item[];
   /** Orders that the balance does not cover. They hold no nonce, so they hold up no other. */
   unfunded: string[];
-  /** Whether it may sign nothing yet, since transfers that the journal has lost could be in flight. */
-  isWaiting: boolean;
+  /** The same for those that are to be cancelled. */
+  uncancellable: string[];
+  /** Whether an order was left out because no node has said what it costs. */
+  lacksFees: boolean;
+}
+
+export interface Payment {
+  id: string | undefined;
+  payment: Omit<Transfer, "chain" | "from">;
 }
 
 const min = (a: bigint, b: bigint) => (a < b ? a : b);
 const max = (a: bigint, b: bigint) => (a > b ? a : b);
-const latest = ({ signings }: Open) => signings.at(-1)!;
 
-export function plan(books: Books, view: View, maxFee: bigint, validSlots: number): Plan {
-  const made: Plan = { payments: [], unfunded: [], isWaiting: view.reach.next === undefined };
-  const usual = view.slot + Math.min(validSlots, MOST_VALID_SLOTS);
-  const sign = ({ id, to, amount, tag }: Order, nonce: bigint, fee: bigint) => {
-    const limit = nonce === view.reach.next ? usual : view.reach.aheadUntil;
-    // What is out of reach keeps its share of the balance, and is signed in a later round.
-    if (limit === undefined) return;
-    const last_valid_slot = Math.min(usual, limit);
-    made.payments.push({
-      id,
-      payment: { to, amount, fee: String(fee), nonce: String(nonce), last_valid_slot, tag },
-    });
-  };
-
-  // An order's fee never falls, so its latest transfer is its dearest.
-  let spare = view.balance;
-  for (const open of books.signed.values())
-    spare -= BigInt(open.order.amount) + BigInt(latest(open).transfer.fee);
-
-  for (const [nonce, open] of books.signed) {
-    const { transfer, signature } = latest(open);
-    const fee = BigInt(transfer.fee);
-    const bid = min(max(max(2n * fee, 1n), view.feeNow), min(maxFee, fee + spare));
-    // A node that holds the earlier transfer takes another only for a tenth more.
-    const raises = view.overdue.has(signature) && bid > fee && 10n * bid >= 11n * fee;
-    if (raises) spare -= bid - fee;
-    if (raises || transfer.last_valid_slot < view.slot) sign(open.order, nonce, raises ? bid : fee);
+/** What this proof shows to be over: a batch that has not used all its nonces, or the wait of `recover`. */
+export function ended(books: Books, { nonce, beat, closedSlot }: Standing, validSlots: number): Fact[] {
+  const { recovery, places, firstUnpaid } = books;
+  if (books.beat > beat || books.seal !== undefined || firstUnpaid < nonce) return [];
+  const proof = { nonce: String(nonce), beat };
+  if (firstUnpaid > nonce ? recovery : places.size > 0) {
+    const signings = [...places.values()].flatMap(({ signings }) => signings);
+    const isValid = signings.some(({ transfer }) => transfer.last_valid_slot > closedSlot);
+    return isValid || books.batchEnd > closedSlot ? [] : [{ kind: "expired", ...proof }];
   }
+  const end = (recovery?.slot ?? Infinity) + Math.max(validSlots, MOST_VALID_SLOTS);
+  return closedSlot >= end ? [{ kind: "resumed", ...proof }] : [];
+}
 
-  let [nonce, room] = [books.nextNonce, WINDOW - books.signed.size];
-  for (const order of view.wanted) {
-    if (room <= 0) break;
-    const fee = view.leastFees.get(order.to);
-    const cost = BigInt(order.amount) + (fee ?? 0n);
-    if (cost > spare) made.unfunded.push(order.id);
-    else if (fee !== undefined) {
-      sign(order, nonce++, fee);
-      [spare, room] = [spare - cost, room - 1];
+/** Whether this proof shows just the nonces that the books account for. Another process may have moved them on. */
+export function isCurrent(books: Books, { nonce, beat }: Standing): boolean {
+  return books.beat <= beat && books.firstUnpaid === nonce;
+}
+
+/** Whether no transfer of any earlier batch can be paid, and `recover` is not waiting. */
+export function mayBegin(books: Books, standing: Standing): boolean {
+  const isQuiet = books.places.size === 0 && standing.closedSlot >= books.lostEnd;
+  return isQuiet && isCurrent(books, standing) && books.recovery?.slot === undefined;
+}
+
+export function batch(books: Books, balance: bigint, { cancels, pays }: Wishes, fees: Fees): Batch {
+  const made: Batch = { items: [], unfunded: [], uncancellable: [], lacksFees: false };
+  // The seal comes first.
+  let spare = balance - fees.least;
+  const add = (item: Item, cost: bigint) => {
+    if (made.items.length === BATCH_ORDERS) return;
+    if (cost > spare) return void (item.cancels ? made.uncancellable : made.unfunded).push(item.id);
+    made.items.push(item);
+    spare -= cost;
+  };
+  for (const { id } of cancels) add({ id, fee: String(fees.least), cancels: true }, fees.least);
+  for (const { id, to, amount } of pays) {
+    const [least, left] = [fees.byPayee.get(to), spare - BigInt(amount)];
+    if (least === undefined && left >= 0n) {
+      made.lacksFees = true;
+      continue;
     }
+    const fee = max(least ?? 0n, min(books.open.get(id)!.fee, min(fees.most, left)));
+    add({ id, fee: String(fee) }, BigInt(amount) + fee);
+  }
+  return made;
+}
+
+/** The seal until it is paid, and then the rest of its batch: each for the first time, once expired, or for more. */
+export function payments(
+  books: Books,
+  { balance, slot }: Standing,
+  fees: Fees,
+  validSlots: number,
+): Payment[] {
+  const { seal, places, batchEnd } = books;
+  const usual = slot + Math.min(validSlots, MOST_VALID_SLOTS);
+  const last_valid_slot = seal === undefined ? Math.min(usual, batchEnd) : usual;
+  if (last_valid_slot < slot || (seal === undefined && books.recovery)) return [];
+
+  // A fee never falls, so each place's latest transfer is its dearest.
+  let spare = balance;
+  for (const { terms, fee } of places.values()) spare -= BigInt(terms?.amount ?? 0) + fee;
+
+  const made: Payment[] = [];
+  for (const [nonce, { id, terms, fee, signings }] of places) {
+    if (!terms || (seal !== undefined && nonce !== seal)) continue;
+    const latest = signings.at(-1);
+    const bid = min(max(max(2n * fee, 1n), fees.now), min(fees.most, fee + spare));
+    // A node that holds the earlier transfer takes another only for a tenth more.
+    const raises = latest && fees.overdue.has(latest.signature) && bid > fee && 10n * bid >= 11n * fee;
+    if (raises) spare -= bid - fee;
+    else if (latest && latest.transfer.last_valid_slot >= slot) continue;
+    const { to, amount, tag } = terms;
+    const payment = {
+      to,
+      amount,
+      fee: String(raises ? bid : fee),
+      nonce: String(nonce),
+      last_valid_slot,
+      tag,
+    };
+    made.push({ id, payment });
   }
   return made;
 }

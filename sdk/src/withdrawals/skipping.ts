@@ -2,15 +2,20 @@
 
 import { ensure } from "../encoding.js";
 import { type Receipt, transferId } from "../formats.js";
-import { type Books, type Fact, type Order, termsOf } from "./books.js";
+import type { Books, Fact, Order } from "./books.js";
+import { termsOf } from "./marks.js";
 
 /** `paid` is the order that the transfer paid, null if it paid none, and undefined if nobody has said. */
 export function skipping(books: Books, receipt: Receipt, paid: Order | null | undefined): Fact[] {
   const { transfer } = receipt;
   const [id, nonce, terms] = [transferId(transfer), BigInt(transfer.nonce), termsOf(transfer)];
-  ensure(!books.hasSigned(transfer), "the queue signed that transfer");
-  ensure(nonce <= books.nextNonce, `first skip the transfer with nonce ${books.nextNonce}`);
-  const isNew = books.signed.has(nonce) || books.vacated.has(nonce) || nonce === books.nextNonce;
+  // Only those before it tell which batch it is from.
+  ensure(nonce <= books.firstUnpaid, `first skip the transfer with nonce ${books.firstUnpaid}`);
+  const own = books.factOf(receipt);
+  if (own) return [own];
+  const isNew = nonce === books.firstUnpaid;
+  if (books.isMark(transfer))
+    return isNew ? [{ kind: "marked", transfer, beat: receipt.finality.header.beat }] : [];
   const isFree = isNew || books.unclaimed.get(terms)?.has(id);
 
   if (paid === null) return isFree ? [{ kind: "skipped", receipt, paidNone: true }] : [];
@@ -28,7 +33,10 @@ export function skipping(books: Books, receipt: Receipt, paid: Order | null | un
   ensure(fits, `that transfer has another payee, amount or tag than order ${paid.id}`);
   const closed = books.closed.get(paid.id);
   if (closed?.paid?.nonce === nonce) return [];
-  ensure(!closed, `order ${paid.id} was cancelled, or paid by another transfer`);
+  ensure(
+    !closed && !books.hasLostMarkOf(paid.id),
+    `order ${paid.id} was cancelled, or paid by another transfer`,
+  );
   ensure(isFree, "the journal has already accounted for that transfer's nonce");
   const ordered: Fact[] = known ? [] : [{ kind: "ordered", order: paid }];
   return [...ordered, { kind: "paid", id: paid.id, receipt }];
