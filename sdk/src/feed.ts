@@ -12,7 +12,7 @@ import { type FeedStep, checkFeedBlock, follows } from "./proofs.js";
 
 /** Checking a block takes a while here, so pages are kept short. */
 const PAGE_BLOCKS = 20;
-/** A cursor this close to the clock has caught up. */
+/** A cursor this close to the clock has caught up. Far ahead of it, the clock says nothing of the chain's end. */
 const CAUGHT_UP_SLOTS = 3;
 
 export class Feed {
@@ -99,7 +99,7 @@ export class Feed {
     const [chain, last] = [this.#chain, steps?.at(-1)?.block.finality.header];
     const coveredMs = (steps?.length ?? 0) * chain.beatMs;
     const caughtUp =
-      last !== undefined && slotOf(chain.genesis, last.beat) + CAUGHT_UP_SLOTS >= chain.slotNow();
+      last !== undefined && Math.abs(slotOf(chain.genesis, last.beat) - chain.slotNow()) <= CAUGHT_UP_SLOTS;
     const nowMs = performance.now();
     this.#pacer.judge({ coveredMs, tookMs: nowMs - startMs, caughtUp }, nowMs);
     return steps ?? [];

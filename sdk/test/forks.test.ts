@@ -114,6 +114,18 @@ test("B125: a feed credits no block that leaves the branch of a proof that it ha
   }
 });
 
+test("B132: a feed leaves a node that doles out blocks from its clock's future", async (t) => {
+  t.mock.method(chain, "slotNow", () => 0);
+  const blocks = branch(t, [100, 101, 102]);
+  const dole = t.mock.fn((request: IncomingMessage) =>
+    sleep(chain.beatMs, { blocks: [blocks[query(request, "after")]] }),
+  );
+  const urls = [await node(t, { "/v1/feed": dole, "/": NOT_FOUND }), await node(t, holder(blocks, []))];
+  for await (const { cursor } of new Client(chain, urls).blocks(chain.firstCursor))
+    if (cursor.height === blocks.length) break;
+  assert.ok(dole.mock.callCount() < blocks.length);
+});
+
 test("no block is yielded until every node has been asked for evidence, at the start and after a rest", async (t) => {
   let [nowMs, evidence] = [Date.now(), pinned("a fork by double vote")];
   t.mock.method(Date, "now", () => nowMs);

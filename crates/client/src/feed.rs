@@ -12,7 +12,7 @@ use crate::pacer::{Pacer, Turn};
 use crate::{Client, Error, FeedReader, FeedUpdate, Verdict};
 
 /// A node that brings no block for this long is left for the next, if there is another.
-/// A node's pace is judged as often, and a block no older than this has caught up with the clock.
+/// A node's pace is judged as often, and a block within this of the clock has caught up with it.
 const PATIENCE_SLOTS: u32 = 3;
 /// Before the first block, a node has half a slot to answer, or this if that is longer.
 const MIN_GRACE: Duration = Duration::from_secs(1);
@@ -86,8 +86,9 @@ impl Feed {
         }
         let now = Time(UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
         let turn = std::mem::take(&mut self.turn);
-        // At the clock, no node can be faster than the chain.
-        if chain.time_of(block.finality.header.beat) + patience < now {
+        // At the clock, no node can be faster than the chain. Far ahead of it, the clock says nothing of the chain's end.
+        let time = chain.time_of(block.finality.header.beat);
+        if time + patience < now || now + patience < time {
             self.pacer.judge(&turn, Instant::now());
         }
         if self.pacer.serving() != serving {

@@ -4,11 +4,12 @@ use std::io::{BufRead, BufReader, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::{thread, time::Duration};
+use std::thread;
+use std::time::{Duration, UNIX_EPOCH};
 
 use tessel_client::{Error, FeedUpdate, Nodes, Verifier};
 use tessel_protocol::fixture::{self, Credulous};
-use tessel_protocol::{Chain, Cursor, Evidence, FeedBlock, Genesis};
+use tessel_protocol::{Chain, Cursor, Evidence, FeedBlock, Genesis, Time};
 
 const BLOCKS: u32 = 60;
 const SLOT: Duration = Duration::from_millis(100);
@@ -51,7 +52,11 @@ fn node(lines: Vec<String>, gap: Duration) -> (String, Arc<AtomicUsize>) {
 }
 
 fn quick_chain() -> Arc<Chain> {
-    let genesis = Genesis { slot_ms: SLOT.as_millis() as u32, ..fixture::genesis(1) };
+    quick_chain_from(Time(0))
+}
+
+fn quick_chain_from(start: Time) -> Arc<Chain> {
+    let genesis = Genesis { start, slot_ms: SLOT.as_millis() as u32, ..fixture::genesis(1) };
     Arc::new(Chain::with_scheme(genesis, Box::new(Credulous)).unwrap())
 }
 
@@ -65,7 +70,16 @@ fn line(block: FeedBlock) -> String {
 
 #[tokio::test]
 async fn a_feed_leaves_a_node_that_doles_out_old_blocks() {
-    let chain = quick_chain();
+    leaves_a_node_that_doles_out(quick_chain()).await;
+}
+
+#[tokio::test]
+async fn b132_a_feed_leaves_a_node_that_doles_out_blocks_from_its_clocks_future() {
+    let tomorrow = UNIX_EPOCH.elapsed().unwrap() + Duration::from_secs(86_400);
+    leaves_a_node_that_doles_out(quick_chain_from(Time(tomorrow.as_millis() as u64))).await;
+}
+
+async fn leaves_a_node_that_doles_out(chain: Arc<Chain>) {
     let lines: Vec<_> = blocks(&chain, 1..=BLOCKS).into_iter().map(line).collect();
     // One block in a slot is soon enough never to try the feed's patience.
     let ((slow, doled), (fast, _)) = (node(lines.clone(), SLOT), node(lines, Duration::ZERO));
