@@ -294,6 +294,19 @@ fn a_read_of_a_journal_that_fails_at_a_start_costs_none_of_its_writes() {
     }
 }
 
+/// B111. Operators remove lock files after a crash, and some tools copy neither those nor empty folders.
+#[test]
+fn a_store_needs_neither_its_lock_file_nor_its_empty_folders() {
+    let data = Data::with(3);
+    fs::remove_file(data.path("store/fjall/lock")).unwrap();
+    for (tree, name) in (0..5).flat_map(|tree| [(tree, "tables"), (tree, "blobs")]) {
+        fs::remove_dir(data.path(&format!("store/fjall/keyspaces/{tree}/{name}"))).ok();
+    }
+    assert_eq!(data.heights(), (3, Height(3)));
+    data.begin_journal();
+    assert_eq!(data.heights(), (3, Height(3)));
+}
+
 /// B12.
 #[test]
 fn a_torn_write_that_was_never_confirmed_needs_no_operator_whatever_its_body_holds() {
