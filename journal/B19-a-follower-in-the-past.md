@@ -40,4 +40,4 @@ The age is that of a validator's latest challenge that is met, just before the n
 **Cost.** A body may begin with 34 bytes that older releases refuse, so the wire has version 3. Nearly every block has them, so an idle chain's bodies are no longer empty, and are stored, pruned and fetched like any.
 Each validator sends two small messages one to four times a slot, and a leader answers each sender once. A follower answers after those times and a poll or two, a little later for each follower above it, and not at all if it starts during a stall.
 
-**Left.** Clients at over 2,048 addresses can fill an upstream's room for challenges, and so keep its followers from starting. That costs time, and no answer is wrong.
+**Left.** Clients at over 2,048 addresses can fill an upstream's room for challenges, and so keep its followers from starting. So does a chain on which every challenge takes over 16 slots. That costs time, and no answer is wrong.

@@ -13,7 +13,7 @@ use tessel_replica::{Input, MAX_CHALLENGES};
 /// Several followers may share an address.
 const MOST_PER_CLIENT: usize = 32;
 /// More than the replica keeps.
-const KEPT_DRAWS: usize = 64;
+const KEPT_DRAWS: usize = 128;
 /// A node that has been current within this many slots draws once in a slot, unless others wait.
 const EASY_SLOTS: u32 = 2;
 

@@ -54,7 +54,7 @@ fn a_request_is_bounded() {
     holds_at_most(512, |count| {
         Message::Ask(Request::Shards { round: ROUND, body: BODY, indices: vec![0; count] })
     });
-    holds_at_most(32, |count| Message::Ask(Request::Challenges(vec![Hash::ZERO; count])));
+    holds_at_most(64, |count| Message::Ask(Request::Challenges(vec![Hash::ZERO; count])));
 }
 
 #[test]
