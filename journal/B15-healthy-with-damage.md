@@ -12,3 +12,6 @@ and any client could then stop a validator at will by asking for one old block.
 **Cost.** A load balancer drops a node for one bad block. After a restart the node looks healthy until it reads the damage again.
 
 **Attacked.** An independent attack looked for a request that makes a sound store seem damaged, beside pruning, snapshots and fetched bodies. By a reading of the code there is none.
+
+**Attacked again.** Real nodes that were archives with and without a gap, pruned, or begun at a checkpoint answered about 68,000 requests for blocks, headers, feeds and `/v1/sync`, with random and extreme numbers, while they restarted and caught up.
+Upstreams meanwhile altered or swapped up to half of their answers. No request gave a 500, and no node panicked. No lie reached an archive's sweep, which was only read.

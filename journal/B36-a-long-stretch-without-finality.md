@@ -41,3 +41,5 @@ of a block that leaves the cursor's branch. The Rust tests fail if the node send
 
 By reading only: behind a proxy that drops `Prefer`, the Rust client refuses a full batch whose receipts have about nine descendants or more, and a smaller batch passes. And a node has one run, so calls about two stretches at once
 push out each other's. That costs only time while a run can be fetched in one turn.
+
+**Attacked again.** Reading found [B116](B116-a-stretch-read-backwards.md).

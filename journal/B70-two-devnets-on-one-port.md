@@ -14,3 +14,5 @@ A failed test of the CLI now shows what its processes and nodes last wrote. Dril
 
 **Attacked.** An independent attack resumed a devnet that was founded before there were leases. One in four of those with four validators has a node on a block's first port. The devnet leased that port, and so its own node
 could never bind it. Such a block is now left to the node. `keeping_an_address_leaves_it_free_for_its_node` failed before.
+
+**Attacked again,** by reading only. Nothing was found.

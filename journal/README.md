@@ -200,3 +200,4 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B110](B110-a-failed-read-cuts-the-journal.md) | One failed read at a start cut confirmed writes from the journal | Fixed |
 | [B132](B132-a-feed-behind-its-clock.md) | With a clock that was behind the chain, a feed stayed with a node that doled out blocks | Fixed |
 | [B111](B111-a-missing-lock-file.md) | Without the engine's empty lock file, a sound store was called damaged | Fixed |
+| [B116](B116-a-stretch-read-backwards.md) | A stretch without finality that was read backwards was searched again for each block | Fixed |

@@ -27,31 +27,35 @@ impl Stretches {
     }
 
     pub fn proof(&self, store: &Store, height: Height) -> Result<Option<FinalityProof>, StoreError> {
-        let near = Height(height.0.saturating_add(NEAR_BLOCKS));
-        if let Some(end) = self.recall(height)
-            && store.next_finalized(height..=near)?.is_none()
-        {
-            return within(store, height, end);
-        }
-        let Some((last, certificate)) = store.next_finalized(height..=Height(u32::MAX))? else {
-            return Ok(None);
+        let (near, known) = (height + NEAR_BLOCKS, self.recall(height));
+        // From a known stretch's first height on, the search has been made.
+        let unsearched = height..=known.as_ref().map_or(Height(u32::MAX), |(first, _)| near.max(*first));
+        let (first, end) = match (store.next_finalized(unsearched)?, known) {
+            (Some((last, certificate)), _) => {
+                let kept = u32::try_from(self.most).unwrap_or(u32::MAX).min(last.0 - height.0);
+                let mut headers = store.final_headers(last - kept..=last)?;
+                (
+                    height,
+                    FinalityProof { header: headers.remove(0), descendants: headers.into(), certificate },
+                )
+            }
+            (None, Some((first, end))) => (first.min(height), end),
+            (None, None) => return Ok(None),
         };
-        let kept = u32::try_from(self.most).unwrap_or(u32::MAX).min(last.0 - height.0);
-        let mut headers = store.final_headers(last - kept..=last)?;
-        let end = FinalityProof { header: headers.remove(0), descendants: headers.into(), certificate };
-        if last > near {
+        if end.last().height > near {
             let mut known = lock(&self.known);
-            known.retain(|(_, other)| other.last().height != last);
-            known.push_front((height, end.clone()));
+            known.retain(|(_, other)| other.last().height != end.last().height);
+            known.push_front((first, end.clone()));
             known.truncate(REMEMBERED_STRETCHES);
         }
         within(store, height, end)
     }
 
-    fn recall(&self, height: Height) -> Option<FinalityProof> {
+    /// The known stretch that ends soonest at or after this height.
+    fn recall(&self, height: Height) -> Option<(Height, FinalityProof)> {
         let known = lock(&self.known);
-        let covering = known.iter().filter(|(first, end)| (*first..=end.last().height).contains(&height));
-        covering.map(|(_, end)| end).min_by_key(|end| end.last().height).cloned()
+        let later = known.iter().filter(|(_, end)| end.last().height >= height);
+        later.min_by_key(|(_, end)| end.last().height).cloned()
     }
 }
 
@@ -62,4 +66,63 @@ fn within(store: &Store, height: Height, end: FinalityProof) -> Result<Option<Fi
     }
     let abridged = |header| FinalityProof { header, descendants: Descendants::default(), ..end };
     Ok(store.final_header(height)?.map(abridged))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::RangeInclusive;
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    use bytes::Bytes;
+    use tessel_protocol::{Vote, fixture};
+    use tessel_store::{Batch, Change, Engine, Key, MemoryEngine, Order};
+
+    use super::*;
+
+    #[derive(Default)]
+    struct Counted(MemoryEngine, AtomicUsize);
+
+    impl Engine for Counted {
+        fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
+            self.1.fetch_add(1, Relaxed);
+            self.0.get(key)
+        }
+
+        fn scan(
+            &self,
+            keys: RangeInclusive<Key>,
+            order: Order,
+            most: usize,
+        ) -> Result<Vec<(Key, Bytes)>, StoreError> {
+            self.0.scan(keys, order, most)
+        }
+
+        fn write(&self, changes: Vec<Change>) -> Result<(), StoreError> {
+            self.0.write(changes)
+        }
+    }
+
+    /// B116. Only the blocks at heights 300 and 1,000 have finalize certificates.
+    #[test]
+    fn a_stretch_is_searched_once_in_whichever_order_its_blocks_are_asked_for() {
+        let (chain, engine) = (fixture::credulous_chain(4), Arc::new(Counted::default()));
+        let (store, mut batch) = (Store::new(engine.clone(), chain.id()).unwrap(), Batch::default());
+        for header in fixture::branch(&chain, 1..=1_000) {
+            if [300, 1_000].contains(&header.height.0) {
+                let vote = Vote::Finalize { target: header.checkpoint() };
+                batch.certificate(fixture::quorum(&chain, vote).verify(&chain).unwrap());
+            }
+            batch.anchor(header.into());
+        }
+        store.write(batch).unwrap();
+        let stretches = Stretches::new(8);
+        for height in (1..=1_000).rev().chain(1..=1_000) {
+            engine.1.store(0, Relaxed);
+            let proof = stretches.proof(&store, Height(height)).unwrap().unwrap();
+            let end = if height <= 300 { 300 } else { 1_000 };
+            assert_eq!((proof.header.height.0, proof.certificate.vote.target().round.0), (height, end));
+            assert!(engine.1.load(Relaxed) < 100, "{:?} reads for height {height}", engine.1);
+        }
+    }
 }
