@@ -1284,4 +1284,5 @@ The queue now pays [marks](B17-paid-twice-after-a-restore.md#seals), which use n
 | With a slow clock and a first node that lags, `cancel` must be false, and not just agree with the chain | Its journal lacks a paid seal, so there is no proof |
 | The two tests of `recover`'s wait sign the transfer in flight by hand, as an older SDK did | This SDK's need no `recover` |
 | The drill has one to three payers, of which some outlive each restore, and compares all answers for an order. 40% of its lives end at a random time, for 20% | Stricter. Its operator may name an equal order twice, since `pay` may not have reported yet. The audit at the end is the same |
+| The black box's payer takes `Cancelled` from `pay` for a refund, as the guide says | A cancellation now outlives a process that is killed during it, and `sdk_queue` kept two such orders open. Stricter: each must never be paid |
 | Timeouts that only keep a test from hanging are 300 s, for 10 to 60 s | A starved machine reached them |

@@ -22,7 +22,7 @@ import formats as f
 
 SDK = Path(os.environ.get("TESSEL_SDK", HERE.parent.parent / "sdk"))
 EXCHANGE = 7
-# The queue's default, before which it has no proof on which to cancel.
+# An older queue had no proof on which to cancel for this long.
 VALID_SLOTS = 30
 
 

@@ -4,7 +4,7 @@
 import { createInterface } from "node:readline";
 
 const [sdk, genesis, wallet, journal, ...urls] = process.argv.slice(2);
-const { Client, Wallet, Withdrawals, loadChain } = await import(`${sdk}/dist/src/index.js`);
+const { Cancelled, Client, Wallet, Withdrawals, loadChain } = await import(`${sdk}/dist/src/index.js`);
 
 const say = (fields) => console.log(JSON.stringify(fields, (_, it) => (typeof it === "bigint" ? `${it}` : it)));
 const queue = await Withdrawals.open(new Client(loadChain(genesis), urls), Wallet.dev(Number(wallet)), journal, {
@@ -16,7 +16,12 @@ const whole = ({ order, to, amount }) => ({ id: `${order}`, to, amount, tag: `${
 let skipping = Promise.resolve();
 
 const commands = {
-  pay: (order) => queue.pay(whole(order)).then(() => "paid"),
+  // A process may have been killed while it cancelled the order.
+  pay: (order) =>
+    queue.pay(whole(order)).then(
+      () => "paid",
+      (error) => (error instanceof Cancelled ? "cancelled" : Promise.reject(error)),
+    ),
   cancel: async ({ order }) => ((await queue.cancel(`${order}`)) ? "cancelled" : "too_late"),
   skip: ({ transfer, ...order }) =>
     (skipping = skipping.catch(() => {}).then(() => queue.skip(transfer, { paid: whole(order) }))).then(() => "skipped"),
