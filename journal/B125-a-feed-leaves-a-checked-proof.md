@@ -10,4 +10,7 @@ and now holds those against every later block.
 
 **Tests.** Those named B125, in `crates/client/tests/forks.rs` and `sdk/test/forks.test.ts`.
 
-**Cost.** One header's hash for each block, and one proof in memory. A cursor is as it was. So after a restart the other branch is credited until it passes the first proof's end, and a second restart before that loses the evidence.
+**Cost.** One header's hash for each block, and one proof in memory.
+
+**What is left.** A cursor is as it was. So after a restart the other branch is credited until it passes the first proof's end, and a second restart before that loses the evidence: `known_b125_...`.
+All that the feed has credited is then on one branch, as if it had never seen the other. A second pair of certificates in the cursor would keep the evidence, and was not tried.

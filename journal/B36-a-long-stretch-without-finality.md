@@ -43,3 +43,7 @@ By reading only: behind a proxy that drops `Prefer`, the Rust client refuses a f
 push out each other's. That costs only time while a run can be fetched in one turn.
 
 **Attacked again.** Reading found [B116](B116-a-stretch-read-backwards.md).
+
+**Attacked** once more, with four real validators, one withholding its finalize votes, through four stretches of up to 350 blocks. One follower pruned and was killed, and one began at a checkpoint.
+277 settlements by the SDK and `tessel send`, with rivals and expiries, and every node's answers agreed with the feed, and each saved receipt verified. With stand-in nodes, one run for each node did stop the SDK's feed for good
+([B126](B126-two-stretches-in-one-page.md)), a proof's descendants were forgotten ([B125](B125-a-feed-leaves-a-checked-proof.md)), and pages outlasted a deadline ([B130](B130-a-deadline-before-the-first-word.md)).

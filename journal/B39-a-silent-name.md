@@ -15,3 +15,5 @@ A command no longer waits at its exit for a look-up that it has given up.
 **What failed.** Look-ups that take turns, without sharing the answer, would let a name that is only slow use up the 5 s of every connection behind the first.
 
 **Attacked.** An independent attack reran the script, which held, and read the look-ups of validators' names, which have threads of their own too. It found nothing.
+
+**Attacked** in the SDK, which had the same fault: [B128](B128-a-silent-name-in-the-sdk.md).

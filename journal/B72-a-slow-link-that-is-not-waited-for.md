@@ -15,3 +15,6 @@ That is too few runs to say how much is gained.
 Nor is any link whose queue is smaller than the socket's buffer, since that then never fills. For those `pace_mbit_s` must be lowered.
 
 **Attacked.** By reading only. A wait that succeeds has freed half the buffer, and one that fails or is interrupted is the last for a minute. No way was found to hold the sending thread for longer.
+
+**Attacked** again, by running that script on links of 10 Mbit/s, once each for 30 s. With the load above, the longest wait for a block was 2.9 s. With two of 7 and three of 10 machines off as well, at 1,000 transfers a second,
+all were paid, the slowest in 5.5 and 3.7 s.

@@ -12,3 +12,6 @@ All of that passes its one socket, ahead of pings and votes.
 **Cost.** When the last datagrams of a burst are all lost, the others come a round trip after the newest.
 
 **What failed.** By itself this did not make coming leaders answer sooner in the story `backlog`: a tenth of their pings waited over 1.0 s, with it and without.
+
+**Attacked.** An independent attack forwarded 20 datagrams 200 times, with acknowledgments out of order, made up and lost. The pool stayed consistent. With 5%, 20% and 40% lost each way,
+0, 0.05% and 1.8% of the transfers had not reached the leader when its repeats ran out. Five tries of each would by calculation leave 0, 0.03% and 1.0%. Those wait for the next round.

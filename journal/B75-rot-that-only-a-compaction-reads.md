@@ -20,3 +20,5 @@ By a reading of lsm-tree, that can cost a pruning node a file of bodies that two
 
 **Attacked.** An independent attack asked, by reading lsm-tree, whether a sound table can link to a file that is not listed, which would refuse a sound store. It cannot: a link is noted only after its entry is written, and a file that
 another table links to is never copied away. The 24 starts after failed compactions in [B16](B16-pruned-bodies-stay.md) all passed the check.
+
+**Attacked** again: `rot_in_compaction.py` held, and each of three starts ended by naming the file.

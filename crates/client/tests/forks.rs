@@ -103,6 +103,23 @@ fn b125_a_reader_that_starts_anew_holds_its_cursors_certificates_against_every_l
     assert!(matches!(reader.offer(&chain, Some(&theirs[2])), Ok(Verdict::Forked(_))));
 }
 
+/// A cursor has room for one end, and the first is dropped when a block of the other branch is credited.
+#[test]
+fn known_b125_a_reader_that_starts_anew_twice_forgets_the_branch_that_it_left() {
+    let chain = fixture::credulous_chain(4);
+    let first = fixture::feed_block(&chain, &fixture::branch(&chain, [1, 2, 4, 6]));
+    let mut cursor = reader_after(&chain, &[first]).cursor().clone();
+    for block in &node(&chain, &fixture::branch(&chain, [1, 3, 7]), 1)[1..] {
+        let mut reader = FeedReader::new(cursor);
+        assert_eq!(
+            reader.offer(&chain, Some(block)),
+            Ok(Verdict::Next),
+            "B125 is mended: make this an ordinary test, and take it out of the README's known issues"
+        );
+        cursor = reader.cursor().clone();
+    }
+}
+
 #[test]
 fn less_than_a_quorum_cannot_stop_a_reader() {
     let chain = fixture::chain(4);
