@@ -4,8 +4,9 @@ use std::path::Path;
 
 use rayon::prelude::*;
 use serde_json::json;
+use tessel_lab::check::{Promise, Violation};
 use tessel_lab::explore::{self, Findings};
-use tessel_lab::record::{Entry, Fact};
+use tessel_lab::record::{Bodies, Entry, Fact};
 use tessel_lab::report::Report;
 use tessel_lab::scenario::{Action, Fault, Scenario};
 use tessel_lab::sim::{self, Funds};
@@ -41,17 +42,41 @@ fn a_third_that_is_300_blocks_behind_on_slow_links_finalizes_within_five_slots()
     );
 }
 
-/// B52. Slow processors stand in for a heavy load. It returns to a chain that waits for it, or is needed soon after.
+/// Slow processors stand in for a heavy load. Validator 3 misses 100 s of it, and the chain needs it from `needed_at_s`.
+fn missed_load(needed_at_s: u32) -> Scenario {
+    let scenario = json!({"validators": 4, "duration_s": 120, "drain_s": 80, "network": "lan", "slowdown": 80,
+        "limits": {"prefetch_bytes": 500_000}, "expect": {"snapshot_taken": [3]},
+        "load": {"per_second": 150, "wallets": 1000, "traffic": "scattered"},
+        "phases": [{"name": "quiet", "at_s": 100, "per_second": 1}],
+        "faults": [{"at_s": 1, "do": "kill", "validators": [3]},
+            {"at_s": needed_at_s, "do": "kill", "validators": [0]}, {"at_s": 115, "do": "restart", "validators": [3]}]});
+    serde_json::from_value(scenario).unwrap()
+}
+
+/// B52. Peers that keep 120 bodies would prune the first of them soon after the chain went on, so then it must wait.
+#[test]
+fn a_needed_archive_takes_the_last_state_if_it_can_and_ends_with_every_body() {
+    let funds = Funds::new(1_000).unwrap();
+    [(105, 1, None), (119, 2, None), (105, 3, Some(120))].into_par_iter().for_each(|(at_s, seed, keep_bodies)| {
+        let archives = serde_json::from_value(json!([3])).unwrap();
+        let scenario = Scenario { archives, keep_bodies, expect: Default::default(), ..missed_load(at_s) };
+        let run = sim::run(&scenario, seed, &funds, None).unwrap();
+        let violations = run.check().violations;
+        let may_wait = |it: &Violation| keep_bodies.is_some() && it.promise == Promise::Recovery;
+        assert!(violations.iter().all(may_wait), "seed {seed}: {violations:?}");
+        assert_eq!(run.tally.branches.contains_key("takes up a snapshot"), keep_bodies.is_none());
+        let facts = || run.record.entries.iter().filter(|it| it.validator.0 == 3).map(|it| &it.fact);
+        let last = facts().rev().find_map(|it| if let Fact::Finalized(it) = it { Some(it.height) } else { None });
+        let has_all = |it: &Bodies| (1..last.unwrap().0).all(|height| it.has(Height(height), None));
+        assert!(facts().any(|it| matches!(it, Fact::Holds(bodies) if has_all(bodies))), "seed {seed}");
+    });
+}
+
+/// B52. It returns to a chain that waits for it, or is needed soon after.
 #[test]
 fn a_needed_validator_does_not_execute_every_block_that_it_missed() {
     [(105, 1), (105, 2), (119, 3), (119, 4)].into_par_iter().for_each(|(needed_at_s, seed)| {
-        let scenario = json!({"validators": 4, "duration_s": 120, "drain_s": 80, "network": "lan", "slowdown": 80,
-            "limits": {"prefetch_bytes": 500_000}, "expect": {"snapshot_taken": [3]},
-            "load": {"per_second": 150, "wallets": 1000, "traffic": "scattered"},
-            "phases": [{"name": "quiet", "at_s": 100, "per_second": 1}],
-            "faults": [{"at_s": 1, "do": "kill", "validators": [3]},
-                {"at_s": needed_at_s, "do": "kill", "validators": [0]}, {"at_s": 115, "do": "restart", "validators": [3]}]});
-        let (report, _) = simulate(&serde_json::from_value(scenario).unwrap(), seed, &[]);
+        let (report, _) = simulate(&missed_load(needed_at_s), seed, &[]);
         println!("seed {seed}: finality resumed after {:?} ms", report.recoveries_ms);
     });
 }

@@ -228,7 +228,7 @@ impl Asking {
         let asked =
             self.asked.get_mut(&peer)?.iter_mut().rfind(|it| it.room > 0 && piece.answers(&it.request))?;
         asked.room -= 1;
-        if !matches!(piece, Piece::Best(_) | Piece::Pruned(_) | Piece::Held { .. }) {
+        if !matches!(piece, Piece::Best(_) | Piece::Pruned(_) | Piece::Held { .. } | Piece::Kept { .. }) {
             self.helpers.insert(peer, now);
         }
         Some(&asked.request)
