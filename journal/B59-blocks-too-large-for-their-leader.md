@@ -24,8 +24,13 @@ so one worker is always free for blocks. The simulator has one worker for urgent
 
 `very_slow_leaders_do_not_wait_for_transfers_to_be_checked` and `slow_leaders_that_lose_no_rounds_keep_no_transfer_waiting` show it. The cost is that on a node with two workers, transfers and history take turns at one.
 
-**Left.** A leader that has timed no block since its start has no bound. And where a full block takes well over a slot, lasting overload breaks `inclusion` and `not_lost`, since such a block is either lost or not made,
+**A leader that had timed no block** had no bound, and after a quiet time no leader has timed one. On processors 80 times slower, the first block of a backlog held every worker for 16 s, and nothing was final for 22 s.
+Such a leader now takes 250 kB for a slot's worth, or twice its own largest block, so that a chain of one validator still fills its blocks. At 80 and 160 times slower, four runs of six broke promise 5 before, and none of eight does now.
+`leaders_that_have_timed_no_block_do_not_begin_with_a_full_one` shows it. A burst after a quiet time may take a block more.
+
+**Left.** Where a full block takes well over a slot, lasting overload breaks `inclusion` and `not_lost`, since such a block is either lost or not made,
 and only full blocks excuse a wait. That was seen at 32, 48 and 80 times slower, with three to six times the load that was paid: `known_b59_transfers_wait_for_over_15_slots_behind_blocks_that_are_not_full`.
+No size of block mends that, since the processors cannot pay what was accepted. Only refusing transfers in time could, and a node sees neither how many the others accept nor, until too late, how long its own will wait. That was reasoned, and not built.
 
 **Attacked.** The first form came with a check that took a leader's word for when its block was full. An independent attack restored the older check, and found that the fix then broke promises which held without it.
 Seven validators were simulated on processors 12 times slower, at 5,000 transfers a second for 80 s, with seed 1:

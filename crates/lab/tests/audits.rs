@@ -285,6 +285,24 @@ fn slow_leaders_that_lose_no_rounds_keep_no_transfer_waiting() {
     assert_eq!(broken_in_overload(24, 1_500, 70), []);
 }
 
+/// B59. Until the partition every block was small. The backlog's first, if full, held every worker for 16 s.
+#[test]
+fn leaders_that_have_timed_no_block_do_not_begin_with_a_full_one() {
+    let scenario = json!({"validators": 7, "duration_s": 60, "drain_s": 10, "network": "world", "second_node": "never",
+        "slowdown": 80, "transfer_ns": 1, "load": {"per_second": 1, "wallets": 3000},
+        "phases": [{"name": "busy", "at_s": 7, "per_second": 1000}, {"name": "quiet", "at_s": 30, "per_second": 1}],
+        "faults": [{"at_s": 6, "do": "partition", "sides": [["0-3"], ["4-6"]]}, {"at_s": 40, "do": "heal"}]});
+    let scenario = serde_json::from_value(scenario).unwrap();
+    (1..=3).into_par_iter().for_each(|seed| {
+        let report = run(&scenario, seed, |_| {});
+        assert!(
+            report.violations.iter().all(|it| it.promise != Promise::Recovery),
+            "seed {seed}: {:?}",
+            report.violations
+        );
+    });
+}
+
 /// A full block takes these 20 s. So it is either lost or not made.
 #[test]
 fn known_b59_transfers_wait_for_over_15_slots_behind_blocks_that_are_not_full() {
