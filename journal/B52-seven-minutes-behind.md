@@ -15,14 +15,22 @@ The story then had nothing final for 1.7 s on quick links and 12.7 s on slow one
 
 **Cost.** A validator that is half a minute behind at the peak may now have a hole, if the chain stops for a slot just then. It gives no receipts from those blocks.
 
-**Left.** An archive that is a validator passes over no body that it can get, so it is as slow as before. `known_b52_an_archive_that_the_chain_waits_for_...` shows that it never turns to the state. A host on which 12 MB take several slots is as slow as before too.
+**Archives.** At first they never took the state. They can [go back for the bodies](B10-an-archive-passes-over-bodies.md), but that alone would lose some: nobody prunes while the chain waits, and once the archive has voted, peers prune
+the oldest first, which it fetches last. So `sync/keepers.rs` asks every peer, by the new `Kept`, where its bodies start and how many it keeps. The archive takes the state only while a third, of whom one is honest, have all
+that it lacks and keep nine times as many and 512 more, and only if it is not on its way to older ones. Otherwise it goes by bodies, and the chain waits: a body cannot be replaced, and time can.
+
+It costs a round trip, and one small request to each peer. `history_start` is above 1 until the bodies are back, and those blocks are not reported.
+They are lost if the archive then stays away until its peers have pruned them, or if every honest peer among those that answered loses its disk and the rest prune early.
+`a_needed_archive_takes_the_last_state_if_it_can_and_ends_with_every_body` has both ways in the simulator, and `an_archive_takes_the_last_state_only_while_a_third_say_...` each condition.
+
+**Limits.** An archive that has missed over a ninth of what its peers keep is as slow as before, by choice. So is a host on which 12 MB take several slots.
 
 **Tests.** `a_needed_validator_does_not_execute_every_block_that_it_missed`, in `lab/tests/catching_up.rs`: 11 to 13 s on four seeds when it returns to a stall, for 40 to 44 s before. The choice itself has four tests in `replica/src/sync/tests.rs`.
 
 **Attacked.** An independent attack found that the fix could keep a validator out for as long as the links were slow, with no liar. On links of 1.9 s a chain that moves stands for two slots at each block.
 A validator that lacked 15 MB of bodies, behind a link of 8 Mbit/s that it had not been told of, began one last state of 400,000 accounts after another, and peers dropped each before it was whole. It voted after 415 s, for 40 s before the fix.
 
-Now the wait for a standstill doubles each time but the first that the chain moves on from a state that is being fetched, up to 16 slots. That validator votes after 77 s, and after 64 s if it is told its link, for 44 s before the fix.
+Now the wait for a standstill doubles each time but the first that the chain moves on from a state that is being fetched, up to [five slots](B120-a-long-wait-for-the-last-state.md). That validator votes after 77 s, and after 64 s if it is told its link, for 44 s before the fix.
 Those are one seed each, of seven validators. One that comes to be needed after such failures turns to the last state that much later. `a_validator_whose_downloads_the_chain_keeps_overtaking_goes_on_by_bodies` failed without this.
 
 By reading, no body is lost: a snapshot drops no final body from the store, and none is taken by a node that holds every body up to it. Peers that choose which headers come first can tilt the estimate

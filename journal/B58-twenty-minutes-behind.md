@@ -24,9 +24,34 @@ and goes on by blocks if [that is less work](B52-seven-minutes-behind.md). It co
 |---|---|---|---|
 | 16.4 s | **22.2 s** | **22.1 s** | **23.0 s** |
 
-**Tried.** A lower `fetch_mbit_s` did not help. Nor did asking four peers at once for the last pages: by the time that a node knows which those are, another round trip is due.
-Not tried: coding the state as bodies are, so that no page is the last; having the first poll bring pages; spreading the first requests for headers over time; and letting a validator vote on a snapshot whose block has both certificates,
-before it has checked the headers. The last would change S3, and would not make its own receipts any sooner.
+**Traced again.** Each cause below was seen in the simulator, in what the slowest validator asked for and checked.
 
-**Tests.** `a_validator_that_missed_twenty_quiet_minutes_gets_the_bodies_with_their_headers`, in `lab/tests/catching_up.rs`, shows what is mended.
+| Cause | Mend |
+|---|---|
+| The hop that L10 had measured was that of the quick links before the partition. So each try went out in a burst, every 400 ms | A node also goes by how long its helpers took, up to a slot |
+| Ten nodes asked for pages at 200 Mbit/s, of eleven that send 100. Peers dropped some of each try, and the last cost a round trip more | On slow links the pace is 100 Mbit/s at most |
+| One request in a hundred went to a signer that was down, since every helper had enough to do | With eight helpers or more, a busy one that signed goes first |
+| A thin link dropped the end of each answer, and so the same headers in each try. Polls that news had hurried asked for them all again | Each try begins elsewhere in its rounds, and far ones go twice a second at most |
+| A state that was whole, and waited for headers, gave way to the next block's, whose pages crowded those out | It is kept, within 16 blocks of the last |
+| One peer's blocks were checked by one worker at a time, and with their finalize certificates | Both workers take them. A validator that may be needed checks old finalize certificates last |
+
+| In `scenarios/outages` | Before | After |
+|---|---|---|
+| `far-behind-busy`, seed 1 | 22.1 s, with the state at 15.4 to 16.3 s | 16.9 s, with the state at 11 s |
+| `far-behind-thin` | 23.0 s on seed 1 | 17.4 and 19.2 s on seeds 1 and 3, with most of these mends. **21.8 s** on seed 2, where one of the 40 was over 17.1 s |
+| `far-behind-lossy`, seed 1 | 22.2 s | **22.5 s.** They have every block after 9 s, and the votes take the rest |
+| `far-behind-busy-lossy`, seed 1 | Not run | **28.1 s,** with the state at 16 to 17 s. Each try loses a tenth of the pages, and every other one goes to peers that are down too |
+| Five minutes behind on processors 80 times slower | 25.7 s on seed 1 | 16.0 to 19.2 s on eight |
+
+The cost is that one node alone on slow links takes 1.4 s longer over 400,000 accounts, and that colluders among its helpers can stretch its tries to a third of a slot each.
+
+**`far-behind-crowded` stays late,** at 29.4 s. Its certificates are already checked in batches, with random weights. Where they have the same signers, one pairing can serve a whole batch: that took 0.63 ms a certificate for 0.87,
+since each message must still be hashed to the curve. It would leave 16 s of checks between a round trip and the votes, so it was not taken. S6 needs only the justify certificates and the last finalize one,
+and voting before they are checked would not help: the promise is kept only once the validator reports a block, and for that S6 needs them all.
+
+**Tried.** A lower `fetch_mbit_s` did not help by itself. Nor did asking four peers at once for the last pages: by the time that a node knows which those are, another round trip is due.
+Not tried: coding the state as bodies are, so that no page is the last; and having the first poll bring pages.
+
+**Tests.** `a_validator_that_missed_twenty_quiet_minutes_gets_the_bodies_with_their_headers`, in `lab/tests/catching_up.rs`, shows the first mend, and
+`a_needed_validator_that_missed_five_minutes_checks_few_certificates_on_both_workers` the last. The two of the pace are in `replica/src/sync/tests.rs`. The other three are shown only by the scenarios.
 `known_b58_a_needed_validator_that_is_twenty_minutes_behind_is_late_on_a_crowded_host`, in `lab/tests/lateness.rs`, is `far-behind-crowded` with four validators. The others take minutes, and are run by hand.

@@ -16,7 +16,15 @@ distrusted already: `the_search_for_a_spoilt_share_is_charged_to_its_sender`, in
 
 **Seed 84002966** broke `inclusion` for another reason: colluders helped to skip rounds of 11 s, so a needed starter could neither resume nor rejoin. [B53](B53-old-strikes.md)'s fix mends that, and the seed is in the test.
 
-**Left.** In one of 1,200 fresh scenarios, colluders took 511 ms of a core ahead of an honest peer's transfers. That has not been traced. `known_b60_colluders_go_ahead_of_an_honest_peers_transfers_for_just_over_the_bound` shows it.
+**Seed 122003214.** A validator resumed from a pause to 206 messages of transfers from one honest peer. Within the lane each waited for one message of every colluder, and the lane had a tenth of the time while colluders
+spent their credit in the two lanes before it. So 1.5 ms became 15 ms for each message, and the 35th waited 511 ms. The credits that the first fix gave each lane add up, and the bound is for all of them.
+
+Now only a peer that has used under an eighth of its credit holds transfers to a tenth. Beside any other they get half, in debt or not. Pings, votes and shards keep their turns.
+The cost is that under a flood of transfers, a peer that sends many shards or requests at once is read half as fast. The seed is in the test, and since seeds shift,
+`colluders_cannot_spend_the_credit_of_every_lane_ahead_of_a_backlog_of_transfers` pins it in the inbox.
+
+**Left.** A backlog of about 100 of the cheapest messages still waits over 0.5 s, if 399 colluders match it: `known_b60_colluders_take_over_half_a_second_ahead_of_a_long_backlog_of_transfers`. No order of service can hold the bound
+for every backlog. Colluders that send just what an honest peer does cannot be told from it, so they take 399 times its own work, which passes 0.5 s at 250 such messages.
 
 **Attacked.** The bound for transfers had been raised to 1 s, and an independent attack put 0.5 s back. Seed 97001894 then broke it, with 509 ms. The cause was in [B35](B35-old-certificates-for-free.md)'s turns:
 transfers got one short step after each long check of forgeries. With that mended, the seed stays under 300 ms, and it is in the test.

@@ -155,7 +155,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B49](B49-replays-after-a-restart.md) | After a restart the newest datagrams could be replayed, and used up their sender's budget | Fixed |
 | [B50](B50-transfers-make-leaders-deaf.md) | A burst of transfers made coming leaders deaf, and nothing was final | Fixed |
 | [B51](B51-forwarding-in-a-stall.md) | After a stall, the nodes' own forwarding kept finality stopped | Fixed |
-| [B52](B52-seven-minutes-behind.md) | A needed validator that is seven minutes behind stops finality for over a minute | In part |
+| [B52](B52-seven-minutes-behind.md) | A needed validator that is seven minutes behind stops finality for over a minute | Fixed |
 | [B53](B53-old-strikes.md) | Old strikes keep a needed starter out for minutes | Fixed |
 | [B54](B54-late-with-nobody-byzantine.md) | With nobody Byzantine, a few recoveries on slow links are late | In part |
 | [B55](B55-one-restart-on-slow-links.md) | One plain restart on slow links stops finality for up to 28 s | In part |
@@ -201,3 +201,4 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B132](B132-a-feed-behind-its-clock.md) | With a clock that was behind the chain, a feed stayed with a node that doled out blocks | Fixed |
 | [B111](B111-a-missing-lock-file.md) | Without the engine's empty lock file, a sound store was called damaged | Fixed |
 | [B116](B116-a-stretch-read-backwards.md) | A stretch without finality that was read backwards was searched again for each block | Fixed |
+| [B120](B120-a-long-wait-for-the-last-state.md) | A validator that came to be needed could wait 16 slots before it asked for the last state | Fixed |

@@ -341,9 +341,6 @@ These were added by [a later reading](#the-rest-since-aa2c5ed), of changes since
 | The spec's `Timed` | **The old check was not wrong, and the system fails it.** Any restart had five slots. A reboot at once, with all links slow, now has six ([B79](B79-a-quick-reboot-on-slow-links.md)). Reboots also have fewer plans than restarts: none lasts 30 s, and none has only some links slow |
 | The spec's `Restarts` and `Holding` | An old disk beside one liar of six used to pass, in `Restarts` but for one case. It is now a counterexample, since a resumer hears a bare quorum. No passing scope of either has a multiple of 3 for its size, as 1,200 is |
 | The spec's `Progress` | After a Byzantine past, TLC no longer looks for runs that never come to rest: that there are none is argued. Without L5, or L3's wait, it shows a barred validator and not a stall. A lost block with either leader needs `--large` |
-| The nemesis | It no longer keeps the archive away for long, so nothing has an archive return from pruned peers into a burst of faults. The story was wrong, but its fault was taken out where the check could have been mended |
-| `a_needed_validator_does_not_execute_every_block_that_it_missed` | **Its workload was changed, and the old one is still late:** 21 to 23 s, of an allowed 20. No test runs that one now. `known_b58` has the cause that is blamed, but on slow links and 20 minutes behind |
-| `far-behind-needed` and `far-behind-lossy` | Nobody takes a snapshot in them. `far-behind-busy` has no loss, does not expect `snapshot_taken`, and is itself late |
 | `blackbox/old_disk.py`, and the story `clocks` | Forced. The first can no longer make a lone lock, and in the second a jump ahead that is distrusted no longer reaches the rules. `old_disk` and the simulator's `unseen_skew` do those |
 
 **Weaker, and put right.** Each was run once, and passed.
@@ -1286,3 +1283,15 @@ The queue now pays [marks](B17-paid-twice-after-a-restore.md#seals), which use n
 | The drill has one to three payers, of which some outlive each restore, and compares all answers for an order. 40% of its lives end at a random time, for 20% | Stricter. Its operator may name an equal order twice, since `pay` may not have reported yet. The audit at the end is the same |
 | The black box's payer takes `Cancelled` from `pay` for a refund, as the guide says | A cancellation now outlives a process that is killed during it, and `sdk_queue` kept two such orders open. Stricter: each must never be paid |
 | Timeouts that only keep a test from hanging are 300 s, for 10 to 60 s | A starved machine reached them |
+
+## Catching up again (B52, B58, B59, B60)
+
+| Change | Why |
+|---|---|
+| `a_needed_validator_that_missed_five_minutes_...` has the workload and seed that `known_b52` had at aa2c5ed, and must be in time | It restores what `a_needed_validator_does_not_execute_...` had left. That one is unchanged |
+| `far-behind-busy` expects `snapshot_taken`, and `far-behind-busy-lossy` is the same with loss | They restore the snapshots that nobody takes in `far-behind-needed` and `-lossy`. The second is late, as the one that it replaces was |
+| The nemesis keeps the archive away for long again. `nemesis_quick` has a second archive as the first one's last upstream, which no fault touches | The draws are those of before, and the check still allows that archive no gap |
+| `keeps_what_it_says` lets an archive that is a validator have a `history_start` above 1, if it is 1 again within 60 s | It may now take the last state. A follower is allowed nothing new |
+| `known_b52` is an ordinary test of when an archive takes the last state | The bug is mended |
+| The seed of `known_b60` must keep every promise. The new `known_b60` is a test of the inbox, with the same bound | That seed is mended, and a longer backlog is not |
+| The test of `Speed` expects 250 kB and less before any block is timed, for no bound | That was the bug |

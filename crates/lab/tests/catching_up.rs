@@ -57,19 +57,24 @@ fn missed_load(needed_at_s: u32) -> Scenario {
 #[test]
 fn a_needed_archive_takes_the_last_state_if_it_can_and_ends_with_every_body() {
     let funds = Funds::new(1_000).unwrap();
-    [(105, 1, None), (119, 2, None), (105, 3, Some(120))].into_par_iter().for_each(|(at_s, seed, keep_bodies)| {
-        let archives = serde_json::from_value(json!([3])).unwrap();
-        let scenario = Scenario { archives, keep_bodies, expect: Default::default(), ..missed_load(at_s) };
-        let run = sim::run(&scenario, seed, &funds, None).unwrap();
-        let violations = run.check().violations;
-        let may_wait = |it: &Violation| keep_bodies.is_some() && it.promise == Promise::Recovery;
-        assert!(violations.iter().all(may_wait), "seed {seed}: {violations:?}");
-        assert_eq!(run.tally.branches.contains_key("takes up a snapshot"), keep_bodies.is_none());
-        let facts = || run.record.entries.iter().filter(|it| it.validator.0 == 3).map(|it| &it.fact);
-        let last = facts().rev().find_map(|it| if let Fact::Finalized(it) = it { Some(it.height) } else { None });
-        let has_all = |it: &Bodies| (1..last.unwrap().0).all(|height| it.has(Height(height), None));
-        assert!(facts().any(|it| matches!(it, Fact::Holds(bodies) if has_all(bodies))), "seed {seed}");
-    });
+    [(105, 1, None), (119, 2, None), (105, 3, Some(120))].into_par_iter().for_each(
+        |(at_s, seed, keep_bodies)| {
+            let archives = serde_json::from_value(json!([3])).unwrap();
+            let scenario =
+                Scenario { archives, keep_bodies, expect: Default::default(), ..missed_load(at_s) };
+            let run = sim::run(&scenario, seed, &funds, None).unwrap();
+            let violations = run.check().violations;
+            let may_wait = |it: &Violation| keep_bodies.is_some() && it.promise == Promise::Recovery;
+            assert!(violations.iter().all(may_wait), "seed {seed}: {violations:?}");
+            assert_eq!(run.tally.branches.contains_key("takes up a snapshot"), keep_bodies.is_none());
+            let facts = || run.record.entries.iter().filter(|it| it.validator.0 == 3).map(|it| &it.fact);
+            let last = facts()
+                .rev()
+                .find_map(|it| if let Fact::Finalized(it) = it { Some(it.height) } else { None });
+            let has_all = |it: &Bodies| (1..last.unwrap().0).all(|height| it.has(Height(height), None));
+            assert!(facts().any(|it| matches!(it, Fact::Holds(bodies) if has_all(bodies))), "seed {seed}");
+        },
+    );
 }
 
 /// B52. It returns to a chain that waits for it, or is needed soon after.
@@ -79,6 +84,19 @@ fn a_needed_validator_does_not_execute_every_block_that_it_missed() {
         let (report, _) = simulate(&missed_load(needed_at_s), seed, &[]);
         println!("seed {seed}: finality resumed after {:?} ms", report.recoveries_ms);
     });
+}
+
+/// B58. Its 300 justify certificates alone take both workers 14 s, and one peer's answers bring nearly all of them.
+#[test]
+fn a_needed_validator_that_missed_five_minutes_checks_few_certificates_on_both_workers() {
+    let scenario = json!({"validators": 4, "duration_s": 320, "drain_s": 80, "network": "lan", "slowdown": 80,
+        "limits": {"prefetch_bytes": 500_000}, "expect": {"snapshot_taken": [3]},
+        "load": {"per_second": 50, "wallets": 1000, "traffic": "scattered"},
+        "phases": [{"name": "quiet", "at_s": 300, "per_second": 1}],
+        "faults": [{"at_s": 1, "do": "kill", "validators": [3]}, {"at_s": 305, "do": "kill", "validators": [0]},
+            {"at_s": 315, "do": "restart", "validators": [3]}]});
+    let (report, _) = simulate(&serde_json::from_value(scenario).unwrap(), 1, &[]);
+    println!("finality resumed after {:?} ms", report.recoveries_ms);
 }
 
 /// B58. The bodies are 200 kB and the state is 12 MB.

@@ -1,9 +1,10 @@
 //! Whom to ask for what is wanted, how fast, and which answers are welcome.
 //!
-//! Nothing here waits for an answer, or times one. Whatever is still wanted is asked for again, of other
+//! Nothing here waits for an answer. Whatever is still wanted is asked for again, of other
 //! peers, a fixed time later. So a silent peer costs that time and not a round trip. On slow links the price is
 //! duplicates, and a third that is far behind would drown in them. So a node that wants much asks only three times in a
-//! round trip, going by the hop that L10 measures, which colluders cannot stretch.
+//! round trip, going by the hop that L10 measures, which colluders cannot stretch. That is out of date just when a partition
+//! heals, so it also goes by how long its helpers took. Colluders can stretch that, but only to the promised round trip.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -24,6 +25,9 @@ pub(super) const FEW_WANTS: usize = 16;
 const REMEMBERED_SLOTS: u32 = 4;
 /// Requests are spaced so that all the answers come at the pace, in bursts of this length.
 const BURST_MS: u64 = 8;
+/// What one peer sends of history. Those who are behind may be as many as those who serve, and what peers then have no room
+/// for is asked for again a round trip later. On slow links that costs more than a faster pace could save.
+const SLOW_LINK_BYTES_PER_MS: u64 = 12_500;
 /// Every other try of the same thing goes to one peer more, up to this many, since all else may wait for it.
 const MOST_EXTRA_PEERS: usize = 3;
 /// For each request, the best is chosen of this many peers drawn at random.
@@ -82,6 +86,22 @@ struct Asked {
 }
 
 #[derive(Default)]
+struct Help {
+    at: Time,
+    /// Its longest round trip lately, and when that ended. An answer is timed from the last request for it, so never too long.
+    took: Duration,
+    timed_at: Time,
+}
+
+impl Help {
+    fn note_round_trip(&mut self, cx: &Context, took: Duration) {
+        if took >= self.took || cx.now.distance_to(self.timed_at) >= 2 * cx.chain.slot_duration() {
+            (self.took, self.timed_at) = (took, cx.now);
+        }
+    }
+}
+
+#[derive(Default)]
 pub(super) struct Asking {
     /// The fastest pace. No answer adapts it, since colluders can make those as lossy and as late as they like.
     bytes_per_ms: u64,
@@ -96,8 +116,8 @@ pub(super) struct Asking {
     paced_until_us: u64,
     /// Oldest first.
     asked: BTreeMap<ValidatorId, VecDeque<Asked>>,
-    /// When each peer last sent a piece of history.
-    helpers: BTreeMap<ValidatorId, Time>,
+    /// The last piece of history from each peer.
+    helpers: BTreeMap<ValidatorId, Help>,
 }
 
 impl Asking {
@@ -112,14 +132,15 @@ impl Asking {
             self.queue.clear();
         }
         let (now, retry) = (cx.now, cx.chain.duration_of(RETRY_INTERVAL));
-        let patience = if wants.len() > FEW_WANTS { self.patience } else { Duration::ZERO };
+        let patience =
+            if wants.len() > FEW_WANTS { self.patience.max(self.usual_wait(cx) / 3) } else { Duration::ZERO };
+        let fastest =
+            if patience > retry { self.bytes_per_ms.min(SLOW_LINK_BYTES_PER_MS) } else { self.bytes_per_ms };
         let retry = retry.max(patience);
         // One try of everything is spread over that time. A burst would overflow a thin link, and then leave it idle.
         let wanted_bytes: u64 = wants.iter().map(|want| want.requests as u64 * want.bytes).sum();
-        let pace = wanted_bytes
-            .checked_div(patience.as_millis() as u64)
-            .unwrap_or(u64::MAX)
-            .clamp(1, self.bytes_per_ms);
+        let pace =
+            wanted_bytes.checked_div(patience.as_millis() as u64).unwrap_or(u64::MAX).clamp(1, fastest);
         let is_due =
             |want: &&Want| self.tried.get(&want.key()).is_none_or(|it| now.distance_to(it.last_at) >= retry);
         let mut due: Vec<_> = wants.iter().filter(is_due).collect();
@@ -142,6 +163,15 @@ impl Asking {
             }
         }
         Some(Time(self.paced_until_us / 1_000))
+    }
+
+    /// The median of the helpers' round trips.
+    fn usual_wait(&self, cx: &Context) -> Duration {
+        let mut waits: Vec<_> =
+            self.helpers.values().map(|it| it.took).filter(|took| !took.is_zero()).collect();
+        waits.sort();
+        let median = waits.get(waits.len().saturating_sub(1) / 2);
+        median.map_or(Duration::ZERO, |&took| took.min(cx.chain.slot_duration()))
     }
 
     fn queue_try(&mut self, cx: &mut Context, blocks: &Blocks, want: &Want) {
@@ -175,9 +205,16 @@ impl Asking {
         let mut peers = cx.some_peers(DRAWN_PEERS * requests + want.avoided.len());
         if earlier_tries.is_multiple_of(2) {
             // Among a thousand peers, a draw would miss the few that are known to answer.
-            let is_free =
-                |peer: &ValidatorId| cx.peers.trusts(*peer) && !peers.contains(peer) && self.has_room(*peer);
-            let free: Vec<_> = self.helpers.keys().copied().filter(is_free).collect();
+            // If they are many, even a busy one is better than a peer that may be down.
+            let are_many = self.helpers.len() >= DRAWN_PEERS;
+            let is_free = |peer: &ValidatorId| {
+                cx.peers.trusts(*peer) && !peers.contains(peer) && (are_many || self.has_room(*peer))
+            };
+            let mut free: Vec<_> = self.helpers.keys().copied().filter(is_free).collect();
+            // Those who are behind too have helped with a header or two. Any signer would go before them, even a silent one.
+            if let Some(signers) = self.signers(blocks, want.holders.as_ref()).filter(|_| are_many) {
+                free.retain(|&peer| signers.contains(peer));
+            }
             peers.extend(free.sample(&mut cx.rng, requests.min(free.len())));
             peers
                 .sort_by_cached_key(|peer| (!self.helpers.contains_key(peer), self.asked.contains_key(peer)));
@@ -197,10 +234,14 @@ impl Asking {
     }
 
     pub fn put_signers_first(&self, peers: &mut [ValidatorId], blocks: &Blocks, holders: Option<&Signers>) {
-        let best = blocks.certificates().best().justified.as_ref().map(|best| &best.signers);
-        if let Some(signers) = holders.or(best).filter(|_| self.asks_validators) {
+        if let Some(signers) = self.signers(blocks, holders) {
             peers.sort_by_key(|&peer| !signers.contains(peer));
         }
+    }
+
+    fn signers<'a>(&self, blocks: &'a Blocks, holders: Option<&'a Signers>) -> Option<&'a Signers> {
+        let best = blocks.certificates().best().justified.as_ref().map(|best| &best.signers);
+        holders.or(best).filter(|_| self.asks_validators)
     }
 
     /// Sends a request at once, whatever the pace.
@@ -224,12 +265,18 @@ impl Asking {
     }
 
     /// The request that a peer's piece answers, if there is one that has not had all its pieces.
-    pub fn take(&mut self, peer: ValidatorId, now: Time, piece: &Piece) -> Option<&Request> {
-        let asked =
-            self.asked.get_mut(&peer)?.iter_mut().rfind(|it| it.room > 0 && piece.answers(&it.request))?;
+    pub fn take(&mut self, cx: &Context, peer: ValidatorId, piece: &Piece) -> Option<&Request> {
+        let all = self.asked.get_mut(&peer)?;
+        // Polls are so frequent, and so wide, that any block seems to answer the last.
+        let named =
+            all.iter().rfind(|it| matches!(it.request, Request::Pieces { .. }) && piece.answers(&it.request));
+        let took = named.map(|it| cx.now.distance_to(it.at));
+        let asked = all.iter_mut().rfind(|it| it.room > 0 && piece.answers(&it.request))?;
         asked.room -= 1;
         if !matches!(piece, Piece::Best(_) | Piece::Pruned(_) | Piece::Held { .. } | Piece::Kept { .. }) {
-            self.helpers.insert(peer, now);
+            let help = self.helpers.entry(peer).or_default();
+            help.at = cx.now;
+            took.into_iter().for_each(|took| help.note_round_trip(cx, took));
         }
         Some(&asked.request)
     }
@@ -237,7 +284,7 @@ impl Asking {
     fn forget(&mut self, cx: &Context) {
         let is_recent = |at: Time| cx.now.distance_to(at) < REMEMBERED_SLOTS * cx.chain.slot_duration();
         self.tried.retain(|_, tried| is_recent(tried.last_at));
-        self.helpers.retain(|_, at| is_recent(*at));
+        self.helpers.retain(|_, help| is_recent(help.at));
         self.asked.retain(|_, asked| {
             while asked.pop_front_if(|oldest| !is_recent(oldest.at)).is_some() {}
             !asked.is_empty()

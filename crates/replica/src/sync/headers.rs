@@ -9,6 +9,7 @@ use tessel_protocol::{Beat, Certificate, Header, Round, ValidatorId, Vote};
 
 use super::CatchUp;
 use super::asking::{FEW_WANTS, Want};
+use super::snapshot::{is_between_proofs, is_older};
 use crate::chain::{Blocks, Class, Place};
 use crate::context::Context;
 use crate::interface::Step;
@@ -26,15 +27,27 @@ const BACKFILL_REQUESTS: usize = 8;
 /// it would pass over them by a snapshot.
 pub(super) const NEAR_ROUNDS: u32 = 76;
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Check {
+    from: ValidatorId,
+    /// It has the worker that is kept for urgent jobs. A node that is far behind has no other use for that, and the peer
+    /// that answered first may have sent nearly all that waits.
+    is_urgent: bool,
+}
+
 #[derive(Default)]
 pub(super) struct Headers {
     /// Blocks that wait for a worker. One for each round: if it is false, it is asked for again.
     waiting: BTreeMap<Round, (ValidatorId, JustifiedBlock)>,
     /// A worker checks one peer's blocks together, so that a forger wastes only its own.
     /// Each is known by the rounds of its parent and of itself.
-    checking: BTreeMap<ValidatorId, Vec<(Round, Round)>>,
-    /// Whose blocks have the worker that is kept for urgent jobs. A node that is far behind has no other use for it.
-    urgent: Option<ValidatorId>,
+    checking: BTreeMap<Check, Vec<(Round, Round)>>,
+    /// The last block that is known to be final, and its beat, from as soon as its header came.
+    last_final: Option<(Round, Beat)>,
+    /// Blocks whose finalize certificates wait until no header does, and the node is no longer far behind.
+    postponed: BTreeMap<Round, (ValidatorId, JustifiedBlock)>,
+    /// The round of the snapshot that is aimed at.
+    pub passed_until: Round,
     /// Where the hole before a trusted checkpoint ended as this beat began.
     backfilling: Option<(Beat, Round)>,
 }
@@ -93,6 +106,7 @@ impl Headers {
 
     /// Takes the finalize certificates off those of the waiting blocks that turn out not to need them.
     pub fn skip_finalized(&mut self, is_skipped: impl Fn(&Header) -> bool) {
+        self.postponed.retain(|_, (_, block)| !is_skipped(&block.header));
         for (_, block) in self.waiting.values_mut().filter(|(_, block)| is_skipped(&block.header)) {
             block.finalized = None;
         }
@@ -118,6 +132,9 @@ impl Headers {
             cx.distrust(from);
             return Ok(());
         }
+        if certificates.best().finalized.as_ref().is_some_and(|it| it.vote == finalize) {
+            self.last_final = Some((header.round, header.beat));
+        }
         // The first block after a long stall is in reach, however late its own round.
         if header.parent.round > reach(cx, blocks) || self.is_unchecked(header.round) {
             return Ok(());
@@ -141,40 +158,71 @@ impl Headers {
     fn check_next(&mut self, cx: &mut Context, blocks: &Blocks) -> Step {
         let recent = blocks.certificates().finalized_round() - cx.limits.snapshot_gap_blocks;
         let old = recent.min(blocks.anchor().checkpoint.round);
+        let awaited_at = self.awaited_at(cx, blocks);
+        if awaited_at.is_none() && !is_far(cx, blocks) && self.waiting.is_empty() && self.checking.is_empty()
+        {
+            self.waiting = std::mem::take(&mut self.postponed);
+        }
         while self.checking.len() < CHECKS_AT_ONCE {
             let in_turn = || {
                 let needed = self.waiting.range(recent..).rev().chain(self.waiting.range(old..recent));
                 needed.chain(self.waiting.range(..old).rev())
             };
-            let Some(from) =
-                in_turn().map(|(_, (from, _))| *from).find(|from| !self.checking.contains_key(from))
-            else {
+            let is_urgent = self.checking.keys().all(|it| !it.is_urgent) && is_far(cx, blocks);
+            let mut checks = in_turn().map(|(_, &(from, _))| Check { from, is_urgent });
+            let Some(check @ Check { from, .. }) = checks.find(|it| !self.checking.contains_key(it)) else {
                 break;
             };
             let rounds: Vec<_> =
                 in_turn().filter(|(_, it)| it.0 == from).map(|(round, _)| *round).take(MAX_PIECES).collect();
-            let batch: Vec<_> = rounds
+            let mut batch: Vec<_> = rounds
                 .iter()
                 .filter_map(|round| self.waiting.remove(round))
                 .map(|(_, block)| block)
                 .collect();
+            if let Some(last) = awaited_at.filter(|_| self.postponed.len() < cx.limits.segment_headers) {
+                batch.iter_mut().for_each(|block| self.postpone(from, block, last));
+            }
             self.checking
-                .insert(from, batch.iter().map(|it| (it.header.parent.round, it.header.round)).collect());
+                .insert(check, batch.iter().map(|it| (it.header.parent.round, it.header.round)).collect());
             let segment = news_in(blocks, batch)?;
-            let is_urgent = self.urgent.is_none() && is_far(cx, blocks);
-            self.urgent = self.urgent.or(is_urgent.then_some(from));
             cx.work(Task::CheckSegment { from, segment, is_urgent });
         }
         Ok(())
     }
+
+    /// The last final round, if the chain stands still there while this validator lacks many headers. It may be needed.
+    fn awaited_at(&self, cx: &Context, blocks: &Blocks) -> Option<Round> {
+        let (last, beat) = self.last_final.filter(|it| it.0 == blocks.certificates().finalized_round())?;
+        let is_within = blocks.frontier() + NEAR_ROUNDS <= last && last <= reach(cx, blocks);
+        (cx.peers.me().is_some() && is_within && is_older(cx, beat, 1)).then_some(last)
+    }
+
+    /// To vote it needs only the last finalize certificate (S4). Blocks that it will report keep one nearby.
+    fn postpone(&mut self, from: ValidatorId, block: &mut JustifiedBlock, last: Round) {
+        let round = block.header.round;
+        if block.finalized.is_some()
+            && round < last
+            && (round < self.passed_until || is_between_proofs(&block.header))
+        {
+            self.postponed.insert(round, (from, JustifiedBlock { body: None, ..block.clone() }));
+            block.finalized = None;
+        }
+    }
 }
 
 impl CatchUp {
-    pub fn on_checked(&mut self, cx: &mut Context, from: ValidatorId, segment: Option<CheckedSegment>) {
-        self.headers.checking.remove(&from);
-        self.headers.urgent.take_if(|sender| *sender == from);
+    pub fn on_checked(
+        &mut self,
+        cx: &mut Context,
+        from: ValidatorId,
+        is_urgent: bool,
+        segment: Option<CheckedSegment>,
+    ) {
+        self.headers.checking.remove(&Check { from, is_urgent });
         let Some(CheckedSegment { certificates, fetched }) = segment else {
             self.headers.waiting.retain(|_, (sender, _)| *sender != from);
+            self.headers.postponed.retain(|_, (sender, _)| *sender != from);
             return cx.distrust(from);
         };
         certificates.into_iter().for_each(|certificate| cx.notify(Notice::Verified(certificate)));

@@ -84,8 +84,8 @@ impl Behind {
                 Outcome::Body { round, body } => {
                     body.iter().for_each(|body| self.bench.blocks.add_body(round, body))
                 }
-                Outcome::Segment { from, segment } => {
-                    self.catch_up.on_checked(&mut self.bench.cx, from, segment)
+                Outcome::Segment { from, is_urgent, segment } => {
+                    self.catch_up.on_checked(&mut self.bench.cx, from, is_urgent, segment)
                 }
                 _ => panic!("it checks something else"),
             }
@@ -319,6 +319,20 @@ fn a_validator_whose_downloads_the_chain_keeps_overtaking_goes_on_by_bodies() {
     assert!(aims[..9].iter().any(Option::is_some));
     assert_eq!(aims[30..], [None; 30]);
     assert_eq!(node.aim(1), Some(30));
+}
+
+/// B120. Colluders let the chain move on each time that it asks for pages, and at last they do not.
+#[test]
+fn a_validator_that_was_often_overtaken_still_takes_the_last_state_after_five_slots() {
+    let mut node = Behind::among_many();
+    let waits = Vec::from_iter((11..19).map(|height| {
+        let slot = node.bench.cx.slot().0 + 1;
+        node.bench.at(slot, 0);
+        node.hear_of(slot, 1);
+        node.aim(0);
+        (1..60).find(|_| node.aim(4_000) == Some(height)).unwrap()
+    }));
+    assert_eq!(waits.iter().max(), Some(&5), "{waits:?}");
 }
 
 /// The first peers to answer show an old block as the last, and they alone have its state.
@@ -633,4 +647,42 @@ fn on_slow_links_a_node_that_lacks_much_asks_for_it_evenly_and_three_times_in_a_
         "quick links lose no time"
     );
     assert!(asked_in_a_round_trip(16 * 8, 1_900).0 > 9 * 3 * 7, "nor do the last few");
+}
+
+/// B58. The hop is that of the links before a partition, and the node once flooded a thin link by it.
+#[test]
+fn slow_answers_slow_the_tries_down_but_only_to_the_promised_round_trip() {
+    let [quick, slow, promised, dragged] = [100, 3_800, 4_000, 12_000].map(|after_ms| {
+        let mut node = Behind::new(40, Policy::validator(false));
+        (node.bench.cx.peers, node.bench.cx.limits) =
+            (Peers::new(100, Some(ValidatorId(0))), Limits::default());
+        let asked = node.asked_for_pieces(0);
+        node.bench.cx.now = node.bench.cx.now + after_ms;
+        for (peer, indices) in asked.into_iter().take(3) {
+            node.receive(peer, shards(&Ledger::payment(1), &indices));
+        }
+        (0..300).map(|_| node.asked_for_pieces(10).len()).sum::<usize>()
+    });
+    assert!(3 * slow < quick, "{slow} requests, and {quick} on quick links");
+    assert_eq!(promised, dragged);
+}
+
+/// B58. On slow links the pages that peers drop cost a round trip, and a faster pace makes them drop some.
+#[test]
+fn on_slow_links_a_state_is_asked_for_at_the_pace_of_one_peer() {
+    let pages_in_a_second = |hop_ms| {
+        let mut node = Behind::among_many();
+        node.catch_up.set_hop(std::time::Duration::from_millis(hop_ms));
+        node.hear_of(11, 1_000_000);
+        let Bench { cx, blocks, .. } = &mut node.bench;
+        for _ in 0..125 {
+            cx.now = cx.now + 8;
+            node.catch_up.fetch(cx, blocks, Some(Height(11))).unwrap();
+        }
+        let is_for_pages =
+            |it: &(_, Request)| matches!(it.1, Request::Pieces { source: Source::Pages { .. }, .. });
+        MAX_PIECES * node.bench.effects().asked().into_iter().filter(is_for_pages).count()
+    };
+    let mbit_s = [100, 1_900].map(|hop_ms| pages_in_a_second(hop_ms) as u64 * Piece::BYTES / 125_000);
+    assert!(matches!(mbit_s, [190..=210, 95..=105]), "{mbit_s:?}");
 }
