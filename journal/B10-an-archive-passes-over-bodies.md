@@ -38,3 +38,6 @@ An upstream that drips bodies can keep a follower in `catching_up` for 150 slots
   goes to one whose turn has never run out, or else to the one that gave most in it. That costs a survey in each turn. `a_peer_that_drips_bodies_has_one_turn_and_then_another_is_asked` failed without it.
 - To answer `Held`, a node that prunes stepped over every removed entry that had not been compacted away. With 21,000 blocks pruned on a real disk, one request of 16 rounds took 300 ms on a busy machine, and any peer may
   send dozens a second. The search now starts after the pruned blocks, and takes 0.2 ms. `the_last_body_is_not_sought_among_those_that_were_pruned` failed without that.
+
+**Read a third time.** The sweep, its turns and the index's floor were read again, and nothing was reproduced. A node that is no archive can pass by a snapshot over bodies that it has stored, and those are not indexed.
+If it becomes an archive and a gap lies above them, the sweep takes them for done, so their transfers would be served by height and not found by id. That was only read.

@@ -36,11 +36,13 @@ A stretch may also have become final, and not yet be reported. A starter then wa
 | One real validator with 400,000 wallets, release build, a busy machine, bodies in the page cache. One run each | At fa403f5 | Now |
 |---|---|---|
 | An hour at 3,000 transfers a second, 68 MB of it after the last foothold: until its next block is justified | Not run | 1.5 s |
-| The same store once that hour is final, with 2,900 blocks or more to report: until a new block is final | 159 s | Under 5 s |
+| Eight hours at 150 transfers a second, 75 MB of it after the last foothold | Not run | 3.7 s |
+| The first store once that hour is final, with 2,900 blocks or more to report: until a new block is final | 159 s | Under 5 s |
 
 **Tests.** `b37_a_needed_starter_votes_within_five_slots_...`, in `replica/tests/cluster/starters.rs`, has both cases, and each failed without its part of the fix. `b37_a_start_executes_only_the_newest_...` counts jobs and reads,
 and failed without the leap and without footholds. `b37_a_start_whose_leap_fails_...` has the way back. The store's `a_foothold_spares_bodies_...` cuts the power at each write, and spoils both footholds.
 The spec accepted the traces of a simulated stretch with a power cut, an old disk and a leap in each of three validators. No scenario that CI replays has one.
+150 random simulations of kills and power cuts during a stretch, with some 2,100 leaps, kept every promise.
 
 **Cost.** While nothing is final, up to a tenth more is written, and two states lie on the disk, of 19 MB each with 400,000 accounts. A start no longer reads every body of the stretch, so rot in one shows only when it becomes final.
 Headers and certificates are still all read. A store from an earlier release has no foothold at its first start.
