@@ -1284,6 +1284,19 @@ The queue now pays [marks](B17-paid-twice-after-a-restore.md#seals), which use n
 | The black box's payer takes `Cancelled` from `pay` for a refund, as the guide says | A cancellation now outlives a process that is killed during it, and `sdk_queue` kept two such orders open. Stricter: each must never be paid |
 | Timeouts that only keep a test from hanging are 300 s, for 10 to 60 s | A starved machine reached them |
 
+## The entry vote
+
+[Entry 85](85-the-entry-vote.md) has the rules that changed.
+
+| Test | Change | Why |
+|---|---|---|
+| `known_b54`, `known_b80` and `known_b83`, in `lab/tests/lateness.rs` | Ordinary tests, with the same faults and seeds. Every run must be in time | Mended |
+| `validators_that_disagree_on_where_a_skip_out_ends_come_to_agree`, and B82's test in `rounds.rs` | Renamed. The second has lost its tactic `pleas`, as have one test in `links.rs` and `sabotage` | No message asks for a skip-out any more. Colluders now cast entry votes in their own rounds, and `mutate` and `spoil` forge them |
+| `replica/tests/restarts` | A proposal after a skip comes with an entry certificate, or at random without | Otherwise the victim would vote for none, and the scripts would pass for nothing |
+| Two tests of starting, in `validator/tests` | The floors are the new ones | A resumer may finalize the last round, and with no mirror votes after one round |
+| `transfers_go_to_the_leaders_of_the_first_rounds_whose_blocks_are_unseen` | A starter's own round does not count as one of the two | It will not lead it. That used to take a probe to notice |
+| The transcripts | `l09_skipping_out` is gone. `l03_slow_links` shows a block that passes over the late certificate. `l09_*`, `l10_looking_ahead` and `l11_longer_rounds` let 0.2 s pass where they jumped over eight rounds at once. `l13_hurrying` freezes for 1.5 s, for 1 s, and has a host that is always a little late | The rules. One pause of up to a second may now be followed by a hurry |
+| `a_vote_that_was_recorded_and_not_sent_costs_under_five_slots`, at fa403f5 | It counts every gap after the restart, and not only the first | Stricter. A vote that had left could make one block final at once |
 ## Catching up again (B52, B58, B59, B60)
 
 | Change | Why |

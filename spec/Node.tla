@@ -30,15 +30,26 @@ EmptyDisk ==
      anchor    |-> Genesis,    \* The last header known to be final.
      reported  |-> Genesis,    \* The last block reported final.
      vouched   |-> 0,          \* Its highest keep vote, which the record notes.
+     entered   |-> 0,          \* Its highest entry vote, which the record notes too.
      halted    |-> FALSE]
+
+(* The highest round for which it has seen a quorum's votes of one kind,    *)
+(* and for each later one, whose it has seen.                               *)
+NoTally == [round |-> 0, seen |-> <<>>]
+
+Tallied(tally, round, signers) ==
+    LET all     == signers \cup (IF round \in DOMAIN tally.seen THEN tally.seen[round] ELSE {})
+        highest == IF HasQuorum([signers |-> all]) THEN Max(tally.round, round) ELSE tally.round
+        seen    == (round :> all) @@ tally.seen
+    IN  [round |-> highest, seen |-> [later \in {later \in DOMAIN seen : later > highest} |-> seen[later]]]
 
 MemoryFrom(stored) ==
     [certified |-> stored.certified,
      highest   |-> stored.highest,
      valid     |-> {},         \* The links of the unreported blocks that it has executed.
      anchor    |-> stored.anchor,
-     held      |-> 0,          \* The highest round for which it has seen a quorum's keep votes.
-     keepers   |-> <<>>,       \* For each later one: whose it has seen.
+     keeps     |-> NoTally,
+     entries   |-> NoTally,
      conflict  |-> FALSE,      \* Two certificates conflict, and nobody is accused yet.
      halted    |-> stored.halted]
 
@@ -65,7 +76,10 @@ IsKept(checkpoint) == IsJustified(checkpoint) /\ checkpoint \in disk.blocks /\ I
 (* S9. A quorum keeps a block as high. The signers of a certificate had     *)
 (* seen that of its source.                                                 *)
 IsKeptByQuorum(checkpoint) ==
-    checkpoint.round <= memory.held \/ \E vote \in memory.certified : checkpoint.round <= vote.source.round
+    checkpoint.round <= memory.keeps.round \/ \E vote \in memory.certified : checkpoint.round <= vote.source.round
+
+(* S10. A quorum has come this far. One that keeps a block is past it.      *)
+IsEnteredByQuorum(round) == round <= memory.entries.round \/ IsKeptByQuorum([round |-> round - 1])
 
 Running == phase # "down" /\ Must("a conflict between certificates is accused at once", ~memory.conflict)
 NotHalted == Must("a node that knows of a fork stops", ~memory.halted)
@@ -86,12 +100,9 @@ AcceptSkip(round, signers) ==
     /\ Must("S1 a skip certificate has a quorum", HasQuorum([signers |-> signers]))
     /\ Remember([memory EXCEPT !.highest = AfterSkip(@, round)])
 
-(* Keep votes come singly, or as a certificate.                             *)
-AcceptKeeps(round, signers) ==
-    LET all  == signers \cup (IF round \in DOMAIN memory.keepers THEN memory.keepers[round] ELSE {})
-        held == IF HasQuorum([signers |-> all]) THEN Max(memory.held, round) ELSE memory.held
-        seen == (round :> all) @@ memory.keepers
-    IN  Remember([memory EXCEPT !.held = held, !.keepers = [later \in {later \in DOMAIN seen : later > held} |-> seen[later]]])
+(* Keep votes and entry votes come singly, or as a certificate.             *)
+AcceptKeeps(round, signers)   == Remember([memory EXCEPT !.keeps = Tallied(@, round, signers)])
+AcceptEntries(round, signers) == Remember([memory EXCEPT !.entries = Tallied(@, round, signers)])
 
 Execute(link) ==
     /\ Running
@@ -180,6 +191,7 @@ SignVote(vote) ==
     /\ Must("S3, S4 a vote's source is justified", IsJustified(vote.source))
     /\ Must("S7 a vote's source is kept", IsKept(vote.source))
     /\ Must("S9 a vote's source is held", IsKeptByQuorum(vote.source))
+    /\ Must("S10 a justify vote's round is admitted", vote.kind = "justify" => IsEnteredByQuorum(vote.target.round))
     /\ SignerOnly(Sign(vote, disk.highest.ended))
 
 SignKeep(round) ==
@@ -187,6 +199,13 @@ SignKeep(round) ==
     /\ Must("L12 nothing is signed until the start is complete", phase = "signing")
     /\ Must("S9 a keep vote is for no more than is kept", {block \in DOMAIN parent : block.round >= round /\ IsKept(block)} # {})
     /\ disk' = [disk EXCEPT !.vouched = Max(@, round)]
+    /\ UNCHANGED <<signer, parent, memory>>
+
+SignEntry(round) ==
+    /\ Running /\ NotHalted
+    /\ Must("L12 nothing is signed until the start is complete", phase = "signing")
+    /\ Must("S10 an entry vote is for no more than is synced", round <= disk.highest.ended + 1)
+    /\ disk' = [disk EXCEPT !.entered = Max(@, round)]
     /\ UNCHANGED <<signer, parent, memory>>
 
 SignProposal(proposal) ==
@@ -213,7 +232,8 @@ Open(found) ==
     /\ Must("S6 a start finds what was synced", Extends(found.anchored, disk.anchor) /\ Extends(found.reported, disk.reported))
     /\ Must("a halted node stays halted", disk.halted => found.halted)
     /\ disk' = [disk EXCEPT !.anchor = found.anchored, !.reported = found.reported, !.halted = found.halted,
-                            !.blocks = @ \cup {found.reported}, !.vouched = IF found.marks = None THEN 0 ELSE @]
+                            !.blocks = @ \cup {found.reported}, !.vouched = IF found.marks = None THEN 0 ELSE @,
+                            !.entered = IF found.marks = None THEN 0 ELSE @]
     /\ memory' = MemoryFrom(disk')
     /\ UNCHANGED parent
 =============================================================================

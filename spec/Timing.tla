@@ -21,7 +21,9 @@ RepeatInterval == Scaled(500)
 ProbeInterval  == Scaled(1000)
 AskInterval    == Scaled(1000)
 GraceInterval  == Scaled(1000)
-LagsInAHop     == 4
+LagTimers      == 8
+MostLagTime    == 1000
+LagsInAHop     == Max(8, N \div 16)
 FreeStrikes    == 8
 MostStrikes    == 36
 OverdueStrikes == 6
@@ -29,7 +31,6 @@ WaitHops       == 2
 FetchHops      == 2
 RoundHops      == 5
 HurriedHops    == 3
-StarterHops    == 2
 MostHops       == WaitHops + FetchHops + RoundHops
 
 (* The calendar: crates/protocol/src/calendar.rs.                           *)
@@ -60,13 +61,11 @@ LinksAreSlow(s)  == Hop(s) > SlowHop
 IsOverdue(s) == s.now > s.entered + BeatLength + MostHops * Hop(s) + SlotLength
 Struck(s)    == Min(s.strikes + (IF IsOverdue(s) THEN OverdueStrikes ELSE 1), MostStrikes)
 
-(* L13. Finality lags unless it has lately got further twice.               *)
+(* L13. Finality lags unless it has lately got further twice. A host that   *)
+(* is late for its own timers makes any link look slow.                     *)
 IsLagging(s) == s.now >= s.finalized_at[2] + 2 * BeatLength + GraceInterval
-IsHurried(s) == IsLagging(s) /\ s.is_far
-
-(* L12. A starter has asked, and may sit this round out.                    *)
-IsWanted(s)          == s.wanted # None /\ s.round <= s.wanted
-MayWaitForStarter(s) == IsWanted(s) /\ s.is_stalled
+Strain(s)    == (LagsInAHop * s.lags) \div LagTimers
+IsHurried(s) == IsLagging(s) /\ s.hop > FarHop + Strain(s)
 
 IsWary(s)      == s.round < s.wary_until
 FollowsSkip(s) == s.promise + 1 < s.round
@@ -79,13 +78,9 @@ TimeToFetch(s, view) ==
 (* L3. What a leader waits for, and how much its block may hold.            *)
 FetchPatience(s, view) == TimeToFetch(s, view) + RoundHops * Hop(s)
 
-(* A skipped round that has the votes of over a third may yet be justified. *)
-IsInDoubt(s) ==
-    \E round \in {s.shares[i].round : i \in DOMAIN s.shares} :
-        /\ s.justified < round /\ round < s.round
-        /\ Len(SelectSeq(s.shares, LAMBDA share : share.kind = "justify" /\ share.round = round)) > N - Quorum
-
-LeadersWait(s) == Max(WaitHops * (IF IsWary(s) THEN Hop(s) ELSE StruckHop(s)), IF IsInDoubt(s) THEN Hop(s) ELSE 0)
+(* In a hurry, the last vote for a skipped block may be a hop ahead.        *)
+Doubt(s)       == IF IsHurried(s) THEN Since(Hop(s), Since(s.entered, s.counted_at)) ELSE 0
+LeadersWait(s) == Max(WaitHops * (IF IsWary(s) THEN Hop(s) ELSE StruckHop(s)), Doubt(s))
 
 NextBeat(s, view) ==
     LET byClock == When(s, TimeOf(view.head.beat + 1))
@@ -111,11 +106,15 @@ ProposedBy(s, view) ==
 
 HopsOfRound(s, view) ==
     IF ~IsHurried(s) THEN RoundHops
-    ELSE IF MayWaitForStarter(s) /\ ~FollowsSkip(s) THEN StarterHops
     ELSE HurriedHops + (IF view.proposed # None /\ view.proposed.bytes > InlineBytes THEN 1 ELSE 0)
 
+(* In a hurry, a header that has come shows that the leader needed less.    *)
+ProposedAt(s, view) ==
+    IF s.seen_at = None \/ ~IsHurried(s) \/ s.is_guarded THEN ProposedBy(s, view)
+    ELSE Min(ProposedBy(s, view), Max(Max(Since(s.seen_at, Hop(s)), s.entered), NextBeat(s, view)))
+
 End(s, view) ==
-    ProposedBy(s, view) + HopsOfRound(s, view) * Hop(s)
+    ProposedAt(s, view) + HopsOfRound(s, view) * Hop(s)
     + TimeToSend(IF view.proposed = None THEN 0 ELSE view.proposed.bytes)
     + (IF view.is_executing THEN SlotLength ELSE s.paused)
 

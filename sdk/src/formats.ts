@@ -79,6 +79,7 @@ export const Statement = variants({
   probe: {},
   skip: { round: u32 },
   keep: { round: u32 },
+  enter: { round: u32 },
 });
 export type Statement = Json<typeof Statement>;
 

@@ -6,6 +6,8 @@
 (*    has voted, and may be shown to anyone, at any time or never.          *)
 (*  - Who has cast a keep vote. A keep certificate may be shown as soon as  *)
 (*    a quorum could have, but is owed only for votes that are cast.        *)
+(*    So it is with entry votes, whose certificate is shown to a validator  *)
+(*    only when a block waits for nothing else, and is then forgotten.      *)
 (*  - The disk. Fetching, executing and syncing a block are one slow step.  *)
 EXTENDS Validator
 
@@ -41,7 +43,7 @@ Unchanged(s, time)    == s
 
 (* Only timers, pings and repeats read the other fields.                    *)
 Blank == [has_told |-> TRUE, has_mirror |-> TRUE, offer |-> None] @@ New(0, 0, [justified |-> 0, finalized |-> 0, skipped |-> 0, source |-> 0])
-Slim(s) == [field \in {"me", "round", "promise", "lead", "skipping", "skip_out", "justified", "finalized", "held", "keeping", "floor",
+Slim(s) == [field \in {"me", "round", "promise", "lead", "skipping", "has_said_so", "justified", "finalized", "held", "keeping", "floor",
                        "timers", "marks", "kept", "offer"} |-> s[field]]
 
 Give(s, input) == LET next == Handle(s, 0, input, {}) IN IF next.round = s.round THEN next ELSE [next EXCEPT !.timers = 0, !.offer = None]
@@ -58,9 +60,11 @@ ViewOf(s, offer) ==
 
 Node(v) == nodes[v] @@ Blank
 
+HasHeldParent(s, block) == IsHeld(s, [source |-> Parent(block)])
+
 (* A validator is polled after each change, and signs whatever is decided.  *)
 (* It is shown a block only once, unless that waits for its parent to be    *)
-(* held.                                                                    *)
+(* held, or for its round to be admitted.                                   *)
 Polled(v, before, new) ==
     \E offer \in {IF new = None THEN before.offer ELSE new} :
     \E s \in {Give([before EXCEPT !.attended = before.round], <<"Poll", ViewOf(before, offer)>>)} :
@@ -70,7 +74,7 @@ Polled(v, before, new) ==
             Highest(field) == -Least({-MarksOf(message)[field] : message \in votes \cup proposals})
         IN  /\ nodes' = [nodes EXCEPT ![v] = Slim([s EXCEPT !.skipping = IF matters THEN @ ELSE None,
                                                            !.keeping = SelectSeq(@, LAMBDA round : round > s.held),  \* Those that it repeats.
-                                                           !.offer = IF offer = None \/ IsHeld(s, [source |-> Parent(offer)]) THEN None ELSE offer,
+                                                           !.offer = IF offer = None \/ (HasHeldParent(s, offer) /\ IsAdmitted(s, s.round)) THEN None ELSE offer,
                                                            !.marks = Higher(@, [field \in DOMAIN NoMarks |-> Highest(field)])])]
             /\ signed' = [signed EXCEPT ![v].votes = @ \cup votes, ![v].proposals = @ \cup proposals,
                              ![v].skips = IF ~matters THEN @ ELSE @ \cup {action[2].round : action \in {action \in Range(s.actions) : action[1] = "Skip"}}]
@@ -92,6 +96,12 @@ LearnHeld(v, round) ==
     /\ IsEnough({w \in Honest : Top(nodes[w].kept).round >= round})
     /\ Polled(v, Give(Node(v), <<"Signal", [from |-> v, signal |-> <<"Held", [round |-> round, signers |-> Validators]>>]>>), None)
 
+MayAdmit(v) == IsEnough({w \in Honest : nodes[w].round >= nodes[v].round})
+Admitted(v) == Give(Node(v), <<"Signal", [from |-> v, signal |-> <<"Admitted", [round |-> nodes[v].round, signers |-> Validators]>>]>>)
+
+AwaitsAdmission(v) == nodes[v].offer # None /\ HasHeldParent(nodes[v], nodes[v].offer)
+LearnAdmitted(v)   == AwaitsAdmission(v) /\ MayAdmit(v) /\ Polled(v, Admitted(v), None)
+
 Keeping(s, block) == [s EXCEPT !.kept = @ \cup Ancestry(block)]
 
 Fetchable(v)    == {block \in Blocks : block.round <= nodes[v].justified /\ block.round \notin Lost}
@@ -102,10 +112,10 @@ Offer(v, block) ==
     /\ block.round = nodes[v].round /\ Parent(block) \in nodes[v].kept \cup {Genesis}
     /\ Polled(v, Node(v), block)
 
-(* A block that would only wait for its parent may as well come later.      *)
+(* A block that would only wait may as well come later.                     *)
 Mislead(v) ==
-    /\ Leader(nodes[v].round) \in Byzantine
-    /\ \E parent \in nodes[v].kept \cup {Genesis} : IsHeld(nodes[v], [source |-> parent]) /\ Offer(v, Child(parent, nodes[v].round))
+    /\ Leader(nodes[v].round) \in Byzantine /\ MayAdmit(v)
+    /\ \E parent \in nodes[v].kept \cup {Genesis} : IsHeld(nodes[v], [source |-> parent]) /\ Polled(v, Admitted(v), Child(parent, nodes[v].round))
 
 (* Only a leader has the first two timers.                                  *)
 Expire(v) ==

@@ -31,7 +31,7 @@ HasMirror == TRUE
 
 (* It resumes from its record, and has forgotten its promise, its timers    *)
 (* and its keep certificate. With no mirror it sits out, but not the last   *)
-(* round.                                                                   *)
+(* round, and its leader is not barred from leading that.                   *)
 Restart(v) ==
     LET old     == nodes[v]
         source  == Parent(Top({block \in Blocks : block.round = old.justified})).round
@@ -39,11 +39,12 @@ Restart(v) ==
                     answers |-> [peer \in Honest \ {v} |-> <<"Stalled", 0>>]]
                    @@ New(v, 0, [justified |-> old.justified, finalized |-> old.finalized, skipped |-> old.round - 1, source |-> source])
     IN  /\ restarts < Restarts /\ restarts' = restarts + 1
-        /\ (IF HasMirror THEN old.round ELSE LastSigned(old)) < Rounds /\ Polled(v, started, None)
+        /\ (IF HasMirror \/ v # Leader(Rounds) THEN old.round ELSE LastSigned(old)) < Rounds /\ Polled(v, started, None)
 
 (* What L2, L6, L7 and fetching owe: a certificate that one honest validator*)
 (* holds, or that the honest can make alone, reaches all, and so do blocks. *)
-(* A keep certificate is owed only to one whose own keep vote is open.      *)
+(* A keep certificate is owed only to one whose own keep vote is open, and  *)
+(* an entry certificate only once all have cast their entry votes.          *)
 IsQuiet ==
     \A v \in Honest :
         /\ \A w \in Honest : \A field \in {"round", "justified", "finalized"} : nodes[v][field] = nodes[w][field]
@@ -51,6 +52,7 @@ IsQuiet ==
         /\ \A round \in Range(nodes[v].keeping) :
               /\ \E w \in Honest : round \notin Range(nodes[w].keeping)
               /\ Rule("L6 a repeated keep vote is answered", \A w \in Honest : nodes[w].held < round)
+        /\ AwaitsAdmission(v) => \E w \in Honest : ~nodes[w].has_said_so
         /\ nodes[v].round <= Rounds => Skippers(nodes[v].round) # Honest
         /\ Top(nodes[v].kept).round = (IF nodes[v].justified \in Lost THEN Top(Fetchable(v)).round ELSE nodes[v].justified)
         /\ \A block \in Proposed : block.round = nodes[v].round => <<v, block.round>> \in offered
@@ -65,7 +67,7 @@ Step == \E v \in Honest :
        /\ \/ \E vote \in Certified : ~IsKnown(nodes[v], vote) /\ Learn(v, vote)
           \/ \E round \in 1 .. Rounds : LearnSkip(v, round) \/ LearnHeld(v, round)
           \/ \E block \in Blocks : Fetch(v, block)
-          \/ Mislead(v)
+          \/ Mislead(v) \/ LearnAdmitted(v)
           \/ IsInTime(v) /\ Expire(v)
           \/ Leader(nodes[v].round) = v /\ nodes[v].lead = "silent" /\ Polled(v, Node(v), None)
     \/ Deliver(v) /\ UNCHANGED restarts
@@ -97,4 +99,8 @@ View ==
 
 (* Must fail.                                                               *)
 NeverFinal == ~IsFinal
+
+(* Replacements. The first saves states, and the other is a broken variant. *)
+Anyway(s, round) == TRUE
+NoEntry(s, view) == s
 =============================================================================

@@ -7,7 +7,8 @@ EXTENDS Replay
 
 A == Checkpoint(1, 1)   \* A child of the genesis,
 B == Checkpoint(2, 2)   \* its child,
-X == Checkpoint(2, 3)   \* and another child of the genesis.
+X == Checkpoint(2, 3)   \* and two more children of the genesis.
+Y == Checkpoint(3, 5)
 ParentOf(block) == IF block = B THEN A ELSE Genesis
 LinkTo(block)   == JustifyVote(ParentOf(block), block)
 Three           == {0, 1, 2}
@@ -40,9 +41,12 @@ Other            == JustifyVote(Genesis, Checkpoint(1, 4))
 Given(input) == Line("handled", [input |-> input, actions |-> <<>>])
 Polled(view) ==
     Given(<<"Poll", view @@ [marks |-> NoMarks, synced_round |-> 1, head |-> [checkpoint |-> Genesis, is_kept |-> TRUE],
-                             justified |-> <<>>, proposed |-> None, kept |-> 0, voted |-> <<>>, mirrored |-> None]>>)
+                             justified |-> <<>>, proposed |-> None, kept |-> 0, skipped |-> 0, voted |-> <<>>, mirrored |-> None]>>)
 Heard(from, signal) == Given(<<"Signal", [from |-> from, signal |-> signal]>>)
 KeepOf(block)       == <<"Keep", [round |-> block.round, again |-> FALSE]>>
+EntryOf(block)      == <<"Enter", [round |-> block.round, again |-> FALSE]>>
+Skipping(round)     == Line("accepted_skip", [round |-> round, signers |-> Three])
+Skipped(round)      == Skipping(round) \o Synced([skipped |-> round])
 Kept(block)         == Reached(block) \o Synced([certificates |-> {LinkTo(block)}, blocks |-> {block}])
 Replaced            == Line("disk_replaced", [step |-> 1]) \o Line("disk_replaced", [step |-> 2])
 ShowingA == [head |-> [checkpoint |-> A, is_kept |-> FALSE], justified |-> <<[checkpoint |-> A, is_kept |-> FALSE]>>]
@@ -94,8 +98,15 @@ Cases == <<
          Signing \o Kept(A) \o Heard(1, <<"Held", [round |-> 1, signers |-> Three]>>) \o Signed(FinalizeVote(A))
          \o Kept(B) \o Of("voted", FinalizeVote(B))),
     Case("S9 a keep vote is for no more than is kept", Signing \o Reached(A) \o Line("signalled", [signal |-> KeepOf(A)])),
+    Case("S10 a justify vote's round is admitted",
+         Signing \o Skipped(1) \o Valid(X) \o Heard(1, EntryOf(X)) \o Heard(2, EntryOf(X)) \o Heard(2, EntryOf(X)) \o Of("voted", LinkTo(X))),
+    Case("S10 a justify vote's round is admitted",
+         Signing \o Skipped(1) \o Heard(1, <<"Admitted", [round |-> 2, signers |-> Three]>>) \o Valid(X) \o Signed(LinkTo(X))
+         \o Skipped(2) \o Valid(Y) \o Of("voted", LinkTo(Y))),
+    Case("S10 an entry vote is for no more than is synced", Signing \o Skipping(1) \o Line("signalled", [signal |-> EntryOf(X)])),
+    Case("S10 the record notes the highest entry vote",
+         Signing \o Skipped(1) \o Line("signalled", [signal |-> EntryOf(X)]) \o Polled([synced_round |-> 2, skipped |-> LongestRun])),
     Case("a record's marks cover its votes", Starting \o Polled([voted |-> <<LinkTo(A)>>])),
-    Case("L12 a question says whether the rules may sit out", Starting \o Line("asked", [sits_out |-> TRUE])),
     Case("only what was signed is recorded", Signing \o Of("recorded", LinkTo(A))),
     Case("a record is given up only for a vote that it denies", Signing \o Valid(A) \o Signed(LinkTo(A)) \o Of("record_lost", LinkTo(A))),
     Case("an honest validator is never slashable",

@@ -8,7 +8,8 @@
 (*  - Once started, it signs anything that its marks permit.                *)
 (*  - It and the Byzantine have voted in every round, and each peer a whole *)
 (*    run after its highest certificate. It may be shown any certificate.   *)
-(*  - A bare quorum keeps what is held (S9), and nobody keeps more.         *)
+(*  - A bare quorum keeps what is held (S9), and nobody keeps more. A bare  *)
+(*    quorum has entered the round of a justify vote (S10).                 *)
 (*  - A peer may say at any time that it is stalled, or has no record.      *)
 (* An offence takes two signatures, so only one is remembered. Leaving out  *)
 (* the others only lowers the marks, which permits more. So do lower        *)
@@ -44,14 +45,17 @@ Needs(message) == message.target.round - (IF message.kind = "finalize" THEN 0 EL
 BareQuorums == {some \in SUBSET Peers : Cardinality(some \cup Byzantine) + 1 = Quorum}
 
 (* It has signed something. By S8 a quorum had voted in the round before,   *)
-(* and by S9 a quorum keeps a block as high as the source.                  *)
+(* and by S9 a quorum keeps a block as high as the source. If there were    *)
+(* entry votes, the peers know least when they came from the same voters.   *)
 Init ==
-    \E message \in Earlier, voters \in BareQuorums \cup {{}}, keepers \in BareQuorums : \E held \in {0, message.source.round} :
+    \E message \in Earlier, voters \in BareQuorums \cup {{}}, keepers \in BareQuorums :
+    \E held \in {0, message.source.round}, entered \in {0} \cup (IF message.kind = "justify" THEN {message.target.round} ELSE {}) :
         /\ Rule("S8 nothing is signed in a round until the one before has a synced certificate", voters \in BareQuorums)
         /\ IsHeld([Fresh EXCEPT !.held = held], message)
+        /\ message.kind = "justify" => IsLetIn([Fresh EXCEPT !.held = held, !.admission = [round |-> entered]], message.target.round)
         /\ synced = [peer \in Peers |->
                         LET head == IF peer \in keepers THEN held ELSE 0
-                        IN  [head |-> head, round |-> Max(head, IF peer \in voters THEN Needs(message) - LongestRun ELSE 0)]]
+                        IN  [head |-> head, round |-> Max(head, IF peer \in voters THEN Max(Needs(message) - LongestRun, entered - 1) ELSE 0)]]
         /\ signed = message /\ record = MarksOf(message) /\ mirror = NoMarks /\ rules = Fresh /\ disk = "same"
 
 IsAllowed(message) == MaySign(rules) /\ record # None /\ Permits(Higher(record, rules.floor), message)
@@ -114,12 +118,18 @@ NeverSlashable == \A later \in Later : IsAllowed(later) => ~Offence(signed, late
 (* Must fail: one that has forgotten a lock does get to vote again.         *)
 NeverBack == ~(disk # "same" /\ signed.source.round > 0 /\ \E later \in Later : later.kind = "justify" /\ IsAllowed(later))
 
-(* Replacements. The last three are for broken variants.                    *)
+(* Must fail: with its mirror, a resumer finalizes what it has justified.   *)
+NeverFinalizes ==
+    ~(signed.kind = "justify" /\ rules.round = signed.target.round + 1 /\ IsAllowed(FinalizeVote(signed.target)) /\ rules.floor.proposal = rules.round)
+
+(* Replacements. All but the first four are for broken variants.            *)
 Always(s, timer, time) == TRUE
 Unchanged(s, time)     == s
 Nobody(round)          == 1
 Nobodies(beat)         == <<1>>
 OneSooner(s)           == s.round + LongestRun - 1
+OneLess(last)          == last - LongestRun - 1
+OneMore(last)          == last - LongestRun + 1
 OneFewer(s)            == Quorum - 1
 NoSource(head, target, led) == Marks(0, target, led)
 =============================================================================

@@ -15,6 +15,7 @@ CONSTANTS Honest,
           Begins,   \* When the fault may begin, and
           Lengths,  \* how long it may last.
           Faults,   \* What befalls one validator: it is "deaf" or "mute", or down and then "restarted", or "rebooted" with no mirror.
+                    \* In a "blackout" all are rebooted.
           Slow,     \* The delay of a slow link.
           SlowLinks \* How many links may be slow. Each way counts by itself.
 
@@ -27,10 +28,11 @@ VARIABLES plan, now,
 
 Quick == 100
 Links == {link \in Honest \X Honest : link[1] # link[2]}
-Plans == [draw : Draws, begin : Begins, length : Lengths, fault : Faults, victim : Honest,
-          slow : {links \in SUBSET Links : Cardinality(links) \in SlowLinks}]
+Plans == {it \in [draw : Draws, begin : Begins, length : Lengths, fault : Faults, victim : Honest,
+                  slow : {links \in SUBSET Links : Cardinality(links) \in SlowLinks}] : it.fault = "blackout" => it.victim = 0}
+Victims  == IF plan.fault = "blackout" THEN Honest ELSE {plan.victim}
 Healed   == plan.begin + plan.length
-Restarts == plan.fault \in {"restarted", "rebooted"}
+Restarts == plan.fault \in {"restarted", "rebooted", "blackout"}
 
 Drawn(round) == LET digits == CHOOSE n \in 1 .. 9 : plan.draw < 10 ^ n /\ plan.draw >= 10 ^ (n - 1)
                 IN  (plan.draw \div 10 ^ (digits - 1 - (round % digits))) % 10
@@ -39,7 +41,7 @@ Everyone(beat) == [i \in 1 .. N |-> i - 1]
 Delay(from, to) == IF now >= Healed /\ <<from, to>> \in plan.slow THEN Slow ELSE Quick
 IsDropped(from, to) ==
     /\ now \in plan.begin .. Healed - 1
-    /\ (from = plan.victim /\ plan.fault # "deaf") \/ (to = plan.victim /\ plan.fault # "mute")
+    /\ (from \in Victims /\ plan.fault # "deaf") \/ (to \in Victims /\ plan.fault # "mute")
 
 -----------------------------------------------------------------------------
 (* What the replica does around the rules. Leaders are honest, so a block   *)
@@ -78,7 +80,8 @@ With(node, message) == [highest |-> Highest(node)] @@ message
 
 Signal(v, signal) ==
     LET message == [inputs |-> <<<<"Signal", [from |-> v, signal |-> signal]>>>>] @@ Blank
-    IN  IF signal[1] \in {"Call", "Certified", "Skip"} \/ (signal[1] \in {"Vote", "Keep"} /\ signal[2].again) THEN With(nodes[v], message) ELSE message
+    IN  IF signal[1] \in {"Call", "Certified", "Skip", "Admitted"} \/ (signal[1] \in {"Vote", "Keep", "Enter"} /\ signal[2].again)
+        THEN With(nodes[v], message) ELSE message
 
 Letters(from, to, message) ==
     SelectSeq([i \in 1 .. N |-> [from |-> from, to |-> i - 1, at |-> now + (IF i - 1 = from THEN 0 ELSE Delay(from, i - 1)), message |-> message]],
@@ -96,13 +99,13 @@ Sent(v, name, it) ==
     CASE name = "Vote"     -> Letters(v, it.to, Signal(v, <<"Vote", [vote |-> it.vote, again |-> it.again]>>))
       [] name = "Skip"     -> Letters(v, {Leader(it.round + 1)} \ {v}, Shown(Top(Kept(nodes[v]))))
                               \o Letters(v, it.to, Signal(v, <<"Skip", [round |-> it.round, again |-> it.again]>>))
-      [] name = "Keep"     -> Letters(v, it.to, Signal(v, <<"Keep", [round |-> it.round, again |-> it.again]>>))
+      [] name \in {"Keep", "Enter"} -> Letters(v, it.to, Signal(v, <<name, [round |-> it.round, again |-> it.again]>>))
       [] name = "Announce" -> Letters(v, Honest \ {v}, Signal(v, it))
       [] name = "Tell"     -> Letters(v, it.to, Signal(v, it.signal))
       [] name = "Answer"   -> Letters(v, {it[1]} \ {v}, Signal(v, it[2]))
       [] name = "Propose"  -> Letters(v, Honest, Offer(it.round, it.parent.round))
       [] name = "Remind"   -> Letters(v, Honest \ {v}, Offer(it, blocks'[it].parent))
-      [] name = "Ask"      -> Letters(v, it, [asks |-> "status", inputs |-> IF MaySitOut(nodes'[v].rules) THEN <<<<"Asked">>>> ELSE <<>>] @@ Blank)
+      [] name = "Ask"      -> Letters(v, it, [asks |-> "status"] @@ Blank)
       [] name = "Certify"  -> Letters(v, {v}, [highest |-> [Blank.highest EXCEPT ![IF it.vote.kind = "justify" THEN "justified" ELSE "finalized"] = it.vote.target.round]] @@ Blank)
       [] name = "CertifySkip" -> Letters(v, {v}, [highest |-> [Blank.highest EXCEPT !.skipped = it.round]] @@ Blank)
       [] OTHER             -> <<>>
@@ -170,8 +173,8 @@ Wake(v) ==
 
 Heal ==
     /\ old' = Top(DOMAIN blocks)
-    /\ nodes' = IF ~Restarts THEN nodes
-                ELSE [nodes EXCEPT ![plan.victim] = Started(plan.victim, [@ EXCEPT !.floor = IF plan.fault = "rebooted" THEN None ELSE @])]
+    /\ nodes' = [v \in Honest |-> IF ~Restarts \/ v \notin Victims THEN nodes[v]
+                                  ELSE Started(v, [nodes[v] EXCEPT !.floor = IF plan.fault = "restarted" THEN @ ELSE None])]
     /\ UNCHANGED <<plan, now, network, inputs, blocks>>
 
 Wait ==
@@ -190,9 +193,9 @@ Next ==
              ELSE IF due # {} THEN Wake(Least(due))
              ELSE ~HasResumed /\ Wait
 
-(* B79 gets one slot more: all links are slow, and a validator is back     *)
-(* with no mirror before the others have stalled.                           *)
-IsKnownToBeLate == "B79" \notin Dropped /\ plan.slow = Links /\ plan.fault = "rebooted" /\ plan.length = 0
+(* B79 gets one slot more, in the one plan that still shows it.             *)
+IsKnownToBeLate ==
+    "B79" \notin Dropped /\ plan = [draw |-> 120, begin |-> 7100, length |-> 0, fault |-> "rebooted", victim |-> 0, slow |-> Links]
 
 (* Time passes only until then.                                             *)
 IsInTime == now <= Healed + (Slots + (IF IsKnownToBeLate THEN 1 ELSE 0)) * SlotLength
@@ -203,5 +206,5 @@ NoProbe(s, view) == s
 Nobody(s, round) == FALSE
 NeverAgain(node) == {}
 Never(s)         == FALSE
-NoSkipOut(s, view, marks) == s
+NoEntry(s, view) == s
 =============================================================================

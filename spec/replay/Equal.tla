@@ -37,7 +37,7 @@ Handled(line) ==
         /\ Same("the deadline is the spec's", Deadline(s), line.deadline)
         /\ Same("what the rules show is the spec's",
                 [round |-> s.round, hop_ms |-> Hop(s), standing |-> Standing(s), may_sign |-> MaySign(s),
-                 may_sit_out |-> MaySitOut(s), held |-> s.held,
+                 leads_from |-> LeadsFrom(s), held |-> s.held,
                  is_oriented |-> IsOriented(s), bar |-> s.bar, is_stalled |-> s.is_stalled,
                  absent |-> {round \in s.round .. s.round + LongestRun - 1 : IsAbsent(s, round)}],
                 line.shown)

@@ -49,6 +49,7 @@ IsFaithful(view) ==
         /\ Must("S4 a justified block with a finalize certificate is final", \A block \in open : FinalizeVote(block) \notin memory.certified)
         /\ Must("the view has the record's marks", view.marks = IF record.exists THEN record.marks ELSE None)
         /\ Must("S9 the view has the highest keep vote", view.kept >= disk.vouched)
+        /\ Must("S10 the record notes the highest entry vote", disk.entered > 0 => view.skipped >= disk.entered + LongestRun - 1)
         /\ phase = "starting" => ShowsEarlierLives(view)
         /\ Must("S8 the view has the round that is synced", view.synced_round = disk.highest.ended + 1)
         /\ Must("the view's head is the highest valid block that is justified",
@@ -74,6 +75,8 @@ Learn(line) ==
     LET it == line.input[2]  kind == IF line.input[1] = "Signal" /\ it.from \notin Forged(line) THEN it.signal[1] ELSE "other"
     IN  CASE kind = "Keep" -> AcceptKeeps(it.signal[2].round, {it.from})
           [] kind = "Held" -> AcceptKeeps(it.signal[2].round, it.signal[2].signers)
+          [] kind = "Enter" -> AcceptEntries(it.signal[2].round, {it.from})
+          [] kind = "Admitted" -> AcceptEntries(it.signal[2].round, it.signal[2].signers)
           [] line.input[1] = "Poll" /\ phase = "starting" -> SignerOnly(Recall(Range(it.voted)))
           [] OTHER -> UNCHANGED node
 
@@ -81,7 +84,7 @@ Learn(line) ==
 (* What carries out their actions. A duty has some fields of an event.      *)
 (* Certificates go with whatever shows that two may be in different rounds. *)
 Signalled(to, signal) ==
-    LET withCertificates == signal[1] \in {"Call", "Certified", "Skip"} \/ (signal[1] \in {"Vote", "Keep"} /\ signal[2].again)
+    LET withCertificates == signal[1] \in {"Call", "Certified", "Skip", "Admitted"} \/ (signal[1] \in {"Vote", "Keep", "Enter"} /\ signal[2].again)
     IN  [event |-> "signalled", to |-> to, signal |-> signal, round |-> IF withCertificates THEN "present" ELSE None]
 
 Told(to, signal) ==
@@ -96,6 +99,7 @@ DutiesOf(name, it) ==
             (IF it.again THEN <<>> ELSE <<[event |-> "voted_to_skip", round |-> it.round]>>)
             \o Told(it.to, <<"Skip", [round |-> it.round, again |-> it.again]>>)
       [] name = "Keep"        -> Told(it.to, <<"Keep", [round |-> it.round, again |-> it.again]>>)
+      [] name = "Enter"       -> Told(it.to, <<"Enter", [round |-> it.round, again |-> it.again]>>)
       [] name = "Announce"    -> <<Signalled(None, it)>>
       [] name = "Tell"        -> Told(it.to, it.signal)
       [] name = "Answer"      -> <<Signalled({it[1]}, it[2]) @@ [may_be |-> "withheld"]>>
@@ -118,8 +122,8 @@ NeedsDuty(line) ==
     \/ line.event = "handled" /\ line.input[1] = "Signal" /\ line.input[2].from = Me
 
 (* A node that cannot write to its disk stops where it is.                  *)
-IsKeepVote(line) == line.event = "signalled" /\ line.signal[1] = "Keep"
-MayStop == Must("every action is carried out", owed = <<>> \/ owed[1].event \in {"recorded", "resumed"} \/ IsKeepVote(owed[1]))
+IsNoted(line) == line.event = "signalled" /\ line.signal[1] \in {"Keep", "Enter"}
+MayStop == Must("every action is carried out", owed = <<>> \/ owed[1].event \in {"recorded", "resumed"} \/ IsNoted(owed[1]))
 
 (* What an action leads to is done before the next action. A halt ends all. *)
 Owe(line) ==
@@ -190,9 +194,11 @@ Happen(line) ==
             /\ Must("L12 an answer has the rules' standing and the highest certificate",
                     line.standing = Standing(rules) /\ line.round = rules.round)
             /\ UNCHANGED node
-      [] line.event = "asked" -> Must("L12 a question says whether the rules may sit out", line.sits_out = MaySitOut(rules)) /\ UNCHANGED node
-      [] line.event = "signalled" -> IF IsKeepVote(line) THEN SignKeep(line.signal[2].round) ELSE UNCHANGED node
-      [] line.event \in {"begun", "withheld", "distrusted"} -> UNCHANGED node
+      [] line.event = "signalled" ->
+           (CASE line.signal[1] = "Keep"  -> SignKeep(line.signal[2].round)
+              [] line.signal[1] = "Enter" -> SignEntry(line.signal[2].round)
+              [] OTHER                    -> UNCHANGED node)
+      [] line.event \in {"begun", "asked", "withheld", "distrusted"} -> UNCHANGED node
 
 Tie(line) ==
     /\ cutting' = IF line.event = "proposed" THEN None

@@ -19,7 +19,8 @@ Inputs == TLCEval([from \in Traced |->
 
 VotesSent == TLCEval([from \in Traced |-> {line.vote : line \in LinesOf(from, {"sent"})}])
 SkipsSent == TLCEval([from \in Traced |-> {line.round : line \in LinesOf(from, {"voted_to_skip"})}])
-KeepsSent == TLCEval([from \in Traced |-> {line.signal[2].round : line \in {line \in LinesOf(from, {"signalled"}) : line.signal[1] = "Keep"}}])
+Said(name) == [from \in Traced |-> {line.signal[2].round : line \in {line \in LinesOf(from, {"signalled"}) : line.signal[1] = name}}]
+SaidFor   == TLCEval([Held |-> TLCEval(Said("Keep")), Admitted |-> TLCEval(Said("Enter"))])
 Reports   == {<<line.height, line.checkpoint>> : line \in Everyones({"reported", "skipped"})}
 Agree     == Cardinality(Reports) = Cardinality({report[1] : report \in Reports})
 
@@ -39,9 +40,9 @@ Holds(line) ==
             Require("a certificate's signers sent its vote", \A signer \in line.signers \cap Traced : line.vote \in VotesSent[signer])
       [] line.event = "accepted_skip" ->
             Require("a certificate's signers sent its vote", \A signer \in line.signers \cap Traced : line.round \in SkipsSent[signer])
-      [] line.event = "signalled" /\ line.signal[1] = "Held" ->
+      [] line.event = "signalled" /\ line.signal[1] \in DOMAIN SaidFor ->
             Require("a certificate's signers sent its vote",
-                    \A signer \in line.signal[2].signers \cap Traced : line.signal[2].round \in KeepsSent[signer])
+                    \A signer \in line.signal[2].signers \cap Traced : line.signal[2].round \in SaidFor[line.signal[1]][signer])
       [] line.event \in {"reported", "skipped"} ->
             Require("nodes report the same blocks, or else their certificates convict a third", ForksAreAccountable)
       [] line.event = "accused"    -> Require("no honest node is accused", line.culprits \cap Traced = {})

@@ -319,7 +319,7 @@ fn very_slow_leaders_do_not_wait_for_transfers_to_be_checked() {
     let mut most_lost = 0;
     run(&slow_backlog(40), 1, |deed| {
         if let Some(Event::Proposed { checkpoint, parent, .. }) = deed.honest_event() {
-            // A new chain begins by skipping out nine rounds, which no leader loses.
+            // A new chain begins by skipping nine rounds, which no leader loses.
             most_lost = most_lost.max(checkpoint.round.0.saturating_sub(parent.round.0.max(9) + 1));
         }
     });

@@ -67,12 +67,11 @@ fn count_late(validators: usize, runs: &[(Before, Faulty, Links, u64)]) -> usize
     runs.par_iter().filter(is_late).count()
 }
 
-/// A few runs in a hundred of these rows are late, so either outcome passes.
+/// Those who caught up in small steps did not count as having been behind, and waited a dead leader's round out (B54).
 #[test]
-fn known_b54_a_few_recoveries_are_late_with_nobody_byzantine() {
+fn a_third_that_catches_up_step_by_step_is_in_time() {
     let runs = [(Fixed, 2), (Fixed, 8), (Fixed, 25), (ThirdSlow, 8), (ThirdSlow, 25)];
-    let late = count_late(40, &runs.map(|(links, seed)| (Swap, Crash, links, 8_100_000 + seed)));
-    println!("B54 showed in {late} runs of 5. If in none, look for new seeds with `tessel-lab recovery`");
+    assert_eq!(count_late(40, &runs.map(|(links, seed)| (Swap, Crash, links, 8_100_000 + seed))), 0);
 }
 
 #[test]
@@ -87,10 +86,10 @@ fn recoveries_that_were_late_by_four_causes_are_in_time() {
     assert_eq!(count_late(40, [both_ways, bounce, waited_out, hops].as_flattened()), 0);
 }
 
-/// The first run finds when a validator that does not lead the round votes. The second kills it with that vote unsent.
-/// Any gap counts, since a vote that had left may make a block final just after the restart.
-fn violations_after_a_lost_vote(seed: u64) -> Vec<Violation> {
-    let mut scenario = json!({"validators": 7, "duration_s": 100, "network": "lan", "load": {"per_second": 10, "wallets": 64},
+/// Seven validators on the slowest links, two of them down. Finds when one first votes in a round, and which.
+/// It leads the round `ahead` of that one if `leads`, and otherwise does not.
+fn aim_at_a_vote(seed: u64, ahead: u32, leads: bool) -> (Value, f64, u16) {
+    let scenario = json!({"validators": 7, "duration_s": 100, "network": "lan", "load": {"per_second": 10, "wallets": 64},
         "faults": [{"at_s": 0, "do": "kill", "validators": [5, 6]}, {"at_s": 0, "do": "delay", "one_way_ms": 1900, "exact": true}]});
     let (funds, votes) = (Funds::new(64).unwrap(), RefCell::new(Vec::new()));
     let mut simulation = Simulation::new(&parse(scenario.clone()), seed, &funds, None).unwrap();
@@ -109,9 +108,16 @@ fn violations_after_a_lost_vote(seed: u64) -> Vec<Violation> {
     let leader = |round| Roster::new(&run.chain).leader(round);
     let aim = |&(at, by, round): &(Time, ValidatorId, _)| {
         let at_s = at.since(run.record.start) as f64 / 1000.0;
-        (at_s > 30.0 && by != leader(round)).then_some((at_s, by.0))
+        (at_s > 30.0 && (by == leader(round + ahead)) == leads).then_some((at_s, by.0))
     };
     let (at_s, victim) = votes.borrow().iter().find_map(aim).expect("somebody voted");
+    (scenario, at_s, victim)
+}
+
+/// Kills a validator that does not lead the round, with its vote unsent.
+/// Any gap counts, since a vote that had left may make a block final just after the restart.
+fn violations_after_a_lost_vote(seed: u64) -> Vec<Violation> {
+    let (mut scenario, at_s, victim) = aim_at_a_vote(seed, 0, false);
     scenario["faults"].as_array_mut().unwrap().extend([
         json!({"at_s": at_s - 0.01, "do": "mute", "validators": [victim], "kinds": ["justify_vote"]}),
         json!({"at_s": at_s + 0.1, "do": "kill", "validators": [victim]}),
@@ -127,10 +133,25 @@ fn a_vote_that_was_recorded_and_not_sent_costs_under_five_slots() {
     assert!(violations.iter().all(|it| it.promise != Promise::Recovery), "{violations:?}");
 }
 
-/// After a power cut two come back a little after the others, and so sit out further. Then they are needed.
-/// About three seeds in four are late.
+/// It may finalize the block that it has just voted for, so the chain does not wait for another. That took 17 s,
+/// and 24 s if leaders were wary (B55).
 #[test]
-fn known_b80_validators_that_are_needed_while_they_sit_out_make_finality_late() {
+fn the_next_leader_that_restarts_just_after_its_vote_costs_under_four_slots() {
+    let took = |seed| {
+        let (mut scenario, at_s, victim) = aim_at_a_vote(seed, 1, true);
+        scenario["faults"].as_array_mut().unwrap().extend([
+            json!({"at_s": at_s + 0.02, "do": "kill", "validators": [victim]}),
+            json!({"at_s": at_s + 0.03, "do": "restart", "validators": [victim]}),
+        ]);
+        last_recovery_ms(&parse(scenario), seed)
+    };
+    let took: Vec<_> = (0..12).into_par_iter().map(took).collect();
+    assert!(took.iter().all(|&ms| ms <= 16_000), "{took:?} ms");
+}
+
+/// After a power cut two come back a little after the others, and so once sat out further. Then they are needed (B80).
+#[test]
+fn validators_that_are_needed_just_after_a_reboot_vote_in_time() {
     let scenario = parse(
         json!({"validators": 7, "duration_s": 70, "network": "lan", "wallets": 2, "faults": [
         {"at_s": 0, "do": "power_loss", "validators": ["0-6"]}, {"at_s": 0, "do": "delay", "one_way_ms": 300, "exact": true},
@@ -138,8 +159,7 @@ fn known_b80_validators_that_are_needed_while_they_sit_out_make_finality_late() 
         {"at_s": 6, "do": "kill", "validators": [5, 6]}, {"at_s": 6, "do": "delay", "one_way_ms": 1900, "exact": true}]}),
     );
     let late: Vec<_> = (0..8).into_par_iter().flat_map(|seed| simulate(&scenario, seed).violations).collect();
-    println!("{late:#?}");
-    assert!(late.iter().any(|it| it.promise == Promise::Recovery), "B80 {MENDED}");
+    assert_eq!(late, []);
 }
 
 /// A bare quorum on slow links. Each outage says what strikes, when, when they are back, and who they are.
@@ -163,9 +183,9 @@ fn outages(
     )
 }
 
-/// Some begin to skip out two rounds before the rest. Each round up to the last was once waited out (B83).
+/// They once disagreed on how many rounds to skip for those who had rebooted, and waited each out (B83).
 #[test]
-fn validators_that_disagree_on_where_a_skip_out_ends_come_to_agree() {
+fn five_restarts_and_power_cuts_in_a_row_cost_under_five_slots() {
     let scenario = outages(
         10,
         &[5, 6, 7],
@@ -182,9 +202,9 @@ fn validators_that_disagree_on_where_a_skip_out_ends_come_to_agree() {
     assert!(took <= FIVE_SLOTS_MS, "{took} ms");
 }
 
-/// The leaders after a skip-out keep their turn, though the one who has just lost power cannot vote for them.
+/// Two rounds were once waited out, in which the one who had just lost power could not vote (B83).
 #[test]
-fn known_b83_a_second_power_loss_just_after_a_skip_out_is_late_on_slow_links() {
+fn three_power_cuts_in_a_row_on_the_slowest_links_cost_under_five_slots() {
     let scenario = outages(
         4,
         &[2],
@@ -196,8 +216,7 @@ fn known_b83_a_second_power_loss_just_after_a_skip_out_is_late_on_slow_links() {
         ],
     );
     let took: Vec<_> = (330..342).into_par_iter().map(|seed| last_recovery_ms(&scenario, seed)).collect();
-    println!("the recoveries took {took:?} ms");
-    assert!(took.iter().any(|&ms| ms > FIVE_SLOTS_MS), "B83 {MENDED}");
+    assert!(took.iter().all(|&ms| ms <= FIVE_SLOTS_MS), "{took:?} ms");
 }
 
 /// In a hurry a block takes five hops from its proposal. This counts from its beat.

@@ -160,8 +160,7 @@ fn wide_votes(changes: Value) -> Vec<u64> {
 #[test]
 fn on_quick_links_no_vote_goes_to_everyone() {
     let kill = |validators| json!({"at_s": 5, "do": "kill", "validators": [validators]});
-    let tactics =
-        json!({"block": "phantom", "drag": true, "pongs": "late", "hurry": true, "pleas": "always"});
+    let tactics = json!({"block": "phantom", "drag": true, "pongs": "late", "hurry": true});
     let cases = [
         json!({}),
         json!({"faults": [kill("0-7")]}),

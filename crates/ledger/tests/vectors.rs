@@ -139,11 +139,12 @@ impl Story {
         let proposed = (json!({ "kind": "proposal", "block": target }), Statement::Proposal(target));
         let skip = (json!({ "kind": "skip", "round": 2 }), Statement::Skip(Round(2)));
         let keep = (json!({ "kind": "keep", "round": 1 }), Statement::Keep(Round(1)));
+        let enter = (json!({ "kind": "enter", "round": 3 }), Statement::Enter(Round(3)));
         json!({
             "wallets": ([0u32, 1].map(wallet)),
             "transfers": Vec::from_iter(self.blocks[0].1.transfers.list().iter().map(transfer)),
             "headers": Vec::from_iter(self.blocks.iter().map(header)),
-            "statements": ([vote(link), vote(Vote::Finalize { target }), proposed, skip, keep].map(statement)),
+            "statements": ([vote(link), vote(Vote::Finalize { target }), proposed, skip, keep, enter].map(statement)),
         })
     }
 

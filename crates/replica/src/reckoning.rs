@@ -126,7 +126,7 @@ impl Reckoning {
         let mut asked = cx.some_peers(cx.chain.size());
         asked.retain(|peer| asks_all || !self.answers.contains_key(peer));
         if !asked.is_empty() {
-            cx.send(Recipients::Some(asked), Message::Ask(Request::Status { nonce: 0, sits_out: false }));
+            cx.send(Recipients::Some(asked), Message::Ask(Request::Status { nonce: 0 }));
         }
     }
 }

@@ -4,6 +4,7 @@
 //! and `genesis_validators_root` is the chain's id. An export is the EIP's minimal form, which
 //! holds only the marks. An import takes either form, and keeps the highest of each number.
 //! Two fields are Tessel's own: `skipped_round` and `kept_round`, the highest skip vote and keep vote that the record has noted.
+//! An entry vote is noted as the furthest skip vote that its round allows.
 
 use serde::{Deserialize, Serialize};
 use tessel_protocol::{Chain, Marks, Round, ValidatorId, decimal};

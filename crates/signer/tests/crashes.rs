@@ -133,7 +133,9 @@ fn live(chain: &Arc<Chain>, disk: Disk, fuse: usize, requests: &[Statement]) -> 
                 Statement::Proposal(block) => signer.sign_proposal(block).map(drop),
                 // Stands for a validator's first start.
                 Statement::Probe => signer.raise(Marks::default()),
-                Statement::Skip(_) | Statement::Keep(_) => unreachable!("it is not recorded"),
+                Statement::Skip(_) | Statement::Keep(_) | Statement::Enter(_) => {
+                    unreachable!("it is not recorded")
+                }
             };
             assert_eq!(outcome.as_ref().is_err_and(SignerError::is_fatal), disk.lock().unwrap().blown);
             signed.extend(outcome.ok().map(|()| *request));

@@ -152,7 +152,7 @@ impl Language {
         match message {
             Statement::Vote(vote) => self.apply("Vote", &[self.vote(&vote)]),
             Statement::Proposal(block) => self.apply("Proposal", &[self.block(block)]),
-            Statement::Probe | Statement::Skip(_) | Statement::Keep(_) => {
+            Statement::Probe | Statement::Skip(_) | Statement::Keep(_) | Statement::Enter(_) => {
                 unreachable!("no mark covers {message:?}")
             }
         }

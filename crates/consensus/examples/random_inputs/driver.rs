@@ -29,7 +29,7 @@ const MOVES: [(Move, u32); 23] = [
     (Driver::votes, 5),
     (Driver::stray_signal, 6),
     (Driver::held, 6),
-    (Driver::asked, 2),
+    (Driver::admitted, 5),
     (Driver::pongs, 5),
     (Driver::answers, 8),
     (Driver::go_on, 3),

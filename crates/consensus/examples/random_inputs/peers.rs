@@ -3,7 +3,7 @@
 use rand::seq::SliceRandom;
 use tessel_consensus::{Input, Signal, Standing};
 use tessel_protocol::fixture::{finalize, justify};
-use tessel_protocol::{KeepCertificate, Round, Share, Signature, Signers, ValidatorId};
+use tessel_protocol::{EntryCertificate, KeepCertificate, Round, Share, Signature, Signers, ValidatorId};
 
 use crate::driver::Driver;
 
@@ -40,6 +40,7 @@ impl Driver {
             1 => Signal::Vote { vote: finalize(round.0, branch), share, again },
             2 => Signal::Vote { vote: justify((round - 1).0, round.0, branch), share, again },
             3 => Signal::Keep { round, share, again },
+            4 => Signal::Enter { round, share, again },
             _ => Signal::Vote { vote: justify(round.0, round.0, branch), share, again },
         };
         self.signal(from, signal);
@@ -47,7 +48,7 @@ impl Driver {
 
     /// Votes for one thing, during which the chain may move on.
     pub fn votes(&mut self) {
-        let kind = self.pick(&[0, 0, 0, 1, 1, 2, 2, 2, 3, 3, 4]);
+        let kind = self.pick(&[0, 0, 0, 1, 1, 2, 2, 2, 3, 3, 4, 4, 5]);
         let round = self.some_round() + self.pick(&[0, 0, 2]);
         let voters = self.everyone();
         let count = self.pick(&[
@@ -89,26 +90,35 @@ impl Driver {
         let anyone = self.everyone()[0];
         let coming = self.rules.round() + self.pick(&[0, 1, 2]);
         let from = self.pick(&[anyone, self.rules.leader(round), self.rules.leader(coming)]);
-        match self.pick(&[0, 0, 1, 2, 3, 4, 5, 5, 5, 6, 6, 7, 7, 8]) {
-            kind @ 0..=4 => self.vote(from, kind, round),
-            5 => self.signal(from, Signal::Call(round)),
-            6 => self.signal(from, Signal::Ping(self.clock - 7)),
-            7 => self.signal(from, Signal::Hurry),
+        match self.pick(&[0, 0, 1, 2, 3, 4, 5, 6, 6, 6, 7, 7, 8, 8, 9]) {
+            kind @ 0..=5 => self.vote(from, kind, round),
+            6 => self.signal(from, Signal::Call(round)),
+            7 => self.signal(from, Signal::Ping(self.clock - 7)),
+            8 => self.signal(from, Signal::Hurry),
             _ => self.signal(from, Signal::Certified),
         }
     }
 
-    /// A keep certificate, usually for the head and usually true.
-    pub fn held(&mut self) {
-        let (round, voters) = (self.near(self.view.head.checkpoint.round, &[1, 1, 9]), self.everyone());
+    /// Who shows a certificate, and what is in it. It is usually true.
+    fn proof(&mut self) -> (ValidatorId, Signers, Signature) {
+        let voters = self.everyone();
         let count = if self.chance(90) { voters.len() } else { self.chain.quorum().saturating_sub(1) };
         let signers = Signers::of(self.chain.size(), voters.iter().copied().take(count));
-        let signature = Signature([u8::from(self.forgers.contains(&voters[0])); 96]);
-        self.signal(voters[0], Signal::Held(KeepCertificate { round, signers, signature }.into()));
+        (voters[0], signers, Signature([u8::from(self.forgers.contains(&voters[0])); 96]))
     }
 
-    pub fn asked(&mut self) {
-        self.give(Input::Asked);
+    /// A keep certificate, usually for the head.
+    pub fn held(&mut self) {
+        let round = self.near(self.view.head.checkpoint.round, &[1, 1, 9]);
+        let (from, signers, signature) = self.proof();
+        self.signal(from, Signal::Held(KeepCertificate { round, signers, signature }.into()));
+    }
+
+    /// An entry certificate, usually for the present round.
+    pub fn admitted(&mut self) {
+        let round = self.near(self.rules.round(), &[1, 1, 9]);
+        let (from, signers, signature) = self.proof();
+        self.signal(from, Signal::Admitted(EntryCertificate { round, signers, signature }.into()));
     }
 
     pub fn pongs(&mut self) {
@@ -126,10 +136,11 @@ impl Driver {
         self.pass(delay);
         for from in self.everyone() {
             if !self.dead.contains(&from) {
-                let can_lead = self.chance(able);
+                let leads_from =
+                    self.chance(able).then(|| self.rules.round() + self.pick(&[0, 0, 0, 1, 2, 9]));
                 self.pass(10);
                 self.clock = edge.unwrap_or(self.clock);
-                self.signal(from, Signal::Pong { sent, can_lead });
+                self.signal(from, Signal::Pong { sent, leads_from });
             }
         }
     }

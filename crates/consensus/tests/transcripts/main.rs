@@ -2,7 +2,7 @@
 //!
 //! A line that starts with `>` happens to the validator, and the indented lines after it are what it then does, with
 //! the time in seconds. Blocks are named by their rounds. Every file begins with block 10 final and its beat just
-//! over, in round 11. Unless it says otherwise, the validator has a mirror, and its keep votes
+//! over, in round 11. Unless it says otherwise, the validator has a mirror, and its keep and entry votes
 //! have their certificate at once. `script` has all that can happen.
 //!
 //! After changing a rule, `TESSEL_REWRITE=1` writes the files anew. Read the difference, and mend the comments.

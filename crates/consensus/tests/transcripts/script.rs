@@ -60,6 +60,8 @@ impl Stage {
             ["it", "has", "voted", "keep", round] => self.node.kept = Round(number(round)),
             ["it", "has", "voted", "finalize", round] => self.node.sign(finalize(number(round), 0)),
             ["its", "store", "goes", "back"] => self.node.blocks.retain(|&round, _| round <= FIRST),
+            ["it", "is", "late", "by", seconds, "for", "each", "timer"] => self.links.lag_ms = ms(seconds),
+            ["it", "enters", "alone"] => self.links.enters_alone = true,
             ["it", "keeps", "alone"] => self.links.keeps_alone = true,
             ["it", "has", "no", "record"] => self.node.marks = None,
             ["it", "has", "proposed", "in", round] => {
@@ -77,7 +79,10 @@ impl Stage {
                 let leaders = rounds(first, last).map(|round| self.roster.leader(round));
                 match state {
                     ["are", "dead"] => self.links.dead.extend(leaders),
-                    ["cannot", "lead"] => self.links.unable_to_lead.extend(leaders),
+                    ["cannot", "lead"] => self.links.unable_to_lead.extend(leaders.map(|it| (it, None))),
+                    ["lead", "from", round] => {
+                        self.links.unable_to_lead.extend(leaders.map(|it| (it, Some(Round(number(round))))))
+                    }
                     _ => return false,
                 }
             }
@@ -151,7 +156,9 @@ impl Stage {
             ["at", seconds] => self.wait_until(ZERO + ms(seconds)),
             ["it", "is", "frozen", "until", seconds] => self.freeze_until(ZERO + ms(seconds)),
             ["held", round, "by", signers] => self.show_held(Round(number(round)), number(signers) as usize),
-            ["a", "starter", "may", "sit", "out"] => self.give(Input::Asked),
+            ["admitted", round, "by", signers] => {
+                self.show_admitted(Round(number(round)), number(signers) as usize)
+            }
             ["validators", first, "to", last, "hurry"] => {
                 for from in (number(first)..=number(last)).map(|it| ValidatorId(it as u16)) {
                     self.give(Input::Signal { from, signal: Signal::Hurry });
@@ -191,6 +198,7 @@ impl Stage {
                     }
                     ["finalize", round] => Signal::Vote { vote: finalize(number(round), 0), share, again },
                     ["keep", round] => Signal::Keep { round: Round(number(round)), share, again },
+                    ["enter", round] => Signal::Enter { round: Round(number(round)), share, again },
                     ["skip", round] => Signal::Skip { round: Round(number(round)), share, again },
                     _ => return false,
                 };
@@ -225,7 +233,6 @@ impl Stage {
         let seen = match *words {
             ["its", "round?"] => format!("round {}", self.rules.round()),
             ["its", "hop?"] => format!("a hop takes {:?}", self.rules.hop()),
-            ["may", "it", "sit", "out?"] => self.rules.may_sit_out().to_string(),
             ["its", "standing?"] => format!("{:?}", self.rules.standing()),
             ["who", "leads", first, "to", last] => {
                 let leaders =

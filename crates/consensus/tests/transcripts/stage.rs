@@ -5,7 +5,8 @@ use std::sync::{Arc, LazyLock};
 
 use tessel_consensus::{Action, Consensus, Highest, Input, Proposed, Roster, Signal};
 use tessel_protocol::fixture::{self, Credulous, checkpoint};
-use tessel_protocol::{Chain, Genesis, KeepCertificate, Round, Signature, Signers, Time, ValidatorId, Vote};
+use tessel_protocol::{Chain, Genesis, Round, Signature, Signers, Time, ValidatorId, Vote};
+use tessel_protocol::{EntryCertificate, KeepCertificate};
 
 use crate::node::{FIRST, Node};
 
@@ -17,14 +18,18 @@ pub static GENESIS: LazyLock<Genesis> = LazyLock::new(|| fixture::genesis(1_200)
 /// How pings and keep votes are answered.
 #[derive(Default)]
 pub struct Links {
-    /// Otherwise a keep vote has its certificate at once.
+    /// Otherwise a keep vote has its certificate at once, and so has an entry vote.
     pub keeps_alone: bool,
+    pub enters_alone: bool,
+    /// How late its host is for each timer.
+    pub lag_ms: u64,
     /// The round trip, if there is an answer.
     pub usual_ms: Option<u64>,
     /// So many of each sample take so long instead.
     pub odd: (usize, u64),
     pub dead: BTreeSet<ValidatorId>,
-    pub unable_to_lead: BTreeSet<ValidatorId>,
+    /// Those who cannot lead, each with the round from which it can if there is one.
+    pub unable_to_lead: BTreeMap<ValidatorId, Option<Round>>,
 }
 
 pub struct Stage {
@@ -40,8 +45,9 @@ pub struct Stage {
     pongs: BTreeMap<Time, Vec<Input>>,
     /// Its own block is ready at once, and the rules have yet to see it.
     has_built: bool,
-    /// Its keep votes, which the others are about to match.
+    /// Its keep votes and its entry vote, which the others are about to match.
     keeps: Vec<Round>,
+    entry: Option<Round>,
     /// Only lines that start with one of these words are written down.
     pub watched: Vec<String>,
     pub transcript: String,
@@ -53,7 +59,7 @@ impl Stage {
         let (roster, node, me) =
             (Roster::new(&chain), Node::on(checkpoint(FIRST.0, 0), chain.beat_at(ZERO) - 1), ValidatorId(0));
         let rules = Consensus::new(Arc::clone(&chain), me, ZERO, Highest::default());
-        let (links, skew_ms, pongs, has_built, keeps, watched, transcript) = Default::default();
+        let (links, skew_ms, pongs, has_built, keeps, entry, watched, transcript) = Default::default();
         Self {
             chain,
             roster,
@@ -66,6 +72,7 @@ impl Stage {
             pongs,
             has_built,
             keeps,
+            entry,
             watched,
             transcript,
         }
@@ -92,7 +99,7 @@ impl Stage {
     pub fn wait_until(&mut self, end: Time) {
         assert!(end >= self.now, "a transcript's time cannot go back");
         loop {
-            let deadline = self.now + self.rules.deadline().since(self.clock());
+            let deadline = self.now + self.rules.deadline().since(self.clock()) + self.links.lag_ms;
             let next = self.pongs.keys().next().map_or(deadline, |&due| due.min(deadline));
             if next > end {
                 return self.now = end;
@@ -111,7 +118,8 @@ impl Stage {
         self.give(Input::Poll(view));
         let keeps = std::mem::take(&mut self.keeps);
         keeps.iter().for_each(|&round| self.show_held(round, self.chain.quorum()));
-        if std::mem::take(&mut self.has_built) || !keeps.is_empty() {
+        let entry = self.entry.take().inspect(|&round| self.show_admitted(round, self.chain.quorum()));
+        if std::mem::take(&mut self.has_built) || !keeps.is_empty() || entry.is_some() {
             self.poll();
         }
     }
@@ -120,6 +128,12 @@ impl Stage {
         let signers = Signers::of(self.chain.size(), self.chain.validators().take(signers));
         let proof = KeepCertificate { round, signers, signature: Signature([0; 96]) };
         self.give(Input::Signal { from: ValidatorId(1), signal: Signal::Held(proof.into()) });
+    }
+
+    pub fn show_admitted(&mut self, round: Round, signers: usize) {
+        let signers = Signers::of(self.chain.size(), self.chain.validators().take(signers));
+        let proof = EntryCertificate { round, signers, signature: Signature([0; 96]) };
+        self.give(Input::Signal { from: ValidatorId(1), signal: Signal::Admitted(proof.into()) });
     }
 
     /// As if the process had not run for a while.
@@ -175,6 +189,7 @@ impl Stage {
                 self.node.kept = self.node.kept.max(round);
                 self.keeps.extend(Some(round).filter(|_| !self.links.keeps_alone));
             }
+            Action::Enter { round, .. } => self.entry = Some(round).filter(|_| !self.links.enters_alone),
             Action::Certify(certificate) => self.certify(certificate.vote),
             Action::CertifySkip(certificate) => self.give(Input::Skipped(certificate.round)),
             Action::Rejoin(floor) => self.node.marks = Some(floor.join(self.node.marks.unwrap_or_default())),
@@ -188,7 +203,8 @@ impl Stage {
         let odd = &self.roster.sample(self.chain.beat_at(self.clock()))[..*count];
         for &from in to.iter().filter(|peer| !dead.contains(peer)) {
             if let Some(ms) = if odd.contains(&from) { Some(*odd_ms) } else { *usual_ms } {
-                let signal = Signal::Pong { sent, can_lead: !unable_to_lead.contains(&from) };
+                let leads_from = unable_to_lead.get(&from).copied().unwrap_or(Some(Round(0)));
+                let signal = Signal::Pong { sent, leads_from };
                 self.pongs.entry(self.now + ms).or_default().push(Input::Signal { from, signal });
             }
         }

@@ -57,8 +57,18 @@ impl Stage {
                 format!("ping {}", self.list(to, self.rules.round()))
             }
             Action::Answer(_, Signal::Certified) => "answer with certificates".into(),
-            Action::Answer(_, Signal::Pong { can_lead: true, .. }) => "answer that it can lead".into(),
-            Action::Answer(_, Signal::Pong { can_lead: false, .. }) => "answer that it cannot lead".into(),
+            Action::Answer(_, Signal::Pong { leads_from, .. }) => match leads_from {
+                Some(first) => format!("answer that it can lead from {first}"),
+                None => "answer that it cannot lead".into(),
+            },
+            Action::Enter { round, to, again } => {
+                let verb = if *again { "repeat enter" } else { "enter" };
+                format!("{verb} {round}, to {}", self.list(to, *round))
+            }
+            Action::Announce(Signal::Admitted(it)) => {
+                format!("announce admitted {}, by {}", it.round, it.signers.count())
+            }
+            Action::Answer(_, Signal::Admitted(it)) => format!("answer admitted {}", it.round),
             Action::Certify(it) => format!("certify {}, by {}", name(&it.vote), it.signers.count()),
             Action::CertifySkip(it) => format!("certify skip {}, by {}", it.round, it.signers.count()),
             Action::Ask(to) => format!("ask {}", to.len()),

@@ -46,7 +46,11 @@ impl Tactic for Hush {
 
     fn alter(&mut self, hand: &mut Hand, output: Output) -> Option<Output> {
         match sent(&output) {
-            None | Some(Message::Signal { signal: Signal::Certified | Signal::Held(_), .. }) => Some(output),
+            None
+            | Some(Message::Signal {
+                signal: Signal::Certified | Signal::Held(_) | Signal::Admitted(_),
+                ..
+            }) => Some(output),
             Some(_) => (!is_trap(hand, hand.replica.status().round)).then_some(output),
         }
     }
@@ -59,9 +63,9 @@ impl Tactic for Hush {
         if self.round != round {
             *self = Self { round, uncalled: hand.collectors(round), ..Self::default() };
         }
-        let ask = || Message::Ask(Request::Status { nonce: 1, sits_out: false });
+        let ask = || Message::Ask(Request::Status { nonce: 1 });
         let say = |signal| Message::Signal { signal, best: None };
-        let pong = || say(Signal::Pong { sent: Time(0), can_lead: true });
+        let pong = || say(Signal::Pong { sent: Time(0), leads_from: Some(Round(0)) });
         if place == 0 {
             let entered = self
                 .uncalled

@@ -50,7 +50,7 @@ fn frames(chain: &Chain, me: ValidatorId) -> Vec<bytes::Bytes> {
     let requests = [
         Request::Poll { after: Round(0), bodies_after: Some(Round(0)) },
         Request::Pieces { source, indices: (0..MAX_PIECES as u32).collect() },
-        Request::Status { nonce: rand::random(), sits_out: false },
+        Request::Status { nonce: rand::random() },
     ];
     let (_, invented) = shards::encode(chain, Round(blocks), me, &noise(10_000));
     let shards = invented.into_iter().take(16).map(|(_, shard)| Message::Shard(shard));

@@ -14,7 +14,10 @@ struct Watcher {
 }
 
 fn pong(can_lead: bool) -> Message {
-    Message::Signal { signal: Signal::Pong { sent: MARK, can_lead }, best: None }
+    Message::Signal {
+        signal: Signal::Pong { sent: MARK, leads_from: can_lead.then_some(Round(0)) },
+        best: None,
+    }
 }
 
 /// Any message that says nothing but that its sender is alive.

@@ -199,7 +199,7 @@ fn a_transfer_that_the_core_holds_while_it_catches_up_gets_its_receipt() {
 #[test]
 fn a_node_that_is_behind_does_not_tell_a_follower_how_far_the_chain_is() {
     let stage = stage();
-    let question = tessel_replica::Request::Status { nonce: 1, sits_out: false };
+    let question = tessel_replica::Request::Status { nonce: 1 };
     let ask = || stage.run(raw(&stage, "/v1/sync", Some(tessel_protocol::encode(&question)))).0;
     for (phase, status) in [(Phase::Starting, 204), (Phase::CatchingUp, 204), (Phase::Running, 200)] {
         stage.core().enter(phase);

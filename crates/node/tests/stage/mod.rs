@@ -353,7 +353,7 @@ impl Core {
             let now = Instant::now() + self.waited;
             let called = self.attendance.call(now, &self.status).unwrap();
             for (peer, can_lead) in called.into_iter().filter_map(|peer| Some((peer, answer(peer.0)?))) {
-                let signal = Signal::Pong { sent: Time(0), can_lead };
+                let signal = Signal::Pong { sent: Time(0), leads_from: can_lead.then_some(Round(0)) };
                 self.attendance.on_message(now, peer, &Message::Signal { signal, best: None });
             }
             self.publisher.get().unwrap().publish_validators(self.attendance.report(now, &self.status));

@@ -108,7 +108,7 @@ impl Challenges {
                 cx.ask(upstream, Request::Challenges(roots));
             }
             if self.doubt() == Some(Doubt::Unheard) {
-                cx.ask(upstream, Request::Status { nonce: 0, sits_out: false });
+                cx.ask(upstream, Request::Status { nonce: 0 });
             }
         }
     }

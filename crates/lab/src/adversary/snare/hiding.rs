@@ -11,7 +11,7 @@ use tessel_replica::{Best, Message};
 
 use super::{MARGIN_MS, by_turn, tactics};
 use crate::adversary::{Hand, Tactic};
-use crate::scenario::tactics::{Pleas, Reveal, Rush};
+use crate::scenario::tactics::{Reveal, Rush};
 
 /// One would do, but its vote may not be needed.
 const VICTIMS: usize = 3;
@@ -73,10 +73,7 @@ impl Hide {
         if honest.insert(from, share).is_some() {
             return;
         }
-        let tactics = tactics(hand, round);
-        let is_rushed = !hand.colludes(hand.leader(round))
-            && tactics.rush != Rush::Nothing
-            && (tactics.pleas != Pleas::Fewest || round <= hand.round());
+        let is_rushed = !hand.colludes(hand.leader(round)) && tactics(hand, round).rush != Rush::Nothing;
         if is_rushed && hand.just_completes(honest.len()) {
             let best = Best { skipped: Some(hand.certify_skip(round, honest)), ..Best::default() };
             rush(hand, round, best);

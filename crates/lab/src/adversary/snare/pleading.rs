@@ -1,12 +1,11 @@
-//! What anyone may say, and nobody can check: that it has no mirror, that it is in a hurry, and that it gives its round up.
+//! What anyone may say, and nobody can check: that it is in a hurry, that it has entered a round, and that it gives its round up.
 
-use tessel_consensus::{LONGEST_RUN, Signal};
-use tessel_protocol::{Round, Slot, Time, ValidatorId};
-use tessel_replica::{Message, Request};
+use tessel_consensus::Signal;
+use tessel_protocol::{Round, Slot, Time};
+use tessel_replica::Message;
 
 use super::{fewest, tactics};
 use crate::adversary::{Hand, NEVER, Tactic};
-use crate::scenario::tactics::Pleas;
 
 /// A hurry is heeded for eight.
 const RENEWED_SLOTS: u32 = 4;
@@ -28,29 +27,14 @@ impl Tactic for Plead {
             self.hurry_due = hand.slot() + RENEWED_SLOTS;
             hand.send(hand.honest(), Message::Signal { signal: Signal::Hurry, best: None });
         }
-        if speaker(hand, round) == hand.me {
-            let question = Request::Status { nonce: 0, sits_out: true };
-            hand.send(asked(hand, round, tactics.pleas), Message::Ask(question));
+        // Their own round then needs no more entry votes than justify votes.
+        if hand.colludes(hand.leader(round)) && hand.replica.status().best.skipped.is_some() {
+            let to = if tactics.hurry { hand.others() } else { hand.collectors(round - 1) };
+            hand.send(to, hand.entry(round));
         }
         if tactics.give_up && hand.leader(round) == hand.me {
             hand.send_to_arrive(hand.now + hand.slowest_honest_link_ms(), fewest(hand), hand.skip(round));
         }
         NEVER
-    }
-}
-
-/// They take turns, since each has an allowance of questions.
-fn speaker(hand: &Hand, round: Round) -> ValidatorId {
-    let allies = hand.allies();
-    allies[round.0 as usize % allies.len()]
-}
-
-fn asked(hand: &Hand, round: Round, pleas: Pleas) -> Vec<ValidatorId> {
-    let leads = |ahead: u32| hand.colludes(hand.leader(round + ahead));
-    match pleas {
-        Pleas::Always => hand.honest(),
-        Pleas::Aimed if !leads(1) && leads(LONGEST_RUN + 1) => hand.honest(),
-        Pleas::Fewest => fewest(hand),
-        Pleas::Nobody | Pleas::Aimed => Vec::new(),
     }
 }

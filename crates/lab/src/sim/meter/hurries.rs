@@ -38,9 +38,10 @@ impl Hurries {
         };
         match (signal, to) {
             (Signal::Hurry, _) => chain.size() - 1,
-            (Signal::Vote { .. } | Signal::Skip { .. } | Signal::Keep { .. }, Recipients::Some(to)) => {
-                to.iter().filter(|peer| has_asked(&by) || has_asked(peer) || is_asking_liar(peer)).count()
-            }
+            (
+                Signal::Vote { .. } | Signal::Skip { .. } | Signal::Keep { .. } | Signal::Enter { .. },
+                Recipients::Some(to),
+            ) => to.iter().filter(|peer| has_asked(&by) || has_asked(peer) || is_asking_liar(peer)).count(),
             _ => 0,
         }
     }

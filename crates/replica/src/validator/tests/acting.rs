@@ -31,7 +31,7 @@ fn a_halted_validator_does_nothing_and_has_no_deadline() {
 #[test]
 fn a_peer_gets_only_its_share_of_answers() {
     let mut starter = Starter::new(Some(Marks::default()));
-    let pong = Action::Answer(PEER, Signal::Pong { sent: Time(1), can_lead: true });
+    let pong = Action::Answer(PEER, Signal::Pong { sent: Time(1), leads_from: Some(Round(0)) });
     let answers: usize = (0..100).map(|_| starter.sent_for(pong.clone()).len()).sum();
     assert!((1..100).contains(&answers), "{answers} answers");
 }
@@ -53,8 +53,9 @@ fn transfers_go_to_the_leaders_of_the_first_rounds_whose_blocks_are_unseen() {
     for round in START + 1..START + 9 {
         let header = starter.bench.child(Some(&starter.tip), round, &[]);
         starter.bench.offer(&header, &[]);
-        let leaders = [1, 2].map(|ahead| starter.validator.rules.leader(header.round + ahead));
-        let others = leaders.into_iter().filter(|&leader| leader != ME).collect();
+        // A starter will not lead its own.
+        let leaders = (1..).map(|ahead| starter.validator.rules.leader(header.round + ahead));
+        let others = leaders.filter(|&leader| leader != ME).take(2).collect();
         assert_eq!(starter.validator.coming_leaders(&starter.bench.blocks), (header.round + 1, others));
         starter.see(round);
     }
