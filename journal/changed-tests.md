@@ -1308,3 +1308,5 @@ The queue now pays [marks](B17-paid-twice-after-a-restore.md#seals), which use n
 | `known_b52` is an ordinary test of when an archive takes the last state | The bug is mended |
 | The seed of `known_b60` must keep every promise. The new `known_b60` is a test of the inbox, with the same bound | That seed is mended, and a longer backlog is not |
 | The test of `Speed` expects 250 kB and less before any block is timed, for no bound | That was the bug |
+| `restore.test.ts` checks no certificate's signature in its own process, and calls `cancel` up to five times where it may be true | With five chains on two cores, nine of its tests ran out of time or of proofs. Its nodes only replay and withhold, and `liars.test.ts` has those that forge. More calls give a wrong `true` more chances |
+| Timeouts that only keep a test from hanging are 300 s, for 10 to 60 s, and 900 s on a running chain, for 300 | They measure nothing, and a starved machine can reach them |

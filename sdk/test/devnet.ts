@@ -19,7 +19,7 @@ export const read = (name: string) => JSON.parse(readFileSync(join(dir, name), "
 
 const givingUp = new AbortController();
 const giveUp = () => givingUp.abort(new Error("a test hangs"));
-const patience = setTimeout(giveUp, Number(process.env.TESSEL_GIVE_UP_MS ?? 300_000)).unref();
+const patience = setTimeout(giveUp, Number(process.env.TESSEL_GIVE_UP_MS ?? 900_000)).unref();
 // From each test's start, so that it does not matter how many a file has.
 beforeEach(() => void patience.refresh());
 /** Only so that a broken chain fails the tests instead of hanging them. */
