@@ -144,7 +144,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B38](B38-dead-neighbours.md) | Machines that were switched off on the subnet blocked the sending thread, and stopped finality | Fixed |
 | [B39](B39-a-silent-name.md) | One upstream with silent name servers hung a follower's API | Fixed |
 | [B40](B40-clocks-a-day-ahead.md) | Five seconds of a quorum's clocks a day ahead stop the chain for a day | Fixed |
-| [B41](B41-a-lock-without-its-certificate.md) | A validator that is moved or loses its store can be barred from every block | In part |
+| [B41](B41-a-lock-without-its-certificate.md) | A validator that is moved or loses its store can be barred from every block | Fixed |
 | [B42](B42-a-header-that-claims-accounts.md) | A made-up header made a node allocate 15 GB | Fixed |
 | [B43](B43-send-on-a-pruned-node.md) | `send` never ended for a replaced transfer, on a node that had pruned | Fixed |
 | [B44](B44-a-queue-that-waits-in-silence.md) | The withdrawal queue waited for ever, and did not say why | Fixed |
