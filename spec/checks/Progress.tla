@@ -88,6 +88,17 @@ FinalityResumes == <>IsFinal
 Steps        == Init /\ [][Next]_variables
 IsFinalAtRest == IsIdle => IsFinal
 
+(* That no step can be undone: each raises this list, read like a number.   *)
+Rank ==
+    LET Sum(Of(_)) == LET Upto[v \in -1 .. N - 1] == IF v < 0 THEN 0 ELSE Upto[v - 1] + (IF v \in Honest THEN Of(v) ELSE 0) IN Upto[N - 1]
+    IN  <<restarts, Cardinality(offered), Sum(LAMBDA v : nodes[v].round),
+          Sum(LAMBDA v : nodes[v].justified + nodes[v].finalized + nodes[v].held + nodes[v].timers + Cardinality(nodes[v].kept)
+                         + Cardinality(signed[v].votes) + Cardinality(signed[v].proposals) + Cardinality(signed[v].skips)
+                         + (IF nodes[v].lead = "silent" THEN 0 ELSE 1) + (IF nodes[v].offer = None THEN 1 ELSE 0))>>
+
+IsBelow(a, b) == \E i \in DOMAIN a : a[i] < b[i] /\ \A j \in 1 .. i - 1 : a[j] = b[j]
+ComesToRest   == [][\E a \in {Rank}, b \in {Rank'} : IsBelow(a, b)]_variables
+
 (* Sooner still: one that the last block's parent bars is one too many.     *)
 NobodyIsBarred ==
     \A v \in Honest, block \in {block \in Proposed : block.round = Rounds} :
