@@ -70,16 +70,20 @@ Restart ==
 
 Learn == rules.round <= Rounds /\ rules' = Give(rules, <<"Skipped", rules.round>>)
 
-(* The nonce means that an answer is given after the start.                 *)
-Answer(from, round, standing) ==
-    rules' = Give(Give(rules, <<"Skipped", round>>), <<"Answer", [from |-> from, standing |-> standing]>>)
+Nothing == [head |-> 0, round |-> 0]
+
+(* The nonce means that an answer is given after the start. It comes with   *)
+(* the highest justify certificate, and the highest skip certificate.       *)
+Answer(from, known, standing) ==
+    LET shown == Give(rules, <<"Certified", JustifyVote(Genesis, Checkpoint(known.head, 0))>>)
+    IN  rules' = Give(Give(shown, <<"Skipped", known.round>>), <<"Answer", [from |-> from, standing |-> standing]>>)
 
 Answers ==
-    \/ \E from \in Byzantine \ DOMAIN rules.answers : Answer(from, 0, <<"Stalled", 0>>)
+    \/ \E from \in Byzantine \ DOMAIN rules.answers : Answer(from, Nothing, <<"Stalled", 0>>)
     \/ \E peer \in Peers :
-        \/ "L12 only those with a record count" \in Dropped /\ Answer(peer, 0, <<"NoRecord">>)
-        \/ \E known \in {synced[peer]} \cup (IF Rule("L12 the nonce", FALSE) THEN {[head |-> 0, round |-> 0]} ELSE {}) :
-              Answer(peer, known.round, <<"Moving">>) \/ Answer(peer, known.round, <<"Stalled", known.head>>)
+        \/ "L12 only those with a record count" \in Dropped /\ Answer(peer, Nothing, <<"NoRecord">>)
+        \/ \E known \in {synced[peer]} \cup (IF Rule("L12 the nonce", FALSE) THEN {Nothing} ELSE {}) :
+              Answer(peer, known, <<"Moving">>) \/ Answer(peer, known, <<"Stalled", known.head>>)
 
 Mirrored == IF record = None \/ mirror = None THEN None ELSE Higher(record, mirror)
 
@@ -110,7 +114,8 @@ View ==
     LET Of(peer) == <<IF peer \in Peers THEN synced[peer] ELSE None,
                       IF MaySign(rules) \/ peer \notin DOMAIN rules.answers THEN None ELSE rules.answers[peer]>>
         Capped(marks) == IF marks = None THEN None ELSE [field \in DOMAIN marks |-> Min(marks[field], MarksOf(signed)[field])]
-    IN  <<Capped(record), Capped(mirror), signed, disk, IF MaySign(rules) THEN rules.floor ELSE <<rules.round, rules.last_signed>>,
+    IN  <<Capped(record), Capped(mirror), signed, disk,
+          IF MaySign(rules) THEN rules.floor ELSE <<rules.round, rules.justified, rules.last_signed, IF record = None THEN rules.bar ELSE None>>,
           {<<Of(peer), Cardinality({other \in Validators : Of(other) = Of(peer)})>> : peer \in Validators}>>
 
 NeverSlashable == \A later \in Later : IsAllowed(later) => ~Offence(signed, later)
@@ -122,6 +127,9 @@ NeverBack == ~(disk # "same" /\ signed.source.round > 0 /\ \E later \in Later : 
 NeverFinalizes ==
     ~(signed.kind = "justify" /\ rules.round = signed.target.round + 1 /\ IsAllowed(FinalizeVote(signed.target)) /\ rules.floor.proposal = rules.round)
 
+(* Must fail: one with no record rejoins with its lock below its head.      *)
+NeverLocksLower == ~(disk = "empty" /\ MaySign(rules) /\ rules.floor.source < 2 * rules.head)
+
 (* Replacements. All but the first four are for broken variants.            *)
 Always(s, timer, time) == TRUE
 Unchanged(s, time)     == s
@@ -130,6 +138,7 @@ Nobodies(beat)         == <<1>>
 OneSooner(s)           == s.round + LongestRun - 1
 OneLess(last)          == last - LongestRun - 1
 OneMore(last)          == last - LongestRun + 1
+OnlyHeld(s)            == Min(s.held, s.head)
 OneFewer(s)            == Quorum - 1
 NoSource(head, target, led) == Marks(0, target, led)
 =============================================================================
