@@ -21,7 +21,7 @@ spent their credit in the two lanes before it. So 1.5 ms became 15 ms for each m
 
 Now only a peer that has used under an eighth of its credit holds transfers to a tenth. Beside any other they get half, in debt or not. Pings, votes and shards keep their turns.
 The cost is that under a flood of transfers, a peer that sends many shards or requests at once is read half as fast. The seed is in the test, and since seeds shift,
-`colluders_cannot_spend_the_credit_of_every_lane_ahead_of_a_backlog_of_transfers` pins it in the inbox.
+`colluders_cannot_spend_the_credit_of_every_lane_ahead_of_a_backlog_of_transfers` pins it in the inbox. Then 540 fresh sieges (`--sieges --seeds 6000 --first-seed 131000000`) broke no promise.
 
 **Left.** A backlog of about 100 of the cheapest messages still waits over 0.5 s, if 399 colluders match it: `known_b60_colluders_take_over_half_a_second_ahead_of_a_long_backlog_of_transfers`. No order of service can hold the bound
 for every backlog. Colluders that send just what an honest peer does cannot be told from it, so they take 399 times its own work, which passes 0.5 s at 250 such messages.

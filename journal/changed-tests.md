@@ -1305,6 +1305,7 @@ The queue now pays [marks](B17-paid-twice-after-a-restore.md#seals), which use n
 | `far-behind-busy` expects `snapshot_taken`, and `far-behind-busy-lossy` is the same with loss | They restore the snapshots that nobody takes in `far-behind-needed` and `-lossy`. The second is late, as the one that it replaces was |
 | The nemesis keeps the archive away for long again. `nemesis_quick` has a second archive as the first one's last upstream, which no fault touches | The draws are those of before, and the check still allows that archive no gap |
 | `keeps_what_it_says` lets an archive that is a validator have a `history_start` above 1, if it is 1 again within 60 s | It may now take the last state. A follower is allowed nothing new |
+| `far_behind_archived` takes `keep_bodies` out of the archive's config, and waits for its bodies | It could not start with both, and the story ended while it was going back |
 | `known_b52` is an ordinary test of when an archive takes the last state | The bug is mended |
 | The seed of `known_b60` must keep every promise. The new `known_b60` is a test of the inbox, with the same bound | That seed is mended, and a longer backlog is not |
 | The test of `Speed` expects 250 kB and less before any block is timed, for no bound | That was the bug |
