@@ -67,6 +67,18 @@ fn count_late(validators: usize, runs: &[(Before, Faulty, Links, u64)]) -> usize
     runs.par_iter().filter(is_late).count()
 }
 
+/// One run in a hundred of these rows is late, so a change of timing may draw all five anew.
+#[test]
+fn known_b54_a_few_recoveries_are_late_with_nobody_byzantine() {
+    let runs =
+        [(Swap, Fixed, 0), (Swap, Fixed, 63), (Swap, Fixed, 121), (Chaos, Fixed, 23), (Swap, ThirdSlow, 13)];
+    let late = count_late(40, &runs.map(|(before, links, seed)| (before, Crash, links, 8_300_000 + seed)));
+    assert!(
+        late > 0,
+        "look for new seeds with `tessel-lab recovery`. If 16,000 runs have none, B54 {MENDED}"
+    );
+}
+
 /// Those who caught up in small steps did not count as having been behind, and waited a dead leader's round out (B54).
 #[test]
 fn a_third_that_catches_up_step_by_step_is_in_time() {
