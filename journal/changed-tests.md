@@ -1245,6 +1245,7 @@ These were not listed when they were made. The same reader read them, and ran no
 | `feed_streams_keep_up` counts from the end of a hole, once the node has told its client of one | The client asks again from there, and the check still counted from its last block. A hole excuses no block that was yet to be final, and a new forgery shows that. Run 5's record passes it |
 | `deposits_are_credited_once` expects no credit for a transfer from the address to itself | [The guide](../docs/exchanges.md) says so. To credit one is now a breach, and each story of the feed makes one on purpose |
 | In `long_stretch` the feed has a core of its own, beside the two that all shared | The story was wrong. Its chain makes nine blocks a second, and the feed verifies 13 with a whole core. At fa403f5 it was 267 blocks behind, had run for 61 s, and had waited 99 s for a processor. With its own core it was in time. The load, the faults and the 60 s are the same, and a late verdict now quotes both times |
+| `old_disk` aims at a block that follows no skip | Since the entry vote, such a block got too few votes through the sieve, and the fault did not take hold. It must still take hold |
 | What a node with a movable clock traces is dated when it is read, up to 50 ms later | Its own date is by that clock. So a clock that was behind made a chain that ran seem to have stopped |
 ## A start that leaps over a stretch (B37)
 
