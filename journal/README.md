@@ -92,6 +92,7 @@ order in which they were first committed, and each gives its date. They describe
 | [82](82-twenty-bugs.md) | How many of a stranger's bugs does the spec catch? | 16 of 20, and the tests the rest. All four misses were in the replica | Three have a scenario now. Replay still cannot see a stale answer to a start |
 | [83](83-overloaded-hosts.md) | Why did runs on many hosts go so much worse than simulations? | Slow hosts, duplicates on slow links, and live leaders taken for absent | The last is not mended |
 | [84](84-the-keep-vote.md) | What closes promise 4's last case below a third? | One more vote in each round, and nine rounds of skips after a reboot | It costs 0.1 s on a healthy chain, and makes close reboots on slow links late |
+| [85](85-the-entry-vote.md) | Must a validator that has rebooted sit out nine rounds? | No: one, if a quorum says after each skip that it has entered the round | It replaces the skip-out |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
 
@@ -188,6 +189,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B82](B82-a-plea-to-half.md) | A false "I have no mirror" to half of the honest left only the colluders their rounds | Fixed |
 | [B83](B83-restarts-in-a-skip-out.md) | On slow links, a restart during or just after a skip-out makes finality late | In part |
 | [B84](B84-slow-clocks-that-are-put-right.md) | A quorum whose slow clocks are put right stays behind for as long | Fixed |
+| [B85](B85-overload-sets-off-the-hurry.md) | On overloaded hosts, validators took the links for slow and sent their votes to everyone | Fixed |
 | [B84](B84-slow-clocks-that-are-put-right.md) | A quorum whose slow clocks are put right stays behind for as long | Open |
 | [B125](B125-a-feed-leaves-a-checked-proof.md) | A feed credited a block of another branch, though it had checked the proof of its rival | In part |
 | [B126](B126-two-stretches-in-one-page.md) | The SDK's feed never passed a long stretch that came just after a short one | Fixed |

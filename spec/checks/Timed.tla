@@ -195,10 +195,7 @@ Next ==
 
 (* Three bugs get one slot more, each in the one plan that shows it.        *)
 IsKnownToBeLate ==
-    \/ "B79" \notin Dropped /\ plan = [draw |-> 120, begin |-> 7100, length |-> 0, fault |-> "rebooted", victim |-> 0, slow |-> Links]
-    \/ "B138" \notin Dropped /\ plan = [draw |-> 1203, begin |-> 7400, length |-> 8000, fault |-> "mute", victim |-> 2, slow |-> Links]
-    \/ /\ "B139" \notin Dropped /\ CollectorCount = 1
-       /\ plan = [draw |-> 1203, begin |-> 7000, length |-> 8000, fault |-> "restarted", victim |-> 1, slow |-> Links]
+    "B79" \notin Dropped /\ plan = [draw |-> 120, begin |-> 7100, length |-> 0, fault |-> "rebooted", victim |-> 0, slow |-> Links]
 
 (* Time passes only until then.                                             *)
 IsInTime == now <= Healed + (Slots + (IF IsKnownToBeLate THEN 1 ELSE 0)) * SlotLength

@@ -24,8 +24,10 @@ impl Consensus {
         }
     }
 
+    /// It may be the only one to have counted its own vote. So that is repeated for as long as its justify vote is.
     pub(crate) fn unanswered_entry(&self) -> Option<Round> {
-        Some(self.present.round).filter(|&round| self.present.has_said_so && !self.is_admitted(round))
+        let (round, has_voted) = (self.present.round, self.present.justifying.is_some());
+        (self.present.has_said_so && (has_voted || !self.is_admitted(round))).then_some(round)
     }
 
     pub(crate) fn on_admitted(&mut self, from: ValidatorId, proof: Box<EntryCertificate>) {
