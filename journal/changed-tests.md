@@ -338,9 +338,9 @@ These were added by [a later reading](#the-rest-since-aa2c5ed), of changes since
 
 | Test | Why it is weaker |
 |---|---|
-| The spec's `Timed` | **The old check was not wrong, and the system fails it.** Any restart had five slots. A reboot at once, with all links slow, now has six ([B79](B79-a-quick-reboot-on-slow-links.md)). Reboots also have fewer plans than restarts: none lasts 30 s, and none has only some links slow |
-| The spec's `Restarts` and `Holding` | An old disk beside one liar of six used to pass, in `Restarts` but for one case. It is now a counterexample, since a resumer hears a bare quorum. No passing scope of either has a multiple of 3 for its size, as 1,200 is |
-| The spec's `Progress` | After a Byzantine past, TLC no longer looks for runs that never come to rest: that there are none is argued. Without L5, or L3's wait, it shows a barred validator and not a stall. A lost block with either leader needs `--large` |
+| The spec's `Timed` | **The old check was not wrong, and the system fails it.** Any restart had five slots. One plan of a quick reboot now has six ([B79](B79-a-quick-reboot-on-slow-links.md), and [below](#the-entry-vote-models)). Reboots have every plan that restarts have, but those with one collector |
+| The spec's `Restarts` and `Holding` | An old disk beside one liar of six used to pass, in `Restarts` but for one case. It is now a counterexample, since a resumer hears a bare quorum: the two are exactly a third. Sizes that are multiples of 3 pass again below a third: 6 in both, and 9 with a liar in `Restarts` |
+| The spec's `Progress` | Without L5, or L3's wait, it shows a barred validator and not a stall. A lost block with either leader needs `--large`. That every run comes to rest is checked again, by a rank that each step must raise |
 | `blackbox/old_disk.py`, and the story `clocks` | Forced. The first can no longer make a lone lock, and in the second a jump ahead that is distrusted no longer reaches the rules. `old_disk` and the simulator's `unseen_skew` do those |
 
 **Weaker, and put right.** Each was run once, and passed.
@@ -1312,3 +1312,17 @@ The queue now pays [marks](B17-paid-twice-after-a-restore.md#seals), which use n
 | The test of `Speed` expects 250 kB and less before any block is timed, for no bound | That was the bug |
 | `restore.test.ts` checks no certificate's signature in its own process, and calls `cancel` up to five times where it may be true | With five chains on two cores, nine of its tests ran out of time or of proofs. Its nodes only replay and withhold, and `liars.test.ts` has those that forge. More calls give a wrong `true` more chances |
 | Timeouts that only keep a test from hanging are 300 s, for 10 to 60 s, and 900 s on a running chain, for 300 | They measure nothing, and a starved machine can reach them |
+
+## The entry vote: models
+
+| Check | Change | Why |
+|---|---|---|
+| `Holding`, `Restarts` | The floor is the new one, and a justify vote waits for S10. "Skipping out a round less" gives way to sitting out a round less, and leading a round sooner. `Restarts` shows a starter the justify certificates of those who answer | The rules changed. New broken variants: no S10, one entry vote fewer, an entry vote before the sync, leading within the run, and rejoining with too low a lock |
+| `Timed`: the sixth slot of every quick reboot on slow links | Only one such plan has it. `known B79` now runs that one | Stricter. Its old plan is in time. Outside the checked scopes, draw 1323 at 7,400 ms took up to 22.1 s |
+| `Timed`: "no skipping out" | Gives way to "no entry votes" | Its subject is gone. No plan that was tried is late if pongs decline no rounds, so only planted bugs cover that |
+| `Timed`: "more restarts with no mirror" | Keeps only its quick links | Its slow plans are among the reboots that the larger scopes now have. A reboot of all three is new |
+| `Progress`: "after its round, with a restart" | Leaves S10's wait out, so it checks what it did before | It is the longest check, and the wait adds over a third to the states. The other scopes have it |
+| `Progress`, with no mirror | One that does not lead the last round may restart in any round before it | Stricter: it sits out only one |
+| Replay's "a question says whether the rules may sit out", and its false trace | Removed | A question no longer says so. Three conditions of S10 are new |
+| Planted: "no rest between skip-outs" | Removed | Its subject is gone. Ten are new, for S10, `leads_from`, the shorter timer and wariness |
+| Planted: "sitting out only the round that it finds" | Gives way to voting in the round that the answers show, and leading within the run | Half of it is now the rule |

@@ -193,7 +193,7 @@ Next ==
              ELSE IF due # {} THEN Wake(Least(due))
              ELSE ~HasResumed /\ Wait
 
-(* Three bugs get one slot more, each in the one plan that shows it.        *)
+(* B79 gets one slot more, in the one plan that still shows it.             *)
 IsKnownToBeLate ==
     "B79" \notin Dropped /\ plan = [draw |-> 120, begin |-> 7100, length |-> 0, fault |-> "rebooted", victim |-> 0, slow |-> Links]
 
