@@ -206,3 +206,4 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B120](B120-a-long-wait-for-the-last-state.md) | A validator that came to be needed could wait 16 slots before it asked for the last state | Fixed |
 | [B138](B138-a-lost-entry-vote.md) | On links of 2 s, finality was late after a needed validator's entry vote is lost | Fixed |
 | [B139](B139-a-repeated-vote-raises-no-doubt.md) | On links of 2 s, finality was late when a leader passed over a block that its own repeated vote completed | Fixed |
+| [B133](B133-a-short-proof-that-is-abridged.md) | A node gave a receipt with no descendants, which did not verify | Fixed |

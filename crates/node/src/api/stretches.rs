@@ -39,7 +39,7 @@ impl Stretches {
                     FinalityProof { header: headers.remove(0), descendants: headers.into(), certificate },
                 )
             }
-            (None, Some((first, end))) => (first.min(height), end),
+            (None, Some((first, end))) => (first.min(height), self.lengthened(store, height, end)?),
             (None, None) => return Ok(None),
         };
         if end.last().height > near {
@@ -49,6 +49,22 @@ impl Stretches {
             known.truncate(REMEMBERED_STRETCHES);
         }
         within(store, height, end)
+    }
+
+    /// A stretch's end goes back only as far as anyone has asked. Now it must reach `height`, or be as long as it may be.
+    fn lengthened(
+        &self,
+        store: &Store,
+        height: Height,
+        end: FinalityProof,
+    ) -> Result<FinalityProof, StoreError> {
+        let first = height.max(end.last().height - u32::try_from(self.most).unwrap_or(u32::MAX));
+        if first >= end.header.height {
+            return Ok(end);
+        }
+        let mut headers = store.final_headers(first..=end.header.height)?;
+        headers.extend(end.descendants.iter().cloned());
+        Ok(FinalityProof { header: headers.remove(0), descendants: headers.into(), ..end })
     }
 
     /// The known stretch that ends soonest at or after this height.
@@ -116,12 +132,15 @@ mod tests {
             batch.anchor(header.into());
         }
         store.write(batch).unwrap();
-        let stretches = Stretches::new(8);
+        let stretches = Stretches::new(40);
         for height in (1..=1_000).rev().chain(1..=1_000) {
             engine.1.store(0, Relaxed);
             let proof = stretches.proof(&store, Height(height)).unwrap().unwrap();
             let end = if height <= 300 { 300 } else { 1_000 };
             assert_eq!((proof.header.height.0, proof.certificate.vote.target().round.0), (height, end));
+            // B133: one that is short enough is never abridged.
+            let descendants = Some(end - height).filter(|&count| count <= 40).unwrap_or_default();
+            assert_eq!(proof.descendants.len(), descendants as usize);
             assert!(engine.1.load(Relaxed) < 100, "{:?} reads for height {height}", engine.1);
         }
     }
