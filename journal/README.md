@@ -207,3 +207,4 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B138](B138-a-lost-entry-vote.md) | On links of 2 s, finality was late after a needed validator's entry vote is lost | Fixed |
 | [B139](B139-a-repeated-vote-raises-no-doubt.md) | On links of 2 s, finality was late when a leader passed over a block that its own repeated vote completed | Fixed |
 | [B133](B133-a-short-proof-that-is-abridged.md) | A node gave a receipt with no descendants, which did not verify | Fixed |
+| [B141](B141-behind-by-turns.md) | Colluders kept the honest behind by turns, and the chain stood for good | Fixed |

@@ -1298,6 +1298,14 @@ The queue now pays [marks](B17-paid-twice-after-a-restore.md#seals), which use n
 | `transfers_go_to_the_leaders_of_the_first_rounds_whose_blocks_are_unseen` | A starter's own round does not count as one of the two | It will not lead it. That used to take a probe to notice |
 | The transcripts | `l09_skipping_out` is gone. `l03_slow_links` shows a block that passes over the late certificate. `l09_*`, `l10_looking_ahead` and `l11_longer_rounds` let 0.2 s pass where they jumped over eight rounds at once. `l13_hurrying` freezes for 1.5 s, for 1 s, and has a host that is always a little late | The rules. One pause of up to a second may now be followed by a hurry |
 | `a_vote_that_was_recorded_and_not_sent_costs_under_five_slots`, at fa403f5 | It counts every gap after the restart, and not only the first | Stricter. A vote that had left could make one block final at once |
+
+**Second reader.** Each change follows from the rules, and no limit, seed or fault of an older test is loosened, but for the two that the table admits: B82's test can no longer make its fault, and a pause of up to a second no longer bars a hurry.
+The table leaves out these, which are as strict: the transcripts `l06_*`, `l07_leader_and_skips`, `l09_runs`, `l10_answering`, `l12_*`, `l13_short_rounds` and `s09_holding` expect the new votes, floors and timers, and `known_b41` is an ordinary test.
+The random test of restarts draws once more in some steps, so its seeds play other runs. `l12_the_round_found` now expects a finalize vote that it used to forbid, which is safe since a mirror has every vote, and with none the floor bars it.
+
+Rules were taken out one at a time. Without S10 in L4, without the note of an entry vote, and without sitting out, a test of whole replicas in `restarts` fails. Without the bar on proposals only a transcript did.
+So `a_run_of_skips_up_to_the_victims_own_round` is new, and fails if that bar is one round shorter.
+
 ## Catching up again (B52, B58, B59, B60)
 
 | Change | Why |

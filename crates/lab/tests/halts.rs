@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use rayon::prelude::*;
-use serde_json::json;
+use serde_json::{Value, json};
 use tessel_consensus::Roster;
 use tessel_lab::explore::{self, Findings};
 use tessel_lab::scenario::Scenario;
@@ -13,11 +13,14 @@ use tessel_lab::sim::{self, Funds, Simulation};
 use tessel_protocol::{Checkpoint, Round};
 use tessel_replica::{Event, Output};
 
-/// The longest time, in seconds, for which no honest validator reported a block.
-fn longest_halt(validators: usize, colluders: usize, behaviour: &str, seed: u64) -> u64 {
+fn attack(validators: usize, colluders: usize, behaviour: &str) -> Value {
     let colluders: Vec<_> = (0..colluders).map(|it| 3 * it + 1).collect();
-    let scenario = json!({"validators": validators, "duration_s": 400, "network": "world",
-        "byzantine": [{"validators": colluders, "behaviour": behaviour}]});
+    json!({"validators": validators, "duration_s": 400, "network": "world",
+        "byzantine": [{"validators": colluders, "behaviour": behaviour}]})
+}
+
+/// The longest time, in seconds and from `from_s` on, for which no honest validator reported a block.
+fn longest_halt(scenario: Value, from_s: u64, seed: u64) -> u64 {
     let (scenario, funds): (Scenario, _) =
         (serde_json::from_value(scenario).unwrap(), Funds::new(10).unwrap());
     let (reports, mut longest, mut last) = (Cell::new(0), 0, (0, 0));
@@ -29,7 +32,7 @@ fn longest_halt(validators: usize, colluders: usize, behaviour: &str, seed: u64)
     });
     for second in 1..=400 {
         simulation.run_until(second * 1_000);
-        if reports.get() > last.0 {
+        if reports.get() > last.0 || second <= from_s {
             last = (reports.get(), second);
         }
         longest = longest.max(second - last.1);
@@ -43,7 +46,24 @@ fn colluders_cannot_keep_a_skip_vote_from_being_repeated() {
         .into_iter()
         .flat_map(|it| (1..=4).map(move |seed| (it, seed)))
         .collect();
-    let halts: Vec<_> = runs.into_par_iter().map(|((n, f), seed)| longest_halt(n, f, "hush", seed)).collect();
+    let halts: Vec<_> =
+        runs.into_par_iter().map(|((n, f), seed)| longest_halt(attack(n, f, "hush"), 0, seed)).collect();
+    assert!(halts.iter().all(|&seconds| seconds <= 20), "{halts:?}");
+}
+
+/// B141. During a partition the colluders reach everyone, and put the honest a few rounds apart. The chain then stood for good.
+#[test]
+fn colluders_cannot_keep_the_honest_behind_by_turns() {
+    let halt = |(validators, seed): (usize, u64)| {
+        let mut scenario = attack(validators, validators / 3, "stampede");
+        let sides: Vec<_> = (0..validators).filter(|it| it % 3 != 1).map(|it| [it]).collect();
+        let colluders = &scenario["byzantine"][0]["validators"];
+        scenario["faults"] = json!([{"at_s": 0, "do": "delay", "one_way_ms": 1000, "exact": true},
+            {"at_s": 0, "do": "delay", "one_way_ms": 5, "exact": true, "validators": colluders},
+            {"at_s": 5, "do": "partition", "sides": sides}, {"at_s": 300, "do": "heal"}]);
+        longest_halt(scenario, 300, seed)
+    };
+    let halts: Vec<_> = [(7, 1), (7, 2), (10, 1), (10, 2)].into_par_iter().map(halt).collect();
     assert!(halts.iter().all(|&seconds| seconds <= 20), "{halts:?}");
 }
 
