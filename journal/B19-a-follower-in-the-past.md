@@ -26,7 +26,7 @@ The header commits to the body already, and no client reads that.
 **Tests.** `a_replay_in_step_with_a_slow_clock_is_not_believed` was the expected failure. The rest of `sync`'s `upstreams`, the tests of `challenges`, the model `Upstreams`, and on real nodes
 `followers_in_a_row_answer_and_are_ready_whatever_their_clocks_show`, `blackbox/edges/follower_answers_from_the_past.py` and the story `stale_upstream`.
 
-The simulator's nodes draw no challenges, so its seeds are as they were. Once, with every validator made to draw as a real one does, 600 random scenarios broke no promise. That run also gave these times, in seconds.
+By default the simulator's nodes draw no challenges, so its seeds are as they were. Once, with every validator made to draw as a real one does, 600 random scenarios broke no promise. That run also gave these times, in seconds.
 The age is that of a validator's latest challenge that is met, just before the next is. The two of 1,200 were stopped before their ends.
 
 | Scenario | Until it is met: median, worst | Age: median, worst |
@@ -40,4 +40,10 @@ The age is that of a validator's latest challenge that is met, just before the n
 **Cost.** A body may begin with 34 bytes that older releases refuse, so the wire has version 3. Nearly every block has them, so an idle chain's bodies are no longer empty, and are stored, pruned and fetched like any.
 Each validator sends two small messages one to four times a slot, and a leader answers each sender once. A follower answers after those times and a poll or two, a little later for each follower above it, and not at all if it starts during a stall.
 
-**Left.** Clients at over 2,048 addresses can fill an upstream's room for challenges, and so keep its followers from starting. So does a chain on which every challenge takes over 16 slots. That costs time, and no answer is wrong.
+**Left.** Clients at [far more than 2,048 addresses](B151-a-full-room-for-challenges.md) can slow the start of an upstream's followers. They do not start on a chain on which every challenge takes over 16 slots. That costs time, and no answer is wrong.
+
+**Attacked.** No trail, skipped stamp, restart or pause was found that makes a follower answer from the past. Two ways to hold a sound one up were: [B150](B150-a-far-validator-is-not-ready.md) and [B151](B151-a-full-room-for-challenges.md).
+Challenges came from a generator in the process, so a virtual machine that was restored with its memory would have drawn its old ones again. Each now comes from the kernel. That was found by reading, and has no test.
+On real nodes, homes of fa403f5 were upgraded, receipts from before and after verified, and the last of six followers in a row was ready after 2.2 slots. A follower that is not upgraded stays `catching_up`.
+One more cost showed: an archive that is away for longer than bodies are kept now has a gap on an idle chain too. No transfer is in that gap.
+A scenario can now have `challenges`. With it, 300 random scenarios and 200 aimed power cuts broke no promise, nor any bound on what a peer may cost.

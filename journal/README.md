@@ -208,3 +208,5 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B139](B139-a-repeated-vote-raises-no-doubt.md) | On links of 2 s, finality was late when a leader passed over a block that its own repeated vote completed | Fixed |
 | [B133](B133-a-short-proof-that-is-abridged.md) | A node gave a receipt with no descendants, which did not verify | Fixed |
 | [B141](B141-behind-by-turns.md) | Colluders kept the honest behind by turns, and the chain stood for good | Fixed |
+| [B150](B150-a-far-validator-is-not-ready.md) | A validator that was a second or more from a quick chain was at times not ready | Fixed |
+| [B151](B151-a-full-room-for-challenges.md) | Clients at 1,056 addresses could keep every follower of a node from starting | Fixed |

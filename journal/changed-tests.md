@@ -1267,6 +1267,13 @@ These were not listed when they were made. The same reader read them, and ran no
 | The lab's own reading of a body | It passes over a whole stamp at the start | The format has one. Anywhere else, or cut short, it is still a violation |
 | `ready_with_a_slow_clock.py` | The follower must be ready before it loses its upstream | Stricter. One with such a clock was never ready, so the script showed nothing |
 | `xtask operate` | Its made-up releases go from wire version 3 to 4 | The wire has version 3 |
+| `bounds.rs` | A request may hold 64 challenges, for the 32 of its first day | A node waits 16 slots for one. The bound is still tested on both sides |
+
+**Read by someone who did not write them.** The old expectations that changed were those of the clock's rule, which is gone, and no case that had to be doubted or refused is now let through.
+`blocks_from_a_nodes_future_do_not_make_it_ready` no longer covers a node that has just met a challenge, and rightly so. `History` had no empty block before either, and the storm and the lab still fetch bodies with no stamp.
+Two things were put right. The storm's followers can now answer only after the storm, and nothing checked that they did not do so sooner: that is now asserted.
+`b131_status_does_not_call_a_node_well_...` left `since_current_ms` as a starting node gave it, so it could fail on a busy machine: it now sets that too.
+
 ## The withdrawal queue's seals (B17)
 
 The queue now pays [marks](B17-paid-twice-after-a-restore.md#seals), which use nonces and move nothing.

@@ -11,6 +11,7 @@ use tessel_lab::record::Fact;
 use tessel_lab::report::{Figures, Report};
 use tessel_lab::scenario::{Load, Scenario, SharedLinks, Traffic};
 use tessel_lab::sim::{self, Drops, Funds, Simulation};
+use tessel_protocol::ValidatorId;
 use tessel_replica::{Message, Output, Recipients};
 
 const SLOT_MS: u64 = 4_000;
@@ -126,6 +127,25 @@ fn a_validator_that_fetches_at_half_its_thin_link_does_not_overflow_it() {
     };
     let (paced, usual) = (dropped(10), dropped(200));
     assert!(paced < 5.0 && usual > 30.0, "{paced:.1}% and {usual:.1}%");
+}
+
+/// B150. Its challenges reached the coming leaders after their turns, and among many the next turn is long in coming.
+#[test]
+fn a_validator_that_is_far_from_a_quick_chain_knows_that_it_is_current() {
+    let far =
+        |one_way_ms, id| json!({"at_s": 0, "do": "delay", "one_way_ms": one_way_ms, "validators": [id]});
+    let scenario = json!({"validators": 60, "duration_s": 60, "drain_s": 0, "network": "world", "wallets": 10,
+        "challenges": true, "faults": [far(1_000, 1), far(1_400, 2), far(1_800, 3)]});
+    let scenario: Scenario = serde_json::from_value(scenario).unwrap();
+    let funds = Funds::new(scenario.funded_wallets()).unwrap();
+    let mut simulation = Simulation::new(&scenario, 1, &funds, None).unwrap();
+    for second in 20..=60 {
+        simulation.run_until(1_000 * second);
+        let ages = [0, 1, 2, 3].map(|id| simulation.since_current_ms(ValidatorId(id)).unwrap_or(u64::MAX));
+        assert!(ages.iter().all(|&ms| ms <= 4 * SLOT_MS), "{second} s: {ages:?}");
+    }
+    let run = simulation.finish().unwrap();
+    assert!(run.check().violations.is_empty(), "{:?}", run.check().violations);
 }
 
 /// When, in seconds, honest validators sent a vote to more than its collectors and helpers, in a minute on `world`.

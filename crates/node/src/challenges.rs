@@ -3,10 +3,12 @@
 //! The replica has them stamped into blocks. This is the part that takes random numbers and a timer, and that faces the
 //! public: however many ask, the core gets one batch in a quarter of a slot.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
+use std::hash::{BuildHasher, RandomState};
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
+use rand::{TryRng, rngs::SysRng};
 use tessel_protocol::{Hash, Time};
 use tessel_replica::{Input, MAX_CHALLENGES};
 
@@ -30,42 +32,49 @@ impl Moment {
     }
 }
 
+/// From the kernel each time. A generator in this process would draw the same again on a virtual machine that is restored with
+/// its memory, and old blocks would meet those.
+pub fn random() -> Hash {
+    let mut bytes = [0; 32];
+    SysRng.try_fill_bytes(&mut bytes).expect("the kernel gives random bytes");
+    Hash(bytes)
+}
+
 #[derive(Default)]
 pub struct Challenges {
     /// Newest first.
     drawn: VecDeque<(Hash, Moment)>,
-    waiting: HashMap<IpAddr, Vec<Hash>>,
-    count: usize,
+    /// By how many its client had waiting, and then by that client's lot. The last gives way.
+    waiting: BTreeMap<(usize, u64), Hash>,
+    lots: RandomState,
 }
 
 impl Challenges {
-    /// Half of the room is kept for clients that have none waiting. One that finds none asks again.
+    /// Each client's first comes before any client's second. If even those are too many, the lot decides and not the order of
+    /// asking, which a flood could always win. One that loses asks again, and each batch has new lots.
     pub fn take(&mut self, client: IpAddr, challenge: Hash) {
-        let has_room = match self.waiting.get(&client) {
-            Some(its) => {
-                self.count < MAX_CHALLENGES / 2 && its.len() < MOST_PER_CLIENT && !its.contains(&challenge)
-            }
-            None => self.count < MAX_CHALLENGES,
-        };
-        if has_room {
-            self.waiting.entry(client).or_default().push(challenge);
-            self.count += 1;
+        let lot = self.lots.hash_one(client);
+        let mut places = (0..MOST_PER_CLIENT).map(|place| (place, lot));
+        let place = places.find(|place| self.waiting.get(place).is_none_or(|held| *held == challenge));
+        self.waiting.extend(place.map(|place| (place, challenge)));
+        if self.waiting.len() > MAX_CHALLENGES {
+            self.waiting.pop_last();
         }
     }
 
     /// `current_at` is when the node was last known to be current.
     pub fn is_due(&self, now: Instant, current_at: Option<Instant>, slot: Duration) -> bool {
-        let is_easy = self.count == 0 && current_at.is_some_and(|at| now < at + EASY_SLOTS * slot);
+        let is_easy = self.waiting.is_empty() && current_at.is_some_and(|at| now < at + EASY_SLOTS * slot);
         let pause = if is_easy { slot } else { slot / 4 };
         self.drawn.front().is_none_or(|(_, last)| now >= last.timer + pause)
     }
 
-    pub fn draw(&mut self, now: Moment) -> Input {
-        let own = Hash(rand::random());
+    /// Nobody must have been able to foresee `own`.
+    pub fn draw(&mut self, own: Hash, now: Moment) -> Input {
         self.drawn.push_front((own, now));
         self.drawn.truncate(KEPT_DRAWS);
-        self.count = 0;
-        Input::Challenges { own, others: self.waiting.drain().flat_map(|(_, its)| its).collect() }
+        self.lots = RandomState::new();
+        Input::Challenges { own, others: std::mem::take(&mut self.waiting).into_values().collect() }
     }
 
     pub fn drawn_at(&self, own: Hash) -> Option<Moment> {
@@ -83,7 +92,7 @@ mod tests {
     fn a_flood_makes_one_batch_in_a_quarter_of_a_slot_and_leaves_room_for_others() {
         let (mut challenges, slot) = (Challenges::default(), Duration::from_secs(4));
         let (now, honest) = (Moment { timer: Instant::now(), clock: Time(0) }, Hash::of("honest", &0));
-        challenges.draw(now);
+        challenges.draw(Hash::ZERO, now);
         let is_due =
             |it: &Challenges, ms| it.is_due(now.timer + Duration::from_millis(ms), Some(now.timer), slot);
         assert!(!is_due(&challenges, 3_999) && is_due(&challenges, 4_000));
@@ -92,7 +101,26 @@ mod tests {
         }
         challenges.take(Ipv4Addr::UNSPECIFIED.into(), honest);
         assert!(!is_due(&challenges, 999) && is_due(&challenges, 1_000));
-        let Input::Challenges { others, .. } = challenges.draw(now) else { unreachable!() };
+        let Input::Challenges { others, .. } = challenges.draw(Hash::ZERO, now) else { unreachable!() };
         assert!(others.contains(&honest) && others.len() <= MAX_CHALLENGES);
+    }
+
+    /// B151. In the larger crowd its odds are even, so it loses all 64 draws once in 2^64 runs.
+    #[test]
+    fn a_crowd_that_always_asks_first_keeps_no_follower_out() {
+        let (now, honest) = (Moment { timer: Instant::now(), clock: Time(0) }, Hash::of("honest", &0));
+        let mut challenges = Challenges::default();
+        let mut gets_in = |crowd: u32| {
+            let asks = (0..1_024).map(|number| 1 + number / 32).chain(1..=crowd);
+            for (client, number) in asks.zip(0u32..) {
+                challenges.take(Ipv4Addr::from(client).into(), Hash::of("flood", &number));
+            }
+            challenges.take(Ipv4Addr::UNSPECIFIED.into(), honest);
+            let Input::Challenges { others, .. } = challenges.draw(Hash::ZERO, now) else { unreachable!() };
+            assert!(others.len() <= MAX_CHALLENGES);
+            others.contains(&honest)
+        };
+        assert!(gets_in(1_056) && gets_in(2_047));
+        assert!((0..64).any(|_| gets_in(4_095)));
     }
 }

@@ -5,7 +5,7 @@
 
 pub mod api;
 pub mod attendance;
-mod challenges;
+pub mod challenges;
 pub mod config;
 mod cpu;
 pub mod devnet;

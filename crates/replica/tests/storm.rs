@@ -362,6 +362,7 @@ fn run(seed: u64, is_long: bool, [is_late, has_gaps]: [bool; 2], seen: &mut BTre
         }
         let status = replica.status();
         heard.has_answered |= status.phase.refusal().is_none();
+        assert!(is_validator || !heard.has_answered || status.height.0 > length, "from the past: {case}");
         let has = |store: &Store, block: &Block| store.has_body(&block.header.checkpoint()).unwrap();
         let is_missed = |block| !has(store, block) && peers.iter().any(|it| has(it, block));
         let has_all_on_offer = || {

@@ -244,7 +244,8 @@ fn b131_status_does_not_call_a_node_well_that_has_read_damage() {
     let (endpoint, runtime) = (tessel_client::Endpoint::new(&nodes[0]).unwrap(), Runtime::new().unwrap());
     let [mut status, mut validators] =
         ["/v1/status", "/v1/validators"].map(|path| runtime.block_on(endpoint.get::<Value>(path)).unwrap());
-    (status["phase"], status["since_final_ms"]) = ("running".into(), 0.into());
+    status["phase"] = "running".into();
+    (status["since_final_ms"], status["since_current_ms"]) = (0.into(), 0.into());
     (status["slot"], validators["own_votes"]) = (status["final_slot"].clone(), "counted".into());
     let damaged = json!(tessel_node::api::Rejection::Damaged.problem());
     for (health, exit) in [(status.clone(), 0), (damaged, 3)] {

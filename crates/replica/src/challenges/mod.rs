@@ -13,7 +13,7 @@ mod stamping;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use tessel_protocol::{Hash, Interval, Time, ValidatorId};
+use tessel_protocol::{Chain, Hash, Interval, Time, ValidatorId};
 
 use self::stamping::Stamping;
 use crate::context::Context;
@@ -82,13 +82,18 @@ impl Challenges {
     }
 
     /// A validator passes each batch on once. If that comes to nothing, those who wait for it ask again.
-    pub fn ask_leaders(&mut self, cx: &mut Context, me: ValidatorId, leaders: &[ValidatorId]) {
+    pub fn ask_leaders(
+        &mut self,
+        cx: &mut Context,
+        me: ValidatorId,
+        leaders: impl FnOnce(&Chain) -> Vec<ValidatorId>,
+    ) {
         let Some(newest) = self.passed.front_mut().filter(|it| it.awaited.is_none()) else { return };
-        let root = newest.batch.root();
-        newest.awaited = Some([leaders, &[me]].concat());
+        let (root, leaders) = (newest.batch.root(), leaders(&cx.chain));
+        newest.awaited = Some([&leaders[..], &[me]].concat());
         self.stamping.take(me, root);
         if !leaders.is_empty() {
-            cx.send(Recipients::Some(leaders.to_vec()), Message::Ask(Request::Challenges(vec![root])));
+            cx.send(Recipients::Some(leaders), Message::Ask(Request::Challenges(vec![root])));
         }
     }
 

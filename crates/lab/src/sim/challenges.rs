@@ -1,0 +1,48 @@
+//! Validators that draw challenges, at the pace of a real node, if the scenario has `challenges`.
+
+use std::time::{Duration, Instant};
+
+use rand::RngExt;
+use tessel_node::challenges::{Challenges, Moment};
+use tessel_protocol::{Hash, ValidatorId};
+
+use super::{Happening, Place, Simulation};
+
+/// A process's draws.
+pub struct Draws {
+    challenges: Challenges,
+    /// What its timer showed at the start of the agenda. Only differences count.
+    zero: Instant,
+    /// When it drew the latest challenge that is met.
+    current_at: Option<Moment>,
+}
+
+impl Default for Draws {
+    fn default() -> Self {
+        Self { challenges: Challenges::default(), zero: Instant::now(), current_at: None }
+    }
+}
+
+impl Simulation<'_> {
+    /// Draws if that is due, and looks again in a quarter of a slot.
+    pub(super) fn draw_challenge(&mut self, at: Place) {
+        let (clock, passed) = (self.now(), Duration::from_millis(self.agenda.now()));
+        let (slot, own) = (self.chain.slot_duration(), Hash(self.rng.random()));
+        let Some(node) = self.node(at) else { return };
+        let (Some(process), life) = (&mut node.process, node.life) else { return };
+        let Draws { challenges, zero, current_at } = &mut process.draws;
+        *current_at = process.machine.status().met.and_then(|met| challenges.drawn_at(met)).or(*current_at);
+        let now = Moment { timer: *zero + passed, clock };
+        if process.backlog.is_none() && challenges.is_due(now.timer, current_at.map(|at| at.timer), slot) {
+            let input = challenges.draw(own, now);
+            self.deliver(at, input);
+        }
+        self.schedule(clock + slot / 4, Happening::Draw { at, life });
+    }
+
+    /// How long ago a running validator drew the latest challenge that is met, as of its last look.
+    pub fn since_current_ms(&self, validator: ValidatorId) -> Option<u64> {
+        let process = self.nodes[validator.index()].as_ref()?.process.as_ref()?;
+        process.draws.current_at.map(|at| self.now().since(at.clock))
+    }
+}
