@@ -21,7 +21,7 @@ Proposals do not wait for that quorum, which would cost a hop after every skip. 
 | One that catches up in small steps counts as having been behind | [B54](B54-late-with-nobody-byzantine.md) |
 | A block that passes over the head on slow links gets no vote, which would forfeit finalizing the head | B54 |
 | Only the next leader goes on counting a skipped block's votes, and waits only for recent ones | B54 |
-| In a hurry, a round whose header has come allows no time for the leader to fetch | B79 |
+| With a hop of over 1.5 s, a round whose header has come allows no time for the leader to fetch | B79 |
 
 ## What it costs
 

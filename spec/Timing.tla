@@ -14,6 +14,7 @@ Scaled(ms)            == DivCeil(ms * SlotLength, 4000)
 LeastHop       == Scaled(150)
 SlowHop        == Scaled(500)
 FarHop         == Scaled(800)
+TightHop       == Scaled(1500)
 MostHop        == Scaled(2200)
 CallInterval   == Scaled(500)
 EarlyInterval  == Scaled(500)
@@ -108,9 +109,9 @@ HopsOfRound(s, view) ==
     IF ~IsHurried(s) THEN RoundHops
     ELSE HurriedHops + (IF view.proposed # None /\ view.proposed.bytes > InlineBytes THEN 1 ELSE 0)
 
-(* In a hurry, a header that has come shows that the leader needed less.    *)
+(* On the slowest links, a header shows that the leader needed less.        *)
 ProposedAt(s, view) ==
-    IF s.seen_at = None \/ ~IsHurried(s) \/ s.is_guarded THEN ProposedBy(s, view)
+    IF s.seen_at = None \/ ~IsHurried(s) \/ Hop(s) <= TightHop \/ s.is_guarded THEN ProposedBy(s, view)
     ELSE Min(ProposedBy(s, view), Max(Max(Since(s.seen_at, Hop(s)), s.entered), NextBeat(s, view)))
 
 End(s, view) ==
