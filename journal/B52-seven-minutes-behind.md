@@ -15,17 +15,10 @@ The story then had nothing final for 1.7 s on quick links and 12.7 s on slow one
 
 **Cost.** A validator that is half a minute behind at the peak may now have a hole, if the chain stops for a slot just then. It gives no receipts from those blocks.
 
-**Archives.** At first they never took the state. They can [go back for the bodies](B10-an-archive-passes-over-bodies.md), but that alone would lose some: nobody prunes while the chain waits, and once the archive has voted, peers prune
-the oldest first, which it fetches last. So `sync/keepers.rs` asks every peer, by the new `Kept`, where its bodies start and how many it keeps. The archive takes the state only while a third, of whom one is honest, have all
-that it lacks and keep nine times as many and 512 more, and only if it is not on its way to older ones. Otherwise it goes by bodies, and the chain waits: a body cannot be replaced, and time can.
+**Archives are still late.** They never take the state in place of a body that is on offer. For a while they did, if a third of the validators said that they would keep the bodies, and nothing was final for only 1.3 s
+in `far_behind_archived`. That [lost bodies for good](B158-an-archive-that-voted-first.md), and was undone: a body cannot be replaced, and time can. `known_b52_an_archive_that_the_chain_waits_for_executes_every_block_that_it_missed` shows what is left.
 
-It costs a round trip, and one small request to each peer. `history_start` is above 1 until the bodies are back, and those blocks are not reported.
-They are lost if the archive then stays away until its peers have pruned them, or if every honest peer among those that answered loses its disk and the rest prune early.
-`a_needed_archive_takes_the_last_state_if_it_can_and_ends_with_every_body` has both ways in the simulator, and `an_archive_takes_the_last_state_only_while_a_third_say_...` each condition.
-
-On real nodes, in one run of `far_behind_archived`, nothing was final for 1.3 s. The archive had three quarters of its 184 bodies back within 10 s, and then under one a second, most likely by its three peers' rations.
-
-**Limits.** An archive that has missed over a ninth of what its peers keep is as slow as before, by choice. So is a host on which 12 MB take several slots.
+**Limits.** A host on which 12 MB take several slots is as slow as before.
 
 **Tests.** `a_needed_validator_does_not_execute_every_block_that_it_missed`, in `lab/tests/catching_up.rs`: 11 to 13 s on four seeds when it returns to a stall, for 40 to 44 s before. The choice itself has four tests in `replica/src/sync/tests.rs`.
 

@@ -156,7 +156,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B49](B49-replays-after-a-restart.md) | After a restart the newest datagrams could be replayed, and used up their sender's budget | Fixed |
 | [B50](B50-transfers-make-leaders-deaf.md) | A burst of transfers made coming leaders deaf, and nothing was final | Fixed |
 | [B51](B51-forwarding-in-a-stall.md) | After a stall, the nodes' own forwarding kept finality stopped | Fixed |
-| [B52](B52-seven-minutes-behind.md) | A needed validator that is seven minutes behind stops finality for over a minute | Fixed |
+| [B52](B52-seven-minutes-behind.md) | A needed validator that is seven minutes behind stops finality for over a minute | In part |
 | [B53](B53-old-strikes.md) | Old strikes keep a needed starter out for minutes | Fixed |
 | [B54](B54-late-with-nobody-byzantine.md) | With nobody Byzantine, a few recoveries on slow links are late | In part |
 | [B55](B55-one-restart-on-slow-links.md) | One plain restart on slow links stops finality for up to 28 s | In part |
@@ -210,3 +210,4 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B141](B141-behind-by-turns.md) | Colluders kept the honest behind by turns, and the chain stood for good | Fixed |
 | [B150](B150-a-far-validator-is-not-ready.md) | A validator that was a second or more from a quick chain was at times not ready | Fixed |
 | [B151](B151-a-full-room-for-challenges.md) | Clients at 1,056 addresses could keep every follower of a node from starting | Fixed |
+| [B158](B158-an-archive-that-voted-first.md) | A needed archive voted before it had its bodies, and could lose them for good | Fixed |

@@ -4,9 +4,8 @@ use std::path::Path;
 
 use rayon::prelude::*;
 use serde_json::json;
-use tessel_lab::check::{Promise, Violation};
 use tessel_lab::explore::{self, Findings};
-use tessel_lab::record::{Bodies, Entry, Fact};
+use tessel_lab::record::{Entry, Fact};
 use tessel_lab::report::Report;
 use tessel_lab::scenario::{Action, Fault, Scenario};
 use tessel_lab::sim::{self, Funds};
@@ -53,28 +52,42 @@ fn missed_load(needed_at_s: u32) -> Scenario {
     serde_json::from_value(scenario).unwrap()
 }
 
-/// B52. Peers that keep 120 bodies would prune the first of them soon after the chain went on, so then it must wait.
+/// B158. It is killed as soon as its votes have let the chain go on, and stays away until the oldest blocks that it had missed
+/// are pruned. Had it voted on the last state, nobody would have those.
 #[test]
-fn a_needed_archive_takes_the_last_state_if_it_can_and_ends_with_every_body() {
-    let funds = Funds::new(1_000).unwrap();
-    [(105, 1, None), (119, 2, None), (105, 3, Some(120))].into_par_iter().for_each(
-        |(at_s, seed, keep_bodies)| {
-            let archives = serde_json::from_value(json!([3])).unwrap();
-            let scenario =
-                Scenario { archives, keep_bodies, expect: Default::default(), ..missed_load(at_s) };
-            let run = sim::run(&scenario, seed, &funds, None).unwrap();
-            let violations = run.check().violations;
-            let may_wait = |it: &Violation| keep_bodies.is_some() && it.promise == Promise::Recovery;
-            assert!(violations.iter().all(may_wait), "seed {seed}: {violations:?}");
-            assert_eq!(run.tally.branches.contains_key("takes up a snapshot"), keep_bodies.is_none());
-            let facts = || run.record.entries.iter().filter(|it| it.validator.0 == 3).map(|it| &it.fact);
-            let last = facts()
-                .rev()
-                .find_map(|it| if let Fact::Finalized(it) = it { Some(it.height) } else { None });
-            let has_all = |it: &Bodies| (1..last.unwrap().0).all(|height| it.has(Height(height), None));
-            assert!(facts().any(|it| matches!(it, Fact::Holds(bodies) if has_all(bodies))), "seed {seed}");
-        },
-    );
+fn a_needed_archive_has_every_body_before_its_votes_let_its_peers_prune() {
+    let fault = |at_s: f64, action: &str, validator: u16| {
+        serde_json::from_value::<Fault>(json!({"at_s": at_s, "do": action, "validators": [validator]}))
+            .unwrap()
+    };
+    let scenario = json!({"validators": 4, "duration_s": 90, "network": "lan", "archives": [3], "keep_bodies": 250,
+        "limits": {"prefetch_bytes": 100_000, "snapshot_gap_blocks": 40, "snapshot_interval_blocks": 16},
+        "thin_links": {"validators": [3], "mbit_s": 1, "queue_kb": 64, "fetch_mbit_s": 1},
+        "load": {"per_second": 150, "wallets": 100, "traffic": "scattered"},
+        "phases": [{"name": "quiet", "at_s": 20, "per_second": 1}],
+        "faults": [fault(1.0, "kill", 3), fault(22.0, "kill", 0), fault(30.0, "restart", 3)]});
+    let mut scenario: Scenario = serde_json::from_value(scenario).unwrap();
+    let funds = Funds::new(scenario.funded_wallets()).unwrap();
+    let record = sim::run(&scenario, 1, &funds, None).unwrap().record;
+    let finals =
+        record.entries.iter().filter(|it| matches!(it.fact, Fact::Finalized(_)) && it.validator.0 == 1);
+    let resumed_s = finals.map(|it| it.at.since(record.start) as f64 / 1000.0).find(|&it| it > 30.0).unwrap();
+
+    let left_s = resumed_s + 0.1;
+    scenario.faults.extend([
+        fault(left_s, "kill", 3),
+        fault(left_s, "restart", 0),
+        fault(left_s + 225.0, "restart", 3),
+    ]);
+    scenario.duration_s = 330.0;
+    let run = sim::run(&scenario, 1, &funds, None).unwrap();
+    assert_eq!(run.check().violations, []);
+    let runs_held_by = |validator| {
+        let mut facts = run.record.entries.iter().filter(|it| it.validator.0 == validator).map(|it| &it.fact);
+        facts.find_map(|it| if let Fact::Holds(it) = it { Some(&it.finals[..]) } else { None }).unwrap()
+    };
+    assert!(runs_held_by(1)[0].start > Height(50), "its peers have not pruned what it missed");
+    assert!(matches!(runs_held_by(3), [all] if all.start == Height(1)), "{:?}", runs_held_by(3));
 }
 
 /// B52. It returns to a chain that waits for it, or is needed soon after.

@@ -79,11 +79,7 @@ fn piece(piece: Piece) {
             let is_all = page.verify(&summary) && Page::count(&summary) == 1;
             assert!(State::from_chunks(&summary, [page]).is_ok() || !is_all);
         }
-        Piece::Best(_)
-        | Piece::Pruned(_)
-        | Piece::Held { .. }
-        | Piece::Nonces { .. }
-        | Piece::Kept { .. } => {}
+        Piece::Best(_) | Piece::Pruned(_) | Piece::Held { .. } | Piece::Nonces { .. } => {}
     }
 }
 

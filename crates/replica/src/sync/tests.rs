@@ -266,32 +266,22 @@ fn a_chain_that_stands_still_makes_a_validator_take_the_last_state_if_the_bodies
     assert_eq!(aim(Policy::validator(false), 100, 1), Some(11));
     assert_eq!(aim(Policy::validator(false), 1_000, 1), None, "one round trip brings the bodies");
     assert_eq!(aim(Policy::validator(false), 100, 100_000), None, "the state is more work");
-    assert_eq!(aim(Policy::validator(true), 100, 1), None, "nobody keeps an archive's bodies for it");
+    assert_eq!(aim(Policy::validator(true), 100, 1), None, "an archive keeps every body");
     assert_eq!(aim(Policy::follower(false), 100, 1), None, "nobody waits for a follower");
 }
 
-/// B52. It lacks ten bodies, so peers must keep 90 and 512 more.
+/// To take the state, vote, and then go back for the bodies lost some of them (B158). The other validator shows that the state is less work.
 #[test]
-fn an_archive_takes_the_last_state_only_while_a_third_say_that_they_will_keep_its_bodies() {
-    let told = |answers: &[(u16, u32, u32)]| {
-        let mut node = Behind::new(10, Policy::validator(true));
-        assert_eq!(node.aim(8_000), None);
-        for &(peer, first, blocks) in answers {
-            node.receive(ValidatorId(peer), [Piece::Kept { first: Height(first), blocks }]);
-        }
-        (node.aim(1), node)
-    };
-    assert_eq!(told(&[(1, 1, u32::MAX), (1, 1, u32::MAX)]).0, None, "one may be lying");
-    assert_eq!(told(&[(1, 1, 602), (2, 1, 601)]).0, None, "one prunes too soon");
-    assert_eq!(told(&[(1, 1, 602), (2, 2, 602)]).0, None, "one lacks the first body");
-    let (aim, mut node) = told(&[(1, 1, 602), (2, 1, 602)]);
-    assert_eq!(aim, Some(10));
-    assert_eq!(node.aim(64_000), None, "the answers are old");
-    assert!(node.catch_up.downloads.is_empty());
-
-    let (_, mut node) = told(&[(1, 1, 602), (2, 1, 602)]);
-    node.catch_up.on_skipped();
-    assert_eq!(node.aim(1), None, "it is on its way to older bodies");
+fn known_b52_an_archive_that_the_chain_waits_for_executes_every_block_that_it_missed() {
+    let aims = [false, true].map(|is_archive| {
+        let mut node = Behind::new(10, Policy::validator(is_archive));
+        (0..60).find_map(|_| node.aim(4_000))
+    });
+    assert_eq!(aims[0], Some(10));
+    assert_eq!(
+        aims[1], None,
+        "B52 is mended: make this an ordinary test, and take it out of the README's known issues"
+    );
 }
 
 /// B52. It may come to be needed at any time while it catches up.
