@@ -11,7 +11,12 @@ In the six worst rows of the table it was 35 of 3,000, and on other seeds 22 of 
 | Hops | 9 | 23.3 s | Two skips and a block take over ten hops, since each certificate takes two |
 
 **Fixed in part.** On very slow links votes go to everyone, in [a hurry](84-the-keep-vote.md). A leader waits a hop if it has seen a third vote for a skipped block, and a round whose block passes over the head is not waited out.
-On the same 3,600 fresh seeds, 9 runs are late, by up to 3.9 s, where 23 were, by up to 22.9 s. None of the twelve seeds that showed the four causes is late. Those that are left follow `swap`, and have not been traced.
+On the same 3,600 fresh seeds, 9 runs are late, by up to 3.9 s, where 23 were, by up to 22.9 s. None of the twelve seeds that showed the four causes is late.
 
-**Test.** `known_b54_a_few_recoveries_are_late_with_nobody_byzantine`, in `lab/tests/lateness.rs`, runs five seeds that are late. Any change of timing draws them anew, so it prints each and passes either way.
-`recoveries_that_were_late_by_four_causes_are_in_time` has the twelve, and `scenarios/recovery` has seven of those.
+**Mended further.** Those nine were validators that caught up in small steps, and so did not count as having been behind. [The entry vote's page](85-the-entry-vote.md) lists that mend and three more, and has the figures.
+
+**Left.** Each late run that was traced has a third that catches up just as links turn slow, and then one of two things. A skip vote that was cast early went only to collectors, so the others get the certificate a hop later, and the entry votes take another.
+Or quick validators beside a slow third skip an honest round before their timers have grown. Sending open votes again to each who begins to hurry changed nothing.
+
+**Tests.** `known_b54_a_few_recoveries_are_late_with_nobody_byzantine`, in `lab/tests/lateness.rs`, wants one of five seeds to be late.
+`recoveries_that_were_late_by_four_causes_are_in_time` has the twelve, and `scenarios/recovery` has seven of those. `a_third_that_catches_up_step_by_step_is_in_time` has five more.

@@ -12,3 +12,8 @@ but made 6 of 200 late on `world`, for none. Neither was kept.
 **Test.** `known_b61_colluders_beside_a_slow_third_make_recoveries_late`, in `lab/tests/lateness.rs`, wants one late run in twelve, among 16 validators. Of 20 seeds 17 were late, and the longest took 117 s.
 
 **With [the hurry](84-the-keep-vote.md),** at b708127, 103 of 360 runs were late, and the longest took 91 s, where 149 were at 1f00fe2. Once `sabotage` had learnt the new messages, 62 of 144 were, and the longest took 88 s.
+
+**With [the entry vote](85-the-entry-vote.md),** B61FIG
+The longest runs that were traced have five or six Byzantine leaders in a row, at 12 s each. One run in 243 begins with five, so no limit of 80 s can be certain.
+On the same 360 seeds, of which 131 were late, none of these did much: strikes that count double (128, and up to 105 s), a hurry from a hop of 0.5 s (132), and wariness after any late certificate (131).
+Ending no round early by its header gave 124, so that is now done only on the slowest links.

@@ -1,11 +1,13 @@
 # B79. A quick reboot on slow links
 
-**Open.** On links of 1.999 s, a validator that the chain needs comes back with no mirror before the others have stalled. In [Timed](../spec/checks/Timed.tla), finality then took more than five slots in 20 of 24 plans,
-and at most 23.1 s. After 8 s away, or on quick links, it was in time.
+**How it showed.** On links of 1.999 s, a validator that the chain needs came back with no mirror before the others had stalled. In [Timed](../spec/checks/Timed.tla), finality then took more than five slots in 20 of 24 plans,
+and at most 23.1 s. On real nodes with links of 1.9 s, `slow_restarts_rebooted` was late in 7 of 14 reboots at 214fc2b1, and in one of 14 at f7ea6e4, by up to 16 s.
 
-**The cause.** The first answers say "moving", so it resumes only after three or four hops. It then [sits out](84-the-keep-vote.md) nine rounds, which takes two skip certificates, and the next block takes four hops more.
-Five slots hold ten hops.
+**Cause.** The first answers say "moving", so it resumed only after three or four hops. It then sat out nine rounds, which took two skip certificates, and the next block took four hops more. Five slots hold ten hops.
 
-**What shows it.** `cargo xtask spec B79` must find a late run. The other checks give just these plans a sixth slot. No mend has been tried.
+**Fixed in part.** With [the entry vote](85-the-entry-vote.md) it sits out one round, and that round ends sooner. Those 24 plans are in time, and so is a power cut of all.
 
-**With real nodes** on links of 1.9 s, `slow_restarts_rebooted` was late in 7 of 14 reboots at 214fc2b1, and the worst took 24.8, 29.9 and 34.0 s. That is more than the model's bound. Its reboots follow each other closely, and some are of three at once.
+**Left.** One plan that CI runs takes 20.8 s, and two more that were tried by hand take 20.2 and 22.1 s. In the first, the next leader waits a hop for a block that it voted for too late. In the others, a skip certificate
+puts off the stall, and so the starter is told of it only after 10 s. `cargo xtask spec B79` must find the first, and the other checks give just that plan a sixth slot.
+
+**Tried.** No justify vote in a hurry after one's own skip vote mends the first plan. But it made 8 of 200 simulated recoveries late, for 2. A resumer that does not vote to skip a round that it has voted in made 1 of 300 late, for none.

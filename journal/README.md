@@ -159,13 +159,13 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B52](B52-seven-minutes-behind.md) | A needed validator that is seven minutes behind stops finality for over a minute | In part |
 | [B53](B53-old-strikes.md) | Old strikes keep a needed starter out for minutes | Fixed |
 | [B54](B54-late-with-nobody-byzantine.md) | With nobody Byzantine, a few recoveries on slow links are late | In part |
-| [B55](B55-one-restart-on-slow-links.md) | One plain restart on slow links stops finality for up to 28 s | In part |
+| [B55](B55-one-restart-on-slow-links.md) | One plain restart on slow links stops finality for up to 28 s | Fixed |
 | [B56](B56-over-three-slots.md) | A block takes over three slots on links of 1.9 s | Fixed |
 | [B57](B57-a-snapshot-thrown-away.md) | A snapshot is thrown away when it is nearly whole | Fixed |
 | [B58](B58-twenty-minutes-behind.md) | Needed validators that are 20 minutes behind are late on slow links and crowded hosts | In part |
 | [B59](B59-blocks-too-large-for-their-leader.md) | A slow leader cut blocks that could not be made or executed in time | In part |
 | [B60](B60-honest-peers-in-debt.md) | Honest peers fell into debt, and waited behind colluders | In part |
-| [B61](B61-colluders-on-slow-links.md) | With a Byzantine third on slow links, many recoveries are late, some by minutes | Open |
+| [B61](B61-colluders-on-slow-links.md) | With a Byzantine third on slow links, many recoveries are late, some by minutes | In part |
 | [B62](B62-a-third-of-empty-disks.md) | A third of empty disks stall the chain until an operator acts | Open |
 | [B63](B63-a-crowded-return.md) | With 1,200 processes on one crowded machine, finality takes 36 s to resume as a third return | In part |
 | [B64](B64-two-syncs-on-slow-disks.md) | With syncs of 0.5 s and a third down, the store's second sync stopped finality for up to 33 s | Fixed |
@@ -183,14 +183,13 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B76](B76-booting-under-a-wrong-clock.md) | A quorum that boots under clocks that are a day ahead stops the chain for a day | Fixed |
 | [B77](B77-a-follower-that-sleeps.md) | A follower whose clock was set back stood still for as long | Fixed |
 | [B78](B78-a-leader-that-restarts-in-its-round.md) | A leader that restarted in its own round kept the others waiting for the round's end | Fixed |
-| [B79](B79-a-quick-reboot-on-slow-links.md) | On links of 2 s, finality is late after a validator that the chain needs reboots at once | Open |
-| [B80](B80-needed-while-sitting-out.md) | On slow links, validators that come to be needed while they sit out stop finality for up to 57 s | Open |
+| [B79](B79-a-quick-reboot-on-slow-links.md) | On links of 2 s, finality is late after a validator that the chain needs reboots at once | In part |
+| [B80](B80-needed-while-sitting-out.md) | On slow links, validators that come to be needed while they sit out stop finality for up to 57 s | Fixed |
 | [B81](B81-a-keep-certificate-for-one.md) | A keep certificate that was shown to one validator stopped the chain | Fixed |
 | [B82](B82-a-plea-to-half.md) | A false "I have no mirror" to half of the honest left only the colluders their rounds | Fixed |
-| [B83](B83-restarts-in-a-skip-out.md) | On slow links, a restart during or just after a skip-out makes finality late | In part |
+| [B83](B83-restarts-in-a-skip-out.md) | On slow links, a restart during or just after a skip-out makes finality late | Fixed |
 | [B84](B84-slow-clocks-that-are-put-right.md) | A quorum whose slow clocks are put right stays behind for as long | Fixed |
 | [B85](B85-overload-sets-off-the-hurry.md) | On overloaded hosts, validators took the links for slow and sent their votes to everyone | Fixed |
-| [B84](B84-slow-clocks-that-are-put-right.md) | A quorum whose slow clocks are put right stays behind for as long | Open |
 | [B125](B125-a-feed-leaves-a-checked-proof.md) | A feed credited a block of another branch, though it had checked the proof of its rival | In part |
 | [B126](B126-two-stretches-in-one-page.md) | The SDK's feed never passed a long stretch that came just after a short one | Fixed |
 | [B127](B127-a-padded-proof-holds-the-watcher.md) | A padded proof kept the watcher from sending a short one, or evidence | Fixed |
