@@ -15,3 +15,5 @@ in seconds. Over 40 a node is not ready, and over 20 it is only if its clock is 
 **Test.** `a_validator_that_is_far_from_a_quick_chain_knows_that_it_is_current`, in the lab's `links`. It was not tried on real nodes, since it takes hundreds of validators.
 
 **Cost.** On links of over half a beat, a challenge goes to three or four leaders, and each answers it.
+
+**Left.** Transfers still go only to the next two leaders. Those of clients that called no second node waited up to 67 s among 200 validators, of which five had links of 0.4 to 1.8 s, where the median was 1.1 s. All were paid.
