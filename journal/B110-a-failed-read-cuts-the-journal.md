@@ -16,3 +16,5 @@ another type, so it counts as a torn end, and fjall truncates the file. It takes
 
 **Looked for elsewhere.** fjall's and lsm-tree's recovery, scans and compactions were read for other errors that are swallowed, and none was found. Of the other reads, opens and listings of a start,
 123 were drawn and made to fail, on a store with tables and a sealed journal. Each time the node stopped with that error or did not need the answer, and the next start had its height and its receipts.
+
+**Attacked.** An independent attack added a third journal and held the start up, which lost writes again: [B147](B147-a-cut-journal-before-a-sealed-one.md).

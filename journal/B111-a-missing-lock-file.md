@@ -10,3 +10,5 @@ For an archive that can be the only copy of its history.
 **Test.** `a_store_needs_neither_its_lock_file_nor_its_empty_folders`, in the store's `recovery`. It failed without the fix. The folders were never needed.
 
 **Cost.** None.
+
+**Attacked,** by reading only. The file is made after the folder is locked and the journals are inspected, so two processes still cannot share a store, and one that is refused for its journal is left as it was.

@@ -131,6 +131,22 @@ static UNREADABLE: Mutex<Option<(PathBuf, i64)>> = Mutex::new(None);
 /// For each of these files, a byte that can be read so many times more. Then a read ends before it, and the next fails.
 static FAILING: Mutex<BTreeMap<PathBuf, (i64, u32)>> = Mutex::new(BTreeMap::new());
 
+/// Takes the place of the C library's. A look at a failing file is slow, so that fjall's worker gets ahead of a start.
+#[allow(unsafe_code)]
+#[unsafe(no_mangle)]
+unsafe extern "C" fn statx(file: i32, path: *const u8, flags: i32, mask: u32, answer: *mut u8) -> i32 {
+    type Statx = unsafe extern "C" fn(i32, *const u8, i32, u32, *mut u8) -> i32;
+    unsafe extern "C" {
+        fn dlsym(library: isize, name: *const std::ffi::c_char) -> Option<Statx>;
+    }
+    const RTLD_NEXT: isize = -1;
+    let open = fs::read_link(format!("/proc/self/fd/{file}")).unwrap_or_default();
+    if FAILING.lock().unwrap().contains_key(&open) {
+        thread::sleep(std::time::Duration::from_millis(20));
+    }
+    unsafe { dlsym(RTLD_NEXT, c"statx".as_ptr()).unwrap()(file, path, flags, mask, answer) }
+}
+
 /// Takes the place of the C library's.
 #[allow(unsafe_code)]
 #[unsafe(no_mangle)]
@@ -274,19 +290,20 @@ fn writes_that_are_missing_from_the_start_or_the_middle_of_the_journal_are_notic
     }
 }
 
-/// B110. The journals are read twice at a start, and the second time a read fails at one byte of a write's first item.
-/// If there are two, the first is a sealed one that has yet to be flushed.
+/// B110. The journals are read two or three times at a start, and after the first a read fails at one byte of a write's first item.
+/// All but the last are sealed ones that have yet to be flushed. B147: a flush of the second made the first seem flushed too.
 #[test]
 fn a_read_of_a_journal_that_fails_at_a_start_costs_none_of_its_writes() {
-    for (journals, offset) in [1, 2].into_iter().flat_map(|journals| (13..17).map(move |it| (journals, it))) {
+    let cases = [(1, 1), (2, 1), (3, 1), (3, 2)];
+    for ((journals, reads), offset) in cases.into_iter().flat_map(|case| (13..17).map(move |it| (case, it))) {
         let data = Data::with(3);
         let journal = fs::read(data.journal()).unwrap();
         let starts = batch_starts(&journal);
-        if journals == 2 {
-            fs::write(data.journal(), &journal[..starts[5]]).unwrap();
-            fs::write(data.path("store/fjall/1.jnl"), &journal[starts[5]..]).unwrap();
+        let bounds = [&[0, starts[5], starts[starts.len() - 1]][..journals], &[journal.len()]].concat();
+        for (number, part) in bounds.windows(2).enumerate() {
+            fs::write(data.path(&format!("store/fjall/{number}.jnl")), &journal[part[0]..part[1]]).unwrap();
         }
-        FAILING.lock().unwrap().insert(data.journal(), ((starts[2] + offset) as i64, 1));
+        FAILING.lock().unwrap().insert(data.journal(), ((starts[2] + offset) as i64, reads));
         let error = data.open().err();
         FAILING.lock().unwrap().remove(&data.journal());
         assert_eq!(data.heights(), (3, Height(3)), "byte {offset} with {journals} journals");
