@@ -267,3 +267,13 @@ fn validators_that_boot_a_little_behind_their_chain_go_on_while_they_doubt_the_j
     ];
     keeps_time(&story(250, &faults), 500);
 }
+
+/// B146. To the rules' timers each return from a step back is time that has passed, and no clock is ever ahead.
+#[test]
+fn clocks_that_keep_stepping_back_and_returning_do_not_take_the_chain_ahead() {
+    for (back_ms, back_s) in [(1_500, 0.19), (1_500, 0.01), (5_000, 0.19), (200, 0.19)] {
+        let flap = |at_s| [skew(at_s, &[0, 1, 2, 3], -back_ms), skew(at_s + back_s, &[0, 1, 2, 3], 0)];
+        let flaps = (50..100).flat_map(|fifths| flap(f64::from(fifths) / 5.0));
+        keeps_time(&story(30, &flaps.collect::<Vec<_>>()), 500);
+    }
+}

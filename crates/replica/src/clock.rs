@@ -8,14 +8,26 @@ pub fn clock_tolerance_ms(chain: &Chain) -> u64 {
     chain.scaled(3_000).max(1_000)
 }
 
+/// Longer than the timer that opens a beat (L4).
+const SETTLING_BEATS: u32 = 2;
+
 pub struct Jumps {
     /// The latest time that the clock has shown since it last jumped.
     latest: Time,
+    /// When it was last set ahead, by however little, or the earliest time that it has shown since.
+    set_ahead_at: Option<Time>,
 }
 
 impl Jumps {
     pub fn new(now: Time) -> Self {
-        Self { latest: now }
+        Self { latest: now, set_ahead_at: None }
+    }
+
+    /// Says whether the rules' timers may have run out early, since they take a step ahead for time that has passed.
+    pub fn is_unsettled(&mut self, chain: &Chain, now: Time, is_set_ahead: bool) -> bool {
+        let at = if is_set_ahead { Some(now) } else { self.set_ahead_at.map(|at| at.min(now)) };
+        self.set_ahead_at = at.filter(|&at| now < at + SETTLING_BEATS * chain.beat_duration());
+        self.set_ahead_at.is_some()
     }
 
     /// Says whether the clock has jumped. Small steps back add up, so a deadline is never put off by
