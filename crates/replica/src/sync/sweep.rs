@@ -116,6 +116,7 @@ impl Sweeps {
                 }
                 self.end_survey(cx, blocks)?
             }
+            (None, None) if index_next(cx, blocks)? => {}
             (None, None) => self.seek(cx, blocks)?,
         }
         cx.notify(Notice::Changed);
@@ -224,6 +225,16 @@ impl Sweeps {
             sweep.failed.insert(from);
         }
     }
+}
+
+/// Indexes a body that the store had when a snapshot passed over it, if there is one. Behind a gap nothing else would.
+fn index_next(cx: &mut Context, blocks: &Blocks) -> Result<bool, Fault> {
+    let (store, root) = (blocks.store(), blocks.state_at(blocks.root().checkpoint));
+    let Some((header, state)) = store.last_unindexed()?.zip(root) else { return Ok(false) };
+    let found = store.body(&header.checkpoint())?.zip(store.transfers(header.height, state)?);
+    let Some((body, transfers)) = found else { return Ok(false) };
+    cx.notify(Notice::Recovered(vec![(header.into(), body, transfers.into())]));
+    Ok(true)
 }
 
 impl Sweep {

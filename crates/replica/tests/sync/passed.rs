@@ -7,8 +7,8 @@ use tessel_protocol::{Account, Address, Hash, Height, Round, Slot};
 use tessel_replica::{Lack, Limits, MAX_PIECES, Machine, Message, Phase, Piece, Request, Source};
 use tessel_store::{Batch, Store};
 
-use crate::follower::{ARCHIVE, Follower};
-use crate::history::History;
+use crate::follower::{ARCHIVE, Follower, PRUNING};
+use crate::history::{Block, History};
 use crate::{MINUTE_MS, small, with_blocks};
 
 /// An archive that has followed the chain up to this height, and was then away until its end.
@@ -287,4 +287,27 @@ fn a_peer_that_drips_bodies_has_one_turn_and_then_another_is_asked() {
         });
     }
     assert_lacks(&archive, &history, [11].into_iter().chain(81..=88));
+}
+
+/// B148. The node has executed twenty blocks that were not final, and a snapshot then passes over them and many more.
+#[test]
+fn bodies_that_it_had_stored_and_then_passed_over_are_indexed_though_a_gap_lies_above_them() {
+    let history = History::new(small(), 100, |height| height > 20);
+    let stretch = History { blocks: history.blocks[..20].to_vec(), ..history.clone() }.store();
+    let upstream = history.store_from(31);
+    for writes in (0..30).step_by(3).chain([u32::MAX]) {
+        let mut node = Follower::new(&history, 1, PRUNING);
+        node.run(MINUTE_MS, |_, request| history.answer(&stretch, request));
+        // As if the snapshot had come sooner than a worker could execute them again.
+        let (mut batch, Block { header, executed, .. }) = (Batch::default(), &history.blocks[87]);
+        history.blocks[..88].iter().for_each(|block| batch.anchor(block.header.clone()));
+        batch.skip_to(header.clone(), executed.state.clone());
+        node.store.write(batch).unwrap();
+
+        node.settings.keep_bodies = ARCHIVE;
+        node.restart();
+        node.disk.writes_left.store(writes.saturating_add(30), Relaxed);
+        node.run(2 * MINUTE_MS, |_, request| history.answer(&upstream, request));
+        assert_lacks(&node, &history, 21..=30);
+    }
 }
