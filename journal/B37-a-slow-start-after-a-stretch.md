@@ -41,7 +41,7 @@ A stretch may also have become final, and not yet be reported. A starter then wa
 
 **Tests.** `b37_a_needed_starter_votes_within_five_slots_...`, in `replica/tests/cluster/starters.rs`, has both cases, and each failed without its part of the fix. `b37_a_start_executes_only_the_newest_...` counts jobs and reads,
 and failed without the leap and without footholds. `b37_a_start_whose_leap_fails_...` has the way back. The store's `a_foothold_spares_bodies_...` cuts the power at each write, and spoils both footholds.
-The spec accepted the traces of a simulated stretch with a power cut, an old disk and a leap in each of three validators. No scenario that CI replays has one.
+The spec accepted the traces of a simulated stretch with a power cut, an old disk and a leap in each of three validators. CI replays `spec/replay/leaping.json`, which has two.
 150 random simulations of kills and power cuts during a stretch, with some 2,100 leaps, kept every promise.
 
 **Cost.** While nothing is final, up to a tenth more is written, and two states lie on the disk, of 19 MB each with 400,000 accounts. A start no longer reads every body of the stretch, so rot in one shows only when it becomes final.
@@ -50,3 +50,10 @@ Headers and certificates are still all read. A store from an earlier release has
 **Still open.** When the stretch becomes final, each evicted block is executed again, and clients wait for that. The validator above reported 24 blocks a second, and voted meanwhile.
 A report needs the block's own state and the ids of its transfers, and the index needs those too. Saving each block's changes would spare neither the hashing nor the index, and was not tried.
 `known_b37_clients_wait_...` counts the jobs.
+
+**The leap, attacked.** An independent attack held the job back while a part of the stretch became final and was pruned, or all of it, or a rival branch, while a snapshot passed over it, and while a fork was proved.
+No report was wrong (`b37_a_leap_that_ends_late_changes_no_answer`). By reading, only a block that was executed and found valid is ever stored above the root, and a foothold of another branch fails its header's root.
+
+It found one way to bring the wait back. A colluder shows the starter a certificate that it had hidden, of a block deep in the stretch. To execute that block takes all before it, and the rules were told meanwhile that the head was about to rise.
+Now blocks below the head's parent count for that only while one above the head waits. `b37_a_hidden_block_deep_in_the_stretch_does_not_keep_a_needed_starter_out` failed without this.
+The work itself is left, for any node that is shown such a block: one worker executes the stretch again, and each review walks what remains of it.

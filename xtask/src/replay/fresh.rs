@@ -11,12 +11,14 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 
 use super::run::name_of;
-use super::{Run, replay, tampering};
+use super::{Run, Trace, replay, tampering};
 use crate::checker::Checker;
 use crate::shell;
 
 /// The run whose first trace is tampered with. It has both skipped and justified rounds early on.
 const TAMPERED: &str = "sim partitioned";
+/// Only the simulator can withhold finalize votes.
+const LEAPING: &str = "sim leaping";
 
 #[derive(Clone, Copy)]
 pub enum Runner {
@@ -81,6 +83,7 @@ pub fn check(checker: &Checker) -> Result<()> {
         let scenario = entry?.path();
         runs.extend([Runner::Drill, Runner::Sim].map(|runner| (runner, scenario.clone())));
     }
+    runs.push((Runner::Sim, shell::root().join("spec/replay/leaping.json")));
     let results = checker.each(&runs, |(runner, scenario)| {
         let title = title(*runner, scenario);
         let out = shell::target().join("spec").join(title.replace(' ', "-"));
@@ -93,6 +96,7 @@ pub fn check(checker: &Checker) -> Result<()> {
         if rejected.is_empty() {
             let events: usize = verdicts.iter().map(|verdict| verdict.lines).sum();
             println!("ok      {title}: {} traces, {events} events", verdicts.len());
+            ensure!(title != LEAPING || run.traces.iter().all(has_leapt), "{title} no longer has its leaps");
             if title == TAMPERED {
                 passed.push(tampering::check(checker, &run)?);
             }
@@ -102,6 +106,12 @@ pub fn check(checker: &Checker) -> Result<()> {
     let (passed, kinds): (Vec<_>, Vec<_>) = results.into_iter().unzip();
     let is_covered = covers_everything(&kinds.into_iter().flatten().collect())?;
     shell::conclude("traces", passed.into_iter().flatten().chain([is_covered]))
+}
+
+/// A node is rooted at each start and snapshot, and otherwise only by a leap.
+fn has_leapt(trace: &Trace) -> bool {
+    let count = |names: &[&str]| trace.events().filter(|event| names.contains(&name_of(event))).count();
+    count(&["rooted"]) > count(&["started", "skipped"])
 }
 
 /// The names of a run's events, and of its rules' inputs and actions.

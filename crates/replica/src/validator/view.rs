@@ -29,8 +29,13 @@ pub(super) fn of(blocks: &Blocks, signer: &Signer, waiting: usize) -> View {
         is_valid: block.executed().is_some() && blocks.is_kept(block.header.parent),
     });
     // While the disk holds execution up, the head may be about to rise just the same.
-    // A final block below the head is executed only to be reported, and hours of them may follow.
-    let is_awaited = |block: &Block| block.place < Place::Final || block.checkpoint > checkpoint;
+    // Hours of blocks below the head may be executed again, only to be reported, or to get to a branch that S5 has left behind.
+    let lock = header.map(|head| head.parent.round);
+    let may_rise = blocks.of(Class::Backlog).next_back().is_some_and(|it| it.checkpoint > checkpoint);
+    let is_awaited = |block: &Block| {
+        block.checkpoint > checkpoint
+            || (block.place < Place::Final && (may_rise || Some(block.header.round) >= lock))
+    };
     let is_executing = !blocks.may_execute() || blocks.of(Class::Executing).any(is_awaited);
     View {
         marks: signer.marks(),

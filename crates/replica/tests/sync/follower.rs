@@ -77,6 +77,9 @@ pub struct Follower<'a> {
     agenda: BTreeMap<Time, Vec<Input>>,
     worker_free: Time,
     pub jobs: u32,
+    /// If this is set, the next job is left to the test, as if another worker had it.
+    pub holds_a_job: bool,
+    pub held: Option<Job>,
     pub reported: Vec<Arc<FinalBlock>>,
     pub lacks: Vec<Lack>,
     /// Those whose own requests it has answered.
@@ -109,6 +112,8 @@ impl<'a> Follower<'a> {
             agenda: BTreeMap::new(),
             worker_free: now,
             jobs: 0,
+            holds_a_job: false,
+            held: None,
             reported: Vec::new(),
             lacks: Vec::new(),
             served: Vec::new(),
@@ -172,6 +177,7 @@ impl<'a> Follower<'a> {
         self.replica.handle(self.now, input, &mut outputs).unwrap();
         for output in outputs {
             match output {
+                Output::Work(job) if std::mem::take(&mut self.holds_a_job) => self.held = Some(job),
                 Output::Work(job) => {
                     self.jobs += 1;
                     self.worker_free = self.worker_free.max(self.now) + cost_ms(&job);
@@ -214,7 +220,7 @@ impl<'a> Follower<'a> {
         is_taken
     }
 
-    fn schedule(&mut self, at: Time, input: Input) {
+    pub fn schedule(&mut self, at: Time, input: Input) {
         self.agenda.entry(at).or_default().push(input);
     }
 }

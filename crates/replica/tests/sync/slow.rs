@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use tessel_replica::{Input, Job};
+
 use crate::*;
 
 /// `STRETCH=28800` makes the longer one eight hours.
@@ -86,6 +88,38 @@ fn b37_a_start_whose_leap_fails_executes_each_block() {
     node.run(5_000, |_, _| None);
     assert_eq!(node.jobs, 301);
     finalize_all(&mut node, &history);
+}
+
+/// Meanwhile a part of the stretch becomes final and is pruned, or all of it, or a rival branch, or a snapshot passes over it.
+/// Or there is a fork. The job has read the store before that, or reads it after.
+#[test]
+fn b37_a_leap_that_ends_late_changes_no_answer() {
+    let stretch = History::new(Limits { prefetch_bytes: 200, ..small() }, 80, |_| false);
+    let outcomes = [(40, 41), (72, 73), (73, 74), (80, 81), (79, 90), (20, 90), (80, 130)];
+    for ((shared, last_slot), reads_early) in outcomes.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let mut history = History { blocks: stretch.blocks[..shared].to_vec(), ..stretch.clone() };
+        let first_slot = if last_slot == 90 { 81 } else { shared as u32 + 1 };
+        (first_slot..=last_slot).for_each(|slot| history.add(slot, true));
+        let (mut node, upstream) = (in_a_stretch(&stretch), history.store());
+        node.settings.keep_bodies = Some(1);
+        node.restart();
+        node.holds_a_job = true;
+        node.run(1, |_, _| None);
+        let early = node.held.take_if(|_| reads_early).map(Job::run);
+        node.run(20_000, |_, request| history.answer(&upstream, request));
+        let done = early.unwrap_or_else(|| node.held.take().unwrap().run());
+        node.schedule(node.now, Input::Done(done));
+        node.run(20_000, |_, request| history.answer(&upstream, request));
+
+        let case = format!("{shared} blocks stay, up to slot {last_slot}, read early: {reads_early}");
+        let (is_halted, is_fork) = (node.replica.status().phase == Phase::Halted, shared == 20);
+        let height = if is_fork { 0 } else { history.blocks.len() as u32 };
+        assert_eq!((node.height(), is_halted, node.replica.check()), (height, is_fork, Ok(())), "{case}");
+        for block in &node.reported {
+            let header = &history.blocks[block.proof.header.height.0 as usize - 1].header;
+            assert_eq!((&block.proof.header, block.state.summary()), (&**header, header.state), "{case}");
+        }
+    }
 }
 
 /// A report needs the block's own state and the ids of its transfers, and neither is on the disk.
