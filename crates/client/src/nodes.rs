@@ -111,9 +111,14 @@ impl Nodes {
 
     /// The latest slot in which a node proves the wallet. Nodes that are silent get a small part of the time until `deadline`.
     pub async fn proved_slot(&self, wallet: Address, deadline: Instant) -> Option<Slot> {
-        let patience = SECOND_OPINION.min(deadline.saturating_duration_since(Instant::now()) / 8);
-        let all =
-            join_all(self.clients.iter().map(|client| timeout(patience, client.proved_slot(wallet)))).await;
+        let share = deadline.saturating_duration_since(Instant::now()) / 8;
+        let ask =
+            |patience| join_all(self.clients.iter().map(move |it| timeout(patience, it.proved_slot(wallet))));
+        let mut all = ask(SECOND_OPINION.min(share)).await;
+        // If none has answered, they may only be slow. A transfer that is dated without them may have expired already.
+        if share > SECOND_OPINION && all.iter().all(Result::is_err) {
+            all = ask(3 * share).await;
+        }
         all.into_iter().flatten().flatten().flatten().max()
     }
 

@@ -26,6 +26,9 @@ fn both_ways_to_pay_work_on_a_chain_that_is_a_day_ahead() {
     let node = Node::start(config, Hooks { clock, ..Hooks::default() }).unwrap();
     until(|| node.handle().status().height.0 > 0 && node.handle().status().phase.refusal().is_none());
     AHEAD_MS.store(0, Relaxed);
+    // B149.
+    let detail = || shell.status(&node.url()).1["detail"].to_string();
+    until(|| detail().contains("slots ahead of its clock"));
 
     let (genesis, payment) = ("--genesis net/genesis.json", "--from dev:0 --to dev:1 --amount 5");
     let remote = format!("--node {} {genesis}", node.url());
