@@ -10,3 +10,5 @@ After eight hours of it that is up to 28,800 headers for one request, on the few
 **Test.** `a_stretch_is_searched_once_in_whichever_order_its_blocks_are_asked_for`, in `node/src/api/stretches.rs`.
 
 **Cost.** None. A node still remembers only eight stretches, so a client that goes round more of them pays for a search each time.
+
+**Attacked,** by reading only. Nothing was found.

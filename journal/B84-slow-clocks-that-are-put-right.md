@@ -18,3 +18,5 @@ No rule can do without some such wait and still ignore a glitch, since the two d
 **What failed.** Coming forward to the time that over a third bear out ended the gaps with 4 and with 10 validators, which had been up to 38 s and 58 s, and is kept. It does nothing for those who are all behind alike.
 
 **Attacked,** by its author only, with the random stories of [B76](B76-booting-under-a-wrong-clock.md). On real nodes, the stress story `clocks_behind` had 3.1 s at most with nothing final, and its follower was well after 5.3 s.
+
+**Attacked again,** by someone else and by reading only. Nothing was found but [B146](B146-clocks-that-flap.md).

@@ -210,3 +210,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B150](B150-a-far-validator-is-not-ready.md) | A validator that was a second or more from a quick chain was at times not ready | Fixed |
 | [B151](B151-a-full-room-for-challenges.md) | Clients at 1,056 addresses could keep every follower of a node from starting | Fixed |
 | [B158](B158-an-archive-that-voted-first.md) | A needed archive voted before it had its bodies, and could lose them for good | Fixed |
+| [B146](B146-clocks-that-flap.md) | Clocks that kept stepping back and returning took the chain ahead without end | Fixed |
+| [B147](B147-a-cut-journal-before-a-sealed-one.md) | A failed read of the first of two sealed journals could lose its writes without a word | Fixed |
+| [B148](B148-passed-bodies-that-were-not-indexed.md) | An archive did not find the transfers of bodies that it had stored before a snapshot | Fixed |
+| [B149](B149-nobody-is-told-of-a-chain-ahead.md) | No operator was told that the chain was a day ahead | Fixed |

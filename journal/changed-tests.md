@@ -1341,3 +1341,20 @@ So `a_run_of_skips_up_to_the_victims_own_round` is new, and fails if that bar is
 | Replay's "a question says whether the rules may sit out", and its false trace | Removed | A question no longer says so. Three conditions of S10 are new |
 | Planted: "no rest between skip-outs" | Removed | Its subject is gone. Ten are new, for S10, `leads_from`, the shorter timer and wariness |
 | Planted: "sitting out only the round that it finds" | Gives way to voting in the round that the answers show, and leading within the run | Half of it is now the rule |
+
+## A second reading for B37, B52, B76, B84, B110 and B115
+
+By someone who did not write those fixes, against fa403f5.
+
+| Change | Verdict |
+|---|---|
+| `known_b37`, and `blocks_that_are_justified_and_not_final_leave_memory_...` | As strict. Both old ones demanded the bug. The second now checks the head too, and still all 100 reports |
+| Not listed before: `a_replay_ends_in_the_state_...` has lost an `unwrap` | `finish` can no longer fail. It compares the same state |
+| `known_b76` | Forced, and as strict: the same faults, then more, and no violation is allowed. It has no clients, so the CLI's test and the one that is 30 s ahead carry that part |
+| `known_b84` | Stricter: the same scenario, with every promise checked |
+| `neither_a_pause_nor_earlier_errors_...` | The old one was right for the old rule, and the system now promises less: a day's error that lasts 24 minutes is believed. [B84](B84-slow-clocks-that-are-put-right.md) records that cost. The new one tests the same property, and another pins the limit on both sides |
+| `a_final_block_must_bear_out_half_of_a_lead` | The lost case demanded B115. The situation that it stood for has a simulation of its own |
+| `known_b52`, and `keeps_what_it_says` | The second had become weaker: it let an archive have a hole for a minute whether or not the chain waited. Both are as they were at fa403f5 again, since [B158](B158-an-archive-that-voted-first.md) |
+| `a_read_of_a_journal_that_fails_...` | Too weak: it never let fjall's worker get ahead, and had one sealed journal at most. It now has both ([B147](B147-a-cut-journal-before-a-sealed-one.md)) |
+| `both_ways_to_pay_work_on_a_chain_that_is_a_day_ahead` | It could fail on a busy machine, if a proof took over 4 s. `tessel send` now waits 45 s more. It also checks the status ([B149](B149-nobody-is-told-of-a-chain-ahead.md)) |
+| `b37_a_needed_starter_votes_...` | Its steps became functions that another test shares. Nothing else has changed |
