@@ -54,7 +54,7 @@ pub struct NodeStatus {
     /// The version of the node's software.
     pub version: String,
     pub phase: Phase,
-    /// Why the node is in this phase. One that is running has none, unless it distrusts its clock.
+    /// Why the node is in this phase. One that is running has none, unless it distrusts its clock or the chain is ahead of that.
     pub detail: Option<String>,
     /// Null for a follower.
     pub validator: Option<ValidatorId>,
