@@ -102,9 +102,13 @@ class Payer(Program):
             self.open[self.count] = {"to": self.s.net.wallets[payee].address, "amount": str(amount)}
             self.ask([self.count])
 
+    def cancel(self, order):
+        self.s.note("cancelling", order=order)
+        self.tell("cancel", order=order)
+
     def cancel_some(self):
         for order in self.s.rng.sample(sorted(self.open), min(3, len(self.open))):
-            self.tell("cancel", order=order)
+            self.cancel(order)
 
     async def listen(self, process):
         async for line in process.stdout:
@@ -252,7 +256,7 @@ async def restored_queue(s):
         await payer.drain("a backup")
         await restore()
         if cancels:
-            payer.tell("cancel", order=payer.count - 3)
+            payer.cancel(payer.count - 3)
             await sleep(1)
         payer.order(2)
         await payer.drain("a restore")

@@ -14,11 +14,10 @@ import { Client, FolderJournal, type Transfer, Wallet, Withdrawals, transferId }
 import { Books } from "../src/withdrawals/books.js";
 import { chain, dir, genesis, here, nodes, read, signal, stop, tessel, until } from "./devnet.js";
 import { node } from "./node.js";
+import { factsIn } from "./queues.js";
 
 /** Nothing listens there. It comes first, so that every client has to fail over. */
 const DEAD_NODE = "http://127.0.0.1:2";
-/** Of a queue's journal, after those that open it, hold the order and begin its batch, and the seal's two. */
-const FIRST_SIGNED_ENTRY = "000000000005";
 const urls = [DEAD_NODE, ...nodes];
 const client = new Client(chain, urls);
 
@@ -129,9 +128,9 @@ test("the withdrawal example pays once, though it is killed and run again", asyn
   assert.ok((await client.send(pay(9, { to: hotWallet, amount: "100", fee: "11" }), { signal })).paid);
   const withdraw = () => example("withdraw", key, customer, "30", order);
   const interrupted = withdraw();
-  await until(() => existsSync(join(`${key}.queue`, FIRST_SIGNED_ENTRY))).finally(() =>
-    stop(interrupted, "SIGKILL"),
-  );
+  const isSigned = () =>
+    existsSync(`${key}.queue`) && factsIn(`${key}.queue`).some((it) => it.signed && it.id);
+  await until(isSigned).finally(() => stop(interrupted, "SIGKILL"));
   for (let run = 0; run < 2; run++) assert.deepEqual(await once(withdraw(), "exit", { signal }), [0, null]);
   verifyOffline(read("order.json.receipt"));
   assert.equal(

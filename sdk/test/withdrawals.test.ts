@@ -10,9 +10,10 @@ import { type Block, Cancelled, Chain, Client, FolderJournal, Invalid } from "..
 import { type SignedTransfer, type Transfer, Wallet } from "../src/index.js";
 import { Withdrawals, transferId } from "../src/index.js";
 import { Alarm } from "../src/withdrawals/blocks.js";
+import { BATCH_SLOTS } from "../src/withdrawals/marks.js";
 import { Watch } from "../src/withdrawals/watch.js";
 import { chain, dir, nodes, signal, until } from "./devnet.js";
-import { amountsPaidBy, blockOf, client, entriesOf, forward, gate } from "./queues.js";
+import { amountsPaidBy, blockOf, client, entriesOf, factsIn, forward, gate } from "./queues.js";
 import { journalOf, open, paidBy, paymentGate, saying, sentBy, to } from "./queues.js";
 
 test("a fee that does not get in is raised, and never past the limit", async (t) => {
@@ -91,6 +92,16 @@ test("an order that the wallet cannot pay holds up no other, and only one that i
     (await paidBy(4)).map(({ amount }) => amount),
     ["900000000", "5", "900000000"],
   );
+});
+
+test("the queue pays for no mark but one seal for each batch, and one for each cancelled order", async () => {
+  const [queue, ids] = [await open(23), ["a", "b", "c"]];
+  const paying = ids.map((id) => queue.pay({ id, to, amount: "5" }, { signal }));
+  await Promise.allSettled([...paying, queue.cancel("a", { signal })]);
+  const batches = factsIn(journalOf(23)).filter(({ kind }) => kind === "batch");
+  // A busy machine may need more than one, but none is empty.
+  assert.ok(batches.every(({ items }) => items.length > 0));
+  assert.equal((await sentBy(23)).length, batches.length + ids.length);
 });
 
 test("a signed order cannot be cancelled", async (t) => {
@@ -238,6 +249,32 @@ describe("a queue goes on, or says why it cannot", { concurrency: true }, () => 
     await queue.recover({ signal });
     const { transfer } = await queue.pay(orders[0]!, { signal });
     assert.deepEqual(await paidBy(16), [transfer]);
+  });
+
+  test("B156: its firstNonce is far too high, and recover spends nothing on that", async () => {
+    await assert.rejects((await open(21, nodes, { firstNonce: 251n })).recover({ signal }), /too wide/);
+    assert.deepEqual(await sentBy(21), []);
+  });
+
+  test("B157: each seal is paid, and no node proves the wallet again until its batch has expired", async () => {
+    const stingy = new Client(chain, nodes);
+    let [nonce, beat] = [0, 0];
+    stingy.leastFee = async () => 1n;
+    stingy.account = async () =>
+      ({ account: { balance: "20", nonce: String(nonce) }, finality: { header: { beat } } }) as any;
+    stingy.sendAll = async ([seal], onReceipt) => {
+      assert.ok(++nonce < 20, "it pays for one seal after another, and says nothing");
+      onReceipt({ transfer: seal!.transfer, finality: { header: { beat }, descendants: [] } } as any);
+      beat += (BATCH_SLOTS + 2) * chain.genesis.blocks_per_slot;
+    };
+    assert.deepEqual(await blockOf(502, orders, {}, stingy), { reason: "untaken", nonce: 8n });
+  });
+
+  test("B157: its wallet cannot pay for the seal of recover", async () => {
+    const funds = { to: Wallet.dev(503).address, amount: "0", nonce: "0", last_valid_slot: 2 ** 20 };
+    await client.send(await client.sign(Wallet.dev(22), funds), { signal });
+    await assert.rejects((await open(503)).recover({ signal: AbortSignal.abort() }), { name: "AbortError" });
+    assert.deepEqual(await blockOf(503, orders), { reason: "funds", orders: ["a"] });
   });
 
   test("no node passes its transfers on", async (t) => {

@@ -7,7 +7,7 @@ export type Block =
   | { reason: "nonce"; nonce: bigint }
   /** A transfer that was skipped has these orders' payee, amount and tag. Tell `skip` what it paid. */
   | { reason: "lookalike"; orders: string[]; transfer: string }
-  /** The journal is past this nonce, which is unused, as when `firstNonce` was too high. Call `recover`. */
+  /** The journal is past this nonce, which is unused, as when `firstNonce` was too high. See `recover`. */
   | { reason: "gap"; nonce: bigint }
   /** The final blocks advance, and are all old by this machine's clock. It is ahead, or the nodes lag. */
   | { reason: "clock" }

@@ -33,7 +33,7 @@ export type Fact =
   | { kind: "cancelled"; id: string }
   | { kind: "skipped"; receipt: Receipt; paidNone?: true }
   /** `recover` was called. No order is signed until the next `resumed`. */
-  | { kind: "restored" }
+  | { kind: "restored"; validSlots?: number }
   /** Every transfer signed so far has expired, and this was the wallet's nonce after that, in a block of this beat. */
   | { kind: "expired" | "resumed"; nonce: string; beat: number };
 
@@ -80,9 +80,11 @@ export class Books {
   /** The same for the batches that the journal has lost. */
   lostEnd = -1;
   /** Until it has ended. `nonce` is that of a seal which was made after the call, and `slot` that of its block. */
-  recovery: { nonce?: bigint; slot?: number } | undefined;
-  /** The tags of the marks that the journal has lost. Some cancelled orders that it may yet be asked for. */
-  readonly #lostTags = new Set<string>();
+  recovery: { validSlots: number; nonce?: bigint; slot?: number } | undefined;
+  /** The first nonce of each tag among the marks that the journal has lost. Some cancelled orders that it may yet be asked for. */
+  readonly #lostMarks = new Map<string, bigint>();
+  /** The first nonce of each terms among the transfers of which only the caller of `skip` can say what they paid. */
+  readonly #lostPayments = new Map<string, bigint>();
   readonly #journal: Journal;
   readonly #genesis: Genesis;
   #entries = 0;
@@ -134,9 +136,19 @@ export class Books {
     return isMark(this.owner!.address, terms);
   }
 
-  /** Whether a mark that the journal had lost has cancelled this order, which the books may not have yet. */
-  hasLostMarkOf(id: string): boolean {
-    return this.#lostTags.size > 0 && this.#lostTags.has(cancelTag(id));
+  /** The nonce of a mark that the journal had lost, and that was to cancel this order. No batch may pay it. */
+  lostMarkOf(id: string): bigint | undefined {
+    return this.#lostMarks.size > 0 ? this.#lostMarks.get(cancelTag(id)) : undefined;
+  }
+
+  /**
+   * Whether that mark proves the order unpaid. It does not if an equal payment was lost before it. Earlier books may
+   * have been told that it was this order's, and have paid another order in its place. Then a transfer that is yet to
+   * be skipped counts for this one, and only a new seal can show that there is none.
+   */
+  isCancelledByLostMark(order: Order): boolean {
+    const [mark, payment] = [this.lostMarkOf(order.id), this.#lostPayments.get(termsOf(order))];
+    return mark !== undefined && (payment === undefined || mark < payment);
   }
 
   /** A skipped transfer that may have paid this order. */
@@ -202,30 +214,28 @@ export class Books {
         return;
       case "ordered":
         this.open.set(fact.order.id, { order: fact.order, fee: 0n });
-        return this.#closeIfMarked(fact.order.id);
+        return this.#closeIfMarked(fact.order);
       case "batch":
         return this.#begin(fact);
       case "signed":
         return this.#noteSigning(fact.id, fact.signed);
-      case "paid": {
-        const { transfer, finality } = fact.receipt;
-        this.#spend(transfer, finality.header.beat);
-        return this.#close(fact.id, { entry: this.#entries, nonce: BigInt(transfer.nonce) });
-      }
+      case "paid":
+        this.#notePayment(fact.receipt);
+        return this.#close(fact.id, { entry: this.#entries, nonce: BigInt(fact.receipt.transfer.nonce) });
       case "marked":
         return this.#noteMark(fact.transfer, fact.beat);
       case "cancelled":
         return this.#close(fact.id, undefined);
       case "skipped": {
-        const { transfer, finality } = fact.receipt;
-        this.#spend(transfer, finality.header.beat);
+        const { transfer } = fact.receipt;
+        this.#notePayment(fact.receipt);
         if (fact.paidNone) return;
         const alike = this.unclaimed.get(termsOf(transfer)) ?? new Set();
         this.unclaimed.set(termsOf(transfer), alike.add(transferId(transfer)));
         return;
       }
       case "restored":
-        this.recovery = {};
+        this.recovery = { validSlots: Math.max(fact.validSlots ?? 0, this.recovery?.validSlots ?? 0) };
         return;
       case "expired":
       case "resumed":
@@ -240,7 +250,7 @@ export class Books {
   #begin({ tag, beat, items }: Extract<Fact, { kind: "batch" }>): void {
     const { address } = this.owner!;
     [this.seal, this.batchEnd, this.beat] = [this.nextNonce++, -1, Math.max(this.beat, beat)];
-    this.recovery &&= { nonce: this.seal };
+    this.recovery &&= { validSlots: this.recovery.validSlots, nonce: this.seal };
     const fee = BigInt(this.#genesis.fees.least);
     this.places.set(this.seal, { terms: markOf(address, tag), fee, signings: [] });
     for (const { id, fee, cancels } of items) {
@@ -270,7 +280,9 @@ export class Books {
     const place = this.#placeOf(transfer, beat);
     if (place && nonce === this.seal) {
       [this.seal, this.batchEnd] = [undefined, slot + BATCH_SLOTS];
-      if (this.recovery?.nonce === nonce) this.recovery.slot = slot;
+      // Books that begin again at the same first nonce would miss an order below it, so seals fill a gap.
+      const isPastGap = nonce + 1n >= BigInt(this.owner!.nonce);
+      if (this.recovery?.nonce === nonce && isPastGap) this.recovery.slot = slot;
     }
     this.#spend(transfer, beat);
     if (place) return place.id === undefined ? undefined : this.#close(place.id, undefined);
@@ -278,12 +290,19 @@ export class Books {
     // It may be a seal or cancel an order, and only the lost entries said which.
     this.lostEnd = slot + BATCH_SLOTS;
     if (slot > this.batchEnd) this.#releaseFrom(nonce + 1n);
-    this.#lostTags.add(transfer.tag!);
-    for (const id of this.open.keys()) this.#closeIfMarked(id);
+    if (!this.#lostMarks.has(transfer.tag!)) this.#lostMarks.set(transfer.tag!, nonce);
+    for (const { order } of this.open.values()) this.#closeIfMarked(order);
   }
 
-  #closeIfMarked(id: string): void {
-    if (this.hasLostMarkOf(id)) this.#close(id, undefined);
+  #closeIfMarked(order: Order): void {
+    if (this.isCancelledByLostMark(order)) this.#close(order.id, undefined);
+  }
+
+  #notePayment({ transfer, finality: { header } }: Receipt): void {
+    const terms = termsOf(transfer);
+    if (!this.#placeOf(transfer, header.beat) && !this.#lostPayments.has(terms))
+      this.#lostPayments.set(terms, BigInt(transfer.nonce));
+    this.#spend(transfer, header.beat);
   }
 
   /** A nonce is used, so nothing that was signed with it can be paid from now on. */

@@ -8,6 +8,8 @@ import type { Standing } from "./watch.js";
 export const BATCH_ORDERS = 250;
 /** No transfer of a queue's is valid for longer. */
 export const MOST_VALID_SLOTS = 8;
+/** `recover` pays a seal for each nonce of a gap, so it fills none that is wider. */
+export const MOST_GAP = 250n;
 
 /** The orders that have no nonce and may be given one, in the order in which they came. */
 export interface Wishes {
@@ -51,12 +53,13 @@ export function ended(books: Books, { nonce, beat, closedSlot }: Standing, valid
   const { recovery, places, firstUnpaid } = books;
   if (books.beat > beat || books.seal !== undefined || firstUnpaid < nonce) return [];
   const proof = { nonce: String(nonce), beat };
-  if (firstUnpaid > nonce ? recovery : places.size > 0) {
+  if (firstUnpaid > nonce ? recovery && firstUnpaid - nonce <= MOST_GAP : places.size > 0) {
     const signings = [...places.values()].flatMap(({ signings }) => signings);
     const isValid = signings.some(({ transfer }) => transfer.last_valid_slot > closedSlot);
     return isValid || books.batchEnd > closedSlot ? [] : [{ kind: "expired", ...proof }];
   }
-  const end = (recovery?.slot ?? Infinity) + Math.max(validSlots, MOST_VALID_SLOTS);
+  if (recovery?.slot === undefined) return [];
+  const end = recovery.slot + Math.max(recovery.validSlots, validSlots, MOST_VALID_SLOTS);
   return closedSlot >= end ? [{ kind: "resumed", ...proof }] : [];
 }
 
