@@ -8,4 +8,7 @@
 
 **Test.** `b130_a_deadline_holds_though_no_node_ever_ends_its_first_answer`, in `crates/client/src/nodes.rs`.
 
-**Cost.** None. `tessel balance`, `receipt` and `checkpoint` ask one node and have no deadline, so that node can still draw a long proof out for hours.
+**Cost.** None.
+
+**Attacked.** `tessel balance`, `receipt`, `checkpoint` and `transfer build` ask one node, and had no deadline. Behind a node that gave a true but far certificate, and each page of headers after 28 s, `checkpoint` took 175 s on a chain of 1,473 blocks.
+Each now has `--timeout`, of 120 s by default, so a true proof that takes longer needs the option. The test is `b130_a_command_that_asks_one_node_for_a_proof_has_a_deadline`, in `crates/cli/tests/user`.

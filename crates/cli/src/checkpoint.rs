@@ -4,17 +4,18 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use serde_json::json;
+use tessel_client::Client;
 use tessel_protocol::{Height, TrustedCheckpoint};
 
 use crate::printout::Printout;
-use crate::remote::Remote;
+use crate::remote::Prover;
 use crate::saving::save;
 
 /// Print a node's last final block, for a new node to start from. Ask a node that you trust.
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
-    remote: Remote,
+    prover: Prover,
     /// The block at this height, or the next that has a finalize certificate. Use it to compare nodes.
     #[arg(long)]
     height: Option<u32>,
@@ -25,7 +26,10 @@ pub struct Arguments {
 
 impl Arguments {
     pub async fn run(self) -> Result<Printout> {
-        let client = self.remote.connect_to_first().await?;
+        self.prover.ask(async |client| self.look_up(client).await).await
+    }
+
+    async fn look_up(&self, client: &Client) -> Result<Printout> {
         let height = match self.height {
             Some(height) => Height(height),
             None => client.endpoint().status().await?.height,

@@ -10,12 +10,13 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::json;
+use tessel_client::Client;
 use tessel_node::{founding::read_chain, now, seed};
-use tessel_protocol::{Chain, SignedTransfer, Transfer, Wallet};
+use tessel_protocol::{Address, Chain, SignedTransfer, Transfer, Wallet};
 
 use crate::mnemonic::Words;
 use crate::printout::{self, Format, Printout};
-use crate::remote::Remote;
+use crate::remote::{Prover, Remote};
 use crate::send::{Delivery, present_slot};
 use crate::{explain, wallet};
 
@@ -34,7 +35,7 @@ pub enum Command {
 #[derive(clap::Args)]
 pub struct Build {
     #[command(flatten)]
-    remote: Remote,
+    prover: Prover,
     /// The payer's address.
     #[arg(long, value_name = "ADDRESS")]
     from: String,
@@ -121,8 +122,11 @@ impl Build {
     async fn run(self) -> Result<Printout> {
         let from = wallet::address(&self.from).context("--from")?;
         let to = wallet::address(&self.to).context("--to")?;
-        let client = self.remote.connect_to_first().await?;
-        let (chain, &Self { amount, nonce, tag, .. }) = (client.chain(), &self);
+        self.prover.ask(async |client| self.build(client, from, to).await).await
+    }
+
+    async fn build(&self, client: &Client, from: Address, to: Address) -> Result<Printout> {
+        let (chain, &Self { amount, nonce, tag, .. }) = (client.chain(), self);
         let fee = match self.fee {
             Some(fee) => fee,
             None => client.fee_for(to).await?,

@@ -6,11 +6,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use serde_json::json;
-use tessel_client::{Nodes, Outcome};
-use tessel_protocol::TransferId;
+use tessel_client::{Client, Nodes, Outcome};
+use tessel_protocol::{Address, TransferId};
 
 use crate::printout::{Printout, read};
-use crate::remote::Remote;
+use crate::remote::{Prover, Remote};
 use crate::saving::{save, save_evidence};
 use crate::{explain, wallet};
 
@@ -20,7 +20,7 @@ pub struct Balance {
     /// An address, a key file, or dev:K.
     wallet: String,
     #[command(flatten)]
-    remote: Remote,
+    prover: Prover,
     /// Save the proof, for `tessel verify`.
     #[arg(long, value_name = "FILE")]
     proof: Option<PathBuf>,
@@ -29,7 +29,10 @@ pub struct Balance {
 impl Balance {
     pub async fn run(self) -> Result<Printout> {
         let address = wallet::address(&self.wallet)?;
-        let client = self.remote.connect_to_first().await?;
+        self.prover.ask(async |client| self.look_up(client, address).await).await
+    }
+
+    async fn look_up(&self, client: &Client, address: Address) -> Result<Printout> {
         let Some(proof) = client.account_proof(address).await? else {
             ensure!(
                 self.proof.is_none(),
@@ -55,7 +58,7 @@ pub struct Receipt {
     /// The id that `tessel send` printed.
     id: TransferId,
     #[command(flatten)]
-    remote: Remote,
+    prover: Prover,
     /// Save the receipt, for `tessel verify`.
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
@@ -63,7 +66,10 @@ pub struct Receipt {
 
 impl Receipt {
     pub async fn run(self) -> Result<Printout> {
-        let client = self.remote.connect_to_first().await?;
+        self.prover.ask(async |client| self.look_up(client).await).await
+    }
+
+    async fn look_up(&self, client: &Client) -> Result<Printout> {
         let outcome = client.transfer(self.id, Duration::ZERO).await?;
         let outcome = outcome
             .context("the node knows nothing of this transfer, which does not prove that it failed")?;

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use futures_util::future::select_ok;
 use tessel_client::{Client, Nodes, Verifier};
 use tessel_node::founding::read_chain;
@@ -21,6 +21,26 @@ pub struct Remote {
     /// chain it is on.
     #[arg(long, value_name = "FILE", env = "TESSEL_GENESIS")]
     genesis: Option<PathBuf>,
+}
+
+/// The node that a command asks for a proof. That may take hundreds of pages, each of which the node can draw out.
+#[derive(clap::Args)]
+pub struct Prover {
+    #[command(flatten)]
+    remote: Remote,
+    /// How long the node has for its whole answer.
+    #[arg(long, default_value_t = 120, value_name = "SECONDS")]
+    timeout: u32,
+}
+
+impl Prover {
+    pub async fn ask<T>(&self, question: impl AsyncFnOnce(&Client) -> Result<T>) -> Result<T> {
+        let (client, seconds) = (self.remote.connect_to_first().await?, self.timeout);
+        let answer = tokio::time::timeout(Duration::from_secs(seconds.into()), question(&client)).await;
+        answer.ok().with_context(|| {
+            format!("the node has not answered in {seconds} s: ask another, or give a longer --timeout")
+        })?
+    }
 }
 
 impl Remote {

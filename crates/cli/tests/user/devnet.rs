@@ -256,6 +256,20 @@ fn b131_status_does_not_call_a_node_well_that_has_read_damage() {
     }
 }
 
+/// The node takes connections and never answers, which by itself ends a request only after 30 s, and each page anew.
+#[test]
+fn b130_a_command_that_asks_one_node_for_a_proof_has_a_deadline() {
+    let shell = Shell::new();
+    let _devnet = start(&shell, "--validators 1 --wallets 2 --slot-ms 500");
+    let slow = TcpListener::bind("127.0.0.1:0").unwrap();
+    let remote = format!("--node http://{} --genesis net/genesis.json", slow.local_addr().unwrap());
+    let receipt = format!("receipt {}", "0".repeat(64));
+    let build = "transfer build --from dev:0 --to dev:1 --amount 5 --nonce 0 --out unsigned.json";
+    for command in ["balance dev:0", &receipt, "checkpoint", build] {
+        shell.fails(&format!("{command} {remote} --timeout 0"), "give a longer --timeout");
+    }
+}
+
 #[test]
 fn send_pays_though_its_first_node_makes_up_a_nonce_or_proves_an_old_one() {
     let shell = Shell::new();
