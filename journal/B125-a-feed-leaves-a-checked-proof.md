@@ -12,5 +12,9 @@ and now holds those against every later block.
 
 **Cost.** One header's hash for each block, and one proof in memory.
 
-**What is left.** A cursor is as it was. So after a restart the other branch is credited until it passes the first proof's end, and a second restart before that loses the evidence: `known_b125_...`.
-All that the feed has credited is then on one branch, as if it had never seen the other. A second pair of certificates in the cursor would keep the evidence, and was not tried.
+**Attacked.** That left a cursor with room for one end, so a feed that started anew lost the evidence: after one restart if it had since been shown a nearer end on the same branch, and otherwise after two.
+Now the cursor's `ahead` keeps every end that is later than its own. The furthest of a run stands for the others, so a node can add only one for each start.
+The tests try three forks, in Rust with every choice of restarts. The first failed before, in both clients. In the third, one more pair of certificates would not have been enough.
+
+It costs a field, which is nearly always left out, and which older clients refuse. A feed that starts anew has no headers, so it may still credit final blocks of the other branch until their proofs reach that end.
+It then stops, with the evidence.

@@ -12,3 +12,5 @@ The feed, the queue and the bridge's watcher ask in the same way.
 **Cost.** A node that has moved is tried at its old address until a look-up ends. With two silent names or more, a name's first look-up still waits for theirs, and so does each of the rest of the process, such as that of `EVM_RPC`.
 
 **Not taken.** `dns.Resolver` can be cancelled, but reads neither `/etc/hosts` nor `nsswitch.conf`.
+
+**Attacked.** By reading. A failed look-up keeps the last address, a caller is told once, and those who wait are bounded by one look-up's length. Nothing was found.

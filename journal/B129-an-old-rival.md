@@ -10,3 +10,5 @@ It takes no delay of the client's: a stretch without finality makes a rival that
 **Tests.** `b129_a_rival_that_is_not_named_is_found_however_old_it_is` and the one after it, in the node's `api`.
 
 **Cost.** A rival in a block that the node applied with 1f00fe2 or earlier must be named, however recent it is. A pruned one takes an archive, as before.
+
+**Attacked.** By reading. A transfer that was itself paid is never given as its own rival, and a node that lacks the block says so. No test had a wrongly named rival refused any more, and now one does.

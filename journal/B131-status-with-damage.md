@@ -7,3 +7,5 @@
 **Fix.** Before it exits 0 it asks `/health`, and exits 3 with the node's words if that says `internal`. Any other failure changes nothing, since a proxy may hide the route.
 
 **Test.** `b131_status_does_not_call_a_node_well_that_has_read_damage`, in `crates/cli/tests/user`, with a stand-in that repeats a real node's answers. **Cost.** One request.
+
+**Attacked.** By reading. Nothing was found.

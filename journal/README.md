@@ -190,7 +190,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B83](B83-restarts-in-a-skip-out.md) | On slow links, a restart during or just after a skip-out makes finality late | Fixed |
 | [B84](B84-slow-clocks-that-are-put-right.md) | A quorum whose slow clocks are put right stays behind for as long | Fixed |
 | [B85](B85-overload-sets-off-the-hurry.md) | On overloaded hosts, validators took the links for slow and sent their votes to everyone | Fixed |
-| [B125](B125-a-feed-leaves-a-checked-proof.md) | A feed credited a block of another branch, though it had checked the proof of its rival | In part |
+| [B125](B125-a-feed-leaves-a-checked-proof.md) | A feed credited a block of another branch, though it had checked the proof of its rival | Fixed |
 | [B126](B126-two-stretches-in-one-page.md) | The SDK's feed never passed a long stretch that came just after a short one | Fixed |
 | [B127](B127-a-padded-proof-holds-the-watcher.md) | A padded proof kept the watcher from sending a short one, or evidence | Fixed |
 | [B128](B128-a-silent-name-in-the-sdk.md) | One node whose name servers were silent kept the SDK from reaching any node by name | Fixed |
@@ -214,3 +214,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B147](B147-a-cut-journal-before-a-sealed-one.md) | A failed read of the first of two sealed journals could lose its writes without a word | Fixed |
 | [B148](B148-passed-bodies-that-were-not-indexed.md) | An archive did not find the transfers of bodies that it had stored before a snapshot | Fixed |
 | [B149](B149-nobody-is-told-of-a-chain-ahead.md) | No operator was told that the chain was a day ahead | Fixed |
+| [B154](B154-equal-orders-through-two-losses.md) | After two losses of the journal, one of two equal orders was refunded, and both were paid | Fixed |
+| [B155](B155-recover-cut-short.md) | A second process cut the wait of `recover` short | Fixed |
+| [B156](B156-an-order-below-the-first-nonce.md) | An order that was paid below a `firstNonce` that was too high was paid again after a loss | Fixed |
+| [B157](B157-seals-in-vain.md) | A queue paid for seal after seal, and said nothing | Fixed |

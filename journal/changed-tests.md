@@ -1358,3 +1358,22 @@ By someone who did not write those fixes, against fa403f5.
 | `a_read_of_a_journal_that_fails_...` | Too weak: it never let fjall's worker get ahead, and had one sealed journal at most. It now has both ([B147](B147-a-cut-journal-before-a-sealed-one.md)) |
 | `both_ways_to_pay_work_on_a_chain_that_is_a_day_ahead` | It could fail on a busy machine, if a proof took over 4 s. `tessel send` now waits 45 s more. It also checks the status ([B149](B149-nobody-is-told-of-a-chain-ahead.md)) |
 | `b37_a_needed_starter_votes_...` | Its steps became functions that another test shares. Nothing else has changed |
+## A second reading of the changes for B17's seals, and for B125 to B132
+
+By a reader who wrote none of them, against fa403f5. It covers `sdk/test`, the bridge's tests, the API's and the black box's payer.
+
+| Change | Was the old one wrong? | As strict? |
+|---|---|---|
+| `paidBy` and `orders_are_paid_once` leave out marks, and exact nonces are no longer checked | Yes: a seal uses a nonce | **Weaker,** since nothing counted the marks, and a queue could have wasted any number of fees. A new test in `withdrawals.test.ts` counts them. Each payment is still compared with the feed |
+| The black box's payer takes `Cancelled` for a refund | Yes: a cancellation outlives its process | **Weaker,** since a queue could have closed any order so. Now only an order that it was asked to cancel may end so, there and in the drill, and a forgery shows it |
+| `FIRST_SIGNED_ENTRY` is 5 | Yes | **Weaker** on a busy machine, where that entry can be the seal's. The test now waits for the order's own transfer |
+| `restore.test.ts` asks `cancel` up to five times | Yes: it may be false for want of a proof | Yes, but five could be too few. It now asks until the answer is true, or the feed shows the order paid |
+| `restore.test.ts` checks no certificates | No | Yes. No node there forges one, the drill's payers check them, and so do the other files |
+| The tests of `recover` sign an older SDK's transfer by hand | Yes | Yes, but it counted from the clock, which a late block can be behind. It now counts from a final block, as that SDK did. They missed [B155](B155-recover-cut-short.md) |
+| Lost marks are skipped, lost transfers are handed in without a failure proof, and gates let seals pass | Yes | Yes. The outcome is read from the feed |
+| Longer timeouts, in the SDK and the bridge. One is 900 s, which was not listed | They tested the machine | Yes. Where a test tells a short wait from a timeout, that timeout is still an hour |
+| The bridge's feeds start at a recent block | The same | Yes, with the new test of a relayer that has no file |
+| Old rivals must be proved (B129) | Yes | **Weaker** in one point: no test had a wrongly named rival refused. `a_rival_that_the_index_of_nonces_lacks_...` now does |
+
+`sentBy` now reads the honest nodes' blocks without checking their signatures: on starved cores it fell up to two minutes behind. `chain.test.ts` still checks a feed whole.
+That reader also replaced `known_b125_...` by `b125_no_end_is_forgotten_...`, whose first case is the same and must now end in evidence.

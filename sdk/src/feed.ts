@@ -3,7 +3,7 @@
 import { slotOf } from "./calendar.js";
 import type { Chain } from "./chain.js";
 import { ensure } from "./encoding.js";
-import { Inquest, checkNoConflict, checkOneBranch, isSameEnd, reachOf } from "./fork.js";
+import { Inquest, checkNoConflict, checkOneBranch, endOf, isSameEnd, reachOf } from "./fork.js";
 import type { Cursor, FeedBlock, Finalization } from "./formats.js";
 import { Lookout } from "./lookout.js";
 import { type Ask, Forked, type Nodes, Problem } from "./nodes.js";
@@ -26,8 +26,8 @@ export class Feed {
   readonly #checkedHeaders = new Map<string, number>();
   /** The block whose proof reaches furthest. A cursor holds only the end of its own, which may be nearer. */
   #furthest: FeedBlock | undefined;
-  /** The end of the first cursor's proof, which is all that is left of that, and which later blocks may not reach. */
-  #first: Finalization | undefined;
+  /** The ends in the first cursor, which are all that is left of their proofs, and which later blocks may not reach. */
+  #inherited: Finalization[] = [];
   /** Set once two blocks of one height are final. No block is yielded after that. */
   #inquest: Inquest | undefined;
 
@@ -44,7 +44,7 @@ export class Feed {
   /** Every final block after `cursor`, until there is proof of a fork. That is then handed to every node. */
   async *follow(cursor: Cursor): AsyncGenerator<FeedStep> {
     const lookout = this.#lookout;
-    this.#first = cursor.finalized_by ?? undefined;
+    this.#inherited = (cursor.ahead ?? []).concat(cursor.finalized_by ?? []);
     try {
       for (;;) {
         const serving = this.#pacer.node;
@@ -116,7 +116,7 @@ export class Feed {
       const ours = cursor.finalized_by;
       // Even a block that follows can leave the branch through which the cursor became final.
       if (ours && !isSameEnd(ours, step.block))
-        checkNoConflict(this.#chain, this.#first ? [ours, this.#first] : [ours], step.block);
+        checkNoConflict(this.#chain, [ours, ...this.#inherited], step.block);
       if (this.#furthest) checkOneBranch(this.#chain, this.#furthest, step.block);
       if (!follows(step.block, cursor)) {
         // A cursor that holds no certificate may just be wrong, and there is nothing to compare.
@@ -126,10 +126,21 @@ export class Feed {
         return [];
       }
       if (!this.#furthest || reachOf(step.block) > reachOf(this.#furthest)) this.#furthest = step.block;
-      steps.push(step);
-      cursor = step.cursor;
+      const ahead = this.#endsAfter(step.block);
+      cursor = ahead.length > 0 ? { ...step.cursor, ahead } : step.cursor;
+      steps.push({ ...step, cursor });
     }
     return steps;
+  }
+
+  /**
+   * The ends that a feed which starts anew must still hold. The furthest stands for all that this one has checked,
+   * since they are on its branch, so a node cannot make a cursor grow by more than one for each start.
+   */
+  #endsAfter(block: FeedBlock): Finalization[] {
+    const { round } = block.finality.certificate.vote.target;
+    const ends = [...this.#inherited, endOf(this.#furthest ?? block)];
+    return ends.filter(({ finalize }) => finalize.vote.target.round > round);
   }
 
   /** A true proof may hold any number of headers, so timers, the signal and the lookout get a turn before each. */

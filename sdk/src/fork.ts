@@ -27,6 +27,10 @@ export function checkNoConflict(chain: Chain, held: Finalization[], block: FeedB
   if (evidence) throw new Forked(verifyEvidence(chain, evidence), evidence);
 }
 
+export function endOf({ justification, finality }: FeedBlock): Finalization {
+  return { justify: justification, finalize: finality.certificate };
+}
+
 /** The height of the header that a block's finalize certificate names. */
 export function reachOf({ finality }: FeedBlock): number {
   return finality.header.height + finality.descendants.length;
@@ -41,12 +45,8 @@ export function checkOneBranch(chain: Chain, one: FeedBlock, other: FeedBlock): 
   const { header, descendants } = far.finality;
   const twin = reachOf(near) === header.height ? header : descendants[reachOf(near) - header.height - 1];
   if (!twin || same(Checkpoint, checkpointOf(twin), near.finality.certificate.vote.target)) return;
-  const sideOf = (block: FeedBlock) => ({
-    justify: block.justification,
-    finalize: block.finality.certificate,
-  });
-  checkNoConflict(chain, [sideOf(near)], far);
-  checkNoConflict(chain, [sideOf(far)], near);
+  checkNoConflict(chain, [endOf(near)], far);
+  checkNoConflict(chain, [endOf(far)], near);
 }
 
 export class Inquest {

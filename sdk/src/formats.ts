@@ -149,8 +149,13 @@ export type FeedPage = Json<typeof FeedPage>;
 const Finalization = struct({ justify: Certificate, finalize: Certificate });
 export type Finalization = Json<typeof Finalization>;
 
-/** Save it whole. After a fork, `finalized_by` may be the only proof that an honest party holds. */
-export const Cursor = struct({ height: u32, checkpoint: Checkpoint, finalized_by: optional(Finalization) });
+/** Save it whole. After a fork, its certificates may be the only proof that an honest party holds. */
+export const Cursor = struct({
+  height: u32,
+  checkpoint: Checkpoint,
+  finalized_by: optional(Finalization),
+  ahead: optional(list(Finalization)),
+});
 export type Cursor = Json<typeof Cursor>;
 
 const Proposal = struct({ header: Header, signature: Signature });

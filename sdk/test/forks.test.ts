@@ -114,6 +114,33 @@ test("B125: a feed credits no block that leaves the branch of a proof that it ha
   }
 });
 
+test("B125: nor does it forget that proof's end, however often it starts anew", async (t) => {
+  const blockOf = (rounds: number[], at: number) => {
+    const blocks = branch(t, rounds);
+    const [header, ...descendants] = blocks.slice(at).map(({ finality }) => finality.header);
+    return { ...blocks.at(-1)!, finality: { ...blocks.at(-1)!.finality, header: header!, descendants } };
+  };
+  const first = blockOf([1, 2, 4, 6], 0);
+  const cases = [
+    { start: [[first], [blockOf([1, 3], 1)]], last: blockOf([1, 3, 7], 2) },
+    { start: [[first, blockOf([1, 2], 1)], [blockOf([1, 2, 3], 2)]], last: blockOf([1, 2, 3, 7], 3) },
+    {
+      start: [[blockOf([1, 2, 3, 7, 9], 0)], [blockOf([1, 2, 4, 5], 1)], [blockOf([1, 2, 3], 2)]],
+      last: blockOf([1, 2, 3, 7], 3),
+    },
+  ];
+  for (const { start, last } of cases) {
+    let cursor = chain.firstCursor;
+    const nodeWith = (blocks: FeedBlock[]) => node(t, { "/v1/feed": { blocks }, "/": NOT_FOUND });
+    for (const blocks of start)
+      for await (const step of new Client(chain, [await nodeWith(blocks)]).blocks(cursor)) {
+        cursor = JSON.parse(JSON.stringify(step.cursor));
+        if (cursor.height === blocks.at(-1)!.finality.header.height) break;
+      }
+    await provedFork([await nodeWith([last])], cursor);
+  }
+});
+
 test("B132: a feed leaves a node that doles out blocks from its clock's future", async (t) => {
   t.mock.method(chain, "slotNow", () => 0);
   const blocks = branch(t, [100, 101, 102]);

@@ -34,8 +34,8 @@ pub struct FeedReader {
     checked: CheckedHeaders,
     /// The proof that reaches furthest. The cursor holds only the end of its own, which may be nearer.
     furthest: Option<Reach>,
-    /// The end of the first cursor's proof, which is all that is left of that, and which later blocks may not reach.
-    first: Option<Finalization>,
+    /// The ends in the first cursor, which are all that is left of their proofs, and which later blocks may not reach.
+    inherited: Vec<Finalization>,
 }
 
 /// A verified block's proof, with the two certificates at its end.
@@ -57,8 +57,8 @@ struct Search {
 
 impl FeedReader {
     pub fn new(cursor: Cursor) -> Self {
-        let first = cursor.finalized_by.clone();
-        Self { cursor, search: None, checked: CheckedHeaders::default(), furthest: None, first }
+        let inherited = cursor.ahead.iter().chain(&cursor.finalized_by).cloned().collect();
+        Self { cursor, search: None, checked: CheckedHeaders::default(), furthest: None, inherited }
     }
 
     /// The last block credited.
@@ -102,7 +102,7 @@ impl FeedReader {
         let after = block.verify_with(chain, &Cursor::before(header), &mut self.checked)?;
         // Even a block that follows can leave the branch through which the cursor became final.
         let sides = self.search.as_ref().map_or(self.cursor.finalized_by.as_slice(), |search| &search.sides);
-        let held: Vec<_> = sides.iter().chain(&self.first).flat_map(Finalization::certificates).collect();
+        let held: Vec<_> = sides.iter().chain(&self.inherited).flat_map(Finalization::certificates).collect();
         // The links that lead to a checkpoint conflict with neither of its own certificates.
         let is_same_end = matches!(sides, [ours] if ours.justify.vote == block.justification.vote && ours.target() == ours.justify.vote.target());
         let evidence = if is_same_end { None } else { Evidence::between(&held, block.certificates(), chain) };
@@ -113,6 +113,7 @@ impl FeedReader {
         let evidence = evidence.or_else(|| self.furthest.as_ref()?.fork_with(&reach, chain));
         if evidence.is_none() && header.parent == self.cursor.checkpoint {
             self.cursor = after;
+            self.cursor.ahead = self.ends_after(&reach.end);
             self.furthest = self.furthest.take().into_iter().chain([reach]).max_by_key(Reach::height);
             return Ok(Verdict::Next);
         }
@@ -120,6 +121,13 @@ impl FeedReader {
         let ours = self.cursor.finalized_by.clone().ok_or(ProofError::BrokenChain)?;
         self.search = Some(Search::new([ours, block.finalization()], self.cursor.height));
         Ok(evidence.map_or(Verdict::Ask, Verdict::Forked))
+    }
+
+    /// The ends that a reader which starts anew must still hold. The furthest stands for all that this one has checked,
+    /// since they are on its branch, so a node cannot make a cursor grow by more than one for each start.
+    fn ends_after(&self, end: &Finalization) -> Vec<Finalization> {
+        let ends = self.inherited.iter().chain(self.furthest.as_ref().map(|furthest| &furthest.end));
+        ends.filter(|other| other.target().round > end.target().round).cloned().collect()
     }
 }
 

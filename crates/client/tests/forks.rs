@@ -1,5 +1,6 @@
 //! A reader of the feed that has credited one branch, and is shown another.
 
+use serde_json::json;
 use tessel_client::{FeedReader, Verdict};
 use tessel_protocol::{Chain, CheckedHeaders, Cursor, FeedBlock, Header, ProofError, fixture};
 
@@ -103,21 +104,44 @@ fn b125_a_reader_that_starts_anew_holds_its_cursors_certificates_against_every_l
     assert!(matches!(reader.offer(&chain, Some(&theirs[2])), Ok(Verdict::Forked(_))));
 }
 
-/// A cursor has room for one end, and the first is dropped when a block of the other branch is credited.
+/// In the last case the branch that is left is not the one that reaches furthest.
 #[test]
-fn known_b125_a_reader_that_starts_anew_twice_forgets_the_branch_that_it_left() {
+fn b125_no_end_is_forgotten_however_often_a_reader_starts_anew() {
     let chain = fixture::credulous_chain(4);
-    let first = fixture::feed_block(&chain, &fixture::branch(&chain, [1, 2, 4, 6]));
-    let mut cursor = reader_after(&chain, &[first]).cursor().clone();
-    for block in &node(&chain, &fixture::branch(&chain, [1, 3, 7]), 1)[1..] {
-        let mut reader = FeedReader::new(cursor);
-        assert_eq!(
-            reader.offer(&chain, Some(block)),
-            Ok(Verdict::Next),
-            "B125 is mended: make this an ordinary test, and take it out of the README's known issues"
-        );
-        cursor = reader.cursor().clone();
+    let block =
+        |rounds: &[u32], at| fixture::feed_block(&chain, &fixture::branch(&chain, rounds.to_vec())[at..]);
+    let first = block(&[1, 2, 4, 6], 0);
+    let cases = [
+        vec![first.clone(), block(&[1, 3], 1), block(&[1, 3, 7], 2)],
+        vec![first, block(&[1, 2], 1), block(&[1, 2, 3], 2), block(&[1, 2, 3, 7], 3)],
+        vec![
+            block(&[1, 2, 3, 7, 9], 0),
+            block(&[1, 2, 4, 5], 1),
+            block(&[1, 2, 3], 2),
+            block(&[1, 2, 3, 7], 3),
+        ],
+    ];
+    for (blocks, restarts) in cases.iter().flat_map(|blocks| (0..16).map(move |set| (blocks, set))) {
+        let mut reader = FeedReader::new(Cursor::genesis(&chain));
+        let is_caught = blocks.iter().enumerate().any(|(at, block)| {
+            if restarts >> at & 1 == 1 {
+                reader = FeedReader::new(serde_json::from_value(json!(reader.cursor())).unwrap());
+            }
+            matches!(reader.offer(&chain, Some(block)), Ok(Verdict::Forked(it)) if it.proves_fork(&chain))
+        });
+        assert!(is_caught, "restarts {restarts:04b}");
     }
+}
+
+#[test]
+fn b125_a_node_whose_proofs_end_ever_nearer_cannot_swell_a_cursor() {
+    let chain = fixture::credulous_chain(4);
+    let headers = fixture::branch(&chain, 1..=20);
+    let blocks: Vec<_> = (0..10).map(|at| fixture::feed_block(&chain, &headers[at..20 - at])).collect();
+    let mut reader = reader_after(&chain, &blocks);
+    assert_eq!(reader.cursor().ahead, [blocks[0].finalization()]);
+    ask(&chain, &mut reader, &node(&chain, &headers, 20));
+    assert_eq!(reader.cursor().ahead, []);
 }
 
 #[test]

@@ -23,6 +23,9 @@ pub struct Cursor {
     /// What made the block final. If the chain forked, the client may hold the only honest copy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub finalized_by: Option<Finalization>,
+    /// What made earlier blocks final, if that is later still. It may be on another branch, which a later link will show.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ahead: Vec<Finalization>,
 }
 
 /// The two certificates of a directly finalized block. Any branch that passes that block without
@@ -46,12 +49,12 @@ impl Finalization {
 
 impl Cursor {
     pub fn genesis(chain: &Chain) -> Self {
-        Self { height: Height(0), checkpoint: chain.origin(), finalized_by: None }
+        Self { height: Height(0), checkpoint: chain.origin(), finalized_by: None, ahead: Vec::new() }
     }
 
     /// The cursor that a header claims to follow. Starting from it means trusting that claim.
     pub fn before(header: &Header) -> Self {
-        Self { height: header.height - 1, checkpoint: header.parent, finalized_by: None }
+        Self { height: header.height - 1, checkpoint: header.parent, finalized_by: None, ahead: Vec::new() }
     }
 }
 
@@ -114,6 +117,7 @@ impl FeedBlock {
             height: header.height,
             checkpoint: header.checkpoint(),
             finalized_by: Some(self.finalization()),
+            ahead: Vec::new(),
         })
     }
 }

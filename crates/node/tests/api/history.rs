@@ -137,16 +137,18 @@ fn b129_a_rival_that_is_not_named_is_found_however_old_it_is() {
 /// As in a block that 1f00fe2 applied, whose transfers are indexed by their ids alone.
 #[test]
 fn a_rival_that_the_index_of_nonces_lacks_is_found_if_it_is_named() {
-    let answers = [0, 1].map(|lost| {
+    let answers = [0, 1, 2, 3].map(|lost| {
         let stage = stage();
         let (winner, loser) = (stage.payment(0, 0), stage.transfer(0, 0, |it| it.amount = 6).transfer);
-        pay_each(&stage, [winner]);
-        fill(&stage, 8..4 * 20);
+        let bystander = stage.payment(0, 1);
+        pay_each(&stage, [winner, bystander]);
+        fill(&stage, 12..4 * 20);
         stage.core().lose(tessel_store::INDEX_TABLE, |entry| entry == lost);
-        [None, Some(winner.transfer.id())].map(|named| code(stage.run(stage.client.failure(loser, named))))
+        let names = [None, Some(bystander.transfer.id()), Some(winner.transfer.id())];
+        names.map(|named| code(stage.run(stage.client.failure(loser, named))))
     });
-    assert!(answers.iter().any(|codes| codes == &["history_unavailable", "ok"]), "{answers:?}");
-    assert!(answers.iter().any(|codes| codes == &["ok", "ok"]), "{answers:?}");
+    assert!(answers.iter().any(|codes| codes == &["history_unavailable", "unprovable", "ok"]), "{answers:?}");
+    assert!(answers.iter().any(|codes| codes == &["ok"; 3]), "{answers:?}");
 }
 
 #[test]
