@@ -676,3 +676,58 @@ fn on_slow_links_a_state_is_asked_for_at_the_pace_of_one_peer() {
     let mbit_s = [100, 1_900].map(|hop_ms| pages_in_a_second(hop_ms) as u64 * Piece::BYTES / 125_000);
     assert!(matches!(mbit_s, [190..=210, 95..=105]), "{mbit_s:?}");
 }
+
+/// B58. A request to a signer that is down costs a round trip, and one to a busy helper only a wait.
+#[test]
+fn among_many_helpers_one_that_signed_is_asked_however_busy_it_is() {
+    let [few, many] = [7, 8].map(|helpers| {
+        let mut node = Behind::new(40, Policy::validator(false));
+        node.bench.cx.peers = Peers::new(10_000, Some(ValidatorId(0)));
+        let (_, request) = node.fetch(0).into_iter().rfind(|it| is_for_shards(&it.1)).unwrap();
+        let Request::Pieces { indices, .. } = &request else { unreachable!() };
+        for peer in (1..helpers).map(|it| 100 + it).chain([1]).map(ValidatorId) {
+            node.catch_up.asking.ask(&mut node.bench.cx, peer, request.clone());
+            node.receive(peer, shards(&Ledger::payment(1), indices));
+        }
+        node.bench.cx.limits = Limits::default();
+        (0..20).flat_map(|_| node.asked_for_pieces(8)).filter(|(peer, _)| peer.0 == 1).count()
+    });
+    assert!(few <= 16 && many > 32, "{few} and {many}");
+}
+
+fn is_for_shards(request: &Request) -> bool {
+    matches!(request, Request::Pieces { source: Source::Shards { .. }, .. })
+}
+
+/// B58. A thin link drops the end of each answer, and news hurries the polls.
+#[test]
+fn far_rounds_are_asked_for_twice_a_second_at_most_and_each_try_begins_elsewhere() {
+    let (mut node, mut firsts) = (Behind::among_many(), Vec::new());
+    node.fetch(1_200_000);
+    for _ in 0..20 {
+        node.catch_up.on_holder(ValidatorId(1), true);
+        firsts.extend(node.fetch(100).into_iter().find_map(|(_, request)| match request {
+            Request::Pieces { source: Source::Headers { with_bodies: false }, indices } => Some(indices[0]),
+            _ => None,
+        }));
+    }
+    assert_eq!((firsts.len(), BTreeSet::from_iter(&firsts).len()), (4, 4), "{firsts:?}");
+}
+
+/// B58. The next state's pages would crowd out the headers that it waits for.
+#[test]
+fn a_state_that_is_whole_gives_way_to_a_later_one_only_if_that_is_far_ahead() {
+    let (mut node, mut ledger) = (Behind::among_many(), Ledger::new());
+    (1..=10).for_each(|round| _ = ledger.grow(round, &[Ledger::payment(1)]));
+    assert_eq!(node.aim(8_000), Some(10));
+    for page in ledger.state(10).chunk(0).unwrap().pages() {
+        node.catch_up.on_page(&mut node.bench.cx, ValidatorId(1), node.headers[9].checkpoint(), &page);
+    }
+    let aims = Vec::from_iter((1..=17).map(|later| {
+        node.bench.at(10 + 10 * later, 0);
+        node.hear_of(10 + 10 * later, 1);
+        node.aim(0);
+        node.aim(24_000).unwrap()
+    }));
+    assert_eq!(aims, [vec![10; 16], vec![27]].concat());
+}
