@@ -77,7 +77,7 @@ fn a_needed_archive_has_every_body_before_its_votes_let_its_peers_prune() {
     scenario.faults.extend([
         fault(left_s, "kill", 3),
         fault(left_s, "restart", 0),
-        fault(left_s + 225.0, "restart", 3),
+        fault(left_s + 240.0, "restart", 3),
     ]);
     scenario.duration_s = 330.0;
     let run = sim::run(&scenario, 1, &funds, None).unwrap();
