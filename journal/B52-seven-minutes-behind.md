@@ -30,3 +30,5 @@ Those are one seed each, of seven validators. One that comes to be needed after 
 
 By reading, no body is lost: a snapshot drops no final body from the store, and none is taken by a node that holds every body up to it. Peers that choose which headers come first can tilt the estimate
 until the rest have come, and so cause a needless hole in a validator that is no archive.
+
+**Attacked again.** The shortcut for archives [lost bodies](B158-an-archive-that-voted-first.md). With the entry vote, `a_needed_validator_does_not_execute_...` takes 6.9 to 7.8 s on its four seeds.

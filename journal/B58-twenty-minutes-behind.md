@@ -53,5 +53,19 @@ and voting before they are checked would not help: the promise is kept only once
 Not tried: coding the state as bodies are, so that no page is the last; and having the first poll bring pages.
 
 **Tests.** `a_validator_that_missed_twenty_quiet_minutes_gets_the_bodies_with_their_headers`, in `lab/tests/catching_up.rs`, shows the first mend, and
-`a_needed_validator_that_missed_five_minutes_checks_few_certificates_on_both_workers` the last. The two of the pace are in `replica/src/sync/tests.rs`. The other three are shown only by the scenarios.
+`a_needed_validator_that_missed_five_minutes_checks_few_certificates_on_both_workers` the last. The other five are in `replica/src/sync/tests.rs`.
 `known_b58_a_needed_validator_that_is_twenty_minutes_behind_is_late_on_a_crowded_host`, in `lab/tests/lateness.rs`, is `far-behind-crowded` with four validators. The others take minutes, and are run by hand.
+
+**Attacked.** The postponed certificates and the pace were read, and no fault was found. A forged certificate that is postponed is still checked before it counts, and one that a restart loses is asked for again if it leaves a gap.
+Colluders who answer slowly move the median only where they are half of the helpers. No such colluders were run. Three mends had no test, and now each has one that fails without it.
+
+With the entry vote these are the figures. `a_needed_validator_that_missed_five_minutes_...` took 18.9 s then, and 17.6 s after later changes.
+
+| In `scenarios/outages` | Finality resumes after | If a hurried vote's first two repeats went to everyone |
+|---|---|---|
+| `far-behind-lossy`, seeds 1 to 3 | **23.0 s, 27.4 s** and 12.8 s | 18.5, 19.4 and 10.9 s |
+| `far-behind-thin`, seed 2 | 18.8 s | Not run |
+| `far-behind-busy-lossy`, seed 1 | **32.0 s** | Not run |
+
+What makes `far-behind-lossy` late is in L13. All 21 that are up are needed, so with 5% lost two in three lack some vote of each kind. A hurried vote goes to each of them once, and so they wait a hop more for a collector's certificate.
+The last column was an experiment, and is not in the code: it triples the deliveries of a hurry, and was tried neither among 1,200 nor in the spec. With one such repeat, seed 1 took 18.7 s.

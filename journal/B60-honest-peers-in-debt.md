@@ -33,3 +33,15 @@ Then 444 fresh sieges (`--sieges --seeds 5000 --first-seed 99000000`) and 500 fr
 Findings 18 and 19 of `xtask/refind.toml`, planted by hand, were found by 6 and 10 of the first 103 sieges.
 
 A later attack read `Machine::payer`. While it reads a message, a follower can catch only that message's sender, so it never charges an account that it lacks. A distrusted peer adds no shares, so others cannot keep charging it.
+
+**Attacked again.** The half for transfers moves part of the fault to shards and requests. In the inbox alone, 399 colluders filled every lane with the cheapest messages, ahead of one honest peer's backlog:
+
+| The work that went ahead of a backlog of | 30 | 80 | 100 | 160 |
+|---|---|---|---|---|
+| Transfers, before the half | **599 ms** | **1,356** | **1,396** | **1,516** |
+| Transfers, with it | 190 | 390 | 470 | **710** |
+| Shards or requests, before | 85 | 228 | 285 | 456 |
+| Shards or requests, with it | 85 | 414 | **547** | **897** |
+
+No order can mend both: if one honest peer has 160 of each kind, the colluders' copies of them take 640 ms. The half is kept, since a busy wallet's node often has 30 messages waiting, and a peer seldom has 100 shards or requests.
+`known_b60_colluders_transfers_take_a_long_backlog_of_shards_over_half_a_second` shows the cost.

@@ -1328,6 +1328,19 @@ So `a_run_of_skips_up_to_the_victims_own_round` is new, and fails if that bar is
 | `restore.test.ts` checks no certificate's signature in its own process, and calls `cancel` up to five times where it may be true | With five chains on two cores, nine of its tests ran out of time or of proofs. Its nodes only replay and withhold, and `liars.test.ts` has those that forge. More calls give a wrong `true` more chances |
 | Timeouts that only keep a test from hanging are 300 s, for 10 to 60 s, and 900 s on a running chain, for 300 | They measure nothing, and a starved machine can reach them |
 
+A second reader, who made none of those changes, gives these verdicts on all but the last two. The tests' differences since fa403f5 show no change by these fixes that is not listed. Three rows had left
+[the table of what is weaker](#a-fifth-reading-of-all-that-changed-since-4ad34a8), and they come first.
+
+| Change | Was the old test wrong? | As strict? |
+|---|---|---|
+| The five minutes of `known_b52` | No | Yes, and its row is rightly gone. The scenario and seed are those of aa2c5ed, and it must keep every promise and take a snapshot. It takes 17.6 s of 20 |
+| The snapshots of `far-behind-busy` and `-busy-lossy` | No | Yes, and that row too. They have 20 times the load of those that they stand in for. The second is late, and is marked so. CI runs neither |
+| The nemesis | The story before last was: nobody had the bodies | Yes, by reading, and that row too. The fault and the draws are back, and the check is unchanged. The archive now never meets a body that nobody has, which `sync/passed.rs` tests |
+| `keeps_what_it_says`, and the wait in `far_behind_archived` | **No.** The check had failed for a real fault, [B158](B158-an-archive-that-voted-first.md) | **No.** Both are back as they were. To take `keep_bodies` out of the config was right |
+| `known_b52` | No | It is back, since that fix was undone. The two tests of that fix are gone with it, and B158's test requires every body in a harder case |
+| `known_b60` | No | Stricter: the seed must pass. A second `known_b60` now shows what the fix costs shards |
+| `Speed` | Yes, it expected the bug | Yes. It is still exact |
+
 ## The entry vote: models
 
 | Check | Change | Why |
