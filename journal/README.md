@@ -218,3 +218,4 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B155](B155-recover-cut-short.md) | A second process cut the wait of `recover` short | Fixed |
 | [B156](B156-an-order-below-the-first-nonce.md) | An order that was paid below a `firstNonce` that was too high was paid again after a loss | Fixed |
 | [B157](B157-seals-in-vain.md) | A queue paid for seal after seal, and said nothing | Fixed |
+| [B142](B142-only-colluders-lead.md) | After a power cut of all, only colluders led the next nine rounds | Fixed |

@@ -231,6 +231,17 @@ fn three_power_cuts_in_a_row_on_the_slowest_links_cost_under_five_slots() {
     assert!(took.iter().all(|&ms| ms <= FIVE_SLOTS_MS), "{took:?} ms");
 }
 
+/// No honest validator leads the next nine rounds. The colluders' among them were once waited out, at about 2 s each (B142).
+#[test]
+fn after_a_power_cut_of_all_the_colluders_rounds_are_not_waited_out() {
+    let scenario = parse(json!({"validators": 16, "duration_s": 20, "network": "world", "wallets": 2,
+        "byzantine": [{"validators": ["11-15"], "behaviour": "stall"}],
+        "faults": [{"at_s": 5, "do": "power_loss", "validators": ["0-10"]}, {"at_s": 16, "do": "restart", "validators": ["0-10"]}]}));
+    let mut took: Vec<_> = (0..15).into_par_iter().map(|seed| last_recovery_ms(&scenario, seed)).collect();
+    took.sort();
+    assert!(took[took.len() / 2] <= 4_000 && took[took.len() - 1] <= FIVE_SLOTS_MS, "{took:?} ms");
+}
+
 /// In a hurry a block takes five hops from its proposal. This counts from its beat.
 #[test]
 fn a_block_is_final_within_three_slots_on_the_slowest_links() {
