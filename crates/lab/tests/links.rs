@@ -9,7 +9,7 @@ use tessel_consensus::{Roster, Signal};
 use tessel_lab::check::Promise;
 use tessel_lab::record::Fact;
 use tessel_lab::report::{Figures, Report};
-use tessel_lab::scenario::{Load, Scenario, SharedLinks, Traffic};
+use tessel_lab::scenario::{Load, Scenario, SecondNode, SharedLinks, Traffic};
 use tessel_lab::sim::{self, Drops, Funds, Simulation};
 use tessel_protocol::ValidatorId;
 use tessel_replica::{Message, Output, Recipients};
@@ -129,14 +129,27 @@ fn a_validator_that_fetches_at_half_its_thin_link_does_not_overflow_it() {
     assert!(paced < 5.0 && usual > 30.0, "{paced:.1}% and {usual:.1}%");
 }
 
+/// Of 60 validators on `world`, 1 to 3 are far from the rest.
+fn with_three_far() -> Scenario {
+    let far =
+        |one_way_ms, id| json!({"at_s": 0, "do": "delay", "one_way_ms": one_way_ms, "validators": [id]});
+    let scenario = json!({"validators": 60, "duration_s": 60, "network": "world",
+        "faults": [far(1_000, 1), far(1_400, 2), far(1_800, 3)]});
+    serde_json::from_value(scenario).unwrap()
+}
+
+/// B162. They reached each leader after its turn, and were paid only if one of those happened to lead again soon.
+#[test]
+fn transfers_handed_only_to_a_validator_that_is_far_from_a_quick_chain_are_paid_within_three_slots() {
+    let load = Some(Load { per_second: 20.0, wallets: 500, traffic: Traffic::Scattered });
+    let waits = run(&Scenario { load, second_node: SecondNode::Never, ..with_three_far() }).figures.wait_ms;
+    assert!(waits.max <= 3 * SLOT_MS, "{waits:?}");
+}
+
 /// B150. Its challenges reached the coming leaders after their turns, and among many the next turn is long in coming.
 #[test]
 fn a_validator_that_is_far_from_a_quick_chain_knows_that_it_is_current() {
-    let far =
-        |one_way_ms, id| json!({"at_s": 0, "do": "delay", "one_way_ms": one_way_ms, "validators": [id]});
-    let scenario = json!({"validators": 60, "duration_s": 60, "drain_s": 0, "network": "world", "wallets": 10,
-        "challenges": true, "faults": [far(1_000, 1), far(1_400, 2), far(1_800, 3)]});
-    let scenario: Scenario = serde_json::from_value(scenario).unwrap();
+    let scenario = Scenario { drain_s: Some(0.0), wallets: Some(10), challenges: true, ..with_three_far() };
     let funds = Funds::new(scenario.funded_wallets()).unwrap();
     let mut simulation = Simulation::new(&scenario, 1, &funds, None).unwrap();
     for second in 20..=60 {

@@ -13,7 +13,7 @@ mod stamping;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use tessel_protocol::{Chain, Hash, Interval, Time, ValidatorId};
+use tessel_protocol::{Hash, Interval, Time, ValidatorId};
 
 use self::stamping::Stamping;
 use crate::context::Context;
@@ -86,10 +86,10 @@ impl Challenges {
         &mut self,
         cx: &mut Context,
         me: ValidatorId,
-        leaders: impl FnOnce(&Chain) -> Vec<ValidatorId>,
+        leaders: impl FnOnce() -> Vec<ValidatorId>,
     ) {
         let Some(newest) = self.passed.front_mut().filter(|it| it.awaited.is_none()) else { return };
-        let (root, leaders) = (newest.batch.root(), leaders(&cx.chain));
+        let (root, leaders) = (newest.batch.root(), leaders());
         newest.awaited = Some([&leaders[..], &[me]].concat());
         self.stamping.take(me, root);
         if !leaders.is_empty() {

@@ -56,7 +56,8 @@ fn transfers_go_to_the_leaders_of_the_first_rounds_whose_blocks_are_unseen() {
         // A starter will not lead its own.
         let leaders = (1..).map(|ahead| starter.validator.rules.leader(header.round + ahead));
         let others = leaders.filter(|&leader| leader != ME).take(2).collect();
-        assert_eq!(starter.validator.coming_leaders(&starter.bench.blocks), (header.round + 1, others));
+        let next = starter.validator.look_ahead(&starter.bench.cx, &starter.bench.blocks);
+        assert_eq!((next, starter.validator.coming_leaders()), (header.round + 1, others));
         starter.see(round);
     }
 }

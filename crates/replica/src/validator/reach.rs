@@ -1,0 +1,72 @@
+//! Which of the coming leaders a message can still reach before their turns.
+//!
+//! A validator that is far from a quick chain sees each round a hop late, and is heard a hop later still. By then the next
+//! leaders have proposed, and among many their next turns are minutes away. A long hop alone does not show that, since the
+//! rounds are slow too if all links are. So it counts the rounds that it has seen pass in that time.
+
+use std::collections::VecDeque;
+
+use tessel_consensus::LONGEST_RUN;
+use tessel_protocol::{Round, Time, ValidatorId};
+
+use super::Validator;
+use crate::chain::Blocks;
+use crate::context::Context;
+
+/// A round trip, and slack for a body to come by its relays and be executed.
+const HOPS_TO_A_LEADER: f32 = 2.5;
+
+#[derive(Default)]
+pub(super) struct Reach {
+    /// The first round whose block has not been seen.
+    next: Round,
+    /// When that last changed, newest first. A run of skipped rounds counts once.
+    changes: VecDeque<Time>,
+    /// How many rounds pass while a block comes and a message goes. It is fixed for a round, so that its leaders are too.
+    missed: u32,
+}
+
+impl Validator {
+    /// Returns the first round whose block has not been seen, from which the coming leaders count.
+    pub fn look_ahead(&mut self, cx: &Context, blocks: &Blocks) -> Round {
+        let next = blocks.round() + u32::from(blocks.of_round(blocks.round()).next().is_some());
+        let reach = &mut self.reach;
+        if std::mem::replace(&mut reach.next, next) != next {
+            let way = self.rules.answered_hop().mul_f32(HOPS_TO_A_LEADER);
+            let seen = reach.changes.iter().filter(|&&at| cx.now.distance_to(at) < way).count() as u32;
+            // Rounds come faster than beats only to one that is catching up.
+            reach.missed = seen.min(way.div_duration_f32(cx.chain.beat_duration()) as u32);
+            reach.changes.push_front(cx.now);
+            reach.changes.truncate(LONGEST_RUN as usize - 1);
+        }
+        next
+    }
+
+    /// For transfers, which are sent again as each round begins. They are two at most, however far this validator is.
+    pub fn coming_leaders(&self) -> Vec<ValidatorId> {
+        self.leaders_in_reach(1)
+    }
+
+    /// For a challenge, which is sent once, and perhaps so late in a round that it misses one more.
+    pub fn stamping_leaders(&self) -> Vec<ValidatorId> {
+        let mut leaders = self.leaders_in_reach(1 + usize::from(self.reach.missed > 0));
+        leaders.sort();
+        leaders.dedup();
+        leaders
+    }
+
+    /// The next leader, in case the links have become quick again, and so many later ones that can be reached in time.
+    fn leaders_in_reach(&self, later: usize) -> Vec<ValidatorId> {
+        let Reach { next, missed, .. } = self.reach;
+        let mut rounds =
+            (0..LONGEST_RUN).map(|ahead| next + ahead).filter(|&round| !self.rules.is_absent(round));
+        let first = rounds.next();
+        let rounds = first.into_iter().chain(rounds.filter(|&round| round >= next + missed).take(later));
+        rounds.map(|round| self.rules.leader(round)).filter(|&leader| leader != self.id()).collect()
+    }
+
+    /// Whether it is among [`Self::coming_leaders`] for any peer that is at most a round ahead.
+    pub fn leads_soon(&self, blocks: &Blocks) -> bool {
+        (0..LONGEST_RUN + 2).any(|ahead| self.rules.leader(blocks.round() + ahead) == self.id())
+    }
+}
