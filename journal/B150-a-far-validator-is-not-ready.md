@@ -16,4 +16,5 @@ in seconds. Over 40 a node is not ready, and over 20 it is only if its clock is 
 
 **Cost.** On links of over half a beat, a challenge goes to three or four leaders, and each answers it.
 
-**Left.** Transfers still go only to the next two leaders. Those of clients that called no second node waited up to 67 s among 200 validators, of which five had links of 0.4 to 1.8 s, where the median was 1.1 s. All were paid.
+**Later.** Transfers still went only to the next two leaders. Those of clients that called no second node waited up to 67 s among 200 validators, of which five had links of 0.4 to 1.8 s, where the median was 1.1 s. All were paid.
+That is [B162](B162-transfers-at-a-far-validator.md). Since its fix a challenge goes to three leaders at most, and the rounds of a round trip are counted as they pass.

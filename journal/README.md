@@ -219,3 +219,5 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B156](B156-an-order-below-the-first-nonce.md) | An order that was paid below a `firstNonce` that was too high was paid again after a loss | Fixed |
 | [B157](B157-seals-in-vain.md) | A queue paid for seal after seal, and said nothing | Fixed |
 | [B142](B142-only-colluders-lead.md) | After a power cut of all, only colluders led the next nine rounds | Fixed |
+| [B162](B162-transfers-at-a-far-validator.md) | Transfers at a validator that was far from a quick chain missed leader after leader | Fixed |
+| [B163](B163-a-busy-wallet-at-a-far-validator.md) | A busy wallet at such a validator fell ever further behind | Fixed |

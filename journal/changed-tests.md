@@ -1274,6 +1274,9 @@ These were not listed when they were made. The same reader read them, and ran no
 Two things were put right. The storm's followers can now answer only after the storm, and nothing checked that they did not do so sooner: that is now asserted.
 `b131_status_does_not_call_a_node_well_...` left `since_current_ms` as a starting node gave it, so it could fail on a busy machine: it now sets that too.
 
+**Those two, read by a third.** Both are as strict as before, or stricter. The storm's assertion is only added, and is made at every step of every life. Only the block after the storm has the stamp, so a follower that answers below it fails.
+`b131_status_...` has the same two cases and exit codes, and they still differ only in `/health`. The new field is the last one that `is_finalizing` reads and that the test had left to chance.
+
 ## The withdrawal queue's seals (B17)
 
 The queue now pays [marks](B17-paid-twice-after-a-restore.md#seals), which use nonces and move nothing.
@@ -1355,6 +1358,12 @@ A second reader, who made none of those changes, gives these verdicts on all but
 | Planted: "no rest between skip-outs" | Removed | Its subject is gone. Ten are new, for S10, `leads_from`, the shorter timer and wariness |
 | Planted: "sitting out only the round that it finds" | Gives way to voting in the round that the answers show, and leading within the run | Half of it is now the rule |
 
+**Second reader,** by the diff since fa403f5, and without running TLC. No invariant is weakened, and no scope of a safety check is smaller. Every plan that `Timed` had is still run, and only one keeps its sixth slot.
+Each removed variant, condition and planted bug has lost its subject or has a successor. The gaps that the table admits are real: a Byzantine leader, a restart and S10 meet in `Progress` only on random walks, and the late draw 1323 at 7,400 ms is in no check.
+The table leaves out two things that allow more. Replay lets a node stop while it owes an entry vote, as it did for a keep vote, which is right since both are first written to the record.
+`Cluster` shows a Byzantine leader's block only together with its round's entry certificate, and forgets that afterwards. So only honest blocks wait for one there, as its header and comments say.
+It also leaves out these, which are stricter: `ComesToRest`, the scopes of 6 and 9 validators, a second finalize vote for one round in `Holding`, and a finer `View` in `Restarts`.
+
 ## A second reading for B37, B52, B76, B84, B110 and B115
 
 By someone who did not write those fixes, against fa403f5.
@@ -1390,3 +1399,9 @@ By a reader who wrote none of them, against fa403f5. It covers `sdk/test`, the b
 
 `sentBy` now reads the honest nodes' blocks without checking their signatures: on starved cores it fell up to two minutes behind. `chain.test.ts` still checks a feed whole.
 That reader also replaced `known_b125_...` by `b125_no_end_is_forgotten_...`, whose first case is the same and must now end in evidence.
+
+## Leaders in reach (B162)
+
+| Change | Why |
+|---|---|
+| `transfers_go_to_the_leaders_of_the_first_rounds_whose_blocks_are_unseen` makes two calls for one. B150's test shares its scenario with B162's | The expectations, faults and seed are the same |

@@ -220,3 +220,18 @@ fn a_burst_is_sent_again_whole_after_one_lost_round_but_not_after_each_of_many()
     let sent = Vec::from_iter((1..=10).map(|round| sent_for(&mut node, round)));
     assert_eq!(sent, [4_096, 4_096, 2_048, 1_024, 512, 256, 128, 64, 64, 64]);
 }
+
+/// B163. Its leaders' turns are three rounds after the next, and no block comes to show what they took.
+#[test]
+fn a_far_node_spends_its_allowance_first_on_what_is_not_on_its_way() {
+    let mut node = Node::among(1_200, 2);
+    (0..1_000).for_each(|nonce| node.submit(1, nonce).unwrap());
+    (1..=10).for_each(|round| _ = sent_for(&mut node, round));
+    node.pool.set_missed_rounds(3);
+    for (round, first) in (11..).zip([0, 64, 128, 192, 0, 64]) {
+        node.pool.aim(Round(round), &[FIRST]);
+        node.pool.renew(&[]);
+        let sent = node.drain().into_iter().flat_map(|forward| forward.transfers);
+        assert_eq!(Vec::from_iter(sent.map(|it| it.transfer.nonce)), Vec::from_iter(first..first + 64));
+    }
+}

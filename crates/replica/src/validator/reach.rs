@@ -42,6 +42,10 @@ impl Validator {
         next
     }
 
+    pub fn missed_rounds(&self) -> u32 {
+        self.reach.missed
+    }
+
     /// For transfers, which are sent again as each round begins. They are two at most, however far this validator is.
     pub fn coming_leaders(&self) -> Vec<ValidatorId> {
         self.leaders_in_reach(1)
