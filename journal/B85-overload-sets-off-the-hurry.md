@@ -5,9 +5,9 @@ some cores were 5 s late for their timers, and finality resumed after 45.9 s.
 
 **Cause.** A probe counted as slow if it took 800 ms more than four times the validator's own worst lateness meanwhile. But all 1,200 ping the same 40, who are then far later than the asker. And each hurry added to the load that had caused it.
 
-**Fix.** Lateness is a mean over the last eight timers, and counts for a sixteenth of the number of validators, at least 8. It is read at each vote, so a hurry that overloads a host ends. The same *strain* slows pings and a starter's questions.
+**Fix.** Lateness is a mean over the last eight timers, and counts for a sixteenth of the number of validators, at least 8. It is read at each vote, so a hurry that overloads a host ends. The same *strain* slows pings, repeats and a starter's questions.
 A pause of over a second drops the probes that are open.
 
-**Tests.** The transcripts `l13_hurrying`, in which a host that is 50 ms late for each timer hurried before, and `l12_asking_again`.
+**Tests.** The transcripts `l13_hurrying`, in which a host that is 50 ms late for each timer hurried before, `l07_repeating` and `l12_asking_again`.
 
 **Cost.** Among 1,200, a host that is 20 ms late on average does not hurry on links of 1.9 s. If a third are so, finality there takes eight hops, and not five.

@@ -68,6 +68,9 @@ IsLagging(s) == s.now >= s.finalized_at[2] + 2 * BeatLength + GraceInterval
 Strain(s)    == (LagsInAHop * s.lags) \div LagTimers
 IsHurried(s) == IsLagging(s) /\ s.hop > FarHop + Strain(s)
 
+(* L7.                                                                      *)
+NextRepeat(s) == s.now + Min(Max(Strain(s), RepeatInterval), MostHop)
+
 IsWary(s)      == s.round < s.wary_until
 FollowsSkip(s) == s.promise + 1 < s.round
 
