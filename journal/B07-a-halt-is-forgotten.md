@@ -41,4 +41,4 @@ The checks of the trees' seals come after fjall has opened the store. So a store
 - `any_call.py` counted a start that failed with no fault as a plain kill, as long as a later one ran. That now fails it.
 
 **Attacked a third time.** [5,915 fresh flips](../docs/results/disk.md) in stores with a sealed journal, and each file removed, emptied, halved and holed in turn, gave no wrong answer and no forgotten fork.
-Reads that fail had not been tried, and led to [B110](B110-a-failed-read-cuts-the-journal.md).
+Reads that fail had not been tried, and led to [B86](B86-a-failed-read-cuts-the-journal.md).

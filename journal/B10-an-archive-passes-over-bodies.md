@@ -40,4 +40,4 @@ An upstream that drips bodies can keep a follower in `catching_up` for 150 slots
   send dozens a second. The search now starts after the pruned blocks, and takes 0.2 ms. `the_last_body_is_not_sought_among_those_that_were_pruned` failed without that.
 
 **Read a third time.** The sweep, its turns and the index's floor were read again, and nothing was reproduced. A node that is no archive can pass by a snapshot over bodies that it has stored, and those are not indexed.
-If it becomes an archive and a gap lies above them, the sweep takes them for done, so their transfers would be served by height and not found by id. That became [B148](B148-passed-bodies-that-were-not-indexed.md).
+If it becomes an archive and a gap lies above them, the sweep takes them for done, so their transfers would be served by height and not found by id. That became [B106](B106-passed-bodies-that-were-not-indexed.md).

@@ -15,4 +15,4 @@
 Such a write is now judged by its own stamp: `the_first_write_of_a_journal_is_cut_off_only_if_it_was_never_confirmed`.
 If a power cut also loses the sector with that stamp, a body that imitates a batch still has the store refused.
 
-**Attacked again.** None of 124 power cuts under load needed an operator. Another way to be told to drop an intact store was found, which is [B111](B111-a-missing-lock-file.md).
+**Attacked again.** None of 124 power cuts under load needed an operator. Another way to be told to drop an intact store was found, which is [B87](B87-a-missing-lock-file.md).

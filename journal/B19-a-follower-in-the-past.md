@@ -40,9 +40,9 @@ The age is that of a validator's latest challenge that is met, just before the n
 **Cost.** A body may begin with 34 bytes that older releases refuse, so the wire has version 3. Nearly every block has them, so an idle chain's bodies are no longer empty, and are stored, pruned and fetched like any.
 Each validator sends two small messages one to four times a slot, and a leader answers each sender once. A follower answers after those times and a poll or two, a little later for each follower above it, and not at all if it starts during a stall.
 
-**Left.** Clients at [far more than 2,048 addresses](B151-a-full-room-for-challenges.md) can slow the start of an upstream's followers. They do not start on a chain on which every challenge takes over 16 slots. That costs time, and no answer is wrong.
+**Left.** Clients at [far more than 2,048 addresses](B109-a-full-room-for-challenges.md) can slow the start of an upstream's followers. They do not start on a chain on which every challenge takes over 16 slots. That costs time, and no answer is wrong.
 
-**Attacked.** No trail, skipped stamp, restart or pause was found that makes a follower answer from the past. Two ways to hold a sound one up were: [B150](B150-a-far-validator-is-not-ready.md) and [B151](B151-a-full-room-for-challenges.md).
+**Attacked.** No trail, skipped stamp, restart or pause was found that makes a follower answer from the past. Two ways to hold a sound one up were: [B108](B108-a-far-validator-is-not-ready.md) and [B109](B109-a-full-room-for-challenges.md).
 Challenges came from a generator in the process, so a virtual machine that was restored with its memory would have drawn its old ones again. Each now comes from the kernel. That was found by reading, and has no test.
 On real nodes, homes of fa403f5 were upgraded, receipts from before and after verified, and the last of six followers in a row was ready after 2.2 slots. A follower that is not upgraded stays `catching_up`.
 One more cost showed: an archive that is away for longer than bodies are kept now has a gap on an idle chain too. No transfer is in that gap.

@@ -20,4 +20,4 @@ The relayer already asked through the SDK. A node can still pad the proofs of ol
 **Attacked.** An independent attack still ended the watcher, with one answer of under 100 bytes: [B66](B66-one-answer-ends-the-sdk.md), now mended. The watcher keeps only its first evidence and a block's shortest proof,
 so one that the SDK takes and the contract refuses would disarm it. A comparison of the two, by reading, found none.
 
-**Attacked** again. The wait of 30 s did not help an honest node that answered later: [B127](B127-a-padded-proof-holds-the-watcher.md).
+**Attacked** again. The wait of 30 s did not help an honest node that answered later: [B93](B93-a-padded-proof-holds-the-watcher.md).

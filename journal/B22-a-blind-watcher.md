@@ -21,4 +21,4 @@ The cost is an alarm for any listed node that is down or behind for 30 s, which 
 A second attack read the alarms for each node, and found no way for one node to silence another's. Their test fails on the code before them. A node that answers all but `/v1/evidence` is logged, and raises no alarm of its own.
 
 **Attacked** again, on real validators and anvil. One watcher had two silent names, a URL that ended in `/v1`, a paused node, one that died, and a living one by name with a slash. It raised the alarms about each of the first five,
-and none about the last, which confirmed the block. Silent names could have kept it from that one too: [B128](B128-a-silent-name-in-the-sdk.md).
+and none about the last, which confirmed the block. Silent names could have kept it from that one too: [B94](B94-a-silent-name-in-the-sdk.md).

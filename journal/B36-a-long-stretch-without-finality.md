@@ -42,8 +42,8 @@ of a block that leaves the cursor's branch. The Rust tests fail if the node send
 By reading only: behind a proxy that drops `Prefer`, the Rust client refuses a full batch whose receipts have about nine descendants or more, and a smaller batch passes. And a node has one run, so calls about two stretches at once
 push out each other's. That costs only time while a run can be fetched in one turn.
 
-**Attacked again.** Reading found [B116](B116-a-stretch-read-backwards.md).
+**Attacked again.** Reading found [B89](B89-a-stretch-read-backwards.md).
 
 **Attacked** once more, with four real validators, one withholding its finalize votes, through four stretches of up to 350 blocks. One follower pruned and was killed, and one began at a checkpoint.
 277 settlements by the SDK and `tessel send`, with rivals and expiries, and every node's answers agreed with the feed, and each saved receipt verified. With stand-in nodes, one run for each node did stop the SDK's feed for good
-([B126](B126-two-stretches-in-one-page.md)), a proof's descendants were forgotten ([B125](B125-a-feed-leaves-a-checked-proof.md)), and pages outlasted a deadline ([B130](B130-a-deadline-before-the-first-word.md)).
+([B92](B92-two-stretches-in-one-page.md)), a proof's descendants were forgotten ([B91](B91-a-feed-leaves-a-checked-proof.md)), and pages outlasted a deadline ([B96](B96-a-deadline-before-the-first-word.md)).

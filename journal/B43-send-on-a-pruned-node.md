@@ -8,6 +8,6 @@
 
 **Tests.** Each client's `liars` tests have a node that lacks old blocks. The case that first showed it, with a real follower, needs a minute to make that prune, and passed once by hand.
 
-**Cost.** One more request for each such refusal. A rival that was over 16 slots old still had to be named, until [B129](B129-an-old-rival.md).
+**Cost.** One more request for each such refusal. A rival that was over 16 slots old still had to be named, until [B95](B95-an-old-rival.md).
 
 **Attacked.** An independent attack read both clients against the node's new rule for `nonce_used`. Either code leads to the request for a proof, and `tessel send` on real nodes ended with one.

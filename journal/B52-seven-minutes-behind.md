@@ -16,7 +16,7 @@ The story then had nothing final for 1.7 s on quick links and 12.7 s on slow one
 **Cost.** A validator that is half a minute behind at the peak may now have a hole, if the chain stops for a slot just then. It gives no receipts from those blocks.
 
 **Archives are still late.** They never take the state in place of a body that is on offer. For a while they did, if a third of the validators said that they would keep the bodies, and nothing was final for only 1.3 s
-in `far_behind_archived`. That [lost bodies for good](B158-an-archive-that-voted-first.md), and was undone: a body cannot be replaced, and time can. `known_b52_an_archive_that_the_chain_waits_for_executes_every_block_that_it_missed` shows what is left.
+in `far_behind_archived`. That [lost bodies for good](B114-an-archive-that-voted-first.md), and was undone: a body cannot be replaced, and time can. `known_b52_an_archive_that_the_chain_waits_for_executes_every_block_that_it_missed` shows what is left.
 
 **Limits.** A host on which 12 MB take several slots is as slow as before.
 
@@ -25,10 +25,10 @@ in `far_behind_archived`. That [lost bodies for good](B158-an-archive-that-voted
 **Attacked.** An independent attack found that the fix could keep a validator out for as long as the links were slow, with no liar. On links of 1.9 s a chain that moves stands for two slots at each block.
 A validator that lacked 15 MB of bodies, behind a link of 8 Mbit/s that it had not been told of, began one last state of 400,000 accounts after another, and peers dropped each before it was whole. It voted after 415 s, for 40 s before the fix.
 
-Now the wait for a standstill doubles each time but the first that the chain moves on from a state that is being fetched, up to [five slots](B120-a-long-wait-for-the-last-state.md). That validator votes after 77 s, and after 64 s if it is told its link, for 44 s before the fix.
+Now the wait for a standstill doubles each time but the first that the chain moves on from a state that is being fetched, up to [five slots](B90-a-long-wait-for-the-last-state.md). That validator votes after 77 s, and after 64 s if it is told its link, for 44 s before the fix.
 Those are one seed each, of seven validators. One that comes to be needed after such failures turns to the last state that much later. `a_validator_whose_downloads_the_chain_keeps_overtaking_goes_on_by_bodies` failed without this.
 
 By reading, no body is lost: a snapshot drops no final body from the store, and none is taken by a node that holds every body up to it. Peers that choose which headers come first can tilt the estimate
 until the rest have come, and so cause a needless hole in a validator that is no archive.
 
-**Attacked again.** The shortcut for archives [lost bodies](B158-an-archive-that-voted-first.md). With the entry vote, `a_needed_validator_does_not_execute_...` takes 6.9 to 7.8 s on its four seeds.
+**Attacked again.** The shortcut for archives [lost bodies](B114-an-archive-that-voted-first.md). With the entry vote, `a_needed_validator_does_not_execute_...` takes 6.9 to 7.8 s on its four seeds.

@@ -26,10 +26,10 @@ Beats are numbered in 32 bits, so clocks that are 136 years ahead would still en
 - To give the whole replica the chain's time. A validator that restarts in a stall would be behind the others by the stall's length, and refuse their blocks.
 
 **Attacked,** by its author only. 1,500 random stories of 4 to 40 validators set any clocks by 5 s to a day, both ways, with and without boots. Finality always resumed in time once they were right. One of them showed that
-the rules take a jump ahead, once it is believed, for time that has passed. So the timer can run out early, and a block was final 11 ms sooner than a quorum's clocks allowed. That became [B146](B146-clocks-that-flap.md).
-Reading found [B115](B115-a-jump-on-a-chain-that-is-ahead.md). Four real validators and a follower went on after boots in 1970, an hour behind and a day ahead. In the last case they made 24 blocks in 40 beats, were ready, and a follower that restarted served again within a second.
+the rules take a jump ahead, once it is believed, for time that has passed. So the timer can run out early, and a block was final 11 ms sooner than a quorum's clocks allowed. That became [B104](B104-clocks-that-flap.md).
+Reading found [B88](B88-a-jump-on-a-chain-that-is-ahead.md). Four real validators and a follower went on after boots in 1970, an hour behind and a day ahead. In the last case they made 24 blocks in 40 beats, were ready, and a follower that restarted served again within a second.
 
-**Attacked again,** by someone else. Clocks that flap took the chain ahead ([B146](B146-clocks-that-flap.md)), and no operator was told of a lead ([B149](B149-nobody-is-told-of-a-chain-ahead.md)).
+**Attacked again,** by someone else. Clocks that flap took the chain ahead ([B104](B104-clocks-that-flap.md)), and no operator was told of a lead ([B107](B107-nobody-is-told-of-a-chain-ahead.md)).
 On four real validators that were a day ahead, the SDK's `send`, its queue and its feed worked, and so did `tessel send`. A transfer that was dated by the clock, an overdraft and one behind a missing nonce were each proved expired.
 By reading, `tessel send` fell back on its clock if no node proved the account within 4 s. It now asks once more, for three eighths of its time.
 Four simulated returns of a needed validator, on two seeds each, were run with the chain a day ahead. The longest wait for a final block was at most 5 s longer than without, and the tests of whole replicas in `cluster` passed too.

@@ -190,34 +190,34 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B83](B83-restarts-in-a-skip-out.md) | On slow links, a restart during or just after a skip-out makes finality late | Fixed |
 | [B84](B84-slow-clocks-that-are-put-right.md) | A quorum whose slow clocks are put right stays behind for as long | Fixed |
 | [B85](B85-overload-sets-off-the-hurry.md) | On overloaded hosts, validators took the links for slow and sent their votes to everyone | Fixed |
-| [B125](B125-a-feed-leaves-a-checked-proof.md) | A feed credited a block of another branch, though it had checked the proof of its rival | Fixed |
-| [B126](B126-two-stretches-in-one-page.md) | The SDK's feed never passed a long stretch that came just after a short one | Fixed |
-| [B127](B127-a-padded-proof-holds-the-watcher.md) | A padded proof kept the watcher from sending a short one, or evidence | Fixed |
-| [B128](B128-a-silent-name-in-the-sdk.md) | One node whose name servers were silent kept the SDK from reaching any node by name | Fixed |
-| [B129](B129-an-old-rival.md) | `send` never ended for a transfer whose nonce was used over 16 slots before | Fixed |
-| [B130](B130-a-deadline-before-the-first-word.md) | The Rust client's deadline did not hold until a node had ended its first answer | Fixed |
-| [B131](B131-status-with-damage.md) | `tessel status` exited 0 for a node that had read damage in its store | Fixed |
-| [B115](B115-a-jump-on-a-chain-that-is-ahead.md) | On a chain that is ahead, a validator that had restarted believed any jump | Fixed |
-| [B110](B110-a-failed-read-cuts-the-journal.md) | One failed read at a start cut confirmed writes from the journal | Fixed |
-| [B132](B132-a-feed-behind-its-clock.md) | With a clock that was behind the chain, a feed stayed with a node that doled out blocks | Fixed |
-| [B111](B111-a-missing-lock-file.md) | Without the engine's empty lock file, a sound store was called damaged | Fixed |
-| [B116](B116-a-stretch-read-backwards.md) | A stretch without finality that was read backwards was searched again for each block | Fixed |
-| [B120](B120-a-long-wait-for-the-last-state.md) | A validator that came to be needed could wait 16 slots before it asked for the last state | Fixed |
-| [B138](B138-a-lost-entry-vote.md) | On links of 2 s, finality was late after a needed validator's entry vote is lost | Fixed |
-| [B139](B139-a-repeated-vote-raises-no-doubt.md) | On links of 2 s, finality was late when a leader passed over a block that its own repeated vote completed | Fixed |
-| [B133](B133-a-short-proof-that-is-abridged.md) | A node gave a receipt with no descendants, which did not verify | Fixed |
-| [B141](B141-behind-by-turns.md) | Colluders kept the honest behind by turns, and the chain stood for good | Fixed |
-| [B150](B150-a-far-validator-is-not-ready.md) | A validator that was a second or more from a quick chain was at times not ready | Fixed |
-| [B151](B151-a-full-room-for-challenges.md) | Clients at 1,056 addresses could keep every follower of a node from starting | Fixed |
-| [B158](B158-an-archive-that-voted-first.md) | A needed archive voted before it had its bodies, and could lose them for good | Fixed |
-| [B146](B146-clocks-that-flap.md) | Clocks that kept stepping back and returning took the chain ahead without end | Fixed |
-| [B147](B147-a-cut-journal-before-a-sealed-one.md) | A failed read of the first of two sealed journals could lose its writes without a word | Fixed |
-| [B148](B148-passed-bodies-that-were-not-indexed.md) | An archive did not find the transfers of bodies that it had stored before a snapshot | Fixed |
-| [B149](B149-nobody-is-told-of-a-chain-ahead.md) | No operator was told that the chain was a day ahead | Fixed |
-| [B154](B154-equal-orders-through-two-losses.md) | After two losses of the journal, one of two equal orders was refunded, and both were paid | Fixed |
-| [B155](B155-recover-cut-short.md) | A second process cut the wait of `recover` short | Fixed |
-| [B156](B156-an-order-below-the-first-nonce.md) | An order that was paid below a `firstNonce` that was too high was paid again after a loss | Fixed |
-| [B157](B157-seals-in-vain.md) | A queue paid for seal after seal, and said nothing | Fixed |
-| [B142](B142-only-colluders-lead.md) | After a power cut of all, only colluders led the next nine rounds | Fixed |
-| [B162](B162-transfers-at-a-far-validator.md) | Transfers at a validator that was far from a quick chain missed leader after leader | Fixed |
-| [B163](B163-a-busy-wallet-at-a-far-validator.md) | A busy wallet at such a validator fell ever further behind | Fixed |
+| [B86](B86-a-failed-read-cuts-the-journal.md) | One failed read at a start cut confirmed writes from the journal | Fixed |
+| [B87](B87-a-missing-lock-file.md) | Without the engine's empty lock file, a sound store was called damaged | Fixed |
+| [B88](B88-a-jump-on-a-chain-that-is-ahead.md) | On a chain that is ahead, a validator that had restarted believed any jump | Fixed |
+| [B89](B89-a-stretch-read-backwards.md) | A stretch without finality that was read backwards was searched again for each block | Fixed |
+| [B90](B90-a-long-wait-for-the-last-state.md) | A validator that came to be needed could wait 16 slots before it asked for the last state | Fixed |
+| [B91](B91-a-feed-leaves-a-checked-proof.md) | A feed credited a block of another branch, though it had checked the proof of its rival | Fixed |
+| [B92](B92-two-stretches-in-one-page.md) | The SDK's feed never passed a long stretch that came just after a short one | Fixed |
+| [B93](B93-a-padded-proof-holds-the-watcher.md) | A padded proof kept the watcher from sending a short one, or evidence | Fixed |
+| [B94](B94-a-silent-name-in-the-sdk.md) | One node whose name servers were silent kept the SDK from reaching any node by name | Fixed |
+| [B95](B95-an-old-rival.md) | `send` never ended for a transfer whose nonce was used over 16 slots before | Fixed |
+| [B96](B96-a-deadline-before-the-first-word.md) | The Rust client's deadline did not hold until a node had ended its first answer | Fixed |
+| [B97](B97-status-with-damage.md) | `tessel status` exited 0 for a node that had read damage in its store | Fixed |
+| [B98](B98-a-feed-behind-its-clock.md) | With a clock that was behind the chain, a feed stayed with a node that doled out blocks | Fixed |
+| [B99](B99-a-short-proof-that-is-abridged.md) | A node gave a receipt with no descendants, which did not verify | Fixed |
+| [B100](B100-a-lost-entry-vote.md) | On links of 2 s, finality was late after a needed validator's entry vote is lost | Fixed |
+| [B101](B101-a-repeated-vote-raises-no-doubt.md) | On links of 2 s, finality was late when a leader passed over a block that its own repeated vote completed | Fixed |
+| [B102](B102-behind-by-turns.md) | Colluders kept the honest behind by turns, and the chain stood for good | Fixed |
+| [B103](B103-only-colluders-lead.md) | After a power cut of all, only colluders led the next nine rounds | Fixed |
+| [B104](B104-clocks-that-flap.md) | Clocks that kept stepping back and returning took the chain ahead without end | Fixed |
+| [B105](B105-a-cut-journal-before-a-sealed-one.md) | A failed read of the first of two sealed journals could lose its writes without a word | Fixed |
+| [B106](B106-passed-bodies-that-were-not-indexed.md) | An archive did not find the transfers of bodies that it had stored before a snapshot | Fixed |
+| [B107](B107-nobody-is-told-of-a-chain-ahead.md) | No operator was told that the chain was a day ahead | Fixed |
+| [B108](B108-a-far-validator-is-not-ready.md) | A validator that was a second or more from a quick chain was at times not ready | Fixed |
+| [B109](B109-a-full-room-for-challenges.md) | Clients at 1,056 addresses could keep every follower of a node from starting | Fixed |
+| [B110](B110-equal-orders-through-two-losses.md) | After two losses of the journal, one of two equal orders was refunded, and both were paid | Fixed |
+| [B111](B111-recover-cut-short.md) | A second process cut the wait of `recover` short | Fixed |
+| [B112](B112-an-order-below-the-first-nonce.md) | An order that was paid below a `firstNonce` that was too high was paid again after a loss | Fixed |
+| [B113](B113-seals-in-vain.md) | A queue paid for seal after seal, and said nothing | Fixed |
+| [B114](B114-an-archive-that-voted-first.md) | A needed archive voted before it had its bodies, and could lose them for good | Fixed |
+| [B115](B115-transfers-at-a-far-validator.md) | Transfers at a validator that was far from a quick chain missed leader after leader | Fixed |
+| [B116](B116-a-busy-wallet-at-a-far-validator.md) | A busy wallet at such a validator fell ever further behind | Fixed |

@@ -1227,16 +1227,16 @@ These were not listed when they were made. The same reader read them, and ran no
 |---|---|
 | `known_b76` and `known_b84` are ordinary tests | Both are mended. B76's has no clients, since the lab's sign by the true time, and a block of the next day rightly expires those. A second test, 30 s ahead, has them |
 | `neither_a_pause_nor_earlier_errors_count_towards_a_lead`, in `reckoning.rs`, has errors of 1,000 s, for 50,000 | A day's jump is now believed after 1,452 s. As before, each error is over half of that wait, so the two would be believed if they added up |
-## Old rivals, and the bridge's tests on a starved machine (B129)
+## Old rivals, and the bridge's tests on a starved machine (B95)
 
 | Test | Change | Why |
 |---|---|---|
-| `failures_are_proved_only_once_they_are_certain` | An old rival that is not named, or is named wrongly, must be proved, and be the true one. It had to be `unprovable` | That was [B129](B129-an-old-rival.md) |
-| `a_rival_that_is_not_named_is_found_for_sixteen_slots_...` | Now `b129_...`: the 17th slot must give a proof too | The same |
+| `failures_are_proved_only_once_they_are_certain` | An old rival that is not named, or is named wrongly, must be proved, and be the true one. It had to be `unprovable` | That was [B95](B95-an-old-rival.md) |
+| `a_rival_that_is_not_named_is_found_for_sixteen_slots_...` | Now `b95_...`: the 17th slot must give a proof too | The same |
 | `bridge/test/devnet.test.ts` | Each wait has 300 s, which the whole file had | The bound is only against hanging, and had become a test of speed |
 | The same: the relayer that is killed, and the two branches' feeds | They start at the last final block before their deposits, and not at the genesis | The chain grew with the clock, faster than a starved feed could check it. With one core shared with seven busy loops, two of the three tests failed before, and none after. Every assertion is as it was. `relay.test.ts` now checks that a relayer with no file starts at the genesis, and carries its deposits |
-| `bridge/test/watch.test.ts`, `impatient` | A node has an hour for an answer, for 10 s | None of these nodes hangs, and B127's test counts the archive's rounds |
-| `a_final_block_must_bear_out_half_of_a_lead`, there too, has lost the case of a stored block | That rule was B115, and is gone. The other three cases are as they were |
+| `bridge/test/watch.test.ts`, `impatient` | A node has an hour for an answer, for 10 s | None of these nodes hangs, and B93's test counts the archive's rounds |
+| `a_final_block_must_bear_out_half_of_a_lead`, there too, has lost the case of a stored block | That rule was B88, and is gone. The other three cases are as they were |
 
 ## After the fifth run of the promises
 
@@ -1272,10 +1272,10 @@ These were not listed when they were made. The same reader read them, and ran no
 **Read by someone who did not write them.** The old expectations that changed were those of the clock's rule, which is gone, and no case that had to be doubted or refused is now let through.
 `blocks_from_a_nodes_future_do_not_make_it_ready` no longer covers a node that has just met a challenge, and rightly so. `History` had no empty block before either, and the storm and the lab still fetch bodies with no stamp.
 Two things were put right. The storm's followers can now answer only after the storm, and nothing checked that they did not do so sooner: that is now asserted.
-`b131_status_does_not_call_a_node_well_...` left `since_current_ms` as a starting node gave it, so it could fail on a busy machine: it now sets that too.
+`b97_status_does_not_call_a_node_well_...` left `since_current_ms` as a starting node gave it, so it could fail on a busy machine: it now sets that too.
 
 **Those two, read by a third.** Both are as strict as before, or stricter. The storm's assertion is only added, and is made at every step of every life. Only the block after the storm has the stamp, so a follower that answers below it fails.
-`b131_status_...` has the same two cases and exit codes, and they still differ only in `/health`. The new field is the last one that `is_finalizing` reads and that the test had left to chance.
+`b97_status_...` has the same two cases and exit codes, and they still differ only in `/health`. The new field is the last one that `is_finalizing` reads and that the test had left to chance.
 
 ## The withdrawal queue's seals (B17)
 
@@ -1339,8 +1339,8 @@ A second reader, who made none of those changes, gives these verdicts on all but
 | The five minutes of `known_b52` | No | Yes, and its row is rightly gone. The scenario and seed are those of aa2c5ed, and it must keep every promise and take a snapshot. It takes 17.6 s of 20 |
 | The snapshots of `far-behind-busy` and `-busy-lossy` | No | Yes, and that row too. They have 20 times the load of those that they stand in for. The second is late, and is marked so. CI runs neither |
 | The nemesis | The story before last was: nobody had the bodies | Yes, by reading, and that row too. The fault and the draws are back, and the check is unchanged. The archive now never meets a body that nobody has, which `sync/passed.rs` tests |
-| `keeps_what_it_says`, and the wait in `far_behind_archived` | **No.** The check had failed for a real fault, [B158](B158-an-archive-that-voted-first.md) | **No.** Both are back as they were. To take `keep_bodies` out of the config was right |
-| `known_b52` | No | It is back, since that fix was undone. The two tests of that fix are gone with it, and B158's test requires every body in a harder case |
+| `keeps_what_it_says`, and the wait in `far_behind_archived` | **No.** The check had failed for a real fault, [B114](B114-an-archive-that-voted-first.md) | **No.** Both are back as they were. To take `keep_bodies` out of the config was right |
+| `known_b52` | No | It is back, since that fix was undone. The two tests of that fix are gone with it, and B114's test requires every body in a harder case |
 | `known_b60` | No | Stricter: the seed must pass. A second `known_b60` now shows what the fix costs shards |
 | `Speed` | Yes, it expected the bug | Yes. It is still exact |
 
@@ -1364,7 +1364,7 @@ The table leaves out two things that allow more. Replay lets a node stop while i
 `Cluster` shows a Byzantine leader's block only together with its round's entry certificate, and forgets that afterwards. So only honest blocks wait for one there, as its header and comments say.
 It also leaves out these, which are stricter: `ComesToRest`, the scopes of 6 and 9 validators, a second finalize vote for one round in `Holding`, and a finer `View` in `Restarts`.
 
-## A second reading for B37, B52, B76, B84, B110 and B115
+## A second reading for B37, B52, B76, B84, B86 and B88
 
 By someone who did not write those fixes, against fa403f5.
 
@@ -1375,12 +1375,12 @@ By someone who did not write those fixes, against fa403f5.
 | `known_b76` | Forced, and as strict: the same faults, then more, and no violation is allowed. It has no clients, so the CLI's test and the one that is 30 s ahead carry that part |
 | `known_b84` | Stricter: the same scenario, with every promise checked |
 | `neither_a_pause_nor_earlier_errors_...` | The old one was right for the old rule, and the system now promises less: a day's error that lasts 24 minutes is believed. [B84](B84-slow-clocks-that-are-put-right.md) records that cost. The new one tests the same property, and another pins the limit on both sides |
-| `a_final_block_must_bear_out_half_of_a_lead` | The lost case demanded B115. The situation that it stood for has a simulation of its own |
-| `known_b52`, and `keeps_what_it_says` | The second had become weaker: it let an archive have a hole for a minute whether or not the chain waited. Both are as they were at fa403f5 again, since [B158](B158-an-archive-that-voted-first.md) |
-| `a_read_of_a_journal_that_fails_...` | Too weak: it never let fjall's worker get ahead, and had one sealed journal at most. It now has both ([B147](B147-a-cut-journal-before-a-sealed-one.md)) |
-| `both_ways_to_pay_work_on_a_chain_that_is_a_day_ahead` | It could fail on a busy machine, if a proof took over 4 s. `tessel send` now waits 45 s more. It also checks the status ([B149](B149-nobody-is-told-of-a-chain-ahead.md)) |
+| `a_final_block_must_bear_out_half_of_a_lead` | The lost case demanded B88. The situation that it stood for has a simulation of its own |
+| `known_b52`, and `keeps_what_it_says` | The second had become weaker: it let an archive have a hole for a minute whether or not the chain waited. Both are as they were at fa403f5 again, since [B114](B114-an-archive-that-voted-first.md) |
+| `a_read_of_a_journal_that_fails_...` | Too weak: it never let fjall's worker get ahead, and had one sealed journal at most. It now has both ([B105](B105-a-cut-journal-before-a-sealed-one.md)) |
+| `both_ways_to_pay_work_on_a_chain_that_is_a_day_ahead` | It could fail on a busy machine, if a proof took over 4 s. `tessel send` now waits 45 s more. It also checks the status ([B107](B107-nobody-is-told-of-a-chain-ahead.md)) |
 | `b37_a_needed_starter_votes_...` | Its steps became functions that another test shares. Nothing else has changed |
-## A second reading of the changes for B17's seals, and for B125 to B132
+## A second reading of the changes for B17's seals, and for B91 to B98
 
 By a reader who wrote none of them, against fa403f5. It covers `sdk/test`, the bridge's tests, the API's and the black box's payer.
 
@@ -1391,17 +1391,17 @@ By a reader who wrote none of them, against fa403f5. It covers `sdk/test`, the b
 | `FIRST_SIGNED_ENTRY` is 5 | Yes | **Weaker** on a busy machine, where that entry can be the seal's. The test now waits for the order's own transfer |
 | `restore.test.ts` asks `cancel` up to five times | Yes: it may be false for want of a proof | Yes, but five could be too few. It now asks until the answer is true, or the feed shows the order paid |
 | `restore.test.ts` checks no certificates | No | Yes. No node there forges one, the drill's payers check them, and so do the other files |
-| The tests of `recover` sign an older SDK's transfer by hand | Yes | Yes, but it counted from the clock, which a late block can be behind. It now counts from a final block, as that SDK did. They missed [B155](B155-recover-cut-short.md) |
+| The tests of `recover` sign an older SDK's transfer by hand | Yes | Yes, but it counted from the clock, which a late block can be behind. It now counts from a final block, as that SDK did. They missed [B111](B111-recover-cut-short.md) |
 | Lost marks are skipped, lost transfers are handed in without a failure proof, and gates let seals pass | Yes | Yes. The outcome is read from the feed |
 | Longer timeouts, in the SDK and the bridge. One is 900 s, which was not listed | They tested the machine | Yes. Where a test tells a short wait from a timeout, that timeout is still an hour |
 | The bridge's feeds start at a recent block | The same | Yes, with the new test of a relayer that has no file |
-| Old rivals must be proved (B129) | Yes | **Weaker** in one point: no test had a wrongly named rival refused. `a_rival_that_the_index_of_nonces_lacks_...` now does |
+| Old rivals must be proved (B95) | Yes | **Weaker** in one point: no test had a wrongly named rival refused. `a_rival_that_the_index_of_nonces_lacks_...` now does |
 
 `sentBy` now reads the honest nodes' blocks without checking their signatures: on starved cores it fell up to two minutes behind. `chain.test.ts` still checks a feed whole.
-That reader also replaced `known_b125_...` by `b125_no_end_is_forgotten_...`, whose first case is the same and must now end in evidence.
+That reader also replaced `known_b91_...` by `b91_no_end_is_forgotten_...`, whose first case is the same and must now end in evidence.
 
-## Leaders in reach (B162)
+## Leaders in reach (B115)
 
 | Change | Why |
 |---|---|
-| `transfers_go_to_the_leaders_of_the_first_rounds_whose_blocks_are_unseen` makes two calls for one. B150's test shares its scenario with B162's | The expectations, faults and seed are the same |
+| `transfers_go_to_the_leaders_of_the_first_rounds_whose_blocks_are_unseen` makes two calls for one. B108's test shares its scenario with B115's | The expectations, faults and seed are the same |

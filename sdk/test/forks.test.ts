@@ -91,7 +91,7 @@ test("a block that follows the cursor but leaves the branch that finalized it is
   await provedFork([await node(t, holder(theirs, []))], cursorAfter([{ ...ours!, finality }]));
 });
 
-test("B125: a feed credits no block that leaves the branch of a proof that it has checked", async (t) => {
+test("B91: a feed credits no block that leaves the branch of a proof that it has checked", async (t) => {
   const ours = branch(t, [1, 2, 4, 6]);
   const [header, ...descendants] = ours.map(({ finality }) => finality.header);
   const first = { ...ours[3]!, finality: { ...ours[3]!.finality, header: header!, descendants } };
@@ -114,7 +114,7 @@ test("B125: a feed credits no block that leaves the branch of a proof that it ha
   }
 });
 
-test("B125: nor does it forget that proof's end, however often it starts anew", async (t) => {
+test("B91: nor does it forget that proof's end, however often it starts anew", async (t) => {
   const blockOf = (rounds: number[], at: number) => {
     const blocks = branch(t, rounds);
     const [header, ...descendants] = blocks.slice(at).map(({ finality }) => finality.header);
@@ -141,7 +141,7 @@ test("B125: nor does it forget that proof's end, however often it starts anew", 
   }
 });
 
-test("B132: a feed leaves a node that doles out blocks from its clock's future", async (t) => {
+test("B98: a feed leaves a node that doles out blocks from its clock's future", async (t) => {
   t.mock.method(chain, "slotNow", () => 0);
   const blocks = branch(t, [100, 101, 102]);
   const dole = t.mock.fn((request: IncomingMessage) =>

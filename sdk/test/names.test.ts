@@ -1,4 +1,4 @@
-// B128: names whose servers are silent.
+// B94: names whose servers are silent.
 
 import assert from "node:assert/strict";
 import dns from "node:dns";
@@ -21,7 +21,7 @@ function resolver(t: TestContext) {
   return waiting;
 }
 
-test("B128: silent names keep no living one from being reached", { timeout: 300_000 }, async (t) => {
+test("B94: silent names keep no living one from being reached", { timeout: 300_000 }, async (t) => {
   const living = (await node(t, { "/": {} })).replace("127.0.0.1", "living.test");
   const [waiting, over] = [resolver(t), new AbortController()];
   t.after(() => over.abort());

@@ -113,7 +113,7 @@ async function slowArchive(t: TestContext) {
   return { client: new Client(chain, [url], strict), signal: again.signal };
 }
 
-test("B126: a feed passes a run that takes several turns to fetch, though a shorter one comes just before", async (t) => {
+test("B92: a feed passes a run that takes several turns to fetch, though a shorter one comes just before", async (t) => {
   const { client, signal } = await slowArchive(t);
   const start = { height: 1, checkpoint: checkpointOf(headers[0]!) };
   for await (const { cursor } of client.blocks(start, { signal })) if (cursor.height === 11) break;

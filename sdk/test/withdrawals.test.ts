@@ -251,12 +251,12 @@ describe("a queue goes on, or says why it cannot", { concurrency: true }, () => 
     assert.deepEqual(await paidBy(16), [transfer]);
   });
 
-  test("B156: its firstNonce is far too high, and recover spends nothing on that", async () => {
+  test("B112: its firstNonce is far too high, and recover spends nothing on that", async () => {
     await assert.rejects((await open(21, nodes, { firstNonce: 251n })).recover({ signal }), /too wide/);
     assert.deepEqual(await sentBy(21), []);
   });
 
-  test("B157: each seal is paid, and no node proves the wallet again until its batch has expired", async () => {
+  test("B113: each seal is paid, and no node proves the wallet again until its batch has expired", async () => {
     const stingy = new Client(chain, nodes);
     let [nonce, beat] = [0, 0];
     stingy.leastFee = async () => 1n;
@@ -270,7 +270,7 @@ describe("a queue goes on, or says why it cannot", { concurrency: true }, () => 
     assert.deepEqual(await blockOf(502, orders, {}, stingy), { reason: "untaken", nonce: 8n });
   });
 
-  test("B157: its wallet cannot pay for the seal of recover", async () => {
+  test("B113: its wallet cannot pay for the seal of recover", async () => {
     const funds = { to: Wallet.dev(503).address, amount: "0", nonce: "0", last_valid_slot: 2 ** 20 };
     await client.send(await client.sign(Wallet.dev(22), funds), { signal });
     await assert.rejects((await open(503)).recover({ signal: AbortSignal.abort() }), { name: "AbortError" });

@@ -62,7 +62,7 @@ IsFaithful(view) ==
                 offer # None => /\ offer.checkpoint.round = rules.round
                                 /\ LET isExecuted == JustifyVote(offer.parent, offer.checkpoint) \in memory.valid
                                    IN  IF offer.is_valid THEN isExecuted /\ IsKept(offer.parent)
-                                       \* Just after its clock was set ahead, a node holds back a block from its future (B146).
+                                       \* Just after its clock was set ahead, a node holds back a block from its future (B104).
                                        ELSE isExecuted /\ TimeOf(offer.beat) <= rules.clock => ShowsKept([checkpoint |-> offer.parent, is_kept |-> FALSE]))
 
 IsGenuine(input) ==

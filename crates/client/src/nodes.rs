@@ -248,7 +248,7 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn b130_a_deadline_holds_though_no_node_ever_ends_its_first_answer() {
+    async fn b96_a_deadline_holds_though_no_node_ever_ends_its_first_answer() {
         let nodes = Nodes::new(&["http://node.test"], &Verifier::new(fixture::credulous_chain(4))).unwrap();
         let nodes = Nodes { first_word: Duration::ZERO, ..nodes };
         let asked = nodes.ask(Instant::now(), |_| std::future::pending::<Result<(), Error>>());

@@ -81,7 +81,7 @@ fn a_block_that_follows_the_cursor_but_leaves_the_branch_that_finalized_it_is_a_
 
 /// The cursor's two certificates are of round 6, or else of round 2, and conflict with none in the next block.
 #[test]
-fn b125_no_block_is_credited_that_leaves_the_branch_of_a_proof_that_was_checked() {
+fn b91_no_block_is_credited_that_leaves_the_branch_of_a_proof_that_was_checked() {
     let chain = fixture::credulous_chain(4);
     let first = fixture::feed_block(&chain, &fixture::branch(&chain, [1, 2, 4, 6]));
     for rounds in [vec![1, 3], vec![1, 2, 3]] {
@@ -95,7 +95,7 @@ fn b125_no_block_is_credited_that_leaves_the_branch_of_a_proof_that_was_checked(
 }
 
 #[test]
-fn b125_a_reader_that_starts_anew_holds_its_cursors_certificates_against_every_later_block() {
+fn b91_a_reader_that_starts_anew_holds_its_cursors_certificates_against_every_later_block() {
     let chain = fixture::credulous_chain(4);
     let first = fixture::feed_block(&chain, &fixture::branch(&chain, [1, 2, 4, 6]));
     let mut reader = FeedReader::new(reader_after(&chain, &[first]).cursor().clone());
@@ -106,7 +106,7 @@ fn b125_a_reader_that_starts_anew_holds_its_cursors_certificates_against_every_l
 
 /// In the last case the branch that is left is not the one that reaches furthest.
 #[test]
-fn b125_no_end_is_forgotten_however_often_a_reader_starts_anew() {
+fn b91_no_end_is_forgotten_however_often_a_reader_starts_anew() {
     let chain = fixture::credulous_chain(4);
     let block =
         |rounds: &[u32], at| fixture::feed_block(&chain, &fixture::branch(&chain, rounds.to_vec())[at..]);
@@ -134,7 +134,7 @@ fn b125_no_end_is_forgotten_however_often_a_reader_starts_anew() {
 }
 
 #[test]
-fn b125_a_node_whose_proofs_end_ever_nearer_cannot_swell_a_cursor() {
+fn b91_a_node_whose_proofs_end_ever_nearer_cannot_swell_a_cursor() {
     let chain = fixture::credulous_chain(4);
     let headers = fixture::branch(&chain, 1..=20);
     let blocks: Vec<_> = (0..10).map(|at| fixture::feed_block(&chain, &headers[at..20 - at])).collect();

@@ -74,7 +74,7 @@ async fn a_feed_leaves_a_node_that_doles_out_old_blocks() {
 }
 
 #[tokio::test]
-async fn b132_a_feed_leaves_a_node_that_doles_out_blocks_from_its_clocks_future() {
+async fn b98_a_feed_leaves_a_node_that_doles_out_blocks_from_its_clocks_future() {
     let tomorrow = UNIX_EPOCH.elapsed().unwrap() + Duration::from_secs(86_400);
     leaves_a_node_that_doles_out(quick_chain_from(Time(tomorrow.as_millis() as u64))).await;
 }

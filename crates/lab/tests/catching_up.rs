@@ -52,7 +52,7 @@ fn missed_load(needed_at_s: u32) -> Scenario {
     serde_json::from_value(scenario).unwrap()
 }
 
-/// B158. It is killed as soon as its votes have let the chain go on, and stays away until the oldest blocks that it had missed
+/// B114. It is killed as soon as its votes have let the chain go on, and stays away until the oldest blocks that it had missed
 /// are pruned. Had it voted on the last state, nobody would have those.
 #[test]
 fn a_needed_archive_has_every_body_before_its_votes_let_its_peers_prune() {

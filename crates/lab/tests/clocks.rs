@@ -241,7 +241,7 @@ fn a_chain_that_is_ahead_of_its_clocks_pays_and_comes_back_to_them() {
     }
 }
 
-/// B115. Each starts with a final block from its clock's future, which says nothing for a jump that is far larger.
+/// B88. Each starts with a final block from its clock's future, which says nothing for a jump that is far larger.
 #[test]
 fn a_chain_that_is_ahead_makes_nobody_believe_a_larger_jump() {
     let all = &[0, 1, 2, 3];
@@ -268,7 +268,7 @@ fn validators_that_boot_a_little_behind_their_chain_go_on_while_they_doubt_the_j
     keeps_time(&story(250, &faults), 500);
 }
 
-/// B146. To the rules' timers each return from a step back is time that has passed, and no clock is ever ahead.
+/// B104. To the rules' timers each return from a step back is time that has passed, and no clock is ever ahead.
 #[test]
 fn clocks_that_keep_stepping_back_and_returning_do_not_take_the_chain_ahead() {
     for (back_ms, back_s) in [(1_500, 0.19), (1_500, 0.01), (5_000, 0.19), (200, 0.19)] {

@@ -51,7 +51,7 @@ fn colluders_cannot_keep_a_skip_vote_from_being_repeated() {
     assert!(halts.iter().all(|&seconds| seconds <= 20), "{halts:?}");
 }
 
-/// B141. During a partition the colluders reach everyone, and put the honest a few rounds apart. The chain then stood for good.
+/// B102. During a partition the colluders reach everyone, and put the honest a few rounds apart. The chain then stood for good.
 #[test]
 fn colluders_cannot_keep_the_honest_behind_by_turns() {
     let halt = |(validators, seed): (usize, u64)| {

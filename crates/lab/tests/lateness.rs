@@ -231,7 +231,7 @@ fn three_power_cuts_in_a_row_on_the_slowest_links_cost_under_five_slots() {
     assert!(took.iter().all(|&ms| ms <= FIVE_SLOTS_MS), "{took:?} ms");
 }
 
-/// No honest validator leads the next nine rounds. The colluders' among them were once waited out, at about 2 s each (B142).
+/// No honest validator leads the next nine rounds. The colluders' among them were once waited out, at about 2 s each (B103).
 #[test]
 fn after_a_power_cut_of_all_the_colluders_rounds_are_not_waited_out() {
     let scenario = parse(json!({"validators": 16, "duration_s": 20, "network": "world", "wallets": 2,

@@ -138,7 +138,7 @@ fn with_three_far() -> Scenario {
     serde_json::from_value(scenario).unwrap()
 }
 
-/// B162. They reached each leader after its turn, and were paid only if one of those happened to lead again soon.
+/// B115. They reached each leader after its turn, and were paid only if one of those happened to lead again soon.
 #[test]
 fn transfers_handed_only_to_a_validator_that_is_far_from_a_quick_chain_are_paid_within_three_slots() {
     let load = Some(Load { per_second: 20.0, wallets: 500, traffic: Traffic::Scattered });
@@ -146,7 +146,7 @@ fn transfers_handed_only_to_a_validator_that_is_far_from_a_quick_chain_are_paid_
     assert!(waits.max <= 3 * SLOT_MS, "{waits:?}");
 }
 
-/// B150. Its challenges reached the coming leaders after their turns, and among many the next turn is long in coming.
+/// B108. Its challenges reached the coming leaders after their turns, and among many the next turn is long in coming.
 #[test]
 fn a_validator_that_is_far_from_a_quick_chain_knows_that_it_is_current() {
     let scenario = Scenario { drain_s: Some(0.0), wallets: Some(10), challenges: true, ..with_three_far() };

@@ -105,7 +105,7 @@ mod tests {
         assert!(others.contains(&honest) && others.len() <= MAX_CHALLENGES);
     }
 
-    /// B151. In the larger crowd its odds are even, so it loses all 64 draws once in 2^64 runs.
+    /// B109. In the larger crowd its odds are even, so it loses all 64 draws once in 2^64 runs.
     #[test]
     fn a_crowd_that_always_asks_first_keeps_no_follower_out() {
         let (now, honest) = (Moment { timer: Instant::now(), clock: Time(0) }, Hash::of("honest", &0));

@@ -290,8 +290,8 @@ fn writes_that_are_missing_from_the_start_or_the_middle_of_the_journal_are_notic
     }
 }
 
-/// B110. The journals are read two or three times at a start, and after the first a read fails at one byte of a write's first item.
-/// All but the last are sealed ones that have yet to be flushed. B147: a flush of the second made the first seem flushed too.
+/// B86. The journals are read two or three times at a start, and after the first a read fails at one byte of a write's first item.
+/// All but the last are sealed ones that have yet to be flushed. B105: a flush of the second made the first seem flushed too.
 #[test]
 fn a_read_of_a_journal_that_fails_at_a_start_costs_none_of_its_writes() {
     let cases = [(1, 1), (2, 1), (3, 1), (3, 2)];
@@ -311,7 +311,7 @@ fn a_read_of_a_journal_that_fails_at_a_start_costs_none_of_its_writes() {
     }
 }
 
-/// B111. Operators remove lock files after a crash, and some tools copy neither those nor empty folders.
+/// B87. Operators remove lock files after a crash, and some tools copy neither those nor empty folders.
 #[test]
 fn a_store_needs_neither_its_lock_file_nor_its_empty_folders() {
     let data = Data::with(3);

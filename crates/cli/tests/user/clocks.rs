@@ -26,7 +26,7 @@ fn both_ways_to_pay_work_on_a_chain_that_is_a_day_ahead() {
     let node = Node::start(config, Hooks { clock, ..Hooks::default() }).unwrap();
     until(|| node.handle().status().height.0 > 0 && node.handle().status().phase.refusal().is_none());
     AHEAD_MS.store(0, Relaxed);
-    // B149.
+    // B107.
     let detail = || shell.status(&node.url()).1["detail"].to_string();
     until(|| detail().contains("slots ahead of its clock"));
 

@@ -238,7 +238,7 @@ fn liar(answers: Vec<(String, Value)>) -> String {
 
 /// A real node's answers are repeated, with those that depend on the time put right.
 #[test]
-fn b131_status_does_not_call_a_node_well_that_has_read_damage() {
+fn b97_status_does_not_call_a_node_well_that_has_read_damage() {
     let shell = Shell::new();
     let (_devnet, nodes) = start(&shell, "--validators 1 --wallets 2 --slot-ms 500");
     let (endpoint, runtime) = (tessel_client::Endpoint::new(&nodes[0]).unwrap(), Runtime::new().unwrap());
@@ -258,7 +258,7 @@ fn b131_status_does_not_call_a_node_well_that_has_read_damage() {
 
 /// The node takes connections and never answers, which by itself ends a request only after 30 s, and each page anew.
 #[test]
-fn b130_a_command_that_asks_one_node_for_a_proof_has_a_deadline() {
+fn b96_a_command_that_asks_one_node_for_a_proof_has_a_deadline() {
     let shell = Shell::new();
     let _devnet = start(&shell, "--validators 1 --wallets 2 --slot-ms 500");
     let slow = TcpListener::bind("127.0.0.1:0").unwrap();

@@ -221,7 +221,7 @@ fn a_burst_is_sent_again_whole_after_one_lost_round_but_not_after_each_of_many()
     assert_eq!(sent, [4_096, 4_096, 2_048, 1_024, 512, 256, 128, 64, 64, 64]);
 }
 
-/// B163. Its leaders' turns are three rounds after the next, and no block comes to show what they took.
+/// B116. Its leaders' turns are three rounds after the next, and no block comes to show what they took.
 #[test]
 fn a_far_node_spends_its_allowance_first_on_what_is_not_on_its_way() {
     let mut node = Node::among(1_200, 2);

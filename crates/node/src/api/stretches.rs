@@ -119,7 +119,7 @@ mod tests {
         }
     }
 
-    /// B116. Only the blocks at heights 300 and 1,000 have finalize certificates.
+    /// B89. Only the blocks at heights 300 and 1,000 have finalize certificates.
     #[test]
     fn a_stretch_is_searched_once_in_whichever_order_its_blocks_are_asked_for() {
         let (chain, engine) = (fixture::credulous_chain(4), Arc::new(Counted::default()));
@@ -138,7 +138,7 @@ mod tests {
             let proof = stretches.proof(&store, Height(height)).unwrap().unwrap();
             let end = if height <= 300 { 300 } else { 1_000 };
             assert_eq!((proof.header.height.0, proof.certificate.vote.target().round.0), (height, end));
-            // B133: one that is short enough is never abridged.
+            // B99: one that is short enough is never abridged.
             let descendants = Some(end - height).filter(|&count| count <= 40).unwrap_or_default();
             assert_eq!(proof.descendants.len(), descendants as usize);
             assert!(engine.1.load(Relaxed) < 100, "{:?} reads for height {height}", engine.1);

@@ -123,7 +123,7 @@ fn a_transfer_has_expired_only_once_the_last_beat_of_its_slot_is_final() {
 }
 
 #[test]
-fn b129_a_rival_that_is_not_named_is_found_however_old_it_is() {
+fn b95_a_rival_that_is_not_named_is_found_however_old_it_is() {
     let stage = stage();
     let loser = stage.transfer(0, 0, |transfer| transfer.amount = 6);
     stage.core().receive(stage.payment(0, 0));

@@ -270,7 +270,7 @@ fn a_chain_that_stands_still_makes_a_validator_take_the_last_state_if_the_bodies
     assert_eq!(aim(Policy::follower(false), 100, 1), None, "nobody waits for a follower");
 }
 
-/// To take the state, vote, and then go back for the bodies lost some of them (B158). The other validator shows that the state is less work.
+/// To take the state, vote, and then go back for the bodies lost some of them (B114). The other validator shows that the state is less work.
 #[test]
 fn known_b52_an_archive_that_the_chain_waits_for_executes_every_block_that_it_missed() {
     let aims = [false, true].map(|is_archive| {
@@ -311,7 +311,7 @@ fn a_validator_whose_downloads_the_chain_keeps_overtaking_goes_on_by_bodies() {
     assert_eq!(node.aim(1), Some(30));
 }
 
-/// B120. Colluders let the chain move on each time that it asks for pages, and at last they do not.
+/// B90. Colluders let the chain move on each time that it asks for pages, and at last they do not.
 #[test]
 fn a_validator_that_was_often_overtaken_still_takes_the_last_state_after_five_slots() {
     let mut node = Behind::among_many();

@@ -289,7 +289,7 @@ fn a_peer_that_drips_bodies_has_one_turn_and_then_another_is_asked() {
     assert_lacks(&archive, &history, [11].into_iter().chain(81..=88));
 }
 
-/// B148. The node has executed twenty blocks that were not final, and a snapshot then passes over them and many more.
+/// B106. The node has executed twenty blocks that were not final, and a snapshot then passes over them and many more.
 #[test]
 fn bodies_that_it_had_stored_and_then_passed_over_are_indexed_though_a_gap_lies_above_them() {
     let history = History::new(small(), 100, |height| height > 20);

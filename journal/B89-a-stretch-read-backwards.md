@@ -1,4 +1,4 @@
-# B116. A stretch without finality that was read backwards was searched again for each block
+# B89. A stretch without finality that was read backwards was searched again for each block
 
 **How it showed.** By a count of the store's reads, and not on a real node. A client that asked for a stretch's blocks from the newest down made the node read every later header of the stretch for each of them.
 After eight hours of it that is up to 28,800 headers for one request, on the few readers that all clients share.

@@ -1,4 +1,4 @@
-# B128. One node whose name servers were silent kept the SDK from reaching any node by name
+# B94. One node whose name servers were silent kept the SDK from reaching any node by name
 
 **How it showed.** A client had four real nodes by name, behind one whose look-ups failed after 10 s, by a preloaded `getaddrinfo`. Of 20 calls at once, none was answered in 45 s.
 The feed, the queue and the bridge's watcher ask in the same way.

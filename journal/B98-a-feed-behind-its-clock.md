@@ -1,4 +1,4 @@
-# B132. With a clock that was behind the chain, a feed stayed with a node that doled out blocks
+# B98. With a clock that was behind the chain, a feed stayed with a node that doled out blocks
 
 **How it showed.** In both clients, with made-up blocks from the clock's future. The first node gave them slowly, and the second, which had them all, was never asked.
 So a liar could delay deposits by as much as the clock was behind. The chain itself can be days ahead of every clock ([B76](B76-booting-under-a-wrong-clock.md)).
@@ -7,7 +7,7 @@ So a liar could delay deposits by as much as the clock was behind. The chain its
 
 **Fix.** Only a block within three slots of the clock does, on either side.
 
-**Tests.** Those named B132, in `crates/client/tests/pace.rs` and `sdk/test/forks.test.ts`.
+**Tests.** Those named B98, in `crates/client/tests/pace.rs` and `sdk/test/forks.test.ts`.
 
 **Cost.** A feed with such a clock keeps trying its other nodes, as one whose clock is ahead did already.
 

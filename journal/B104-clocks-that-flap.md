@@ -1,4 +1,4 @@
-# B146. Clocks that kept stepping back and returning took the chain ahead without end
+# B104. Clocks that kept stepping back and returning took the chain ahead without end
 
 **How it showed.** In the simulator all four clocks stepped back by 1.5 s and returned, five times a second. None was ever ahead, and yet the chain made five blocks a second, each a beat later than the last.
 So transfers expired early. Only the first build of [B76](B76-booting-under-a-wrong-clock.md)'s fix had this, where it was first seen as a block that was final 11 ms too soon.

@@ -1,4 +1,4 @@
-# B150. A validator that was a second or more from a quick chain was at times not ready
+# B108. A validator that was a second or more from a quick chain was at times not ready
 
 **How it showed.** In the simulator, with `challenges`, a few validators had links of 1 to 1.8 s, and the rest those of `world`. This is the age of their latest [challenge](B19-a-follower-in-the-past.md) that was met,
 in seconds. Over 40 a node is not ready, and over 20 it is only if its clock is right. A follower of such a validator waits for the same challenges before it answers.
@@ -17,4 +17,4 @@ in seconds. Over 40 a node is not ready, and over 20 it is only if its clock is 
 **Cost.** On links of over half a beat, a challenge goes to three or four leaders, and each answers it.
 
 **Later.** Transfers still went only to the next two leaders. Those of clients that called no second node waited up to 67 s among 200 validators, of which five had links of 0.4 to 1.8 s, where the median was 1.1 s. All were paid.
-That is [B162](B162-transfers-at-a-far-validator.md). Since its fix a challenge goes to three leaders at most, and the rounds of a round trip are counted as they pass.
+That is [B115](B115-transfers-at-a-far-validator.md). Since its fix a challenge goes to three leaders at most, and the rounds of a round trip are counted as they pass.

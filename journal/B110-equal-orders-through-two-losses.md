@@ -1,4 +1,4 @@
-# B154. After two losses of the journal, one of two equal orders was refunded, and both were paid
+# B110. After two losses of the journal, one of two equal orders was refunded, and both were paid
 
 **How it showed.** On real nodes, by the guide. The queue paid order A and cancelled its equal B. The journal was lost before the exchange had heard of either.
 The operator named B for the payment, as the guide allows, so B's mark counted for nothing, and the queue paid A. That journal was lost too, again unheard.
@@ -8,7 +8,7 @@ This time the operator named A, and the mark closed B as cancelled. The second p
 
 **Fix.** It is proof only if no equal payment was lost before it. Otherwise the order stays open, `skip` may name it, and a batch can only cancel it. That batch's seal shows that every payment is accounted for.
 
-**Tests.** Those named B154, in `sdk/test/restore.test.ts`. The first failed before. The second shows that such an order is still never put in a batch to be paid.
+**Tests.** Those named B110, in `sdk/test/restore.test.ts`. The first failed before. The second shows that such an order is still never put in a batch to be paid.
 
 **Cost.** In that case `Cancelled` comes after the wait for the lost batch, and costs two fees. `skip` then believes a caller who names an order that it has refunded.
 

@@ -1,4 +1,4 @@
-# B162. Transfers at a validator that was far from a quick chain missed leader after leader
+# B115. Transfers at a validator that was far from a quick chain missed leader after leader
 
 **How it showed.** In the simulator a few validators had links of 0.4 to 1.8 s, and the rest those of `world`. Clients called no second node. These are the waits of all transfers, in seconds, with seed 1.
 
@@ -10,7 +10,7 @@
 Among 100, with one wallet that sent 100 a second through the farthest, 5,478 of its 12,000 were still unpaid 200 s after the last was sent, and the lab reported `NotLost`. Blocks were final in time, so the brief's promises held.
 What broke is that `pending` leads to a settlement, and that sending again to that node ends in a receipt: such a transfer could only expire.
 
-**Cause.** That of [B150](B150-a-far-validator-is-not-ready.md). The next two leaders had proposed when the transfers came, in every round. A leader forgets them after three slots, so only one that led again by then paid them.
+**Cause.** That of [B108](B108-a-far-validator-is-not-ready.md). The next two leaders had proposed when the transfers came, in every round. A leader forgets them after three slots, so only one that led again by then paid them.
 
 **Fix.** `validator/reach.rs` picks the leaders for both transfers and challenges. Transfers still go to two: the next, and the first after it that can be reached in time.
 The validator counts the rounds that it saw pass in the last two and a half hops, and no more than there were beats. Where links are quick, or all slow, that is at most one, and the two leaders are the same as before.
@@ -20,4 +20,4 @@ The validator counts the rounds that it saw pass in the last two and a half hops
 **Cost.** No more is sent in a round, in a stall or with a backlog. A far validator has one useful leader in a round, so a dead or censoring one costs it a round.
 These runs had the same outcome for every transfer, to the millisecond, and the same rate of bytes: 60 validators on `world`, `links-500`, `links-1000`, `slow-links`, `slower-links`, and 25 validators that were overloaded (`slowdown` 80, 700 a second).
 
-**What was not taken.** B150's rule, which adds two leaders by the hop alone. It would double what is forwarded wherever links are slow or hosts are overloaded, which is when [leaders can least bear it](B50-transfers-make-leaders-deaf.md).
+**What was not taken.** B108's rule, which adds two leaders by the hop alone. It would double what is forwarded wherever links are slow or hosts are overloaded, which is when [leaders can least bear it](B50-transfers-make-leaders-deaf.md).

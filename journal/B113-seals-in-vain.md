@@ -1,4 +1,4 @@
-# B157. A queue paid for seal after seal, and said nothing
+# B113. A queue paid for seal after seal, and said nothing
 
 **How it showed.** On real nodes, behind one that passed on each seal and then withheld the wallet's proof until the batch had expired. In 200 s the queue paid for 11 seals and no order, and never called `onBlocked`.
 And `recover` in an empty wallet signed a seal that could not be paid, and said `untaken`, whose remedies do not help.
@@ -7,6 +7,6 @@ And `recover` in an empty wallet signed a seal that could not be paid, and said 
 
 **Fix.** Such a round counts towards `untaken`, unless the seal is `recover`'s. That one waits for funds, and says so.
 
-**Tests.** Those named B157, in `sdk/test/withdrawals.test.ts`. Both failed before.
+**Tests.** Those named B113, in `sdk/test/withdrawals.test.ts`. Both failed before.
 
 **Cost.** None. The queue still goes on after the alarm, so such nodes still cost a fee for each batch.

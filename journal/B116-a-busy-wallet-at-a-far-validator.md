@@ -1,6 +1,6 @@
-# B163. A busy wallet at a far validator fell ever further behind
+# B116. A busy wallet at a far validator fell ever further behind
 
-**How it showed.** With [B162](B162-transfers-at-a-far-validator.md) mended, one wallet sent 100 transfers a second for two minutes through a validator 1.8 s from 99 others, in the simulator. Its waits grew to 103 s.
+**How it showed.** With [B115](B115-transfers-at-a-far-validator.md) mended, one wallet sent 100 transfers a second for two minutes through a validator 1.8 s from 99 others, in the simulator. Its waits grew to 103 s.
 
 **Cause.** After one batch has missed, all later nonces must be sent again. The node spent its allowance on the same lowest ones in each round, until it saw them in a block some six rounds later.
 So one allowance was paid in a round trip, and the allowance, which follows what is paid, never grew.

@@ -1,8 +1,8 @@
-# B133. A node gave a receipt with no descendants, which did not verify
+# B99. A node gave a receipt with no descendants, which did not verify
 
 **How it showed.** In the story `unfinalized` at f94cb17, after a stretch of 86 blocks without finality, two nodes answered 200 with receipts that lacked the headers up to their certificate. Clients refused them.
 
-**Cause.** [B116](B116-a-stretch-read-backwards.md)'s fix. A stretch's end was remembered only from the first height that was asked for, and any lower one was then abridged, however short the stretch.
+**Cause.** [B89](B89-a-stretch-read-backwards.md)'s fix. A stretch's end was remembered only from the first height that was asked for, and any lower one was then abridged, however short the stretch.
 
 **Fix.** The remembered end is lengthened to the height that is asked for, up to the most that a proof may have.
 

@@ -1,4 +1,4 @@
-# B149. No operator was told that the chain was a day ahead
+# B107. No operator was told that the chain was a day ahead
 
 **How it showed.** Four real validators were a day ahead of their clocks ([B76](B76-booting-under-a-wrong-clock.md)), so that every transfer that was dated by a clock expired at once.
 `tessel status` said `finalizing` and no more, and no log spoke of it. Nor would a log have told of a stall in that state.

@@ -1,4 +1,4 @@
-# B115. On a chain that is ahead, a validator that had restarted believed any jump
+# B88. On a chain that is ahead, a validator that had restarted believed any jump
 
 **How it showed.** In the simulator, with the chain a day ahead of its clocks, all four validators restarted. Five seconds of clocks a year ahead then took the chain a year ahead.
 Only the first build of [B76](B76-booting-under-a-wrong-clock.md)'s fix had a running chain in that state.

@@ -1,4 +1,4 @@
-# B139. A repeated vote raises no doubt
+# B101. A repeated vote raises no doubt
 
 **Fixed.** In one plan of [Timed](../spec/checks/Timed.tla), with one collector and links of 1.999 s, finality took 22.9 s of the allowed 20.
 

@@ -1,4 +1,4 @@
-# B158. A needed archive voted before it had its bodies, and could lose them for good
+# B114. A needed archive voted before it had its bodies, and could lose them for good
 
 **Seen** by attacking a fix of [B52](B52-seven-minutes-behind.md). An archive that the chain waited for took the last state, if a third of the validators said that they kept nine times as many bodies as it lacked, and 512 more.
 It then voted, and went back for them. In the simulator one was killed just after its vote, and returned while its peers still had every later block. It ended without the oldest bodies that it had missed, which nobody had.

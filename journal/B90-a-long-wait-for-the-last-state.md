@@ -1,4 +1,4 @@
-# B120. A validator that came to be needed could wait 16 slots before it asked for the last state
+# B90. A validator that came to be needed could wait 16 slots before it asked for the last state
 
 **Seen** by attacking the second fix of [B52](B52-seven-minutes-behind.md), which doubles that wait each time that the chain moves on from a state that is being fetched.
 

@@ -1,4 +1,4 @@
-# B111. Without the engine's empty lock file, a sound store was called damaged
+# B87. Without the engine's empty lock file, a sound store was called damaged
 
 **How it showed.** With `data/store/fjall/lock` removed, as after a crash by habit, or by a backup that leaves such files out, a node never started. It named no file, and told its operator to move the store aside.
 For an archive that can be the only copy of its history.

@@ -1,4 +1,4 @@
-# B141. Colluders kept the honest behind by turns, and the chain stood for good
+# B102. Colluders kept the honest behind by turns, and the chain stood for good
 
 **How it showed.** In the simulator, with just under a third of 7, 16 or 40 validators colluding, nothing became final after a partition had healed. Twenty rounds were skipped in each second.
 That held in 12 runs of 12 with honest links of 1 or 1.9 s, in 3 of 6 with 400 ms, and in none of 6 with 200 ms. The colluders' links took 5 ms. An independent attack on [the entry vote](85-the-entry-vote.md) found it.

@@ -1,4 +1,4 @@
-# B148. An archive did not find the transfers of some bodies that it had
+# B106. An archive did not find the transfers of some bodies that it had
 
 **How it showed.** In a replica in memory. It had stored twenty blocks that were not final, and a snapshot then passed over them and more. Nobody had ten of the later bodies.
 As an archive it served the twenty by height, and for good found none of their transfers by id. By reading, a client was told that history is unavailable, so no answer was wrong.

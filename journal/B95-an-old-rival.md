@@ -1,4 +1,4 @@
-# B129. `send` never ended for a transfer whose nonce was used over 16 slots before
+# B95. `send` never ended for a transfer whose nonce was used over 16 slots before
 
 **How it showed.** A node said `nonce_used`, and would not prove it unless the client named the rival. The SDK's `send` then asked for ever, and `tessel send --nonce`, run again after a minute, said that nothing was proved.
 It takes no delay of the client's: a stretch without finality makes a rival that old as it becomes final. On real validators with such stretches, 13 calls never ended before the fix, and none after.
@@ -7,7 +7,7 @@ It takes no delay of the client's: a stretch without finality makes a rival that
 
 **Fix.** It gives that rival, and the search is gone.
 
-**Tests.** `b129_a_rival_that_is_not_named_is_found_however_old_it_is` and the one after it, in the node's `api`.
+**Tests.** `b95_a_rival_that_is_not_named_is_found_however_old_it_is` and the one after it, in the node's `api`.
 
 **Cost.** A rival in a block that the node applied with 1f00fe2 or earlier must be named, however recent it is. A pruned one takes an archive, as before.
 

@@ -1,6 +1,6 @@
-# B147. A failed read of the first of two sealed journals could lose its writes without a word
+# B105. A failed read of the first of two sealed journals could lose its writes without a word
 
-**How it showed.** On a real disk, with the fault of [B110](B110-a-failed-read-cuts-the-journal.md), three journals, and a start that was held up for 2 ms. The next start found the store sound,
+**How it showed.** On a real disk, with the fault of [B86](B86-a-failed-read-cuts-the-journal.md), three journals, and a start that was held up for 2 ms. The next start found the store sound,
 and its index lacked the transfers of a final block. With 10 ms or more it was refused as damaged. Two sealed journals are rare, and the read must fail at one byte of an item.
 
 **Cause.** fjall's worker begins to flush sealed journals as it opens, before the cut is noticed. Once a tree has a write of the second, fjall takes all of the first for flushed, so putting that back does nothing.

@@ -1,4 +1,4 @@
-# B155. A second process cut the wait of `recover` short
+# B111. A second process cut the wait of `recover` short
 
 **How it showed.** On real nodes. One process called `recover` with a `validSlots` of 20, for an older SDK's transfers. Another, with the usual options, ended the wait after eight slots and paid, while such a transfer was still valid.
 
@@ -6,4 +6,4 @@
 
 **Fix.** The journal holds the caller's `validSlots`, and the longest that is asked for holds.
 
-**Test.** The one named B155, in `sdk/test/restore.test.ts`, which failed before. **Cost.** None.
+**Test.** The one named B111, in `sdk/test/restore.test.ts`, which failed before. **Cost.** None.

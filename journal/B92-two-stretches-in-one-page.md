@@ -1,4 +1,4 @@
-# B126. The SDK's feed never passed a long stretch that came just after a short one
+# B92. The SDK's feed never passed a long stretch that came just after a short one
 
 **How it showed.** One page of the feed held the end of a stretch of ten blocks, and the start of one that took its only node more than one turn to send. The same pages of headers were fetched for ever, and no deposit was credited.
 
@@ -7,7 +7,7 @@ Receipts from another stretch did the same.
 
 **Fix.** A node's runs of the last ten minutes are kept too, up to `maxDescendants` headers together.
 
-**Test.** The one named B126, in `sdk/test/stretch.test.ts`.
+**Test.** The one named B92, in `sdk/test/stretch.test.ts`.
 
 **Cost.** A liar can make the SDK hold twice as many headers. The Rust client still has one run for each node. By reading that costs it only time: its feed takes a block at a time, and its other calls have no turns.
 

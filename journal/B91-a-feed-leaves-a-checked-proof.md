@@ -1,4 +1,4 @@
-# B125. A feed credited a block of another branch, though it had checked the proof of its rival
+# B91. A feed credited a block of another branch, though it had checked the proof of its rival
 
 **How it showed.** With made-up branches, in both clients. Block 1 was final through rounds 2, 4 and 6. The next block that the feed was shown had round 3, and a finalize certificate of its own.
 The feed credited it, forgot the first proof, and went on along the second branch. It had held the evidence.
@@ -8,7 +8,7 @@ The feed credited it, forgot the first proof, and went on along the second branc
 **Fix.** A feed keeps the proof that reaches furthest. If a new one runs through another header, each one's end is compared with the other's links. A feed that starts anew has only its cursor's two certificates,
 and now holds those against every later block.
 
-**Tests.** Those named B125, in `crates/client/tests/forks.rs` and `sdk/test/forks.test.ts`.
+**Tests.** Those named B91, in `crates/client/tests/forks.rs` and `sdk/test/forks.test.ts`.
 
 **Cost.** One header's hash for each block, and one proof in memory.
 

@@ -1,4 +1,4 @@
-# B142. After a power cut of all, only colluders led the next nine rounds
+# B103. After a power cut of all, only colluders led the next nine rounds
 
 **How it showed.** In the simulator 5 of 16 validators collude, and the other 11 lose power. On `world` 1 recovery of 40 was late, with 25.6 s. On links of 500 ms 25 of 40 were, and took up to 59 s, against 4 at fa403f5.
 Only the first builds of [the entry vote](85-the-entry-vote.md) had this. An independent attack found it.

@@ -1,4 +1,4 @@
-# B138. A lost entry vote
+# B100. A lost entry vote
 
 **Fixed.** In one plan of [Timed](../spec/checks/Timed.tla), on links of 1.999 s, finality took 22.5 s of the allowed 20. It came with the entry vote (S10).
 

@@ -1,4 +1,4 @@
-# B151. Clients at 1,056 addresses could keep every follower of a node from starting
+# B109. Clients at 1,056 addresses could keep every follower of a node from starting
 
 **How it showed.** Clients at 32 addresses handed in 32 [challenges](B19-a-follower-in-the-past.md) each, and 1,024 more handed in one. A follower that asked after them found no room, in every batch.
 The documents said that this took over 2,048 addresses.

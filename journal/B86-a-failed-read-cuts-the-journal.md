@@ -1,4 +1,4 @@
-# B110. One failed read at a start cut confirmed writes from the journal
+# B86. One failed read at a start cut confirmed writes from the journal
 
 **How it showed.** A follower had reported height 111. One read of its journal failed with EIO as it started, and from then on it had height 25 (`blackbox/disk/failed_read.py`).
 It did say that its store had gone back. If the journal was a sealed one, the store was refused for good. Earlier runs had made only writes, syncs and the like fail.
@@ -17,4 +17,4 @@ another type, so it counts as a torn end, and fjall truncates the file. It takes
 **Looked for elsewhere.** fjall's and lsm-tree's recovery, scans and compactions were read for other errors that are swallowed, and none was found. Of the other reads, opens and listings of a start,
 123 were drawn and made to fail, on a store with tables and a sealed journal. Each time the node stopped with that error or did not need the answer, and the next start had its height and its receipts.
 
-**Attacked.** An independent attack added a third journal and held the start up, which lost writes again: [B147](B147-a-cut-journal-before-a-sealed-one.md).
+**Attacked.** An independent attack added a third journal and held the start up, which lost writes again: [B105](B105-a-cut-journal-before-a-sealed-one.md).
