@@ -25,7 +25,20 @@ Proposals do not wait for that quorum, which would cost a hop after every skip. 
 
 ## What it costs
 
-FIGURES
+| | fa403f5 | With the entry vote |
+|---|---|---|
+| **16 real validators** on `world`, 3,000 transfers a second, three runs each, at 0b17ba7. Healthy: median wait | 1,184 to 1,193 ms | 1,156 to 1,201 ms |
+| The same with five down: median wait, and p99 | 1,639 to 1,715 ms; 2.6 to 3.5 s | 1,627 to 1,698 ms; 2.8 to 3.6 s |
+| **Simulated,** at 55ff3f9 with slower repeats under strain. Two to five restarts, power cuts and losses in a row, on links of 1.9 s: late, and longest | 26 of 200, 53.6 s | 4 of 200, 20.7 s |
+| A Byzantine third on slow links, seeds from 8500000 | 97 of 360, 74.9 s | 90 of 360, 117.7 s |
+| The same on `world` | | 0 of 120, 11.5 s |
+| Recoveries with none or a third crashed, all rows, the same seeds | | 0 of 3,200, 20.0 s |
+
+Other seeds were worse in the last row: 5 of 3,200 at 6625039, by up to 7.6 s, 3 of 1,280 at 1797a72, and 1 of 480 at 55ff3f9. That makes 9 of 8,160 in all.
+
+**Attacked.** The models found no fault of safety, nor did 8,000 seeds of `explore --images`. Attacks found four ways to be late or to stop: [B100](B100-a-lost-entry-vote.md), [B101](B101-a-repeated-vote-raises-no-doubt.md),
+[B102](B102-behind-by-turns.md) and [B103](B103-only-colluders-lead.md). The last two mends, and the two changes of pace that followed, have not been attacked. Three of those 8,000 were late, each with an image of a record that had been given up, which the lab still counts in the quorum.
+Seed 471 of `lab/tests/sim.rs` was 88 ms late: a leader was wiped after it had answered a ping. One that says that it cannot lead now counts as silent from that ping on.
 
 Each round after a skip takes one more vote, one more sync of the record, and about eight more deliveries for each validator, or one to everyone in a hurry. Its block gets votes up to two hops later.
 The wire has version 3.

@@ -13,7 +13,8 @@ but made 6 of 200 late on `world`, for none. Neither was kept.
 
 **With [the hurry](84-the-keep-vote.md),** at b708127, 103 of 360 runs were late, and the longest took 91 s, where 149 were at 1f00fe2. Once `sabotage` had learnt the new messages, 62 of 144 were, and the longest took 88 s.
 
-**With [the entry vote](85-the-entry-vote.md),** B61FIG
+**With [the entry vote](85-the-entry-vote.md),** the share is as it was. On three sets of seeds, 44 of 144, 124 of 360 and 90 of 360 runs were late, where at fa403f5 62, 113 and 97 were: 30%, for 31%.
+Those were at builds between 6625039 and 55ff3f9. The longest took 118 s, for 96 s. On `world` none of 340 such recoveries was late, but seed 142001911 of `explore` stood for 67 s at 6625039, and was late at fa403f5 too: its timers were still long from lost rounds when six more were lost.
 The longest runs that were traced have five or six Byzantine leaders in a row, at 12 s each. One run in 243 begins with five, so no limit of 80 s can be certain.
 On the same 360 seeds, of which 131 were late, none of these did much: strikes that count double (128, and up to 105 s), a hurry from a hop of 0.5 s (132), and wariness after any late certificate (131).
 Ending no round early by its header gave 124, so that is now done only on the slowest links.

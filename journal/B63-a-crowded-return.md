@@ -14,8 +14,17 @@ A note that is missing, torn or of another genesis costs only the check. `a_node
 
 **Cost.** One more file. Whoever can write it and the genesis can have a rogue key accepted, and could as well name a genesis of its own keys.
 
-**Left.** The questions. A node that returns with an empty disk still pays for the whole check. The drill of 1,200 has not been run with this fix.
+**Left.** The questions. A node that returns with an empty disk still pays for the whole check.
 The same outage with 150 processes, on four busy cores, resumed finality in 8.9 s and kept every promise.
+
+**Run again,** twice, with seed 7. Other work shared the cores both times, and about a quarter of them the second time, so the two do not compare well.
+
+| | Finality resumed after | Deliveries in a slot meanwhile | Once the links took 1.6 s more |
+|---|---|---|---|
+| fa403f5 | 45.9 s | 2.5 million: that is [B85](B85-overload-sets-off-the-hurry.md) | Blocks were final in 15 s |
+| 29052ee and [B103](B103-only-colluders-lead.md)'s mend, so with B85's but for the repeats | 38.6 s | 0.6 million | **Nothing was final for 61 s,** and 904 of 3,000 transfers had no answer |
+
+In the second, the coming leaders were 5 to 10 s behind the rest, and a hop took as long. Everyone's repeats go to them, so those now slow down under strain too. The drill has not been run with that.
 
 **Tried.** With [B54](B54-late-with-nobody-byzantine.md)'s trial rules, the 600 took 17.3 s.
 

@@ -9,5 +9,6 @@ and at most 23.1 s. On real nodes with links of 1.9 s, `slow_restarts_rebooted` 
 
 **Left.** One plan that CI runs takes 20.8 s, and two more that were tried by hand take 20.2 and 22.1 s. In the first, the next leader waits a hop for a block that it voted for too late. In the others, a skip certificate
 puts off the stall, and so the starter is told of it only after 10 s. `cargo xtask spec B79` must find the first, and the other checks give just that plan a sixth slot.
+In the simulator 4 of 200 runs with several restarts were late, by up to 0.7 s, and on real nodes one reboot of 14 took 20.7 s, at f02bbb2. Most were like the first plan.
 
 **Tried.** No justify vote in a hurry after one's own skip vote mends the first plan. But it made 8 of 200 simulated recoveries late, for 2. A resumer that does not vote to skip a round that it has voted in made 1 of 300 late, for none.

@@ -1405,3 +1405,9 @@ That reader also replaced `known_b91_...` by `b91_no_end_is_forgotten_...`, whos
 | Change | Why |
 |---|---|
 | `transfers_go_to_the_leaders_of_the_first_rounds_whose_blocks_are_unseen` makes two calls for one. B108's test shares its scenario with B115's | The expectations, faults and seed are the same |
+
+## A short proof that was abridged
+
+| Test | Change | Why |
+|---|---|---|
+| `a_stretch_is_searched_once_in_whichever_order_its_blocks_are_asked_for` | A proof may have 40 descendants, for 8, and each one's are counted. The bound on reads is as it was | With 8 it could not show [B99](B99-a-short-proof-that-is-abridged.md). Nobody else has read this |
