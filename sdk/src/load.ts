@@ -11,6 +11,8 @@ import { parseJson } from "./json.js";
 
 export interface LoadOptions {
   /** The id of a chain that you, or someone you trust, has checked. Any other genesis is refused. */
+  // A start with 1,200 validators then takes 0.5 s for 41 s, the first one too. Off, since it skips the check
+  // that keeps rogue keys out. Give it where no note can last, as in a container. See journal/67.
   checkedId?: string | undefined;
   /**
    * Where ids are noted once they have passed: by default `tessel/checked` in the user's cache. It is never

@@ -44,12 +44,16 @@ enum Task {
     /// Run the Rust and TypeScript tests, the proofs, the model checks and the trace replay.
     Test {
         /// Model-check the larger scopes too, and run `planted`.
+        // It gains what `Spec::large` does, and shows that replay catches planted bugs. Off, since those
+        // take minutes more and want 16 cores. `.ci/run` turns it on where it has them. See journal/62.
         #[arg(long)]
         large: bool,
     },
     /// Model-check the spec, and require every broken variant to fail.
     Spec {
         /// Check the larger scopes too.
+        // They have more validators, rounds and plans: over three million states for `Timed`. Off, since
+        // the longest takes 8 minutes on 8 cores. Turn it on after any change to a rule. See journal/77.
         #[arg(long)]
         large: bool,
         /// Run only the checks whose name contains this.
@@ -91,6 +95,8 @@ enum Task {
     /// Build a Debian package and an OCI image, in target/package. Needs dpkg-dev and umoci.
     Package {
         /// Also run the package under systemd, and the image under runc. Needs root.
+        // It shows that the unit and the image really run, which has no figure. Off, since it needs root.
+        // Turn it on before a release, and after a change in deploy/. See journal/68.
         #[arg(long)]
         check: bool,
     },

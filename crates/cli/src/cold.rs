@@ -82,12 +82,16 @@ pub struct Sign {
     #[arg(long, conflicts_with = "key")]
     index: Option<u32>,
     /// A file whose first line is the mnemonic's passphrase.
+    // See `Words::passphrase_file` for when to give one, and journal/61.
     #[arg(long, value_name = "FILE", conflicts_with = "key")]
     passphrase_file: Option<PathBuf>,
     /// Refuse a higher fee. [default: ten times the chain's fee for paying a new account]
     #[arg(long)]
     max_fee: Option<u64>,
     /// Do not ask. Whatever is in the file gets signed.
+    // It gains signing with nobody there, which was not measured. Off, since the file comes from a machine
+    // that the signer does not trust. Turn it on only where something else has checked the file. See
+    // journal/61.
     #[arg(long)]
     yes: bool,
     /// A new file for the signed transfer.

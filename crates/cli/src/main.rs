@@ -46,6 +46,8 @@ struct Arguments {
     #[command(subcommand)]
     command: Command,
     /// Print JSON for programs, errors too.
+    // It gains output that a program can parse, which was not measured. Off, since people read text more
+    // easily. Turn it on in scripts. It has no journal entry.
     #[arg(long, global = true, display_order = 900)]
     json: bool,
 }

@@ -21,6 +21,8 @@ pub struct Words {
     #[arg(long, value_name = "FILE")]
     pub mnemonic: PathBuf,
     /// A file whose first line is the mnemonic's passphrase. Each passphrase gives other wallets.
+    // With one the words alone spend nothing, a gain that has no figure. Off, since to lose it is to lose the
+    // wallets. Give one if it can be kept apart from the words. See journal/61.
     #[arg(long, value_name = "FILE")]
     pub passphrase_file: Option<PathBuf>,
 }

@@ -36,6 +36,7 @@ pub struct Init {
     #[arg(long, value_name = "URL")]
     follow: Vec<String>,
     /// Keep every block's transfers for ever.
+    // It sets `Config::archive`, which says what that gains and costs. See journal/B09.
     #[arg(long)]
     archive: bool,
 }
@@ -96,6 +97,9 @@ pub struct Run {
     #[arg(long, visible_alias = "config")]
     home: PathBuf,
     /// Stop when standard input ends. By this a devnet's nodes stop even if the devnet is killed.
+    // It gains that no node outlives its parent, which has no figure. Off, since a service's standard input
+    // is closed from the start. It is for a program that starts nodes and holds the pipe. It has no journal
+    // entry.
     #[arg(long, hide = true)]
     supervised: bool,
 }

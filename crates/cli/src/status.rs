@@ -24,6 +24,8 @@ pub struct Arguments {
     #[command(flatten)]
     remote: Remote,
     /// Name every validator that is not voting, however many there are.
+    // It gains the whole list, which has no figure. Off, since that can be hundreds of names. Turn it on to
+    // learn whom to call in a stall. See journal/68.
     #[arg(long)]
     all: bool,
 }

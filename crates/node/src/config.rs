@@ -50,17 +50,31 @@ pub struct Config {
     /// A number of blocks in place of that, for tests.
     pub keep_bodies: Option<u32>,
     /// Keeps every body, and catches up by blocks for as long as any peer has them.
+    // It gains receipts and feed pages of any age. Off, since at 3,000 transfers a second it fills 8.5 TB a
+    // year for 70 GB, and since a chain that needs an archive waits while it executes all that it missed.
+    // Turn it on where old transfers must be proved, and on at least one node of each network. See
+    // journal/B09 and B52.
     #[serde(default)]
     pub archive: bool,
     /// Lets a store that was an archive's be pruned. Without this it stays one, whatever `archive` says.
+    // It gains the disk back: 70 GB in the first year at the peak, for 8.5 TB. Off, since what is pruned may
+    // be nowhere else. Turn it on for one start, once another archive is known to hold as much. See
+    // journal/B09.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub prune_archive: bool,
     /// A file from `tessel checkpoint`. A new node starts there, and fills in the earlier headers afterwards.
+    // With one, a follower of 1,000,000 blocks served after 4.6 s, where it would first check a certificate
+    // for each, at over 1 ms. Off, since only the operator can say whose file to trust. Give one to a new
+    // node of an old chain, unless it is an archive. See journal/74.
     pub checkpoint: Option<PathBuf>,
     /// Threads that check signatures and execute blocks. If absent, one for each core, from 2 to 4.
     pub workers: Option<usize>,
     /// A file to which every event is appended as a line of JSON.
+    // It lets a run be replayed against the spec. Off, since the file grows without limit; what it costs a
+    // node in time was not measured. Turn it on for a drill, or to trace a fault. See journal/21 and 62.
     pub trace: Option<PathBuf>,
+    // JSON gains lines that a program can parse, which was not measured. Off, since people read text more
+    // easily. Turn it on when a collector reads the log. It has no journal entry.
     #[serde(default)]
     pub log: LogFormat,
     #[serde(default)]

@@ -10,6 +10,9 @@ use crate::keystore::{Keystore, Password};
 use crate::{files, seed};
 
 /// Names the file that holds the keystore's password. Without it, the password is the empty one.
+// A password makes a stolen disk or backup useless, a gain that has no figure. Off, since every start then
+// needs it, and opening the key takes 1.0 s and 270 MB. Set one where it can be kept off that disk. See
+// journal/61.
 pub const PASSWORD_FILE_VARIABLE: &str = "TESSEL_KEY_PASSWORD_FILE";
 
 /// A validator's vote key and network key. It has no `Debug` or `Display`, so it cannot reach a log.

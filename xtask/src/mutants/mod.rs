@@ -26,6 +26,8 @@ pub struct Options {
     /// Try only the mutants of these areas of spec/replay/mutants.toml.
     areas: Vec<String>,
     /// Keep the last run's verdicts, and give only its survivors to the tests again.
+    // It saves trying the caught mutants again, by a time that was not measured. Off, since old verdicts may
+    // be of other code. Turn it on when only tests have changed. See journal/76.
     #[arg(long)]
     resume: bool,
     /// With --resume: hold those that the spec missed to it again, if their names contain this.

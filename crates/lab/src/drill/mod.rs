@@ -70,6 +70,9 @@ pub struct Options {
     #[arg(long, default_value_t = 7000, help_heading = "Many hosts")]
     base_port: u16,
     /// The hosts' own network has the delays of the scenario's `network`, so do not add them
+    // It gains delays that the lab does not make itself, which has no figure. Off, since hosts in one place
+    // have none. Turn it on when theirs are the scenario's. It has no journal entry: docs/results has its
+    // run.
     #[arg(long, requires = "hosts", help_heading = "Many hosts")]
     real_network: bool,
     /// Each validator's `pace_mbit_s`. The default suits a host with 25 Mbit/s for each validator

@@ -26,6 +26,9 @@ pub struct Limits {
     /// Memory for batches on their way in, and for blocks on their way out.
     pub buffer_megabytes: u16,
     /// Requests from these count against the client that they name in `X-Forwarded-For`.
+    // With a flooder behind the same proxy, 100% of honest requests were served, where 76 to 81% had been
+    // before this and the other changes of journal/60. Its own gain was not measured apart. Off, since
+    // whoever is listed can pose as any client. List a proxy of your own that sets the header.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub trusted_proxies: Vec<Proxy>,
 }
