@@ -65,3 +65,5 @@ Any user of the machine can take the floor away, and have a restored copy count 
 
 `known_b01_a_copy_passes_for_an_image_after_a_run_that_could_not_reach_the_seal` shows the first. Two runs of one key at once are not told apart either.
 `Mirror.tla` has one mirror, and no seals.
+
+**Found by** the check of the promises and the audit of old disks, at 1f00fe2.

@@ -23,3 +23,5 @@ The documents said that no protocol can close this. That is true only of rules f
 
 It also took each clause out in turn. Five failed no test, among them the wait before a justify vote, and each has a test now.
 A vote that was signed before the upgrade has no keep certificate behind it, so it is not covered.
+
+**Found by** the audit of old disks, at 1f00fe2.

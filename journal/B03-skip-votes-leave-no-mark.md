@@ -11,3 +11,5 @@ if it had no record, and says why it waits. An export carries the round. The tes
 
 **Attacked.** An independent attack read the note, its export, and `has_store` for a kill or a power cut that would leave the note ahead of the store, and found no fault.
 It did not stage the case on real processes.
+
+**Found by** the audit of old disks, at 1f00fe2.

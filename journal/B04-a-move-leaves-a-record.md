@@ -11,3 +11,5 @@
 
 **Attacked.** An independent attack reran `operators_guide.py` and ten moves under load, which held. A move back to a machine that remembered its export needed an operator, and
 [is mended](B01-a-third-of-old-disks.md). An export gives up one home: a second home of the same key, even on that machine, stays as it is.
+
+**Found by** the audit of the node from outside, at 1f00fe2.

@@ -10,3 +10,5 @@ The test is `a_copy_that_dies_as_it_finds_that_its_key_runs_twice_stays_retired`
 **Cost.** None. After a kill just between the file and the clearing, an operator who removes the file before any other start must do so twice.
 
 **Attacked.** An independent attack reran `key_runs_twice.py`, with the kill and without, and both held. By reading, a failed sync leaves the retirement in the mirror, where the next start finds it.
+
+**Found by** the audit of earlier suspicions, at 1f00fe2.

@@ -42,3 +42,5 @@ The checks of the trees' seals come after fjall has opened the store. So a store
 
 **Attacked a third time.** [5,915 fresh flips](../docs/results/disk.md) in stores with a sealed journal, and each file removed, emptied, halved and holed in turn, gave no wrong answer and no forgotten fork.
 Reads that fail had not been tried, and led to [B86](B86-a-failed-read-cuts-the-journal.md).
+
+**Found by** the audit of the disk, at 1f00fe2.

@@ -19,3 +19,5 @@ and 4.2 MB of writes, for 3.0. The store ended at 444 MB with its journal, for 3
 **Attacked.** An independent attack found no way to a false `nonce_used`. The new index could be crowded, which is [B68](B68-a-crowded-key-in-the-index.md).
 fjall is now held to one exact version, since its files are read. So is lsm-tree, whose format the lists have.
 The store's version stays 3 because each release can run on the other's store, and a new number would make every archive fetch its history again.
+
+**Found by** the audit of the disk, at 1f00fe2.

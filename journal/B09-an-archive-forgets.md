@@ -14,3 +14,5 @@ under any config, with a warning, until the config says `prune_archive = true`. 
 **Cost.** An operator who only sets `archive = false` sees the disk go on filling. A copy that was made before this change has no mark until it has run once as an archive.
 
 **Attacked.** An independent attack read every path that opens a store, and the guide's steps for backing up, restoring and moving. On real nodes it turned a pruning follower into an archive, and killed it as it filled. It found no way to lose the mark.
+
+**Found by** the audit of earlier suspicions, at 1f00fe2.

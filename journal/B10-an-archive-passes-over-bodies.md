@@ -41,3 +41,5 @@ An upstream that drips bodies can keep a follower in `catching_up` for 150 slots
 
 **Read a third time.** The sweep, its turns and the index's floor were read again, and nothing was reproduced. A node that is no archive can pass by a snapshot over bodies that it has stored, and those are not indexed.
 If it becomes an archive and a gap lies above them, the sweep takes them for done, so their transfers would be served by height and not found by id. That became [B106](B106-passed-bodies-that-were-not-indexed.md).
+
+**Found by** the audit of the disk, at 1f00fe2.

@@ -8,3 +8,5 @@ when their repeats are answered, a hop later than a repeat would have told them.
 **The fix.** A validator repeats its entry vote for as long as it repeats its justify vote. That costs one more message in each such repeat.
 
 **What shows it.** `cargo xtask spec --large "remaining draws"` has the plan, and fails without the fix.
+
+**Found by** the model `Timed`.

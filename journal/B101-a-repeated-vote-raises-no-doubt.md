@@ -8,3 +8,5 @@ and those do not count towards its doubt (L3). So it proposes at once on the old
 **The fix.** A vote counts towards the doubt when it is first seen, even as a repeat.
 
 **What shows it.** `cargo xtask spec "one collector"` has the plan, and fails without the fix.
+
+**Found by** the model `Timed`.

@@ -12,3 +12,5 @@ It needs one start, in which the honest are put a few rounds apart. Here that wa
 **Cost.** One that falls behind twice within two slots of a stall waits for the rest of them before it votes for a run.
 
 **Test.** `colluders_cannot_keep_the_honest_behind_by_turns`, in `lab/tests/halts.rs`, with the lab's new behaviour `stampede`. Without the pause each of its four runs stands to the end. It was not tried on real nodes.
+
+**Found by** an independent attack on the entry vote.

@@ -18,3 +18,5 @@ Those that are still late are counted under B61.
 **Cost.** If over a third and under a quorum have rebooted, colluders can once add their votes only for the honest leaders among the nine, as in [B82](B82-a-plea-to-half.md). No tactic of the lab picks so.
 
 **Test.** `after_a_power_cut_of_all_the_colluders_rounds_are_not_waited_out`, in `lab/tests/lateness.rs`. It fails without the fix. It was not tried on real nodes.
+
+**Found by** an independent attack on the entry vote.

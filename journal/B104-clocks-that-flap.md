@@ -12,3 +12,5 @@ By then the timer has really run out. A step back does not shorten that wait. Th
 
 **Cost.** For two beats after such a step, a validator may vote up to a second late for a block that comes early. On a chain that is ahead it does not vote while its clock keeps stepping ahead.
 Other timers still run out early at a step, which costs a round at most. An input that sets the rules' clock and leaves their timers would mend that too, and was not tried.
+
+**Found by** an independent attack on the fixes for wrong clocks.

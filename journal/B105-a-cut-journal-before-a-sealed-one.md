@@ -10,3 +10,5 @@ and its index lacked the transfers of a final block. With 10 ms or more it was r
 **Test.** `a_read_of_a_journal_that_fails_at_a_start_costs_none_of_its_writes` now has three journals too, and holds the start up. It failed without the fix.
 
 **Cost.** Such a start reads its journals once more, and waits for the flush. It uses `worker_threads_unchecked`, which fjall does not document.
+
+**Found by** an independent attack on the fixes of the store and of starting.

@@ -10,3 +10,5 @@ As an archive it served the twenty by height, and for good found none of their t
 **Test.** `bodies_that_it_had_stored_and_then_passed_over_are_indexed_though_a_gap_lies_above_them`, in `replica/tests/sync/passed.rs`, with power cuts. It failed without the fix.
 
 **Cost.** One more read for each body that is pruned or recovered. A block's ids are hashed on the core thread. A snapshot that an earlier release took has left no notes, so those bodies stay as they were.
+
+**Found by** an independent attack on the fixes of the store and of starting.

@@ -10,3 +10,5 @@
 **Tests.** `both_ways_to_pay_work_on_a_chain_that_is_a_day_ahead` waits for those words, and `a_block_from_the_clocks_future_ages_from_when_it_came` has the stall.
 
 **Cost.** None. `tessel status` still exits 0, since the node does its part, and no alert fires. `tessel_finalized_slot` above `tessel_slot` shows the state.
+
+**Found by** an independent attack on the fixes for wrong clocks.

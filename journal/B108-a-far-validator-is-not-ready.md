@@ -18,3 +18,5 @@ in seconds. Over 40 a node is not ready, and over 20 it is only if its clock is 
 
 **Later.** Transfers still went only to the next two leaders. Those of clients that called no second node waited up to 67 s among 200 validators, of which five had links of 0.4 to 1.8 s, where the median was 1.1 s. All were paid.
 That is [B115](B115-transfers-at-a-far-validator.md). Since its fix a challenge goes to three leaders at most, and the rounds of a round trip are counted as they pass.
+
+**Found by** an independent attack on the challenges.

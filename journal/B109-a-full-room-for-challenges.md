@@ -10,3 +10,5 @@ The documents said that this took over 2,048 addresses.
 **Test.** `a_crowd_that_always_asks_first_keeps_no_follower_out`, in the node's `challenges`.
 
 **Left.** Clients at *n* addresses that all ask in every quarter of a slot leave a follower a chance of 2,048 in *n* each time. That costs time, and no answer is wrong.
+
+**Found by** an independent attack on the challenges.

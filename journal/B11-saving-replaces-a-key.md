@@ -15,3 +15,5 @@
 **Cost.** Two syncs for each file. `/dev/stdout` is refused as a file: use `--json`. A kill can leave a `tessel-*.draft` behind.
 
 **Attacked.** An independent attack read every write in the CLI, the node and the client, and each kind's decoder. It found no other way to replace a key. An export that fails after the record is given up can be repeated. An empty file is replaced, which loses nothing, and so is another transfer's receipt, as the guide says.
+
+**Found by** the audit of the node from outside and the audit of the clients, at 1f00fe2.

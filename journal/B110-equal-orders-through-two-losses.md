@@ -13,3 +13,5 @@ This time the operator named A, and the mark closed B as cancelled. The second p
 **Cost.** In that case `Cancelled` comes after the wait for the lost batch, and costs two fees. `skip` then believes a caller who names an order that it has refunded.
 
 **Not taken.** The guide could ask for each name to be saved before `skip`. That is one more thing to lose, and the journal overrules some names.
+
+**Found by** an independent attack on the seals of withdrawals.

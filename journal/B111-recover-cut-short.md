@@ -7,3 +7,5 @@
 **Fix.** The journal holds the caller's `validSlots`, and the longest that is asked for holds.
 
 **Test.** The one named B111, in `sdk/test/restore.test.ts`, which failed before. **Cost.** None.
+
+**Found by** an independent attack on the seals of withdrawals.

@@ -10,3 +10,5 @@ A new one with the same `firstNonce` found nothing amiss, and paid the order aga
 **Tests.** Those named B112, in `sdk/test/restore.test.ts`, which failed before, and in `withdrawals.test.ts`.
 
 **Cost.** A fee and a block for each nonce of the gap. A gap that an older SDK mended was not filled: open that wallet's queue with the true `firstNonce`.
+
+**Found by** an independent attack on the seals of withdrawals.

@@ -10,3 +10,5 @@ And `recover` in an empty wallet signed a seal that could not be paid, and said 
 **Tests.** Those named B113, in `sdk/test/withdrawals.test.ts`. Both failed before.
 
 **Cost.** None. The queue still goes on after the alarm, so such nodes still cost a fee for each batch.
+
+**Found by** an independent attack on the seals of withdrawals.

@@ -15,3 +15,5 @@ That was read, and fits the body a second at which they came in `far_behind_arch
 **Cost.** B52 is open again for archives.
 
 **Test.** `a_needed_archive_has_every_body_before_its_votes_let_its_peers_prune`, in `lab/tests/catching_up.rs`, lost 19 bodies before. The real nodes were not run again.
+
+**Found by** an independent attack on a fix of B52.

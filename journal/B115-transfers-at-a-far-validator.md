@@ -21,3 +21,5 @@ The validator counts the rounds that it saw pass in the last two and a half hops
 These runs had the same outcome for every transfer, to the millisecond, and the same rate of bytes: 60 validators on `world`, `links-500`, `links-1000`, `slow-links`, `slower-links`, and 25 validators that were overloaded (`slowdown` 80, 700 a second).
 
 **What was not taken.** B108's rule, which adds two leaders by the hop alone. It would double what is forwarded wherever links are slow or hosts are overloaded, which is when [leaders can least bear it](B50-transfers-make-leaders-deaf.md).
+
+**Found by** a run of far validators in the simulator, after B108.

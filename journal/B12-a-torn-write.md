@@ -16,3 +16,5 @@ Such a write is now judged by its own stamp: `the_first_write_of_a_journal_is_cu
 If a power cut also loses the sector with that stamp, a body that imitates a batch still has the store refused.
 
 **Attacked again.** None of 124 power cuts under load needed an operator. Another way to be told to drop an intact store was found, which is [B87](B87-a-missing-lock-file.md).
+
+**Found by** the audit of the disk, at 1f00fe2.

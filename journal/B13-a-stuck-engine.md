@@ -14,3 +14,5 @@
 fjall asks for a flush only on a write to that tree, but writes to any tree counted. So the 51st waited for good, with `/health` at 200, and a restart changed nothing.
 `blackbox/disk/kill_before_flush.py` showed it on a real node, which stopped after 24 blocks. Now only writes to a tree count for it, and each of those has asked.
 The test is `a_start_that_finds_a_memtable_full_...`, in `strain`.
+
+**Found by** the audit of the disk, at 1f00fe2.

@@ -11,3 +11,5 @@
 **Cost.** None that was measured.
 
 **Attacked.** An independent attack read the shared snapshot against fjall's flushes and its collection of old versions, and found nothing.
+
+**Found by** the audit of the disk, at 1f00fe2.

@@ -15,3 +15,5 @@ and any client could then stop a validator at will by asking for one old block.
 
 **Attacked again.** Real nodes that were archives with and without a gap, pruned, or begun at a checkpoint answered about 68,000 requests for blocks, headers, feeds and `/v1/sync`, with random and extreme numbers, while they restarted and caught up.
 Upstreams meanwhile altered or swapped up to half of their answers. No request gave a 500, and no node panicked. No lie reached an archive's sweep, which was only read.
+
+**Found by** the audit of the disk, at 1f00fe2.

@@ -19,3 +19,5 @@ A process that wrote and pruned such a store was killed 120 times, 73 of them du
 A second attack failed each of the first 24 syncs of that thread in turn: tables, folders, lists and `current`. Each time a later write failed, and the next start found exactly the bodies that it had to.
 By a reading of lsm-tree, one window is left. If a sync fails just after `current` has been renamed, a flush that ends before the node does writes the same list anew. If that fails too, or the node is killed in it, the next start
 calls the store damaged. That was not reproduced. Still no power was cut.
+
+**Found by** the audit of the disk, at 1f00fe2.

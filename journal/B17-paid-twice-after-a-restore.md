@@ -128,3 +128,5 @@ An SDK from before seals left no sign on the chain of what it had in flight, so 
 **Attacked,** by reading each rule against losses, several processes, liars and older journals, and then on real nodes. No way was found to have two batches in flight, or to close an order by another batch's receipt.
 What lies around the seals broke in four ways: equal orders through two losses ([B110](B110-equal-orders-through-two-losses.md)), `recover` beside another process ([B111](B111-recover-cut-short.md)),
 a gap ([B112](B112-an-order-below-the-first-nonce.md)), and seals that were paid in silence ([B113](B113-seals-in-vain.md)). A seal is no deposit: `deposits` leaves out what an address pays itself, and it moves nothing.
+
+**Found by** the audit of the clients, at 1f00fe2.

@@ -17,3 +17,5 @@ the command to run if the node has no record. [protocol.md](../docs/protocol.md#
 
 **Attacked.** An independent attack read each route's guard, and the order in which an answer's certificates and its standing reach the rules. A liar can raise the bar only
 to a round that a quorum has justified, which the next final block passes. `lost_stores` held on real nodes. Nothing was found. A record made by `signer init` counts as a store, as its operator asked.
+
+**Found by** the check of the promises and the audit of halts, at 1f00fe2.

@@ -47,3 +47,5 @@ Challenges came from a generator in the process, so a virtual machine that was r
 On real nodes, homes of fa403f5 were upgraded, receipts from before and after verified, and the last of six followers in a row was ready after 2.2 slots. A follower that is not upgraded stays `catching_up`.
 One more cost showed: an archive that is away for longer than bodies are kept now has a gap on an idle chain too. No transfer is in that gap.
 A scenario can now have `challenges`. With it, 300 random scenarios and 200 aimed power cuts broke no promise, nor any bound on what a peer may cost.
+
+**Found by** the check of the promises, the audit of the node from outside and the audit of the clients, at 1f00fe2.

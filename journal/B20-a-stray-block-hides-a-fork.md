@@ -24,3 +24,5 @@ has such a certificate from the other's status, stray or not, and the answer has
 A node that is polled from beyond its last final block now adds that block's two certificates, which is one more piece. So either node can find the fork, and the tests in `cluster` fail only with both ways taken out.
 `a_follower_finds_the_fork_of_an_upstream_that_was_shown_a_stray_block` and `forks_behind_stray_blocks_are_proved_in_five_slots` need the new one.
 From seed 1,000,000, `--strays` fails in 18 of 400 seeds with both out, and in none of 2,000 with both in. It draws 6 to 12 validators, so the time among 1,200 is not measured.
+
+**Found by** the audit of halts, at 1f00fe2.

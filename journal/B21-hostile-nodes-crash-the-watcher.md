@@ -21,3 +21,5 @@ The relayer already asked through the SDK. A node can still pad the proofs of ol
 so one that the SDK takes and the contract refuses would disarm it. A comparison of the two, by reading, found none.
 
 **Attacked** again. The wait of 30 s did not help an honest node that answered later: [B93](B93-a-padded-proof-holds-the-watcher.md).
+
+**Found by** the audit of the clients, at 1f00fe2.

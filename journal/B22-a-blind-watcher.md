@@ -22,3 +22,5 @@ A second attack read the alarms for each node, and found no way for one node to 
 
 **Attacked** again, on real validators and anvil. One watcher had two silent names, a URL that ended in `/v1`, a paused node, one that died, and a living one by name with a slash. It raised the alarms about each of the first five,
 and none about the last, which confirmed the block. Silent names could have kept it from that one too: [B94](B94-a-silent-name-in-the-sdk.md).
+
+**Found by** the audit of the clients, at 1f00fe2.

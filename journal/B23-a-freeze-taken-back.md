@@ -13,3 +13,5 @@ and not only those of the last 64. `bridge freeze` no longer says that its freez
 
 **Attacked.** An independent attack had the provider fail to name its final block, once. The watcher then took all but 64 blocks for final, for good, and missed a block that a deeper reorganization put there.
 It now goes by the last final block that was named. "B23: a deep reorganization is read again" shows that, 100 blocks deep. By reading, a relayer learns of another's freeze only at its next deposit, and runs on until then.
+
+**Found by** the audit of the clients, at 1f00fe2.

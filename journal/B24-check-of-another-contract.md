@@ -9,3 +9,5 @@
 **Test.** The one named B24 in `bridge/test/watch.test.ts`. **Cost.** None.
 
 **Attacked.** An independent attack reran the test, and read the command for a `BRIDGE` that is empty, in lower case or no address. It found nothing.
+
+**Found by** the audit of the clients, at 1f00fe2.

@@ -9,3 +9,5 @@
 **Test.** "an order of which cancel says that there is none is not paid later", in `sdk/test/withdrawals.test.ts`. The fix cost nothing.
 
 **Attacked.** An independent attack read the orders of failed writes, second writers and calls of `cancel` among them, and found nothing.
+
+**Found by** the audit of the clients, at 1f00fe2.

@@ -11,3 +11,5 @@
 **Cost.** One more exit status. The examples' folders must allow hard links, as the journal's already had to.
 
 **Attacked.** An independent attack read each way out of the example, and found none whose status says what is not so.
+
+**Found by** the audit of the clients, at 1f00fe2.

@@ -12,3 +12,5 @@ status names the right chain. The SDK shows no absence to its caller.
 **Cost.** A new code in the API, and one more request for each such answer.
 
 **Attacked.** An independent attack gave `balance` and `evidence` seven wrong URLs of a real node, with other routes, a query or a fragment in them. Each exited 1.
+
+**Found by** the audit of the clients, at 1f00fe2.

@@ -29,3 +29,5 @@ has taken for ten slots, such as a validator that nobody hears. `tessel_slots_si
 **Attacked.** No replay was found that keeps a node ready for over ten slots. A sound validator that was far from the others was at times not ready ([B108](B108-a-far-validator-is-not-ready.md)).
 In the simulator, with 25 validators of which 8 withheld their trails, the age of a met challenge was at most 14 s in 400 s. On links of 1.9 s it was at most 38 s, where 40 are allowed,
 so there such leaders can be expected to take a sound node out of service now and then. With those 8 down it was 22 s.
+
+**Found by** the audit of the node from outside, at 1f00fe2.

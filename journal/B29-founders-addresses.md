@@ -9,3 +9,5 @@
 **Test.** `a_genesis_is_not_made_from_bad_entries_or_balances`, in `crates/cli/tests/user`. It cost nothing.
 
 **Attacked.** An independent attack read the way from an entry to `peers.txt`, and found nothing: no name is written there, and each address is written as it was parsed.
+
+**Found by** the audit of earlier suspicions, at 1f00fe2.

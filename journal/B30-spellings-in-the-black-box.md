@@ -12,3 +12,5 @@ The clients of `blackbox/stress` do not, and they check a receipt's spelling onl
 **Cost.** Under a second at each start.
 
 **Attacked.** An independent attack read the shapes and their respellings, and found nothing. It ran no new case.
+
+**Found by** the audit of the clients, at 1f00fe2.

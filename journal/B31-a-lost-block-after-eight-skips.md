@@ -12,3 +12,5 @@
 
 **Attacked.** An independent attack aimed power cuts between the votes for a block and its syncs, after up to a minute of skips (`explore --blackouts`). From seed 1,000,000, 25 of 200 seeds fail
 with the old clause, and none of 1,000 with the new. The two tests in `cluster` fail with the old clause too. No other pattern of lost blocks stopped the chain. The draw loses one block in a run, and has no liar.
+
+**Found by** the audit of halts, at 1f00fe2.

@@ -15,3 +15,5 @@ An answer now counts only for a request of its own kind. `a_snapshot_takes_no_fi
 
 **Attacked.** An independent attack found that `cluster`'s tests pass without the polls from the head. `a_justified_block_below_a_lost_one_is_found_after_a_long_run`, in `sync`, fails without them.
 With `tips` taken out, `explore --blackouts` stops the chain in 1 of 600 seeds from 1,000,000, and in 1 of the first 200. It does not draw the long run that the polls are for.
+
+**Found by** the audit of halts, at 1f00fe2.

@@ -20,3 +20,5 @@ They now last as long as the feed. And the search for culprits gave one node 30 
 **Attacked.** An independent attack tried 24 hostile answers while garbage was collected: dripped headers, trailers and 1xx, odd statuses, and nested compression. Every deadline held. But after a 204, 205, 304, 407 or 421
 the connection stayed open for as long as the node dripped, one more for each request, and after the first three `fetch` went on reading. One answer ended the process, which is [B66](B66-one-answer-ends-the-sdk.md).
 Its fix mends both. The Rust feed was only read.
+
+**Found by** the audit of the clients, at 1f00fe2.

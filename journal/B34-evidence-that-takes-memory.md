@@ -30,3 +30,5 @@ answer that a follower or the Rust client reads goes through it, refusals too. T
 The tests are `a_string_of_over_64_kib_is_not_parsed` and `a_long_string_is_not_parsed_and_a_nodes_words_are_cut_short`. The cost: a genesis with a name of that length is no longer read.
 Borsh was again only read. The Rust client's limits on values then stayed as they were: the worst of two answers of 5 MB that fill them took `tessel evidence` to 237 MB.
 Since [B36](B36-a-long-stretch-without-finality.md) they are a sixth of that. An answer of 15 MB that nearly fills them took it to 77 MB.
+
+**Found by** the audit of the node from outside, at 1f00fe2.

@@ -25,3 +25,5 @@ The simulator still charges nothing for reads.
 **Attacked.** An independent attack found that the tenth held only if all steps were equally long, as they were in its test. A queue got one step after each of another's, so behind steps of 100 ms, clients with steps of 1 ms
 had a hundredth of the time. Now a queue makes up for a turn that came late, by up to 250 ms, and the test has both lengths. So after a long step, each such queue can go before a shard for about 25 ms.
 Nothing was tried against the charge for reads, or with the results of jobs, which are still charged to nobody.
+
+**Found by** the audit of the node from outside and the audit of earlier suspicions, at 1f00fe2.

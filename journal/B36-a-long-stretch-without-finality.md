@@ -47,3 +47,5 @@ push out each other's. That costs only time while a run can be fetched in one tu
 **Attacked** once more, with four real validators, one withholding its finalize votes, through four stretches of up to 350 blocks. One follower pruned and was killed, and one began at a checkpoint.
 277 settlements by the SDK and `tessel send`, with rivals and expiries, and every node's answers agreed with the feed, and each saved receipt verified. With stand-in nodes, one run for each node did stop the SDK's feed for good
 ([B92](B92-two-stretches-in-one-page.md)), a proof's descendants were forgotten ([B91](B91-a-feed-leaves-a-checked-proof.md)), and pages outlasted a deadline ([B96](B96-a-deadline-before-the-first-word.md)).
+
+**Found by** the audit of the clients and the audit of earlier suspicions, at 1f00fe2.

@@ -57,3 +57,5 @@ No report was wrong (`b37_a_leap_that_ends_late_changes_no_answer`). By reading,
 It found one way to bring the wait back. A colluder shows the starter a certificate that it had hidden, of a block deep in the stretch. To execute that block takes all before it, and the rules were told meanwhile that the head was about to rise.
 Now blocks below the head's parent count for that only while one above the head waits. `b37_a_hidden_block_deep_in_the_stretch_does_not_keep_a_needed_starter_out` failed without this.
 The work itself is left, for any node that is shown such a block: one worker executes the stretch again, and each review walks what remains of it.
+
+**Found by** the audit of earlier suspicions, at 1f00fe2. Its authors had seen it in [entry 73](73-an-hour-without-finality.md).

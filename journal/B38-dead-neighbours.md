@@ -30,3 +30,5 @@ with the dead after a power cut, when all are silent. One for each peer takes 1,
 
 So it cost finality on a link that is overloaded, which is [B72](B72-a-slow-link-that-is-not-waited-for.md). Since that was mended, a slow link is waited for again. By reading, the second port does no harm: no node or relay of ours looks at a datagram's source, and a token is tied to
 the address that it was sent to. No firewall or NAT was tried.
+
+**Found by** the audit of earlier suspicions, at 1f00fe2.

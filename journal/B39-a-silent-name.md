@@ -17,3 +17,5 @@ A command no longer waits at its exit for a look-up that it has given up.
 **Attacked.** An independent attack reran the script, which held, and read the look-ups of validators' names, which have threads of their own too. It found nothing.
 
 **Attacked** in the SDK, which had the same fault: [B94](B94-a-silent-name-in-the-sdk.md).
+
+**Found by** the audit of the node from outside, at 1f00fe2.

@@ -30,3 +30,5 @@ With four processes under libfaketime, a day ahead for 5 s, aa2c5ed went to slot
   for up to 38 s at a time. A validator now believes as much of a jump as over a third bear out: `a_bare_quorum_whose_clocks_were_behind_by_different_amounts_goes_on`. What was left is [B84](B84-slow-clocks-that-are-put-right.md).
 
 **Attacked again.** The random stories of [B76](B76-booting-under-a-wrong-clock.md) found no gap that partial belief leaves. Running clocks of real nodes were set to 1970, to before it, to 2250 and an hour back, all at once. No node ended, and each time the chain went on within a second of their being put right.
+
+**Found by** the audit of halts, at 1f00fe2.

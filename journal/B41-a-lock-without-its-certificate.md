@@ -17,3 +17,5 @@ Either could be barred if it alone had that certificate and then lost its store.
 **Mended again.** One that rejoins on a head that is not held no longer locks on it. By S9 its forgotten locks are no higher than the justified round that a quorum's answers showed, so it locks on that, or on the highest held round.
 The same write notes the head as kept, so that a lost store still shows. `a_wiped_validator_that_rejoins_in_a_stall_is_not_locked_on_a_certificate_that_it_alone_has` was the expected failure.
 That round is itself unheld only if no block but the head has been justified on top of it since. By reasoning, a bar then takes that nobody else has its certificate either: a liar showed it, or its one holder has lost its store too.
+
+**Found by** the audit of earlier suspicions, at 1f00fe2.

@@ -11,3 +11,5 @@
 **Cost.** None below 2 million accounts. Above that, no more than 2 million are asked for at once.
 
 **Attacked.** An independent attack read the fix, and found no way to take memory by a claim alone. It did not try culprits who also serve the pages of a huge state, which a node keeps as they come.
+
+**Found by** the audit of halts, at 1f00fe2.

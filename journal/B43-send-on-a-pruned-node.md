@@ -11,3 +11,5 @@
 **Cost.** One more request for each such refusal. A rival that was over 16 slots old still had to be named, until [B95](B95-an-old-rival.md).
 
 **Attacked.** An independent attack read both clients against the node's new rule for `nonce_used`. Either code leads to the request for a proof, and `tessel send` on real nodes ended with one.
+
+**Found by** the audit of the clients, at 1f00fe2.

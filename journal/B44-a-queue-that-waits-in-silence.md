@@ -12,3 +12,5 @@ Nothing is signed across a gap, and `recover` closes it.
 **Cost.** `Block` has more cases. A queue whose clock is ahead still signs nothing, because only a recent proof shows that no payment is missing from the journal.
 
 **Attacked.** An independent attack opened a queue on two real validators of four that had just started, and so gave no answers. `cancel` was false after 10 s, and `onBlocked` said `stalled` after 68 s, with slots of 1 s. `tessel send` ended at its timeout there, and `tessel balance` at once.
+
+**Found by** the audit of the clients and the audit of earlier suspicions, at 1f00fe2.

@@ -11,3 +11,5 @@
 **Cost.** With several nodes and no `--nonce`, one request to each, and 4 s if one is frozen. An honest node that takes longer than that is not heard. The transfer may then fail for a used nonce, with proof.
 
 **Attacked.** An independent attack read it, and found nothing beyond the cost above. A node that is still catching up is not heard either.
+
+**Found by** the audit of the clients, at 1f00fe2.

@@ -9,3 +9,5 @@
 **Test.** `send_ends_when_it_is_run_again_with_the_longest_validity`, in `crates/cli/tests/user`. It cost nothing.
 
 **Attacked.** An independent attack ran the two commands on real nodes. The old program hung, and the new one ended in 0.1 s with a failure proof. With the fix taken out, the test fails.
+
+**Found by** the audit of the clients, at 1f00fe2.

@@ -13,3 +13,5 @@ the later blocks' transfers back, and checks the result against the header. The 
 
 **Attacked.** An independent attack made two real branches of over 300 blocks, each with a payment and a follower of its own, and followed the guide. Both followers halted, halving found the last shared block, and both wrote the same balances,
 empty accounts included. The new chain paid a transfer. The guide forgot that a node which took a snapshot since that block lacks the bodies too, and now says so.
+
+**Found by** the audit of the node from outside, at 1f00fe2.

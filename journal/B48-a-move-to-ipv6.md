@@ -12,3 +12,5 @@ allows it. A config that announces IPv6 and listens on IPv4 is refused. Listenin
 **Cost.** A machine without IPv6 needs `--udp` if `peers.txt` has such an address.
 
 **Attacked.** An independent attack only read it. A peer that is listed by a name with no IPv4 address still needs `--udp` at every validator, since `init` looks up no names.
+
+**Found by** the audit of the node from outside, at 1f00fe2.

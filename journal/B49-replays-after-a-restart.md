@@ -18,3 +18,5 @@ this node has not seen higher numbers. Messages may always come twice. To take n
 
 **Attacked.** An independent attack restarted one, two and all three of the needed validators among four, as real processes, while everything that they had ever received was replayed without pause, oldest or newest first.
 Each time three more blocks were final within 2 s, and no live datagram was over its budget.
+
+**Found by** the audit of the node from outside, at 1f00fe2.

@@ -21,3 +21,5 @@ A backlog still drains slowly on processors with little to spare: the drill's p9
 
 **Attacked.** With transfers back in the first lane, the ping's test fails with a wait of 719 ms. The new lane had broken the bound of 0.5 s on colluders' work ahead of a transfer, which [B60](B60-honest-peers-in-debt.md) tells of.
 An independent reading found no transfer that a former leader can lose: an acknowledgment ends the repeats of one round only, and the origin, a follower too, keeps the transfer and renews it.
+
+**Found by** the audit of overload, at 1f00fe2. Its authors had seen it in [entry 83](83-overloaded-hosts.md).

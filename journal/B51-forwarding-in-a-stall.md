@@ -17,3 +17,5 @@ In one run of the story `backlog`, the longest time with nothing final was 6.5 s
 **Attacked.** An independent attack let the story go on, twice. The cap did not starve the backlog: it drained 131 and 152 s after the return, with no client asking again. The two cores were the limit, since each
 transfer is executed 31 times on them. In the first run 15,717 stayed unpaid, all of them at or behind 284 nonces that no node had answered for. The story now has its clients ask again after 180 s,
 and wants everything settled, which held in the second run. The longest times with nothing final were 8.0 s, and 13.3 s with other work on the same cores.
+
+**Found by** the check of the promises, at 1f00fe2.

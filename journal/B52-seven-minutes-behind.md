@@ -32,3 +32,5 @@ By reading, no body is lost: a snapshot drops no final body from the store, and 
 until the rest have come, and so cause a needless hole in a validator that is no archive.
 
 **Attacked again.** The shortcut for archives [lost bodies](B114-an-archive-that-voted-first.md). With the entry vote, `a_needed_validator_does_not_execute_...` takes 6.9 to 7.8 s on its four seeds.
+
+**Found by** the check of the promises, at 1f00fe2.

@@ -12,3 +12,5 @@ Capping what strikes add to one round mended this test, and not [B60](B60-honest
 **Test.** `old_strikes_do_not_keep_a_needed_starter_out`, in `replica/tests/cluster/starters.rs`, which required over five slots before.
 
 **Cost.** Colluders who lead for two slots can have a starter resume where it would have rejoined.
+
+**Found by** the audit of halts, at 1f00fe2.

@@ -23,3 +23,5 @@ The transcripts `l12_taking_up_votes` and `l08_lost_rounds` have the rules.
 
 **Attacked.** The model `Timed` found a third way, of 21.3 s: a leader that restarted repeated its vote for a block that had reached nobody, and waited its round out. It now gives that round up.
 The random test of restarts found a repeat of a vote whose source the store had lost, which is no longer made.
+
+**Found by** the check of the promises, at 1f00fe2.

@@ -9,3 +9,5 @@
 **Test.** `a_block_is_final_within_three_slots_on_the_slowest_links`, in `lab/tests/lateness.rs`, which required over 12 s before.
 
 **Cost.** Three votes to everyone in each round, while the links are that slow.
+
+**Found by** the audit of recoveries, at 1f00fe2.

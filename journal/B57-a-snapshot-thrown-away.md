@@ -17,3 +17,5 @@ Each halving of what is lacking counts as progress, and the last pages are asked
 **Tests.** `a_snapshot_that_is_nearly_whole_and_still_coming_is_finished` and `a_snapshot_that_has_stalled_is_kept_while_other_ways_are_tried`, in `replica/tests/sync/slow.rs`.
 
 **Attacked.** An independent attack read the order of the downloads, and tried them on a chain that moves on slow links. What it found is in [B52](B52-seven-minutes-behind.md). It ran no colluders who trickle pages.
+
+**Found by** the audit of overload, at 1f00fe2.

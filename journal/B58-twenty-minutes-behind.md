@@ -69,3 +69,5 @@ With the entry vote these are the figures. `a_needed_validator_that_missed_five_
 
 What makes `far-behind-lossy` late is in L13. All 21 that are up are needed, so with 5% lost two in three lack some vote of each kind. A hurried vote goes to each of them once, and so they wait a hop more for a collector's certificate.
 The last column was an experiment, and is not in the code: it triples the deliveries of a hurry, and was tried neither among 1,200 nor in the spec. With one such repeat, seed 1 took 18.7 s.
+
+**Found by** the audit of overload, at 1f00fe2.

@@ -44,3 +44,5 @@ Seven validators were simulated on processors 12 times slower, at 5,000 transfer
 `leaders_fill_their_blocks_if_those_can_be_executed_in_time` has a smaller case. No way was found to keep a leader's blocks small for good: one quick block of anyone's, of the least size, ends it.
 
 The first 250 kB were attacked later, by reading only. Every validator that executes such a block times it, so the bound ends with the first honest one, and colluders cannot prolong it.
+
+**Found by** the audit of overload, at 1f00fe2.

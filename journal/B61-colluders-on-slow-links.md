@@ -18,3 +18,5 @@ Those were at builds between 6625039 and 55ff3f9. The longest took 118 s, for 96
 The longest runs that were traced have five or six Byzantine leaders in a row, at 12 s each. One run in 243 begins with five, so no limit of 80 s can be certain.
 On the same 360 seeds, of which 131 were late, none of these did much: strikes that count double (128, and up to 105 s), a hurry from a hop of 0.5 s (132), and wariness after any late certificate (131).
 Ending no round early by its header gave 124, so that is now done only on the slowest links.
+
+**Found by** the audit of recoveries, at 1f00fe2.

@@ -9,3 +9,5 @@ With no reboot the mirror could stand in for the record. It does not, since to d
 It does bound the new record from below, so `tessel signer init` then forgets nothing that this machine signed.
 
 Each node says what to run, in its log and its status. `known_b62_a_third_of_empty_disks_stall_the_chain_until_an_operator_acts` shows the stall, and that the command ends it.
+
+**Found by** the check of the promises, at 1f00fe2.

@@ -33,3 +33,5 @@ In the second, the coming leaders were 5 to 10 s behind the rest, and a hop took
 
 **Attacked.** By reading only. The note is written only for a chain that has passed the whole check, and is compared with a hash of the whole genesis that was just read. So no other genesis passes by it.
 A `data` folder from somebody else brings that person's note with it.
+
+**Found by** the run of the trial fixes together, at 1f00fe2. Its authors had seen it in [entry 83](83-overloaded-hosts.md).

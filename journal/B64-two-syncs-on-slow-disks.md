@@ -26,3 +26,5 @@ could not be read, or if its body imitated a batch. A note that is exactly one w
 
 Nothing else was found. A write is not seen until the note before its own is synced, so no more than one reported write can pass for torn. A sync that outlives its store writes nothing, and the next start
 makes a new file. If it fails, nobody hears of it, and the note is one write behind.
+
+**Found by** the check of the promises.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Attacked.** An independent attack read it, for a body with no length and for one that announces too much. Both are still held to the route's limit.
+
+**Found by** the tests, of which one failed now and then.

@@ -18,3 +18,5 @@ No way to end the process was found. After a whole answer the connection is left
 
 A second attack ran it, on Node.js 20.20: 14,594 requests, with answers drawn at random from odd statuses, headers and bodies, up to three at once, and with resets and aborts. Then came six endless floods.
 No error went uncaught, each call ended by its deadline, and no flood held the event loop for over 62 ms. Up to four connections stayed open.
+
+**Found by:** not recorded.

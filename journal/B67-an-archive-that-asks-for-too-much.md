@@ -18,3 +18,5 @@ A final body that is lacking is always the lowest, so none is held back. After a
 
 A second attack asked whether it can keep a needed validator from catching up in a stall. It cannot: validators never narrow, archives among them, and fetch nothing from followers.
 `only_a_follower_asks_for_a_late_body_alone` now pins that, and `a_lost_block_holds_a_follower_back_no_longer_than_finality` runs the follower's case.
+
+**Found by:** not recorded.

@@ -13,3 +13,5 @@
 
 **Attacked.** By reading only, an independent attack found nothing. Two senders can share a key after about 2^24 hashes, as two ids can, and each further one costs more, up to 2^48. A nonce's key may equal an id's.
 Either costs only the reading of a block, since a look-up compares the transfers themselves.
+
+**Found by** a reader of B8's fix.

@@ -7,3 +7,5 @@
 **Fix.** Both have the format `int64`, with the same maximum. It costs nothing.
 
 **Test.** `the_description_gives_no_parameter_a_format_that_is_too_small_for_its_maximum`, in the node's `api`. Nobody else has attacked this fix.
+
+**Found by** the tests, of which one failed now and then.

@@ -16,3 +16,5 @@ A failed test of the CLI now shows what its processes and nodes last wrote. Dril
 could never bind it. Such a block is now left to the node. `keeping_an_address_leaves_it_free_for_its_node` failed before.
 
 **Attacked again,** by reading only. Nothing was found.
+
+**Found by** the tests, of which one failed now and then.

@@ -12,3 +12,5 @@ Its old marks were believed. Also, an unused copy that names no time of birth, a
 **Cost.** A home that an older release made and never ran counts as lost, if this release first opens it after the genesis, or over 30 days before.
 
 **What is left.** A copy of version 4 whose writing took over 100 ms, as through a slow pipe, and which kept no times, passes for an image. Nothing in it or its file tells it from the original.
+
+**Found by** an independent attack on how a copy is told.

@@ -18,3 +18,5 @@ Nor is any link whose queue is smaller than the socket's buffer, since that then
 
 **Attacked** again, by running that script on links of 10 Mbit/s, once each for 30 s. With the load above, the longest wait for a block was 2.9 s. With two of 7 and three of 10 machines off as well, at 1,000 transfers a second,
 all were paid, the slowest in 5.5 and 3.7 s.
+
+**Found by** a measurement of B38's fix.

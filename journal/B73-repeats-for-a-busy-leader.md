@@ -15,3 +15,5 @@ All of that passes its one socket, ahead of pings and votes.
 
 **Attacked.** An independent attack forwarded 20 datagrams 200 times, with acknowledgments out of order, made up and lost. The pool stayed consistent. With 5%, 20% and 40% lost each way,
 0, 0.05% and 1.8% of the transfers had not reached the leader when its repeats ran out. Five tries of each would by calculation leave 0, 0.03% and 1.0%. Those wait for the next round.
+
+**Found by** whoever traced B74.

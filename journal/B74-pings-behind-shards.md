@@ -24,3 +24,5 @@ and clients' requests would gain on the execution of blocks.
 **Attacked.** With 399 forged certificates waiting and the clock running, no shard waits for more than one: `as_the_clock_runs_a_shard_waits_for_one_forged_certificate_at_most`.
 
 A second attack ran the story `backlog` with seed 1, on a busy machine. Every promise that it checks held, with 8.6 s at most with nothing final.
+
+**Found by** the story `backlog`, in the check of the promises.

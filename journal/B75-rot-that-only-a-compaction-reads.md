@@ -22,3 +22,5 @@ By a reading of lsm-tree, that can cost a pruning node a file of bodies that two
 another table links to is never copied away. The 24 starts after failed compactions in [B16](B16-pruned-bodies-stay.md) all passed the check.
 
 **Attacked** again: `rot_in_compaction.py` held, and each of three starts ended by naming the file.
+
+**Found by:** not recorded.

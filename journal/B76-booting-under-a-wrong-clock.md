@@ -34,3 +34,5 @@ On four real validators that were a day ahead, the SDK's `send`, its queue and i
 By reading, `tessel send` fell back on its clock if no node proved the account within 4 s. It now asks once more, for three eighths of its time.
 Four simulated returns of a needed validator, on two seeds each, were run with the chain a day ahead. The longest wait for a final block was at most 5 s longer than without, and the tests of whole replicas in `cluster` passed too.
 By reading, colluders gain nothing by the timer: it starts anew with each higher certificate, and opens one beat.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **Test.** `a_follower_goes_on_when_its_clock_is_set_back`, in `node/tests/cluster.rs`.
 
 **Attacked.** By reading only. The clock is read before each step and after each sleep, and a follower has no note to start from. Nothing was found.
+
+**Found by:** not recorded.

@@ -8,3 +8,5 @@ The others voted to skip, and it waited seven seconds for the round's end.
 **The fix.** A leader whose marks show that an earlier life has proposed in this round votes to skip it at once. `Timed: links all quick or all slow` failed before that, and passes now.
 
 **The cost.** Such a round may be skipped though its block had reached everyone.
+
+**Found by** the model `Timed`.

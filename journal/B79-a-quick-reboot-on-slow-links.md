@@ -12,3 +12,5 @@ puts off the stall, and so the starter is told of it only after 10 s. `cargo xta
 In the simulator 4 of 200 runs with several restarts were late, by up to 0.7 s, and on real nodes one reboot of 14 took 20.7 s, at f02bbb2. Most were like the first plan.
 
 **Tried.** No justify vote in a hurry after one's own skip vote mends the first plan. But it made 8 of 200 simulated recoveries late, for 2. A resumer that does not vote to skip a round that it has voted in made 1 of 300 late, for none.
+
+**Found by** the model `Timed`.

@@ -8,3 +8,5 @@ The rest were one short, so no block got a vote until that validator was drawn a
 **Fix.** It casts its vote all the same. After a skip it also shows the certificate to the coming leaders, and the leader shows it to everyone. None of 60 runs is late now, and the longest took 6.7 s, as without the attack.
 
 **Test.** `a_keep_certificate_that_is_shown_to_one_validator_stops_nothing`, in `lab/tests/rounds.rs`. Each of its seeds was late before the fix.
+
+**Found by** an independent attack on the keep vote.

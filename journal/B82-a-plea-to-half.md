@@ -7,3 +7,5 @@
 **Fix.** Only the furthest round gets a vote at once. None of those runs is late now, and the longest took 8.2 s. It costs time when honest validators disagree on the furthest round: [B83](B83-restarts-in-a-skip-out.md).
 
 **Since.** [The entry vote](85-the-entry-vote.md) has replaced the skip-out, so there is no such question any more. `colluders_who_rush_skips_after_a_split_do_not_leave_only_themselves_their_rounds`, in `lab/tests/rounds.rs`, keeps the seeds that were late.
+
+**Found by** an independent attack on the keep vote.

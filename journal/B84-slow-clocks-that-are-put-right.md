@@ -20,3 +20,5 @@ No rule can do without some such wait and still ignore a glitch, since the two d
 **Attacked,** by its author only, with the random stories of [B76](B76-booting-under-a-wrong-clock.md). On real nodes, the stress story `clocks_behind` had 3.1 s at most with nothing final, and its follower was well after 5.3 s.
 
 **Attacked again,** by someone else and by reading only. Nothing was found but [B104](B104-clocks-that-flap.md).
+
+**Found by:** not recorded.

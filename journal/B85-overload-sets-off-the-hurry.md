@@ -12,3 +12,5 @@ A pause of over a second drops the probes that are open.
 
 **Cost.** Among 1,200, a host that is 20 ms late on average does not hurry on links of 1.9 s. If a third are so, finality there takes eight hops, and not five.
 Where all were overloaded and the links slow as well, one drill then had nothing final for 61 s, though with fewer cores than before: [B63](B63-a-crowded-return.md).
+
+**Found by** the drill `crowded-stall-1200`.

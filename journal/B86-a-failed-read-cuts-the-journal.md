@@ -18,3 +18,5 @@ another type, so it counts as a torn end, and fjall truncates the file. It takes
 123 were drawn and made to fail, on a store with tables and a sealed journal. Each time the node stopped with that error or did not need the answer, and the next start had its height and its receipts.
 
 **Attacked.** An independent attack added a third journal and held the start up, which lost writes again: [B105](B105-a-cut-journal-before-a-sealed-one.md).
+
+**Found by** a fresh audit of the store.

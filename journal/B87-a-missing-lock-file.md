@@ -12,3 +12,5 @@ For an archive that can be the only copy of its history.
 **Cost.** None.
 
 **Attacked,** by reading only. The file is made after the folder is locked and the journals are inspected, so two processes still cannot share a store, and one that is refused for its journal is left as it was.
+
+**Found by** a fresh audit of the store.

@@ -12,3 +12,5 @@ Only the first build of [B76](B76-booting-under-a-wrong-clock.md)'s fix had a ru
 **Cost.** In that case the chain is in the past for as long as [B84](B84-slow-clocks-that-are-put-right.md) says. A chain that is ahead still bears out a jump of up to twice its lead.
 
 **Attacked,** by reading only. Nothing but a final block, a third of the peers or time now ends a doubt, and the test's case fails the first two.
+
+**Found by** a reader of B76's fix.

@@ -12,3 +12,5 @@ After eight hours of it that is up to 28,800 headers for one request, on the few
 **Cost.** None. A node still remembers only eight stretches, so a client that goes round more of them pays for a search each time.
 
 **Attacked,** by reading only. Nothing was found.
+
+**Found by:** not recorded.

@@ -12,3 +12,5 @@ That takes a download of over four slots, since peers keep a state for so long o
 **Cost.** On a chain that stands for longer at every block, a thin link spends more on states that do not come. Such a validator is late in any case, by its download ([B58](B58-twenty-minutes-behind.md)).
 
 **Attacked.** It was read, and nothing was found. A chain that breaks its promise at every block can again keep a thin link on states that do not come, as the cost above says. That was not run.
+
+**Found by** an independent attack on a fix of B52.

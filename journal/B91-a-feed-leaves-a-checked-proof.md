@@ -18,3 +18,5 @@ The tests try three forks, in Rust with every choice of restarts. The first fail
 
 It costs a field, which is nearly always left out, and which older clients refuse. A feed that starts anew has no headers, so it may still credit final blocks of the other branch until their proofs reach that end.
 It then stops, with the evidence.
+
+**Found by** a fresh audit of the clients.

@@ -12,3 +12,5 @@ Receipts from another stretch did the same.
 **Cost.** A liar can make the SDK hold twice as many headers. The Rust client still has one run for each node. By reading that costs it only time: its feed takes a block at a time, and its other calls have no turns.
 
 **Attacked.** By reading. Two runs never push each other out, and a liar reaches only its own room. A third can push out the least recent, if the other two hold over `maxDescendants` together, which takes 36 hours of stretches by default.
+
+**Found by** a fresh audit of the clients.

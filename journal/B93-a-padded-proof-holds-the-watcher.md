@@ -12,3 +12,5 @@ At the SDK's limit that is 5,462 transactions, one after another, or 18 hours at
 **Cost.** None. A liar still costs the watcher gas for as long as no honest node answers.
 
 **Attacked.** By reading. A liar cannot start the sending over and over, since each proof that overtakes is shorter than what was left. Nothing was found.
+
+**Found by** a fresh audit of the clients.

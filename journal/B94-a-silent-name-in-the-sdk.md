@@ -14,3 +14,5 @@ The feed, the queue and the bridge's watcher ask in the same way.
 **Not taken.** `dns.Resolver` can be cancelled, but reads neither `/etc/hosts` nor `nsswitch.conf`.
 
 **Attacked.** By reading. A failed look-up keeps the last address, a caller is told once, and those who wait are bounded by one look-up's length. Nothing was found.
+
+**Found by** a fresh audit of the clients.

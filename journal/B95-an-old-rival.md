@@ -12,3 +12,5 @@ It takes no delay of the client's: a stretch without finality makes a rival that
 **Cost.** A rival in a block that the node applied with 1f00fe2 or earlier must be named, however recent it is. A pruned one takes an archive, as before.
 
 **Attacked.** By reading. A transfer that was itself paid is never given as its own rival, and a node that lacks the block says so. No test had a wrongly named rival refused any more, and now one does.
+
+**Found by** a fresh audit of the clients.

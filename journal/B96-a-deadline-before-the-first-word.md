@@ -12,3 +12,5 @@
 
 **Attacked.** `tessel balance`, `receipt`, `checkpoint` and `transfer build` ask one node, and had no deadline. Behind a node that gave a true but far certificate, and each page of headers after 28 s, `checkpoint` took 175 s on a chain of 1,473 blocks.
 Each now has `--timeout`, of 120 s by default, so a true proof that takes longer needs the option. The test is `b96_a_command_that_asks_one_node_for_a_proof_has_a_deadline`, in `crates/cli/tests/user`.
+
+**Found by** a fresh audit of the clients.

@@ -9,3 +9,5 @@
 **Test.** `b97_status_does_not_call_a_node_well_that_has_read_damage`, in `crates/cli/tests/user`, with a stand-in that repeats a real node's answers. **Cost.** One request.
 
 **Attacked.** By reading. Nothing was found.
+
+**Found by** a fresh audit of the clients.

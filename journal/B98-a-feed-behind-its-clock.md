@@ -12,3 +12,5 @@ So a liar could delay deposits by as much as the clock was behind. The chain its
 **Cost.** A feed with such a clock keeps trying its other nodes, as one whose clock is ahead did already.
 
 **Attacked.** By reading. A liar can still hold a feed back by up to three slots around its clock, as it can with a true clock. Nothing else was found.
+
+**Found by** a fresh audit of the clients.

@@ -9,3 +9,5 @@
 **Test.** `a_stretch_is_searched_once_in_whichever_order_its_blocks_are_asked_for` now counts each proof's descendants, and allows 40 for 8, since a stretch within 16 blocks is not remembered.
 
 **Cost.** None.
+
+**Found by** the check of the promises.
