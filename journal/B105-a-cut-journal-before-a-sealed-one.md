@@ -11,4 +11,7 @@ and its index lacked the transfers of a final block. With 10 ms or more it was r
 
 **Cost.** Such a start reads its journals once more, and waits for the flush. It uses `worker_threads_unchecked`, which fjall does not document.
 
+**Attacked.** An independent tester filled a real node's store until it had two journals, which is common, and cut a third from the first by hand. In 94 starts on 38 copies a drawn call failed or was the last.
+Each copy then started with every block, and all 1,824 receipts that were asked for. A start on such a store took about 2.5 s, on busy cores.
+
 **Found by** an independent attack on the fixes of the store and of starting.

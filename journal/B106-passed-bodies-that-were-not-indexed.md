@@ -11,4 +11,7 @@ As an archive it served the twenty by height, and for good found none of their t
 
 **Cost.** One more read for each body that is pruned or recovered. A block's ids are hashed on the core thread. A snapshot that an earlier release took has left no notes, so those bodies stay as they were.
 
+**Attacked.** An independent tester had a real follower store some 400 blocks that were not final, pass over most of them by a snapshot, and then become an archive behind a gap.
+It found a transfer of each of the 247 bodies that held any. So did three archives that executed those blocks instead, one of which was killed eight times as it returned.
+
 **Found by** an independent attack on the fixes of the store and of starting.

@@ -8,4 +8,6 @@
 
 **Test.** The one named B111, in `sdk/test/restore.test.ts`, which failed before. **Cost.** None.
 
+**Attacked.** An independent tester only read this fix, and found nothing. Neither a later call with less nor a new seal shortens the wait that the journal holds.
+
 **Found by** an independent attack on the seals of withdrawals.

@@ -11,4 +11,7 @@ A new one with the same `firstNonce` found nothing amiss, and paid the order aga
 
 **Cost.** A fee and a block for each nonce of the gap. A gap that an older SDK mended was not filled: open that wallet's queue with the true `firstNonce`.
 
+**Attacked.** In 152 of the wallets of [B110](B110-equal-orders-through-two-losses.md)'s attack, `firstNonce` was drawn from 0, 2 and 4, and the journal was lost six times. No order was paid twice.
+The SDK from before the fix left a payment with no order in 15 of 148.
+
 **Found by** an independent attack on the seals of withdrawals.

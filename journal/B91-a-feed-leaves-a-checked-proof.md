@@ -13,10 +13,13 @@ and now holds those against every later block.
 **Cost.** One header's hash for each block, and one proof in memory.
 
 **Attacked.** That left a cursor with room for one end, so a feed that started anew lost the evidence: after one restart if it had since been shown a nearer end on the same branch, and otherwise after two.
-Now the cursor's `ahead` keeps every end that is later than its own. The furthest of a run stands for the others, so a node can add only one for each start.
+Now the cursor's `ahead` keeps every end that is later than its own. The furthest of a run stands for the others, so a node can add only two for each start.
 The tests try three forks, in Rust with every choice of restarts. The first failed before, in both clients. In the third, one more pair of certificates would not have been enough.
 
 It costs a field, which is nearly always left out, and which older clients refuse. A feed that starts anew has no headers, so it may still credit final blocks of the other branch until their proofs reach that end.
 It then stops, with the evidence.
+
+**Attacked again.** An independent tester read both clients, and ran the SDK's feed through 181 starts from its saved cursor, on a real chain with no fork, behind a proxy that moved the ends of true proofs.
+It missed no block and claimed no fork. `ahead` held up to 48 ends. A start can add two, and not one as was first said: the old cursor's own, and the furthest.
 
 **Found by** a fresh audit of the clients.

@@ -10,4 +10,7 @@
 
 **Cost.** None.
 
+**Attacked.** An independent tester ran four real validators through ten stretches, of about 18 to 2,200 blocks, and restarted three. Those were asked for 2,090 blocks, downwards and at random.
+Each proof was whole up to 2,048 descendants and abridged beyond, and the 63 that were given to `tessel verify` passed.
+
 **Found by** the check of the promises.

@@ -1410,4 +1410,32 @@ That reader also replaced `known_b91_...` by `b91_no_end_is_forgotten_...`, whos
 
 | Test | Change | Why |
 |---|---|---|
-| `a_stretch_is_searched_once_in_whichever_order_its_blocks_are_asked_for` | A proof may have 40 descendants, for 8, and each one's are counted. The bound on reads is as it was | With 8 it could not show [B99](B99-a-short-proof-that-is-abridged.md). Nobody else has read this |
+| `a_stretch_is_searched_once_in_whichever_order_its_blocks_are_asked_for` | A proof may have 40 descendants, for 8, and each one's are counted. The bound on reads is as it was | With 8 it could not show [B99](B99-a-short-proof-that-is-abridged.md). |
+
+## What had no second reading since fa403f5
+
+By a second reader who made none of these changes, from the differences, and without running the tests. Those marked * had no entry.
+
+| Change | As strict? |
+|---|---|
+| * `Replay.tla` lets a view call an executed block not valid, if its beat is ahead of the clock ([B104](B104-clocks-that-flap.md)) | **Weaker,** and by more than the fix needs. The node does so for two beats after a step ahead, and replay allows it at any time, since a trace does not show the step. A node that never voted for such a block would replay. The simulator's tests of B76 remain |
+| `long_stretch` gives the feed a core of its own | The story was wrong: it asked for nine times a real chain's pace on shared cores. Its load, faults and limits are the same. It now says nothing of a feed that is short of processor time |
+| `old_disk` aims at a block that follows no skip | **Narrower,** and forced. No check has changed, and a fault that misses still fails the run. But no real process now brings an old disk back over a block that follows a skip, where the entry vote is new. Only `replica/tests/restarts` and the models do |
+| `feed_streams_keep_up` after a hole | Yes, and the old one was wrong. It takes the node's word for the hole, which `keeps_what_it_says` checks, and only as far as blocks were final |
+| `deposits_are_credited_once`; the dates in the trace of a node whose clock is moved | Yes. The first now has a breach more. In the second, a gap may be wrong by the time between two reads, for the clock's whole error |
+| * `far_behind_archived` counts for P9, and misses five minutes, for three. P17 and P76 have checks, where they had none | Stricter. Those two can refute their promises and cannot prove them, as `also.toml` says |
+| * `any_call.py` and `faults.c` also fail reads | Stricter, but each older kind gets fewer of the 40 lives |
+| The payer's `Cancelled`, as the last reader left it | Yes. An order may end so only if a cancellation was asked for, and must then never be paid |
+| `restore.test.ts` asks `cancel` until it is true or the order is paid; it checks no certificates; 900 s | A wrong `true` is caught as before. A needless `false` no longer is, which the guide allows. `withdrawals.test.ts` still needs a `true` at the first call |
+| `chain.test.ts` waits for the order's transfer; `signedByOlderSdk`; `sentBy` checks no signatures | Yes. The first aims better, the second's transfer is valid for at least as long, and the third reads only honest nodes |
+| The bridge's feeds start at a recent block, and each wait has 300 s | Yes. Every assertion is the same. Carrying deposits from the genesis on is now tested only with a made-up client |
+| `b91_no_end_is_forgotten_...`, and `a_rival_that_the_index_of_nonces_lacks_...` | Stricter. Each keeps its old cases |
+| `a_stretch_is_searched_once_...` (B99) | Stricter. Its heights, orders and bound on reads are the same, and it still has abridged proofs |
+| `a_read_of_a_journal_that_fails_...` (B105) | Stricter. Its two old cases are split and failed as before |
+| `b37_a_needed_starter_votes_...`; * the follower of `sync` can hold a job back | Yes. The same steps and limits, and no older test holds one |
+| B114's test, for `a_needed_archive_takes_the_last_state_...`; * its archive is away for 240 s, for 225 | Yes. The old one tested a fix that is undone, and the new one allows no violation. The longer absence leaves 15 s less to catch up in |
+| `transfers_go_to_the_leaders_...`, and B108's test (B115) | Yes. The same expectations, faults and seed |
+| * `known_b54` has new seeds, and must now be late. * `known_b60` has a second case | Stricter. The five old seeds, which could end either way, must be in time |
+| * `longest_halt` can leave out a run's start. * `pace.rs` and `no_case_left.rs` have a case more | Yes. The older test leaves out nothing |
+| * `Timed` gave two more plans a sixth slot for a while | Both are mended and have five again |
+| * `l09_declined`, and `OnPong` in the spec, for a leader that cannot lead | Yes. The transcript only gains a case, and no invariant or scope has changed |
