@@ -13,4 +13,7 @@ It needs one start, in which the honest are put a few rounds apart. Here that wa
 
 **Test.** `colluders_cannot_keep_the_honest_behind_by_turns`, in `lab/tests/halts.rs`, with the lab's new behaviour `stampede`. Without the pause each of its four runs stands to the end. It was not tried on real nodes.
 
+**Attacked.** An independent tester read the fix, and tried its cost on seven real validators, with no colluders. While finalize votes were dropped, pairs were cut off by turns, and two others were then killed.
+In 5 runs nothing was final for 3.8 s at most. The colluders' attack itself was not run.
+
 **Found by** an independent attack on the entry vote.

@@ -19,4 +19,7 @@ Those that are still late are counted under B61.
 
 **Test.** `after_a_power_cut_of_all_the_colluders_rounds_are_not_waited_out`, in `lab/tests/lateness.rs`. It fails without the fix. It was not tried on real nodes.
 
+**Attacked.** An independent tester rebooted three to all of seven real validators 40 times, often again within seconds, with up to two down and on links of up to 1.9 s. None colluded.
+One recovery was late, with 20.9 s, after three of six had rebooted on links of 1.9 s. It was not traced. The other checks of the record held.
+
 **Found by** an independent attack on the entry vote.

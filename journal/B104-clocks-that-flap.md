@@ -13,4 +13,7 @@ By then the timer has really run out. A step back does not shorten that wait. Th
 **Cost.** For two beats after such a step, a validator may vote up to a second late for a block that comes early. On a chain that is ahead it does not vote while its clock keeps stepping ahead.
 Other timers still run out early at a step, which costs a round at most. An input that sets the rules' clock and leaves their timers would mend that too, and was not tried.
 
+**Attacked.** An independent tester made the clocks of four real validators flap in 12 ways, by 8 ms to a minute, for 28 s each. No final block was seen ahead of the true time. With steps of up to 5 s, no gap in finality was over 3.8 s.
+While all four stepped back a minute and returned in each second, one was 19 s. By reading only: `Replay.tla` now lets a node hold back any block from its clock's future, whether or not the clock was set.
+
 **Found by** an independent attack on the fixes for wrong clocks.

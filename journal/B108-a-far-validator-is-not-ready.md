@@ -12,11 +12,13 @@ in seconds. Over 40 a node is not ready, and over 20 it is only if its clock is 
 
 **Fix.** It also goes to the two leaders whose turns are a round trip later, by the hop that the validator has measured, and at a block in each beat.
 
-**Test.** `a_validator_that_is_far_from_a_quick_chain_knows_that_it_is_current`, in the lab's `links`. It was not tried on real nodes, since it takes hundreds of validators.
+**Test.** `a_validator_that_is_far_from_a_quick_chain_knows_that_it_is_current`, in the lab's `links`. It was not tried on hundreds of real nodes.
 
 **Cost.** On links of over half a beat, a challenge goes to three or four leaders, and each answers it.
 
 **Later.** Transfers still went only to the next two leaders. Those of clients that called no second node waited up to 67 s among 200 validators, of which five had links of 0.4 to 1.8 s, where the median was 1.1 s. All were paid.
 That is [B115](B115-transfers-at-a-far-validator.md). Since its fix a challenge goes to three leaders at most, and the rounds of a round trip are counted as they pass.
+
+**Attacked.** Among 40 real validators, an independent tester gave one links of 1.8 s. Its challenge was 9.4 s old at most. With only its uplink slow, among 48, that was up to 23 s, for the reason given in [B115](B115-transfers-at-a-far-validator.md).
 
 **Found by** an independent attack on the challenges.

@@ -11,4 +11,7 @@ The documents said that this took over 2,048 addresses.
 
 **Left.** Clients at *n* addresses that all ask in every quarter of a slot leave a follower a chance of 2,048 in *n* each time. That costs time, and no answer is wrong.
 
+**Attacked.** An independent tester flooded a real node with challenges from 1,056 and from 1,900 addresses, of which 32 asked 32 times as often. Its follower answered within 2.2 s of each of 10 starts, as with no flood.
+Over 2,048 addresses were not tried.
+
 **Found by** an independent attack on the challenges.

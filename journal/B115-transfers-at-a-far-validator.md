@@ -15,11 +15,14 @@ What broke is that `pending` leads to a settlement, and that sending again to th
 **Fix.** `validator/reach.rs` picks the leaders for both transfers and challenges. Transfers still go to two: the next, and the first after it that can be reached in time.
 The validator counts the rounds that it saw pass in the last two and a half hops, and no more than there were beats. Where links are quick, or all slow, that is at most one, and the two leaders are the same as before.
 
-**Test.** `transfers_handed_only_to_a_validator_that_is_far_from_a_quick_chain_are_paid_within_three_slots`, in the lab's `links`. It was not tried on real nodes.
+**Test.** `transfers_handed_only_to_a_validator_that_is_far_from_a_quick_chain_are_paid_within_three_slots`, in the lab's `links`.
 
 **Cost.** No more is sent in a round, in a stall or with a backlog. A far validator has one useful leader in a round, so a dead or censoring one costs it a round.
 These runs had the same outcome for every transfer, to the millisecond, and the same rate of bytes: 60 validators on `world`, `links-500`, `links-1000`, `slow-links`, `slower-links`, and 25 validators that were overloaded (`slowdown` 80, 700 a second).
 
 **What was not taken.** B108's rule, which adds two leaders by the hop alone. It would double what is forwarded wherever links are slow or hosts are overloaded, which is when [leaders can least bear it](B50-transfers-make-leaders-deaf.md).
+
+**Attacked.** An independent tester handed transfers to one of 40 real validators, with links of 1.8 s, and they waited 6.1 s at most. But among 48, with 1.95 s out and 0.1 s in, they waited up to 15 and 22 s in two runs.
+No round looks late to such a validator, so it does not measure its hop. After one skipped round the worst wait was 3.3 s.
 
 **Found by** a run of far validators in the simulator, after B108.

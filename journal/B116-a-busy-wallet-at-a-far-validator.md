@@ -12,4 +12,7 @@ So one allowance was paid in a round trip, and the allowance, which follows what
 **Cost.** The allowance and its limits are the same. A far node remembers up to eight rounds of what it renewed. While it has a backlog, a batch that is lost waits a round trip, and not a round.
 Validators sent 0.41 Mbit/s in that run, for 0.25, since the same transfers were carried in less time. Other nodes renew exactly what they did.
 
+**Attacked.** An independent tester had one wallet send 100 transfers a second for 45 s, through one of 48 real validators. In three runs, with links of 1.8 s or a slow uplink alone, all were paid.
+The oldest that was unpaid, read every 3 s, had waited 8 s at most.
+
 **Found by** a run of far validators in the simulator, after B108.

@@ -13,4 +13,6 @@ A pause of over a second drops the probes that are open.
 **Cost.** Among 1,200, a host that is 20 ms late on average does not hurry on links of 1.9 s. If a third are so, finality there takes eight hops, and not five.
 Where all were overloaded and the links slow as well, one drill then had nothing final for 61 s, though with fewer cores than before: [B63](B63-a-crowded-return.md).
 
+**Attacked.** An independent tester read the slower repeats, and let five needed real validators of seven run a tenth of the time, with 30% loss. In 4 runs, once that ended, nothing was final for 7 s at most. Large networks were not tried.
+
 **Found by** the drill `crowded-stall-1200`.
