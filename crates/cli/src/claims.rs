@@ -2,31 +2,47 @@
 //!
 //! A node that lags or lies can give two equal commands one nonce. If their last valid slots agreed too, the
 //! transfer would be paid once, and both would print its receipt. So each first claims its transfer, by
-//! creating a file named for it.
+//! creating a file named for it. It does so beside the key file, which every user of that file sees, and in the user's own
+//! folder for the wallet, which every copy of the key leads to.
 
 use std::fs::{self, File};
 use std::io::{ErrorKind, Result};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use tessel_protocol::{Slot, Transfer};
+use tessel_protocol::{Address, ChainId, Slot, Transfer};
+
+/// In the user's folder for a wallet.
+pub const LOCK_FILE: &str = "lock";
 
 /// Returns `transfer` with the first last valid slot that makes it one that nobody has claimed. Later
 /// slots come first, and earlier ones if there are none.
 pub fn claim(wallet: &str, mut transfer: Transfer) -> Result<Transfer> {
-    let folder = folder(wallet, &transfer)?;
-    fs::create_dir_all(&folder)?;
+    let beside = folder(wallet, &transfer)?;
+    fs::create_dir_all(&beside)?;
+    let folders = Vec::from_iter([beside].into_iter().chain(users_folder(transfer.chain, transfer.from)));
+    let note =
+        |folder: &Path, it: &Transfer| File::create_new(folder.join(format!("{}-{}", it.nonce, it.id())));
     let wanted = transfer.last_valid_slot.0;
     let mut others = (wanted..=u32::MAX).skip(1).chain((0..wanted).rev());
-    while let Err(error) = File::create_new(folder.join(format!("{}-{}", transfer.nonce, transfer.id()))) {
+    while let Err(error) = folders.iter().try_for_each(|folder| note(folder, &transfer).map(drop)) {
         match others.next().filter(|_| error.kind() == ErrorKind::AlreadyExists) {
             Some(slot) => transfer.last_valid_slot = Slot(slot),
             None => return Err(error),
         }
     }
-    for changed in folder.ancestors().take(2) {
+    for changed in folders.iter().flat_map(|folder| folder.ancestors().take(2)) {
         File::open(changed)?.sync_all()?;
     }
     Ok(transfer)
+}
+
+/// This user's folder for a wallet, unless the user has no home that can be written.
+pub fn users_folder(chain: ChainId, wallet: Address) -> Option<PathBuf> {
+    let named = |variable| std::env::var_os(variable).map(PathBuf::from).filter(|path| path.is_absolute());
+    let state = named("XDG_STATE_HOME").or_else(|| Some(named("HOME")?.join(".local/state")))?;
+    let folder = state.join("tessel").join(format!("{chain:.16}-{wallet}"));
+    fs::create_dir_all(&folder).and_then(|()| File::create(folder.join(LOCK_FILE))).ok()?;
+    Some(folder)
 }
 
 /// `KEY_FILE.signed`. A development wallet has no file to be beside.

@@ -135,7 +135,7 @@ impl Build {
             Some(fee) => fee,
             None => client.fee_for(to).await?,
         };
-        let proved = client.proved_slot(from).await.ok().flatten();
+        let proved = client.proved_slot(from).await?;
         let last_valid_slot = present_slot(chain, proved) + self.valid_for;
         let transfer = Transfer { chain: chain.id(), from, to, amount, fee, nonce, last_valid_slot, tag };
         let cost = check(&transfer, chain)?;

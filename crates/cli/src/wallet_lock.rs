@@ -6,22 +6,35 @@ use std::fs::{File, OpenOptions, TryLockError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use tessel_protocol::Chain;
+use tessel_protocol::{Address, Chain};
+
+use crate::claims;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A lock on a wallet, among the processes of this machine. Dropping it frees the wallet.
 pub struct WalletLock {
-    _lock: File,
+    _locks: Vec<File>,
 }
 
 impl WalletLock {
-    /// Waits for the wallet named by `dev:K` or by a key file.
-    pub async fn take(wallet: &str, chain: &Chain, deadline: Instant) -> Result<Self> {
-        let lock = open_lock(wallet, chain).with_context(|| format!("cannot lock the wallet {wallet}"))?;
+    /// Waits for the wallet named by `dev:K` or by a key file, and for this user's commands that name it otherwise.
+    pub async fn take(wallet: &str, address: Address, chain: &Chain, deadline: Instant) -> Result<Self> {
+        let users =
+            claims::users_folder(chain.id(), address).map(|it| File::open(it.join(claims::LOCK_FILE)));
+        let mut locks = Vec::new();
+        for lock in [open_lock(wallet, chain)].into_iter().chain(users) {
+            let lock = lock.with_context(|| format!("cannot lock the wallet {wallet}"))?;
+            Self::wait_for(&lock, wallet, deadline).await?;
+            locks.push(lock);
+        }
+        Ok(Self { _locks: locks })
+    }
+
+    async fn wait_for(lock: &File, wallet: &str, deadline: Instant) -> Result<()> {
         loop {
             match lock.try_lock() {
-                Ok(()) => return Ok(Self { _lock: lock }),
+                Ok(()) => return Ok(()),
                 Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
                     tokio::time::sleep(POLL_INTERVAL).await
                 }

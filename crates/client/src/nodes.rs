@@ -109,17 +109,15 @@ impl Nodes {
         Ok(all.into_iter().flatten().flatten().fold(first, u64::max))
     }
 
-    /// The latest slot in which a node proves the wallet. Nodes that are silent get a small part of the time until `deadline`.
+    /// The latest slot in which a node proves the wallet. A transfer that is dated without it may have expired already, so
+    /// nodes that are slow or still starting get half of the time until `deadline`.
     pub async fn proved_slot(&self, wallet: Address, deadline: Instant) -> Option<Slot> {
-        let share = deadline.saturating_duration_since(Instant::now()) / 8;
-        let ask =
-            |patience| join_all(self.clients.iter().map(move |it| timeout(patience, it.proved_slot(wallet))));
-        let mut all = ask(SECOND_OPINION.min(share)).await;
-        // If none has answered, they may only be slow. A transfer that is dated without them may have expired already.
-        if share > SECOND_OPINION && all.iter().all(Result::is_err) {
-            all = ask(3 * share).await;
-        }
-        all.into_iter().flatten().flatten().flatten().max()
+        let left = deadline.saturating_duration_since(Instant::now());
+        let proved = async |client: &Client| client.proved_slot(wallet).await;
+        let first = self.ask(deadline - left / 2, proved).await.ok().flatten();
+        let others = self.clients.iter().filter(|_| self.clients.len() > 1);
+        let all = join_all(others.map(|client| timeout(SECOND_OPINION.min(left / 8), proved(client)))).await;
+        all.into_iter().flatten().flatten().fold(first, Option::max)
     }
 
     /// Submits a transfer until it is proved paid or failed, until every node that answers has refused it,

@@ -3,12 +3,13 @@
 use std::io::{Read, Write};
 use std::net::TcpListener;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use futures_util::future::select_all;
 use serde::de::IgnoredAny;
 use tessel_client::{Batch, Endpoint, Error, Nodes, Outcome, Problem, Upstream, Verifier};
-use tessel_protocol::{Chain, FailureProof, Wallet};
+use tessel_protocol::{AccountProof, Chain, FailureProof, Wallet};
 
 /// The URL of a node that answers every request with `body`, and then owes `withheld_bytes` for ever.
 fn liar(body: String, withheld_bytes: usize) -> String {
@@ -118,4 +119,28 @@ async fn a_node_that_lacks_old_blocks_is_asked_to_prove_that_a_transfer_was_repl
     // The first answer counts, however late it comes.
     let settlement = nodes.send(&Wallet::dev(0).sign(proof.transfer), Instant::now()).await.unwrap();
     assert_eq!(settlement.failure, Some(proof));
+}
+
+/// B124. A transfer that is dated by the clock alone has expired already, if the chain is ahead.
+#[tokio::test]
+async fn a_node_that_is_starting_is_asked_again_what_slot_it_is() {
+    let vectors: serde_json::Value =
+        serde_json::from_str(include_str!("../../../docs/vectors.json")).unwrap();
+    let chain = Chain::new(serde_json::from_value(vectors["genesis"].clone()).unwrap()).unwrap();
+    let pinned = vectors["proofs"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .find(|it| it["kind"] == "balance" && it["valid"] == true);
+    let text = pinned.unwrap()["proof"].to_string();
+    let proof: AccountProof = serde_json::from_str(&text).unwrap();
+    let slot = chain.slot_of(proof.finality.header.beat);
+    let (not_yet, asked) =
+        (serde_json::to_string(&Problem::new("starting", "", true)).unwrap(), AtomicU32::new(0));
+    let answer = move |_: &[u8]| {
+        if asked.fetch_add(1, Relaxed) < 2 { (503, not_yet.clone()) } else { (200, text.clone()) }
+    };
+    let nodes = Nodes::new(&[node(answer, 0)], &Verifier::new(Arc::new(chain))).unwrap();
+    let deadline = Instant::now() + Duration::from_secs(600);
+    assert_eq!(nodes.proved_slot(proof.account.address, deadline).await, Some(slot));
 }

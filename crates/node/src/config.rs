@@ -5,7 +5,7 @@
 //! validator.key         private to its owner
 //! data/signing-record   never copy it to a second machine that could run at the same time
 //! data/do-not-sign      if it is there, the validator refuses to start
-//! data/addresses        where peers have moved to, which they can tell again
+//! data/addresses        where peers have moved to, which any that it can reach tells again
 //! data/checked-genesis  the id of the genesis whose keys this node has checked, which it can do again
 //! data/evidence         proof against validators, and of any fork: it may be the only copy
 //! data/confirmed        how far the store had come, so that one that has gone back is noticed

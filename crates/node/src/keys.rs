@@ -66,6 +66,13 @@ impl Keys {
 
     /// Puts the keystore under the password in another file. A crash leaves it under one or the other.
     pub fn change_password(path: &Path, password_file: &Path) -> Result<()> {
+        // Above all the keystore itself, whose text would be gone as soon as it had become the password.
+        let text = files::read_text(password_file)?;
+        ensure!(
+            text.trim().lines().count() <= 1 && serde_json::from_str::<Keystore>(&text).is_err(),
+            "nothing was changed: {} is no password; name a file whose only line is the new password",
+            password_file.display()
+        );
         let password = read_password(password_file)?;
         let Root::VoteKey(key) = Self::read(path)?.0 else {
             bail!("{} holds a seed and not a keystore, so it cannot have a password", path.display())

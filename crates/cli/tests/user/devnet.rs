@@ -115,6 +115,21 @@ fn equal_commands_at_once_each_pay_and_a_second_try_says_that_the_first_paid() {
     assert!(devnet.stop(Signal::SIGTERM).success());
 }
 
+/// B117.
+#[test]
+fn so_they_do_if_each_has_its_own_copy_of_the_key() {
+    let shell = Shell::new();
+    let (devnet, nodes) = start(&shell, "--validators 1 --wallets 2 --slot-ms 500");
+    let send = |from: &str, rest: &str| format!("send --node {} --from {from} {rest}", nodes[0]);
+    shell.ok("wallet new 0.key");
+    (1..3).for_each(|copy| shell.write_secret(&format!("{copy}.key"), shell.read("0.key")));
+    let sends = [0, 1, 2].map(|copy| send(&format!("{copy}.key"), "--to dev:1 --amount 5 --json"));
+    shell.ok(&send("dev:0", "--to 0.key --amount 1000"));
+    std::thread::scope(|scope| sends.iter().for_each(|send| _ = scope.spawn(|| shell.ok(send))));
+    assert_eq!(shell.json(&format!("balance dev:1 --node {}", nodes[0]))["balance"], "1000000015");
+    assert!(devnet.stop(Signal::SIGTERM).success());
+}
+
 #[test]
 fn an_outcome_without_a_receipt_says_how_to_try_again_without_paying_twice() {
     let shell = Shell::new();
@@ -136,8 +151,11 @@ fn commands_that_are_given_one_nonce_never_sign_one_transfer() {
     // Nothing is paid from an empty wallet, so an honest node repeats the nonce as a liar would.
     shell.ok("wallet new empty.key");
     let send = format!("send --node {} --from empty.key --to dev:0 --amount 5 --json", nodes[0]);
-    let mut ids = HashSet::new();
-    for valid_for in [152, 151, 150, 150, 150] {
+    shell.write_secret("copy.key", shell.read("empty.key"));
+    let (of_copy, mut ids) = (send.replace("empty.key", "copy.key"), HashSet::new());
+    let (first, later) =
+        ([152, 151, 150, 150, 150].map(|it| (&send, it)), [150, 149].map(|it| (&of_copy, it)));
+    for (send, valid_for) in first.into_iter().chain(later) {
         let printed = shell.exits(1, &format!("{send} --valid-for {valid_for}"));
         let sent: Value = serde_json::from_str(&printed).unwrap();
         assert_eq!(sent["transfer"]["nonce"], "0");

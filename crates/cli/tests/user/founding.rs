@@ -79,6 +79,31 @@ fn a_validator_that_the_chain_needs_moves_with_its_history() {
     assert_eq!(status(&here)["culprits"], 0);
 }
 
+/// B126 and B136. The guide's own lines are run, with folders for machines, after an earlier try that was called off.
+#[test]
+fn the_guides_move_carries_the_peers_addresses_and_merges_no_stores() {
+    let guide = include_str!("../../../../docs/operators.md");
+    let section = guide.split_once("## Moving a validator").unwrap().1;
+    let lines = section.split_once("```sh\n").unwrap().1.split_once("```").unwrap().0;
+    let shell = Shell::new();
+    let [old, new] = ["old", "new"].map(|machine| {
+        fs::create_dir_all(shell.path(machine).join("data/store")).unwrap();
+        shell.path(machine).display().to_string()
+    });
+    let kept = ["data/store/1.jnl", "data/addresses", "data/confirmed", "validator.key", "history.json"];
+    kept.iter().chain(&["config.toml"]).for_each(|file| shell.write(&format!("old/{file}"), file));
+    shell.write("new/data/store/0.jnl", "stale");
+    let on_machine = |line: &str| match line.starts_with("ssh") {
+        true => line.replace("/var/lib/tessel", &new),
+        false => line.replace("new-machine:/var/lib/tessel", &new).replace("/var/lib/tessel", &old),
+    };
+    let stand_ins = r#"systemctl() { :; }; runuser() { :; }; shred() { :; }; scp() { cp "$@"; }; ssh() { shift; sh -c "$*"; }"#;
+    let script = Vec::from_iter([stand_ins].into_iter().chain(lines.lines()).map(on_machine)).join("\n");
+    assert!(std::process::Command::new("sh").args(["-ec", &script]).status().unwrap().success());
+    kept.iter().for_each(|file| assert_eq!(shell.read(&format!("new/{file}")), *file));
+    assert!(!shell.path("new/data/store/0.jnl").exists());
+}
+
 /// One disk of two is lost. Its node says what to run, and that ends the stall.
 #[test]
 fn known_b62_a_third_of_empty_disks_stall_the_chain_until_an_operator_acts() {
@@ -277,6 +302,11 @@ fn a_key_under_a_password_votes_only_with_it() {
         shell.write(file, password);
     }
     shell.fails("keys password --home v0 empty", "holds no password");
+    // B128.
+    shell.write("compact.key", shell.read_json("v0/validator.key"));
+    for slip in ["v0/validator.key", "compact.key", "v0/config.toml"] {
+        shell.fails(&format!("keys password --home v0 {slip}"), "is no password");
+    }
     shell.ok("keys password --home v0 right");
     let keystore = shell.read_json("v0/validator.key");
     assert_eq!(keystore["pubkey"], shell.read_json("v0/entry.json")["validator"]["vote_key"]);

@@ -62,7 +62,8 @@ impl Shell {
         let mut command = Command::new(env!("CARGO_BIN_EXE_tessel"));
         let words = line.split_whitespace();
         let variables = words.clone().map_while(|word| word.split_once('='));
-        command.args(words.skip(variables.clone().count())).current_dir(&self.0).env_clear().envs(variables);
+        command.args(words.skip(variables.clone().count())).current_dir(&self.0).env_clear();
+        command.env("XDG_STATE_HOME", self.path("state")).envs(variables);
         command
     }
 
