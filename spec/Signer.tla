@@ -48,6 +48,9 @@ Send(message) ==
 -----------------------------------------------------------------------------
 Crash == phase' = "down" /\ marks' = NoMarks /\ unrecorded' = {} /\ UNCHANGED <<record, sent>>
 
+(* An archive goes through L12 again while it fetches bodies in a stall.    *)
+StartAgain == phase # "down" /\ phase' = "starting" /\ UNCHANGED <<marks, unrecorded, record, sent>>
+
 ReplaceRecord(other) == phase = "down" /\ record' = other /\ UNCHANGED <<phase, marks, unrecorded, sent>>
 
 (* Marks may be found higher than they were left, as after an import. A     *)

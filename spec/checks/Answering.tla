@@ -44,7 +44,7 @@ Next ==
        \/ \E from \in Peers \ empty : Answer(from, from \in voters, <<"Stalled", IF from \in voters THEN 1 ELSE 0>>)
        \/ UNCHANGED rules
 
-View == <<rules.answers, rules.justified, rules.bar, voters, empty, disk>>
+View == <<MaySign(rules), rules.last_signed # None, rules.answers, rules.justified, rules.bar, voters, empty, disk>>
 
 NeverFromThePast == rules.bar # None => rules.bar >= 1
 

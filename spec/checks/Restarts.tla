@@ -101,7 +101,7 @@ GoOnAt(head) ==
 (* Its own signature turns up on something that its record lacks.           *)
 Show ==
     /\ record # None /\ Higher(record, MarksOf(signed)) # record
-    /\ record' = None /\ rules' = Give(rules, <<"RecordLost">>) /\ disk' = "empty" /\ UNCHANGED <<mirror, synced, signed>>
+    /\ record' = None /\ rules' = Give(rules, <<"StartOver">>) /\ disk' = "empty" /\ UNCHANGED <<mirror, synced, signed>>
 
 Next ==
     \/ Restart \/ Show

@@ -9,9 +9,10 @@ VARIABLES owed,     \* The events that must come next, to carry out the rules' a
           cutting,  \* The last block that the rules asked for.
           written,  \* The unreported blocks that were synced since the start.
           stale,    \* The valid blocks that went so long with no certificate that they may have been dropped.
+          setAhead, \* The time to which the clock was last set ahead, since the start.
           results   \* The beat of each block that it can build on, and the state that it really holds after it.
 
-ties == <<owed, cutting, written, stale, results>>
+ties == <<owed, cutting, written, stale, setAhead, results>>
 
 PatienceRounds == 16
 
@@ -34,6 +35,11 @@ ShowsEarlierLives(view) ==
                 record.exists /\ old.kind # "proposal" /\ TargetNumber(old) = record.marks.target => old \in Range(view.voted))
     /\ Must("L12 a mirror covers every earlier life",
             view.mirrored # None => \A old \in sent : Higher(view.mirrored, MarksOf(old)) = view.mirrored)
+
+(* For two beats after its clock was set ahead, a node holds back a block   *)
+(* from its future (B104).                                                  *)
+MayHoldBack(block) ==
+    setAhead # None /\ rules.clock < setAhead + 2 * DivCeil(SlotLength, BeatsPerSlot) /\ TimeOf(block.beat) > rules.clock
 
 IsFaithful(view) ==
     LET head      == view.head.checkpoint
@@ -62,8 +68,7 @@ IsFaithful(view) ==
                 offer # None => /\ offer.checkpoint.round = rules.round
                                 /\ LET isExecuted == JustifyVote(offer.parent, offer.checkpoint) \in memory.valid
                                    IN  IF offer.is_valid THEN isExecuted /\ IsKept(offer.parent)
-                                       \* Just after its clock was set ahead, a node holds back a block from its future (B104).
-                                       ELSE isExecuted /\ TimeOf(offer.beat) <= rules.clock => ShowsKept([checkpoint |-> offer.parent, is_kept |-> FALSE]))
+                                       ELSE isExecuted /\ ~MayHoldBack(offer) => ShowsKept([checkpoint |-> offer.parent, is_kept |-> FALSE]))
 
 IsGenuine(input) ==
     CASE input[1] = "Poll"       -> IsFaithful(input[2])
@@ -78,6 +83,7 @@ Learn(line) ==
           [] kind = "Held" -> AcceptKeeps(it.signal[2].round, it.signal[2].signers)
           [] kind = "Enter" -> AcceptEntries(it.signal[2].round, {it.from})
           [] kind = "Admitted" -> AcceptEntries(it.signal[2].round, it.signal[2].signers)
+          [] line.input[1] = "StartOver" -> SignerOnly(StartAgain)
           [] line.input[1] = "Poll" /\ phase = "starting" -> SignerOnly(Recall(Range(it.voted)))
           [] OTHER -> UNCHANGED node
 
@@ -199,7 +205,7 @@ Happen(line) ==
            (CASE line.signal[1] = "Keep"  -> SignKeep(line.signal[2].round)
               [] line.signal[1] = "Enter" -> SignEntry(line.signal[2].round)
               [] OTHER                    -> UNCHANGED node)
-      [] line.event \in {"begun", "asked", "withheld", "distrusted"} -> UNCHANGED node
+      [] line.event \in {"begun", "asked", "withheld", "distrusted", "set_ahead"} -> UNCHANGED node
 
 Tie(line) ==
     /\ cutting' = IF line.event = "proposed" THEN None
@@ -213,6 +219,7 @@ Tie(line) ==
                         {link.target : link \in {link \in memory.valid :
                             link.target \in stale \/ (link.target.round + PatienceRounds < rules.round /\ link \notin memory.certified)}}
                   [] OTHER -> stale
+    /\ setAhead' = CASE line.event = "set_ahead" -> line.clock [] line.event = "started" -> None [] OTHER -> setAhead
     /\ results' = CASE line.event = "computed" -> WithResult(line.checkpoint, line.done)
                     [] line.event = "rooted"   -> WithResult(line.checkpoint, line)
                     [] line.event = "started"  -> <<>>
@@ -224,7 +231,7 @@ Take(line) ==
          [] OTHER                  -> UNCHANGED rules
     /\ Happen(line) /\ Owe(line) /\ Tie(line)
 
-Untied == NodeInit /\ owed = <<>> /\ cutting = None /\ written = {} /\ stale = {} /\ results = <<>>
+Untied == NodeInit /\ owed = <<>> /\ cutting = None /\ written = {} /\ stale = {} /\ setAhead = None /\ results = <<>>
 Init   == First /\ Untied
 
 (* A test of this module tampers with a trace. Each change is a branch.     *)

@@ -90,6 +90,52 @@ fn a_needed_archive_has_every_body_before_its_votes_let_its_peers_prune() {
     assert!(matches!(runs_held_by(3), [all] if all.start == Height(1)), "{:?}", runs_held_by(3));
 }
 
+/// B137. It returns too late for a few bodies, to a chain that waits for it. As soon as it has voted it is away again,
+/// until its peers have pruned all the others that it had missed.
+#[test]
+fn so_has_one_that_must_pass_over_bodies_that_are_pruned_already() {
+    [("kill", "restart"), ("pause", "resume")].into_par_iter().for_each(|(leave, come_back)| {
+        let fault = |at_s: f64, action: &str, validator: u16| {
+            serde_json::from_value::<Fault>(json!({"at_s": at_s, "do": action, "validators": [validator]})).unwrap()
+        };
+        let scenario = json!({"validators": 4, "duration_s": 260, "network": "lan", "archives": [3], "keep_bodies": 60,
+            "limits": {"snapshot_gap_blocks": 40, "snapshot_interval_blocks": 16},
+            "thin_links": {"validators": [3], "mbit_s": 1, "queue_kb": 64, "fetch_mbit_s": 1},
+            "load": {"per_second": 20, "wallets": 100, "traffic": "scattered"},
+            "faults": [fault(10.0, leave, 3), fault(160.0, "kill", 0), fault(170.0, come_back, 3)]});
+        let mut scenario: Scenario = serde_json::from_value(scenario).unwrap();
+        let funds = Funds::new(scenario.funded_wallets()).unwrap();
+        let record = sim::run(&scenario, 1, &funds, None).unwrap().record;
+        let finals = record.entries.iter().filter(|it| it.validator.0 == 1).filter_map(|it| match &it.fact {
+            Fact::Finalized(block) => Some((it.at.since(record.start) as f64 / 1000.0, block.height)),
+            _ => None,
+        });
+        let (resumed_s, height) = finals.into_iter().find(|&(at_s, _)| at_s > 170.0).unwrap();
+
+        let left_s = resumed_s + 0.1;
+        scenario.faults.extend([fault(left_s, "kill", 3), fault(left_s, "restart", 0), fault(left_s + 140.0, "restart", 3)]);
+        scenario.duration_s = left_s.ceil() + 200.0;
+        let run = sim::run(&scenario, 1, &funds, None).unwrap();
+        let mut facts = run.record.entries.iter().filter(|it| it.validator.0 == 3).map(|it| &it.fact);
+        let held = facts.find_map(|it| if let Fact::Holds(it) = it { Some(&it.finals) } else { None }).unwrap();
+        assert!(held.iter().any(|run| run.start <= height - 60 && run.end >= height - 1), "{leave}: {held:?}, {height}");
+    });
+}
+
+/// B130. The validator that is down can deny nothing, and nor does an archive that waits for the same body.
+#[test]
+fn needed_archives_whose_next_body_is_pruned_vote_within_five_slots() {
+    for (size, archives, down) in [(4, "3-3", "0-0"), (7, "5-6", "0-1"), (40, "27-39", "0-12")] {
+        let scenario = json!({"validators": size, "duration_s": 200, "network": "lan", "archives": [archives], "keep_bodies": 40,
+            "limits": {"snapshot_gap_blocks": 40, "snapshot_interval_blocks": 16},
+            "load": {"per_second": 5, "wallets": 20},
+            "faults": [{"at_s": 1, "do": "kill", "validators": [archives]},
+                {"at_s": 160, "do": "kill", "validators": [down]},
+                {"at_s": 161, "do": "restart", "validators": [archives]}]});
+        simulate(&serde_json::from_value(scenario).unwrap(), 1, &["takes up a snapshot"]);
+    }
+}
+
 /// B52. It returns to a chain that waits for it, or is needed soon after.
 #[test]
 fn a_needed_validator_does_not_execute_every_block_that_it_missed() {

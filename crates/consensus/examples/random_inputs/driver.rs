@@ -216,7 +216,7 @@ impl Driver {
     fn lose_record(&mut self) {
         if self.chance(40) {
             self.view.marks = None;
-            self.give(Input::RecordLost);
+            self.give(Input::StartOver);
         }
     }
 

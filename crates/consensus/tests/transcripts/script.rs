@@ -106,7 +106,7 @@ impl Stage {
             ["execution", state @ ("starts" | "ends")] => self.node.is_executing = state == "starts",
             ["the", "record", "is", "found", "to", "be", "old"] => {
                 self.node.marks = None;
-                self.give(Input::RecordLost);
+                self.give(Input::StartOver);
             }
             [what @ ("block" | "header"), round, "on", parent, "comes", ref details @ ..] => {
                 let (checkpoint, parent) = (checkpoint(number(round), 0), checkpoint(number(parent), 0));

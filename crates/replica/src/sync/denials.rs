@@ -1,14 +1,21 @@
 //! When to give up on a body that peers say they have pruned, and pass over it by a snapshot.
 //!
 //! That leaves a hole in this node's history, which only an archive goes back to fill, and a denial cannot be checked.
+//!
+//! A peer that is itself held up at that body neither gives nor denies it. So an archive, whose patience is long, also asks
+//! the silent how far their bodies go.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tessel_protocol::{Height, Time, ValidatorId};
+use tessel_protocol::{Height, Round, Time, ValidatorId};
 
 use super::CatchUp;
+use super::bodies::STUCK_SLOTS;
+use super::snapshot::is_overdue;
 use crate::chain::Blocks;
 use crate::context::Context;
+use crate::message::{Request, Source};
+use crate::notice::Notice;
 
 /// The peers that have denied the final body at one height.
 pub(super) struct Denials {
@@ -17,11 +24,35 @@ pub(super) struct Denials {
     /// When they first came to a third of the validators.
     third_at: Option<Time>,
     peers: BTreeSet<ValidatorId>,
+    /// When the others were last asked how far their bodies go, and what each has said.
+    asked_at: Time,
+    reaches: BTreeMap<ValidatorId, Reach>,
+}
+
+/// The last body that a peer has, up to the denied one.
+struct Reach {
+    last: Height,
+    /// When the question was put to which it first said so, and whether it has said the same to a later one.
+    asked_at: Time,
+    is_repeated: bool,
 }
 
 impl Denials {
+    fn new(height: Height, now: Time) -> Self {
+        let (peers, reaches) = Default::default();
+        Self { height, first_at: now, third_at: None, peers, asked_at: now, reaches }
+    }
+
     fn is_unanimous(&self, cx: &Context) -> bool {
         self.peers.len() >= cx.peers.others()
+    }
+
+    /// How many peers have denied the body, or lack it and come no nearer to it.
+    fn lacking(&self) -> usize {
+        let is_held_up = |(peer, reach): &(&ValidatorId, &Reach)| {
+            reach.is_repeated && reach.last < self.height && !self.peers.contains(peer)
+        };
+        self.peers.len() + self.reaches.iter().filter(is_held_up).count()
     }
 }
 
@@ -30,12 +61,49 @@ impl CatchUp {
     pub(super) fn on_denied(&mut self, cx: &Context, blocks: &Blocks, peer: ValidatorId, height: Height) {
         if height == blocks.root().height() + 1 && height <= blocks.anchor().height() {
             let earlier = self.denials.take().filter(|denials| denials.height == height);
-            let first = Denials { height, first_at: cx.now, third_at: None, peers: BTreeSet::new() };
-            let denials = self.denials.insert(earlier.unwrap_or(first));
+            let denials = self.denials.insert(earlier.unwrap_or_else(|| Denials::new(height, cx.now)));
             denials.peers.insert(peer);
             if denials.peers.len() >= cx.chain.overlap().max(2) {
                 denials.third_at.get_or_insert(cx.now);
             }
+        }
+    }
+
+    /// Once in each slot that an archive waits for a denied body, it asks all who have not denied it.
+    pub(super) fn ask_the_silent(&mut self, cx: &mut Context, blocks: &Blocks) {
+        let is_due = |it: &&Denials| cx.now.distance_to(it.asked_at) >= cx.chain.slot_duration();
+        let Some(denials) = self.denials(blocks).filter(|_| self.policy.is_archive).filter(is_due) else {
+            return;
+        };
+        let Some(round) = blocks.final_at(denials.height).map(|block| block.header.round) else { return };
+        let silent = Vec::from_iter(cx.peers.all().filter(|peer| !denials.peers.contains(peer)));
+        for peer in silent {
+            self.asking.ask(cx, peer, Request::Pieces { source: Source::Held, indices: vec![round.0] });
+        }
+        self.denials.iter_mut().for_each(|denials| denials.asked_at = cx.now);
+    }
+
+    pub(super) fn on_held(
+        &mut self,
+        cx: &mut Context,
+        blocks: &Blocks,
+        peer: ValidatorId,
+        round: Round,
+        last: Height,
+    ) {
+        let is_meant =
+            |it: &&mut Denials| blocks.final_at(it.height).is_some_and(|it| it.header.round == round);
+        let Some(denials) = self.denials.as_mut().filter(is_meant) else { return };
+        match denials.reaches.get_mut(&peer) {
+            Some(reach) if reach.last == last => reach.is_repeated |= reach.asked_at != denials.asked_at,
+            _ => {
+                _ = denials
+                    .reaches
+                    .insert(peer, Reach { last, asked_at: denials.asked_at, is_repeated: false })
+            }
+        }
+        if self.gives_up_on_next_body(cx, blocks) {
+            cx.notify(Notice::Changed);
         }
     }
 
@@ -58,7 +126,13 @@ impl CatchUp {
                 .zip(slots)
                 .is_some_and(|(since, slots)| cx.now.distance_to(since) >= slots * cx.chain.slot_duration())
         };
-        denials.is_unanimous(cx)
+        // A chain that waits for this node has a peer that is away, and that one's word may never come.
+        let is_needed = !self.policy.is_follower && is_overdue(cx, blocks.anchor().beat);
+        let lacking = denials.lacking();
+        lacking >= cx.peers.others()
+            || (is_needed
+                && lacking + 1 >= cx.chain.quorum()
+                && has_waited(Some(denials.first_at), Some(STUCK_SLOTS)))
             || has_waited(Some(denials.first_at), self.policy.slots_after_one_denial)
             || has_waited(denials.third_at, self.policy.slots_after_a_third)
     }

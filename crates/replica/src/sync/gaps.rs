@@ -73,12 +73,12 @@ impl CatchUp {
     /// Takes this slot's turn at the gaps, unless the node has bodies to catch up on first.
     pub fn fill_gaps(&mut self, cx: &mut Context, blocks: &Blocks) -> Step {
         let gaps = &mut self.gaps;
-        if gaps.last_slot == cx.slot()
+        if gaps.last_slot == cx.turn()
             || blocks.anchor().height() > blocks.root().height() + cx.limits.near_blocks
         {
             return Ok(());
         }
-        (gaps.last_slot, gaps.turn) = (cx.slot(), gaps.turn + 1);
+        (gaps.last_slot, gaps.turn) = (cx.turn(), gaps.turn + 1);
         gaps.search_next_stretch(cx, blocks.store())?;
         for rounds in gaps.next_rounds(blocks.store())?.chunks(MAX_PIECES) {
             let request =

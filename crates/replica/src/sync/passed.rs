@@ -26,6 +26,8 @@ use crate::work::{Arrival, Recovered, Recovery, Rewound, Task};
 const WINDOW_BLOCKS: u32 = 8;
 /// How long a denial counts, and the longest rest.
 const PATIENCE_SLOTS: u32 = 150;
+/// How long a chain that needs an archive waits for one body that a quorum has not denied.
+const AWAITED_SLOTS: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct Passed {
@@ -59,12 +61,26 @@ enum Stage {
 
 impl Passed {
     pub fn on_skipped(&mut self) {
-        (self.rest, self.is_under_way) = (None, true);
+        (self.rest, self.next, self.is_under_way) = (None, None, true);
         self.sweeps.stop();
     }
 
     pub fn is_under_way(&self) -> bool {
         self.is_under_way
+    }
+
+    /// Whether the next body has come, or may be about to.
+    pub fn is_getting_on(&self, cx: &Context) -> bool {
+        let Some((next, since)) = self.next else { return self.is_under_way };
+        match self.window.get(&next) {
+            Some(Wanted { stage: Stage::Asked(_), deniers, .. }) => {
+                deniers.len() + 1 < cx.chain.quorum()
+                    && cx.now.distance_to(since) < AWAITED_SLOTS * cx.chain.slot_duration()
+            }
+            Some(_) => true,
+            // A false one is about to be asked for again.
+            None => self.rest.is_none() && self.sweeps.start().is_none(),
+        }
     }
 
     /// Starts the next jobs if it can, and returns what to ask for.
@@ -76,6 +92,7 @@ impl Passed {
         is_follower: bool,
     ) -> Result<Vec<Want>, Fault> {
         if blocks.anchor().height() > blocks.root().height() + cx.limits.near_blocks {
+            self.next = None;
             return Ok(Vec::new());
         }
         let mut wants = Vec::new();
@@ -210,7 +227,9 @@ impl Wanted {
     pub fn want(&self, is_follower: bool) -> Option<Want> {
         let Stage::Asked(gathered) = &self.stage else { return None };
         let want = if is_follower { whole(&self.header) } else { shards(&self.header, gathered) };
-        Some(Want { avoided: self.deniers.clone(), ..want })
+        // The more have denied it, the more are asked at once, since a chain may be waiting to hear that a quorum has.
+        let requests = if is_follower { want.requests } else { want.requests.max(self.deniers.len()) };
+        Some(Want { avoided: self.deniers.clone(), requests, ..want })
     }
 
     pub fn take_arrival(&mut self) -> Option<(Height, BodyRef, Arrival)> {

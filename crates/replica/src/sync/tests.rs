@@ -475,6 +475,20 @@ fn a_validator_gives_up_on_a_body_two_slots_after_one_denial_or_at_once_after_a_
     assert!(node.gives_up_after(0));
 }
 
+/// B135. No state has been saved since its root, and none will be until it votes.
+#[test]
+fn a_validator_that_gives_up_on_a_body_in_a_stall_takes_the_last_state_however_near_that_is() {
+    for is_archive in [false, true] {
+        let mut node = Behind::new(3, Policy::validator(is_archive));
+        node.bench.cx.limits = Limits::default();
+        let wanted = |node: &Behind| node.catch_up.snapshot_wanted(&node.bench.cx, &node.bench.blocks);
+        assert!(!node.gives_up_after(2) && wanted(&node).is_none());
+        (1..=2).for_each(|peer| node.deny(peer, 1));
+        assert!(node.gives_up_after(2));
+        assert_eq!(wanted(&node), Some(Height(3)));
+    }
+}
+
 /// From the second round of audits.
 #[test]
 fn an_archives_patience_does_not_run_on_the_word_of_fewer_than_a_third() {

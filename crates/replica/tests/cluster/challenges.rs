@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use tessel_consensus::Roster;
 use tessel_protocol::Hash;
 use tessel_replica::Input;
 
@@ -36,4 +37,19 @@ fn challenges_are_met_within_a_slot_beside_transfers_and_never_by_a_replay() {
     draw(&mut cluster, 0, Vec::new());
     missed.take().into_iter().for_each(|(from, message)| cluster.tell(0, from, message));
     assert!(cluster.status(0).height > behind && cluster.status(0).met == Some(drawn[0]));
+}
+
+/// B134. No round looks late to it, so the rules measure no hop until it leads.
+#[test]
+fn a_validator_whose_uplink_alone_is_slow_reaches_the_leaders_in_time() {
+    let mut cluster = Cluster::healthy(31);
+    let (roster, round) = (Roster::new(&cluster.chain), cluster.status(0).round);
+    let next_turn = |me: &usize| (0..).find(|&later| roster.leader(round + later).index() == *me);
+    let (me, slot_ms) = ((0..31).max_by_key(next_turn).unwrap(), cluster.chain.slot_ms());
+    cluster.nodes[me].uplink_ms = 1_950;
+    cluster.run(6 * slot_ms);
+    for _ in 0..3 {
+        let own = draw(&mut cluster, me, Vec::new());
+        assert!(cluster.run_until(3 * slot_ms / 2, |it| it.status(me).met == Some(own)));
+    }
 }
