@@ -135,7 +135,8 @@ export class Feed {
 
   /**
    * The ends that a feed which starts anew must still hold. The furthest stands for all that this one has checked,
-   * since they are on its branch, so a node cannot make a cursor grow by more than one for each start.
+   * since they are on its branch, so a node cannot make a cursor grow by more than two for each start:
+   * the old cursor's own end, and the furthest.
    */
   #endsAfter(block: FeedBlock): Finalization[] {
     const { round } = block.finality.certificate.vote.target;

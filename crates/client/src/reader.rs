@@ -124,7 +124,8 @@ impl FeedReader {
     }
 
     /// The ends that a reader which starts anew must still hold. The furthest stands for all that this one has checked,
-    /// since they are on its branch, so a node cannot make a cursor grow by more than one for each start.
+    /// since they are on its branch, so a node cannot make a cursor grow by more than two for each start: the old cursor's
+    /// own end, and the furthest.
     fn ends_after(&self, end: &Finalization) -> Vec<Finalization> {
         let ends = self.inherited.iter().chain(self.furthest.as_ref().map(|furthest| &furthest.end));
         ends.filter(|other| other.target().round > end.target().round).cloned().collect()
