@@ -12,6 +12,6 @@ And `recover` in an empty wallet signed a seal that could not be paid, and said 
 **Cost.** None. The queue still goes on after the alarm, so such nodes still cost a fee for each batch.
 
 **Attacked.** An independent tester got round the fix on a real node, through a proxy that swallowed payments and held each seal's receipt back for over two steps. Five queues of five paid nine seals in 220 s, and said nothing.
-With no such delay `untaken` came after 23 s. A round that lacks the receipt counted towards `nonce`, and cleared the count of `untaken`. The empty wallet's case was only read.
+With no such delay `untaken` came after 23 s. A round that lacks the receipt counted towards `nonce`, and cleared the count of `untaken`. The empty wallet's case was only read. [B125](B125-a-late-receipt-silenced-the-alarm.md) mends that.
 
 **Found by** an independent attack on the seals of withdrawals.

@@ -2,6 +2,7 @@
 // reading the whole chain.
 
 import assert from "node:assert/strict";
+import { getEventListeners } from "node:events";
 import { cpSync, readFileSync, rmSync, truncateSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { describe, test } from "node:test";
@@ -216,6 +217,71 @@ test("an order of which cancel says that there is none is not paid later", async
   assert.deepEqual(await amountsPaidBy(13), ["7"]);
 });
 
+test("B133: paid orders that are asked for again, in any order, share a few reads of the journal", async () => {
+  const [wallet, batches, size] = [Wallet.dev(505), 40, 5];
+  const opened = { kind: "opened", version: 1, chain: chain.id, address: wallet.address, nonce: "0" };
+  const entries = [JSON.stringify([opened])];
+  const orders = Array.from({ length: batches * size }, (_, at) => ({
+    id: `${at}`,
+    to,
+    amount: `${at + 1}`,
+  }));
+  // Neighbours are in different entries.
+  for (let batch = 0; batch < batches; batch++) {
+    const facts = orders.flatMap((order, at) => {
+      const transfer = {
+        ...order,
+        nonce: `${at}`,
+        chain: chain.id,
+        from: wallet.address,
+        fee: "1",
+        last_valid_slot: 9,
+      };
+      const { id, ...paid } = transfer;
+      const receipt = { transfer: paid, finality: { header: { beat: 1 }, descendants: [] } };
+      return at % batches === batch
+        ? [
+            { kind: "ordered", order },
+            { kind: "paid", id, receipt },
+          ]
+        : [];
+    });
+    entries.push(JSON.stringify(facts));
+  }
+  let [reads, running, most] = [0, 0, 0];
+  const read = async (number: number) => {
+    [reads, most] = [reads + 1, Math.max(most, ++running)];
+    await new Promise(setImmediate);
+    running--;
+    return entries[number];
+  };
+  const offline = { chain, whole: async (finality: unknown) => finality } as unknown as Client;
+  const queue = await Withdrawals.open(offline, wallet, { read, create: async () => false }, { maxFee: 64n });
+  reads = 0;
+  const receipts = await Promise.all(orders.map((order) => queue.pay(order)));
+  assert.deepEqual(
+    receipts.map(({ transfer }) => transfer.amount),
+    orders.map(({ amount }) => amount),
+  );
+  assert.deepEqual({ reads, most }, { reads: batches, most: 8 });
+});
+
+test("B151: orders that share a signal share one listener, and all end when it aborts", async () => {
+  const [mute, stop] = [new Client(chain, nodes), new AbortController()];
+  let listeners: number | undefined;
+  mute.account = async () => {
+    await new Promise(setImmediate);
+    listeners ??= getEventListeners(stop.signal, "abort").length;
+    stop.abort("stopped");
+    throw new Error("the round is over");
+  };
+  const queue = await Withdrawals.open(mute, Wallet.dev(506), journalOf(506), { maxFee: 64n });
+  const paying = Array.from({ length: 100 }, (_, at) => queue.pay({ id: `${at}`, to, amount: "5" }, stop));
+  for (const outcome of await Promise.allSettled(paying))
+    assert.deepEqual(outcome, { status: "rejected", reason: "stopped" });
+  assert.equal(listeners, 1);
+});
+
 describe("a queue goes on, or says why it cannot", { concurrency: true }, () => {
   const orders = [{ id: "a", to, amount: "5" }];
 
@@ -268,6 +334,24 @@ describe("a queue goes on, or says why it cannot", { concurrency: true }, () => 
       beat += (BATCH_SLOTS + 2) * chain.genesis.blocks_per_slot;
     };
     assert.deepEqual(await blockOf(502, orders, {}, stingy), { reason: "untaken", nonce: 8n });
+  });
+
+  test("B125: the same, and each seal's receipt comes only after a round has missed it", async () => {
+    const slow = new Client(chain, nodes);
+    let [nonce, beat, asked] = [0, 0, 0];
+    slow.leastFee = async () => 1n;
+    slow.account = async () =>
+      ({ account: { balance: "20", nonce: String(nonce) }, finality: { header: { beat } } }) as any;
+    slow.sendAll = async ([seal], onReceipt) => {
+      if (++asked === 1) assert.ok(++nonce < 20, "it pays for one seal after another, and says nothing");
+      if (asked < 3) return;
+      onReceipt({ transfer: seal!.transfer, finality: { header: { beat }, descendants: [] } } as any);
+      [asked, beat] = [0, beat + (BATCH_SLOTS + 2) * chain.genesis.blocks_per_slot];
+    };
+    // The order's own transfers are swallowed.
+    const sendSeal = slow.sendAll;
+    slow.sendAll = async (all, ...rest) => (all[0]!.transfer.to === to ? undefined : sendSeal(all, ...rest));
+    assert.equal((await blockOf(504, orders, {}, slow)).reason, "untaken");
   });
 
   test("B113: its wallet cannot pay for the seal of recover", async () => {

@@ -59,6 +59,9 @@ export interface Place {
 /** A receipt is large, so only the number of the entry that holds it stays in memory. */
 type Closed = { order: Order; paid: { entry: number; nonce: bigint } | undefined };
 
+/** Each takes a file, and room for a whole batch of receipts. */
+const READS_AT_ONCE = 8;
+
 export const GONE_BACK = "the journal has gone back, as to a backup: open the queue again";
 
 export class Books {
@@ -90,6 +93,10 @@ export class Books {
   #entries = 0;
   #lastSum: string | undefined;
   #turn: Promise<unknown> = Promise.resolve();
+  /** The reads of receipts that have not ended, by entry. */
+  readonly #reads = new Map<number, Promise<Map<string, Receipt>>>();
+  /** The end of the last read in each lane. A lane has one read at a time. */
+  readonly #lanes: Promise<unknown>[] = Array.from({ length: READS_AT_ONCE }, () => Promise.resolve());
 
   constructor(journal: Journal, genesis: Genesis) {
     [this.#journal, this.#genesis] = [journal, genesis];
@@ -166,8 +173,19 @@ export class Books {
       : { kind: "paid", id: place.id!, receipt };
   }
 
-  /** The receipts in one entry, by order. */
-  async receiptsIn(entry: number): Promise<Map<string, Receipt>> {
+  /** The receipts in one entry, by order. Thousands may ask at once, in any order, so they share each read. */
+  receiptsIn(entry: number): Promise<Map<string, Receipt>> {
+    const begun = this.#reads.get(entry);
+    if (begun) return begun;
+    const turn = this.#lanes.shift()!;
+    const read = turn.then(() => this.#readReceipts(entry));
+    const end = () => void this.#reads.delete(entry);
+    this.#reads.set(entry, read);
+    this.#lanes.push(read.then(end, end));
+    return read;
+  }
+
+  async #readReceipts(entry: number): Promise<Map<string, Receipt>> {
     const facts: Fact[] = JSON.parse((await this.#journal.read(entry)) ?? "[]");
     return new Map(facts.flatMap((fact) => (fact.kind === "paid" ? [[fact.id, fact.receipt]] : [])));
   }
