@@ -1,17 +1,16 @@
 // A deployed Bridge.sol, spoken to in Tessel's own types.
 
 import { readFileSync } from "node:fs";
-import { setTimeout as sleep } from "node:timers/promises";
 
-import { Contract, ContractFactory, type ContractRunner, JsonRpcProvider, isError } from "ethers";
-import type { EventLog, Provider, Signer, TransactionReceipt, TransactionResponse } from "ethers";
+import { Contract, ContractFactory, type ContractRunner, isError } from "ethers";
+import type { EventLog, Provider, Signer, TransactionReceipt } from "ethers";
 import { type Chain, type Evidence, type Receipt, checkpointOf, type formats } from "tessel-sdk";
 
 import { type Entry, acceptArguments, allegedFork, entriesOf, freezeArguments } from "./calldata.js";
 import { keyOf, pagesOf, payArguments } from "./calldata.js";
 import type { Artifact } from "./compile.js";
+import { transact } from "./evm.js";
 
-const MINING_MS = 600_000;
 /** In one transaction. With the worst certificate of 1,200, that is well under 1.5 million gas. */
 export const MAX_DESCENDANTS = 24;
 
@@ -33,28 +32,6 @@ export class Refused extends Error {
   constructor(readonly reason: string) {
     super(`the contract refused: ${reason}`);
   }
-}
-
-/** A transaction passed its trial, and failed once mined. Somebody else's came first. */
-export class Reverted extends Error {
-  override name = "Reverted";
-}
-
-export function connect(rpc: string): JsonRpcProvider {
-  // With its cache, ethers would give two transactions in a row the same nonce.
-  return new JsonRpcProvider(rpc, undefined, { cacheTimeout: -1, batchMaxCount: 1 });
-}
-
-/** ethers' own `wait` can miss the block, and then sleeps until the next, which on a test chain never comes. */
-async function mined(sent: TransactionResponse): Promise<TransactionReceipt> {
-  const deadlineMs = Date.now() + MINING_MS;
-  for (let pauseMs = 5; Date.now() < deadlineMs; pauseMs = Math.min(2 * pauseMs, 1000)) {
-    const receipt = await sent.provider.getTransactionReceipt(sent.hash);
-    if (receipt?.status === 1) return receipt;
-    if (receipt) throw new Reverted(`transaction ${sent.hash} reverted`);
-    await sleep(pauseMs);
-  }
-  throw new Error(`transaction ${sent.hash} was not mined in ten minutes: replace it, with a higher fee`);
 }
 
 /** The transaction that creates a bridge. Its bytes fix everything that the bridge will ever believe. */
@@ -82,10 +59,8 @@ export class Bridge {
 
   /** Creates the contract, which believes nothing until `enroll` has run. */
   static async create(chain: Chain, signer: Signer, terms: Terms, entries: Entry[], artifact = BUILT) {
-    const sent = await signer.sendTransaction(
-      await creation(chain, terms, pagesOf(entries).keysHash, artifact),
-    );
-    const created = await mined(sent);
+    const request = await creation(chain, terms, pagesOf(entries).keysHash, artifact);
+    const created = await transact(signer, request);
     return { bridge: new Bridge(chain, created.contractAddress as string, signer), created };
   }
 
@@ -180,7 +155,8 @@ export class Bridge {
   /** Sends a transaction and waits until it is mined. What would be refused is not sent, and costs nothing. */
   async send(name: string, ...args: unknown[]): Promise<TransactionReceipt> {
     try {
-      return await mined(await this.contract.getFunction(name).send(...args));
+      const request = await this.contract.getFunction(name).populateTransaction(...args);
+      return await transact(this.contract.runner as Signer, request);
     } catch (error) {
       // ethers gives this name to any failure of an estimate. Only one with data is surely the contract's.
       if (!isError(error, "CALL_EXCEPTION") || !error.data || error.data === "0x") throw error;

@@ -6,20 +6,25 @@
 import { existsSync, readFileSync, renameSync, writeFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { ZeroAddress, getBytes } from "ethers";
+import { type Block, ZeroAddress, getBytes } from "ethers";
 import { type Client, type Cursor, type Evidence, type FeedBlock, Forked } from "tessel-sdk";
 import { abridged, addressOf, isAbridged, transferId } from "tessel-sdk";
 
-import { type Bridge, type Proof, Refused, Reverted } from "./bridge.js";
+import { type Bridge, type Proof, Refused } from "./bridge.js";
+import { Reverted } from "./evm.js";
 import { Tree } from "./tree.js";
 
 const PAUSE_MS = 1000;
+/** How far the two chains' clocks may differ. */
+const SKEW_MS = 300_000;
 
 interface Progress {
   bridge: string;
   cursor: Cursor;
   /** Deposits up to the cursor that are not yet paid, oldest first. */
   waiting: Proof[];
+  /** Those whose tags the EVM node does not know, while it may only be behind. Left out if there are none. */
+  unregistered?: Proof[];
 }
 
 export interface RelayOptions {
@@ -54,13 +59,30 @@ export async function carry(
     : { bridge: bridge.address, cursor: client.chain.firstCursor, waiting: [] };
   if (progress.bridge !== bridge.address) throw new Error(`${file} belongs to the bridge ${progress.bridge}`);
 
+  const setAside = (deposit: Proof) => {
+    log(`set ${transferId(deposit.transfer)} aside: its tag is not registered, as far as EVM_RPC knows`);
+    (progress.unregistered ??= []).push(deposit);
+  };
+  let reviewed: string | null | undefined;
+
   try {
     for await (const { block, cursor } of client.blocks(progress.cursor)) {
-      const deposits = await depositsIn(block, bridge, vault, leastAmount);
+      const head = progress.unregistered && (await bridge.provider.getBlock("latest"));
+      if (head && head.hash !== reviewed) await review(bridge, client, progress, head, log);
+      reviewed = head?.hash;
+
+      const deposits = [];
+      for (const deposit of depositsIn(block, vault, leastAmount)) {
+        if (await isRegistered(bridge, deposit)) deposits.push(deposit);
+        else setAside(deposit);
+      }
       if (deposits.length > 0) await bridge.accept(block.finality);
       progress.waiting.push(...deposits);
-      for (let next; (next = progress.waiting[0]) && (await settle(bridge, client, next, log));)
-        progress.waiting.shift();
+      for (let next; (next = progress.waiting[0]); progress.waiting.shift()) {
+        const outcome = await settle(bridge, client, next, log);
+        if (outcome === "later") break;
+        if (outcome === "unregistered") setAside(next);
+      }
       progress.cursor = cursor;
       writeFileSync(`${file}.new`, JSON.stringify(progress), { flush: true });
       renameSync(`${file}.new`, file);
@@ -72,41 +94,73 @@ export async function carry(
   return undefined;
 }
 
-async function depositsIn(block: FeedBlock, bridge: Bridge, vault: string, leastAmount: bigint) {
+function depositsIn(block: FeedBlock, vault: string, leastAmount: bigint): Proof[] {
   const deposits: Proof[] = [];
   let tree: Tree | undefined;
   for (const [index, transfer] of block.transfers.entries()) {
     const { from, to, tag, amount } = transfer;
     if (to !== vault || from === vault || !tag || BigInt(amount) < leastAmount) continue;
-    if ((await bridge.read("recipientOf", tag)) === ZeroAddress) continue;
     tree ??= new Tree(block.transfers);
     deposits.push({ transfer, index, path: tree.path(index), finality: abridged(block.finality) });
   }
   return deposits;
 }
 
-/** Whether we are done with the deposit: it is paid, by us or by anyone, or it cannot be. */
+async function isRegistered(bridge: Bridge, { transfer }: Proof, blockTag: number | "latest" = "latest") {
+  return (await bridge.read("recipientOf", transfer.tag, { blockTag })) !== ZeroAddress;
+}
+
+/**
+ * Looks again at the deposits that were set aside. A tag is registered before its deposit is made, so only an EVM
+ * block that is later than the deposit can show that it was not.
+ */
+async function review(
+  bridge: Bridge,
+  client: Client,
+  progress: Progress,
+  head: Block,
+  log: RelayOptions["log"],
+) {
+  const { genesis, beatMs } = bridge.chain;
+  const kept = [];
+  for (const deposit of progress.unregistered ?? []) {
+    const madeMs = genesis.start + deposit.finality.header.beat * beatMs;
+    // By its number, since the next answer may come from a node that is further behind.
+    if (await isRegistered(bridge, deposit, head.number)) {
+      await show(bridge, client, deposit);
+      progress.waiting.push(deposit);
+    } else if (1000 * head.timestamp <= madeMs + SKEW_MS) kept.push(deposit);
+    else log(`left ${transferId(deposit.transfer)} to its owner: its tag is not registered`);
+  }
+  if (kept.length > 0) progress.unregistered = kept;
+  else delete progress.unregistered;
+}
+
+/** Has the contract accept the deposit's block, which starts its delay. */
+async function show(bridge: Bridge, client: Client, { finality }: Proof): Promise<void> {
+  if (!(await bridge.knows(finality.header)))
+    await bridge.accept(isAbridged(finality) ? await client.whole(finality) : finality);
+}
+
+/** Tries to pay a deposit. It is "paid" also if somebody else did that. */
 async function settle(
   bridge: Bridge,
   client: Client,
   deposit: Proof,
   log: RelayOptions["log"],
-): Promise<boolean> {
+): Promise<"paid" | "later" | "unregistered"> {
   try {
     // The block is known already, unless the EVM chain has reorganized.
-    const { finality } = deposit;
-    if (!(await bridge.knows(finality.header)))
-      await bridge.accept(isAbridged(finality) ? await client.whole(finality) : finality);
+    await show(bridge, client, deposit);
     const { hash } = await bridge.pay(deposit);
     log(`paid ${deposit.transfer.amount} for ${transferId(deposit.transfer)} in ${hash}`);
-    return true;
+    return "paid";
   } catch (error) {
-    if (error instanceof Reverted) return false;
-    if (error instanceof Refused && error.reason === "TooEarly") return false;
-    if (error instanceof Refused && error.reason === "AlreadyPaid") return true;
-    if (!(error instanceof Refused && error.reason === "UnknownTag")) throw error;
-    // A reorganization has dropped the registration. It may never come back, and others wait behind this one.
-    log(`left ${transferId(deposit.transfer)} to its owner: its tag is not registered any more`);
-    return true;
+    if (error instanceof Reverted) return "later";
+    if (error instanceof Refused && error.reason === "TooEarly") return "later";
+    if (error instanceof Refused && error.reason === "AlreadyPaid") return "paid";
+    // The EVM node is behind, or a reorganization has dropped the registration. Others wait behind this one.
+    if (error instanceof Refused && error.reason === "UnknownTag") return "unregistered";
+    throw error;
   }
 }

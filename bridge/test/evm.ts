@@ -7,7 +7,7 @@ import { after } from "node:test";
 
 import { HDNodeWallet, JsonRpcSigner, type JsonRpcProvider, type TransactionRequest } from "ethers";
 
-import { connect } from "../src/bridge.js";
+import { connect } from "../src/evm.js";
 
 const ANVIL = createRequire(import.meta.url).resolve("@foundry-rs/anvil/bin.mjs");
 
@@ -46,7 +46,8 @@ export async function startEvm(hardfork = "osaka"): Promise<Evm> {
       if (line.startsWith("Listening on ")) resolve(line.replace("Listening on ", "http://"));
     });
   });
-  const provider = connect(rpc);
+  // Anvil's own methods, which mine and revert, must not be repeated however slow they are.
+  const provider = connect(rpc, 3_600_000);
   process.once("exit", () => anvil.kill());
   after(() => {
     provider.destroy();

@@ -10,7 +10,7 @@ import { type Client, type Cursor, Forked, type Header, abridged, checkpointOf }
 
 import { MAX_DESCENDANTS } from "../src/bridge.js";
 import { carry, relay } from "../src/relay.js";
-import { finalizeAll, startEvm } from "./evm.js";
+import { finalizeAll, funded, startEvm } from "./evm.js";
 import { finalize } from "./forge.js";
 import { forge, RECIPIENT, Scene, until } from "./scene.js";
 
@@ -48,6 +48,47 @@ test("a relayer with no file starts at the genesis, and saves each block's curso
     cursor,
     waiting: [],
   });
+});
+
+test("B121: a tag that the EVM node does not know is given up only once that node is past the deposit", async (t) => {
+  const [{ bridge }, folder] = [await Scene.set(evm), mkdtempSync(join(tmpdir(), "tessel-relay-"))];
+  t.after(() => rmSync(folder, { recursive: true }));
+  const [file, cursor, owner] = [join(folder, "progress.json"), forge.chain.firstCursor, funded(8).address];
+  const tag = await bridge.read<bigint>("tagOf", owner);
+  const transfers = [tag, tag, tag ^ 1n].map((tag, nonce) => forge.deposit(tag, { nonce: String(nonce) }));
+  // One is in the file already, and the others come from the feed.
+  const earlier = forge.header(undefined, transfers.slice(0, 1));
+  const waiting = [forge.receipt(transfers.slice(0, 1), 0, forge.finality([earlier]))];
+  writeFileSync(file, JSON.stringify({ bridge: bridge.address, cursor, waiting }));
+  const block = {
+    transfers: transfers.slice(1),
+    finality: forge.finality([forge.header(earlier, transfers.slice(1))]),
+  };
+
+  const lines: string[] = [];
+  const { getBlock } = evm.provider;
+  /** Each run is a new start, with an EVM node whose last block is this long after the deposits. */
+  const run = async (seconds: number, ...blocks: unknown[]) => {
+    const timestamp = Math.floor(forge.chain.genesis.start / 1000) + seconds;
+    const dated = t.mock.method(evm.provider, "getBlock", async (tag: string) => ({
+      ...(await getBlock.call(evm.provider, tag)),
+      timestamp,
+    }));
+    const client = { blocks: () => [...blocks, { transfers: [] }].map((block) => ({ block, cursor })) };
+    await carry(bridge, client as unknown as Client, {
+      file,
+      leastAmount: 1n,
+      log: (line) => lines.push(line),
+    });
+    dated.mock.restore();
+    return lines.filter((line) => line.startsWith("left")).length;
+  };
+  const leftWhileBehind = await run(-3600, block);
+  await bridge.send("register", owner);
+  const leftInTheEnd = await run(3600);
+  assert.equal(await bridge.read("balanceOf", owner), 10n);
+  assert.deepEqual([leftWhileBehind, leftInTheEnd], [0, 1]);
+  assert.deepEqual(JSON.parse(readFileSync(file, "utf8")), { bridge: bridge.address, cursor, waiting: [] });
 });
 
 test("B36: a waiting deposit's long proof is fetched again, and a later block of its run takes one transaction", async (t) => {
