@@ -12,6 +12,6 @@
 **Cost.** None. `tessel status` still exits 0, since the node does its part, and no alert fires. `tessel_finalized_slot` above `tessel_slot` shows the state.
 
 **Attacked.** An independent tester took four real validators and a follower a day ahead. The status and the log said so, the log told of a stall, and `tessel send` paid through a node that was paused for 8 s.
-But `tessel send --fee` through a node that was still starting signed a transfer that had expired, 3 times of 3: a prompt "not yet" ended the wait for the chain's time.
+But `tessel send --fee` through a node that was still starting signed a transfer that had expired, 3 times of 3: a prompt "not yet" ended the wait for the chain's time. That was [B124](B124-a-transfer-dated-by-a-starting-node.md).
 
 **Found by** an independent attack on the fixes for wrong clocks.

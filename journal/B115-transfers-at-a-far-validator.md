@@ -23,6 +23,6 @@ These runs had the same outcome for every transfer, to the millisecond, and the 
 **What was not taken.** B108's rule, which adds two leaders by the hop alone. It would double what is forwarded wherever links are slow or hosts are overloaded, which is when [leaders can least bear it](B50-transfers-make-leaders-deaf.md).
 
 **Attacked.** An independent tester handed transfers to one of 40 real validators, with links of 1.8 s, and they waited 6.1 s at most. But among 48, with 1.95 s out and 0.1 s in, they waited up to 15 and 22 s in two runs.
-No round looks late to such a validator, so it does not measure its hop. After one skipped round the worst wait was 3.3 s.
+No round looks late to such a validator, so it does not measure its hop. After one skipped round the worst wait was 3.3 s. That was [B134](B134-a-slow-uplink.md).
 
 **Found by** a run of far validators in the simulator, after B108.

@@ -24,7 +24,16 @@ The same outage with 150 processes, on four busy cores, resumed finality in 8.9 
 | fa403f5 | 45.9 s | 2.5 million: that is [B85](B85-overload-sets-off-the-hurry.md) | Blocks were final in 15 s |
 | 29052ee and [B103](B103-only-colluders-lead.md)'s mend, so with B85's but for the repeats | 38.6 s | 0.6 million | **Nothing was final for 61 s,** and 904 of 3,000 transfers had no answer |
 
-In the second, the coming leaders were 5 to 10 s behind the rest, and a hop took as long. Everyone's repeats go to them, so those now slow down under strain too. The drill has not been run with that.
+In the second, the coming leaders were 5 to 10 s behind the rest, and a hop took as long. Everyone's repeats go to them, so those now slow down under strain too. 
+
+**Three runs each,** in turn, on an idle machine of 32 cores, with seed 7. All six broke promise 5.
+
+| | Finality resumed after | The longest wait for a final block once the links were slow | Deliveries in a slot as the third returned |
+|---|---|---|---|
+| fa403f5 | 43.3, 19.9 and 19.6 s | 43.6, 41.4 and 31.5 s | 1.7, 2.5 and 1.2 million |
+| 6168325 | 29.5, 30.5 and 28.7 s | 34.3 and 30.9 s, and under 20 s | 0.6 million |
+
+So the return is steadier, and at the median slower. Those who return vote after 23 to 30 s at the median, for 16 to 20 s. A likely cause is that an overloaded starter now asks less often. That was not traced.
 
 **Tried.** With [B54](B54-late-with-nobody-byzantine.md)'s trial rules, the 600 took 17.3 s.
 

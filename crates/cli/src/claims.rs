@@ -5,8 +5,9 @@
 //! creating a file named for it. It does so beside the key file, which every user of that file sees, and in the user's own
 //! folder for the wallet, which every copy of the key leads to.
 
-use std::fs::{self, File};
-use std::io::{ErrorKind, Result};
+use std::fs::{self, DirBuilder, File};
+use std::io::{Error, ErrorKind, Result};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use tessel_protocol::{Address, ChainId, Slot, Transfer};
@@ -19,7 +20,7 @@ pub const LOCK_FILE: &str = "lock";
 pub fn claim(wallet: &str, mut transfer: Transfer) -> Result<Transfer> {
     let beside = folder(wallet, &transfer)?;
     fs::create_dir_all(&beside)?;
-    let folders = Vec::from_iter([beside].into_iter().chain(users_folder(transfer.chain, transfer.from)));
+    let folders = [beside, users_folder(transfer.chain, transfer.from)?];
     let note =
         |folder: &Path, it: &Transfer| File::create_new(folder.join(format!("{}-{}", it.nonce, it.id())));
     let wanted = transfer.last_valid_slot.0;
@@ -36,13 +37,27 @@ pub fn claim(wallet: &str, mut transfer: Transfer) -> Result<Transfer> {
     Ok(transfer)
 }
 
-/// This user's folder for a wallet, unless the user has no home that can be written.
-pub fn users_folder(chain: ChainId, wallet: Address) -> Option<PathBuf> {
-    let named = |variable| std::env::var_os(variable).map(PathBuf::from).filter(|path| path.is_absolute());
-    let state = named("XDG_STATE_HOME").or_else(|| Some(named("HOME")?.join(".local/state")))?;
-    let folder = state.join("tessel").join(format!("{chain:.16}-{wallet}"));
-    fs::create_dir_all(&folder).and_then(|()| File::create(folder.join(LOCK_FILE))).ok()?;
-    Some(folder)
+/// This user's folder for a wallet: in the home, or among the temporary files if that cannot be written.
+pub fn users_folder(chain: ChainId, wallet: Address) -> Result<PathBuf> {
+    let make = |parent: PathBuf| {
+        let folder = parent.join(format!("{chain:.16}-{wallet}"));
+        fs::create_dir_all(&folder).and_then(|()| File::create(folder.join(LOCK_FILE))).map(|_| folder)
+    };
+    let in_home = std::env::home_dir().and_then(|home| make(home.join(".local/state/tessel")).ok());
+    in_home.map_or_else(|| make(temporary_folder()?), Ok)
+}
+
+/// Anyone could have made one of that name first.
+fn temporary_folder() -> Result<PathBuf> {
+    let user = nix::unistd::geteuid().as_raw();
+    let folder = std::env::temp_dir().join(format!("tessel-{user}"));
+    _ = DirBuilder::new().mode(0o700).create(&folder);
+    match fs::symlink_metadata(&folder)? {
+        found if found.is_dir() && found.uid() == user => Ok(folder),
+        _ => {
+            Err(Error::other(format!("{} is not this user's, and HOME cannot be written", folder.display())))
+        }
+    }
 }
 
 /// `KEY_FILE.signed`. A development wallet has no file to be beside.

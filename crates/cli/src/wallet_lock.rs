@@ -21,9 +21,9 @@ impl WalletLock {
     /// Waits for the wallet named by `dev:K` or by a key file, and for this user's commands that name it otherwise.
     pub async fn take(wallet: &str, address: Address, chain: &Chain, deadline: Instant) -> Result<Self> {
         let users =
-            claims::users_folder(chain.id(), address).map(|it| File::open(it.join(claims::LOCK_FILE)));
+            claims::users_folder(chain.id(), address).and_then(|it| File::open(it.join(claims::LOCK_FILE)));
         let mut locks = Vec::new();
-        for lock in [open_lock(wallet, chain)].into_iter().chain(users) {
+        for lock in [open_lock(wallet, chain), users] {
             let lock = lock.with_context(|| format!("cannot lock the wallet {wallet}"))?;
             Self::wait_for(&lock, wallet, deadline).await?;
             locks.push(lock);

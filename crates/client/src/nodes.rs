@@ -110,11 +110,19 @@ impl Nodes {
     }
 
     /// The latest slot in which a node proves the wallet. A transfer that is dated without it may have expired already, so
-    /// nodes that are slow or still starting get half of the time until `deadline`.
+    /// nodes that are slow, down or still starting get half of the time until `deadline`.
     pub async fn proved_slot(&self, wallet: Address, deadline: Instant) -> Option<Slot> {
         let left = deadline.saturating_duration_since(Instant::now());
         let proved = async |client: &Client| client.proved_slot(wallet).await;
-        let first = self.ask(deadline - left / 2, proved).await.ok().flatten();
+        let persist = async {
+            loop {
+                match self.ask(deadline, proved).await {
+                    Err(error) if error.is_passing() => sleep(PAUSE).await,
+                    answer => return answer.ok().flatten(),
+                }
+            }
+        };
+        let first = timeout(left / 2, persist).await.ok().flatten();
         let others = self.clients.iter().filter(|_| self.clients.len() > 1);
         let all = join_all(others.map(|client| timeout(SECOND_OPINION.min(left / 8), proved(client)))).await;
         all.into_iter().flatten().flatten().fold(first, Option::max)

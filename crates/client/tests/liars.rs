@@ -140,7 +140,16 @@ async fn a_node_that_is_starting_is_asked_again_what_slot_it_is() {
     let answer = move |_: &[u8]| {
         if asked.fetch_add(1, Relaxed) < 2 { (503, not_yet.clone()) } else { (200, text.clone()) }
     };
-    let nodes = Nodes::new(&[node(answer, 0)], &Verifier::new(Arc::new(chain))).unwrap();
+    let verifier = Verifier::new(Arc::new(chain));
+    let nodes = Nodes::new(&[node(answer, 0)], &verifier).unwrap();
     let deadline = Instant::now() + Duration::from_secs(600);
     assert_eq!(nodes.proved_slot(proof.account.address, deadline).await, Some(slot));
+
+    // One that is down is waited for too, and one that is frozen no longer than that.
+    let frozen = TcpListener::bind("127.0.0.1:0").unwrap();
+    for url in ["http://127.0.0.1:1".to_owned(), format!("http://{}", frozen.local_addr().unwrap())] {
+        let (nodes, began) = (Nodes::new(&[url], &verifier).unwrap(), Instant::now());
+        assert_eq!(nodes.proved_slot(proof.account.address, began + Duration::from_secs(2)).await, None);
+        assert!((500..25_000).contains(&began.elapsed().as_millis()), "{:?}", began.elapsed());
+    }
 }

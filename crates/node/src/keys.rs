@@ -73,7 +73,7 @@ impl Keys {
             "nothing was changed: {} is no password; name a file whose only line is the new password",
             password_file.display()
         );
-        let password = read_password(password_file)?;
+        let password = password_in(&text, password_file)?;
         let Root::VoteKey(key) = Self::read(path)?.0 else {
             bail!("{} holds a seed and not a keystore, so it cannot have a password", path.display())
         };
@@ -128,7 +128,11 @@ fn given_password() -> Result<Password> {
 
 /// Its permissions are not checked, since those of a credential from systemd are not the operator's to set.
 fn read_password(file: &Path) -> Result<Password> {
-    let password = Password::new(&files::read_text(file)?);
+    password_in(&files::read_text(file)?, file)
+}
+
+fn password_in(text: &str, file: &Path) -> Result<Password> {
+    let password = Password::new(text);
     ensure!(!password.is_empty(), "{} holds no password", file.display());
     Ok(password)
 }

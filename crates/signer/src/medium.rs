@@ -55,6 +55,13 @@ impl FileMedium {
     }
 }
 
+/// Closing would not free it while a child that another thread has just forked has yet to run its program.
+impl Drop for FileMedium {
+    fn drop(&mut self) {
+        _ = self.0.unlock();
+    }
+}
+
 impl Medium for FileMedium {
     fn read(&mut self) -> io::Result<Vec<u8>> {
         let mut bytes = Vec::new();

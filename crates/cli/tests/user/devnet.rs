@@ -126,7 +126,10 @@ fn so_they_do_if_each_has_its_own_copy_of_the_key() {
     let sends = [0, 1, 2].map(|copy| send(&format!("{copy}.key"), "--to dev:1 --amount 5 --json"));
     shell.ok(&send("dev:0", "--to 0.key --amount 1000"));
     std::thread::scope(|scope| sends.iter().for_each(|send| _ = scope.spawn(|| shell.ok(send))));
-    assert_eq!(shell.json(&format!("balance dev:1 --node {}", nodes[0]))["balance"], "1000000015");
+    // With a home that cannot be written.
+    let homeless = sends.map(|send| format!("HOME=/dev/null TMPDIR={} {send}", shell.path("").display()));
+    std::thread::scope(|scope| homeless.iter().for_each(|send| _ = scope.spawn(|| shell.ok(send))));
+    assert_eq!(shell.json(&format!("balance dev:1 --node {}", nodes[0]))["balance"], "1000000030");
     assert!(devnet.stop(Signal::SIGTERM).success());
 }
 

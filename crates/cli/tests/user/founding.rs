@@ -307,7 +307,12 @@ fn a_key_under_a_password_votes_only_with_it() {
     for slip in ["v0/validator.key", "compact.key", "v0/config.toml"] {
         shell.fails(&format!("keys password --home v0 {slip}"), "is no password");
     }
-    shell.ok("keys password --home v0 right");
+    // A pipe can be read only once.
+    let (pipe, text) = (shell.path("pipe"), shell.read("right"));
+    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    std::thread::spawn(move || fs::write(pipe, text));
+    shell.ok("keys password --home v0 pipe");
+    shell.ok("TESSEL_KEY_PASSWORD_FILE=right keys password --home v0 right");
     let keystore = shell.read_json("v0/validator.key");
     assert_eq!(keystore["pubkey"], shell.read_json("v0/entry.json")["validator"]["vote_key"]);
     assert_eq!(keystore["crypto"]["kdf"]["params"]["n"], 1 << 18);

@@ -63,7 +63,7 @@ impl Shell {
         let words = line.split_whitespace();
         let variables = words.clone().map_while(|word| word.split_once('='));
         command.args(words.skip(variables.clone().count())).current_dir(&self.0).env_clear();
-        command.env("XDG_STATE_HOME", self.path("state")).envs(variables);
+        command.env("HOME", self.path("home")).envs(variables);
         command
     }
 

@@ -496,7 +496,11 @@ fn an_archives_patience_does_not_run_on_the_word_of_fewer_than_a_third() {
     node.deny(1, 1);
     assert!(!node.gives_up_after(1_000));
     node.deny(2, 1);
-    assert!(!node.gives_up_after(149) && node.gives_up_after(1));
+    // The chain moves meanwhile.
+    for (slots, gives_up) in [(1, false), (148, false), (1, true)] {
+        node.hear_of(node.bench.cx.slot().0 + slots, 1);
+        assert_eq!(node.gives_up_after(slots.into()), gives_up);
+    }
 }
 
 /// B67. The next body may be a lost block's, and the chain may need this vote for its sibling's descendants.

@@ -49,6 +49,7 @@ fn a_validator_whose_uplink_alone_is_slow_reaches_the_leaders_in_time() {
     cluster.nodes[me].uplink_ms = 1_950;
     cluster.run(6 * slot_ms);
     for _ in 0..3 {
+        cluster.run(900);
         let own = draw(&mut cluster, me, Vec::new());
         assert!(cluster.run_until(3 * slot_ms / 2, |it| it.status(me).met == Some(own)));
     }

@@ -1,0 +1,13 @@
+# B124. On a chain that is ahead, `send --fee` through a starting node signed a transfer that had expired
+
+**How it showed.** With the chain a day ahead ([B76](B76-booting-under-a-wrong-clock.md)), the command failed with a true proof that its transfer had expired, in 3 runs of 3.
+
+**Cause.** It asked again for the chain's slot only after silence. A prompt "not yet" left it with the clock.
+
+**Fix.** It asks as for anything else, for up to half of its time. `transfer build` no longer drops that error.
+
+**Test.** `a_node_that_is_starting_is_asked_again_what_slot_it_is`, in the client's `liars`.
+
+**Cost.** With `--nonce`, a node that never gets ready takes half of `--timeout` before the transfer is signed.
+
+**Found by** an independent tester of earlier fixes.
