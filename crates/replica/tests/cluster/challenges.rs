@@ -46,6 +46,8 @@ fn a_validator_whose_uplink_alone_is_slow_reaches_the_leaders_in_time() {
     let (roster, round) = (Roster::new(&cluster.chain), cluster.status(0).round);
     let next_turn = |me: &usize| (0..).find(|&later| roster.leader(round + later).index() == *me);
     let (me, slot_ms) = ((0..31).max_by_key(next_turn).unwrap(), cluster.chain.slot_ms());
+    // Until the strikes of the chain's first, skipped rounds are gone, everyone measures the hop.
+    cluster.run(8 * slot_ms);
     cluster.nodes[me].uplink_ms = 1_950;
     cluster.run(6 * slot_ms);
     for _ in 0..3 {
