@@ -102,7 +102,7 @@ impl Draft {
         let mut changes: Vec<_> = self.changes.accounts.into_iter().collect();
         changes.sort_unstable_by_key(|&(number, _)| number);
         let state = self.state.with(&changes, self.state.summary().burned + self.changes.burned);
-        let transfers = Transfers::new(self.slot, self.stamp, self.list, self.ids, self.senders);
+        let transfers = Transfers::new(self.slot, self.stamp, self.bytes, self.list, self.ids, self.senders);
         Executed { state, transfers: Arc::new(transfers) }
     }
 
@@ -114,7 +114,7 @@ impl Draft {
         if body.len() > MAX_BODY_BYTES {
             return Err(InvalidBlock::TooLong);
         }
-        self.stamp = split_stamp(body).0;
+        (self.stamp, self.bytes) = (split_stamp(body).0, body.len());
         let mut claims = Vec::new();
         for compact in Compact::read_all(self.slot, body) {
             let compact = compact?;

@@ -12,6 +12,8 @@ use crate::{InvalidBlock, State};
 pub struct Transfers {
     slot: Slot,
     stamp: Option<Hash>,
+    /// The length of the block's body.
+    pub(crate) bytes: usize,
     list: Vec<Transfer>,
     ids: Vec<TransferId>,
     /// Each transfer's, sorted.
@@ -25,6 +27,7 @@ impl Transfers {
     pub(crate) fn new(
         slot: Slot,
         stamp: Option<Hash>,
+        bytes: usize,
         mut list: Vec<Transfer>,
         ids: Vec<TransferId>,
         mut senders: Vec<AccountNumber>,
@@ -32,7 +35,7 @@ impl Transfers {
         senders.sort_unstable();
         list.shrink_to_fit();
         let tree = merkle::Tree::new(ids.iter().map(|id| merkle::leaf(&[&id.0])).collect());
-        Self { slot, stamp, list, ids, senders: senders.into(), tree, by_id: OnceLock::new() }
+        Self { slot, stamp, bytes, list, ids, senders: senders.into(), tree, by_id: OnceLock::new() }
     }
 
     /// The slot of the block, without which its body cannot be read.
@@ -121,7 +124,7 @@ impl Transfers {
         let ids = list.iter().map(Transfer::id).collect();
         nonces
             .is_empty()
-            .then(|| Self::new(slot, split_stamp(body).0, list, ids, numbers))
+            .then(|| Self::new(slot, split_stamp(body).0, body.len(), list, ids, numbers))
             .ok_or(InvalidBlock::Malformed)
     }
 }

@@ -3,20 +3,22 @@
 //! A node sees few of the transfers that wait, but all that are paid. So it goes by the final blocks,
 //! and by its own pool only when that is full. This is advice, and binds nobody.
 
-use tessel_protocol::{MAX_BODY_BYTES, Transfer};
+use tessel_protocol::MAX_BODY_BYTES;
 
 use super::Pool;
 use super::rank::Rank;
 use super::rooms::Room;
-use crate::compact;
+use crate::Transfers;
 
-/// A slot with this many transfers is crowded. They take about three quarters of its room.
-const CROWDED_TRANSFERS: usize = MAX_BODY_BYTES / compact::MIN_BYTES * 2 / 3;
+/// A slot whose bodies take this much is crowded. It is under three quarters, so that one lost beat of four hides nothing.
+const CROWDED_BYTES: usize = MAX_BODY_BYTES * 7 / 10;
 
 /// The fees that were paid in the latest slot.
 #[derive(Default)]
 pub(super) struct Market {
     fees: Vec<u64>,
+    /// The length of that slot's bodies.
+    bytes: usize,
     /// What it took to get into that slot, and the one before, if they were crowded.
     latest: Option<u64>,
     previous: Option<u64>,
@@ -25,14 +27,16 @@ pub(super) struct Market {
 impl Market {
     pub fn next_slot(&mut self) {
         self.fees.clear();
+        self.bytes = 0;
         self.previous = self.latest.take();
     }
 
     /// Outbids the cheapest tenth, so that a few which a proposer favoured do not set the price.
-    pub fn paid(&mut self, transfers: &[Transfer]) {
-        self.fees.extend(transfers.iter().map(|transfer| transfer.fee));
+    pub fn paid(&mut self, transfers: &Transfers) {
+        self.fees.extend(transfers.list().iter().map(|transfer| transfer.fee));
+        self.bytes += transfers.bytes;
         let count = self.fees.len();
-        if count >= CROWDED_TRANSFERS {
+        if self.bytes >= CROWDED_BYTES && count > 0 {
             self.latest = Some(self.fees.select_nth_unstable(count / 10).1.saturating_add(1));
         }
     }

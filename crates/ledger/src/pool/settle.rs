@@ -21,7 +21,7 @@ impl Pool {
             }
         }
         self.allowance.paid(before - self.client_len());
-        self.market.paid(block.transfers.list());
+        self.market.paid(&block.transfers);
         self.credits.paid(&block.transfers);
         self.move_to(block.state.clone(), Refusal::NonceUsed)
     }

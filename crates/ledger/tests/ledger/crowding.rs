@@ -182,6 +182,25 @@ fn the_fee_to_get_in_follows_the_last_two_slots() {
     assert_eq!(fees, [8, 8, 1]);
 }
 
+/// B118. Transfers that open accounts are so long that a full slot holds few.
+#[test]
+fn the_fee_to_get_in_rises_when_long_transfers_fill_a_slot() {
+    for (waiting, fee_now) in [(10_000, 1), (18_000, 8)] {
+        let (mut leader, mut voter) = (Node::new(3, RICH_BALANCE), Node::new(3, RICH_BALANCE));
+        for nonce in 0..waiting {
+            let opening = leader.transfer(1, 3 + nonce, 1, nonce.into());
+            let transfer = leader.verified(Transfer { fee: 7, tag: Some(u64::MAX), ..opening });
+            leader.pool.admit(transfer, PEER, leader.now).unwrap();
+        }
+        let mut draft = leader.draft();
+        let body = leader.pool.fill(&mut draft, MAX_BODY_BYTES);
+        leader.settle(&draft.finish());
+        voter.settle(&voter.draft().apply(&body, &voter.chain).unwrap());
+        assert_eq!([leader.pool.fee_now(), voter.pool.fee_now()], [fee_now; 2]);
+        assert_eq!(voter.pool.is_dear(7), fee_now == 1);
+    }
+}
+
 /// Rivals, gaps, overdrafts and expiries in a tiny pool. The fixture checks the invariants after every step.
 #[test]
 fn no_accepted_transfer_leaves_without_a_word_or_stays_unpaid_for_no_reason() {
