@@ -60,14 +60,14 @@ impl Upstream {
         Ok((!answer.bytes.is_empty()).then(|| answer.bytes.into()))
     }
 
-    /// Submits transfers. Returns whether the node took each or refused it for good, so that there is
-    /// no use in sending them again.
-    pub async fn forward(&self, batch: &[SignedTransfer]) -> Result<bool, Error> {
+    /// Submits transfers. Returns for each whether the node took it or refused it for good, so that there is
+    /// no use in sending it again.
+    pub async fn forward(&self, batch: &[SignedTransfer]) -> Result<Vec<bool>, Error> {
         let post = self.endpoint.request(Method::POST, "/v1/transfers/batch?wait_ms=0").timeout(PATIENCE);
         let response = post.json(&Batch { transfers: batch.to_vec() }).send().await;
         // A transfer that is already final comes back with its receipt, whose proof may be long.
         let answer = match self.receive(response.map_err(Error::unreachable)?, MAX_ANSWER_BYTES).await {
-            Err(Error::Node(problem)) => return Ok(!problem.retry),
+            Err(Error::Node(problem)) => return Ok(vec![!problem.retry; batch.len()]),
             answer => answer?,
         };
         let parsed = tokio::task::spawn_blocking(move || answer.forwarded()).await;
@@ -75,7 +75,7 @@ impl Upstream {
         if transfers.len() != batch.len() {
             return Err(Error::nonsense("it answers for another number of transfers"));
         }
-        Ok(!transfers.iter().any(|transfer| transfer.retry))
+        Ok(transfers.iter().map(|transfer| !transfer.retry).collect())
     }
 
     /// Hands evidence in. Whether the node has halted on it shows in its next status.

@@ -1,5 +1,7 @@
 //! A follower's link to the nodes that it follows, over their public API.
 
+mod forwarder;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -11,11 +13,12 @@ use tessel_protocol::{Chain, Evidence, ValidatorId, encode};
 use tessel_replica::{MAX_ANSWER_BYTES, Message, Recipients, Request};
 use tokio::runtime::Handle;
 
+use self::forwarder::Forwarder;
 use super::CoreInbox;
 use crate::config::FollowerConfig;
 
 /// Calls under way to one upstream, of each of the three kinds. Beyond that a message is lost, as a
-/// datagram might be, and the replica sends it again.
+/// datagram might be, and the replica sends it again. Transfers are none of these: see [`Forwarder`].
 const MAX_CALLS: usize = 16;
 
 /// The encoded messages whose calls are under way. The replica repeats a request without waiting for its
@@ -26,7 +29,8 @@ struct Calls {
     client: Upstream,
     pieces: UnderWay,
     asks: UnderWay,
-    submissions: UnderWay,
+    offences: UnderWay,
+    forwarder: Arc<Forwarder>,
 }
 
 pub(super) struct Upstreams {
@@ -43,12 +47,14 @@ impl Upstreams {
         inbox: Arc<CoreInbox>,
         runtime: Handle,
     ) -> Result<Self> {
-        let upstream = |url: &String| {
-            let (pieces, asks, submissions) = Default::default();
-            Ok(Calls { client: Upstream::new(url)?, pieces, asks, submissions })
+        let upstream = |(id, url): (u16, &String)| {
+            let (client, (pieces, asks, offences)) = (Upstream::new(url)?, Default::default());
+            let forwarder =
+                Forwarder::new(ValidatorId(id), client.clone(), Arc::clone(&inbox), runtime.clone());
+            Ok(Calls { client, pieces, asks, offences, forwarder })
         };
         Ok(Self {
-            upstreams: config.upstreams.iter().map(upstream).collect::<Result<_>>()?,
+            upstreams: (0..).zip(&config.upstreams).map(upstream).collect::<Result<_>>()?,
             chain,
             inbox,
             runtime,
@@ -67,10 +73,11 @@ impl Upstreams {
 
     fn call(&self, to: ValidatorId, message: &Arc<Message>) {
         let Some(upstream) = self.upstreams.get(to.index()) else { return };
-        let calls = Arc::clone(match **message {
+        let calls = Arc::clone(match &**message {
+            Message::Transfers { batch, transfers, .. } => return upstream.forwarder.send(*batch, transfers),
             Message::Ask(Request::Pieces { .. }) => &upstream.pieces,
             Message::Ask(_) => &upstream.asks,
-            _ => &upstream.submissions,
+            _ => &upstream.offences,
         });
         let encoded = encode(&**message);
         if calls.lock().len() >= MAX_CALLS || !calls.lock().insert(encoded.clone()) {
@@ -96,12 +103,12 @@ async fn exchange(
 ) -> Result<Option<Bytes>, tessel_client::Error> {
     match message {
         Message::Ask(request) => client.sync(encode(request), MAX_ANSWER_BYTES).await,
-        Message::Transfers { batch, transfers, .. } => {
-            Ok(client.forward(transfers).await?.then(|| encode(&Message::Received { batch: *batch }).into()))
-        }
         Message::Offence(offence) => {
             client.hand_in(&Evidence::of(offence.clone(), chain)).await.map(|()| None)
         }
         _ => Ok(None),
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,98 @@
+use std::time::Duration;
+
+use axum::{Json, Router};
+use hyper_util::{rt::TokioIo, service::TowerToHyperService};
+use serde_json::json;
+use tessel_client::{Batch, MAX_BATCH_TRANSFERS};
+use tessel_protocol::{Slot, Transfer, Wallet, fixture};
+use tessel_replica::inbox::Next;
+
+use super::*;
+
+const UPSTREAM: ValidatorId = ValidatorId(0);
+/// The upstream has no room for a transfer with this nonce.
+const REFUSED: u64 = 700;
+
+/// A follower's link to a made-up node. The test's runtime has one thread, so no call is made before the test awaits.
+struct Bench {
+    upstreams: Upstreams,
+    /// The nonces that the node was sent.
+    seen: Arc<Mutex<Vec<u64>>>,
+}
+
+impl Bench {
+    async fn new() -> Self {
+        let seen = Arc::new(Mutex::new(Vec::new()));
+        let noted = Arc::clone(&seen);
+        let node = Router::new().fallback(async move |Json(Batch { transfers }): Json<Batch>| {
+            assert!(transfers.len() <= MAX_BATCH_TRANSFERS);
+            let nonces = transfers.iter().map(|signed| signed.transfer.nonce);
+            noted.lock().extend(nonces.clone());
+            Json(json!({ "transfers": Vec::from_iter(nonces.map(|nonce| json!({ "retry": nonce == REFUSED }))) }))
+        });
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let config = FollowerConfig { upstreams: vec![format!("http://{}", listener.local_addr().unwrap())] };
+        tokio::spawn(async move {
+            while let Ok((socket, _)) = listener.accept().await {
+                let (socket, service) = (TokioIo::new(socket), TowerToHyperService::new(node.clone()));
+                tokio::spawn(hyper::server::conn::http1::Builder::new().serve_connection(socket, service));
+            }
+        });
+        let (chain, inbox) = (fixture::chain(4), CoreInbox::new(1).into());
+        Self { upstreams: Upstreams::new(&config, chain, inbox, Handle::current()).unwrap(), seen }
+    }
+
+    /// Seven transfers for each batch, whose nonces count up from seven times its number.
+    fn send(&self, batches: impl IntoIterator<Item = u32>) {
+        let (wallet, chain) = (Wallet::dev(0), self.upstreams.chain.id());
+        let (from, to, last_valid_slot) = (wallet.address(), wallet.address(), Slot(9));
+        let first = Transfer { chain, from, to, amount: 1, fee: 1, nonce: 0, last_valid_slot, tag: None };
+        let signature = wallet.sign(first).signature;
+        for batch in batches {
+            let transfers = (7 * batch..7 * batch + 7)
+                .map(|nonce| Transfer { nonce: nonce.into(), ..first })
+                .map(|transfer| tessel_protocol::SignedTransfer { transfer, signature })
+                .collect();
+            let message = Message::Transfers { batch, transfers, waited_cs: Vec::new(), due: 0 };
+            self.upstreams.send(Recipients::One(UPSTREAM), &message.into());
+        }
+    }
+
+    /// Waits until exactly these batches are acknowledged.
+    async fn expect(&self, batches: impl IntoIterator<Item = u32>) {
+        let mut owed: BTreeSet<_> =
+            batches.into_iter().map(|batch| encode(&Message::Received { batch })).collect();
+        for _ in 0..3_000 {
+            while let Ok(Some(Next::Mail(mail))) = self.upstreams.inbox.next(Duration::ZERO) {
+                assert!(owed.remove(&mail.content[..]), "{:?}", mail.content);
+            }
+            if owed.is_empty() {
+                return;
+            }
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        panic!("{} batches were never acknowledged", owed.len());
+    }
+}
+
+/// B119. However long a round trip takes, what the replica sends meanwhile is not lost, and its repeats cost nothing.
+#[tokio::test]
+async fn all_that_is_sent_during_a_round_trip_is_passed_on_once() {
+    let bench = Bench::new().await;
+    bench.send((0..1_000).chain(0..1_000));
+    bench.expect((0..1_000).filter(|&batch| u64::from(batch) != REFUSED / 7)).await;
+    let mut seen = bench.seen.lock().clone();
+    seen.sort_unstable();
+    assert!(seen.into_iter().eq(0..7_000));
+}
+
+#[tokio::test]
+async fn what_finds_no_room_to_wait_is_lost_until_it_is_sent_again() {
+    // One for each call, and 8,000 transfers that wait.
+    let (bench, lost) = (Bench::new().await, 200 + MAX_CALLS as u32 + 8_000 / 7);
+    bench.send(200..5_000);
+    bench.expect(200..lost).await;
+    assert_eq!(bench.seen.lock().len(), 7 * (lost as usize - 200));
+    bench.send([lost]);
+    bench.expect([lost]).await;
+}
