@@ -87,6 +87,11 @@ impl Desk {
         watch.held
     }
 
+    /// Whether the pool holds this transfer. If not, the caller must look in the history *afterwards*.
+    pub fn holds(&self, id: &TransferId) -> bool {
+        lock(&self.files).watched.get(id).is_some_and(|watch| watch.held)
+    }
+
     /// Why the pool last dropped this transfer, if it did so lately.
     pub fn failure(&self, id: &TransferId) -> Option<Refusal> {
         lock(&self.files).failures.iter().rfind(|(failed, _)| failed == id).map(|&(_, refusal)| refusal)

@@ -338,3 +338,64 @@ fn a_client_pays_what_would_get_in_but_no_more_than_its_limit() {
         }
     });
 }
+
+/// B132.
+#[test]
+fn evidence_is_served_from_the_first_answer_after_a_restart() {
+    let before = stage();
+    before.core().finalize();
+    before.core().convict(0..3, 1..4);
+    let stage = before.restarted_after_a_fork();
+    stage.run(async {
+        assert_eq!(stage.client.endpoint().status().await.unwrap().culprits, 2);
+        assert!(stage.client.evidence().await.unwrap().unwrap().proves_fork(&stage.chain));
+    });
+}
+
+/// B132.
+#[test]
+fn a_halted_node_does_not_deny_the_evidence_that_it_is_writing() {
+    let stage = stage();
+    stage.core().finalize_as_it_halts();
+    stage.run(async {
+        let (status, body) = raw(&stage, "/v1/evidence", None).await;
+        assert_eq!((status, &json(&body)["code"]), (503, &"busy".into()));
+        stage.core().convict(0..3, 1..4);
+        assert!(stage.client.evidence().await.unwrap().unwrap().proves_fork(&stage.chain));
+    });
+}
+
+/// The answer to a look-up during whose wait `meanwhile` happens. A wait that ends too soon is tried again, longer.
+fn look_up_during(meanwhile: impl AsyncFn(&Stage)) -> (u16, Value) {
+    let attempt = |wait_ms: u64| {
+        let (stage, start) = (stage(), std::time::Instant::now());
+        let path = format!("/v1/transfers/{}?wait_ms={wait_ms}", stage.payment(0, 0).transfer.id());
+        let wait = Duration::from_millis(wait_ms);
+        let change = async {
+            until_waiting(&stage, 1).await;
+            tokio::time::sleep(wait / 4).await;
+            meanwhile(&stage).await;
+            start.elapsed() < wait
+        };
+        let ((status, body), is_in_time) =
+            stage.run(async { tokio::join!(raw(&stage, &path, None), tokio::time::timeout(wait, change)) });
+        (is_in_time == Ok(true)).then(|| (status, json(&body)))
+    };
+    [1_000, 5_000, 25_000].into_iter().find_map(attempt).unwrap()
+}
+
+/// B131.
+#[test]
+fn a_look_up_tells_of_a_transfer_that_came_while_it_waited() {
+    let (status, body) = look_up_during(async |stage| {
+        assert_eq!(word(stage.client.submit(&stage.payment(0, 0), NOW).await), "pending");
+    });
+    assert_eq!((status, &body["status"]), (202, &"pending".into()));
+}
+
+/// B131.
+#[test]
+fn a_look_up_denies_nothing_if_the_node_fell_behind_while_it_waited() {
+    let (status, body) = look_up_during(async |stage| stage.core().enter(Phase::CatchingUp));
+    assert_eq!((status, &body["code"]), (503, &"catching_up".into()));
+}

@@ -67,7 +67,21 @@ impl Stage {
         let state = State::new(devnet::accounts(WALLETS), 0).unwrap();
         let (supply, summary) = (u64::from(WALLETS) * devnet::FIRST_BALANCE, state.summary());
         let genesis = Genesis { supply, state: summary, ..genesis };
-        let core = Core::new(Arc::new(Chain::new(genesis).unwrap()), state);
+        Self::around(Core::new(Arc::new(Chain::new(genesis).unwrap()), state), limits)
+    }
+
+    /// A node that starts with proof of a fork on its disk, and whose core has not yet taken a step.
+    #[allow(dead_code, reason = "only the API's tests use it")]
+    pub fn restarted_after_a_fork(&self) -> Self {
+        let mut core = Core::new(self.chain.clone(), self.core().state.clone());
+        let mut batch = Batch::default();
+        batch.evidence(self.handle.evidence().unwrap());
+        core.store.write(batch).unwrap();
+        core.status.phase = Phase::Halted;
+        Self::around(core, Limits::default())
+    }
+
+    fn around(core: Core, limits: Limits) -> Self {
         let (chain, store, status, clock) =
             (core.chain.clone(), core.store.clone(), core.status.clone(), core.clock.clone());
         let timer = Arc::clone(&core.timer);
@@ -85,7 +99,8 @@ impl Stage {
             clock: Box::new(move || Time(clock.load(Ordering::Relaxed))),
             timer: Box::new(move || *timer.lock().unwrap()),
             counters: Box::new(Vec::new),
-        });
+        })
+        .unwrap();
         assert!(core.lock().unwrap().publisher.set(publisher).is_ok());
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());

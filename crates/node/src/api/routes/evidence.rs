@@ -15,6 +15,7 @@ use crate::api::{Api, Rejection, extract};
 const MAX_EVIDENCE_BYTES: usize = 4 << 20;
 const SYNC_TIME: Duration = Duration::from_secs(5);
 const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const UNSYNCED: Rejection = Rejection::Busy("the evidence is not on its disk yet");
 
 /// Hand this node an evidence file.
 ///
@@ -39,7 +40,18 @@ pub async fn hand_in(
         }
     }
     let synced = tokio::time::timeout(SYNC_TIME, once_held(&api, &news)).await;
-    synced.map(Json).map_err(|_| Rejection::Busy("the evidence is not on its disk yet"))
+    synced.map(Json).map_err(|_| UNSYNCED)
+}
+
+/// The evidence to serve. A node halts a sync before it has the proof on its disk, and must not deny it meanwhile.
+pub(super) async fn to_serve(api: &Api) -> Result<Arc<Evidence>, Rejection> {
+    let synced = async {
+        while api.node.is_halted() && !held(api).proves_fork(api.node.chain()) {
+            tokio::time::sleep(SYNC_POLL_INTERVAL).await;
+        }
+        held(api)
+    };
+    tokio::time::timeout(SYNC_TIME, synced).await.map_err(|_| UNSYNCED)
 }
 
 fn held(api: &Api) -> Arc<Evidence> {

@@ -100,22 +100,30 @@ pub async fn transfer(
     api.check_not_halted()?;
     let (sender, mut mailbox) = mailbox::open(Arc::clone(&caller));
     let held = api.desk.watch(id, sender.waiter(0)?);
-    if !held {
-        if let Some(proof) = api.prove(&caller, move |api, tip| api.history.find(tip, &id)).await? {
-            return respond(&caller, id, Answer::Final(proof.into()));
-        }
-        api.check_serving()?;
-        if let Some(refusal) = api.desk.failure(&id) {
-            return respond(&caller, id, Answer::Rejected(refusal.into()));
-        }
+    if !held && let Some(answer) = settled(&api, &caller, id).await? {
+        return respond(&caller, id, answer);
     }
-    match timeout(wait.or(Duration::ZERO), mailbox.recv()).await {
-        Ok(Some(letter)) => respond(&caller, id, letter.answer),
-        _ if held => respond(&caller, id, Answer::Pending),
-        _ => Err(Rejection::NotFound(
-            "this node holds no such transfer, pending or in the blocks that it keeps; sending it again is safe",
-        )),
+    let wait = wait.or(Duration::ZERO);
+    let answer = match timeout(wait, mailbox.recv()).await {
+        Ok(Some(letter)) => Some(letter.answer),
+        _ if held || api.desk.holds(&id) => Some(Answer::Pending),
+        _ if wait.is_zero() => None,
+        // The node may have fallen behind since the first look, or be about to post the letter.
+        _ => settled(&api, &caller, id).await?,
+    };
+    let unknown = Rejection::NotFound(
+        "this node holds no such transfer, pending or in the blocks that it keeps; sending it again is safe",
+    );
+    respond(&caller, id, answer.ok_or(unknown)?)
+}
+
+/// What became of a transfer that the pool does not hold. Only a node that is serving says that it does not know.
+async fn settled(api: &Arc<Api>, caller: &Arc<Caller>, id: TransferId) -> Result<Option<Answer>, Rejection> {
+    if let Some(proof) = api.prove(caller, move |api, tip| api.history.find(tip, &id)).await? {
+        return Ok(Some(Answer::Final(proof.into())));
     }
+    api.check_serving()?;
+    Ok(api.desk.failure(&id).map(|refusal| Answer::Rejected(refusal.into())))
 }
 
 /// A batch's transfers, and room for their answers.
