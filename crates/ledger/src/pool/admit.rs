@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 use tessel_protocol::{Account, AccountNumber, SignedTransfer, Time, Transfer, TransferId, Verified};
 
 use super::rank::{Bid, Gap, Rank, Sender};
+use super::rooms::Room;
 use super::{Entry, Key, Origin, Pool};
 use crate::Refusal;
 
@@ -52,7 +53,7 @@ impl Pool {
         let earned = sender.has_earned(transfer.nonce);
         self.insert(key, Entry { id, signed, origin, rank, runnable: false, earned, since, offered: now });
         self.run_ahead(number);
-        self.make_room(key).inspect_err(|_| _ = self.remove(key))?;
+        self.make_room(key).inspect_err(|_| _ = self.give_up(key))?;
         if let Some(rival) = displaced {
             self.evict(rival, Refusal::Outbid { needed: replacing_fee(transfer.fee) });
         }
@@ -149,7 +150,9 @@ impl Pool {
         let refusal = match self.entries.get(&victim).filter(|entry| entry.runnable) {
             // No fee would help it, until earlier nonces are paid.
             Some(entry) if !entry.earned && room.has_too_many_unearned(limit) => Refusal::Busy,
-            Some(_) => Refusal::Outbid { needed: self.fee_for_room(room).max(self.fee_now()) },
+            Some(_) => {
+                self.fee_to_stay(room, victim).map_or(Refusal::Busy, |needed| Refusal::Outbid { needed })
+            }
             None if victim == key => Refusal::Busy,
             None => Refusal::Stalled,
         };
@@ -160,8 +163,22 @@ impl Pool {
         Ok(())
     }
 
+    /// The fee with which the runnable transfer at `key` would go ahead of another in its room.
+    /// There is none if an earlier nonce holds it down.
+    fn fee_to_stay(&self, room: &Room, key: Key) -> Option<u64> {
+        let Some((Rank::Due(worst), _)) = room.worst_runnable_but(key) else { return None };
+        (self.floor_under(key) < worst).then(|| worst.fee.0.saturating_add(1).max(self.fee_now()))
+    }
+
+    /// Removes a transfer whose sender may sign another in its place.
+    fn give_up(&mut self, key: Key) -> Option<Box<Entry>> {
+        let entry = self.remove(key)?;
+        self.lift_floor(key);
+        Some(entry)
+    }
+
     fn evict(&mut self, key: Key, refusal: Refusal) {
-        let evicted = self.remove(key).filter(|entry| entry.origin == Origin::Client);
+        let evicted = self.give_up(key).filter(|entry| entry.origin == Origin::Client);
         self.evicted.extend(evicted.map(|entry| (entry.id, refusal)));
     }
 

@@ -150,6 +150,26 @@ impl Pool {
         }
     }
 
+    /// The worst bid among the runnable transfers that must be paid before the one at `key`.
+    pub(super) fn floor_under(&self, key: Key) -> Bid {
+        let Some(nonce) = key.nonce.checked_sub(1) else { return Bid::BEST };
+        let previous = self.entries.range(Key::rivals(key.sender, nonce)).find(|(_, entry)| entry.runnable);
+        match previous.map(|(_, entry)| entry.rank) {
+            Some(Rank::Due(bid)) => bid,
+            _ => Bid::BEST,
+        }
+    }
+
+    /// Keeps the bid of a transfer that has left from holding down the next one with its nonce.
+    pub(super) fn lift_floor(&mut self, left: Key) {
+        let floor = self.floor_under(left);
+        if let Some(sender) = self.senders.get_mut(&left.sender)
+            && sender.ahead.nonce == left.nonce
+        {
+            sender.floor = floor;
+        }
+    }
+
     /// Works out afresh the ranks of each stale sender's transfers.
     pub(super) fn rank_again(&mut self) {
         for (&number, sender) in self.senders.iter_mut().filter(|(_, sender)| sender.is_stale) {

@@ -92,6 +92,10 @@ impl Room {
         self.runnable.last().copied()
     }
 
+    pub fn worst_runnable_but(&self, key: Key) -> Option<Place> {
+        self.runnable.iter().rfind(|&&(_, other)| other != key).copied()
+    }
+
     /// Which transfer goes, now that the one at `key` has taken the room over its `limit`. Equal
     /// ranks sort by nonce, so it is the last that some origin gave of its sender's.
     pub fn victim(&self, key: Key, newcomer: &Entry, limit: usize) -> Key {

@@ -108,6 +108,42 @@ fn a_full_pool_gives_the_youngest_of_the_cheapest_back_and_names_the_fee() {
     assert_eq!(node.pool.take_evicted(), [(paying(&node, 1, 0, 5).id(), outbid)]);
 }
 
+/// A pool that is full at a fee of 50, but for wallet 1's first transfer.
+fn full_but_for(first_fee: u64) -> Node {
+    let mut node = Node::with_limits(200, RICH_BALANCE, SMALL);
+    offer(&mut node, Origin::Client, 1, 0, first_fee).unwrap();
+    (2..=100).for_each(|wallet| offer(&mut node, Origin::Client, wallet, 0, 50).unwrap());
+    node
+}
+
+/// B138.
+#[test]
+fn the_fee_that_is_named_gets_a_transfer_in_however_little_it_offered() {
+    for (wallet, nonce) in [(101, 0), (1, 1)] {
+        let mut node = full_but_for(100);
+        assert_eq!(offer(&mut node, Origin::Client, wallet, nonce, 1), Err(Refusal::Outbid { needed: 51 }));
+        assert_eq!(offer(&mut node, Origin::Client, wallet, nonce, 51), Ok(()));
+    }
+}
+
+/// B138.
+#[test]
+fn the_fee_that_is_named_gets_a_transfer_in_that_was_given_back() {
+    let mut node = full_but_for(1);
+    offer(&mut node, Origin::Client, 101, 0, 50).unwrap();
+    assert_eq!(node.pool.take_evicted(), [(paying(&node, 1, 0, 1).id(), Refusal::Outbid { needed: 51 })]);
+    assert_eq!(offer(&mut node, Origin::Client, 1, 0, 51), Ok(()));
+}
+
+/// B138.
+#[test]
+fn no_fee_is_named_for_a_transfer_that_an_earlier_nonce_holds_down() {
+    let mut node = full_but_for(5);
+    for fee in [5, 6, 1_000] {
+        assert_eq!(offer(&mut node, Origin::Client, 1, 1, fee), Err(Refusal::Busy));
+    }
+}
+
 #[test]
 fn parked_transfers_give_way_whatever_they_promise_and_however_often_they_are_offered() {
     for origin in [Origin::Client, PEER] {
