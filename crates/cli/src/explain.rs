@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 use tessel_client::Outcome;
-use tessel_protocol::{AccountProof, Certificate, Chain, Charge, Checkpoint, Conflict, Evidence};
+use tessel_protocol::{AccountProof, Certificate, Chain, Charge, Checkpoint, Conflict, Evidence, TransferId};
 use tessel_protocol::{
     FailureProof, FailureReason, FinalityProof, Offence, Receipt, Transfer, ValidatorId, Vote,
 };
@@ -60,7 +60,16 @@ pub fn outcome(text: String, mut json: Value, outcome: &Outcome) -> Printout {
     if let (Some(fields), Value::Object(more)) = (json.as_object_mut(), json!(outcome)) {
         fields.extend(more);
     }
-    Printout::new(text, json).exit_with(u8::from(!matches!(outcome, Outcome::Finalized { .. })))
+    let printout = Printout::new(&text, json);
+    match outcome {
+        Outcome::Finalized { receipt } => printout.with_essence(paid(receipt.transfer.id())),
+        _ => printout.with_essence(text).exit_with(1),
+    }
+}
+
+/// For a command that fails after the payment.
+pub fn paid(id: TransferId) -> String {
+    format!("the transfer was PAID; get its receipt with `tessel receipt {id}`")
 }
 
 pub fn account(proof: &AccountProof, chain: &Chain) -> String {

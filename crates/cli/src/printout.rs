@@ -1,6 +1,6 @@
 //! What a command has to say, to a person and to a program.
 
-use std::io::{Write, stderr, stdout};
+use std::io::{ErrorKind, Write, stderr, stdout};
 use std::{fs, path::Path, process::ExitCode};
 
 use anyhow::{Context, Result};
@@ -26,15 +26,20 @@ pub struct Printout {
     json: Value,
     status: u8,
     is_failure: bool,
+    /// What must reach the user even if standard output cannot be written.
+    essence: Option<String>,
+    /// The exit status in that case, unless the command has failed anyway.
+    unwritten_status: u8,
 }
 
 impl Printout {
     pub fn new(text: impl Into<String>, json: Value) -> Self {
-        Self { text: text.into(), json, status: 0, is_failure: false }
+        Self { text: text.into(), json, status: 0, is_failure: false, essence: None, unwritten_status: 1 }
     }
 
     pub fn error(error: &anyhow::Error) -> Self {
-        Self::new(format!("error: {error:#}"), json!({ "error": format!("{error:#}") })).exit_with(1)
+        let text = format!("{error:#}");
+        Self::new(format!("error: {text}"), json!({ "error": text })).with_essence(text).exit_with(1)
     }
 
     pub fn exit_with(self, status: u8) -> Self {
@@ -46,14 +51,28 @@ impl Printout {
         Self { status, ..self }
     }
 
+    pub fn with_essence(self, essence: String) -> Self {
+        Self { essence: Some(essence), ..self }
+    }
+
+    /// For a command whose status of 1 is an answer.
+    pub fn unwritten_with(self, unwritten_status: u8) -> Self {
+        Self { unwritten_status, ..self }
+    }
+
     /// JSON is one line on standard output, whatever happened. A reader that has gone away is no error.
     pub fn print(&self, format: Format) -> ExitCode {
-        _ = match format {
+        let written = match format {
             Format::Json => writeln!(stdout(), "{}", self.json),
             Format::Text if !self.is_failure => writeln!(stdout(), "{}", printable(&self.text)),
             Format::Text => writeln!(stderr(), "{}", printable(&self.text)),
         };
-        self.status.into()
+        let Some(error) = written.err().filter(|error| error.kind() != ErrorKind::BrokenPipe) else {
+            return self.status.into();
+        };
+        let essence = self.essence.as_deref().map(|it| format!("\n{}", printable(it))).unwrap_or_default();
+        _ = writeln!(stderr(), "error: cannot write to standard output: {error}{essence}");
+        if self.is_failure { self.status } else { self.unwritten_status }.into()
     }
 }
 

@@ -19,7 +19,8 @@ use crate::saving::save_evidence;
 /// Several proofs are also compared. If they are from two sides of a fork, this makes the evidence, or
 /// says what else it needs.
 ///
-/// Exits 0 if every file is valid, 1 if one is not, and 2 if one or the genesis cannot be read.
+/// Exits 0 if every file is valid, 1 if one is not, and 2 if one or the genesis cannot be read, or the
+/// verdict cannot be written.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The proofs, as JSON.
@@ -50,7 +51,7 @@ const KINDS: [(&str, Check); 6] = [
 
 impl Arguments {
     pub fn run(self) -> Printout {
-        self.judge().unwrap_or_else(|error| Printout::error(&error).exit_with(2))
+        self.judge().unwrap_or_else(|error| Printout::error(&error).exit_with(2)).unwritten_with(2)
     }
 
     /// An error means that there was nothing to judge.

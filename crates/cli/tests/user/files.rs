@@ -113,3 +113,24 @@ fn an_archives_store_is_pruned_only_when_its_operator_says_so() {
     let _node = run("new");
     until(|| shell.status(&url).1["history_start"].as_u64() > Some(1));
 }
+
+/// B140.
+#[cfg(target_os = "linux")]
+#[test]
+fn output_that_cannot_be_written_is_an_error_which_says_what_was_paid() {
+    let shell = Shell::new();
+    let (_devnet, nodes) = crate::devnet::start(&shell, "--validators 1 --wallets 2 --slot-ms 500");
+    let node = format!("--node {} --genesis net/genesis.json", nodes[0]);
+    for format in ["", "--json"] {
+        let send =
+            format!("send {node} --from dev:0 --to dev:1 --amount 5 --receipt paid{format}.json {format}");
+        assert!(shell.exits_on_a_full_disk(1, &send).contains("the transfer was PAID"));
+        let errors = shell.exits_on_a_full_disk(1, &format!("balance dev:0 {node} {format}"));
+        assert!(errors.contains("cannot write to standard output"), "{errors}");
+        // 1 would say that the receipt is invalid.
+        shell.exits_on_a_full_disk(
+            2,
+            &format!("verify paid{format}.json --genesis net/genesis.json {format}"),
+        );
+    }
+}

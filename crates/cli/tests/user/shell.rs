@@ -94,6 +94,17 @@ impl Shell {
         assert!(printed.contains(words), "tessel {line}\nexpected {words:?} in: {printed}");
     }
 
+    /// Requires this exit status when standard output is a full disk, and returns the errors.
+    #[cfg(target_os = "linux")]
+    #[track_caller]
+    pub fn exits_on_a_full_disk(&self, status: i32, line: &str) -> String {
+        let full = fs::File::options().write(true).open("/dev/full").unwrap();
+        let output = self.command(line).stdout(full).output().unwrap();
+        let errors = String::from_utf8_lossy(&output.stderr).into_owned();
+        assert_eq!(output.status.code(), Some(status), "tessel {line}\n{errors}");
+        errors
+    }
+
     pub fn start(&self, line: &str) -> Background {
         Background::of(&mut self.command(line))
     }
