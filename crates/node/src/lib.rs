@@ -14,6 +14,7 @@ pub mod founding;
 pub mod handle;
 mod keys;
 mod keystore;
+mod notices;
 mod ports;
 mod retirement;
 mod runtime;

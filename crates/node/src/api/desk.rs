@@ -6,18 +6,18 @@
 //! there is no moment at which finality can slip past a waiter.
 
 use std::collections::{HashMap, VecDeque};
+use std::net::{IpAddr, Ipv6Addr};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use tessel_ledger::Refusal;
-use tessel_protocol::{Height, SignedTransfer, TransferId, Verified};
-use tessel_replica::FinalBlock;
-use tokio::sync::broadcast::{Receiver, error::RecvError};
+use tessel_ledger::{Refusal, Transfers};
+use tessel_protocol::{FinalityProof, Height, SignedTransfer, TransferId, Verified};
 use tokio::sync::watch;
 
 use super::mailbox::{Answer, Proof, Waiter};
 use super::{Api, History, Rejection, lock};
-use crate::handle::{Handle, Notice};
+use crate::handle::Handle;
+use crate::notices::{Notice, Receiver};
 
 /// How many failures are kept for clients that poll instead of waiting.
 const REMEMBERED_FAILURES: usize = 16_384;
@@ -25,6 +25,9 @@ const REMEMBERED_FAILURES: usize = 16_384;
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// For waiters who may have missed their news. Sending the transfer again gets them the truth.
 const LOST_TRACK: Rejection = Rejection::Busy("it lost track of who was waiting");
+/// The desk's own lane at the readers.
+const LANE: IpAddr = IpAddr::V6(Ipv6Addr::UNSPECIFIED);
+const BUSY_READERS_PAUSE: Duration = Duration::from_millis(100);
 
 type Submission = (Verified<SignedTransfer>, Waiter);
 
@@ -119,23 +122,43 @@ impl Desk {
         }
     }
 
-    fn finalized(&self, block: &FinalBlock) {
+    fn finalized(&self, finality: &Arc<FinalityProof>, transfers: &Transfers) {
         let mut files = lock(&self.files);
-        let found = (0..).zip(block.transfers.ids());
+        let found = (0..).zip(transfers.ids());
         let found = found.filter_map(|(index, id)| Some((index, files.watched.remove(id)?.waiters)));
         let found: Vec<_> = found.filter(|(_, waiters)| !waiters.is_empty()).collect();
         drop(files);
 
         // Every proof is made before any is posted, so that a stream finds many under one certificate.
-        let finality = Arc::new(block.proof.clone());
         let mut post = Vec::with_capacity(found.len());
         for (index, waiters) in found {
-            let answer = Answer::Final(Proof::new(&finality, &block.transfers, index).into());
+            let answer = Answer::Final(Proof::new(finality, transfers, index).into());
             let answers = std::iter::repeat_n(answer, waiters.len());
             post.extend(waiters.into_iter().zip(answers));
         }
         post.into_iter().for_each(|(waiter, answer)| waiter.settle(answer));
-        let height = block.proof.header.height;
+        self.advance(finality.header.height);
+    }
+
+    /// The same for a block that has to be read, since the desk had fallen behind.
+    async fn finalized_in_store(&self, api: &Arc<Api>, height: Height) {
+        while !lock(&self.files).watched.is_empty() {
+            let reader = Arc::clone(api);
+            let block = api.readers.run(LANE, move || reader.history.block(&reader.node.tip(), height)).await;
+            match api.check_not_halted().and(block) {
+                Ok(block) => return self.finalized(&block.finality, &block.transfers),
+                Err(Rejection::Busy(_)) => tokio::time::sleep(BUSY_READERS_PAUSE).await,
+                Err(halted @ Rejection::Refused(Refusal::Halted)) => return self.dismiss_all(&halted),
+                Err(rejection) => {
+                    api.note(&rejection);
+                    self.dismiss_all(&LOST_TRACK);
+                }
+            }
+        }
+        self.advance(height);
+    }
+
+    fn advance(&self, height: Height) {
         if self.height.send_replace(height) + 1 != height {
             self.dismiss_all(&LOST_TRACK);
         }
@@ -172,7 +195,7 @@ impl Desk {
     }
 }
 
-pub async fn run(api: Arc<Api>, mut notices: Receiver<Notice>) {
+pub async fn run(api: Arc<Api>, mut notices: Receiver) {
     let desk = &api.desk;
     let mut sweep = tokio::time::interval(SWEEP_INTERVAL);
     sweep.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
@@ -181,16 +204,18 @@ pub async fn run(api: Arc<Api>, mut notices: Receiver<Notice>) {
             notice = notices.recv() => notice,
             _ = sweep.tick() => { desk.sweep(); continue }
         };
+        let Some(notice) = notice else { return };
         match notice {
-            Err(RecvError::Closed) => return,
             // A halted node issues no receipt, even for a block that it finalized a moment before.
             _ if api.node.is_halted() => desk.dismiss_all(&Refusal::Halted.into()),
-            Ok(Notice::Halted) => {}
-            Ok(Notice::Admitted { ticket, results }) => desk.admitted(&api, ticket, results),
-            Ok(Notice::Finalized(block)) => desk.finalized(&block),
-            Ok(Notice::Skipped(height)) => drop(desk.height.send_replace(height)),
-            Ok(Notice::Failed(failures)) => desk.failed(failures),
-            Err(RecvError::Lagged(_)) => desk.dismiss_all(&LOST_TRACK),
+            Notice::Halted => {}
+            Notice::Admitted { ticket, results } => desk.admitted(&api, ticket, results),
+            Notice::Finalized { block, .. } => {
+                desk.finalized(&Arc::new(block.proof.clone()), &block.transfers)
+            }
+            Notice::Stored(height) => desk.finalized_in_store(&api, height).await,
+            Notice::Skipped(height) => drop(desk.height.send_replace(height)),
+            Notice::Failed(failures) => desk.failed(failures),
         }
     }
 }

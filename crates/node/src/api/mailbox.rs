@@ -128,6 +128,12 @@ impl Answer {
         if let Self::Final(proof) = self { proof.finality.descendants.len() } else { 0 }
     }
 
+    /// Whether this is a refusal after which a later block may hold the transfer all the same.
+    pub fn may_be_overtaken(&self) -> bool {
+        matches!(self, Self::Rejected(Rejection::Refused(refusal))
+            if refusal.retry() && *refusal != Refusal::HistoryUnavailable)
+    }
+
     /// A word for the metrics.
     pub fn label(&self) -> &'static str {
         match self {

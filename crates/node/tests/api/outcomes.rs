@@ -1,6 +1,7 @@
 //! What a client hears of a transfer, whenever the block comes.
 
 use futures_util::future::join_all;
+use tessel_ledger::Refusal;
 use tessel_protocol::{ChainId, Cursor, Slot};
 use tessel_replica::Phase;
 
@@ -126,6 +127,57 @@ fn one_can_wait_for_a_transfer_that_was_sent_elsewhere() {
         })
     });
     assert!(matches!(outcome, Ok(Some(Outcome::Finalized { .. }))));
+}
+
+/// B142.
+#[test]
+fn one_can_wait_for_a_transfer_that_was_given_back_and_then_sent_elsewhere() {
+    let stage = stage();
+    let signed = stage.payment(0, 0);
+    let look_up =
+        async |wait| word(stage.client.transfer(signed.transfer.id(), wait).await.map(Option::unwrap));
+    stage.core().give_back(&signed, Refusal::Outbid { needed: 2 });
+    stage.run(async {
+        until(async || stage.client.transfer(signed.transfer.id(), NOW).await != Ok(None)).await;
+        assert_eq!(look_up(NOW).await, "outbid");
+        assert_eq!(look_up(Duration::from_millis(20)).await, "outbid");
+        until_waiting(&stage, 0).await;
+        let pay = async {
+            until_waiting(&stage, 1).await;
+            stage.core().receive(signed);
+            stage.core().finalize();
+            std::future::pending().await
+        };
+        assert_eq!(tokio::select! { word = look_up(LONG) => word, never = pay => never }, "finalized");
+    });
+}
+
+/// B141. The API's only thread is held up while more blocks become final than its queue holds.
+#[test]
+fn an_api_that_falls_behind_the_core_still_knows_what_became_of_each_transfer() {
+    let stage = Stage::new(4, Limits { threads: 1.try_into().unwrap(), ..Limits::default() });
+    let (gapped, paid) = (stage.payment(0, 1), stage.payment(1, 1));
+    let expiring = stage.transfer(2, 1, |transfer| transfer.last_valid_slot = Slot(2));
+    stage.run(async {
+        for signed in [gapped, paid, expiring] {
+            assert_eq!(word(stage.client.submit(&signed, NOW).await), "pending");
+        }
+        let (release, released) = std::sync::mpsc::channel::<()>();
+        let (hold, held) = std::sync::mpsc::channel();
+        tokio::spawn(async move { (hold.send(()), released.recv()) });
+        held.recv().unwrap();
+        (0..100).for_each(|_| _ = stage.core().finalize());
+        stage.core().receive(stage.payment(1, 0));
+        stage.core().finalize();
+        drop(release);
+
+        // This is answered after all that came before it.
+        assert_eq!(word(stage.client.submit(&stage.payment(3, 0), NOW).await), "pending");
+        for (signed, expected) in [(gapped, "pending"), (paid, "finalized"), (expiring, "expired")] {
+            let outcome = stage.client.transfer(signed.transfer.id(), NOW).await.transpose();
+            assert_eq!(outcome.map(word).as_deref(), Some(expected));
+        }
+    });
 }
 
 #[test]

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use tessel_client::{Client, Verifier};
 use tessel_consensus::Signal;
-use tessel_ledger::{Draft, Executed, Origin, Pool, PoolLimits, State};
+use tessel_ledger::{Draft, Executed, Origin, Pool, PoolLimits, Refusal, State};
 use tessel_node::api::{Limits, Server};
 use tessel_node::attendance::Attendance;
 use tessel_node::devnet;
@@ -323,6 +323,12 @@ impl Core {
         self.output(Output::Failed(failed));
         (self.state, self.tip) = (executed.state, Some((header, certificates[0].clone())));
         told
+    }
+
+    /// Says that the pool has dropped a transfer, as a full one would.
+    #[allow(dead_code, reason = "only the API's tests use it")]
+    pub fn give_back(&mut self, signed: &SignedTransfer, refusal: Refusal) {
+        self.output(Output::Failed(vec![(signed.transfer.id(), refusal)]));
     }
 
     pub fn pending(&self) -> usize {

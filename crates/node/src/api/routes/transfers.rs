@@ -100,10 +100,13 @@ pub async fn transfer(
     api.check_not_halted()?;
     let (sender, mut mailbox) = mailbox::open(Arc::clone(&caller));
     let held = api.desk.watch(id, sender.waiter(0)?);
-    if !held && let Some(answer) = settled(&api, &caller, id).await? {
+    let wait = wait.or(Duration::ZERO);
+    if !held
+        && let Some(answer) = settled(&api, &caller, id).await?
+        && (wait.is_zero() || !answer.may_be_overtaken())
+    {
         return respond(&caller, id, answer);
     }
-    let wait = wait.or(Duration::ZERO);
     let answer = match timeout(wait, mailbox.recv()).await {
         Ok(Some(letter)) => Some(letter.answer),
         _ if held || api.desk.holds(&id) => Some(Answer::Pending),
