@@ -7,10 +7,13 @@
 **Fix.** A starter with a mirror knows its marks, so it needs nobody's word to sign safely. Once it has seen the chain stand, peers without stores count for the stalled quorum that lets it resume.
 They do not count for its bar, so it answers no client, and asks on, until a quorum of stores has answered. The spec has the same, and `Answering` fails if they count.
 
-**Test.** `so_it_does_if_the_others_have_restarted_too` and `one_that_resumes_beside_empty_disks_answers_only_once_stores_have_vouched`, in the replica's `cluster`.
+**Test.** `so_it_does_if_the_others_have_restarted_or_rebooted_too` and `one_that_resumes_beside_empty_disks_answers_only_once_stores_have_vouched`, in the replica's `cluster`.
 
 **Cost.** None that was measured.
 
-**Left.** After a reboot the two have no mirrors. Their disks may then be old, and they may be locked on the very block that the third has lost. So they still wait, for the fourth or for an operator. That is [B62](B62-a-third-of-empty-disks.md) with one disk.
+**After a reboot.** An independent tester found that the stall remained if one of the two had rebooted, as in a power cut of all. With no mirror its disk may be old, so it must not resume on that peer's word.
+But a repeat of a recorded vote is safe from any disk. Such a starter now repeats its record's votes, which makes the lost certificate again, and the peer then vouches.
+
+**Left.** By reading, that does not help if what was lost is a skip certificate, since skip votes are not recorded, or if the block itself is gone. The chain then waits for the fourth, or for an operator, as in [B62](B62-a-third-of-empty-disks.md).
 
 **Found by** an independent tester of the rules.

@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
+**Attacked.** By the new guide, an independent tester's four moves voted again within 15 s. The advice for a node without that file failed if an old one had been restored, and now says to delete it.
+
 **Found by** an independent tester of the operator's tools.

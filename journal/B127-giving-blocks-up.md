@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
+**Attacked.** By the new guide an independent tester's nodes served within 10 s, twice. A follower must be stopped for it, which the step now says.
+
 **Found by** an independent tester of the operator's tools.

@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
+**Attacked.** An independent tester had nine other wrong files refused. The first fix read the file twice, so no password could come from a pipe. It is now read once.
+
 **Found by** an independent tester of the operator's tools.

@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
+**Attacked.** An independent tester moved a validator to and fro under load, and called a move off after its import. All four held. By reading, the first fix failed where `data` is a mount point, so its content is now set aside within it.
+
 **Found by** an independent tester of the operator's tools.

@@ -221,3 +221,31 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B114](B114-an-archive-that-voted-first.md) | A needed archive voted before it had its bodies, and could lose them for good | Fixed |
 | [B115](B115-transfers-at-a-far-validator.md) | Transfers at a validator that was far from a quick chain missed leader after leader | Fixed |
 | [B116](B116-a-busy-wallet-at-a-far-validator.md) | A busy wallet at such a validator fell ever further behind | Fixed |
+| [B117](B117-two-copies-of-a-key.md) | Two commands with copies of one key both said that they had paid, and one had | Fixed |
+| [B118](B118-full-blocks-of-long-transfers.md) | `fee_now` stayed at the least fee while long transfers filled every block | Fixed |
+| [B119](B119-a-far-follower-that-dropped-transfers.md) | A follower that was far from its upstream passed on only some hundreds of transfers a second | Fixed |
+| [B120](B120-one-lost-transaction-stopped-the-watcher.md) | One lost request or transaction stopped the watcher for minutes, and a forked deposit was minted | Fixed |
+| [B121](B121-a-relayer-passed-over-deposits.md) | A relayer whose EVM node was behind passed over true deposits for good, in silence | Fixed |
+| [B122](B122-a-lost-store-and-restarted-peers.md) | One lost store and two restarts stopped a chain that had its quorum | Fixed |
+| [B123](B123-a-clock-before-the-genesis.md) | A validator whose clock was before the genesis stopped answering its peers | Fixed |
+| [B124](B124-a-transfer-dated-by-a-starting-node.md) | On a chain that is ahead, `send --fee` through a starting node signed a transfer that had expired | Fixed |
+| [B125](B125-a-late-receipt-silenced-the-alarm.md) | A queue still paid for seal after seal in silence, if each seal's receipt came late | Fixed |
+| [B126](B126-a-move-among-those-who-have-moved.md) | A validator that was moved by the guide was cut off, if its peers had moved before | Fixed |
+| [B127](B127-giving-blocks-up.md) | After the guide's last resort in a stall, nodes refused clients for as long as the lost blocks had taken | Fixed |
+| [B128](B128-a-key-as-its-own-password.md) | `tessel keys password` could destroy the key | Fixed |
+| [B129](B129-archives-that-wait-for-each-other.md) | Archives that followed each other never caught up, and lost every body that was on offer | Fixed |
+| [B130](B130-a-needed-archive-behind-a-pruned-body.md) | Needed archives whose next body was pruned stopped the chain, for ten minutes or for good | Fixed |
+| [B131](B131-a-look-up-that-denied-a-pending-transfer.md) | A look-up that waited said 404 for a transfer that the node held pending | Fixed |
+| [B132](B132-evidence-denied-after-a-restart.md) | Just after a restart, a node that had halted on a fork said that it held no evidence | Fixed |
+| [B133](B133-asking-again-ran-out-of-memory.md) | Asking again for thousands of paid orders ran the payer out of memory | Fixed |
+| [B134](B134-a-slow-uplink.md) | A validator whose uplink alone was slow missed leader after leader | Fixed |
+| [B135](B135-a-few-blocks-that-nobody-has.md) | A needed validator a few blocks behind never caught up, if its peers had passed over those blocks | Fixed |
+| [B136](B136-a-move-that-is-done-again.md) | A move that was called off and done again left a store that was called damaged | Fixed |
+| [B137](B137-an-archive-that-passed-over-and-voted.md) | A needed archive that had passed over bodies voted first, and lost some that were on offer | Fixed |
+| [B138](B138-outbid-named-a-fee-that-did-not-do.md) | `outbid` named a fee that did not do | Fixed |
+| [B139](B139-a-slow-reader-was-cut-off.md) | A client that read slowly but steadily was cut off | Fixed |
+| [B140](B140-unwritten-output-exited-0.md) | A command exited 0 although its output could not be written | Fixed |
+| [B141](B141-a-lagging-api-forgot-pending-transfers.md) | An API that fell behind the core forgot which transfers were pending | Fixed |
+| [B142](B142-an-old-refusal-ended-a-wait.md) | An old `outbid` ended a waiting look-up at once | Fixed |
+| [B143](B143-a-lagging-watcher-raised-no-alarm.md) | A watcher whose EVM node was behind raised no alarm | In part |
+| [B144](B144-one-signal-slowed-the-queue.md) | Tens of thousands of orders on one signal all but stopped the queue | Fixed |

@@ -1439,3 +1439,12 @@ By a second reader who made none of these changes, from the differences, and wit
 | * `longest_halt` can leave out a run's start. * `pace.rs` and `no_case_left.rs` have a case more | Yes. The older test leaves out nothing |
 | * `Timed` gave two more plans a sixth slot for a while | Both are mended and have five again |
 | * `l09_declined`, and `OnPong` in the spec, for a leader that cannot lead | Yes. The transcript only gains a case, and no invariant or scope has changed |
+
+## Changes for B117 to B144
+
+| Change | Why |
+|---|---|
+| `an_archives_patience_does_not_run_on_the_word_of_fewer_than_a_third` has the chain move during its 150 slots | It required an archive to wait those out while the chain stood, which is [B130](B130-a-needed-archive-behind-a-pruned-body.md). Its denials and limits are the same |
+| `Answering`'s variant that resumes at once also takes its bar at once | Resuming alone no longer sets the bar ([B122](B122-a-lost-store-and-restarted-peers.md)). A new variant drops only that |
+| The planted bug of one stalled too few quotes the new line | The line changed |
+| `Replay.tla` excuses a block that is held back only for two beats after a traced step of the clock | It had been weaker than B104 needs, as the table above says |

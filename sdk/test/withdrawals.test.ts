@@ -266,7 +266,7 @@ test("B133: paid orders that are asked for again, in any order, share a few read
   assert.deepEqual({ reads, most }, { reads: batches, most: 8 });
 });
 
-test("B151: orders that share a signal share one listener, and all end when it aborts", async () => {
+test("B144: orders that share a signal share one listener, and all end when it aborts", async () => {
   const [mute, stop] = [new Client(chain, nodes), new AbortController()];
   let listeners: number | undefined;
   mute.account = async () => {

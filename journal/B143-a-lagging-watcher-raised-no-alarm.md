@@ -1,4 +1,4 @@
-# B150. A watcher whose EVM node was behind raised no alarm
+# B143. A watcher whose EVM node was behind raised no alarm
 
 **How it showed.** With a real fork, and a provider that brought a new block each second but was twice the delay behind. 5,000 forked tokens were minted, and the watcher printed nothing.
 
@@ -7,7 +7,7 @@
 **Fix.** The watcher compares that block's time with its own clock. It raises an alarm at 2 minutes, or at half the delay if that is less, but not under 30 s.
 It still cannot freeze the bridge over a block that its provider has not shown it. The bridge's README now lists a current provider among its assumptions, and advises several watchers.
 
-**Test.** The one named B150, in `bridge/test/watch.test.ts`. It failed before.
+**Test.** The one named B143, in `bridge/test/watch.test.ts`. It failed before.
 
 **Cost.** A clock that is ahead raises the alarm too, and so does an idle test chain.
 

@@ -1,4 +1,4 @@
-# B151. Tens of thousands of orders on one signal all but stopped the queue
+# B144. Tens of thousands of orders on one signal all but stopped the queue
 
 **How it showed.** On real nodes. With one `AbortSignal` for all, 250 of 30,000 orders were paid in 70 s, and none of 50,000. With no signal it was over 8,000.
 
@@ -6,7 +6,7 @@
 
 **Fix.** The calls with one signal share one wait for each round.
 
-**Test.** The one named B151, in `sdk/test/withdrawals.test.ts`, which counts the listeners. It failed before.
+**Test.** The one named B144, in `sdk/test/withdrawals.test.ts`, which counts the listeners. It failed before.
 
 **Cost.** None.
 
