@@ -81,7 +81,7 @@ Answer(from, known, standing) ==
 Answers ==
     \/ \E from \in Byzantine \ DOMAIN rules.answers : Answer(from, Nothing, <<"Stalled", 0>>)
     \/ \E peer \in Peers :
-        \/ "L12 only those with a record count" \in Dropped /\ Answer(peer, Nothing, <<"NoRecord">>)
+        \/ {"L12 only those with a record count", "peers keep their stores"} \cap Dropped # {} /\ Answer(peer, Nothing, <<"NoRecord">>)
         \/ \E known \in {synced[peer]} \cup (IF Rule("L12 the nonce", FALSE) THEN {Nothing} ELSE {}) :
               Answer(peer, known, <<"Moving">>) \/ Answer(peer, known, <<"Stalled", known.head>>)
 

@@ -9,7 +9,7 @@ VARIABLES owed,     \* The events that must come next, to carry out the rules' a
           cutting,  \* The last block that the rules asked for.
           written,  \* The unreported blocks that were synced since the start.
           stale,    \* The valid blocks that went so long with no certificate that they may have been dropped.
-          setAhead, \* The time to which the clock was last set ahead, since the start.
+          setAhead, \* The time to which the clock was set ahead, if that was in the last two beats.
           results   \* The beat of each block that it can build on, and the state that it really holds after it.
 
 ties == <<owed, cutting, written, stale, setAhead, results>>
@@ -38,8 +38,8 @@ ShowsEarlierLives(view) ==
 
 (* For two beats after its clock was set ahead, a node holds back a block   *)
 (* from its future (B104).                                                  *)
-MayHoldBack(block) ==
-    setAhead # None /\ rules.clock < setAhead + 2 * DivCeil(SlotLength, BeatsPerSlot) /\ TimeOf(block.beat) > rules.clock
+Settling == 2 * DivCeil(SlotLength, BeatsPerSlot)
+MayHoldBack(block) == setAhead # None /\ TimeOf(block.beat) > rules.clock
 
 IsFaithful(view) ==
     LET head      == view.head.checkpoint
@@ -219,7 +219,11 @@ Tie(line) ==
                         {link.target : link \in {link \in memory.valid :
                             link.target \in stale \/ (link.target.round + PatienceRounds < rules.round /\ link \notin memory.certified)}}
                   [] OTHER -> stale
-    /\ setAhead' = CASE line.event = "set_ahead" -> line.clock [] line.event = "started" -> None [] OTHER -> setAhead
+    /\ setAhead' = CASE line.event = "set_ahead" -> line.clock
+                     [] line.event = "started"   -> None
+                     [] line.event = "handled" /\ setAhead # None ->
+                            IF rules'.clock < setAhead + Settling THEN Min(setAhead, rules'.clock) ELSE None
+                     [] OTHER -> setAhead
     /\ results' = CASE line.event = "computed" -> WithResult(line.checkpoint, line.done)
                     [] line.event = "rooted"   -> WithResult(line.checkpoint, line)
                     [] line.event = "started"  -> <<>>

@@ -47,10 +47,10 @@ pub fn users_folder(chain: ChainId, wallet: Address) -> Result<PathBuf> {
     in_home.map_or_else(|| make(temporary_folder()?), Ok)
 }
 
-/// Anyone could have made one of that name first.
+/// It does not go by `TMPDIR`, which jobs often have one each of. Anyone could have made one of that name first.
 fn temporary_folder() -> Result<PathBuf> {
     let user = nix::unistd::geteuid().as_raw();
-    let folder = std::env::temp_dir().join(format!("tessel-{user}"));
+    let folder = PathBuf::from(format!("/tmp/tessel-{user}"));
     _ = DirBuilder::new().mode(0o700).create(&folder);
     match fs::symlink_metadata(&folder)? {
         found if found.is_dir() && found.uid() == user => Ok(folder),

@@ -135,12 +135,13 @@ impl Build {
             Some(fee) => fee,
             None => client.fee_for(to).await?,
         };
-        let proved = client.proved_slot(from).await?;
+        // This fails while the node is starting. Once it serves, it lacks a proof only before the first block.
+        let payer = client.endpoint().account(from).await?.account;
+        let proved = client.proved_slot(from).await.ok().flatten();
         let last_valid_slot = present_slot(chain, proved) + self.valid_for;
         let transfer = Transfer { chain: chain.id(), from, to, amount, fee, nonce, last_valid_slot, tag };
         let cost = check(&transfer, chain)?;
         // The node's word can only stop a file from being written, or add a warning.
-        let payer = client.endpoint().account(from).await?.account;
         ensure!(
             nonce >= payer.nonce,
             "nonce {nonce} is used, says the node, and the payer's next is {}; make sure that it was not this payment",

@@ -94,7 +94,8 @@ fn a_needed_archive_has_every_body_before_its_votes_let_its_peers_prune() {
 /// until its peers have pruned all the others that it had missed.
 #[test]
 fn so_has_one_that_must_pass_over_bodies_that_are_pruned_already() {
-    [("kill", "restart"), ("pause", "resume")].into_par_iter().for_each(|(leave, come_back)| {
+    let ways = [("kill", "restart", false), ("pause", "resume", false), ("kill", "restart", true)];
+    ways.into_par_iter().for_each(|(leave, come_back, is_interrupted)| {
         let fault = |at_s: f64, action: &str, validator: u16| {
             serde_json::from_value::<Fault>(json!({"at_s": at_s, "do": action, "validators": [validator]})).unwrap()
         };
@@ -105,12 +106,21 @@ fn so_has_one_that_must_pass_over_bodies_that_are_pruned_already() {
             "faults": [fault(10.0, leave, 3), fault(160.0, "kill", 0), fault(170.0, come_back, 3)]});
         let mut scenario: Scenario = serde_json::from_value(scenario).unwrap();
         let funds = Funds::new(scenario.funded_wallets()).unwrap();
-        let record = sim::run(&scenario, 1, &funds, None).unwrap().record;
-        let finals = record.entries.iter().filter(|it| it.validator.0 == 1).filter_map(|it| match &it.fact {
-            Fact::Finalized(block) => Some((it.at.since(record.start) as f64 / 1000.0, block.height)),
-            _ => None,
-        });
-        let (resumed_s, height) = finals.into_iter().find(|&(at_s, _)| at_s > 170.0).unwrap();
+        let resumption = |scenario: &Scenario| {
+            let record = sim::run(scenario, 1, &funds, None).unwrap().record;
+            let mut finals = record.entries.iter().filter(|it| it.validator.0 == 1).filter_map(|it| match &it.fact {
+                Fact::Finalized(block) => Some((it.at.since(record.start) as f64 / 1000.0, block.height)),
+                _ => None,
+            });
+            finals.find(|&(at_s, _)| at_s > 170.0).unwrap()
+        };
+        if is_interrupted {
+            // Its peers are out of reach for five slots, while it is on its way back.
+            let at_s = resumption(&scenario).0 - 1.5;
+            scenario.faults.extend([1, 2].map(|peer| fault(at_s, "pause", peer)));
+            scenario.faults.extend([1, 2].map(|peer| fault(at_s + 20.0, "resume", peer)));
+        }
+        let (resumed_s, height) = resumption(&scenario);
 
         let left_s = resumed_s + 0.1;
         scenario.faults.extend([fault(left_s, "kill", 3), fault(left_s, "restart", 0), fault(left_s + 140.0, "restart", 3)]);
@@ -120,6 +130,20 @@ fn so_has_one_that_must_pass_over_bodies_that_are_pruned_already() {
         let held = facts.find_map(|it| if let Fact::Holds(it) = it { Some(&it.finals) } else { None }).unwrap();
         assert!(held.iter().any(|run| run.start <= height - 60 && run.end >= height - 1), "{leave}: {held:?}, {height}");
     });
+}
+
+/// B137. It has voted since it passed over bodies, so its peers have been pruning all along, and waiting would save little.
+#[test]
+fn an_archive_that_restarts_on_its_way_back_through_old_bodies_does_not_hold_the_chain_up() {
+    let scenario = json!({"validators": 4, "duration_s": 220, "drain_s": 0, "network": "lan", "archives": [3], "keep_bodies": 120,
+        "limits": {"snapshot_gap_blocks": 40, "snapshot_interval_blocks": 16},
+        "thin_links": {"validators": [3], "mbit_s": 1, "queue_kb": 64, "fetch_mbit_s": 1},
+        "load": {"per_second": 400, "wallets": 100, "traffic": "scattered"},
+        "phases": [{"name": "quiet", "at_s": 140, "per_second": 1}],
+        "faults": [{"at_s": 1, "do": "kill", "validators": [3]}, {"at_s": 160, "do": "restart", "validators": [3]},
+            {"at_s": 180, "do": "kill", "validators": [0, 3]}, {"at_s": 181, "do": "restart", "validators": [3]}]});
+    let (report, _) = simulate(&serde_json::from_value(scenario).unwrap(), 1, &["takes up a snapshot"]);
+    assert!(report.recoveries_ms.iter().all(|&ms| ms <= 8_000), "{:?}", report.recoveries_ms);
 }
 
 /// B130. The validator that is down can deny nothing, and nor does an archive that waits for the same body.

@@ -127,7 +127,7 @@ fn so_they_do_if_each_has_its_own_copy_of_the_key() {
     shell.ok(&send("dev:0", "--to 0.key --amount 1000"));
     std::thread::scope(|scope| sends.iter().for_each(|send| _ = scope.spawn(|| shell.ok(send))));
     // With a home that cannot be written.
-    let homeless = sends.map(|send| format!("HOME=/dev/null TMPDIR={} {send}", shell.path("").display()));
+    let homeless = sends.map(|send| format!("HOME=/dev/null {send}"));
     std::thread::scope(|scope| homeless.iter().for_each(|send| _ = scope.spawn(|| shell.ok(send))));
     assert_eq!(shell.json(&format!("balance dev:1 --node {}", nodes[0]))["balance"], "1000000030");
     assert!(devnet.stop(Signal::SIGTERM).success());

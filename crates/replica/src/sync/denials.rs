@@ -2,8 +2,8 @@
 //!
 //! That leaves a hole in this node's history, which only an archive goes back to fill, and a denial cannot be checked.
 //!
-//! A peer that is itself held up at that body neither gives nor denies it. So an archive, whose patience is long, also asks
-//! the silent how far their bodies go.
+//! A peer that is itself held up at that body neither gives nor denies it. So a follower or an archive, whose patience is
+//! long, also asks the silent how far their bodies go.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,6 +16,9 @@ use crate::chain::Blocks;
 use crate::context::Context;
 use crate::message::{Request, Source};
 use crate::notice::Notice;
+
+/// A follower that is no archive never goes back. So it gives an upstream this long to come nearer to the body.
+const HELD_UP_SLOTS: u32 = 30;
 
 /// The peers that have denied the final body at one height.
 pub(super) struct Denials {
@@ -32,7 +35,7 @@ pub(super) struct Denials {
 /// The last body that a peer has, up to the denied one.
 struct Reach {
     last: Height,
-    /// When the question was put to which it first said so, and whether it has said the same to a later one.
+    /// When the question was put to which it first said so, and whether it has said the same to one that was put much later.
     asked_at: Time,
     is_repeated: bool,
 }
@@ -69,10 +72,12 @@ impl CatchUp {
         }
     }
 
-    /// Once in each slot that an archive waits for a denied body, it asks all who have not denied it.
+    /// Once in each slot that such a node waits for a denied body, it asks all who have not denied it.
     pub(super) fn ask_the_silent(&mut self, cx: &mut Context, blocks: &Blocks) {
         let is_due = |it: &&Denials| cx.now.distance_to(it.asked_at) >= cx.chain.slot_duration();
-        let Some(denials) = self.denials(blocks).filter(|_| self.policy.is_archive).filter(is_due) else {
+        let Some(denials) =
+            self.denials(blocks).filter(|_| self.policy.is_archive || self.policy.is_follower).filter(is_due)
+        else {
             return;
         };
         let Some(round) = blocks.final_at(denials.height).map(|block| block.header.round) else { return };
@@ -94,8 +99,11 @@ impl CatchUp {
         let is_meant =
             |it: &&mut Denials| blocks.final_at(it.height).is_some_and(|it| it.header.round == round);
         let Some(denials) = self.denials.as_mut().filter(is_meant) else { return };
+        let patience = if self.policy.is_archive { 1 } else { HELD_UP_SLOTS } * cx.chain.slot_duration();
         match denials.reaches.get_mut(&peer) {
-            Some(reach) if reach.last == last => reach.is_repeated |= reach.asked_at != denials.asked_at,
+            Some(reach) if reach.last == last => {
+                reach.is_repeated |= denials.asked_at.distance_to(reach.asked_at) >= patience
+            }
             _ => {
                 _ = denials
                     .reaches

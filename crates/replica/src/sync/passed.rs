@@ -26,14 +26,15 @@ use crate::work::{Arrival, Recovered, Recovery, Rewound, Task};
 const WINDOW_BLOCKS: u32 = 8;
 /// How long a denial counts, and the longest rest.
 const PATIENCE_SLOTS: u32 = 150;
-/// How long a chain that needs an archive waits for one body that a quorum has not denied.
-const AWAITED_SLOTS: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct Passed {
     window: BTreeMap<Height, Wanted>,
     /// The newest height that is lacking, and since when it has been that.
     next: Option<(Height, Time)>,
+    /// The round of that block, or 0, and the peers that have denied it or a later one.
+    next_round: Round,
+    exhausted: BTreeSet<ValidatorId>,
     /// Since when nothing is asked for, and for how long.
     rest: Option<(Time, Duration)>,
     /// A snapshot was taken, and since then no sweep has come to its end.
@@ -61,7 +62,8 @@ enum Stage {
 
 impl Passed {
     pub fn on_skipped(&mut self) {
-        (self.rest, self.next, self.is_under_way) = (None, None, true);
+        (self.rest, self.is_under_way) = (None, true);
+        self.exhausted.clear();
         self.sweeps.stop();
     }
 
@@ -69,18 +71,14 @@ impl Passed {
         self.is_under_way
     }
 
-    /// Whether the next body has come, or may be about to.
-    pub fn is_getting_on(&self, cx: &Context) -> bool {
-        let Some((next, since)) = self.next else { return self.is_under_way };
-        match self.window.get(&next) {
-            Some(Wanted { stage: Stage::Asked(_), deniers, .. }) => {
-                deniers.len() + 1 < cx.chain.quorum()
-                    && cx.now.distance_to(since) < AWAITED_SLOTS * cx.chain.slot_duration()
-            }
-            Some(_) => true,
-            // A false one is about to be asked for again.
-            None => self.rest.is_none() && self.sweeps.start().is_none(),
-        }
+    /// Whether it lacks bodies that it has passed over since it started, or since its last vote, which was in `voted`.
+    pub fn lacks_any_since(&self, voted: Round) -> bool {
+        self.is_under_way || self.next_round > voted
+    }
+
+    /// Whether this peer has denied a body that was the next one lacking, and so is taken to have no earlier one.
+    pub fn is_exhausted(&self, peer: ValidatorId) -> bool {
+        self.exhausted.contains(&peer)
     }
 
     /// Starts the next jobs if it can, and returns what to ask for.
@@ -92,7 +90,6 @@ impl Passed {
         is_follower: bool,
     ) -> Result<Vec<Want>, Fault> {
         if blocks.anchor().height() > blocks.root().height() + cx.limits.near_blocks {
-            self.next = None;
             return Ok(Vec::new());
         }
         let mut wants = Vec::new();
@@ -121,6 +118,8 @@ impl Passed {
         let waited = cx.now.distance_to(since);
         self.move_window(cx, blocks, next)?;
         self.is_under_way &= self.window.contains_key(&next);
+        self.next_round = self.window.get(&next).map_or(Round(0), |it| it.header.round);
+        self.exhausted.extend(self.window.get(&next).iter().flat_map(|it| &it.deniers));
         match self.window.get(&next) {
             None if next == Height(0) => (self.rest, self.rewound) = (Some((cx.now, Duration::MAX)), None),
             // It is before a trusted checkpoint, and its header has yet to come.

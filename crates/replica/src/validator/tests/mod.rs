@@ -96,7 +96,7 @@ impl Starter {
 
     fn advance(&mut self) {
         self.route();
-        self.validator.poll(&mut self.bench.cx, &self.bench.blocks, &self.pool, false);
+        self.validator.poll(&mut self.bench.cx, &self.bench.blocks, &self.pool);
         self.route();
         self.validator.check().unwrap();
     }
