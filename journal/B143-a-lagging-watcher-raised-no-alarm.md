@@ -7,7 +7,7 @@
 **Fix.** The watcher compares that block's time with its own clock. It raises an alarm at 2 minutes, or at half the delay if that is less, but not under 30 s.
 It still cannot freeze the bridge over a block that its provider has not shown it. The bridge's README now lists a current provider among its assumptions, and advises several watchers.
 
-**Test.** The one named B143, in `bridge/test/watch.test.ts`. It failed before.
+**Test.** The one named B143, in `bridge/test/watch.test.ts`. It failed before. `known B143` is the expected failure for what is left: the alarm is raised, and the deposit is minted.
 
 **Cost.** A clock that is ahead raises the alarm too, and so does an idle test chain.
 

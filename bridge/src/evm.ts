@@ -1,19 +1,28 @@
-// Talks to an EVM node that may lose a request or a transaction, while the contract's delay runs.
+// Talks to an EVM node that may lose a request, an answer or a transaction, while the contract's delay runs.
+//
+// Only blocks say what has happened. A transaction in the pool may yet be replaced, so no trial counts it. And an
+// offer that seems to have failed may have been taken, so each is signed here, and its hash kept, before it is sent.
 
 import http from "node:http";
 import https from "node:https";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { FetchRequest, JsonRpcProvider, isError } from "ethers";
-import type { Provider, Signer, TransactionReceipt, TransactionRequest } from "ethers";
+import { FetchRequest, JsonRpcProvider, isError, keccak256 } from "ethers";
+import type { GetUrlResponse, PerformActionRequest, Provider, Signer } from "ethers";
+import type { TransactionReceipt, TransactionRequest } from "ethers";
 
 const ASK_AGAIN_MS = 10_000;
 /** A little more than one of Ethereum's blocks. */
 const RESEND_MS = 15_000;
+/** A node may show a nonce as used this long before it has the receipt. */
+const RECEIPT_MS = 15_000;
 const PAUSE_MS = 1000;
 const MINING_MS = 600_000;
 /** An offer of this many times the going fees is not waiting for its price, so it is sent again as it is. */
 const AMPLE = 4n;
+/** After this many offers in a row that leave the node with nothing for their nonce, its error is final. */
+const MAX_REFUSALS = 3;
+const TOO_MANY_REQUESTS = 429;
 
 type Fees = Partial<Record<"maxFeePerGas" | "maxPriorityFeePerGas" | "gasPrice", bigint>>;
 
@@ -22,86 +31,109 @@ export class Reverted extends Error {
   override name = "Reverted";
 }
 
-/** A request with no answer is repeated on new connections. The first stays open, since it may only be slow. */
+/** ethers names no block for an estimate of gas, and some nodes then run it on top of their pool. */
+class LatestBlockProvider extends JsonRpcProvider {
+  override getRpcRequest(request: PerformActionRequest) {
+    const rpc = super.getRpcRequest(request);
+    return rpc?.method === "eth_estimateGas" ? { ...rpc, args: [rpc.args[0], "latest"] } : rpc;
+  }
+}
+
 export function connect(rpc: string, askAgainMs = ASK_AGAIN_MS): JsonRpcProvider {
   const connection = new FetchRequest(rpc);
-  connection.getUrlFunc = async (request) => {
-    const agent = new (/^https:/i.test(request.url) ? https : http).Agent();
-    const [ask, askAgain] = [FetchRequest.createGetUrlFunc(), FetchRequest.createGetUrlFunc({ agent })];
-    let timer: NodeJS.Timeout | undefined;
-    try {
-      return await new Promise((resolve, reject) => {
-        ask(request).then(resolve, reject);
-        timer = setInterval(() => askAgain(request).then(resolve, () => {}), askAgainMs);
-      });
-    } finally {
-      clearInterval(timer);
-      agent.destroy();
-    }
-  };
+  connection.getUrlFunc = (request) => answerTo(request, askAgainMs);
   // With its cache, ethers would give two transactions in a row the same nonce.
-  return new JsonRpcProvider(connection, undefined, { cacheTimeout: -1, batchMaxCount: 1 });
+  return new LatestBlockProvider(connection, undefined, { cacheTimeout: -1, batchMaxCount: 1 });
+}
+
+/**
+ * A request with no answer is repeated on new connections. The first stays open, since it may only be slow.
+ * "Too many requests" is no answer either. If ethers saw it, it would sleep for up to minutes.
+ */
+async function answerTo(request: FetchRequest, askAgainMs: number): Promise<GetUrlResponse> {
+  const agent = new (/^https:/i.test(request.url) ? https : http).Agent();
+  const [ask, askAgain] = [FetchRequest.createGetUrlFunc(), FetchRequest.createGetUrlFunc({ agent })];
+  const over = new AbortController();
+  const askUntilServed = async () => {
+    for (const deadlineMs = Date.now() + request.timeout; Date.now() < deadlineMs;) {
+      const response = await ask(request);
+      if (response.statusCode !== TOO_MANY_REQUESTS) return response;
+      await sleep(Math.min(PAUSE_MS, askAgainMs), undefined, over);
+    }
+    throw new Error("EVM_RPC keeps answering 429, too many requests: raise its limit, or use another");
+  };
+  let timer: NodeJS.Timeout | undefined;
+  try {
+    return await new Promise((resolve, reject) => {
+      askUntilServed().then(resolve, reject);
+      timer = setInterval(async () => {
+        const response = await askAgain(request).catch(() => undefined);
+        if (response && response.statusCode !== TOO_MANY_REQUESTS) resolve(response);
+      }, askAgainMs);
+    });
+  } finally {
+    clearInterval(timer);
+    over.abort();
+    agent.destroy();
+  }
 }
 
 /**
  * Sends a transaction until it is mined. It takes the first nonce that no block has used, so it replaces whatever
  * an earlier attempt left in the pool, and never waits behind that. So nothing else may use the key meanwhile.
+ * The signer must hold its key, and have its provider from `connect`.
  */
 export async function transact(
   signer: Signer,
   request: TransactionRequest,
   resendMs = RESEND_MS,
 ): Promise<TransactionReceipt> {
-  for (const deadlineMs = Date.now() + MINING_MS; Date.now() < deadlineMs;) {
-    const receipt = await bid(signer, request, await signer.getNonce("latest"), resendMs, deadlineMs);
+  const [provider, deadlineMs] = [signer.provider as Provider, Date.now() + MINING_MS];
+  for (;;) {
+    // The nonce comes first. Then an earlier attempt that is mined after the trial has used this very nonce.
+    const nonce = await signer.getNonce("latest");
+    const gasLimit = await signer.estimateGas(request);
+    const hashes = await bid(signer, { ...request, nonce, gasLimit }, resendMs, deadlineMs);
+    // If no offer has a receipt, another transaction used the nonce.
+    const receipt = await poll(() => receiptAmong(provider, hashes), RECEIPT_MS);
     if (receipt?.status === 1) return receipt;
     if (receipt) throw new Reverted(`transaction ${receipt.hash} reverted`);
+  }
+}
+
+/** Offers rising fees until a block has used the request's nonce. Returns the hashes of all the offers. */
+async function bid(
+  signer: Signer,
+  request: TransactionRequest & { nonce: number },
+  resendMs: number,
+  deadlineMs: number,
+): Promise<Set<string>> {
+  const provider = signer.provider as Provider;
+  const isUsed = async (blockTag: "latest" | "pending") => (await signer.getNonce(blockTag)) > request.nonce;
+  const hashes = new Set<string>();
+  let fees: Fees = {};
+  let [isOutbid, refusals] = [false, 0];
+  while (Date.now() < deadlineMs) {
+    fees = raised(fees, await goingFees(provider), isOutbid);
+    const offer = await signer.signTransaction(await signer.populateTransaction({ ...request, ...fees }));
+    hashes.add(keccak256(offer));
+    const trouble: unknown = await provider.broadcastTransaction(offer).then(
+      () => undefined,
+      (error) => error,
+    );
+    isOutbid = isError(trouble, "REPLACEMENT_UNDERPRICED");
+    // An answer can be lost, and each kind of node has its own words for "I have that already" and "that nonce is used".
+    const isHeld = !trouble || isOutbid || (await isUsed("pending"));
+    refusals = isHeld ? 0 : refusals + 1;
+    if (refusals === MAX_REFUSALS) throw trouble;
+    // There is nothing to outbid.
+    if (!isHeld) fees = {};
+    const waitMs = isHeld && !isOutbid ? resendMs : Math.min(PAUSE_MS, resendMs);
+    if (await poll(() => isUsed("latest"), waitMs)) return hashes;
   }
   throw new Error(
     "a transaction was not mined in ten minutes: check EVM_RPC, and that EVM_KEY can pay for gas",
   );
-}
-
-/** Offers rising fees for one nonce. Gives nothing if another transaction uses it, or the time runs out. */
-async function bid(
-  signer: Signer,
-  request: TransactionRequest,
-  nonce: number,
-  resendMs: number,
-  deadlineMs: number,
-) {
-  const provider = signer.provider as Provider;
-  const hashes = new Set<string>();
-  let fees: Fees = {};
-  let gasLimit: bigint | null = null;
-  for (let isOutbid = false; Date.now() < deadlineMs;) {
-    fees = raised(fees, await goingFees(provider), isOutbid);
-    try {
-      // Only the first offer has a trial. A later one could fail it because an earlier one has just been mined.
-      const sent = await signer.sendTransaction({ ...request, ...fees, nonce, gasLimit });
-      hashes.add(sent.hash);
-      [gasLimit, isOutbid] = [sent.gasLimit as bigint, false];
-    } catch (error) {
-      isOutbid = isError(error, "REPLACEMENT_UNDERPRICED");
-      const isHopeless = isError(error, "CALL_EXCEPTION") || isError(error, "INSUFFICIENT_FUNDS");
-      if (isHopeless && hashes.size === 0) throw error;
-      // Each kind of node has its own words for "I have that already" and "that nonce is used".
-      const isTaken = isOutbid || (await signer.getNonce("pending")) > nonce;
-      if (!isTaken && hashes.size === 0) throw error;
-      // The pool has lost the last offer and refuses this one, as when the base fee has just risen. There is nothing to outbid.
-      if (!isTaken) fees = {};
-    }
-    const receipt = await mined(
-      provider,
-      hashes,
-      hashes.size === 0 ? Math.min(PAUSE_MS, resendMs) : resendMs,
-    );
-    if (receipt) return receipt;
-    // A node may show the nonce as used before it has the receipt.
-    if ((await signer.getNonce("latest")) > nonce)
-      return mined(provider, hashes, hashes.size === 0 ? 0 : resendMs);
-  }
-  return undefined;
 }
 
 async function goingFees(provider: Provider): Promise<Fees> {
@@ -122,15 +154,24 @@ function raised(last: Fees, going: Fees, isOutbid: boolean): Fees {
   );
 }
 
-/** ethers' own `wait` can miss the block, and then sleeps until the next, which on a test chain never comes. */
-async function mined(provider: Provider, hashes: Set<string>, withinMs: number) {
+async function receiptAmong(provider: Provider, hashes: Set<string>): Promise<TransactionReceipt | null> {
+  for (const hash of hashes) {
+    const receipt = await provider.getTransactionReceipt(hash);
+    if (receipt) return receipt;
+  }
+  return null;
+}
+
+/**
+ * Asks until the answer is truthy, or the time is up. ethers' own `wait` can miss a block, and then sleeps until
+ * the next, which on a test chain never comes.
+ */
+async function poll<T>(ask: () => Promise<T>, withinMs: number): Promise<T> {
   const deadlineMs = Date.now() + withinMs;
   for (let pauseMs = 5; ; pauseMs = Math.min(2 * pauseMs, PAUSE_MS)) {
-    for (const hash of hashes) {
-      const receipt = await provider.getTransactionReceipt(hash);
-      if (receipt) return receipt;
-    }
-    if (Date.now() >= deadlineMs) return undefined;
+    const isLast = Date.now() >= deadlineMs;
+    const answer = await ask();
+    if (answer || isLast) return answer;
     await sleep(pauseMs);
   }
 }

@@ -2,12 +2,12 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { createServer } from "node:http";
+import { type ServerResponse, createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
 import { type TestContext, test } from "node:test";
 
-import { toQuantity } from "ethers";
+import { Transaction, toQuantity } from "ethers";
 
 import { connect, transact } from "../src/evm.js";
 import { funded, startEvm } from "./evm.js";
@@ -21,7 +21,7 @@ const { rpc, provider } = await startEvm();
 await provider.send("evm_setAutomine", [false]);
 
 /** What the pool has from this address. */
-async function pooled(address: string): Promise<{ hash: string; nonce: string; maxFeePerGas: string }[]> {
+async function pooled(address: string): Promise<{ hash: string; value: string }[]> {
   const { pending, queued } = await provider.send("txpool_content", []);
   return [pending, queued].flatMap((part) => Object.values(part[address.toLowerCase()] ?? {})) as any;
 }
@@ -36,10 +36,13 @@ async function assertMinedOnce(address: string, sending: ReturnType<typeof trans
 }
 
 /** The node, but for the requests that are lost. */
-async function lossy(t: TestContext, isLost: (method: string) => boolean): Promise<string> {
+async function lossy(
+  t: TestContext,
+  isLost: (method: string, response: ServerResponse, body: string) => boolean | Promise<boolean>,
+): Promise<string> {
   const server = createServer(async (request, response) => {
     const body = await text(request).catch(() => undefined);
-    if (!body || isLost(JSON.parse(body).method)) return;
+    if (!body || (await isLost(JSON.parse(body).method, response, body))) return;
     const answer = fetch(rpc, { method: "POST", headers: { "content-type": "application/json" }, body });
     response.end(await answer.then((whole) => whole.text()).catch(() => ""));
   });
@@ -57,9 +60,9 @@ test("B120: a request that is never answered is made again", bounded, async (t) 
 
 test("B120: a transaction that the pool loses is sent again, also after a refusal", bounded, async (t) => {
   const wallet = funded(2).connect(provider);
-  const send = wallet.sendTransaction.bind(wallet);
+  const send = provider.broadcastTransaction.bind(provider);
   let isDropped = false;
-  const { mock } = t.mock.method(wallet, "sendTransaction");
+  const { mock } = t.mock.method(provider, "broadcastTransaction");
   mock.mockImplementationOnce(() => Promise.reject(new Error("max fee per gas less than block base fee")), 1);
   mock.mockImplementationOnce(async (request) => {
     const sent = await send(request);
@@ -73,8 +76,8 @@ test("B120: a transaction that the pool loses is sent again, also after a refusa
 
 test("B120: fees follow the base fee, and stop rising once they are ample", bounded, async (t) => {
   const wallet = funded(3).connect(provider);
-  const offers = t.mock.method(wallet, "sendTransaction");
-  const caps = () => offers.mock.calls.map(({ arguments: [offer] }) => offer!.maxFeePerGas as bigint);
+  const offers = t.mock.method(provider, "broadcastTransaction");
+  const caps = () => offers.mock.calls.map(({ arguments: [offer] }) => Transaction.from(offer).maxFeePerGas!);
   const sending = transact(wallet, PAYMENT, RESEND_MS);
   await until(() => caps().length > 20);
   const [first, last] = [caps()[0]!, caps().at(-1)!];
@@ -109,4 +112,56 @@ test("B120: a transaction whose nonce another has used takes the next", bounded,
   await until(async () => (await pooled(wallet.address)).length > 0);
   await provider.send("evm_mine", []);
   assert.equal((await (await sending).getTransaction()).nonce, 1);
+});
+
+test("B145: a trial does not count what an earlier run left in the pool", bounded, async () => {
+  // A contract that takes one call, and reverts every later one.
+  const to = funded(20).address;
+  await provider.send("anvil_setCode", [to, "0x5f54600a5760015f55005b5f5ffd"]);
+  await provider.send("evm_mine", []);
+  const wallet = funded(6).connect(provider);
+  await wallet.sendTransaction({ to, value: 2n });
+  const sending = transact(wallet, { ...PAYMENT, to }, RESEND_MS);
+  const isReplaced = async () => (await pooled(wallet.address)).some(({ value }) => BigInt(value) === 1n);
+  await Promise.race([sending, until(isReplaced)]);
+  await assertMinedOnce(wallet.address, sending);
+  await assert.rejects(transact(wallet, { ...PAYMENT, to }, RESEND_MS), { code: "CALL_EXCEPTION" });
+});
+
+for (const [number, fault] of [
+  [7, "hangs"],
+  [8, "is cut off"],
+] as const)
+  test(`B146: a transaction is made once, though it is mined and the answer ${fault}`, bounded, async (t) => {
+    let offers = 0;
+    const url = await lossy(t, async (method, response, body) => {
+      if (method !== "eth_sendRawTransaction") return false;
+      const isFirst = ++offers === 1;
+      if (isFirst) await provider.send(method, JSON.parse(body).params).catch(() => {});
+      await provider.send("evm_mine", []);
+      if (isFirst && fault === "is cut off") response.destroy();
+      return isFirst;
+    });
+    const remote = connect(url, 10 * RESEND_MS);
+    t.after(() => remote.destroy());
+    const wallet = funded(number).connect(remote);
+    await assertMinedOnce(wallet.address, transact(wallet, PAYMENT));
+  });
+
+test("a transaction that the node keeps refusing fails with the node's error", bounded, async (t) => {
+  t.mock.method(provider, "broadcastTransaction", () => Promise.reject(new Error("not on the list")));
+  await assert.rejects(transact(funded(1).connect(provider), PAYMENT, RESEND_MS), /not on the list/);
+});
+
+test("B147: a request is repeated at our own pace, however often the node says 429", bounded, async (t) => {
+  // Left to itself, ethers gives up after twelve, and sleeps for as many milliseconds as the header says.
+  let asked = 0;
+  const url = await lossy(t, (method, response) => {
+    if (method !== "eth_getBalance" || ++asked > 30) return false;
+    response.writeHead(429, { "retry-after": String(asked > 20 ? 2 * HANG_MS : 1) }).end();
+    return true;
+  });
+  const remote = connect(url, RESEND_MS);
+  t.after(() => remote.destroy());
+  assert.ok((await remote.getBalance(funded(1).address)) > 0n);
 });

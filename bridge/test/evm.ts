@@ -5,7 +5,7 @@ import { createRequire } from "node:module";
 import { createInterface } from "node:readline";
 import { after } from "node:test";
 
-import { HDNodeWallet, JsonRpcSigner, type JsonRpcProvider, type TransactionRequest } from "ethers";
+import { HDNodeWallet, type JsonRpcProvider, type TransactionRequest, Wallet } from "ethers";
 
 import { connect } from "../src/evm.js";
 
@@ -20,15 +20,15 @@ export function funded(number: number): HDNodeWallet {
 export interface Evm {
   rpc: string;
   provider: JsonRpcProvider;
-  signer: JsonRpcSigner;
+  signer: Wallet;
 }
 
-/** Estimating gas runs a transaction some twenty times. This runs it once to learn of a refusal, and then sends it. */
-class QuickSigner extends JsonRpcSigner {
-  override async sendTransaction(request: TransactionRequest) {
-    const capped = { ...request, gasLimit: 2 ** 24 };
-    await this.call(capped);
-    return super.sendTransaction(capped);
+/** Estimating gas runs a transaction some twenty times. This runs it once to learn of a refusal, and allows the most. */
+class QuickSigner extends Wallet {
+  override async estimateGas(request: TransactionRequest) {
+    const gasLimit = 2n ** 24n;
+    await this.call({ ...request, gasLimit });
+    return gasLimit;
   }
 }
 
@@ -53,5 +53,5 @@ export async function startEvm(hardfork = "osaka"): Promise<Evm> {
     provider.destroy();
     anvil.kill();
   });
-  return { rpc, provider, signer: new QuickSigner(provider, funded(0).address) };
+  return { rpc, provider, signer: new QuickSigner(funded(0).privateKey, provider) };
 }

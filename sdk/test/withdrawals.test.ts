@@ -105,6 +105,14 @@ test("the queue pays for no mark but one seal for each batch, and one for each c
   assert.equal((await sentBy(23)).length, batches.length + ids.length);
 });
 
+test("B149: an order is cancelled though cancel is called just before pay", async () => {
+  const queue = await open(44);
+  const cancelling = queue.cancel("a", { signal });
+  const paying = assert.rejects(queue.pay({ id: "a", to, amount: "5" }, { signal }), Cancelled);
+  assert.deepEqual(await Promise.all([cancelling, paying]), [true, undefined]);
+  assert.deepEqual(await paidBy(44), []);
+});
+
 test("a signed order cannot be cancelled", async (t) => {
   const sent = new AbortController();
   const queue = await open(6, [await paymentGate(t, () => sent.abort())]);

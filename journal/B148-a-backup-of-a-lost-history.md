@@ -1,0 +1,15 @@
+# B148. By the guide's steps, a backup from before a failover gave two equal orders one receipt
+
+**How it showed.** Order A was paid, the payer died before the books heard, and a backup was made. The journal's store failed over to a replica without that batch, and the transfer was named as paid for B, an equal order.
+Later the store was lost, and that backup was restored. `pay(A)` returned B's receipt, so a customer was recorded as paid and was not.
+
+**Cause.** The backup belongs to the history that was lost. Step 1 of the guide deletes such backups, but its paragraph on failovers began at step 3.
+
+**Fix.** That paragraph of [the guide](../docs/exchanges.md#a-journal-that-is-lost-or-from-a-backup) now deletes them too. The guide also has the books refuse one transfer for two orders, and says how to go on if they do.
+The SDK is unchanged, and cannot tell: that backup agrees with the chain in everything, and only the books know that the transfer is B's.
+
+**Test.** None in the suites, since only the steps changed. The tester's script pays both orders when the backup is one that the new steps keep.
+
+**Cost.** A failover takes a new backup.
+
+**Found by** an independent attack on the fixes of the bridge and the queue.
