@@ -8,6 +8,6 @@
 
 **Test.** The one named B121, in `bridge/test/relay.test.ts`. It failed before.
 
-**Cost.** The file has a new list, `unregistered`, while there are such deposits. An older relayer does not carry those. A mistyped tag costs a read for each EVM block of five minutes.
+**Cost.** The file has a new list, `unregistered`, while there are such deposits. An older relayer does not carry those. A mistyped tag cost a read for each EVM block of five minutes, until [B150](B150-unregistered-tags-held-up-the-relayer.md).
 
 **Found by** an independent tester of the clients and the bridge.

@@ -63,13 +63,12 @@ export async function carry(
     log(`set ${transferId(deposit.transfer)} aside: its tag is not registered, as far as EVM_RPC knows`);
     (progress.unregistered ??= []).push(deposit);
   };
-  let reviewed: string | null | undefined;
+  const reviewed = new WeakSet<Proof>();
 
   try {
     for await (const { block, cursor } of client.blocks(progress.cursor)) {
       const head = progress.unregistered && (await bridge.provider.getBlock("latest"));
-      if (head && head.hash !== reviewed) await review(bridge, client, progress, head, log);
-      reviewed = head?.hash;
+      if (head) await review(bridge, client, progress, head, reviewed, log);
 
       const deposits = [];
       for (const deposit of depositsIn(block, vault, leastAmount)) {
@@ -112,24 +111,31 @@ async function isRegistered(bridge: Bridge, { transfer }: Proof, blockTag: numbe
 
 /**
  * Looks again at the deposits that were set aside. A tag is registered before its deposit is made, so only an EVM
- * block that is later than the deposit can show that it was not.
+ * block that is later than the deposit can show that it was not. Anyone can make such deposits, and true ones wait
+ * meanwhile, so each gets two looks: at the first such block, and at the first that is later whatever the clocks' skew.
  */
 async function review(
   bridge: Bridge,
   client: Client,
   progress: Progress,
   head: Block,
+  reviewed: WeakSet<Proof>,
   log: RelayOptions["log"],
 ) {
   const { genesis, beatMs } = bridge.chain;
   const kept = [];
   for (const deposit of progress.unregistered ?? []) {
-    const madeMs = genesis.start + deposit.finality.header.beat * beatMs;
+    const ageMs = 1000 * head.timestamp - (genesis.start + deposit.finality.header.beat * beatMs);
+    if (ageMs <= (reviewed.has(deposit) ? SKEW_MS : 0)) {
+      kept.push(deposit);
+      continue;
+    }
+    reviewed.add(deposit);
     // By its number, since the next answer may come from a node that is further behind.
     if (await isRegistered(bridge, deposit, head.number)) {
       await show(bridge, client, deposit);
       progress.waiting.push(deposit);
-    } else if (1000 * head.timestamp <= madeMs + SKEW_MS) kept.push(deposit);
+    } else if (ageMs <= SKEW_MS) kept.push(deposit);
     else log(`left ${transferId(deposit.transfer)} to its owner: its tag is not registered`);
   }
   if (kept.length > 0) progress.unregistered = kept;

@@ -91,6 +91,32 @@ test("B121: a tag that the EVM node does not know is given up only once that nod
   assert.deepEqual(JSON.parse(readFileSync(file, "utf8")), { bridge: bridge.address, cursor, waiting: [] });
 });
 
+test("B150: a tag that is not registered is looked up three times, however many blocks pass", async (t) => {
+  const [{ bridge, tag }, folder] = [await Scene.set(evm), mkdtempSync(join(tmpdir(), "tessel-relay-"))];
+  t.after(() => rmSync(folder, { recursive: true }));
+  const [file, cursor] = [join(folder, "progress.json"), forge.chain.firstCursor];
+  const transfers = [forge.deposit(tag ^ 1n)];
+  const { finality } = forge.receipt(transfers);
+  // Each of Tessel's blocks finds a new EVM block, from two minutes before the deposit to ten after it.
+  const head = await evm.provider.getBlock("latest");
+  let timestamp = Math.floor(forge.chain.genesis.start / 1000) - 120;
+  t.mock.method(evm.provider, "getBlock", async () => ({
+    ...head,
+    timestamp: (timestamp += 12),
+    hash: `${timestamp}`,
+  }));
+  const blocks = [{ finality, transfers }, ...Array(60).fill({ transfers: [] })];
+  const client = { chain: forge.chain, blocks: () => blocks.map((block) => ({ block, cursor })) };
+  const [read, lines] = [t.mock.method(bridge, "read"), [] as string[]];
+  await carry(bridge, client as unknown as Client, {
+    file,
+    leastAmount: 1n,
+    log: (line) => lines.push(line),
+  });
+  assert.match(lines.at(-1) ?? "", /^left/);
+  assert.equal(read.mock.calls.filter(({ arguments: [name] }) => name === "recipientOf").length, 3);
+});
+
 test("B36: a waiting deposit's long proof is fetched again, and a later block of its run takes one transaction", async (t) => {
   const [scene, folder] = [await Scene.set(evm), mkdtempSync(join(tmpdir(), "tessel-relay-"))];
   t.after(() => rmSync(folder, { recursive: true }));
