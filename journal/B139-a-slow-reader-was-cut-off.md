@@ -4,10 +4,11 @@
 
 **Cause.** The 15 s are those of a blocked write. Linux takes 4 MB from the writer, and wakes it only when a third has gone.
 
-**Fix.** On Linux, accepted sockets keep only 32 kB unsent (`TCP_NOTSENT_LOWAT`). What is on its way is not limited.
+**Fix.** A blocked write is tried again every second, without being woken. The kernel accepts it as soon as the client has made any room (`api/socket.rs`).
+The first fix kept only 32 kB unsent in the kernel (`TCP_NOTSENT_LOWAT`). That caused [B161](B161-a-client-that-reads-last-was-cut-off.md), and is undone.
 
-**Test.** The one marked B139, in `crates/node/src/api/server.rs`, which failed before.
+**Test.** The one marked B139, in `crates/node/src/api/socket.rs`, which fails without the second try.
 
-**Cost.** More wake-ups for a large answer, not measured. TCP still reports a reader's progress only when its own kernel opens the window, so one that takes a few kB a second can be cut off.
+**Cost.** A timer, and a system call a second, for each blocked connection. TCP still reports a reader's progress only when its own kernel opens the window, so one that takes a few kB a second can be cut off.
 
 **Found by** an independent tester of the API.

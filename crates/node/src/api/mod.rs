@@ -31,6 +31,7 @@ mod readers;
 mod rejection;
 mod routes;
 mod server;
+mod socket;
 mod status;
 mod stretches;
 mod timeline;

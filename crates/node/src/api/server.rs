@@ -13,20 +13,14 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{self, Runtime};
 use tokio::sync::Semaphore;
-use tokio_io_timeout::TimeoutStream;
 
 use super::callers::Connection;
+use super::socket::Socket;
 use super::{Api, Limits, readers, routes};
 use crate::handle::Handle;
 
 /// How long a connection may sit between requests, or take over a request's head.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(15);
-/// A client that takes no byte for this long is cut off, which frees what was buffered for it.
-const WRITE_TIMEOUT: Duration = Duration::from_secs(15);
-/// How much may wait in the kernel, beyond what is on its way. Otherwise Linux takes 4 MB and wakes the writer
-/// only when a third has gone, so that a slow client seems to take nothing.
-#[cfg(target_os = "linux")]
-const UNSENT_BYTES: u32 = 32 * 1024;
 const BUFFER_BYTES: usize = 32 * 1024;
 /// Connections that were evicted and are not yet closed. Beyond these, new ones wait in the kernel.
 const CLOSING_CONNECTIONS: usize = 64;
@@ -123,17 +117,7 @@ async fn accept(listener: TcpListener, api: Arc<Api>, sockets: Arc<Semaphore>) {
     }
 }
 
-fn tune(socket: &TcpStream) {
-    // Without this, a receipt could sit in the kernel until the last heartbeat is acknowledged.
-    let _ = socket.set_nodelay(true);
-    #[cfg(target_os = "linux")]
-    let _ = socket2::SockRef::from(socket).set_tcp_notsent_lowat(UNSENT_BYTES);
-}
-
 async fn serve(socket: TcpStream, connection: Connection, router: Router) {
-    tune(&socket);
-    let mut socket = TimeoutStream::new(socket);
-    socket.set_write_timeout(Some(WRITE_TIMEOUT));
     let router = TowerToHyperService::new(router);
     let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
         let caller = connection.caller(request.headers());
@@ -142,7 +126,7 @@ async fn serve(socket: TcpStream, connection: Connection, router: Router) {
     });
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(HEAD_TIMEOUT).max_buf_size(BUFFER_BYTES);
-    let mut served = std::pin::pin!(http.serve_connection(TokioIo::new(Box::pin(socket)), service));
+    let mut served = std::pin::pin!(http.serve_connection(TokioIo::new(Socket::new(socket)), service));
     // An evicted connection is polled once more, in which its route says why. It gets no longer, since a
     // client that does not read would then keep what was taken from it.
     std::future::poll_fn(|cx| {
@@ -151,32 +135,4 @@ async fn serve(socket: TcpStream, connection: Connection, router: Router) {
         if served.as_mut().poll(cx).is_ready() || evicted { Poll::Ready(()) } else { Poll::Pending }
     })
     .await
-}
-
-#[cfg(all(test, target_os = "linux"))]
-mod tests {
-    use tokio::io::{AsyncReadExt, AsyncWriteExt};
-    use tokio::net::TcpSocket;
-
-    use super::*;
-
-    /// B139. The write timeout sees a client's progress only when the kernel wakes the writer.
-    #[tokio::test]
-    async fn a_writer_is_woken_once_its_client_has_read_a_little() {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let client = TcpSocket::new_v4().unwrap();
-        client.set_recv_buffer_size(32 * 1024).unwrap();
-        let mut client = client.connect(listener.local_addr().unwrap()).await.unwrap();
-        let (mut socket, _) = listener.accept().await.unwrap();
-        tune(&socket);
-
-        socket.writable().await.unwrap();
-        let mut written = 0;
-        while let Ok(bytes) = socket.try_write(&[0; BUFFER_BYTES]) {
-            written += bytes;
-        }
-        client.read_exact(&mut vec![0; written.min(256 * 1024)]).await.unwrap();
-        let woken = tokio::time::timeout(WRITE_TIMEOUT, socket.write_all(&[0])).await;
-        assert!(woken.is_ok(), "it still waits, after {written} bytes");
-    }
 }
