@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tessel_node::{Hooks, Node, devnet};
-use tessel_protocol::{Time, ValidatorId};
+use tessel_protocol::{Round, Time, ValidatorId};
 use tessel_replica::{Event, Fault, Input, Machine, Message, Output, Status};
 use tessel_store::Store;
 
@@ -59,6 +59,10 @@ impl Machine for Observer {
 
     fn payer(&self, sender: ValidatorId) -> ValidatorId {
         self.0.payer(sender)
+    }
+
+    fn renewed_for(&self) -> Round {
+        self.0.renewed_for()
     }
 
     fn check(&self) -> Result<(), String> {

@@ -9,7 +9,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tessel_client::Upstream;
-use tessel_protocol::{Chain, Evidence, ValidatorId, encode};
+use tessel_protocol::{Chain, Evidence, Round, ValidatorId, encode};
 use tessel_replica::{MAX_ANSWER_BYTES, Message, Recipients, Request};
 use tokio::runtime::Handle;
 
@@ -61,20 +61,22 @@ impl Upstreams {
         })
     }
 
-    pub fn send(&self, to: Recipients, message: &Arc<Message>) {
+    /// `renewed_for` is the replica's [`renewed_for`](tessel_replica::Machine::renewed_for).
+    pub fn send(&self, to: Recipients, message: &Arc<Message>, renewed_for: Round) {
         match to {
-            Recipients::Everyone => {
-                (0..self.upstreams.len() as u16).for_each(|to| self.call(ValidatorId(to), message))
-            }
-            Recipients::One(to) => self.call(to, message),
-            Recipients::Some(list) => list.into_iter().for_each(|to| self.call(to, message)),
+            Recipients::Everyone => (0..self.upstreams.len() as u16)
+                .for_each(|to| self.call(ValidatorId(to), message, renewed_for)),
+            Recipients::One(to) => self.call(to, message, renewed_for),
+            Recipients::Some(list) => list.into_iter().for_each(|to| self.call(to, message, renewed_for)),
         }
     }
 
-    fn call(&self, to: ValidatorId, message: &Arc<Message>) {
+    fn call(&self, to: ValidatorId, message: &Arc<Message>, renewed_for: Round) {
         let Some(upstream) = self.upstreams.get(to.index()) else { return };
         let calls = Arc::clone(match &**message {
-            Message::Transfers { batch, transfers, .. } => return upstream.forwarder.send(*batch, transfers),
+            Message::Transfers { batch, transfers, .. } => {
+                return upstream.forwarder.send(renewed_for, *batch, transfers);
+            }
             Message::Ask(Request::Pieces { .. }) => &upstream.pieces,
             Message::Ask(_) => &upstream.asks,
             _ => &upstream.offences,

@@ -1,10 +1,11 @@
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use axum::{Json, Router};
 use hyper_util::{rt::TokioIo, service::TowerToHyperService};
 use serde_json::json;
 use tessel_client::{Batch, MAX_BATCH_TRANSFERS};
-use tessel_protocol::{Slot, Transfer, Wallet, fixture};
+use tessel_protocol::{SignedTransfer, Slot, Transfer, Wallet, fixture};
 use tessel_replica::inbox::Next;
 
 use super::*;
@@ -12,6 +13,18 @@ use super::*;
 const UPSTREAM: ValidatorId = ValidatorId(0);
 /// The upstream has no room for a transfer with this nonce.
 const REFUSED: u64 = 700;
+
+/// A batch's transfers, whose nonces count up from seven times its number.
+pub(super) fn seven(batch: u32) -> Vec<SignedTransfer> {
+    static FIRST: LazyLock<SignedTransfer> = LazyLock::new(|| {
+        let (wallet, chain) = (Wallet::dev(0), fixture::chain(4).id());
+        let (from, to, last_valid_slot) = (wallet.address(), wallet.address(), Slot(9));
+        wallet.sign(Transfer { chain, from, to, amount: 1, fee: 1, nonce: 0, last_valid_slot, tag: None })
+    });
+    let transfers =
+        (7 * batch..7 * batch + 7).map(|nonce| Transfer { nonce: nonce.into(), ..FIRST.transfer });
+    transfers.map(|transfer| SignedTransfer { transfer, ..*FIRST }).collect()
+}
 
 /// A follower's link to a made-up node. The test's runtime has one thread, so no call is made before the test awaits.
 struct Bench {
@@ -42,19 +55,15 @@ impl Bench {
         Self { upstreams: Upstreams::new(&config, chain, inbox, Handle::current()).unwrap(), seen }
     }
 
-    /// Seven transfers for each batch, whose nonces count up from seven times its number.
     fn send(&self, batches: impl IntoIterator<Item = u32>) {
-        let (wallet, chain) = (Wallet::dev(0), self.upstreams.chain.id());
-        let (from, to, last_valid_slot) = (wallet.address(), wallet.address(), Slot(9));
-        let first = Transfer { chain, from, to, amount: 1, fee: 1, nonce: 0, last_valid_slot, tag: None };
-        let signature = wallet.sign(first).signature;
+        self.send_for(Round(1), batches);
+    }
+
+    fn send_for(&self, round: Round, batches: impl IntoIterator<Item = u32>) {
         for batch in batches {
-            let transfers = (7 * batch..7 * batch + 7)
-                .map(|nonce| Transfer { nonce: nonce.into(), ..first })
-                .map(|transfer| tessel_protocol::SignedTransfer { transfer, signature })
-                .collect();
-            let message = Message::Transfers { batch, transfers, waited_cs: Vec::new(), due: 0 };
-            self.upstreams.send(Recipients::One(UPSTREAM), &message.into());
+            let message =
+                Message::Transfers { batch, transfers: seven(batch), waited_cs: Vec::new(), due: 0 };
+            self.upstreams.send(Recipients::One(UPSTREAM), &message.into(), round);
         }
     }
 
@@ -95,4 +104,14 @@ async fn what_finds_no_room_to_wait_is_lost_until_it_is_sent_again() {
     assert_eq!(bench.seen.lock().len(), 7 * (lost as usize - 200));
     bench.send([lost]);
     bench.expect([lost]).await;
+}
+
+/// B160. Each round begins with the pool's best, which must not wait behind a backlog, or behind copies of it.
+#[tokio::test]
+async fn what_still_waits_when_the_pool_renews_its_transfers_is_dropped() {
+    let (bench, under_way) = (Bench::new().await, 200..200 + MAX_CALLS as u32);
+    bench.send_for(Round(1), 200..5_000);
+    bench.send_for(Round(2), [5_000]);
+    bench.expect(under_way.chain([5_000])).await;
+    assert_eq!(bench.seen.lock().len(), 7 * (MAX_CALLS + 1));
 }
