@@ -14,4 +14,6 @@ and a slot that lost one beat of four still reaches it. In the same run `fee_now
 
 **Left.** A header does not say that its leader cut the block short because it is slow. So if most leaders do, their full blocks do not raise `fee_now`. That was read, and not run.
 
+**Attacked.** An independent tester read `fee_now` 66 times under such a backlog, with all up and with one down, and it was right each time.
+
 **Found by** an independent tester of the API.

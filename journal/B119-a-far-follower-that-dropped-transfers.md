@@ -8,7 +8,7 @@ So at most 112 transfers went in a round trip, and what was dropped used up the 
 
 **Fix.** The batches wait in a queue for each upstream, and a free call carries up to 1,000 transfers (`runtime/upstreams/forwarder.rs`). Each batch is
 acknowledged by itself. Up to 2,000 transfers are under way and 8,000 wait. Beyond that a batch is lost, and sent again, as before. No format changed.
-At first those were the only bounds, whatever the link's speed, which caused [B160](B160-a-burst-stopped-a-slow-follower.md). Now they follow the link, and nothing waits beyond its round.
+At first those were the only bounds, whatever the link's speed, which caused [B151](B151-a-burst-stopped-a-slow-follower.md). Now they follow the link, and nothing waits beyond its round.
 
 | Round trip | Offered for 20 s | Before | Now | Another wallet's transfers, now |
 |---|---|---|---|---|

@@ -10,4 +10,6 @@
 
 **Cost.** None. Such a validator's helpers and its sample still do not rotate, which costs only its own votes.
 
+**Attacked.** The four scripts then passed. An independent tester ran 74 episodes of faults with one validator in 1970, and none was kept from starting. Where its own vote was needed, recovery was late, since it votes only for its own blocks.
+
 **Found by** an independent tester of the rules.

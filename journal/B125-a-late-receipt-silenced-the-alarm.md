@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
+**Attacked.** An independent tester's seven queues all said `untaken` within 39 s.
+
 **Found by** an independent tester of the fix for B113.

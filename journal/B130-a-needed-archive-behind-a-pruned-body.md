@@ -10,4 +10,6 @@
 
 **Cost.** An archive may pass over a body that only a peer which is away has. It asks for that again for ever.
 
+**Attacked.** With slots of 4 s, an independent tester's two cases resumed in 2.1 and 2.7 slots. In 97 random returns to a bare quorum there was no lasting stall. Six took up to 8.7 slots, of 400 ms on a busy machine.
+
 **Found by** an independent tester of the store and catching up.

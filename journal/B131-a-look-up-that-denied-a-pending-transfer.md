@@ -11,4 +11,6 @@ If it was not final when the wait ended, the look-up said that the node held no 
 
 **Cost.** A look-up that waits in vain reads the history twice.
 
+**Attacked.** An independent tester's 30 look-ups that were waiting when the transfer came all got receipts.
+
 **Found by** an independent tester of the API.

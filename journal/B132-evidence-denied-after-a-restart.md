@@ -13,4 +13,6 @@ is halted one sync before its proof is on the disk, and said 404 in between.
 
 **Cost.** One more read at the start. `culprits` still counts only what is synced, so it follows `halted` by one sync.
 
+**Attacked.** An independent tester's 105 first answers after a restart all had the evidence, 15 of them with a password on the key.
+
 **Found by** an independent tester of the API.

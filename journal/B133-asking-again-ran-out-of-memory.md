@@ -10,4 +10,6 @@
 
 **Cost.** A journal in a slow store, with many small entries, gives its receipts eight entries at a time.
 
+**Attacked.** An independent tester's four restarts each gave 5,000 receipts in 130 MB at most. By reading, a read of the journal that never ends holds up an eighth of them.
+
 **Found by** an independent tester of the clients and the bridge.

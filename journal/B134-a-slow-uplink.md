@@ -10,4 +10,6 @@
 
 **Cost.** No message more. It takes four slots or more to notice. A third of slow or lying peers make it aim too far ahead about one slot in 80.
 
+**Attacked.** None of 360 transfers then waited over 12 s. With 10% loss, and only 10 s after the link had slowed, an independent tester had 15 of 120 wait up to 19 s.
+
 **Found by** an independent tester of earlier fixes.

@@ -12,4 +12,6 @@
 
 **Left.** A follower whose only upstream has done so waits for the next saved snapshot, up to 256 blocks.
 
+**Attacked.** The script then resumed in one slot, and in three with an archive. The random returns of [B130](B130-a-needed-archive-behind-a-pruned-body.md) found nothing.
+
 **Found by** an independent tester of the operator's tools.

@@ -12,4 +12,6 @@ And the loser's bid stayed as its sender's floor until the next ranking, which h
 
 **Cost.** Two more look-ups in a tree for each transfer that a full pool drops. A busy wallet's later nonces now hear `busy` where they heard `outbid`.
 
+**Attacked.** In an independent tester's 5,000 offers to a full pool, the fee that was named got in 1,127 times of 1,127. A look-up of an old refusal names the fee of that time.
+
 **Found by** an independent tester of the API.

@@ -5,7 +5,7 @@
 **Cause.** The 15 s are those of a blocked write. Linux takes 4 MB from the writer, and wakes it only when a third has gone.
 
 **Fix.** A blocked write is tried again every second, without being woken. The kernel accepts it as soon as the client has made any room (`api/socket.rs`).
-The first fix kept only 32 kB unsent in the kernel (`TCP_NOTSENT_LOWAT`). That caused [B161](B161-a-client-that-reads-last-was-cut-off.md), and is undone.
+The first fix kept only 32 kB unsent in the kernel (`TCP_NOTSENT_LOWAT`). That caused [B153](B153-a-client-that-reads-last-was-cut-off.md), and is undone.
 
 **Test.** The one marked B139, in `crates/node/src/api/socket.rs`, which fails without the second try.
 

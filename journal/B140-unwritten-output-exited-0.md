@@ -9,4 +9,6 @@ The message also says what became of a transfer, such as that it was PAID, as it
 
 **Test.** The one marked B140, in `crates/cli/tests/user/files.rs`, which failed before. **Cost.** `send` has one more way to exit 1 after paying.
 
+**Attacked.** It held in an independent tester's 26 runs. `--help` and `--version` still exit 0.
+
 **Found by** an independent tester of the API and the command line.

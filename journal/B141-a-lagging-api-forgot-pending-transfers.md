@@ -11,4 +11,6 @@ So waiters also keep their places. Only if that block is pruned or damaged by th
 
 **Cost.** While the API is held up, its queue grows by a few words for each block, and it has those blocks to read afterwards.
 
+**Attacked.** In an independent tester's 18 pauses of up to 253 blocks, all 1,080 waiters got the right answer. Whether a block was then read from the store could not be seen.
+
 **Found by** an independent tester of the API, who read it in the code.

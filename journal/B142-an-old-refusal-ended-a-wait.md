@@ -10,4 +10,6 @@
 
 **Cost.** A client that looks up with a wait, and was not waiting at that moment, hears of such a refusal a wait later.
 
+**Attacked.** An independent tester's 60 look-ups all waited past an old `outbid`, and got the receipt.
+
 **Found by** an independent tester of the API, who read it in the code.

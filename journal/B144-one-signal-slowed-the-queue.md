@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
+**Attacked.** An independent tester's 50,000 orders were paid as fast with one signal, with one each, and with none.
+
 **Found by** an independent tester of the clients and the bridge.

@@ -249,3 +249,12 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B142](B142-an-old-refusal-ended-a-wait.md) | An old `outbid` ended a waiting look-up at once | Fixed |
 | [B143](B143-a-lagging-watcher-raised-no-alarm.md) | A watcher whose EVM node was behind raised no alarm | In part |
 | [B144](B144-one-signal-slowed-the-queue.md) | Tens of thousands of orders on one signal all but stopped the queue | Fixed |
+| [B145](B145-a-relayer-replaced-its-own-payment.md) | A relayer replaced its own pending payment, and that deposit was never minted | Fixed |
+| [B146](B146-a-lost-answer-sent-a-transaction-twice.md) | A command whose answer was lost sent its transaction twice | Fixed |
+| [B147](B147-a-rate-limit-put-the-watcher-to-sleep.md) | After a spell of HTTP 429 the watcher slept for minutes, and a forked deposit was minted | Fixed |
+| [B148](B148-a-backup-of-a-lost-history.md) | By the guide's steps, a backup from before a failover gave two equal orders one receipt | Fixed |
+| [B149](B149-cancel-before-pay.md) | `cancel` just before `pay` threw, and the order was paid | Fixed |
+| [B150](B150-unregistered-tags-held-up-the-relayer.md) | Deposits with unregistered tags held every true deposit up for five minutes | Fixed |
+| [B151](B151-a-burst-stopped-a-slow-follower.md) | A burst stopped the payments of a follower on a slow uplink, and a higher fee did not pass | Fixed |
+| [B152](B152-locked-on-a-head-that-it-alone-had.md) | A validator that rebooted was locked on a head that it alone had | Fixed |
+| [B153](B153-a-client-that-reads-last-was-cut-off.md) | A client of the transfers' stream that read only after writing was cut off | Fixed |

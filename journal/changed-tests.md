@@ -1440,11 +1440,13 @@ By a second reader who made none of these changes, from the differences, and wit
 | * `Timed` gave two more plans a sixth slot for a while | Both are mended and have five again |
 | * `l09_declined`, and `OnPong` in the spec, for a leader that cannot lead | Yes. The transcript only gains a case, and no invariant or scope has changed |
 
-## Changes for B117 to B144
+## Changes for B117 to B153
 
-| Change | Why |
-|---|---|
-| `an_archives_patience_does_not_run_on_the_word_of_fewer_than_a_third` has the chain move during its 150 slots | It required an archive to wait those out while the chain stood, which is [B130](B130-a-needed-archive-behind-a-pruned-body.md). Its denials and limits are the same |
-| `Answering`'s variant that resumes at once also takes its bar at once | Resuming alone no longer sets the bar ([B122](B122-a-lost-store-and-restarted-peers.md)). A new variant drops only that |
-| The planted bug of one stalled too few quotes the new line | The line changed |
-| `Replay.tla` excuses a block that is held back only for two beats after a traced step of the clock | It had been weaker than B104 needs, as the table above says |
+| Change | Why | A second reader's verdict |
+|---|---|---|
+| `an_archives_patience_does_not_run_on_the_word_of_fewer_than_a_third` has the chain move during its 150 slots | It required an archive to wait those out while the chain stood, which is [B130](B130-a-needed-archive-behind-a-pruned-body.md) | As strict. Its denials and limits are the same |
+| `a_key_under_a_password_votes_only_with_it` gives the password by a pipe first | [B128](B128-a-key-as-its-own-password.md) | As strict |
+| `Answering`'s variant that resumes at once must now pass, and a new one that takes its bar from anyone must fail | Resuming alone no longer sets the bar ([B122](B122-a-lost-store-and-restarted-peers.md)) | Nothing is lost. `Restarts` still fails without that rule |
+| The planted bug of one stalled too few quotes the new line | The line changed | The same fault |
+| `Replay.tla` excuses a block that is held back only for two beats after a traced step of the clock | It had been weaker than B104 needs, as the table above says | Much stricter. **Still weaker** than before B104: it takes the node's word for the step, and no planted bug covers it |
+| `Replay.tla` lets a node go through L12 again at any time | [B137](B137-an-archive-that-passed-over-and-voted.md) | **Weaker:** it asks for no reason. That can cost only votes |

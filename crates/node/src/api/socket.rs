@@ -124,7 +124,7 @@ mod tests {
         written.and(read).unwrap();
     }
 
-    /// B161. A client of the transfers' stream may read only when it has written its whole request.
+    /// B153. A client of the transfers' stream may read only when it has written its whole request.
     #[tokio::test]
     async fn a_client_may_leave_a_megabyte_unread_and_is_cut_off_only_when_no_more_fits() {
         let (mut socket, _client) = connect().await;

@@ -185,7 +185,7 @@ mod tests {
         (0..7).map(trip).collect()
     }
 
-    /// B160. On a slow link a large call is given up as too slow, and all that is behind it waits.
+    /// B151. On a slow link a large call is given up as too slow, and all that is behind it waits.
     #[test]
     fn more_is_under_way_only_while_the_upstream_takes_it_within_a_second() {
         let (quick, slow) = (Duration::from_millis(200), Duration::from_millis(1_500));
@@ -194,7 +194,7 @@ mod tests {
         assert_eq!(under_way(quick, false), [112; 7]);
     }
 
-    /// B160. Each round renews the same transfers, under new numbers.
+    /// B151. Each round renews the same transfers, under new numbers.
     #[test]
     fn a_transfer_is_sent_again_at_once_if_it_was_refused_and_after_a_second_if_it_was_taken() {
         let (mut queue, start) = (Queue::default(), Instant::now());

@@ -106,7 +106,7 @@ async fn what_finds_no_room_to_wait_is_lost_until_it_is_sent_again() {
     bench.expect([lost]).await;
 }
 
-/// B160. Each round begins with the pool's best, which must not wait behind a backlog, or behind copies of it.
+/// B151. Each round begins with the pool's best, which must not wait behind a backlog, or behind copies of it.
 #[tokio::test]
 async fn what_still_waits_when_the_pool_renews_its_transfers_is_dropped() {
     let (bench, under_way) = (Bench::new().await, 200..200 + MAX_CALLS as u32);

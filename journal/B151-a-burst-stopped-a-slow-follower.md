@@ -1,4 +1,4 @@
-# B160. A burst stopped the payments of a follower on a slow uplink, and a higher fee did not pass
+# B151. A burst stopped the payments of a follower on a slow uplink, and a higher fee did not pass
 
 **How it showed.** On real nodes, after the fix for [B119](B119-a-far-follower-that-dropped-transfers.md). A follower with 1 Mbit/s up was handed 10,000 transfers in a second.
 After 20 s, 112 were paid. Another wallet's transfers, at a hundred times the fee, took 18 to 26 s each.
@@ -19,7 +19,7 @@ Calls of 1,000 transfers were given up as `too_slow`. And each round's renewal c
 
 B119's cases still hold: at 3,000 a second over 200 ms, all was paid 1 s after the end. Each figure under "Now" is from one run.
 
-**Tests.** The three marked B160, in `forwarder.rs` and `tests.rs` beside it. Each fails without its rule.
+**Tests.** The three marked B151, in `forwarder.rs` and `tests.rs` beside it. Each fails without its rule.
 
 **Cost.** While the uplink is full, a higher fee waits for the calls under way, so some seconds longer than before B119's fix. After a quiet second a follower
 starts again from 112 transfers in a round trip, and takes six round trips to reach 2,000. No format changed.
