@@ -22,4 +22,6 @@ At first those were the only bounds, whatever the link's speed, which caused [B1
 
 **Left.** A follower still forwards to its upstreams in turn, dead or not. With three of four down, a transfer took 4 s in the median and up to 28 s.
 
+**Attacked.** An independent tester found it sound on wide links, and worse than before on a slow uplink. That was [B151](B151-a-burst-stopped-a-slow-follower.md).
+
 **Found by** an independent tester of the API.

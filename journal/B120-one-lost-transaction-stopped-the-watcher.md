@@ -12,4 +12,6 @@ A transaction takes the first nonce that no block has used, and is signed again 
 
 **Cost.** A slow transaction may pay a higher tip, and a slow node is asked twice. Two processes with one key now replace each other's transactions. Each fault still takes 10 or 15 s of the delay.
 
+**Attacked.** An independent tester's reruns of the three faults froze the bridge in time. The first fix caused [B145](B145-a-relayer-replaced-its-own-payment.md) and [B146](B146-a-lost-answer-sent-a-transaction-twice.md), and left [B147](B147-a-rate-limit-put-the-watcher-to-sleep.md).
+
 **Found by** an independent tester of the clients and the bridge.

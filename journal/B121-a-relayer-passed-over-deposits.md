@@ -10,4 +10,6 @@
 
 **Cost.** The file has a new list, `unregistered`, while there are such deposits. An older relayer does not carry those. A mistyped tag cost a read for each EVM block of five minutes, until [B150](B150-unregistered-tags-held-up-the-relayer.md).
 
+**Attacked.** An independent tester's two reruns minted everything. The fix caused [B150](B150-unregistered-tags-held-up-the-relayer.md).
+
 **Found by** an independent tester of the clients and the bridge.

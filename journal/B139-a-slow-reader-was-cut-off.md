@@ -11,4 +11,6 @@ The first fix kept only 32 kB unsent in the kernel (`TCP_NOTSENT_LOWAT`). That c
 
 **Cost.** A timer, and a system call a second, for each blocked connection. TCP still reports a reader's progress only when its own kernel opens the window, so one that takes a few kB a second can be cut off.
 
+**Attacked.** An independent tester's four slow readers stayed connected. The first fix caused [B153](B153-a-client-that-reads-last-was-cut-off.md).
+
 **Found by** an independent tester of the API.

@@ -11,4 +11,6 @@ It still cannot freeze the bridge over a block that its provider has not shown i
 
 **Cost.** A clock that is ahead raises the alarm too, and so does an idle test chain.
 
+**Attacked.** In an independent tester's rerun the alarm came, and the forked deposit was minted.
+
 **Found by** an independent tester of the clients and the bridge.
