@@ -4,16 +4,17 @@
 
 **Cause.** As in [B114](B114-an-archive-that-voted-first.md), its vote starts the pruning again, with the bodies that it comes to last. That fix covered only an archive that is in time for its next body.
 
-**Fix.** An archive that has passed over bodies since it started, or since its last vote, takes a peer's word that the chain stands only once that peer has denied the next body that it lacks. So it resumes only beside a quorum that has nothing more for it.
+**Fix.** An archive that has passed over bodies since it started, or since its last vote, takes a peer's word that the chain stands only once that peer has denied the next body that it lacks. Unless all have, no body must have come for 5 s either. So it resumes only beside a quorum that has nothing more for it.
 One that was only cut off or paused goes through L12 again. On a chain that moves it rejoins as before, since its peers prune with or without it. Its status says what it waits for.
 
-**Tests.** `so_has_one_that_must_pass_over_bodies_that_are_pruned_already`, in the lab's `catching_up`, with a kill, a pause and peers that are out of reach. The test after it has an archive that has voted since.
+**Tests.** `so_has_one_that_must_pass_over_bodies_that_are_pruned_already`, in the lab's `catching_up`, with a kill, a pause and peers that are out of reach. The two after it have deniers that cannot vote, and an archive that has voted since.
 
 **Cost.** The chain waits while it fetches up to a day of bodies, which is [B52](B52-seven-minutes-behind.md) again. At 3,000 transfers a second, a refill from one peer made 3.7 blocks a second.
 
-**Left.** By reading, bodies that lie behind one which the whole quorum lacks are not waited for. Nor are any, if an archive that has lost its store and kept its record is restarted on its way back.
+**Left.** By reading, bodies that lie behind one which the whole quorum lacks are not waited for. Nor are any if such a quorum denies them while their only holder is out of reach for 5 s, or if an archive that has lost its store and kept its record is restarted on its way back.
 
 **Attacked.** The first fix held the vote back until a quorum had denied a body, or none had come for three slots. An independent tester lost 109 to 172 of 399 bodies all the same: by a denial from a peer that could not vote, and by a pause of the peers.
-It also held the chain for any archive that restarted while it filled in old history. So the timer is gone, and the design is the one above.
+It also held the chain for any archive that restarted while it filled in old history. So it now goes by whose word it takes.
+A second tester still lost 92 to 147 bodies, where peers that could not vote made up the quorum while another was giving. Hence the 5 s.
 
 **Found by** an independent tester of the store and catching up.

@@ -13,4 +13,6 @@ The pool is asked only whether it is worth waiting.
 **Cost.** A delay counts as over only once a block says so, which is one block later, and on an idle test chain takes a block mined by hand. Two relayers more often both pay gas for one deposit.
 The EVM node must accept a block's name in `eth_estimateGas`.
 
+**Attacked.** An independent tester's reruns held, 8 of 8. With three relayers, kills, and lost and late offers, all 108 deposits were minted once. Only anvil was tried.
+
 **Found by** an independent attack on the fixes of the bridge and the queue.

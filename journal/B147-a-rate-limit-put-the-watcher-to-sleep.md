@@ -10,4 +10,6 @@
 
 **Cost.** `Retry-After` is ignored, so a provider that limits the watcher still gets about a request a second from each of its two loops.
 
+**Attacked.** In an independent tester's three runs the freeze went out within 10 s of the provider's return.
+
 **Found by** an independent attack on the fixes of the bridge and the queue.

@@ -12,4 +12,6 @@ The SDK is unchanged, and cannot tell: that backup agrees with the chain in ever
 
 **Cost.** A failover takes a new backup.
 
+**Attacked.** An independent tester followed the new steps, and both orders were paid. With the wrong backup the unique index caught it, 5 times of 5.
+
 **Found by** an independent attack on the fixes of the bridge and the queue.

@@ -10,4 +10,6 @@
 
 **Cost.** One more read of the journal for an unknown order.
 
+**Attacked.** In an independent tester's 800 random mixes of `pay` and `cancel`, every answer agreed with the chain.
+
 **Found by** an independent attack on the fixes of the bridge and the queue.

@@ -10,4 +10,6 @@
 
 **Cost.** A deposit whose tag is registered between the two looks waits for the second. Each unregistered deposit still costs three reads, during which true ones wait, so set `--least`.
 
+**Attacked.** Beside 250 such deposits, an independent tester's true one was minted in 15 s, for 18 s with none.
+
 **Found by** an independent attack on the fixes of the bridge and the queue.

@@ -24,4 +24,6 @@ B119's cases still hold: at 3,000 a second over 200 ms, all was paid 1 s after t
 **Cost.** While the uplink is full, a higher fee waits for the calls under way, so some seconds longer than before B119's fix. After a quiet second a follower
 starts again from 112 transfers in a round trip, and takes six round trips to reach 2,000. No format changed.
 
+**Attacked.** An independent tester's 11 further runs drained. Two more costs showed. Once a call takes over 1 s, a follower forwards only about 65 transfers a second, for about 40 before B119. And four upstreams on one slow link are no quicker than before B119.
+
 **Found by** an independent attack on the fixes of the API.

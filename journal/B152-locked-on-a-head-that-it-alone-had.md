@@ -10,4 +10,6 @@
 
 **Cost.** None that was measured.
 
+**Attacked.** An independent tester's reruns recovered 16 times of 16. In 61 episodes with an old image on a one-way link no vote conflicted, and the floor was below the head in 20 of them.
+
 **Found by** an independent tester of the rules, from another's reading. [B41](B41-a-lock-without-its-certificate.md) had suspected it.

@@ -11,4 +11,6 @@ as `docs/api.md` advises, were reset in mid-request with no receipt.
 
 **Cost.** The kernel may again hold up to 4 MB for each connection, as it did before B139.
 
+**Attacked.** An independent tester's 8 such clients got every receipt, and 12 slow readers stayed connected.
+
 **Found by** an independent attack on the fixes of the API.

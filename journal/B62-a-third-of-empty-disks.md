@@ -8,8 +8,6 @@
 With no reboot the mirror could stand in for the record. It does not, since to delete the record is how an operator says that the key has been used elsewhere, which no mirror here knows.
 It does bound the new record from below, so `tessel signer init` then forgets nothing that this machine signed.
 
-One lost store can do the same, if the chain needs it, it alone had a certificate that those who are up cannot make again, and a needed peer has rebooted ([B122](B122-a-lost-store-and-restarted-peers.md)).
-
 Each node says what to run, in its log and its status. `known_b62_a_third_of_empty_disks_stall_the_chain_until_an_operator_acts` shows the stall, and that the command ends it.
 
 **Found by** the check of the promises, at 1f00fe2.

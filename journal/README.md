@@ -226,7 +226,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B119](B119-a-far-follower-that-dropped-transfers.md) | A follower that was far from its upstream passed on only some hundreds of transfers a second | Fixed |
 | [B120](B120-one-lost-transaction-stopped-the-watcher.md) | One lost request or transaction stopped the watcher for minutes, and a forked deposit was minted | Fixed |
 | [B121](B121-a-relayer-passed-over-deposits.md) | A relayer whose EVM node was behind passed over true deposits for good, in silence | Fixed |
-| [B122](B122-a-lost-store-and-restarted-peers.md) | One lost store and two restarts stopped a chain that had its quorum | Fixed |
+| [B122](B122-a-lost-store-and-restarted-peers.md) | One lost store and two restarts stopped a chain that had its quorum | In part |
 | [B123](B123-a-clock-before-the-genesis.md) | A validator whose clock was before the genesis stopped answering its peers | Fixed |
 | [B124](B124-a-transfer-dated-by-a-starting-node.md) | On a chain that is ahead, `send --fee` through a starting node signed a transfer that had expired | Fixed |
 | [B125](B125-a-late-receipt-silenced-the-alarm.md) | A queue still paid for seal after seal in silence, if each seal's receipt came late | Fixed |

@@ -1450,3 +1450,5 @@ By a second reader who made none of these changes, from the differences, and wit
 | The planted bug of one stalled too few quotes the new line | The line changed | The same fault |
 | `Replay.tla` excuses a block that is held back only for two beats after a traced step of the clock | It had been weaker than B104 needs, as the table above says | Much stricter. **Still weaker** than before B104: it takes the node's word for the step, and no planted bug covers it |
 | `Replay.tla` lets a node go through L12 again at any time | [B137](B137-an-archive-that-passed-over-and-voted.md) | **Weaker:** it asks for no reason. That can cost only votes |
+| Two tests of B120 mock `broadcastTransaction`, and B139's moved to `socket.rs` | The code that they called is gone | As strict. B139's now also requires that the patience begins anew |
+| `after_an_uplink_fails` also requires four more final blocks | It passed without [B152](B152-locked-on-a-head-that-it-alone-had.md)'s fix | None. It only gains an assertion |

@@ -93,24 +93,32 @@ export async function transact(
     // The nonce comes first. Then an earlier attempt that is mined after the trial has used this very nonce.
     const nonce = await signer.getNonce("latest");
     const gasLimit = await signer.estimateGas(request);
-    const hashes = await bid(signer, { ...request, nonce, gasLimit }, resendMs, deadlineMs);
-    // If no offer has a receipt, another transaction used the nonce.
-    const receipt = await poll(() => receiptAmong(provider, hashes), RECEIPT_MS);
+    const hashes = new Set<string>();
+    const receipt = await bid(signer, { ...request, nonce, gasLimit }, hashes, resendMs, deadlineMs)
+      // If no offer has a receipt, another transaction used the nonce.
+      .then(() => poll(() => receiptAmong(provider, hashes), RECEIPT_MS))
+      .catch((cause) => {
+        if (hashes.size === 0) throw cause;
+        const offers = [...hashes].join(", ");
+        throw new Error(`${cause.shortMessage ?? cause.message}; one of these may yet be mined: ${offers}`, {
+          cause,
+        });
+      });
     if (receipt?.status === 1) return receipt;
     if (receipt) throw new Reverted(`transaction ${receipt.hash} reverted`);
   }
 }
 
-/** Offers rising fees until a block has used the request's nonce. Returns the hashes of all the offers. */
+/** Offers rising fees until a block has used the request's nonce. Adds the hash of each offer to `hashes`. */
 async function bid(
   signer: Signer,
   request: TransactionRequest & { nonce: number },
+  hashes: Set<string>,
   resendMs: number,
   deadlineMs: number,
-): Promise<Set<string>> {
+): Promise<void> {
   const provider = signer.provider as Provider;
   const isUsed = async (blockTag: "latest" | "pending") => (await signer.getNonce(blockTag)) > request.nonce;
-  const hashes = new Set<string>();
   let fees: Fees = {};
   let [isOutbid, refusals] = [false, 0];
   while (Date.now() < deadlineMs) {
@@ -129,7 +137,7 @@ async function bid(
     // There is nothing to outbid.
     if (!isHeld) fees = {};
     const waitMs = isHeld && !isOutbid ? resendMs : Math.min(PAUSE_MS, resendMs);
-    if (await poll(() => isUsed("latest"), waitMs)) return hashes;
+    if (await poll(() => isUsed("latest").catch(() => false), waitMs)) return;
   }
   throw new Error(
     "a transaction was not mined in ten minutes: check EVM_RPC, and that EVM_KEY can pay for gas",

@@ -150,7 +150,10 @@ for (const [number, fault] of [
 
 test("a transaction that the node keeps refusing fails with the node's error", bounded, async (t) => {
   t.mock.method(provider, "broadcastTransaction", () => Promise.reject(new Error("not on the list")));
-  await assert.rejects(transact(funded(1).connect(provider), PAYMENT, RESEND_MS), /not on the list/);
+  await assert.rejects(
+    transact(funded(1).connect(provider), PAYMENT, RESEND_MS),
+    /not on the list; one of these may yet be mined: 0x/,
+  );
 });
 
 test("B147: a request is repeated at our own pace, however often the node says 429", bounded, async (t) => {

@@ -132,6 +132,34 @@ fn so_has_one_that_must_pass_over_bodies_that_are_pruned_already() {
     });
 }
 
+/// B137. Two peers have empty disks, and two have passed over some of those bodies. With it they are a quorum, but one that
+/// cannot vote, and the two that have the bodies would.
+#[test]
+fn so_has_one_that_a_quorum_denies_them_while_others_still_give() {
+    let scenario = json!({"validators": 7, "duration_s": 260, "drain_s": 0, "network": "lan", "archives": [6], "keep_bodies": 60,
+        "limits": {"snapshot_gap_blocks": 8, "snapshot_interval_blocks": 4},
+        "thin_links": {"validators": [6], "mbit_s": 1, "queue_kb": 64, "fetch_mbit_s": 1},
+        "load": {"per_second": 200, "wallets": 100, "traffic": "scattered"},
+        "phases": [{"name": "quiet", "at_s": 120, "per_second": 1}],
+        "faults": [{"at_s": 10, "do": "kill", "validators": [6]},
+            {"at_s": 70, "do": "kill", "validators": [2]}, {"at_s": 90, "do": "restart", "validators": [2]},
+            {"at_s": 102, "do": "kill", "validators": [3]}, {"at_s": 120, "do": "restart", "validators": [3]},
+            {"at_s": 132, "do": "kill", "validators": [0, 1]}, {"at_s": 132, "do": "wipe", "validators": [0, 1]},
+            {"at_s": 133, "do": "restart", "validators": [0, 1]}, {"at_s": 150, "do": "restart", "validators": [6]}]});
+    let scenario: Scenario = serde_json::from_value(scenario).unwrap();
+    let funds = Funds::new(scenario.funded_wallets()).unwrap();
+    let record = sim::run(&scenario, 1, &funds, None).unwrap().record;
+    let of = |validator| record.entries.iter().filter(move |it| it.validator.0 == validator);
+    let stood_at = of(4).filter(|it| it.at.since(record.start) < 150_000).filter_map(|it| match &it.fact {
+        Fact::Finalized(block) => Some(block.height),
+        _ => None,
+    });
+    let height = stood_at.max().unwrap();
+    let held =
+        of(6).find_map(|it| if let Fact::Holds(it) = &it.fact { Some(&it.finals) } else { None }).unwrap();
+    assert!(held.iter().any(|run| run.start <= height - 59 && run.end > height + 20), "{held:?}, {height}");
+}
+
 /// B137. It has voted since it passed over bodies, so its peers have been pruning all along, and waiting would save little.
 #[test]
 fn an_archive_that_restarts_on_its_way_back_through_old_bodies_does_not_hold_the_chain_up() {

@@ -122,6 +122,7 @@ mod tests {
         let mut little = vec![0; fill(&mut socket).await.min(256 * 1024)];
         let (written, read) = tokio::join!(socket.write_all(&[0]), client.read_exact(&mut little));
         written.and(read).unwrap();
+        assert!(socket.blocked.is_none(), "its patience begins anew");
     }
 
     /// B153. A client of the transfers' stream may read only when it has written its whole request.

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use tessel_ledger::State;
 use tessel_network::shards::Gathered;
-use tessel_protocol::{BodyRef, Header, Height, Round, Time, ValidatorId};
+use tessel_protocol::{BodyRef, Header, Height, Interval, Round, Time, ValidatorId};
 
 use super::asking::{Asking, Want};
 use super::bodies::{STUCK_SLOTS, shards, whole};
@@ -26,6 +26,8 @@ use crate::work::{Arrival, Recovered, Recovery, Rewound, Task};
 const WINDOW_BLOCKS: u32 = 8;
 /// How long a denial counts, and the longest rest.
 const PATIENCE_SLOTS: u32 = 150;
+/// A round trip on the slowest links, and a second try.
+const QUIET_INTERVAL: Interval = Interval::from_millis(5_000);
 
 #[derive(Default)]
 pub(super) struct Passed {
@@ -76,9 +78,14 @@ impl Passed {
         self.is_under_way || self.next_round > voted
     }
 
-    /// Whether this peer has denied a body that was the next one lacking, and so is taken to have no earlier one.
-    pub fn is_exhausted(&self, peer: ValidatorId) -> bool {
-        self.exhausted.contains(&peer)
+    /// Whether this peer has nothing more to give, and nobody else is giving. One that has denied the next body that was
+    /// lacking is taken to have no earlier one. But peers that cannot vote deny too, so a quorum's denials are not enough.
+    pub fn is_done_with(&self, cx: &Context, peer: ValidatorId) -> bool {
+        let is_quiet = self.next.is_some_and(|(next, since)| {
+            self.window.get(&next).is_none_or(|it| matches!(it.stage, Stage::Asked(_)))
+                && cx.now.distance_to(since) >= cx.chain.duration_of(QUIET_INTERVAL)
+        });
+        self.exhausted.contains(&peer) && (is_quiet || self.exhausted.len() >= cx.peers.others())
     }
 
     /// Starts the next jobs if it can, and returns what to ask for.
