@@ -10,6 +10,6 @@
 
 **Cost.** A real refusal, such as for lack of funds, is reported 2 s later. If another transaction did use the nonce, the next attempt first waits 15 s for a receipt. A node that shows a receipt later than that can still cause a second attempt.
 
-**Attacked.** An independent tester's hangs and resets held, 6 of 6. But `deploy` failed though its contract was then created, if one read failed meanwhile, or if the provider hid its pool. A failed read is now repeated, and an error after an offer names the transactions that may yet be mined. That was not attacked again.
+**Attacked.** An independent tester's hangs and resets held, 6 of 6. But `deploy` failed though its contract was then created, if one read failed meanwhile, or if the provider hid its pool. A failed read of the nonce is now repeated, and an error after an offer names the transactions that may yet be mined. That was not attacked again.
 
 **Found by** an independent attack on the fixes of the bridge and the queue.

@@ -241,7 +241,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B134](B134-a-slow-uplink.md) | A validator whose uplink alone was slow missed leader after leader | Fixed |
 | [B135](B135-a-few-blocks-that-nobody-has.md) | A needed validator a few blocks behind never caught up, if its peers had passed over those blocks | Fixed |
 | [B136](B136-a-move-that-is-done-again.md) | A move that was called off and done again left a store that was called damaged | Fixed |
-| [B137](B137-an-archive-that-passed-over-and-voted.md) | A needed archive that had passed over bodies voted first, and lost some that were on offer | Fixed |
+| [B137](B137-an-archive-that-passed-over-and-voted.md) | A needed archive that had passed over bodies voted first, and lost some that were on offer | In part |
 | [B138](B138-outbid-named-a-fee-that-did-not-do.md) | `outbid` named a fee that did not do | Fixed |
 | [B139](B139-a-slow-reader-was-cut-off.md) | A client that read slowly but steadily was cut off | Fixed |
 | [B140](B140-unwritten-output-exited-0.md) | A command exited 0 although its output could not be written | Fixed |

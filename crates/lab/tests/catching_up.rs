@@ -132,20 +132,34 @@ fn so_has_one_that_must_pass_over_bodies_that_are_pruned_already() {
     });
 }
 
-/// B137. Two peers have empty disks, and two have passed over some of those bodies. With it they are a quorum, but one that
-/// cannot vote, and the two that have the bodies would.
+/// B137. Two peers have empty disks, and two had a while ago, and so lack the older bodies. With it they are a quorum, but one that
+/// cannot vote, and the two that have the bodies would. Those may also be out of reach for a while.
 #[test]
 fn so_has_one_that_a_quorum_denies_them_while_others_still_give() {
+    assert!([164, 194].into_par_iter().all(|back_at_s| refills_beside_deniers(164, back_at_s)));
+}
+
+/// It has had nothing from those two, so it cannot tell them from peers that are down.
+#[test]
+fn known_b137_it_loses_bodies_if_their_holders_are_out_of_reach_as_it_begins() {
+    assert!(!refills_beside_deniers(160, 190), "B137 is mended");
+}
+
+/// Says whether it gets every body that was on offer, though their holders are paused between these times.
+fn refills_beside_deniers(away_at_s: u32, back_at_s: u32) -> bool {
     let scenario = json!({"validators": 7, "duration_s": 260, "drain_s": 0, "network": "lan", "archives": [6], "keep_bodies": 60,
         "limits": {"snapshot_gap_blocks": 8, "snapshot_interval_blocks": 4},
         "thin_links": {"validators": [6], "mbit_s": 1, "queue_kb": 64, "fetch_mbit_s": 1},
         "load": {"per_second": 200, "wallets": 100, "traffic": "scattered"},
         "phases": [{"name": "quiet", "at_s": 120, "per_second": 1}],
         "faults": [{"at_s": 10, "do": "kill", "validators": [6]},
-            {"at_s": 70, "do": "kill", "validators": [2]}, {"at_s": 90, "do": "restart", "validators": [2]},
-            {"at_s": 102, "do": "kill", "validators": [3]}, {"at_s": 120, "do": "restart", "validators": [3]},
+            {"at_s": 100, "do": "kill", "validators": [2]}, {"at_s": 100, "do": "wipe", "validators": [2]},
+            {"at_s": 101, "do": "restart", "validators": [2]},
+            {"at_s": 116, "do": "kill", "validators": [3]}, {"at_s": 116, "do": "wipe", "validators": [3]},
+            {"at_s": 117, "do": "restart", "validators": [3]},
             {"at_s": 132, "do": "kill", "validators": [0, 1]}, {"at_s": 132, "do": "wipe", "validators": [0, 1]},
-            {"at_s": 133, "do": "restart", "validators": [0, 1]}, {"at_s": 150, "do": "restart", "validators": [6]}]});
+            {"at_s": 133, "do": "restart", "validators": [0, 1]}, {"at_s": 150, "do": "restart", "validators": [6]},
+            {"at_s": away_at_s, "do": "pause", "validators": [4, 5]}, {"at_s": back_at_s, "do": "resume", "validators": [4, 5]}]});
     let scenario: Scenario = serde_json::from_value(scenario).unwrap();
     let funds = Funds::new(scenario.funded_wallets()).unwrap();
     let record = sim::run(&scenario, 1, &funds, None).unwrap().record;
@@ -157,7 +171,9 @@ fn so_has_one_that_a_quorum_denies_them_while_others_still_give() {
     let height = stood_at.max().unwrap();
     let held =
         of(6).find_map(|it| if let Fact::Holds(it) = &it.fact { Some(&it.finals) } else { None }).unwrap();
-    assert!(held.iter().any(|run| run.start <= height - 59 && run.end > height + 20), "{held:?}, {height}");
+    let last = held.last().unwrap();
+    assert!(last.end > height + 20, "the chain has not gone on: {held:?}, {height}");
+    last.start <= height - 59
 }
 
 /// B137. It has voted since it passed over bodies, so its peers have been pruning all along, and waiting would save little.

@@ -37,6 +37,8 @@ pub(super) struct Passed {
     /// The round of that block, or 0, and the peers that have denied it or a later one.
     next_round: Round,
     exhausted: BTreeSet<ValidatorId>,
+    /// The peers that have given any part of a passed body.
+    givers: BTreeSet<ValidatorId>,
     /// Since when nothing is asked for, and for how long.
     rest: Option<(Time, Duration)>,
     /// A snapshot was taken, and since then no sweep has come to its end.
@@ -66,6 +68,7 @@ impl Passed {
     pub fn on_skipped(&mut self) {
         (self.rest, self.is_under_way) = (None, true);
         self.exhausted.clear();
+        self.givers.clear();
         self.sweeps.stop();
     }
 
@@ -80,10 +83,15 @@ impl Passed {
 
     /// Whether this peer has nothing more to give, and nobody else is giving. One that has denied the next body that was
     /// lacking is taken to have no earlier one. But peers that cannot vote deny too, so a quorum's denials are not enough.
+    /// One that was giving, and has only fallen silent, is waited for much longer.
     pub fn is_done_with(&self, cx: &Context, peer: ValidatorId) -> bool {
+        let patience = match self.givers.is_subset(&self.exhausted) {
+            true => cx.chain.duration_of(QUIET_INTERVAL),
+            false => PATIENCE_SLOTS * cx.chain.slot_duration(),
+        };
         let is_quiet = self.next.is_some_and(|(next, since)| {
             self.window.get(&next).is_none_or(|it| matches!(it.stage, Stage::Asked(_)))
-                && cx.now.distance_to(since) >= cx.chain.duration_of(QUIET_INTERVAL)
+                && cx.now.distance_to(since) >= patience
         });
         self.exhausted.contains(&peer) && (is_quiet || self.exhausted.len() >= cx.peers.others())
     }
@@ -185,6 +193,8 @@ impl Passed {
     pub fn on_piece(&mut self, cx: &mut Context, from: ValidatorId, round: Round, piece: &Piece) {
         self.sweeps.on_piece(cx, from, round, piece);
         if let Some(wanted) = self.window.values_mut().find(|it| it.header.round == round) {
+            let is_given = matches!(piece, Piece::Shard(_));
+            self.givers.extend(is_given.then_some(from));
             wanted.on_piece(cx, from, piece);
         }
     }
