@@ -24,4 +24,6 @@ The documents said that no protocol can close this. That is true only of rules f
 It also took each clause out in turn. Five failed no test, among them the wait before a justify vote, and each has a test now.
 A vote that was signed before the upgrade has no keep certificate behind it, so it is not covered.
 
+**At 863e05a,** in 20,000 fresh scenarios of `explore --images` from seed 171,000,000, nobody honest signed a conflict and nothing forked. Two recovered late, in 20.5 and 20.9 s (171013334 and 171014754).
+
 **Found by** the audit of old disks, at 1f00fe2.

@@ -20,6 +20,6 @@ By reading, it also does not wait for bodies behind one which the whole quorum l
 **Attacked.** The first fix held the vote back until a quorum had denied a body, or none had come for three slots. An independent tester lost 109 to 172 of 399 bodies all the same: by a denial from a peer that could not vote, and by a pause of the peers.
 It also held the chain for any archive that restarted while it filled in old history. So it now goes by whose word it takes.
 A second tester still lost 92 to 147 bodies, where peers that could not vote made up the quorum while another was giving. Hence the 5 s.
-A third lost 35 to 146 where that giver was paused, restarted or starved. Hence the 150 slots, which nobody else has attacked.
+A third lost 35 to 146 where that giver was paused, restarted or starved. It also lost 48 once to a giver that was only slow. Hence the 150 slots. The scripts of the pause and the restart then held, once each, and nobody else has attacked that.
 
 **Found by** an independent tester of the store and catching up.

@@ -21,4 +21,6 @@ Or quick validators beside a slow third skip an honest round before their timers
 **Tests.** `known_b54_a_few_recoveries_are_late_with_nobody_byzantine`, in `lab/tests/lateness.rs`, wants one of five seeds to be late.
 `recoveries_that_were_late_by_four_causes_are_in_time` has the twelve, and `scenarios/recovery` has seven of those. `a_third_that_catches_up_step_by_step_is_in_time` has five more.
 
+**At 863e05a,** 3 of 8,000 fresh recoveries from seed 1,720,000 were late, with 20.6 s at most. A further batch was stopped early, and had at least two more, with up to 22.9 s.
+
 **Found by** the audit of recoveries, at 1f00fe2.

@@ -46,4 +46,6 @@ A later attack read `Machine::payer`. While it reads a message, a follower can c
 No order can mend both: if one honest peer has 160 of each kind, the colluders' copies of them take 640 ms. The half is kept, since a busy wallet's node often has 30 messages waiting, and a peer seldom has 100 shards or requests.
 `known_b60_colluders_transfers_take_a_long_backlog_of_shards_over_half_a_second` shows the cost.
 
+**At 863e05a,** one of 20,000 fresh scenarios from seed 170,000,000 broke a promise, and it was this: 603 ms in 170014894.
+
 **Found by** the audit of halts and the audit of recoveries, at 1f00fe2.

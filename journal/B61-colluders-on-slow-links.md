@@ -19,4 +19,6 @@ The longest runs that were traced have five or six Byzantine leaders in a row, a
 On the same 360 seeds, of which 131 were late, none of these did much: strikes that count double (128, and up to 105 s), a hurry from a hop of 0.5 s (132), and wariness after any late certificate (131).
 Ending no round early by its header gave 124, so that is now done only on the slowest links.
 
+**At 863e05a,** 27 of 12,008 fresh scenarios with Byzantine validators were held up for over five slots, from seed 170,000,000. They were not traced. The first six are held up at 6168325 too.
+
 **Found by** the audit of recoveries, at 1f00fe2.
