@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use serde_json::json;
-use tessel_consensus::{Action, Consensus, Head, Highest, Input, Signal, View};
+use tessel_consensus::{Action, Consensus, Head, Highest, Input, LONGEST_RUN, Signal, Standing, View};
 use tessel_protocol::{Chain, Marks, Round, Time, ValidatorId, Vote};
 
 type Move = fn(&mut Driver);
@@ -104,7 +104,22 @@ impl Driver {
                 self.poll();
             }
         }
+        self.rejoin();
         self.lines.concat()
+    }
+
+    /// Most starts end by resuming. So each trace ends with one on a chain that moves, a round at a time.
+    fn rejoin(&mut self) {
+        self.give(Input::StartOver);
+        let me = self.me;
+        for from in self.chain.validators().filter(|&from| from != me) {
+            self.give(Input::Answer { from, standing: Standing::Moving });
+        }
+        self.sync();
+        self.poll();
+        for _ in 0..=LONGEST_RUN {
+            self.good_round();
+        }
     }
 
     fn change_temper(&mut self) {
