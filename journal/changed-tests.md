@@ -1453,3 +1453,4 @@ By a second reader who made none of these changes, from the differences, and wit
 | Two tests of B120 mock `broadcastTransaction`, and B139's moved to `socket.rs` | The code that they called is gone | As strict. B139's now also requires that the patience begins anew |
 | `after_an_uplink_fails` also requires four more final blocks | It passed without [B152](B152-locked-on-a-head-that-it-alone-had.md)'s fix | None. It only gains an assertion |
 | Each trace of `compare` ends with a start on a chain that moves | With the new rules no random input showed the planted bug of rejoining a round too soon | None. The seeds and all earlier inputs are the same, and it only adds some |
+| `traces` counts a start once, when it checks that the run `leaping` has its leaps | It counted each start's two steps, so two starts and a leap could never pass | None. A trace with no leap still fails it |

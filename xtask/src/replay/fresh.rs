@@ -110,7 +110,9 @@ pub fn check(checker: &Checker) -> Result<()> {
 
 /// A node is rooted at each start and snapshot, and otherwise only by a leap.
 fn has_leapt(trace: &Trace) -> bool {
-    let count = |names: &[&str]| trace.events().filter(|event| names.contains(&name_of(event))).count();
+    // A start is two steps of the spec.
+    let events = || trace.events().filter(|event| event["step"] != 2);
+    let count = |names: &[&str]| events().filter(|event| names.contains(&name_of(event))).count();
     count(&["rooted"]) > count(&["started", "skipped"])
 }
 
