@@ -121,7 +121,8 @@ fn kinds(run: &Run) -> BTreeSet<String> {
     let mut kinds = BTreeSet::new();
     for event in run.traces.iter().flat_map(|trace| trace.events()) {
         let variants = event["actions"].as_array().into_iter().flatten().chain([&event["input"]]);
-        kinds.extend(variants.filter_map(|variant| variant.as_object()?.keys().next().cloned()));
+        let names = variants.filter_map(|it| it.as_str().or_else(|| Some(it.as_object()?.keys().next()?)));
+        kinds.extend(names.map(str::to_owned));
         kinds.insert(name_of(event).to_owned());
     }
     kinds
