@@ -54,10 +54,7 @@ impl Trace {
         let validator =
             validator.with_context(|| format!("{} is not named after a validator", file.display()))?;
         let mut lines = Vec::new();
-        // A node that was killed while writing leaves its last line unfinished.
-        for (line, number) in
-            text.split_inclusive('\n').filter(|line| line.ends_with('\n')).zip(1..=most_lines)
-        {
+        for (line, number) in whole_steps(&text).into_iter().take(most_lines) {
             let event = parse(line, genesis)
                 .with_context(|| format!("{}:{number} is not an event", file.display()))?;
             lines.extend(event.into_iter().flat_map(steps).map(|event| (number, event)));
@@ -72,6 +69,21 @@ impl Trace {
 
 pub fn name_of(event: &Value) -> &str {
     event["event"].as_str().unwrap_or_default()
+}
+
+/// The lines and their numbers, without those of a step that a kill cut short. Nothing of such a step was carried out.
+/// A real node begins each step with a line that counts its events.
+fn whole_steps(text: &str) -> Vec<(&str, usize)> {
+    let count = |line: &str| {
+        line.split_once(r#""event":"step","events":"#)?.1.strip_suffix("}\n")?.parse::<usize>().ok()
+    };
+    let lines = Vec::from_iter(text.split_inclusive('\n').filter(|line| line.ends_with('\n')).zip(1..));
+    let steps = lines.chunk_by(|_, (next, _)| count(next).is_none()).map(|step| match count(step[0].0) {
+        Some(events) if step.len() <= events => &[],
+        Some(_) => &step[1..],
+        None => step,
+    });
+    steps.flatten().copied().collect()
 }
 
 fn parse(line: &str, genesis: &Genesis) -> Result<Option<Value>> {
@@ -110,5 +122,23 @@ fn halves(offence: Offence, genesis: &Genesis) -> Value {
     match offence {
         Offence::Votes { first, second } => json!([first, second]),
         Offence::Proposals { first, second } => json!([signed(&first), signed(&second)]),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn b154_only_a_step_that_a_kill_cut_short_is_left_out() {
+        let numbers = |text: &str| Vec::from_iter(whole_steps(text).into_iter().map(|(_, number)| number));
+        let step = |events, written| {
+            format!("{{\"at\":7,\"event\":\"step\",\"events\":{events}}}\n{}", "{}\n".repeat(written))
+        };
+        assert_eq!(numbers("{}\n{}\n{"), [1, 2]);
+        assert_eq!(
+            numbers(&[step(2, 2), step(2, 1), step(1, 0), step(1, 1), step(2, 1)].concat()),
+            [2, 3, 8]
+        );
     }
 }

@@ -1,7 +1,7 @@
 //! A host's validator processes, and the faults that act on them and on their disks.
 
 use std::fs::{self, File};
-use std::io::{ErrorKind, Write};
+use std::io::ErrorKind;
 use std::os::unix::fs::DirBuilderExt;
 use std::process::{Child, Command, Stdio};
 use std::{os::unix::process::CommandExt, path::Path};
@@ -11,9 +11,10 @@ use nix::sys::signal::{Signal, kill};
 use nix::sys::wait::{Id, WaitPidFlag, waitid};
 use nix::unistd::Pid;
 use rayon::prelude::*;
+use tessel_node::Trace;
 use tessel_node::config::{MIRROR_VARIABLE, SEAL_VARIABLE};
 use tessel_protocol::{Time, ValidatorId};
-use tessel_replica::{Event, TraceLine};
+use tessel_replica::Event;
 use walkdir::WalkDir;
 
 use super::log::{Line, Log};
@@ -150,11 +151,8 @@ impl Member<'_> {
             }
             _ => return Ok(()),
         }
-        if let Some(trace) = self.site.trace(self.id) {
-            // The spec's replay must be told, and the validator cannot know.
-            let line = serde_json::to_string(&TraceLine { at: Time(0), event: Event::DiskReplaced })? + "\n";
-            File::options().append(true).create(true).open(trace)?.write_all(line.as_bytes())?;
-        }
+        // The spec's replay must be told, and the validator cannot know.
+        Trace::open(self.site.trace(self.id).as_deref())?.record(|| Time(0), [&Event::DiskReplaced]);
         Ok(())
     }
 
