@@ -136,13 +136,10 @@ fn so_has_one_that_must_pass_over_bodies_that_are_pruned_already() {
 /// cannot vote, and the two that have the bodies would. Those may also be out of reach for a while.
 #[test]
 fn so_has_one_that_a_quorum_denies_them_while_others_still_give() {
-    assert!([164, 194].into_par_iter().all(|back_at_s| refills_beside_deniers(164, back_at_s)));
-}
-
-/// It has had nothing from those two, so it cannot tell them from peers that are down.
-#[test]
-fn known_b137_it_loses_bodies_if_their_holders_are_out_of_reach_as_it_begins() {
-    assert!(!refills_beside_deniers(160, 190), "B137 is mended");
+    let absences = [(164, 164), (164, 194), (160, 190)];
+    assert!(
+        absences.into_par_iter().all(|(away_at_s, back_at_s)| refills_beside_deniers(away_at_s, back_at_s))
+    );
 }
 
 /// Says whether it gets every body that was on offer, though their holders are paused between these times.

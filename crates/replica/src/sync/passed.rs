@@ -3,7 +3,7 @@
 //! It took the snapshot because one body was denied, and peers may well have the later ones. They are fetched newest
 //! first, since only those after a body tell its nonces. So the store's history grows backward, and a restart goes on
 //! from where that starts. A body that nobody gives is asked for again, ever more rarely, and never given up.
-//! Each time that fails, a `sweep` looks for older ones, and logs what nobody has.
+//! Each time that fails, a `sweep` looks for older ones, and logs what nobody has. Meanwhile a `rescue` fetches the oldest.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,13 +14,14 @@ use tessel_protocol::{BodyRef, Header, Height, Interval, Round, Time, ValidatorI
 
 use super::asking::{Asking, Want};
 use super::bodies::{STUCK_SLOTS, shards, whole};
+use super::rescue::Rescue;
 use super::sweep::Sweeps;
 use crate::chain::Blocks;
 use crate::context::Context;
 use crate::interface::{Fault, Step};
 use crate::message::Piece;
 use crate::notice::Notice;
-use crate::work::{Arrival, Recovered, Recovery, Rewound, Task};
+use crate::work::{Arrival, Recovered, Recovery, Rewound, Salvaged, Task};
 
 /// Half of what a follower's link takes at once.
 const WINDOW_BLOCKS: u32 = 8;
@@ -47,7 +48,11 @@ pub(super) struct Passed {
     /// A root to count back from, once the store has it. A slow disk may never have the latest one.
     base: Option<(Height, State)>,
     rewound: Option<Rewound>,
-    pub sweeps: Sweeps,
+    sweeps: Sweeps,
+    rescue: Option<Rescue>,
+    /// Who has lately given a part of a body in the window, and when a rescue last began.
+    last_giver: Option<ValidatorId>,
+    rescue_at: Time,
 }
 
 pub(super) struct Wanted {
@@ -70,6 +75,7 @@ impl Passed {
         self.exhausted.clear();
         self.givers.clear();
         self.sweeps.stop();
+        self.rescue = None;
     }
 
     pub fn is_under_way(&self) -> bool {
@@ -82,10 +88,10 @@ impl Passed {
     }
 
     /// Whether this peer has nothing more to give, and nobody else is giving. One that has denied the next body that was
-    /// lacking is taken to have no earlier one. But peers that cannot vote deny too, so a quorum's denials are not enough.
-    /// One that was giving, and has only fallen silent, is waited for much longer.
-    pub fn is_done_with(&self, cx: &Context, peer: ValidatorId) -> bool {
-        let patience = match self.givers.is_subset(&self.exhausted) {
+    /// lacking is taken to have no earlier one. One that was giving, and has only fallen silent, is waited for much longer.
+    /// So it is if this peer has no record or store. It may be unable to vote, and then the chain waits for one that is silent.
+    pub fn is_done_with(&self, cx: &Context, peer: ValidatorId, has_store: bool) -> bool {
+        let patience = match has_store && self.givers.is_subset(&self.exhausted) {
             true => cx.chain.duration_of(QUIET_INTERVAL),
             false => PATIENCE_SLOTS * cx.chain.slot_duration(),
         };
@@ -124,7 +130,24 @@ impl Passed {
         if self.rest.is_none() {
             wants.extend(self.go_back(cx, blocks, is_follower)?);
         }
+        wants.extend(self.rescue(cx, blocks, is_follower)?);
         Ok(wants)
+    }
+
+    /// It keeps below the window, and leaves the gap to a sweep if there is one.
+    fn rescue(&mut self, cx: &mut Context, blocks: &Blocks, is_follower: bool) -> Result<Vec<Want>, Fault> {
+        let top = self.window.keys().next().filter(|_| self.sweeps.start().is_none());
+        let top = top.map_or(Height(0), |lowest| *lowest - 1);
+        if self.rescue.is_none()
+            && cx.now.distance_to(self.rescue_at) >= cx.chain.slot_duration()
+            && let Some(peer) = self.last_giver.take()
+        {
+            (self.rescue, self.rescue_at) = (Rescue::begin(cx, blocks, peer, top)?, cx.now);
+        }
+        let Some(rescue) = &mut self.rescue else { return Ok(Vec::new()) };
+        let wants = rescue.review(cx, blocks, top, is_follower)?;
+        self.rescue.take_if(|_| wants.is_none());
+        Ok(wants.unwrap_or_default())
     }
 
     fn go_back(&mut self, cx: &mut Context, blocks: &Blocks, is_follower: bool) -> Result<Vec<Want>, Fault> {
@@ -189,14 +212,24 @@ impl Passed {
         self.is_at_worker = true;
     }
 
-    /// Takes a piece that this peer was asked for, if it is of a body in the window, or for the sweep.
+    /// Takes a piece that this peer was asked for, if it is of a body in the window, or for the sweep or the rescue.
     pub fn on_piece(&mut self, cx: &mut Context, from: ValidatorId, round: Round, piece: &Piece) {
         self.sweeps.on_piece(cx, from, round, piece);
+        self.rescue.iter_mut().for_each(|rescue| rescue.on_piece(cx, from, round, piece));
         if let Some(wanted) = self.window.values_mut().find(|it| it.header.round == round) {
             let is_given = matches!(piece, Piece::Shard(_));
             self.givers.extend(is_given.then_some(from));
+            if is_given || matches!(piece, Piece::Block(_)) {
+                self.last_giver = Some(from);
+            }
             wanted.on_piece(cx, from, piece);
         }
+    }
+
+    pub fn on_salvaged(&mut self, cx: &mut Context, salvaged: Salvaged) {
+        self.rescue.take_if(|_| salvaged.block.is_none());
+        self.rescue.iter_mut().for_each(|rescue| rescue.on_salvaged(salvaged.height));
+        self.sweeps.on_salvaged(cx, salvaged);
     }
 
     pub fn on_recovered(&mut self, cx: &mut Context, recovered: Recovered) {

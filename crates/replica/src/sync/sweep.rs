@@ -63,7 +63,8 @@ struct Survey {
     claims: BTreeMap<ValidatorId, Height>,
 }
 
-struct Fetch {
+/// One body and its nonces, from one peer.
+pub(super) struct Fetch {
     peer: ValidatorId,
     body: Wanted,
     /// How many pages its nonces take, once that is known, and those that have come.
@@ -108,7 +109,13 @@ impl Sweeps {
             return Ok(Vec::new());
         };
         match (&mut sweep.fetch, &mut sweep.survey) {
-            (Some(fetch), _) if !fetch.is_overdue(cx) => return Ok(fetch.review(cx, blocks, is_follower)),
+            (Some(fetch), _) if !fetch.is_overdue(cx) => {
+                let wants = fetch.wants(cx, is_follower);
+                if wants.is_empty() {
+                    fetch.start_job(cx, blocks);
+                }
+                return Ok(wants);
+            }
             (Some(_), _) => sweep.give_up_on_peer(),
             (None, Some(survey)) => {
                 if survey.goes_on(cx, asking) {
@@ -195,15 +202,12 @@ impl Sweeps {
             }
             return;
         }
-        let is_awaited =
-            |it: &&mut Fetch| (it.peer, it.body.header.round, it.is_at_worker) == (from, round, false);
-        let Some(fetch) = sweep.fetch.as_mut().filter(is_awaited) else { return };
+        let Some(fetch) = sweep.fetch.as_mut().filter(|it| it.awaits(from, round)) else { return };
         match piece {
             // It had only given the body after this one, and never said that it has this.
             Piece::Pruned(_) if sweep.survey.is_none() => sweep.fetch = None,
             Piece::Pruned(_) => sweep.give_up_on_peer(),
-            Piece::Nonces { index, pages, bytes, .. } => fetch.add_page(*index, *pages, bytes),
-            _ => return fetch.body.on_piece(cx, from, piece),
+            _ => return fetch.on_piece(cx, piece),
         }
         cx.notify(Notice::Changed);
     }
@@ -275,7 +279,7 @@ impl Survey {
 }
 
 impl Fetch {
-    fn new(cx: &Context, peer: ValidatorId, header: Header) -> Self {
+    pub fn new(cx: &Context, peer: ValidatorId, header: Header) -> Self {
         let body = Wanted::new(cx, header, false);
         Self { peer, body, pages: None, nonces: BTreeMap::new(), is_at_worker: false }
     }
@@ -284,23 +288,40 @@ impl Fetch {
         !self.is_at_worker && cx.now.distance_to(self.body.since) >= FETCH_SLOTS * cx.chain.slot_duration()
     }
 
-    fn add_page(&mut self, index: u32, pages: u32, bytes: &Bytes) {
+    pub fn header(&self) -> &Header {
+        &self.body.header
+    }
+
+    pub fn awaits(&self, from: ValidatorId, round: Round) -> bool {
+        (self.peer, self.body.header.round, self.is_at_worker) == (from, round, false)
+    }
+
+    pub fn on_piece(&mut self, cx: &mut Context, piece: &Piece) {
+        let &Piece::Nonces { index, pages, ref bytes, .. } = piece else {
+            return self.body.on_piece(cx, self.peer, piece);
+        };
         let most_pages = self.body.header.transfers as usize * MOST_NONCE_BYTES / Piece::NONCES_BYTES + 1;
         if index < pages && pages as usize <= most_pages && bytes.len() <= Piece::NONCES_BYTES {
             self.pages.get_or_insert(pages);
             self.nonces.insert(index, bytes.clone());
         }
+        cx.notify(Notice::Changed);
     }
 
-    /// Starts the job if all is here, and returns what to ask for.
-    fn review(&mut self, cx: &mut Context, blocks: &Blocks, is_follower: bool) -> Vec<Want> {
+    /// Nothing, once all is here.
+    pub fn wants(&self, cx: &Context, is_follower: bool) -> Vec<Want> {
         let pages = (0..self.pages.unwrap_or(1)).filter(|index| !self.nonces.contains_key(index));
         let pages = Vec::from_iter(pages.take(MAX_PIECES));
         let source = Source::Nonces { round: self.body.header.round };
         let nonces = pages.first().copied().map(|first| Want::all(source, first, pages, 1));
-        let wants = Vec::from_iter(nonces.into_iter().chain(self.body.want(is_follower)));
-        if wants.is_empty()
-            && !self.is_at_worker
+        let others = || cx.peers.all().filter(|peer| *peer != self.peer).collect();
+        let wants = nonces.into_iter().chain(self.body.want(is_follower));
+        wants.map(|want| Want { avoided: others(), ..want }).collect()
+    }
+
+    /// Has a worker check what has come, unless one is at it.
+    pub fn start_job(&mut self, cx: &mut Context, blocks: &Blocks) {
+        if !self.is_at_worker
             && let Some(state) = blocks.state_at(blocks.root().checkpoint)
         {
             let (from, header, state) = (self.peer, self.body.header.clone(), state.clone());
@@ -309,7 +330,5 @@ impl Fetch {
             cx.work(Task::Salvage(Box::new(Salvage { from, header, arrival, nonces, state })));
             self.is_at_worker = true;
         }
-        let others = || cx.peers.all().filter(|peer| *peer != self.peer).collect();
-        wants.into_iter().map(|want| Want { avoided: others(), ..want }).collect()
     }
 }

@@ -118,6 +118,36 @@ fn it_goes_back_though_its_disk_is_always_a_block_behind_the_chain() {
     assert_eq!(archive.store.history_start().unwrap(), Height(21));
 }
 
+/// B137. Its upstream keeps 600 bodies, and prunes one in each slot. It takes minutes to fetch them all.
+#[test]
+fn it_gets_the_oldest_bodies_before_its_upstream_prunes_them_though_it_is_restarted() {
+    let history = History::new(small(), 900, |_| true);
+    for restart_after in [None, Some(5), Some(20)] {
+        let (mut archive, upstream) = (away_since(&history, 1, 10), store_up_to(&history, 700));
+        (archive.round_trips_ms, archive.most_calls) = (vec![2_000], 16);
+        archive.set_clock(history.chain.start_of(Slot(700)));
+        archive.restart();
+        let mut passed_at = None;
+        for slot in 700..=900 {
+            history.publish(&upstream, Slot(slot));
+            let mut batch = Batch::default();
+            batch.prune(Height(slot - 599));
+            upstream.write(batch).unwrap();
+            archive.run(history.chain.slot_ms(), |_, request| history.answer(&upstream, request));
+            passed_at = passed_at.or((archive.height() > 10).then_some(slot));
+            if passed_at.zip(restart_after).is_some_and(|(at, after)| slot == at + after) {
+                archive.restart();
+            }
+        }
+        let (last_lost, oldest_on_offer) = (*archive.holes().last().unwrap(), passed_at.unwrap() - 599);
+        assert!(
+            last_lost < oldest_on_offer + 10,
+            "it lost up to {last_lost}, and was offered {oldest_on_offer}"
+        );
+        assert_lacks(&archive, &history, archive.holes());
+    }
+}
+
 #[test]
 fn a_second_snapshot_on_its_way_back_costs_it_no_body() {
     let history = History::new(small(), 200, |_| true);
