@@ -49,7 +49,10 @@ impl Readers {
             drop(turn);
             result
         });
-        done.await.map_err(|error| Rejection::internal(&error))?
+        done.await.map_err(|error| match error.is_cancelled() {
+            true => Rejection::Busy("it is stopping"),
+            false => Rejection::internal(&error),
+        })?
     }
 }
 
@@ -57,6 +60,7 @@ impl Readers {
 mod tests {
     use std::sync::Mutex;
 
+    use futures_util::FutureExt;
     use futures_util::future::join_all;
 
     use super::*;
@@ -75,5 +79,16 @@ mod tests {
         join_all((0..160).map(|number| number % 8).chain([8]).map(read)).await;
         let place = lock(&order).iter().position(|&client| client == 8);
         assert!(place.is_some_and(|place| place < 80), "{place:?}");
+    }
+
+    #[tokio::test]
+    async fn b155_a_read_whose_turn_comes_as_the_node_stops_is_no_failure() {
+        let (readers, stopped) = (Readers::start(), tokio::runtime::Runtime::new().unwrap());
+        let handle = stopped.handle().clone();
+        stopped.shutdown_background();
+        let mut read = std::pin::pin!(readers.run([192, 0, 2, 1].into(), || Ok(())));
+        assert!(read.as_mut().now_or_never().is_none());
+        let _entered = handle.enter();
+        assert!(matches!(read.await, Err(Rejection::Busy("it is stopping"))));
     }
 }
