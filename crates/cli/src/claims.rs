@@ -3,7 +3,7 @@
 //! A node that lags or lies can give two equal commands one nonce. If their last valid slots agreed too, the
 //! transfer would be paid once, and both would print its receipt. So each first claims its transfer, by
 //! creating a file named for it. It does so beside the key file, which every user of that file sees, and in the user's own
-//! folder for the wallet, which every copy of the key leads to.
+//! folder for the wallet, which every copy of the key leads to. Commands that share neither still meet in `/tmp`.
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{Error, ErrorKind, Result};
@@ -25,7 +25,11 @@ pub fn claim(wallet: &str, mut transfer: Transfer) -> Result<Transfer> {
         |folder: &Path, it: &Transfer| File::create_new(folder.join(format!("{}-{}", it.nonce, it.id())));
     let wanted = transfer.last_valid_slot.0;
     let mut others = (wanted..=u32::MAX).skip(1).chain((0..wanted).rev());
-    while let Err(error) = folders.iter().try_for_each(|folder| note(folder, &transfer).map(drop)) {
+    while let Err(error) = folders
+        .iter()
+        .try_for_each(|folder| note(folder, &transfer).map(drop))
+        .and_then(|()| note_for_all(&transfer))
+    {
         match others.next().filter(|_| error.kind() == ErrorKind::AlreadyExists) {
             Some(slot) => transfer.last_valid_slot = Slot(slot),
             None => return Err(error),
@@ -35,6 +39,14 @@ pub fn claim(wallet: &str, mut transfer: Transfer) -> Result<Transfer> {
         File::open(changed)?.sync_all()?;
     }
     Ok(transfer)
+}
+
+/// No folder is made for it, since that would have an owner. A stranger who makes the file first only moves the slot on.
+fn note_for_all(transfer: &Transfer) -> Result<()> {
+    match File::create_new(format!("/tmp/tessel-signed-{}", transfer.id())) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => Err(error),
+        _ => Ok(()),
+    }
 }
 
 /// This user's folder for a wallet: in the home, or among the temporary files if that cannot be written.

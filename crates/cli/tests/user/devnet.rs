@@ -158,7 +158,10 @@ fn commands_that_are_given_one_nonce_never_sign_one_transfer() {
     let (of_copy, mut ids) = (send.replace("empty.key", "copy.key"), HashSet::new());
     let (first, later) =
         ([152, 151, 150, 150, 150].map(|it| (&send, it)), [150, 149].map(|it| (&of_copy, it)));
-    for (send, valid_for) in first.into_iter().chain(later) {
+    // B159. This one shares neither the file nor the home.
+    shell.write_secret("apart.key", shell.read("empty.key"));
+    let apart = format!("HOME=/dev/null {}", send.replace("empty.key", "apart.key"));
+    for (send, valid_for) in first.into_iter().chain(later).chain([150, 149].map(|it| (&apart, it))) {
         let printed = shell.exits(1, &format!("{send} --valid-for {valid_for}"));
         let sent: Value = serde_json::from_str(&printed).unwrap();
         assert_eq!(sent["transfer"]["nonce"], "0");
