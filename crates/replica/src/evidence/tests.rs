@@ -156,6 +156,34 @@ fn a_follower_hands_the_fork_to_each_upstream_in_every_slot_until_that_one_has_h
     assert_eq!(slot(&mut follower, &mut cx), [], "a validator's peers ask it");
 }
 
+/// Its status once in a slot, and what the other sends on hearing it.
+fn compare_notes(teller: &Accuser, hearer: &mut Accuser, cx: &mut Context) -> Vec<Message> {
+    let blocks = Bench::new().blocks;
+    Effects::take(cx);
+    teller.tell_status(cx, &blocks, PEER, 0, Standing::Moving);
+    let effects = Effects::take(cx);
+    let [(_, Message::Status(status))] = effects.sent()[..] else { panic!("it did not answer") };
+    hearer.enter(&blocks);
+    (0..3).for_each(|_| hearer.on_status(cx, PEER, status));
+    Effects::take(cx).sent().into_iter().map(|(_, message)| message.clone()).collect()
+}
+
+#[test]
+fn b160_a_lone_offence_reaches_a_peer_that_missed_it_or_knows_of_as_many_others() {
+    let ((mut knowing, mut cx), blocks) = (accuser(), Bench::new().blocks);
+    let (ignorant, mut other) = (accuser().0, accuser().0);
+    assert!(compare_notes(&ignorant, &mut knowing, &mut cx).is_empty());
+    for (accuser, culprit) in [(&mut knowing, 1), (&mut other, 2)] {
+        for vote in [0, 1].map(|branch| fixture::justify(1, 2, branch)) {
+            let share = fixture::key(culprit).sign(&cx.chain.message(&Statement::Vote(vote)));
+            accuser.on_vote(&mut cx, &blocks, ValidatorId(culprit), vote, share);
+        }
+    }
+    assert!(matches!(compare_notes(&ignorant, &mut knowing, &mut cx)[..], [Message::Offence(_)]));
+    let asked = compare_notes(&other, &mut knowing, &mut cx);
+    assert!(matches!(asked[..], [Message::Ask(Request::Offence { charge: 0 })]));
+}
+
 /// An upstream can answer each request with another such status.
 #[test]
 fn a_peer_that_keeps_claiming_more_evidence_is_asked_once_in_a_slot() {
