@@ -6,7 +6,7 @@
 
 **Fix.** The step now does.
 
-**Test.** None in CI: only the guide changed. On real nodes the step was followed both ways, and with that file removed they served within 10 s.
+**Test.** Only the guide changed, and `the_guides_last_resort_...` in the CLI's `founding` reads it. On real nodes the step was followed both ways, and with that file removed they served within 10 s.
 
 **Cost.** None.
 

@@ -436,3 +436,21 @@ fn a_halted_nodes_store_gives_the_balances_from_which_a_new_chain_is_founded() {
     shell.fails("state --home net/validator-0 --balances last.csv", "has gone back");
     state(0, "");
 }
+
+/// B161. Root does not see the node's mirror, so what it does to the record may be undone at the next start.
+#[test]
+fn the_guides_touch_the_nodes_home_only_as_the_nodes_user() {
+    for guide in [include_str!("../../../../docs/operators.md"), include_str!("../../../../docs/forks.md")] {
+        for line in guide.lines().filter(|line| line.contains("--home /var/lib/tessel")) {
+            assert!(!line.trim_start().starts_with("tessel "), "{line}");
+        }
+    }
+}
+
+/// B127.
+#[test]
+fn the_guides_last_resort_also_gives_up_the_height_that_was_confirmed() {
+    let guide = include_str!("../../../../docs/operators.md");
+    let step = guide.split_once("agree to give those blocks up").unwrap().1.lines().next().unwrap();
+    assert!(step.contains("deletes its record and `data/confirmed`"), "{step}");
+}
