@@ -13,8 +13,8 @@ At first a follower said `running` while it was still going back, and the black 
 **Tests.** `crates/replica/tests/sync/passed.rs` has followers, with false bodies and a power cut at each write. `an_archive_among_peers_that_prune_ends_with_every_body_that_any_of_them_has`, in
 `storm.rs`, has validators too, and passed 1,000 seeds. `blackbox/disk/archive_skips.py` has real nodes.
 
-**Cost.** Such a follower serves later, by the time that the bodies take. 8 bytes of memory for each account while a gap is open. When a first body arrives after a start, all later bodies are read once, to count the nonces. What peers prune while the
-archive is still on its way down is lost.
+**Cost.** Such a follower serves later, by the time that the bodies take. 8 bytes of memory for each account while a gap is open. When a first body arrives after a start, all later bodies are read once, to count the nonces. What peers pruned while the
+archive was still on its way down was lost, until [B137](B137-an-archive-that-passed-over-and-voted.md).
 
 **Behind a gap.** That first fix stopped at the first body that nobody gave, and missed older ones that another archive, with a gap of its own, still had. Nonces cannot be counted across a gap, and
 no message said what a peer holds. There are now two more: `Held` asks for the last body that a peer has up to a round, and `Nonces` for a body's nonces, which the transfers' root checks.

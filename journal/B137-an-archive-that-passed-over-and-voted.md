@@ -4,22 +4,26 @@
 
 **Cause.** As in [B114](B114-an-archive-that-voted-first.md), its vote starts the pruning again, with the bodies that it comes to last. That fix covered only an archive that is in time for its next body.
 
-**Fix.** An archive that has passed over bodies since it started, or since its last vote, takes a peer's word that the chain stands only once that peer has denied the next body that it lacks. Unless all have, no body must have come for 5 s either, or for 150 slots if a peer that was giving has only fallen silent. So it resumes only beside a quorum that has nothing more for it.
+**Fix.** An archive that has passed over bodies since it started, or since its last vote, takes a peer's word that the chain stands only once that peer has denied the next body that it lacks. Unless all have, no body must have come for 5 s either.
+That is 150 slots if a peer that [had more](B163-waiting-for-a-dead-giver.md) has only fallen silent, or for the word of a peer with no record or store, which may be unable to vote. So it resumes only beside a quorum that has nothing more for it.
 One that was only cut off or paused goes through L12 again. On a chain that moves it rejoins as before, since its peers prune with or without it. Its status says what it waits for.
 
-**Tests.** `so_has_one_that_must_pass_over_bodies_that_are_pruned_already`, in the lab's `catching_up`, with a kill, a pause and peers that are out of reach. The two after it have deniers that cannot vote, and an archive that has voted since.
+On such a chain it lost whatever they pruned while it was on its way down. So `sync/rescue.rs` now works from the other end too: it asks a peer that is giving where its bodies begin, and fetches upward from there. No message is new, and nothing waits for it.
+
+**Tests.** `so_has_one_that_must_pass_over_bodies_that_are_pruned_already`, in the lab's `catching_up`, with a kill, a pause and peers that are out of reach. The next has deniers that cannot vote, and its third case was the expected failure.
+In `it_gets_the_oldest_bodies_before_its_upstream_prunes_them_...`, in the replica's `sync`, a follower lost 35 of the 600 on offer as it took its snapshot, and now loses 2.
 
 **Cost.** The chain waits while it fetches up to a day of bodies, which is [B52](B52-seven-minutes-behind.md) again. At 3,000 transfers a second, a refill from one peer made 3.7 blocks a second.
+A chain that needs such an archive waits 150 slots if the only holder of some bodies dies while giving them, or if it also needs a validator that has lost its store.
 
-A peer that dies while it is giving, or a liar that gives one shard and falls silent, holds such a chain for 150 slots.
-
-**Still open.** If peers that cannot vote make up that quorum, and the only holders are out of reach from before it has had a piece from them, it resumes. They then return, vote and prune, and it may lose their oldest bodies.
-It cannot tell them from peers that are down. `known_b137_it_loses_bodies_...` shows it, in the simulator. Not tried: fetching the oldest first, which would keep ahead of the pruning whoever votes.
-By reading, it also does not wait for bodies behind one which the whole quorum lacks, nor for any if it has lost its store, kept its record and is restarted on its way back.
+**Still open.** If the only holders are out of reach while a quorum goes on, they prune as they return, before they can be asked. `known_b137_it_loses_bodies_...` loses 9 of 60 so, though it fetches the oldest first.
+No order of fetching mends that, and promise 5 has the archive vote. Peers could hold bodies for it, but then any validator could fill their disks.
+It also loses the few that are pruned while it seeks the oldest, and more if the peer that it asks is slow or lies.
+By reading, it does not wait for bodies behind one which the whole quorum lacks, nor for any if it has lost its store, kept its record and is restarted on its way back.
 
 **Attacked.** The first fix held the vote back until a quorum had denied a body, or none had come for three slots. An independent tester lost 109 to 172 of 399 bodies all the same: by a denial from a peer that could not vote, and by a pause of the peers.
 It also held the chain for any archive that restarted while it filled in old history. So it now goes by whose word it takes.
 A second tester still lost 92 to 147 bodies, where peers that could not vote made up the quorum while another was giving. Hence the 5 s.
-A third lost 35 to 146 where that giver was paused, restarted or starved. It also lost 48 once to a giver that was only slow. Hence the 150 slots. The scripts of the pause and the restart then held, once each, and nobody else has attacked that.
+A third lost 35 to 146 where that giver was paused, restarted or starved. It also lost 48 once to a giver that was only slow. Hence the 150 slots. A fourth found that those stalled the chain after a plain crash ([B163](B163-waiting-for-a-dead-giver.md)).
 
 **Found by** an independent tester of the store and catching up.

@@ -1454,3 +1454,10 @@ By a second reader who made none of these changes, from the differences, and wit
 | `after_an_uplink_fails` also requires four more final blocks | It passed without [B152](B152-locked-on-a-head-that-it-alone-had.md)'s fix | None. It only gains an assertion |
 | Each trace of `compare` ends with a start on a chain that moves | With the new rules no random input showed the planted bug of rejoining a round too soon | None. The seeds and all earlier inputs are the same, and it only adds some |
 | `traces` counts a start once, when it checks that the run `leaping` has its leaps | It counted each start's two steps, so two starts and a leap could never pass | None. A trace with no leap still fails it |
+
+## Changes for B154 and later
+
+| Change | Why | A second reader's verdict |
+|---|---|---|
+| The old case of `known_b137` must now pass, and the test has a new one. Their helper takes the times of the wipes | [B137](B137-an-archive-that-passed-over-and-voted.md) | |
+| The replay leaves out a step that a kill cut short, where it left out only an unfinished last line | [B154](B154-a-torn-trace.md) | |

@@ -137,40 +137,72 @@ fn so_has_one_that_must_pass_over_bodies_that_are_pruned_already() {
 #[test]
 fn so_has_one_that_a_quorum_denies_them_while_others_still_give() {
     let absences = [(164, 164), (164, 194), (160, 190)];
-    assert!(
-        absences.into_par_iter().all(|(away_at_s, back_at_s)| refills_beside_deniers(away_at_s, back_at_s))
-    );
+    assert!(absences.into_par_iter().all(|(away_at_s, back_at_s)| refills_beside_deniers(
+        [132, 132, 100, 116],
+        150,
+        away_at_s,
+        back_at_s
+    )));
+}
+
+/// Here the others are a quorum with it, so promise 5 has it vote. The holders prune as they return, before it can ask them.
+#[test]
+fn known_b137_it_loses_bodies_whose_only_holders_are_away_while_a_quorum_goes_on() {
+    assert!(!refills_beside_deniers([140, 152, 116, 128], 170, 165, 200), "B137 is mended");
 }
 
 /// Says whether it gets every body that was on offer, though their holders are paused between these times.
-fn refills_beside_deniers(away_at_s: u32, back_at_s: u32) -> bool {
+fn refills_beside_deniers(wiped_at_s: [u32; 4], returns_at_s: u64, away_at_s: u32, back_at_s: u32) -> bool {
     let scenario = json!({"validators": 7, "duration_s": 260, "drain_s": 0, "network": "lan", "archives": [6], "keep_bodies": 60,
         "limits": {"snapshot_gap_blocks": 8, "snapshot_interval_blocks": 4},
         "thin_links": {"validators": [6], "mbit_s": 1, "queue_kb": 64, "fetch_mbit_s": 1},
         "load": {"per_second": 200, "wallets": 100, "traffic": "scattered"},
         "phases": [{"name": "quiet", "at_s": 120, "per_second": 1}],
         "faults": [{"at_s": 10, "do": "kill", "validators": [6]},
-            {"at_s": 100, "do": "kill", "validators": [2]}, {"at_s": 100, "do": "wipe", "validators": [2]},
-            {"at_s": 101, "do": "restart", "validators": [2]},
-            {"at_s": 116, "do": "kill", "validators": [3]}, {"at_s": 116, "do": "wipe", "validators": [3]},
-            {"at_s": 117, "do": "restart", "validators": [3]},
-            {"at_s": 132, "do": "kill", "validators": [0, 1]}, {"at_s": 132, "do": "wipe", "validators": [0, 1]},
-            {"at_s": 133, "do": "restart", "validators": [0, 1]}, {"at_s": 150, "do": "restart", "validators": [6]},
+            {"at_s": returns_at_s, "do": "restart", "validators": [6]},
             {"at_s": away_at_s, "do": "pause", "validators": [4, 5]}, {"at_s": back_at_s, "do": "resume", "validators": [4, 5]}]});
-    let scenario: Scenario = serde_json::from_value(scenario).unwrap();
+    let mut scenario: Scenario = serde_json::from_value(scenario).unwrap();
+    for (validator, at_s) in wiped_at_s.into_iter().enumerate() {
+        for (action, at_s) in [("kill", at_s), ("wipe", at_s), ("restart", at_s + 1)] {
+            let fault = json!({"at_s": at_s, "do": action, "validators": [validator]});
+            scenario.faults.push(serde_json::from_value(fault).unwrap());
+        }
+    }
     let funds = Funds::new(scenario.funded_wallets()).unwrap();
     let record = sim::run(&scenario, 1, &funds, None).unwrap().record;
     let of = |validator| record.entries.iter().filter(move |it| it.validator.0 == validator);
-    let stood_at = of(4).filter(|it| it.at.since(record.start) < 150_000).filter_map(|it| match &it.fact {
-        Fact::Finalized(block) => Some(block.height),
-        _ => None,
-    });
+    let stood_at =
+        of(4).filter(|it| it.at.since(record.start) < 1_000 * returns_at_s).filter_map(|it| match &it.fact {
+            Fact::Finalized(block) => Some(block.height),
+            _ => None,
+        });
     let height = stood_at.max().unwrap();
     let held =
         of(6).find_map(|it| if let Fact::Holds(it) = &it.fact { Some(&it.finals) } else { None }).unwrap();
     let last = held.last().unwrap();
     assert!(last.end > height + 20, "the chain has not gone on: {held:?}, {height}");
     last.start <= height - 59
+}
+
+/// It returns to a chain that moves, and one of those that give it bodies dies before it has rejoined.
+#[test]
+fn b163_an_archive_does_not_wait_for_a_dead_peer_that_had_no_more_than_the_living() {
+    [100, 102, 104].into_par_iter().for_each(|killed_at_s| {
+        let scenario = json!({"validators": 4, "duration_s": 130, "drain_s": 0, "network": "lan", "archives": [3], "keep_bodies": 40,
+            "limits": {"snapshot_gap_blocks": 8, "snapshot_interval_blocks": 16},
+            "thin_links": {"validators": [3], "mbit_s": 1, "queue_kb": 64, "fetch_mbit_s": 1},
+            "load": {"per_second": 100, "wallets": 100, "traffic": "scattered"},
+            "phases": [{"name": "quiet", "at_s": 80, "per_second": 1}],
+            "faults": [{"at_s": 10, "do": "kill", "validators": [3]}, {"at_s": 90, "do": "restart", "validators": [3]},
+                {"at_s": killed_at_s, "do": "kill", "validators": [0]}]});
+        let scenario: Scenario = serde_json::from_value(scenario).unwrap();
+        let funds = Funds::new(scenario.funded_wallets()).unwrap();
+        let record = sim::run(&scenario, 1, &funds, None).unwrap().record;
+        let finals = record.entries.iter().filter(|it| it.validator.0 == 1 && matches!(it.fact, Fact::Finalized(_)));
+        let mut times_s = finals.map(|it| it.at.since(record.start) / 1_000);
+        let resumed_s = times_s.find(|&at_s| at_s > killed_at_s + 1);
+        assert!(resumed_s.is_some_and(|it| it < killed_at_s + 20), "killed at {killed_at_s}: {resumed_s:?}");
+    });
 }
 
 /// B137. It has voted since it passed over bodies, so its peers have been pruning all along, and waiting would save little.

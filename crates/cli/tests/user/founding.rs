@@ -454,3 +454,15 @@ fn the_guides_last_resort_also_gives_up_the_height_that_was_confirmed() {
     let step = guide.split_once("agree to give those blocks up").unwrap().1.lines().next().unwrap();
     assert!(step.contains("deletes its record and `data/confirmed`"), "{step}");
 }
+
+/// B164 and B165.
+#[test]
+fn the_guide_stops_the_unit_before_a_store_is_replaced_and_tries_a_followers_before_giving_blocks_up() {
+    let guide = include_str!("../../../../docs/operators.md");
+    let comes_first = |start, first, second| {
+        let text = guide.split_once(start).unwrap().1;
+        text.split_once(second).unwrap().0.contains(first)
+    };
+    assert!(comes_first("If only the store is damaged", "systemctl stop tessel", "`data/store` aside"));
+    assert!(comes_first("their stores lack certificates", "follower", "give those blocks up"));
+}

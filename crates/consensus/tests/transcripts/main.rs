@@ -52,3 +52,20 @@ fn each_rule_in_the_table_has_a_transcript() {
         assert!(files().iter().any(is_its), "L{number} has no transcript");
     }
 }
+
+/// A validator with a mirror restarts before its finalize vote. If the next round is skipped meanwhile, its floor bars that vote.
+#[test]
+fn known_b162_a_resumer_does_not_finalize_a_head_that_a_skip_has_followed() {
+    let finalizes = |meanwhile: &[&str]| {
+        let mut stage = Stage::new(GENESIS.clone());
+        let (before, after) = (
+            ["watch resume vote", "it starts", "justified 11"],
+            ["validators 1 to 799 answer stalled at 11"],
+        );
+        before.iter().chain(meanwhile).chain(&after).for_each(|happening| stage.play(happening));
+        assert!(stage.transcript.contains("resume with"), "{}", stage.transcript);
+        stage.transcript.contains("vote finalize 11")
+    };
+    assert!(finalizes(&[]));
+    assert!(!finalizes(&["skipped 12"]), "B162 is mended");
+}

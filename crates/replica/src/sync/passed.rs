@@ -38,8 +38,10 @@ pub(super) struct Passed {
     /// The round of that block, or 0, and the peers that have denied it or a later one.
     next_round: Round,
     exhausted: BTreeSet<ValidatorId>,
-    /// The peers that have given any part of a passed body.
-    givers: BTreeSet<ValidatorId>,
+    /// The height at which the last of those ran out.
+    exhausted_at: Height,
+    /// The lowest height of which each peer has given any part.
+    givers: BTreeMap<ValidatorId, Height>,
     /// Since when nothing is asked for, and for how long.
     rest: Option<(Time, Duration)>,
     /// A snapshot was taken, and since then no sweep has come to its end.
@@ -88,10 +90,11 @@ impl Passed {
     }
 
     /// Whether this peer has nothing more to give, and nobody else is giving. One that has denied the next body that was
-    /// lacking is taken to have no earlier one. One that was giving, and has only fallen silent, is waited for much longer.
+    /// lacking is taken to have no earlier one. One that has given what all those lack, and has only fallen silent, is waited for much longer.
     /// So it is if this peer has no record or store. It may be unable to vote, and then the chain waits for one that is silent.
     pub fn is_done_with(&self, cx: &Context, peer: ValidatorId, has_store: bool) -> bool {
-        let patience = match has_store && self.givers.is_subset(&self.exhausted) {
+        let has_more = |(giver, &lowest)| lowest <= self.exhausted_at && !self.exhausted.contains(giver);
+        let patience = match has_store && !self.givers.iter().any(has_more) {
             true => cx.chain.duration_of(QUIET_INTERVAL),
             false => PATIENCE_SLOTS * cx.chain.slot_duration(),
         };
@@ -157,7 +160,11 @@ impl Passed {
         self.move_window(cx, blocks, next)?;
         self.is_under_way &= self.window.contains_key(&next);
         self.next_round = self.window.get(&next).map_or(Round(0), |it| it.header.round);
-        self.exhausted.extend(self.window.get(&next).iter().flat_map(|it| &it.deniers));
+        for &denier in self.window.get(&next).iter().flat_map(|it| &it.deniers) {
+            if self.exhausted.insert(denier) {
+                self.exhausted_at = next;
+            }
+        }
         match self.window.get(&next) {
             None if next == Height(0) => (self.rest, self.rewound) = (Some((cx.now, Duration::MAX)), None),
             // It is before a trusted checkpoint, and its header has yet to come.
@@ -217,10 +224,11 @@ impl Passed {
         self.sweeps.on_piece(cx, from, round, piece);
         self.rescue.iter_mut().for_each(|rescue| rescue.on_piece(cx, from, round, piece));
         if let Some(wanted) = self.window.values_mut().find(|it| it.header.round == round) {
-            let is_given = matches!(piece, Piece::Shard(_));
-            self.givers.extend(is_given.then_some(from));
-            if is_given || matches!(piece, Piece::Block(_)) {
-                self.last_giver = Some(from);
+            if matches!(piece, Piece::Shard(_))
+                || matches!(piece, Piece::Block(block) if block.body.is_some())
+            {
+                let lowest = self.givers.entry(from).or_insert(wanted.header.height);
+                (*lowest, self.last_giver) = (wanted.header.height.min(*lowest), Some(from));
             }
             wanted.on_piece(cx, from, piece);
         }

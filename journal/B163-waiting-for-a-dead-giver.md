@@ -1,0 +1,13 @@
+# B163. An archive returned, another validator died, and the chain stood for 150 slots
+
+**How it showed.** Of four, an archive came back too late for a body, and one of the others was killed before it had rejoined. It soon had all that was on offer. Nothing was final for 152 slots, in 2 runs of 2, and its status only said that it had just started.
+
+**Cause.** A mend of [B137](B137-an-archive-that-passed-over-and-voted.md) waited that long for any silent peer that had ever given a shard. On a chain that moves, all have.
+
+**Fix.** It waits so only for one that has given part of a body which all who have answered lack. Its status now says what it waits for.
+
+**Test.** `b163_an_archive_does_not_wait_for_a_dead_peer_...`, in the lab's `catching_up`. Two of its three kills stalled before.
+
+**Cost.** A silent peer that has more, and has not shown it, gets 5 s, unless the quorum takes a peer with no store.
+
+**Found by** an independent tester of the core.
