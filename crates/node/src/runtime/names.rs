@@ -2,20 +2,22 @@
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 /// How often names are looked up again, so that a peer can move.
 const RESOLVE_EVERY: Duration = Duration::from_secs(30);
+/// A name that has never had an address is tried again after a second, and then after twice as long, up to this.
+const RETRY_AT_MOST: Duration = Duration::from_secs(8);
 
-/// Calls `look_up` for each name again and again, for as long as `goes_on` says.
+/// Calls `look_up` for each name again and again, for as long as `goes_on` says. It says whether it found an address.
 ///
 /// The system's resolver cannot be interrupted, so each call has a thread, and each name one call at a time.
 /// After the first round they are spread out. All at once, 1,200 of them delay a slot.
 pub(super) fn keep_resolving(
     names: &[String],
-    look_up: impl Fn(&str) + Send + Sync + 'static,
+    look_up: impl Fn(&str) -> bool + Send + Sync + 'static,
     mut goes_on: impl FnMut(Duration) -> ControlFlow<()>,
 ) {
     let (look_up, mut calls) = (Arc::new(look_up), BTreeMap::<&str, JoinHandle<()>>::new());
@@ -26,12 +28,22 @@ pub(super) fn keep_resolving(
         }
         calls.retain(|_, call| !call.is_finished());
         if !calls.contains_key(name.as_str()) {
-            let (look_up, host) = (Arc::clone(&look_up), name.clone());
-            match thread::Builder::new().name("look-up".into()).spawn(move || look_up(&host)) {
+            let (look_up, host, is_first) = (Arc::downgrade(&look_up), name.clone(), turn < names.len());
+            match thread::Builder::new().name("look-up".into()).spawn(move || call(&look_up, &host, is_first))
+            {
                 Ok(call) => _ = calls.insert(name, call),
                 Err(error) => tracing::warn!(name, "cannot look up a peer, and will try again: {error}"),
             }
         }
+    }
+}
+
+/// The first call goes on until the name has an address, since the resolver may not be ready just after a boot.
+fn call(look_up: &Weak<impl Fn(&str) -> bool>, name: &str, is_first: bool) {
+    let mut pause = Duration::from_secs(1);
+    while look_up.upgrade().is_some_and(|look_up| !look_up(name)) && is_first {
+        thread::sleep(pause);
+        pause = RETRY_AT_MOST.min(2 * pause);
     }
 }
 
@@ -51,6 +63,7 @@ mod tests {
         let look_up = move |name: &str| {
             called.send(name.to_owned()).unwrap();
             name.starts_with("silent").then(|| drop(shared.read()));
+            true
         };
         let mut turns = 0..3 * names.len();
         let goes_on = move |_| turns.next().map_or(ControlFlow::Break(()), |_| ControlFlow::Continue(()));
@@ -62,5 +75,18 @@ mod tests {
         resolver.join().unwrap();
         drop(silence);
         assert_eq!(seen.into_iter().chain(calls).filter(|name| name != "honest").count(), 40);
+    }
+
+    #[test]
+    fn b167_a_name_that_fails_at_the_start_is_tried_again_before_its_next_turn() {
+        let (called, calls) = mpsc::channel();
+        let goes_on = |pause: Duration| {
+            if pause.is_zero() {
+                return ControlFlow::Continue(());
+            }
+            (0..2).for_each(|_| calls.recv_timeout(Duration::from_secs(60)).expect("it waits for its turn"));
+            ControlFlow::Break(())
+        };
+        keep_resolving(&["late".into()], move |_| called.send(()).is_err(), goes_on);
     }
 }

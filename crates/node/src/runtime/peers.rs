@@ -127,18 +127,51 @@ fn resolve(
 ) {
     let (hosts, watched): (Vec<_>, _) = (names.keys().cloned().collect(), directory.clone());
     let look_up = move |host: &str| {
-        let mut addresses = addresses_of(host).into_iter();
-        let Some(found) = addresses.find(|&address| reachable(address, local).is_some()) else {
-            return tracing::warn!(host, "a peer has no address that {local} can reach");
+        let Some(found) = choose(&addresses_of(host), local, |address| has_route(local, address)) else {
+            tracing::warn!(host, "a peer has no address that {local} can reach");
+            return false;
         };
         if let Some(directory) = directory.upgrade() {
             names[host]
                 .iter()
                 .for_each(|&(peer, port)| directory.lock().list(peer, (found.ip(), port).into()));
         }
+        true
     };
     keep_resolving(&hosts, look_up, |pause| {
         thread::sleep(pause);
         if watched.strong_count() > 0 { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
     });
+}
+
+/// Of a name's addresses, one of IPv4 comes first if this host can send there. A validator listens on IPv6 only if told to.
+fn choose(
+    addresses: &[SocketAddr],
+    local: SocketAddr,
+    has_route: impl Fn(SocketAddr) -> bool,
+) -> Option<SocketAddr> {
+    let usable = addresses.iter().filter_map(|&address| Some((address, reachable(address, local)?)));
+    let best = usable.min_by_key(|&(address, target)| !(address.is_ipv4() && has_route(target)));
+    best.map(|(address, _)| address)
+}
+
+/// It sends nothing.
+fn has_route(local: SocketAddr, peer: SocketAddr) -> bool {
+    UdpSocket::bind((local.ip(), 0)).and_then(|socket| socket.connect((peer.ip(), local.port()))).is_ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn b166_a_name_with_both_kinds_of_address_is_reached_by_ipv4_unless_this_host_has_none() {
+        let [six, four, on_six, on_four] =
+            ["[2001:db8::1]:0", "192.0.2.1:0", "[::]:7400", "0.0.0.0:7400"].map(|it| it.parse().unwrap());
+        assert_eq!(choose(&[six, four], on_six, |_| true), Some(four));
+        assert_eq!(choose(&[six, four], on_six, |_| false), Some(six));
+        assert_eq!(choose(&[six, four], on_four, |_| false), Some(four));
+        assert_eq!(choose(&[six], on_four, |_| true), None);
+        assert!(has_route(on_four, "127.0.0.1:0".parse().unwrap()));
+    }
 }
