@@ -73,6 +73,11 @@ export class Bridge {
     return new Bridge(chain, created.contractAddress, provider);
   }
 
+  async checkChain(): Promise<void> {
+    if ((await this.read("chain")) !== `0x${this.chain.id}`)
+      throw new Error("BRIDGE is for another Tessel chain");
+  }
+
   /** Brings the pages of keys that the contract still lacks. */
   async enroll(entries: Entry[]): Promise<TransactionReceipt[]> {
     const sent = [];
@@ -144,8 +149,15 @@ export class Bridge {
 
   /** The heights and hashes that the contract accepted in these blocks of the EVM chain. */
   async accepted(fromBlock: number, toBlock: number): Promise<[height: number, hash: string][]> {
-    const logs = (await this.contract.queryFilter("Accepted", fromBlock, toBlock)) as EventLog[];
-    return logs.map(({ args }) => [Number(args.height), args.hash.slice(2)]);
+    try {
+      const logs = (await this.contract.queryFilter("Accepted", fromBlock, toBlock)) as EventLog[];
+      return logs.map(({ args }) => [Number(args.height), args.hash.slice(2)]);
+    } catch (error) {
+      if (fromBlock >= toBlock) throw error;
+      // Providers refuse to return many logs at once, each in its own words, and anyone can make more.
+      const middle = Math.floor((fromBlock + toBlock) / 2);
+      return (await this.accepted(fromBlock, middle)).concat(await this.accepted(middle + 1, toBlock));
+    }
   }
 
   read<T>(name: string, ...args: unknown[]): Promise<T> {

@@ -3,13 +3,13 @@
 // Only blocks say what has happened. A transaction in the pool may yet be replaced, so no trial counts it. And an
 // offer that seems to have failed may have been taken, so each is signed here, and its hash kept, before it is sent.
 
-import http from "node:http";
-import https from "node:https";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { FetchRequest, JsonRpcProvider, isError, keccak256 } from "ethers";
-import type { GetUrlResponse, PerformActionRequest, Provider, Signer } from "ethers";
+import type { PerformActionRequest, Provider, Signer } from "ethers";
 import type { TransactionReceipt, TransactionRequest } from "ethers";
+
+import { answerTo } from "./requests.js";
 
 const ASK_AGAIN_MS = 10_000;
 /** A little more than one of Ethereum's blocks. */
@@ -22,7 +22,6 @@ const MINING_MS = 600_000;
 const AMPLE = 4n;
 /** After this many offers in a row that leave the node with nothing for their nonce, its error is final. */
 const MAX_REFUSALS = 3;
-const TOO_MANY_REQUESTS = 429;
 
 type Fees = Partial<Record<"maxFeePerGas" | "maxPriorityFeePerGas" | "gasPrice", bigint>>;
 
@@ -41,41 +40,10 @@ class LatestBlockProvider extends JsonRpcProvider {
 
 export function connect(rpc: string, askAgainMs = ASK_AGAIN_MS): JsonRpcProvider {
   const connection = new FetchRequest(rpc);
-  connection.getUrlFunc = (request) => answerTo(request, askAgainMs);
+  connection.getUrlFunc = (request) => answerTo(request, askAgainMs, () => !provider.destroyed);
   // With its cache, ethers would give two transactions in a row the same nonce.
-  return new LatestBlockProvider(connection, undefined, { cacheTimeout: -1, batchMaxCount: 1 });
-}
-
-/**
- * A request with no answer is repeated on new connections. The first stays open, since it may only be slow.
- * "Too many requests" is no answer either. If ethers saw it, it would sleep for up to minutes.
- */
-async function answerTo(request: FetchRequest, askAgainMs: number): Promise<GetUrlResponse> {
-  const agent = new (/^https:/i.test(request.url) ? https : http).Agent();
-  const [ask, askAgain] = [FetchRequest.createGetUrlFunc(), FetchRequest.createGetUrlFunc({ agent })];
-  const over = new AbortController();
-  const askUntilServed = async () => {
-    for (const deadlineMs = Date.now() + request.timeout; Date.now() < deadlineMs;) {
-      const response = await ask(request);
-      if (response.statusCode !== TOO_MANY_REQUESTS) return response;
-      await sleep(Math.min(PAUSE_MS, askAgainMs), undefined, over);
-    }
-    throw new Error("EVM_RPC keeps answering 429, too many requests: raise its limit, or use another");
-  };
-  let timer: NodeJS.Timeout | undefined;
-  try {
-    return await new Promise((resolve, reject) => {
-      askUntilServed().then(resolve, reject);
-      timer = setInterval(async () => {
-        const response = await askAgain(request).catch(() => undefined);
-        if (response && response.statusCode !== TOO_MANY_REQUESTS) resolve(response);
-      }, askAgainMs);
-    });
-  } finally {
-    clearInterval(timer);
-    over.abort();
-    agent.destroy();
-  }
+  const provider = new LatestBlockProvider(connection, undefined, { cacheTimeout: -1, batchMaxCount: 1 });
+  return provider;
 }
 
 /**

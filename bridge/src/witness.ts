@@ -1,10 +1,27 @@
 // What a watcher asks of one node. The SDK bounds the time and the memory that each answer can cost.
+//
+// Anyone can have the contract accept true blocks, to hide a forked one among them. So the node must be able to
+// confirm blocks faster than an EVM chain can accept them. Their headers are compared first: neighbours by the page,
+// and many pages at once. Only a block that is not confirmed in that way is fetched.
 
-import { type Ask, type Evidence, type FeedBlock, Forked, type Nodes, Problem } from "tessel-sdk";
+import {
+  type Ask,
+  type Evidence,
+  type FeedBlock,
+  Forked,
+  type Header,
+  type Nodes,
+  Problem,
+} from "tessel-sdk";
 import { checkpointOf, forkIn, type formats, verifyFinality } from "tessel-sdk";
 
-/** So that a long list of old blocks holds up neither the next question for evidence nor a new block. */
-const BLOCKS_PER_ROUND = 256;
+/** For each stage of a round, so that a long list holds up neither the next question for evidence nor a new block. */
+const STAGE_MS = 4000;
+/** Questions for headers that are open at once. */
+const LANES = 16;
+const PAGE_HEADERS = 256;
+/** For fewer blocks than this, a page is mostly waste. */
+const WORTH_A_PAGE = 8;
 const PRUNED = "history_unavailable";
 
 /** A block that the contract accepted, and when the watcher learned of that. */
@@ -23,11 +40,26 @@ export interface Findings {
   forked(evidence: Evidence): void;
 }
 
+/** A block that a node has not confirmed. */
+interface Open {
+  block: Accepted;
+  /** Its place among all that the contract accepted. */
+  place: number;
+  /** How often the node was asked for its header, and for all of it. */
+  skims: number;
+  fetches: number;
+  /** What the node last said of its header. */
+  header?: "differs" | "pruned" | undefined;
+}
+
+const differs = ({ header }: Open) => header === "differs";
+
 export class Witness {
   /** When it last said that it is a node of this chain. */
   heardMs = Date.now();
   /** What the contract accepted and this node has not confirmed, by height. */
-  readonly #open = new Map<number, { block: Accepted; tries: number; isPruned?: boolean }>();
+  readonly #open = new Map<number, Open>();
+  #added = 0;
 
   constructor(
     readonly nodes: Nodes,
@@ -39,30 +71,70 @@ export class Witness {
     return this.nodes.urls[this.node] as string;
   }
 
-  /** What it has not confirmed, but for blocks that it says it keeps no longer, of which only an archive can know. */
+  /** What it has not confirmed, but for blocks whose headers it says it does not keep, of which only an archive can know. */
   get owed(): Accepted[] {
-    return [...this.#open.values()].flatMap(({ block, isPruned }) => (isPruned ? [] : [block]));
+    return [...this.#open.values()].flatMap(({ block, header }) => (header === "pruned" ? [] : [block]));
   }
 
   add(block: Accepted): void {
-    this.#open.set(block.height, { block, tries: 0 });
+    this.#open.set(block.height, { block, place: this.#added++, skims: 0, fetches: 0 });
   }
 
   /** One round of questions. A failure in one keeps none of the others from being asked. */
   async question(signal: AbortSignal): Promise<void> {
     await this.#turn(signal, (ask) => this.#askForEvidence(ask));
-    await this.#turn(signal, (ask) => this.#askForChain(ask));
-    // The least asked come first, so one that the node cannot give is in no other's way.
-    const due = [...this.#open.values()].sort((a, b) => a.tries - b.tries || b.block.height - a.block.height);
-    const lacking: number[] = [];
-    for (const each of due.slice(0, BLOCKS_PER_ROUND)) {
-      each.tries++;
-      if (!(await this.#turn(signal, (ask) => this.#compare(ask, each.block, lacking)))) break;
-    }
+    let tip = Infinity;
+    await this.#turn(signal, async (ask) => void (tip = await this.#askForHeight(ask)));
+    const open = [...this.#open.values()];
+    const lacking = open.map(({ block }) => block.height).filter((height) => height > tip);
+    const due = open.filter(({ block }) => block.height <= tip);
+    // A block that is known to differ waits for no others, though the last attempt to fetch it failed.
+    const [differing, others] = [due.filter(differs), due.filter((each) => !differs(each))];
+    await this.#fetch(signal, differing, lacking);
+    await this.#fetch(signal, await this.#skim(signal, others), lacking);
     if (lacking[0] !== undefined)
       throw new Error(
         `it does not have block ${lacking[0]}, which the bridge accepted (${lacking.length} in all)`,
       );
+  }
+
+  /** Compares as many headers as there is time for. Returns the blocks that it asked about. */
+  async #skim(signal: AbortSignal, due: Open[]): Promise<Open[]> {
+    // The least asked come first, so one that the node cannot give is in no other's way. Then come the last accepted,
+    // since a watcher that has just started has a long list of blocks whose delay is over.
+    due.sort((a, b) => a.skims - b.skims || b.place - a.place);
+    const [pages, asked, endMs] = [byPage(due), new Set<Open>(), Date.now() + STAGE_MS];
+    const note = (each: Open) => (each.skims++, asked.add(each));
+    const lane = async () => {
+      for (let page; (page = pages.pop());)
+        for (const each of page) {
+          if (asked.has(each)) continue;
+          if (Date.now() > endMs) return;
+          note(each);
+          const compare = async (ask: Ask) => {
+            const header = await this.#askForHeader(ask, each);
+            const below = page.filter((other) => !asked.has(other) && other.block.height < each.block.height);
+            if (header && below.length >= WORTH_A_PAGE && (await this.#askForPage(ask, header, below)))
+              below.forEach(note);
+          };
+          if (!(await this.#turn(signal, compare))) return;
+        }
+    };
+    await Promise.all(Array.from({ length: LANES }, lane));
+    return [...asked];
+  }
+
+  /** Fetches those that are still open, one at a time since an answer may be large. First come any that differ. */
+  async #fetch(signal: AbortSignal, asked: Open[], lacking: number[]): Promise<void> {
+    const due = asked.filter((each) => this.#open.get(each.block.height) === each);
+    const endMs = Date.now() + STAGE_MS;
+    for (const each of due.sort((a, b) => Number(differs(b)) - Number(differs(a)) || a.fetches - b.fetches)) {
+      if (each.header === "pruned") lacking.push(each.block.height);
+      else if (Date.now() <= endMs) {
+        each.fetches++;
+        await this.#turn(signal, (ask) => this.#compare(ask, each, lacking));
+      }
+    }
   }
 
   /** Whether the node answered. If not, the SDK has said why. */
@@ -83,19 +155,44 @@ export class Witness {
   }
 
   /** A wrong URL has no evidence either, so only this tells a quiet node from none. */
-  async #askForChain(ask: Ask): Promise<void> {
-    if ((await ask("/v1/status")).chain !== this.nodes.chain.id)
-      throw new Error("it is no node of this chain");
+  async #askForHeight(ask: Ask): Promise<number> {
+    const { chain, height } = await ask("/v1/status");
+    if (chain !== this.nodes.chain.id) throw new Error("it is no node of this chain");
     this.heardMs = Date.now();
+    return typeof height === "number" ? height : Infinity;
   }
 
-  async #compare(ask: Ask, block: Accepted, lacking: number[]): Promise<void> {
-    const answer = ask(`/v1/blocks/${block.height}`).catch((trouble) => {
-      const open = this.#open.get(block.height);
-      if (open?.block === block) open.isPruned = trouble instanceof Problem && trouble.code === PRUNED;
+  async #askForHeader(ask: Ask, open: Open): Promise<Header | undefined> {
+    const answer = ask(`/v1/blocks/${open.block.height}/summary`).catch((trouble) => {
+      open.header = trouble instanceof Problem && trouble.code === PRUNED ? "pruned" : undefined;
       throw trouble;
     });
-    const json = await unless(["not_found", PRUNED], answer);
+    const summary = (await unless(["not_found", PRUNED], answer)) as { header: Header } | undefined;
+    if (summary) this.#compareHeader(open, summary.header);
+    return summary?.header;
+  }
+
+  /** Whether the node has the headers of these blocks, which are within a page below its header `last`. */
+  async #askForPage(ask: Ask, last: Header, below: Open[]): Promise<boolean> {
+    const after = Math.min(...below.map(({ block }) => block.height)) - 1;
+    const answer = ask(`/v1/headers/${Number(last.round)}?after=${after}`);
+    const json = (await unless(["not_found", PRUNED], answer)) as { headers: Header[] } | undefined;
+    if (!json) return false;
+    for (const each of below) this.#compareHeader(each, json.headers[each.block.height - after - 1]);
+    return true;
+  }
+
+  #compareHeader(open: Open, header: Header | undefined): void {
+    const { block } = open;
+    if (header?.height !== block.height) throw new Error(`that is not the header of block ${block.height}`);
+    if (checkpointOf(header).hash !== block.hash) return void (open.header = "differs");
+    this.findings.confirmed(block);
+    this.#close(open);
+  }
+
+  async #compare(ask: Ask, open: Open, lacking: number[]): Promise<void> {
+    const { block } = open;
+    const json = await unless(["not_found", PRUNED], ask(`/v1/blocks/${block.height}`));
     if (!json) return void lacking.push(block.height);
     const { finality } = json as FeedBlock;
     if (finality.header.height !== block.height) throw new Error(`that is not block ${block.height}`);
@@ -105,8 +202,25 @@ export class Witness {
       await ask.complete(finality);
       this.findings.contradicted(verifyFinality(this.nodes.chain, finality));
     }
-    if (this.#open.get(block.height)?.block === block) this.#open.delete(block.height);
+    this.#close(open);
   }
+
+  /** Unless a reorganization has put another block at its height meanwhile. */
+  #close(open: Open): void {
+    if (this.#open.get(open.block.height) === open) this.#open.delete(open.block.height);
+  }
+}
+
+/** Groups the blocks by pages of headers, in each the least asked and then the highest first. The first block's comes last. */
+function byPage(due: Open[]): Open[][] {
+  const pages = new Map<number, Open[]>();
+  for (const each of due) {
+    const number = Math.floor(each.block.height / PAGE_HEADERS);
+    if (!pages.get(number)?.push(each)) pages.set(number, [each]);
+  }
+  return [...pages.values()]
+    .map((page) => page.sort((a, b) => a.skims - b.skims || b.block.height - a.block.height))
+    .reverse();
 }
 
 /** The answer, or nothing if the node refuses with one of these codes. */

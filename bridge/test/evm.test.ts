@@ -7,7 +7,7 @@ import type { AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
 import { type TestContext, test } from "node:test";
 
-import { Transaction, toQuantity } from "ethers";
+import { Transaction, Wallet, ZeroHash, toQuantity } from "ethers";
 
 import { connect, transact } from "../src/evm.js";
 import { funded, startEvm } from "./evm.js";
@@ -168,3 +168,73 @@ test("B147: a request is repeated at our own pace, however often the node says 4
   t.after(() => remote.destroy());
   assert.ok((await remote.getBalance(funded(1).address)) > 0n);
 });
+
+const reply = (response: ServerResponse, body: string, fields: object) =>
+  response.end(JSON.stringify({ jsonrpc: "2.0", id: JSON.parse(body).id, ...fields }));
+
+const FAULTS: Record<string, (response: ServerResponse, body: string) => unknown> = {
+  "a 502": (response) => response.writeHead(502).end(),
+  "a reset": (response) => response.destroy(),
+  "an empty body": (response) => response.end(),
+  "a page of HTML": (response) => response.end("<html>"),
+  "bad gzip": (response) => response.writeHead(200, { "content-encoding": "gzip" }).end("xx"),
+  "another's reply": (response, body) => reply(response, body, { id: -1, result: "0x0" }),
+  "a null": (response, body) => reply(response, body, { result: null }),
+  "a limit": (response, body) =>
+    reply(response, body, { error: { code: -32005, message: "limit exceeded" } }),
+  "an unheard-of error": (response, body) => reply(response, body, { error: { code: 7, message: "oops" } }),
+};
+
+for (const [at, [name, fault]] of Object.entries(FAULTS).entries())
+  test(`B157: a transaction is made once, though every request first meets ${name}`, bounded, async (t) => {
+    const { address, privateKey } = funded(30 + at);
+    await provider.send("anvil_setBalance", [address, toQuantity(10n ** 18n)]);
+    await provider.send("evm_mine", []);
+    const seen = new Set<string>();
+    const url = await lossy(t, async (method, response, body) => {
+      if (seen.has(body) || (name === "a null" && /ByHash|Receipt/.test(method))) return false;
+      seen.add(body);
+      // The node has taken the offer, so it refuses the repeat.
+      if (method === "eth_sendRawTransaction")
+        await provider.send(method, JSON.parse(body).params).catch(() => {});
+      return (fault(response, body), true);
+    });
+    const remote = connect(url);
+    t.after(() => remote.destroy());
+    await assertMinedOnce(address, transact(new Wallet(privateKey, remote), PAYMENT));
+  });
+
+test(
+  "B157: a revert or a refusal is an answer, and an error that persists is passed on",
+  bounded,
+  async (t) => {
+    const to = funded(21).address;
+    await provider.send("anvil_setCode", [to, "0x602a5f5360015ffd"]);
+    await provider.send("evm_mine", []);
+    const asked: Record<string, number> = {};
+    const url = await lossy(t, (method, response, body) => {
+      asked[method] = (asked[method] ?? 0) + 1;
+      if (method === "eth_getCode") FAULTS["an unheard-of error"]!(response, body);
+      return method === "eth_getCode";
+    });
+    const remote = connect(url, 8 * HANG_MS);
+    t.after(() => remote.destroy());
+    const fees = { gasLimit: 21_000, gasPrice: 10n ** 15n, chainId: (await remote.getNetwork()).chainId };
+    const unfunded = await funded(22).signTransaction({ ...PAYMENT, ...fees });
+
+    await assert.rejects(remote.call({ to }), { code: "CALL_EXCEPTION", data: "0x2a" });
+    await assert.rejects(remote.estimateGas({ to }), { code: "CALL_EXCEPTION", data: "0x2a" });
+    await assert.rejects(remote.broadcastTransaction(unfunded), { code: "INSUFFICIENT_FUNDS" });
+    await assert.rejects(remote.send("eth_noSuchMethod", []));
+    assert.equal(await remote.getTransactionReceipt(ZeroHash), null);
+    for (const method of [
+      "call",
+      "estimateGas",
+      "sendRawTransaction",
+      "noSuchMethod",
+      "getTransactionReceipt",
+    ])
+      assert.equal(asked[`eth_${method}`], 1, method);
+    await assert.rejects(remote.getCode(to), /oops/);
+  },
+);

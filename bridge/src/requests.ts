@@ -1,0 +1,123 @@
+// Gets one request through to an EVM node. Any request may fail in any way, and each is safe to repeat: it reads, or
+// it offers a signed transaction, which can be mined only once.
+//
+// A freeze takes dozens of requests in a row, so it cannot start again whenever one fails. Failures have too many
+// forms to list. So this lists the answers, and repeats after everything else.
+
+import http from "node:http";
+import https from "node:https";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { FetchRequest, type GetUrlResponse, toUtf8String } from "ethers";
+
+const FIRST_PAUSE_MS = 50;
+const LONGEST_PAUSE_MS = 1000;
+const TOO_MANY_REQUESTS = 429;
+const REDIRECTS = [301, 302];
+/** The codes of EIP-1474. */
+const [REVERTED, NO_SUCH_METHOD, INVALID_PARAMS, LIMIT_EXCEEDED] = [3, -32601, -32602, -32005];
+const REFUSED_OFFER = /insufficient funds|nonce too low|underpriced|already (known|imported)/i;
+
+/** A request ends once it has had one kind of outcome this often. */
+const TRIES = {
+  answer: 1,
+  /** An error in the node's own words, which may be its answer. The tries take about 3 s. */
+  doubtful: 8,
+  /** No reply to this request. About half a minute, since the URL may be wrong. */
+  lost: 35,
+  /** Only the request's own time ends these. */
+  limited: Infinity,
+};
+type Kind = keyof typeof TRIES;
+
+interface Call {
+  id: number;
+  method: string;
+  params: unknown[];
+}
+
+/** A request that is met with silence is also repeated, on new connections. The first stays open, since it may only be slow. */
+export async function answerTo(
+  request: FetchRequest,
+  askAgainMs: number,
+  isWanted: () => boolean,
+): Promise<GetUrlResponse> {
+  const call: Call = JSON.parse(toUtf8String(request.body as Uint8Array));
+  const agent = new (/^https:/i.test(request.url) ? https : http).Agent();
+  const over = new AbortController();
+  const seen = { answer: 0, doubtful: 0, lost: 0, limited: 0 };
+  try {
+    return await new Promise((resolve, reject) => {
+      const ask = async (options = {}) => {
+        const outcome = await FetchRequest.createGetUrlFunc(options)(request).catch((error: Error) => error);
+        const kind = outcome instanceof Error ? "lost" : kindOf(outcome, call);
+        if (++seen[kind] < TRIES[kind]) return;
+        if (outcome instanceof Error) reject(outcome);
+        else resolve(outcome);
+      };
+      const askAfterFailures = async () => {
+        for (let pauseMs = FIRST_PAUSE_MS; isWanted(); pauseMs *= 2) {
+          await ask();
+          await sleep(Math.min(pauseMs, LONGEST_PAUSE_MS, askAgainMs), undefined, over);
+        }
+        throw new Error("the provider was closed");
+      };
+      const askAfterSilence = async () => {
+        for (let pauseMs = askAgainMs / 8; ; pauseMs *= 2) {
+          await sleep(Math.min(pauseMs, askAgainMs), undefined, over);
+          void ask({ agent });
+        }
+      };
+      const giveUp = async () => {
+        await sleep(request.timeout, undefined, over);
+        throw new Error(
+          seen.limited > 0
+            ? "EVM_RPC keeps answering that there are too many requests: raise its limit, or use another"
+            : "EVM_RPC does not answer: check it, or use another",
+        );
+      };
+      for (const task of [askAfterFailures, askAfterSilence, giveUp]) task().catch(reject);
+    });
+  } finally {
+    over.abort();
+    agent.destroy();
+  }
+}
+
+function kindOf({ statusCode, body }: GetUrlResponse, call: Call): Kind {
+  // If ethers saw this, it would sleep for up to minutes.
+  if (statusCode === TOO_MANY_REQUESTS) return "limited";
+  if (REDIRECTS.includes(statusCode)) return "answer";
+  const reply = replyIn(body);
+  if (reply?.id !== call.id) return "lost";
+  if ("error" in reply) return kindOfError(reply.error ?? {}, call);
+  if (statusCode >= 300 || !("result" in reply)) return "lost";
+  return reply.result !== null || mayBeNull(call) ? "answer" : "doubtful";
+}
+
+function kindOfError(
+  { code, message }: { code?: unknown; message?: unknown },
+  { method, params }: Call,
+): Kind {
+  const says = (words: RegExp) => typeof message === "string" && words.test(message);
+  if (code === REVERTED || says(/revert/i)) return "answer";
+  if (code === NO_SUCH_METHOD || code === INVALID_PARAMS) return "answer";
+  if (method === "eth_sendRawTransaction" && says(REFUSED_OFFER)) return "answer";
+  if (params[0] === "finalized" && says(/finalized/i)) return "answer";
+  if (code === TOO_MANY_REQUESTS || says(/rate.?limit|too many requests/i)) return "limited";
+  // For logs, the same code also says that there are too many of them.
+  return code === LIMIT_EXCEEDED && method !== "eth_getLogs" ? "limited" : "doubtful";
+}
+
+function mayBeNull({ method, params }: Call): boolean {
+  if (method === "eth_getBlockByNumber") return params[0] !== "latest";
+  return !method.startsWith("eth_") || /ByHash$|Receipt$/.test(method);
+}
+
+function replyIn(body: Uint8Array | null): { id?: unknown; result?: unknown; error?: object } | undefined {
+  try {
+    return JSON.parse(toUtf8String(body ?? "0x"));
+  } catch {
+    return undefined;
+  }
+}
