@@ -53,8 +53,9 @@ impl Trace {
         let validator = name.split('.').next().and_then(|number| number.parse().ok());
         let validator =
             validator.with_context(|| format!("{} is not named after a validator", file.display()))?;
+        let whole = whole_steps(&text).with_context(|| format!("{} is no whole trace", file.display()))?;
         let mut lines = Vec::new();
-        for (line, number) in whole_steps(&text).into_iter().take(most_lines) {
+        for (line, number) in whole.into_iter().take(most_lines) {
             let event = parse(line, genesis)
                 .with_context(|| format!("{}:{number} is not an event", file.display()))?;
             lines.extend(event.into_iter().flat_map(steps).map(|event| (number, event)));
@@ -73,17 +74,34 @@ pub fn name_of(event: &Value) -> &str {
 
 /// The lines and their numbers, without those of a step that a kill cut short. Nothing of such a step was carried out.
 /// A real node begins each step with a line that counts its events.
-fn whole_steps(text: &str) -> Vec<(&str, usize)> {
-    let count = |line: &str| {
-        line.split_once(r#""event":"step","events":"#)?.1.strip_suffix("}\n")?.parse::<usize>().ok()
-    };
+fn whole_steps(text: &str) -> Result<Vec<(&str, usize)>> {
     let lines = Vec::from_iter(text.split_inclusive('\n').filter(|line| line.ends_with('\n')).zip(1..));
-    let steps = lines.chunk_by(|_, (next, _)| count(next).is_none()).map(|step| match count(step[0].0) {
-        Some(events) if step.len() <= events => &[],
-        Some(_) => &step[1..],
-        None => step,
-    });
-    steps.flatten().copied().collect()
+    let (mut whole, mut cut_short) = (Vec::new(), None);
+    for step in lines.chunk_by(|_, (next, _)| count_in(next).is_none()) {
+        let (first, number) = step[0];
+        let Some(count) = count_in(first) else {
+            whole.extend(step);
+            continue;
+        };
+        let events = &step[1..];
+        if let Some(((event, _), short)) = events.first().zip(cut_short) {
+            let is_new_life =
+                event.contains(r#""event":"started""#) || event.contains(r#""event":"disk_replaced""#);
+            ensure!(is_new_life, "the step at line {short} lacks events, and no start follows");
+            cut_short = None;
+        }
+        ensure!(events.len() <= count, "the step at line {number} has too many events");
+        match events.len() == count {
+            true => whole.extend(events),
+            false => cut_short = Some(number),
+        }
+    }
+    Ok(whole)
+}
+
+fn count_in(line: &str) -> Option<usize> {
+    let (at, count) = line.strip_prefix(r#"{"at":"#)?.split_once(r#","event":"step","events":"#)?;
+    at.parse::<u64>().ok().and(count.strip_suffix("}\n")?.parse().ok())
 }
 
 fn parse(line: &str, genesis: &Genesis) -> Result<Option<Value>> {
@@ -131,14 +149,17 @@ mod tests {
 
     #[test]
     fn b154_only_a_step_that_a_kill_cut_short_is_left_out() {
-        let numbers = |text: &str| Vec::from_iter(whole_steps(text).into_iter().map(|(_, number)| number));
-        let step = |events, written| {
-            format!("{{\"at\":7,\"event\":\"step\",\"events\":{events}}}\n{}", "{}\n".repeat(written))
+        let numbers = |steps: &[&str]| {
+            whole_steps(&steps.concat())
+                .ok()
+                .map(|it| Vec::from_iter(it.into_iter().map(|(_, number)| number)))
         };
-        assert_eq!(numbers("{}\n{}\n{"), [1, 2]);
-        assert_eq!(
-            numbers(&[step(2, 2), step(2, 1), step(1, 0), step(1, 1), step(2, 1)].concat()),
-            [2, 3, 8]
-        );
+        let [one, two] = [1, 2].map(|it| format!("{{\"at\":7,\"event\":\"step\",\"events\":{it}}}\n"));
+        let (start, other) = ("{\"event\":\"started\"}\n", "{}\n");
+        assert_eq!(numbers(&[other, other, "{"]), Some(vec![1, 2]));
+        assert_eq!(numbers(&[&one, start, &two, other, &one, &one, start, &two, other]), Some(vec![2, 7]));
+        assert_eq!(numbers(&[&two, other, &one, other]), None);
+        assert_eq!(numbers(&[&one, other, other]), None);
+        assert_eq!(numbers(&[&one, other, "{\"at\":6,\"ev", &one, start]), None);
     }
 }

@@ -32,7 +32,11 @@ impl Trace {
                     "{} is not a trace, and is left as it is; give `trace` another file",
                     path.display()
                 );
-                file.set_len(length_of_whole_lines(path)?)?;
+                let whole = length_of_whole_lines(path)?;
+                if whole < file.metadata()?.len() {
+                    file.set_len(whole)
+                        .with_context(|| format!("cannot cut the unfinished line off {}", path.display()))?;
+                }
             }
             Ok(file)
         };
