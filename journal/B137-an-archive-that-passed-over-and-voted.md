@@ -19,7 +19,7 @@ A chain that needs such an archive waits 150 slots if the only holder of some bo
 **Still open.** If the only holders are out of reach while a quorum goes on, they prune as they return, before they can be asked. `known_b137_it_loses_bodies_...` loses 9 of 60 so, though it fetches the oldest first.
 No order of fetching mends that, and promise 5 has the archive vote. Peers could hold bodies for it, but then any validator could fill their disks.
 It also loses the few that are pruned while it seeks the oldest, and more if the peer that it asks is slow or lies.
-By reading, it does not wait for bodies behind one which the whole quorum lacks, nor for any if it has lost its store, kept its record and is restarted on its way back.
+By reading, it does not wait for bodies behind one which the whole quorum lacks. Three ways in which a restart made it forget to wait are [B168](B168-a-restart-just-after-a-snapshot.md), [B169](B169-raised-marks-taken-for-a-vote.md) and [B174](B174-a-lost-store-and-a-restart.md).
 
 **Attacked.** The first fix held the vote back until a quorum had denied a body, or none had come for three slots. An independent tester lost 109 to 172 of 399 bodies all the same: by a denial from a peer that could not vote, and by a pause of the peers.
 It also held the chain for any archive that restarted while it filled in old history. So it now goes by whose word it takes.

@@ -11,4 +11,7 @@ A step is traced before it is carried out, so nothing of that one was. The lab n
 
 **Cost.** About 50 bytes of trace for each step. Older traces read as before.
 
+**Attacked.** An independent tester aimed kills at the writes. 71 of 72 spoiled a trace before, and none of 68 after. But the replay had become weaker: it left out a short step anywhere. It now does so only before a start or at the end.
+A trace that could only be appended to also kept a node from starting, which is mended. If a trace's disk fills, the node goes on without it, and the replay then fails at the next start.
+
 **Found by** CI.

@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
+**Attacked.** An independent tester's 211 stops, under eight kinds of request, gave no such answer.
+
 **Found by** the independent check of the promises.

@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
+**Attacked.** An independent tester's five sequences of moves, moves back and moves called off all went on.
+
 **Found by** an independent tester of the operator's tools.

@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
+**Attacked.** An independent tester followed the new steps once, with a loop in place of the unit, and they held.
+
 **Found by** an independent tester of the operator's tools.

@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
+**Attacked.** An independent tester did so with four kinds of follower. In 31 of 42 runs the chain went on with its last receipt. In the others the follower was a block short too, which leaves the rest of the step.
+
 **Found by** an independent tester of the operator's tools.

@@ -184,6 +184,38 @@ fn refills_beside_deniers(wiped_at_s: [u32; 4], returns_at_s: u64, away_at_s: u3
     last.start <= height - 59
 }
 
+/// It and another are killed just after its snapshot, while it has many later blocks to execute. It alone returns.
+#[test]
+fn b168_an_archive_that_restarts_far_behind_its_headers_still_fetches_its_bodies_before_it_votes() {
+    let scenario = json!({"validators": 4, "duration_s": 190, "drain_s": 0, "network": "lan", "archives": [3], "keep_bodies": 80,
+        "limits": {"snapshot_gap_blocks": 8, "snapshot_interval_blocks": 32, "near_blocks": 1},
+        "thin_links": {"validators": [3], "mbit_s": 1, "queue_kb": 64, "fetch_mbit_s": 1},
+        "load": {"per_second": 100, "wallets": 100, "traffic": "scattered"},
+        "faults": [{"at_s": 10, "do": "kill", "validators": [3]}, {"at_s": 110, "do": "restart", "validators": [3]}]});
+    let mut scenario: Scenario = serde_json::from_value(scenario).unwrap();
+    let funds = Funds::new(scenario.funded_wallets()).unwrap();
+    let first_s = |scenario: &Scenario, is_meant: fn(&Fact) -> bool| {
+        let record = sim::run(scenario, 1, &funds, None).unwrap().record;
+        let meant = record.entries.iter().filter(|it| it.validator.0 == 3 && is_meant(&it.fact));
+        meant.map(|it| it.at.since(record.start) as f64 / 1000.0).find(|&at_s| at_s > 110.0).unwrap()
+    };
+    let at_s = first_s(&scenario, |fact| matches!(fact, Fact::Skipped(_))) + 0.05;
+    let faults = json!([{"at_s": at_s, "do": "kill", "validators": [0, 3]}, {"at_s": at_s + 15.0, "do": "restart", "validators": [3]}]);
+    scenario.faults.extend(serde_json::from_value::<Vec<Fault>>(faults).unwrap());
+    scenario.duration_s = first_s(&scenario, |fact| matches!(fact, Fact::Resumed { .. }));
+
+    let record = sim::run(&scenario, 1, &funds, None).unwrap().record;
+    let runs_held_by = |validator| {
+        let mut facts = record.entries.iter().filter(|it| it.validator.0 == validator).map(|it| &it.fact);
+        facts.find_map(|it| if let Fact::Holds(it) = it { Some(&it.finals) } else { None }).unwrap()
+    };
+    let (held, oldest_on_offer) = (runs_held_by(3), runs_held_by(1)[0].start);
+    assert!(
+        oldest_on_offer > Height(30) && held.iter().any(|run| run.contains(&oldest_on_offer)),
+        "{held:?}"
+    );
+}
+
 /// It returns to a chain that moves, and one of those that give it bodies dies before it has rejoined.
 #[test]
 fn b163_an_archive_does_not_wait_for_a_dead_peer_that_had_no_more_than_the_living() {

@@ -35,8 +35,9 @@ pub(super) struct Passed {
     window: BTreeMap<Height, Wanted>,
     /// The newest height that is lacking, and since when it has been that.
     next: Option<(Height, Time)>,
-    /// The round of that block, or 0, and the peers that have denied it or a later one.
-    next_round: Round,
+    /// While any is lacking, the first round in which a vote shows that the chain has moved since it was passed over.
+    moved_on_in: Round,
+    /// The peers that have denied it or a later one.
     exhausted: BTreeSet<ValidatorId>,
     /// The height at which the last of those ran out.
     exhausted_at: Height,
@@ -86,7 +87,7 @@ impl Passed {
 
     /// Whether it lacks bodies that it has passed over since it started, or since its last vote, which was in `voted`.
     pub fn lacks_any_since(&self, voted: Round) -> bool {
-        self.is_under_way || self.next_round > voted
+        self.is_under_way || self.moved_on_in > voted
     }
 
     /// Whether this peer has nothing more to give, and nobody else is giving. One that has denied the next body that was
@@ -114,6 +115,11 @@ impl Passed {
         is_follower: bool,
     ) -> Result<Vec<Want>, Fault> {
         if blocks.anchor().height() > blocks.root().height() + cx.limits.near_blocks {
+            // After a restart only this shows that it lacks any, and its peers' answers come before it is near.
+            if self.next.is_none() {
+                let lacking = blocks.store().final_header(blocks.store().history_start()? - 1)?;
+                self.moved_on_in = moved_on_in(blocks, lacking.as_ref())?;
+            }
             return Ok(Vec::new());
         }
         let mut wants = Vec::new();
@@ -159,7 +165,7 @@ impl Passed {
         let waited = cx.now.distance_to(since);
         self.move_window(cx, blocks, next)?;
         self.is_under_way &= self.window.contains_key(&next);
-        self.next_round = self.window.get(&next).map_or(Round(0), |it| it.header.round);
+        self.moved_on_in = moved_on_in(blocks, self.window.get(&next).map(|it| &it.header))?;
         for &denier in self.window.get(&next).iter().flat_map(|it| &it.deniers) {
             if self.exhausted.insert(denier) {
                 self.exhausted_at = next;
@@ -252,6 +258,12 @@ impl Passed {
         (self.rewound, self.is_at_worker) = (rewound, false);
         cx.notify(Notice::Recovered(blocks));
     }
+}
+
+/// A store of an older release has not noted when it took its snapshot.
+fn moved_on_in(blocks: &Blocks, lacking: Option<&Header>) -> Result<Round, Fault> {
+    let Some(header) = lacking else { return Ok(Round(0)) };
+    Ok(header.round.max(blocks.store().passed_in()? + 1))
 }
 
 impl Wanted {

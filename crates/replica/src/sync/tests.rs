@@ -749,3 +749,18 @@ fn a_state_that_is_whole_gives_way_to_a_later_one_only_if_that_is_far_ahead() {
     }));
     assert_eq!(aims, [vec![10; 16], vec![27]].concat());
 }
+
+/// It may have lost its store and kept its record. Then its last vote is later than all that it lacks.
+#[test]
+fn b174_an_archive_knows_after_a_restart_that_it_has_not_voted_since_it_passed_over_bodies() {
+    let Behind { mut bench, headers, .. } = Behind::new(3, Policy::validator(true));
+    let mut ledger = Ledger::new();
+    (1..=3).for_each(|round| _ = ledger.grow(round, &[Ledger::payment(1)]));
+    bench.skip(7);
+    bench.blocks.skip_to(&mut bench.cx, headers[2].clone().into(), ledger.state(3).clone());
+    bench.sync();
+    let catch_up = CatchUp::new(Policy::validator(true), 200);
+    let mut node = Behind { bench: bench.restart(), catch_up, headers };
+    node.fetch(0);
+    assert_eq!([8, 9].map(|voted| node.catch_up.is_refilling(Round(voted))), [true, false]);
+}
