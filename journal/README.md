@@ -258,3 +258,20 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B151](B151-a-burst-stopped-a-slow-follower.md) | A burst stopped the payments of a follower on a slow uplink, and a higher fee did not pass | Fixed |
 | [B152](B152-locked-on-a-head-that-it-alone-had.md) | A validator that rebooted was locked on a head that it alone had | Fixed |
 | [B153](B153-a-client-that-reads-last-was-cut-off.md) | A client of the transfers' stream that read only after writing was cut off | Fixed |
+| [B154](B154-a-torn-trace.md) | A kill could spoil a node's trace | Fixed |
+| [B155](B155-a-stop-that-looked-like-a-failure.md) | A node that was stopping answered good requests with `internal` | Fixed |
+| [B156](B156-true-blocks-hid-a-forked-one.md) | True blocks kept the watcher from a forked one, and its deposit was minted | Fixed |
+| [B157](B157-one-failed-request-ended-a-freeze.md) | One failed request ended each attempt to freeze, and a forked deposit was minted | Fixed |
+| [B158](B158-a-watcher-started-blind-was-silent.md) | A watcher that was started while its provider was out raised no alarm | Fixed |
+| [B159](B159-one-home-and-two-notebooks.md) | Two `send`s still reported one payment twice, if only one could write to their home | Fixed |
+| [B160](B160-an-offence-that-stopped-spreading.md) | Evidence of a lone offence stopped spreading for good | Fixed |
+| [B161](B161-a-move-taken-back-as-root.md) | A validator that was moved back by the guide lost the record that it had imported | Fixed |
+| [B162](B162-a-finalize-vote-barred-by-a-skip.md) | A plain restart can bar a finalize vote that a slow chain waits for | Open |
+| [B163](B163-waiting-for-a-dead-giver.md) | An archive returned, another validator died, and the chain stood for 150 slots | Fixed |
+| [B164](B164-a-restore-that-raced-the-unit.md) | Under the unit, restoring an archive's store by the guide restored nothing | Fixed |
+| [B165](B165-blocks-that-only-a-follower-had.md) | Where only a follower had the lost blocks, the guide led to giving them up | Fixed |
+| [B166](B166-a-name-with-both-kinds-of-address.md) | The first step of a move to IPv6 cut off each validator that took it | Fixed |
+| [B167](B167-a-look-up-that-failed-once.md) | One failed look-up at a start kept a needed validator out for 30 s | Fixed |
+| [B168](B168-a-restart-just-after-a-snapshot.md) | An archive that was killed just after its snapshot voted before it had its bodies | Fixed |
+| [B169](B169-raised-marks-taken-for-a-vote.md) | After `signer init`, a needed archive voted before it had its bodies | Fixed |
+| [B174](B174-a-lost-store-and-a-restart.md) | A needed archive that had lost its store lost bodies, if it was restarted while it fetched them | Fixed |
