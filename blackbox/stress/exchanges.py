@@ -358,3 +358,8 @@ async def long_stretch(s):
     await feed.catch_up()
     await payer.kill()
     await feed.kill()
+    # The clients read the stretch's long proofs from all seven nodes, and may be far behind. The checks need every block.
+    last = s.height()
+    await until(lambda: s.crowd.highest_read >= last, 5 * RETURN_S)
+    if s.crowd.highest_read < last:
+        s.note("missed", why=f"the record has only {s.crowd.highest_read} of {last} blocks")
