@@ -59,9 +59,9 @@ class Stage:
         await sleep(seconds + random.uniform(0, 4))
         self.note("stall", since=start)
 
-    async def recover(self, after, nodes=ALL):
-        self.note("recover", after=after, nodes=nodes, within=RECOVERY_S)
-        await sleep(RECOVERY_S)
+    async def recover(self, after, nodes=ALL, within=RECOVERY_S):
+        self.note("recover", after=after, nodes=nodes, within=within)
+        await sleep(within)
 
     async def grow(self, slots, nodes):
         """Waits, however long it takes, until each of these nodes has that many slots' worth of blocks more than any now."""

@@ -10,7 +10,7 @@ import probes
 from absence import entrust
 from network import VALIDATORS as ALL
 from relay import Censor, gag
-from stage import Stage
+from stage import RECOVERY_S, Stage
 
 EVIDENCE_S = 40
 # Ends `short` if it hangs. It is no promise: the story takes about a minute.
@@ -520,7 +520,11 @@ async def checkpoints(s):
     await s.net.trusting_follower("truster", checkpoint, censor.open, "v3", "follower")
     s.clients.watch("truster")
     s.probe(probes.ask_about_the_past, "truster", paid, checkpoint["header"]["height"])
-    await s.recover("a checkpoint, and upstreams that withhold what came before", ["truster"])
+    # How soon that height comes is up to the host. At the full eight blocks a second, it leaves this much of the 20 s.
+    left = RECOVERY_S - (768 - checkpoint["header"]["height"]) / 8
+    s.note("recover", after="a follower began to ask in vain", nodes=[*ALL, "follower"], within=RECOVERY_S)
+    await s.reach(768, "v3")
+    await s.recover("the first snapshot after a checkpoint, with all before it withheld", ["truster"], left)
     await s.examine("truster")
     s.net.kill("v0")
     s.net.wipe("v0")
