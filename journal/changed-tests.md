@@ -1461,3 +1461,11 @@ By a second reader who made none of these changes, from the differences, and wit
 |---|---|---|
 | The old case of `known_b137` must now pass, and the test has a new one. Their helper takes the times of the wipes | [B137](B137-an-archive-that-passed-over-and-voted.md) | |
 | The replay leaves out a step that a kill cut short, where it left out only an unfinished last line | [B154](B154-a-torn-trace.md) | **Weaker** at first: it left out a short step anywhere. It was changed as the reader asked, and the reader's three false traces are refused again |
+## After the ninth run of the promises
+
+Both stories failed in [runs 8 and 9](../docs/results/promises.md#run-8-traced). Their faults, loads and seeds are the same, and each then held once, with seed 9101.
+
+| Change | Why | A second reader's verdict |
+|---|---|---|
+| `long_stretch` ends only when its record has every block, and fails if that takes five minutes | It ended with 60% of the blocks unread. Paid orders then seemed unpaid, a second payment could not have been seen, and the feed's books were not compared. No limit on the system has changed, so it is stricter | None yet |
+| `checkpoints` counts its follower's time from height 768, and allows what the 20 s leave at eight blocks a second, which is 3.4 s. The other nodes must have a new block within 20 s of its start | The follower cannot serve before that height, so the story measured how fast the host runs slots of 500 ms. In four late runs the follower served within 0.6 s of it. At full pace the limit is the same. **It no longer fails if the chain makes under 6.7 blocks a second,** which nothing promises | None yet |
