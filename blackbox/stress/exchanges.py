@@ -358,7 +358,7 @@ async def long_stretch(s):
     await feed.catch_up()
     await payer.kill()
     await feed.kill()
-    # The clients read the stretch's long proofs from all seven nodes, and may be far behind. The checks need every block.
+    # The clients read the stretch's long proofs from all seven nodes, and may be far behind. The checks need it all.
     last = s.height()
     await until(lambda: s.crowd.highest_read >= last, 5 * RETURN_S)
     if s.crowd.highest_read < last:
