@@ -19,6 +19,7 @@ pub(crate) enum Notice {
     Admitted {
         ticket: u64,
         results: Vec<Result<(), Refusal>>,
+        kept: Vec<TransferId>,
     },
     Finalized {
         block: Arc<FinalBlock>,

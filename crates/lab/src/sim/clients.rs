@@ -168,7 +168,7 @@ impl Simulation<'_> {
             desk.tip = tip;
         }
         match news {
-            Output::Admitted { ticket, results } => self.admitted(at, me, ticket as u32, &results),
+            Output::Admitted { ticket, results, .. } => self.admitted(at, me, ticket as u32, &results),
             Output::Reported(block) => {
                 let paid = desk.waiting.extract_if(.., |id, _| block.transfers.position(id).is_some());
                 for (id, rows) in paid.collect::<Vec<_>>() {

@@ -53,7 +53,7 @@ impl Transcript {
             Output::Send { to, message } => format!("send {to:?} {}", Hash::of("tessel/lab/sent", message)),
             Output::Work(job) => format!("work {} {}", job.is_urgent(), jobs::cost_us(job)),
             Output::Write(batch) => format!("{batch:?}"),
-            Output::Admitted { ticket, results } => format!("admitted {ticket} {results:?}"),
+            Output::Admitted { ticket, results, .. } => format!("admitted {ticket} {results:?}"),
             Output::Reported(block) => format!("reported {:?}", block.proof.header.checkpoint()),
             Output::Skipped { header, .. } => format!("skipped {:?}", header.checkpoint()),
             Output::Lacking(lack) => format!("{lack:?}"),

@@ -50,6 +50,8 @@ struct Files {
 struct Watch {
     /// Whether this node's pool holds the transfer. A client may also wait for one sent elsewhere.
     held: bool,
+    /// Whether the pool took it while the node was behind, and the node has not accepted it since.
+    is_unconfirmed: bool,
     waiters: Vec<Waiter>,
 }
 
@@ -95,6 +97,11 @@ impl Desk {
         lock(&self.files).watched.get(id).is_some_and(|watch| watch.held)
     }
 
+    /// Whether the pool holds this transfer although the node refused it, for being behind.
+    pub fn is_unconfirmed(&self, id: &TransferId) -> bool {
+        lock(&self.files).watched.get(id).is_some_and(|watch| watch.is_unconfirmed)
+    }
+
     /// Why the pool last dropped this transfer, if it did so lately.
     pub fn failure(&self, id: &TransferId) -> Option<Refusal> {
         lock(&self.files).failures.iter().rfind(|(failed, _)| failed == id).map(|&(_, refusal)| refusal)
@@ -105,15 +112,20 @@ impl Desk {
         self.height.subscribe()
     }
 
-    fn admitted(&self, api: &Api, ticket: u64, results: Vec<Result<(), Refusal>>) {
+    fn admitted(&self, api: &Api, ticket: u64, results: Vec<Result<(), Refusal>>, kept: Vec<TransferId>) {
         let mut files = lock(&self.files);
+        for id in kept {
+            let watch = files.watched.entry(id).or_default();
+            watch.is_unconfirmed |= !watch.held;
+            watch.held = true;
+        }
         let batch = files.submitted.remove(&ticket).unwrap_or_default();
         for ((signed, waiter), result) in batch.into_iter().zip(results) {
             match result {
                 Ok(()) => {
                     waiter.accept();
                     let watch = files.watched.entry(signed.transfer.id()).or_default();
-                    watch.held = true;
+                    (watch.held, watch.is_unconfirmed) = (true, false);
                     watch.add(waiter);
                 }
                 Err(refusal) if History::must_decide(refusal) => api.judge.refer(signed.transfer, waiter),
@@ -209,7 +221,7 @@ pub async fn run(api: Arc<Api>, mut notices: Receiver) {
             // A halted node issues no receipt, even for a block that it finalized a moment before.
             _ if api.node.is_halted() => desk.dismiss_all(&Refusal::Halted.into()),
             Notice::Halted => {}
-            Notice::Admitted { ticket, results } => desk.admitted(&api, ticket, results),
+            Notice::Admitted { ticket, results, kept } => desk.admitted(&api, ticket, results, kept),
             Notice::Finalized { block, .. } => {
                 desk.finalized(&Arc::new(block.proof.clone()), &block.transfers)
             }

@@ -229,6 +229,23 @@ fn a_node_that_is_catching_up_gives_proofs_but_nothing_stale() {
 }
 
 #[test]
+fn b173_a_transfer_that_was_refused_but_kept_is_pending_once_the_node_has_caught_up() {
+    let stage = stage();
+    let signed = stage.payment(0, 0);
+    stage.core().enter(Phase::CatchingUp);
+    stage.core().keep(signed);
+    stage.run(async {
+        let look_up = async || stage.client.transfer(signed.transfer.id(), NOW).await;
+        assert_eq!(word(stage.client.submit(&signed, NOW).await), "catching_up");
+        assert_eq!(code(look_up().await), "catching_up");
+        stage.core().enter(Phase::Running);
+        assert_eq!(look_up().await, Ok(Some(Outcome::Pending)));
+        stage.core().finalize();
+        until(async || matches!(look_up().await, Ok(Some(Outcome::Finalized { .. })))).await;
+    });
+}
+
+#[test]
 fn a_transfer_that_the_core_holds_while_it_catches_up_gets_its_receipt() {
     let stage = stage();
     let signed = stage.payment(0, 0);

@@ -189,11 +189,13 @@ impl Core {
             (Some(queue), input) => queue.push(input),
             (None, Input::Submit { ticket, transfers }) => {
                 let refusal = self.status.phase.refusal();
+                let refused = transfers.iter().filter(|_| refusal.is_some()).map(|it| it.transfer.id());
+                let kept = refused.filter(|id| self.pool.holds_for_client(id)).collect();
                 let admit = |transfer| {
                     refusal.map_or_else(|| self.pool.admit(transfer, Origin::Client, Time(0)), Err)
                 };
                 let results = transfers.into_iter().map(admit).collect();
-                self.output(Output::Admitted { ticket, results });
+                self.output(Output::Admitted { ticket, results, kept });
             }
             (None, _) => panic!("the API may only submit"),
         }
@@ -323,6 +325,12 @@ impl Core {
         self.output(Output::Failed(failed));
         (self.state, self.tip) = (executed.state, Some((header, certificates[0].clone())));
         told
+    }
+
+    /// Takes a client's transfer in without a word, as a node that is behind does.
+    #[allow(dead_code, reason = "only the API's tests use it")]
+    pub fn keep(&mut self, signed: SignedTransfer) {
+        self.pool.admit(signed.verify(&self.chain).unwrap(), Origin::Client, Time(0)).unwrap();
     }
 
     /// Says that the pool has dropped a transfer, as a full one would.

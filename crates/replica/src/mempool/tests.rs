@@ -39,7 +39,7 @@ fn submit(mempool: &mut Mempool, bench: &mut Bench, phase: Phase, ticket: u64) {
 
 fn answers(bench: &mut Bench) -> Vec<(u64, Result<(), Refusal>)> {
     let answers = bench.effects().outputs.into_iter().filter_map(|output| match output {
-        Output::Admitted { ticket, results } => Some((ticket, results[0])),
+        Output::Admitted { ticket, results, .. } => Some((ticket, results[0])),
         _ => None,
     });
     answers.collect()
@@ -90,6 +90,18 @@ fn a_node_that_is_behind_forwards_at_once_and_answers_once_when_it_has_caught_up
     assert_eq!(answers(&mut bench), [(1, Err(Refusal::CatchingUp))]);
     (0..2).for_each(|_| mempool.answer_held(&mut bench.cx, Phase::Running));
     assert_eq!(answers(&mut bench), [(2, Ok(()))]);
+}
+
+#[test]
+fn b173_a_refusal_names_the_transfers_that_stay_in_the_pool() {
+    let (mut mempool, mut bench) = mempool();
+    let (payable, too_dear) = (transfer(&bench, 0), transfer(&bench, u64::MAX / 2));
+    let both = [payable, too_dear].map(|it| it.verify(&bench.cx.chain).unwrap());
+    mempool.submit(&mut bench.cx, Phase::CatchingUp, 1, both.into());
+    bench.at(1, 0);
+    mempool.answer_held(&mut bench.cx, Phase::CatchingUp);
+    let outputs = bench.effects().outputs;
+    assert!(matches!(&outputs[..], [Output::Admitted { kept, .. }] if *kept == [payable.transfer.id()]));
 }
 
 #[test]

@@ -109,6 +109,7 @@ pub async fn transfer(
     }
     let answer = match timeout(wait, mailbox.recv()).await {
         Ok(Some(letter)) => Some(letter.answer),
+        _ if api.desk.is_unconfirmed(&id) => Some(api.check_serving().map(|()| Answer::Pending)?),
         _ if held || api.desk.holds(&id) => Some(Answer::Pending),
         _ if wait.is_zero() => None,
         // The node may have fallen behind since the first look, or be about to post the letter.
