@@ -67,7 +67,8 @@ impl Command {
                     "Done. Name the new password's file in {PASSWORD_FILE_VARIABLE} before the node next starts, \
                      and replace your backups of the key."
                 );
-                return Ok(Printout::new(text, json!({ "key": key_file })));
+                let essence = format!("The password of {} has been changed.", key_file.display());
+                return Ok(Printout::new(text, json!({ "key": key_file })).with_essence(essence));
             }
         };
         identity.address.parse::<PeerAddress>()?;

@@ -134,3 +134,14 @@ fn output_that_cannot_be_written_is_an_error_which_says_what_was_paid() {
         );
     }
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn b175_a_change_of_password_is_told_though_the_output_cannot_be_written() {
+    let shell = Shell::new();
+    shell.ok("keys new --home v0 --name v0 --address host:1");
+    shell.write("password", "secret");
+    let errors = shell.exits_on_a_full_disk(1, "keys password --home v0 password");
+    assert!(shell.read_json("v0/validator.key")["crypto"].is_object());
+    assert!(errors.contains("has been changed"), "{errors}");
+}
