@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::json;
-use tessel_client::Client;
+use tessel_client::{AccountStatus, Client};
 use tessel_node::{founding::read_chain, now, seed};
 use tessel_protocol::{Address, Chain, SignedTransfer, Transfer, Wallet};
 
@@ -136,8 +136,13 @@ impl Build {
             None => client.fee_for(to).await?,
         };
         // This fails while the node is starting. Once it serves, it lacks a proof only before the first block.
-        let payer = client.endpoint().account(from).await?.account;
-        let proved = client.proved_slot(from).await.ok().flatten();
+        let AccountStatus { account: payer, height, .. } = client.endpoint().account(from).await?;
+        let mut proved = client.proved_slot(from).await.ok().flatten();
+        if proved.is_none() {
+            // A wallet that is not funded yet has no proof.
+            let block = client.block(height).await.ok().flatten();
+            proved = block.map(|it| chain.slot_of(it.finality.header.beat));
+        }
         let last_valid_slot = present_slot(chain, proved) + self.valid_for;
         let transfer = Transfer { chain: chain.id(), from, to, amount, fee, nonce, last_valid_slot, tag };
         let cost = check(&transfer, chain)?;

@@ -98,15 +98,18 @@ impl Nodes {
     }
 
     /// A wallet's next nonce: the highest that any node proves. A liar can only prove one from the past, or none.
-    pub async fn next_nonce(&self, wallet: Address, deadline: Instant) -> Result<u64, Error> {
-        let proved =
-            async |client: &Client| Ok(client.account_proof(wallet).await?.map_or(0, |it| it.account.nonce));
+    /// With it comes the slot of the latest proof, as from [`Self::proved_slot`].
+    pub async fn next_nonce(&self, wallet: Address, deadline: Instant) -> Result<(u64, Option<Slot>), Error> {
+        let proved = async |client: &Client| {
+            let Some(proof) = client.account_proof(wallet).await? else { return Ok((0, None)) };
+            Ok((proof.account.nonce, Some(self.chain().slot_of(proof.finality.header.beat))))
+        };
         let first = self.ask(deadline, proved).await?;
         if self.clients.len() == 1 {
             return Ok(first);
         }
         let all = join_all(self.clients.iter().map(|client| timeout(SECOND_OPINION, proved(client)))).await;
-        Ok(all.into_iter().flatten().flatten().fold(first, u64::max))
+        Ok(all.into_iter().flatten().flatten().fold(first, Ord::max))
     }
 
     /// The latest slot in which a node proves the wallet. A transfer that is dated without it may have expired already, so

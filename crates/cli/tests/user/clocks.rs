@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use tessel_node::devnet::{Devnet, Plan};
 use tessel_node::{Hooks, Node, now};
+use tessel_protocol::Transfer;
 
 use crate::shell::{Shell, until};
 
@@ -36,4 +37,15 @@ fn both_ways_to_pay_work_on_a_chain_that_is_a_day_ahead() {
     shell.ok(&format!("transfer build {remote} {payment} --nonce 1 --out unsigned.json"));
     shell.ok(&format!("transfer sign unsigned.json {genesis} --key dev:0 --yes --out signed.json"));
     shell.ok(&format!("transfer submit signed.json {remote}"));
+
+    // B172. Neither a wallet with no account nor a command with no time left goes by the clock.
+    let unfunded =
+        format!("transfer build {remote} --from dev:7 --to dev:8 --amount 5 --nonce 0 --out early.json");
+    let hurried = format!("send {remote} --from dev:0 --to dev:1 --amount {} --timeout 0", u64::MAX / 2);
+    let sent = (0..10).map(|_| serde_json::from_str(&shell.exits(1, &format!("{hurried} --json"))).unwrap());
+    let dates = sent.chain([shell.json(&unfunded)]).map(|printed| {
+        serde_json::from_value::<Transfer>(printed["transfer"].clone()).unwrap().last_valid_slot.0
+    });
+    let dates = Vec::from_iter(dates);
+    assert!(dates.iter().all(|&slot| slot > 86_400_000 / 500), "{dates:?}");
 }
