@@ -11,6 +11,10 @@ Commands that meet only there do not take turns. They may get one nonce, and the
 
 **Cost.** An empty file in `/tmp` for each payment, until the system clears those. Its name tells the machine's other users the transfer's id.
 
-**Left.** A command with a `/tmp` of its own too is as on another machine, and needs `--nonce`.
+**Attacked.** An independent tester found two more ways, each in 3 runs of 3. With `--nonce`, one folder that could not be written made the command skip every note. It now notes the transfer wherever it can, and heeds the notes in the rest.
+And a command with a read-only home and a `/tmp` of its own met nobody. Without `--nonce` it now refuses if `~/.local/state/tessel` is there, and so does one in a home where root has made that folder.
+`a_command_that_cannot_write_every_note_heeds_the_others_or_refuses` tests both.
+
+**Left.** A command with a read-only home and a `/tmp` of its own is not refused until another has made that folder. So it can still sign the same transfer as the very first `send` under that home.
 
 **Found by** an independent tester of the clients and the bridge.

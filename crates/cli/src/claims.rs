@@ -17,18 +17,37 @@ pub const LOCK_FILE: &str = "lock";
 
 /// Returns `transfer` with the first last valid slot that makes it one that nobody has claimed. Later
 /// slots come first, and earlier ones if there are none.
-pub fn claim(wallet: &str, mut transfer: Transfer) -> Result<Transfer> {
+pub fn claim(wallet: &str, transfer: Transfer) -> Result<Transfer> {
     let beside = folder(wallet, &transfer)?;
     fs::create_dir_all(&beside)?;
-    let folders = [beside, users_folder(transfer.chain, transfer.from)?];
-    let note =
-        |folder: &Path, it: &Transfer| File::create_new(folder.join(format!("{}-{}", it.nonce, it.id())));
+    claim_in(&[beside, users_folder(transfer.chain, transfer.from)?], transfer, Err)
+}
+
+/// The same, but it passes over the folders that cannot be written. The notes that are in those still count.
+pub fn claim_where_possible(wallet: &str, transfer: Transfer) -> Result<Transfer> {
+    let Transfer { chain, from, .. } = transfer;
+    let beside = folder(wallet, &transfer).inspect(|it| _ = fs::create_dir_all(it)).ok();
+    let users = users_folder(chain, from).ok().or_else(|| Some(home_folder()?.join(name(chain, from))));
+    claim_in(&Vec::from_iter(beside.into_iter().chain(users)), transfer, |_| Ok(()))
+}
+
+fn claim_in(
+    folders: &[PathBuf],
+    mut transfer: Transfer,
+    if_unwritable: fn(Error) -> Result<()>,
+) -> Result<Transfer> {
+    let note = |folder: &Path, it: &Transfer| match File::create_new(folder.join(format!(
+        "{}-{}",
+        it.nonce,
+        it.id()
+    ))) {
+        Err(error) if error.kind() != ErrorKind::AlreadyExists => if_unwritable(error),
+        noted => noted.map(drop),
+    };
     let wanted = transfer.last_valid_slot.0;
     let mut others = (wanted..=u32::MAX).skip(1).chain((0..wanted).rev());
-    while let Err(error) = folders
-        .iter()
-        .try_for_each(|folder| note(folder, &transfer).map(drop))
-        .and_then(|()| note_for_all(&transfer))
+    while let Err(error) =
+        folders.iter().try_for_each(|folder| note(folder, &transfer)).and_then(|()| note_for_all(&transfer))
     {
         match others.next().filter(|_| error.kind() == ErrorKind::AlreadyExists) {
             Some(slot) => transfer.last_valid_slot = Slot(slot),
@@ -36,7 +55,7 @@ pub fn claim(wallet: &str, mut transfer: Transfer) -> Result<Transfer> {
         }
     }
     for changed in folders.iter().flat_map(|folder| folder.ancestors().take(2)) {
-        File::open(changed)?.sync_all()?;
+        File::open(changed).and_then(|it| it.sync_all()).or_else(if_unwritable)?;
     }
     Ok(transfer)
 }
@@ -50,13 +69,29 @@ fn note_for_all(transfer: &Transfer) -> Result<()> {
 }
 
 /// This user's folder for a wallet: in the home, or among the temporary files if that cannot be written.
+/// But if other commands do write there, this one could not take turns with them, and is refused.
 pub fn users_folder(chain: ChainId, wallet: Address) -> Result<PathBuf> {
     let make = |parent: PathBuf| {
-        let folder = parent.join(format!("{chain:.16}-{wallet}"));
+        let folder = parent.join(name(chain, wallet));
         fs::create_dir_all(&folder).and_then(|()| File::create(folder.join(LOCK_FILE))).map(|_| folder)
     };
-    let in_home = std::env::home_dir().and_then(|home| make(home.join(".local/state/tessel")).ok());
-    in_home.map_or_else(|| make(temporary_folder()?), Ok)
+    match home_folder().map(|home| (make(home.clone()), home)) {
+        Some((Ok(folder), _)) => Ok(folder),
+        Some((Err(error), home)) if home.exists() => Err(Error::other(format!(
+            "other commands note their transfers in {}, and this one cannot: {error}; let it write there, or \
+             give each payment a --nonce of its own",
+            home.display()
+        ))),
+        _ => make(temporary_folder()?),
+    }
+}
+
+fn home_folder() -> Option<PathBuf> {
+    Some(std::env::home_dir()?.join(".local/state/tessel"))
+}
+
+fn name(chain: ChainId, wallet: Address) -> String {
+    format!("{chain:.16}-{wallet}")
 }
 
 /// It does not go by `TMPDIR`, which jobs often have one each of. Anyone could have made one of that name first.

@@ -170,6 +170,30 @@ fn commands_that_are_given_one_nonce_never_sign_one_transfer() {
     assert!(devnet.stop(Signal::SIGTERM).success());
 }
 
+/// B159. Root writes anywhere, so a file or a folder is put in the way instead.
+#[test]
+fn a_command_that_cannot_write_every_note_heeds_the_others_or_refuses() {
+    let shell = Shell::new();
+    let (_devnet, nodes) = start(&shell, "--validators 1 --wallets 1 --slot-ms 1000");
+    shell.ok("wallet new empty.key");
+    let payment = format!("--from empty.key --to dev:0 --amount 5 --valid-for {}", u32::MAX);
+    let (send, mut ids) = (format!("send --node {} {payment} --json", nodes[0]), HashSet::new());
+    let mut signs_another = |line: &str| {
+        let sent: Value = serde_json::from_str(&shell.exits(1, line)).unwrap();
+        assert!(ids.insert(sent["id"].as_str().unwrap().to_owned()), "two commands signed {}", sent["id"]);
+    };
+    signs_another(&send);
+    shell.write_secret("stuck.key", shell.read("empty.key"));
+    shell.write("stuck.key.signed", "");
+    signs_another(&format!("{} --nonce 0", send.replace("empty.key", "stuck.key")));
+
+    let folder = shell.path("home/.local/state/tessel").read_dir().unwrap().next().unwrap().unwrap().path();
+    std::fs::remove_file(folder.join("lock")).unwrap();
+    std::fs::create_dir(folder.join("lock")).unwrap();
+    shell.fails(&send, "let it write there, or give each payment a --nonce");
+    signs_another(&format!("{send} --nonce 0"));
+}
+
 #[test]
 fn a_frozen_node_does_not_stop_a_payment_and_foreign_evidence_is_refused() {
     let shell = Shell::new();
