@@ -8,7 +8,7 @@
 That is 150 slots if a peer that [had more](B163-waiting-for-a-dead-giver.md) has only fallen silent, or for the word of a peer with no record or store, which may be unable to vote. So it resumes only beside a quorum that has nothing more for it.
 One that was only cut off or paused goes through L12 again. On a chain that moves it rejoins as before, since its peers prune with or without it. Its status says what it waits for.
 
-On such a chain it lost whatever they pruned while it was on its way down. So `sync/rescue.rs` now works from the other end too: it asks a peer that is giving where its bodies begin, and fetches upward from there. No message is new, and nothing waits for it.
+On such a chain it lost whatever they pruned while it was on its way down. So `sync/rescue.rs` now works from the other end too: it asks up to eight peers where their bodies begin, and fetches upward from the oldest. No message is new, and nothing waits for it.
 
 **Tests.** `so_has_one_that_must_pass_over_bodies_that_are_pruned_already`, in the lab's `catching_up`, with a kill, a pause and peers that are out of reach. The next has deniers that cannot vote, and its third case was the expected failure.
 In `it_gets_the_oldest_bodies_before_its_upstream_prunes_them_...`, in the replica's `sync`, a follower lost 35 of the 600 on offer as it took its snapshot, and now loses 2.
@@ -25,5 +25,7 @@ By reading, it does not wait for bodies behind one which the whole quorum lacks.
 It also held the chain for any archive that restarted while it filled in old history. So it now goes by whose word it takes.
 A second tester still lost 92 to 147 bodies, where peers that could not vote made up the quorum while another was giving. Hence the 5 s.
 A third lost 35 to 146 where that giver was paused, restarted or starved. It also lost 48 once to a giver that was only slow. Hence the 150 slots. A fourth found that those stalled the chain after a plain crash ([B163](B163-waiting-for-a-dead-giver.md)).
+That tester also measured the rescue on real nodes, over 4 Mbit/s and with five bodies pruned a second. After its snapshot a follower lost none, for 22 to 47 before, and a validator 3 and 7, for 78. On a saturated link it gained nothing.
+It lost 28 to 50 beside peers that kept fewer bodies, since it asked only whoever had given last. Hence the eight. All that 18 such archives served was right.
 
 **Found by** an independent tester of the store and catching up.

@@ -10,4 +10,6 @@
 
 **Cost.** Once there is any evidence, each node fetches an offence in each slot, for good. One that is no news is not verified.
 
+**Attacked.** An independent tester's reruns held, and so did seven offenders with isolated nodes, chained followers and restarts.
+
 **Found by** an independent tester of the core.

@@ -4,10 +4,12 @@
 
 **Cause.** A mend of [B137](B137-an-archive-that-passed-over-and-voted.md) waited that long for any silent peer that had ever given a shard. On a chain that moves, all have.
 
-**Fix.** It waits so only for one that has given part of a body which all who have answered lack. Its status now says what it waits for.
+**Fix.** It waits so only for one that has given part of a body which all who have answered lack, or of any body while the chain already stood. Its status now says what it waits for.
 
-**Test.** `b163_an_archive_does_not_wait_for_a_dead_peer_...`, in the lab's `catching_up`. Two of its three kills stalled before.
+**Test.** `b163_an_archive_does_not_wait_for_a_dead_peer_...`, in the lab's `catching_up`. Two of its three kills stalled before. The replica's `b163_...` has the peer that gave in a stall.
 
-**Cost.** A silent peer that has more, and has not shown it, gets 5 s, unless the quorum takes a peer with no store.
+**Cost.** A peer that has more, and dies while the chain moves before it has shown that, gets 5 s. What it prunes as it returns is lost, which is the open part of B137.
+
+**Attacked.** An independent tester's chain then resumed in two slots. But the first fix lost 23 to 56 bodies that had been kept before, where their only holder was paused early in a stall. Hence the second condition.
 
 **Found by** an independent tester of the core.

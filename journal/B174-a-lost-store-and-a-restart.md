@@ -8,6 +8,8 @@
 
 **Test.** `b174_an_archive_knows_after_a_restart_...`, in the replica. It failed before.
 
-**Cost.** One more key in the store. A store without it is read as before.
+**Cost.** One more key in the store. An archive that is upgraded in a stall, or made of a pruned node then, first fetches what is on offer.
+
+**Attacked.** An independent tester lost as many where an older release had taken the snapshot. A start now dates such a gap, and `an_archive_takes_a_gap_...` in the node's `cluster` shows it.
 
 **Found by** an independent tester of the operator's tools.

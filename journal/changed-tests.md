@@ -1459,7 +1459,7 @@ By a second reader who made none of these changes, from the differences, and wit
 
 | Change | Why | A second reader's verdict |
 |---|---|---|
-| The old case of `known_b137` must now pass, and the test has a new one. Their helper takes the times of the wipes | [B137](B137-an-archive-that-passed-over-and-voted.md) | |
+| The old case of `known_b137` must now pass, and the test has a new one. Their helper takes the times of the wipes | [B137](B137-an-archive-that-passed-over-and-voted.md) | At least as strict. The old cases keep their times, seed and assertions |
 | The replay leaves out a step that a kill cut short, where it left out only an unfinished last line | [B154](B154-a-torn-trace.md) | **Weaker** at first: it left out a short step anywhere. It was changed as the reader asked, and the reader's three false traces are refused again |
 
 ## After the ninth run of the promises

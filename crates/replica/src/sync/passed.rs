@@ -15,6 +15,7 @@ use tessel_protocol::{BodyRef, Header, Height, Interval, Round, Time, ValidatorI
 use super::asking::{Asking, Want};
 use super::bodies::{STUCK_SLOTS, shards, whole};
 use super::rescue::Rescue;
+use super::snapshot::is_overdue;
 use super::sweep::Sweeps;
 use crate::chain::Blocks;
 use crate::context::Context;
@@ -41,7 +42,8 @@ pub(super) struct Passed {
     exhausted: BTreeSet<ValidatorId>,
     /// The height at which the last of those ran out.
     exhausted_at: Height,
-    /// The lowest height of which each peer has given any part.
+    /// The lowest height of which each peer has given any part. One that has given in a stall counts as having all.
+    /// Its silence did not stop the chain, which seldom has a quorum without it.
     givers: BTreeMap<ValidatorId, Height>,
     /// Since when nothing is asked for, and for how long.
     rest: Option<(Time, Duration)>,
@@ -56,6 +58,10 @@ pub(super) struct Passed {
     /// Who has lately given a part of a body in the window, and when a rescue last began.
     last_giver: Option<ValidatorId>,
     rescue_at: Time,
+    /// The lowest height at which a gap has begun, as far as it has seen. It may since have rescued some in the middle.
+    gap_start: Option<Height>,
+    /// Whether the chain stood still at the last review.
+    is_stalled: bool,
 }
 
 pub(super) struct Wanted {
@@ -122,6 +128,7 @@ impl Passed {
             }
             return Ok(Vec::new());
         }
+        self.is_stalled = is_overdue(cx, blocks.anchor().beat);
         let mut wants = Vec::new();
         match self.sweeps.start() {
             Some(start) if start + 1 == blocks.store().history_start()? => {
@@ -150,8 +157,11 @@ impl Passed {
         if self.rescue.is_none()
             && cx.now.distance_to(self.rescue_at) >= cx.chain.slot_duration()
             && let Some(peer) = self.last_giver.take()
+            && let Some(header) = blocks.store().final_header(top)?
         {
-            (self.rescue, self.rescue_at) = (Rescue::begin(cx, blocks, peer, top)?, cx.now);
+            let first = blocks.store().last_body_up_to(header.round)? + 1;
+            let first = *self.gap_start.insert(first.min(self.gap_start.unwrap_or(first)));
+            (self.rescue, self.rescue_at) = (Rescue::begin(cx, blocks, peer, first, top)?, cx.now);
         }
         let Some(rescue) = &mut self.rescue else { return Ok(Vec::new()) };
         let wants = rescue.review(cx, blocks, top, is_follower)?;
@@ -233,8 +243,9 @@ impl Passed {
             if matches!(piece, Piece::Shard(_))
                 || matches!(piece, Piece::Block(block) if block.body.is_some())
             {
-                let lowest = self.givers.entry(from).or_insert(wanted.header.height);
-                (*lowest, self.last_giver) = (wanted.header.height.min(*lowest), Some(from));
+                let height = if self.is_stalled { Height(0) } else { wanted.header.height };
+                let lowest = self.givers.entry(from).or_insert(height);
+                (*lowest, self.last_giver) = (height.min(*lowest), Some(from));
             }
             wanted.on_piece(cx, from, piece);
         }
@@ -260,7 +271,6 @@ impl Passed {
     }
 }
 
-/// A store of an older release has not noted when it took its snapshot.
 fn moved_on_in(blocks: &Blocks, lacking: Option<&Header>) -> Result<Round, Fault> {
     let Some(header) = lacking else { return Ok(Round(0)) };
     Ok(header.round.max(blocks.store().passed_in()? + 1))

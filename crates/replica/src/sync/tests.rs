@@ -9,7 +9,7 @@ use crate::limits::Limits;
 use crate::message::{JustifiedBlock, MAX_PIECES, Message, Piece, Request, Source};
 use crate::notice::Notice;
 use crate::peers::Peers;
-use crate::testing::{Bench, Ledger};
+use crate::testing::{Bench, Ledger, body_of};
 use crate::work::{FetchedBlocks, Outcome};
 
 /// A validator that has the final headers of some blocks, and none of their bodies. It asks for one at a time.
@@ -763,4 +763,48 @@ fn b174_an_archive_knows_after_a_restart_that_it_has_not_voted_since_it_passed_o
     let mut node = Behind { bench: bench.restart(), catch_up, headers };
     node.fetch(0);
     assert_eq!([8, 9].map(|voted| node.catch_up.is_refilling(Round(voted))), [true, false]);
+}
+
+/// Peer 1 gives the newest body and falls silent. The others lack the one before.
+#[test]
+fn b163_an_archive_waits_long_for_a_peer_that_gave_in_a_stall_and_not_for_one_whose_death_began_it() {
+    for is_stalled in [false, true] {
+        let mut node = Behind::new(2, Policy::validator(true));
+        let mut ledger = Ledger::new();
+        (1..=2).for_each(|round| _ = ledger.grow(round, &[Ledger::payment(1)]));
+        node.bench.blocks.skip_to(
+            &mut node.bench.cx,
+            node.headers[1].clone().into(),
+            ledger.state(2).clone(),
+        );
+        node.bench.sync();
+        node.catch_up.on_skipped();
+        node.bench.at(if is_stalled { 10 } else { 2 }, 0);
+        let answer = |node: &mut Behind, peer, round: usize, piece: Piece| {
+            let source = Source::Shards {
+                block: node.headers[round - 1].checkpoint(),
+                body: node.headers[round - 1].body,
+            };
+            let request = Request::Pieces { source, indices: vec![0] };
+            node.catch_up.asking.ask(&mut node.bench.cx, ValidatorId(peer), request);
+            node.catch_up
+                .on_piece(&mut node.bench.cx, &node.bench.blocks, ValidatorId(peer), &piece)
+                .unwrap();
+        };
+        node.fetch(0);
+        let body = body_of(&[Ledger::payment(1)]);
+        answer(&mut node, 1, 2, shards(&body, &[0]).remove(0));
+        let transfers =
+            ledger.finish(1, node.headers[1].beat, &[Ledger::payment(1)]).executed().transfers.clone();
+        node.bench.blocks.add_recovered(vec![(
+            node.headers[1].clone().into(),
+            body.bytes().clone(),
+            transfers,
+        )]);
+        node.bench.sync();
+        node.fetch(0);
+        [2, 3].into_iter().for_each(|peer| answer(&mut node, peer, 1, Piece::Pruned(Round(1))));
+        node.fetch(6_000);
+        assert_eq!(node.catch_up.may_refill_from(&node.bench.cx, ValidatorId(2), true, Round(0)), is_stalled);
+    }
 }

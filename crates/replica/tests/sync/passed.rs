@@ -118,22 +118,35 @@ fn it_goes_back_though_its_disk_is_always_a_block_behind_the_chain() {
     assert_eq!(archive.store.history_start().unwrap(), Height(21));
 }
 
-/// B137. Its upstream keeps 600 bodies, and prunes one in each slot. It takes minutes to fetch them all.
+/// B137. One upstream keeps 600 bodies, and prunes one in each slot. It takes minutes to fetch them all. Any others keep fewer.
 #[test]
 fn it_gets_the_oldest_bodies_before_its_upstream_prunes_them_though_it_is_restarted() {
     let history = History::new(small(), 900, |_| true);
-    for restart_after in [None, Some(5), Some(20)] {
-        let (mut archive, upstream) = (away_since(&history, 1, 10), store_up_to(&history, 700));
-        (archive.round_trips_ms, archive.most_calls) = (vec![2_000], 16);
+    let cases: [(&[u32], _); 5] = [
+        (&[600], None),
+        (&[600], Some(5)),
+        (&[600], Some(20)),
+        (&[300, 600, 300], None),
+        (&[600, 200, 300], Some(20)),
+    ];
+    for (keeps, restart_after) in cases {
+        let mut archive = away_since(&history, keeps.len() as u16, 10);
+        let upstreams = Vec::from_iter(keeps.iter().map(|_| store_up_to(&history, 700)));
+        archive.round_trips_ms = keeps.iter().map(|&keep| if keep == 600 { 2_000 } else { 1_500 }).collect();
+        archive.most_calls = 16;
         archive.set_clock(history.chain.start_of(Slot(700)));
         archive.restart();
         let mut passed_at = None;
         for slot in 700..=900 {
-            history.publish(&upstream, Slot(slot));
-            let mut batch = Batch::default();
-            batch.prune(Height(slot - 599));
-            upstream.write(batch).unwrap();
-            archive.run(history.chain.slot_ms(), |_, request| history.answer(&upstream, request));
+            for (upstream, keep) in upstreams.iter().zip(keeps) {
+                history.publish(upstream, Slot(slot));
+                let mut batch = Batch::default();
+                (0..3).for_each(|_| batch.prune(Height(slot + 1 - keep)));
+                upstream.write(batch).unwrap();
+            }
+            archive.run(history.chain.slot_ms(), |peer, request| {
+                history.answer(&upstreams[usize::from(peer)], request)
+            });
             passed_at = passed_at.or((archive.height() > 10).then_some(slot));
             if passed_at.zip(restart_after).is_some_and(|(at, after)| slot == at + after) {
                 archive.restart();
@@ -142,7 +155,7 @@ fn it_gets_the_oldest_bodies_before_its_upstream_prunes_them_though_it_is_restar
         let (last_lost, oldest_on_offer) = (*archive.holes().last().unwrap(), passed_at.unwrap() - 599);
         assert!(
             last_lost < oldest_on_offer + 10,
-            "it lost up to {last_lost}, and was offered {oldest_on_offer}"
+            "{keeps:?}: it lost up to {last_lost}, and was offered {oldest_on_offer}"
         );
         assert_lacks(&archive, &history, archive.holes());
     }
