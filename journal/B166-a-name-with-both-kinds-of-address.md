@@ -10,4 +10,6 @@
 
 **Cost.** A validator that listens on IPv6 alone must be listed by a name with no IPv4 address, or announce its own. A name's other addresses are still not tried.
 
+**Attacked.** An independent tester had the IPv4 route come a second after the start. The IPv6 address was then kept for 30 s. For two minutes such a name is now tried again as in [B167](B167-a-look-up-that-failed-once.md), and a host that has once had the route keeps to IPv4.
+
 **Found by** an independent tester of the operator's tools.

@@ -11,7 +11,7 @@ const RESOLVE_EVERY: Duration = Duration::from_secs(30);
 /// A name that has never had an address is tried again after a second, and then after twice as long, up to this.
 const RETRY_AT_MOST: Duration = Duration::from_secs(8);
 
-/// Calls `look_up` for each name again and again, for as long as `goes_on` says. It says whether it found an address.
+/// Calls `look_up` for each name again and again, for as long as `goes_on` says. It says whether it has found all that it may.
 ///
 /// The system's resolver cannot be interrupted, so each call has a thread, and each name one call at a time.
 /// After the first round they are spread out. All at once, 1,200 of them delay a slot.
@@ -21,6 +21,7 @@ pub(super) fn keep_resolving(
     mut goes_on: impl FnMut(Duration) -> ControlFlow<()>,
 ) {
     let (look_up, mut calls) = (Arc::new(look_up), BTreeMap::<&str, JoinHandle<()>>::new());
+    let is_running = Arc::new(());
     for (turn, name) in names.iter().cycle().enumerate() {
         let pause = if turn < names.len() { Duration::ZERO } else { RESOLVE_EVERY / names.len() as u32 };
         if goes_on(pause).is_break() {
@@ -28,8 +29,11 @@ pub(super) fn keep_resolving(
         }
         calls.retain(|_, call| !call.is_finished());
         if !calls.contains_key(name.as_str()) {
-            let (look_up, host, is_first) = (Arc::downgrade(&look_up), name.clone(), turn < names.len());
-            match thread::Builder::new().name("look-up".into()).spawn(move || call(&look_up, &host, is_first))
+            let (look_up, host) = (Arc::clone(&look_up), name.clone());
+            let persists = if turn < names.len() { Arc::downgrade(&is_running) } else { Weak::new() };
+            match thread::Builder::new()
+                .name("look-up".into())
+                .spawn(move || call(|| look_up(&host), &persists))
             {
                 Ok(call) => _ = calls.insert(name, call),
                 Err(error) => tracing::warn!(name, "cannot look up a peer, and will try again: {error}"),
@@ -38,10 +42,10 @@ pub(super) fn keep_resolving(
     }
 }
 
-/// The first call goes on until the name has an address, since the resolver may not be ready just after a boot.
-fn call(look_up: &Weak<impl Fn(&str) -> bool>, name: &str, is_first: bool) {
+/// A name's first call goes on until the name has an address, since the resolver may not be ready just after a boot.
+fn call(look_up: impl Fn() -> bool, persists: &Weak<()>) {
     let mut pause = Duration::from_secs(1);
-    while look_up.upgrade().is_some_and(|look_up| !look_up(name)) && is_first {
+    while !look_up() && persists.strong_count() > 0 {
         thread::sleep(pause);
         pause = RETRY_AT_MOST.min(2 * pause);
     }

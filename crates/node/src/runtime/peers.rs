@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, UdpSocket};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
-use std::{ops::ControlFlow, path::PathBuf, thread, time::Instant};
+use std::time::{Duration, Instant};
+use std::{ops::ControlFlow, path::PathBuf, thread};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -22,6 +24,8 @@ use super::names::keep_resolving;
 use crate::Keys;
 use crate::config::ValidatorConfig;
 use crate::founding::{self, PeerAddress};
+
+const ROUTES_COME_WITHIN: Duration = Duration::from_secs(120);
 
 pub(super) struct Peers {
     transport: Arc<Transport>,
@@ -126,8 +130,15 @@ fn resolve(
     addresses_of: LookUp,
 ) {
     let (hosts, watched): (Vec<_>, _) = (names.keys().cloned().collect(), directory.clone());
+    let (began, has_had_route) = (Instant::now(), AtomicBool::new(false));
     let look_up = move |host: &str| {
-        let Some(found) = choose(&addresses_of(host), local, |address| has_route(local, address)) else {
+        let addresses = addresses_of(host);
+        // A route that is gone for a moment must not replace an address that worked.
+        let has_route = |address| {
+            has_had_route.fetch_or(has_route(local, address), Relaxed);
+            has_had_route.load(Relaxed)
+        };
+        let Some(found) = choose(&addresses, local, has_route) else {
             tracing::warn!(host, "a peer has no address that {local} can reach");
             return false;
         };
@@ -136,7 +147,7 @@ fn resolve(
                 .iter()
                 .for_each(|&(peer, port)| directory.lock().list(peer, (found.ip(), port).into()));
         }
-        true
+        is_settled(found, &addresses, began.elapsed())
     };
     keep_resolving(&hosts, look_up, |pause| {
         thread::sleep(pause);
@@ -153,6 +164,11 @@ fn choose(
     let usable = addresses.iter().filter_map(|&address| Some((address, reachable(address, local)?)));
     let best = usable.min_by_key(|&(address, target)| !(address.is_ipv4() && has_route(target)));
     best.map(|(address, _)| address)
+}
+
+/// Just after a boot, an IPv4 address that was passed over may only be waiting for its route.
+fn is_settled(found: SocketAddr, addresses: &[SocketAddr], since_start: Duration) -> bool {
+    found.is_ipv4() || addresses.iter().all(SocketAddr::is_ipv6) || since_start >= ROUTES_COME_WITHIN
 }
 
 /// It sends nothing.
@@ -172,6 +188,8 @@ mod tests {
         assert_eq!(choose(&[six, four], on_six, |_| false), Some(six));
         assert_eq!(choose(&[six, four], on_four, |_| false), Some(four));
         assert_eq!(choose(&[six], on_four, |_| true), None);
+        assert!(!is_settled(six, &[six, four], Duration::ZERO) && is_settled(six, &[six], Duration::ZERO));
+        assert!(is_settled(six, &[six, four], ROUTES_COME_WITHIN));
         assert!(has_route(on_four, "127.0.0.1:0".parse().unwrap()));
     }
 }
