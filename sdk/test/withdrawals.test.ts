@@ -290,6 +290,53 @@ test("B144: orders that share a signal share one listener, and all end when it a
   assert.equal(listeners, 1);
 });
 
+/** A queue with 100 orders, of which its journal says that they were cancelled. Nothing here asks a node. */
+async function cancelledOrders() {
+  const ids = Array.from({ length: 100 }, (_, at) => `${at}`);
+  const entries: string[] = [];
+  const journal = {
+    read: async (entry: number): Promise<string | undefined> => entries[entry],
+    create: async (entry: number, text: string) => entry === entries.length && entries.push(text) > 0,
+  };
+  const queue = await Withdrawals.open(client, Wallet.dev(507), journal, { maxFee: 64n });
+  entries.push(JSON.stringify(ids.map((id) => ({ kind: "ordered", order: { id, to, amount: "5" } }))));
+  entries.push(JSON.stringify(ids.map((id) => ({ kind: "cancelled", id }))));
+  assert.equal(await queue.cancel("0"), true);
+  return { queue, ids, entries, journal };
+}
+
+test("B170: calls for many cancelled orders read the journal no more often than one does", async (t) => {
+  const { queue, ids, journal } = await cancelledOrders();
+  const { mock } = t.mock.method(journal, "read");
+  for (const call of [
+    async (id: string) => assert.equal(await queue.cancel(id), true),
+    (id: string) => assert.rejects(queue.pay({ id, to, amount: "5" }), Cancelled),
+  ]) {
+    mock.resetCalls();
+    await call("0");
+    const forOne = mock.callCount();
+    mock.resetCalls();
+    await Promise.all(ids.map(call));
+    assert.equal(mock.callCount(), forOne);
+  }
+});
+
+test("B170: a cancel does not rely on a read that began before it", async () => {
+  const { queue, entries, journal } = await cancelledOrders();
+  let late: Promise<void> | undefined;
+  journal.read = async (entry) => {
+    const text = entries[entry];
+    if (text !== undefined && !late) {
+      entries.pop();
+      late = assert.rejects(queue.cancel("1"), /gone back/);
+    }
+    return text;
+  };
+  assert.equal(await queue.cancel("0"), true);
+  assert.ok(late);
+  await late;
+});
+
 describe("a queue goes on, or says why it cannot", { concurrency: true }, () => {
   const orders = [{ id: "a", to, amount: "5" }];
 

@@ -93,6 +93,8 @@ export class Books {
   #entries = 0;
   #lastSum: string | undefined;
   #turn: Promise<unknown> = Promise.resolve();
+  /** The `refresh` that has not begun, while nothing else waits behind it. */
+  #refresh: Promise<void> | undefined;
   /** The reads of receipts that have not ended, by entry. */
   readonly #reads = new Map<number, Promise<Map<string, Receipt>>>();
   /** The end of the last read in each lane. A lane has one read at a time. */
@@ -107,7 +109,9 @@ export class Books {
    * read and `decide` is called again. So it must have no effects: only what is in the books may be acted on.
    */
   commit(decide: () => Fact[]): Promise<void> {
-    const committed = this.#turn.then(async () => {
+    this.#refresh = undefined;
+    const committed: Promise<void> = this.#turn.then(async () => {
+      if (this.#refresh === committed) this.#refresh = undefined;
       for (;;) {
         await this.#readOn();
         await this.#checkEnd();
@@ -122,6 +126,11 @@ export class Books {
     });
     this.#turn = committed.catch(() => {});
     return committed;
+  }
+
+  /** Reads what others have written, after this call and after every earlier commit. Thousands may share one read. */
+  refresh(): Promise<void> {
+    return (this.#refresh ??= this.commit(() => []));
   }
 
   orderOf(id: string): Order | undefined {
