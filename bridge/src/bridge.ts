@@ -1,9 +1,10 @@
 // A deployed Bridge.sol, spoken to in Tessel's own types.
 
 import { readFileSync } from "node:fs";
+import { setTimeout as sleep } from "node:timers/promises";
 
-import { Contract, ContractFactory, type ContractRunner, isError } from "ethers";
-import type { EventLog, Provider, Signer, TransactionReceipt } from "ethers";
+import { Contract, ContractFactory, type ContractRunner, ZeroAddress, isError } from "ethers";
+import type { EventLog, Provider, Signer, TransactionReceipt, TransactionRequest } from "ethers";
 import { type Chain, type Evidence, type Receipt, checkpointOf, type formats } from "tessel-sdk";
 
 import { type Entry, acceptArguments, allegedFork, entriesOf, freezeArguments } from "./calldata.js";
@@ -13,6 +14,9 @@ import { transact } from "./evm.js";
 
 /** In one transaction. With the worst certificate of 1,200, that is well under 1.5 million gas. */
 export const MAX_DESCENDANTS = 24;
+
+/** A node that is behind has about half a minute to catch up. */
+const [MAX_TRIALS, TRIAL_PAUSE_MS] = [60, 500];
 
 export const BUILT: Artifact = JSON.parse(readFileSync(new URL("../Bridge.json", import.meta.url), "utf8"));
 
@@ -47,6 +51,8 @@ export function creation(chain: Chain, terms: Terms, keysHash: string, { abi, by
 export class Bridge {
   readonly contract: Contract;
   readonly provider: Provider;
+  /** The EVM block of the last transaction that was sent here. */
+  #minedIn: number | undefined;
 
   constructor(
     readonly chain: Chain,
@@ -87,6 +93,26 @@ export class Bridge {
       if ((await this.read<bigint>("enrolled")) < through) sent.push(await this.send("enroll", ...page));
     }
     return sent;
+  }
+
+  /** Returns the tag of this address, which must have its checksum. Registers it, unless that has been done. */
+  async register(recipient: string): Promise<bigint> {
+    const tag = await this.read<bigint>("tagOf", recipient);
+    let owner = await this.read<string>("recipientOf", tag);
+    if (owner === ZeroAddress) {
+      try {
+        // The receipt is the proof. A read after it may come from a node that is behind.
+        await this.send("register", recipient);
+        return tag;
+      } catch (error) {
+        if (!(error instanceof Refused && error.reason === "TagTaken")) throw error;
+        owner = await this.read("recipientOf", tag);
+      }
+    }
+    if (owner === ZeroAddress)
+      throw new Error("that tag is registered, but EVM_RPC does not show whose: run this again");
+    if (owner !== recipient) throw new Error("that tag is somebody else's");
+    return tag;
   }
 
   /**
@@ -166,13 +192,43 @@ export class Bridge {
 
   /** Sends a transaction and waits until it is mined. What would be refused is not sent, and costs nothing. */
   async send(name: string, ...args: unknown[]): Promise<TransactionReceipt> {
-    try {
-      const request = await this.contract.getFunction(name).populateTransaction(...args);
-      return await transact(this.contract.runner as Signer, request);
-    } catch (error) {
-      // ethers gives this name to any failure of an estimate. Only one with data is surely the contract's.
-      if (!isError(error, "CALL_EXCEPTION") || !error.data || error.data === "0x") throw error;
-      throw new Refused(this.contract.interface.parseError(error.data)?.name ?? error.data);
+    const request = await this.contract.getFunction(name).populateTransaction(...args);
+    for (let trials = 1; ; trials++) {
+      try {
+        const receipt = await transact(this.contract.runner as Signer, request);
+        this.#minedIn = receipt.blockNumber;
+        return receipt;
+      } catch (error) {
+        const refused = this.#refusalIn(error);
+        if (!refused) throw error;
+        await this.#confirm(refused, request);
+        if (trials === MAX_TRIALS)
+          throw new Error(
+            "EVM_RPC keeps answering from before the last transaction: check that it is current",
+          );
+        await sleep(TRIAL_PAUSE_MS);
+      }
     }
+  }
+
+  /**
+   * A refusal may come from a node that lacks the last transaction sent here, on which this one builds. So it is
+   * tried again in a block, named by its number, that is not before that one. Throws the refusal unless it passes.
+   */
+  async #confirm(refused: Refused, request: TransactionRequest): Promise<void> {
+    if (this.#minedIn === undefined) throw refused;
+    try {
+      const blockTag = Math.max(this.#minedIn, await this.provider.getBlockNumber());
+      await this.provider.call({ ...request, blockTag });
+    } catch (error) {
+      // After a reorganization there may be no such block.
+      throw this.#refusalIn(error) ?? refused;
+    }
+  }
+
+  #refusalIn(error: unknown): Refused | undefined {
+    // ethers gives this name to any failure of an estimate. Only one with data is surely the contract's.
+    if (!isError(error, "CALL_EXCEPTION") || !error.data || error.data === "0x") return undefined;
+    return new Refused(this.contract.interface.parseError(error.data)?.name ?? error.data);
   }
 }
