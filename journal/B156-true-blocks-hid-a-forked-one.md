@@ -15,4 +15,8 @@ The same fault was in reading events. Providers refuse a query with too many log
 Decoys that are far apart still cost a question each, but each then needs a certificate, for 322,000 gas among 1,200 validators. By calculation, a node that is 120 ms away confirms about 100 of them a second, and a chain with 60 million gas in 12 s accepts 16.
 On a much faster EVM chain, keep a node near the watcher.
 
+**Attacked.** An independent tester had the forked block accepted first, and then nine true ones in each of 45 pages in every EVM block. Nine bought 235 kB of headers, which 4 Mbit/s could not keep up with, and the last accepted went first. So the forked height was never asked for, and 5,000 tokens were minted, in two runs of two.
+Now a page covers only neighbours that are at most two apart, a summary is asked to list no transfers, and half of the open questions are for the first accepted. Two more tests named B156 failed before. In the tester's case the bridge froze in the next EVM block, twice of twice.
+That the watcher is the faster is now among the README's assumptions.
+
 **Found by** an independent tester of the clients and the bridge.

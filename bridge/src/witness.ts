@@ -22,6 +22,10 @@ const LANES = 16;
 const PAGE_HEADERS = 256;
 /** For fewer blocks than this, a page is mostly waste. */
 const WORTH_A_PAGE = 8;
+/** A page is asked for only across gaps of at most this, so that no block buys more headers than that. */
+const MOST_GAP = 2;
+/** A summary that begins at this transfer lists none. */
+const PAST_ALL_TRANSFERS = 2 ** 31;
 const PRUNED = "history_unavailable";
 
 /** A block that the contract accepted, and when the watcher learned of that. */
@@ -100,27 +104,33 @@ export class Witness {
 
   /** Compares as many headers as there is time for. Returns the blocks that it asked about. */
   async #skim(signal: AbortSignal, due: Open[]): Promise<Open[]> {
-    // The least asked come first, so one that the node cannot give is in no other's way. Then come the last accepted,
-    // since a watcher that has just started has a long list of blocks whose delay is over.
-    due.sort((a, b) => a.skims - b.skims || b.place - a.place);
-    const [pages, asked, endMs] = [byPage(due), new Set<Open>(), Date.now() + STAGE_MS];
+    // The least asked come first, so one that the node cannot give is in no other's way. Of those, half of the lanes
+    // take the first accepted, whose delay ends first. The others take the last accepted, since a watcher that has just
+    // started has a long list of blocks whose delay is over.
+    const runs = runsOf(due);
+    const queues = [1, -1].map((way) =>
+      [...runs].sort(([a], [b]) => b!.skims - a!.skims || way * (a!.place - b!.place)),
+    );
+    const [untaken, asked, endMs] = [new Set(runs), new Set<Open>(), Date.now() + STAGE_MS];
     const note = (each: Open) => (each.skims++, asked.add(each));
-    const lane = async () => {
-      for (let page; (page = pages.pop());)
-        for (const each of page) {
+    const lane = async (queue: Open[][]) => {
+      for (let run; (run = queue.pop());) {
+        if (!untaken.delete(run)) continue;
+        for (const each of run) {
           if (asked.has(each)) continue;
           if (Date.now() > endMs) return;
           note(each);
           const compare = async (ask: Ask) => {
             const header = await this.#askForHeader(ask, each);
-            const below = page.filter((other) => !asked.has(other) && other.block.height < each.block.height);
+            const below = run.filter((other) => !asked.has(other) && other.block.height < each.block.height);
             if (header && below.length >= WORTH_A_PAGE && (await this.#askForPage(ask, header, below)))
               below.forEach(note);
           };
           if (!(await this.#turn(signal, compare))) return;
         }
+      }
     };
-    await Promise.all(Array.from({ length: LANES }, lane));
+    await Promise.all(Array.from({ length: LANES }, (_, at) => lane(queues[at % 2]!)));
     return [...asked];
   }
 
@@ -163,10 +173,12 @@ export class Witness {
   }
 
   async #askForHeader(ask: Ask, open: Open): Promise<Header | undefined> {
-    const answer = ask(`/v1/blocks/${open.block.height}/summary`).catch((trouble) => {
-      open.header = trouble instanceof Problem && trouble.code === PRUNED ? "pruned" : undefined;
-      throw trouble;
-    });
+    const answer = ask(`/v1/blocks/${open.block.height}/summary?from=${PAST_ALL_TRANSFERS}`).catch(
+      (trouble) => {
+        open.header = trouble instanceof Problem && trouble.code === PRUNED ? "pruned" : undefined;
+        throw trouble;
+      },
+    );
     const summary = (await unless(["not_found", PRUNED], answer)) as { header: Header } | undefined;
     if (summary) this.#compareHeader(open, summary.header);
     return summary?.header;
@@ -211,16 +223,20 @@ export class Witness {
   }
 }
 
-/** Groups the blocks by pages of headers, in each the least asked and then the highest first. The first block's comes last. */
-function byPage(due: Open[]): Open[][] {
-  const pages = new Map<number, Open[]>();
-  for (const each of due) {
-    const number = Math.floor(each.block.height / PAGE_HEADERS);
-    if (!pages.get(number)?.push(each)) pages.set(number, [each]);
+/** Groups the close neighbours that are worth a page, the least asked and then the highest first. Any other is alone. */
+function runsOf(due: Open[]): Open[][] {
+  const pageOf = (height: number) => Math.floor(height / PAGE_HEADERS);
+  const runs: Open[][] = [];
+  let above = Infinity;
+  for (const each of [...due].sort((a, b) => b.block.height - a.block.height)) {
+    const { height } = each.block;
+    if (above - height <= MOST_GAP && pageOf(above) === pageOf(height)) runs.at(-1)!.push(each);
+    else runs.push([each]);
+    above = height;
   }
-  return [...pages.values()]
-    .map((page) => page.sort((a, b) => a.skims - b.skims || b.block.height - a.block.height))
-    .reverse();
+  return runs.flatMap((run) =>
+    run.length > WORTH_A_PAGE ? [run.sort((a, b) => a.skims - b.skims)] : run.map((each) => [each]),
+  );
 }
 
 /** The answer, or nothing if the node refuses with one of these codes. */
