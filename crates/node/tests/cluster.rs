@@ -121,13 +121,15 @@ fn an_archive_takes_a_gap_that_its_store_has_not_dated_for_a_new_one() {
     let folder = tempfile::tempdir().unwrap();
     let config = Config { archive: true, ..found(folder.path(), 2).remove(0) };
     let chain = tessel_node::founding::read_chain(&config.genesis).unwrap();
-    let header = Arc::new(Header { height: Height(9), ..fixture::header(&chain, None, 9) });
+    let state = tessel_node::founding::read_accounts(&config.accounts, &chain).unwrap();
+    let header =
+        Arc::new(Header { height: Height(9), state: state.summary(), ..fixture::header(&chain, None, 9) });
     let (open, mut batch) =
         (|| Store::open_guarded(&config.store_path(), &config.data, &chain).unwrap(), Batch::default());
     batch.trust(Arc::clone(&header));
-    batch.skip_to(header, State::new(Vec::new(), 0).unwrap());
+    batch.skip_to(header, state);
     open().write(batch).unwrap();
-    drop(Node::start(config.clone(), Hooks::default()));
+    drop(start(&config));
     assert!(open().passed_in().unwrap().0 > 0);
 }
 
