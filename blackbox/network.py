@@ -75,7 +75,7 @@ class Network:
 
     def tessel(self, *arguments):
         env = machine.environment_for(arguments)
-        subprocess.run([self.program, *map(str, arguments)], check=True, stdout=subprocess.DEVNULL, env=env)
+        return subprocess.run([self.program, *map(str, arguments)], check=True, stdout=subprocess.PIPE, env=env).stdout
 
     def add(self, name, number=None):
         self.nodes[name] = Node(name, number, self.folder / name, f"{self.subnet}.{len(self.nodes) + 1}")
@@ -95,6 +95,9 @@ class Network:
         self.note("founded", genesis=self.genesis, accounts=[[w.address, BALANCE] for w in self.wallets])
         for node in validators:
             await self.configure(node, keep_bodies)
+            # On a slow machine `init` comes after the genesis, and makes no record. These keys have signed nothing.
+            if json.loads(self.tessel("signer", "show", "--home", node.home, "--json"))["marks"] is None:
+                self.tessel("signer", "init", "--home", node.home, "--accept-risk")
         self.start(*VALIDATORS)
 
     def init(self, node, *options):
