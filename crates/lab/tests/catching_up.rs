@@ -151,23 +151,38 @@ fn known_b137_it_loses_bodies_whose_only_holders_are_away_while_a_quorum_goes_on
     assert!(!refills_beside_deniers([140, 152, 116, 128], 170, 165, 200), "B137 is mended");
 }
 
-/// Says whether it gets every body that was on offer, though their holders are paused between these times.
+/// B137. Two have empty disks, and the other two kept theirs, but have passed over some of those bodies.
+#[test]
+fn so_has_one_whose_deniers_have_passed_over_bodies() {
+    let absences = json!([{"at_s": 70, "do": "kill", "validators": [2]}, {"at_s": 90, "do": "restart", "validators": [2]},
+        {"at_s": 102, "do": "kill", "validators": [3]}, {"at_s": 120, "do": "restart", "validators": [3]}]);
+    assert!(refills_after(&[132, 132], 150, absences));
+}
+
+/// The bodies' holders are paused between the last two times.
 fn refills_beside_deniers(wiped_at_s: [u32; 4], returns_at_s: u64, away_at_s: u32, back_at_s: u32) -> bool {
+    let pause = json!([{"at_s": away_at_s, "do": "pause", "validators": [4, 5]}, {"at_s": back_at_s, "do": "resume", "validators": [4, 5]}]);
+    refills_after(&wiped_at_s, returns_at_s, pause)
+}
+
+/// Says whether it gets every body that was on offer, when the first validators have lost their disks at these times.
+fn refills_after(wiped_at_s: &[u32], returns_at_s: u64, other_faults: serde_json::Value) -> bool {
     let scenario = json!({"validators": 7, "duration_s": 260, "drain_s": 0, "network": "lan", "archives": [6], "keep_bodies": 60,
         "limits": {"snapshot_gap_blocks": 8, "snapshot_interval_blocks": 4},
         "thin_links": {"validators": [6], "mbit_s": 1, "queue_kb": 64, "fetch_mbit_s": 1},
         "load": {"per_second": 200, "wallets": 100, "traffic": "scattered"},
         "phases": [{"name": "quiet", "at_s": 120, "per_second": 1}],
         "faults": [{"at_s": 10, "do": "kill", "validators": [6]},
-            {"at_s": returns_at_s, "do": "restart", "validators": [6]},
-            {"at_s": away_at_s, "do": "pause", "validators": [4, 5]}, {"at_s": back_at_s, "do": "resume", "validators": [4, 5]}]});
+            {"at_s": returns_at_s, "do": "restart", "validators": [6]}]});
     let mut scenario: Scenario = serde_json::from_value(scenario).unwrap();
-    for (validator, at_s) in wiped_at_s.into_iter().enumerate() {
+    for (validator, at_s) in wiped_at_s.iter().copied().enumerate() {
         for (action, at_s) in [("kill", at_s), ("wipe", at_s), ("restart", at_s + 1)] {
             let fault = json!({"at_s": at_s, "do": action, "validators": [validator]});
             scenario.faults.push(serde_json::from_value(fault).unwrap());
         }
     }
+    scenario.faults.extend(serde_json::from_value::<Vec<Fault>>(other_faults).unwrap());
+    scenario.faults.sort_by_key(Fault::at_ms);
     let funds = Funds::new(scenario.funded_wallets()).unwrap();
     let record = sim::run(&scenario, 1, &funds, None).unwrap().record;
     let of = |validator| record.entries.iter().filter(move |it| it.validator.0 == validator);
