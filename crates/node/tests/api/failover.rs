@@ -1,21 +1,22 @@
 //! A wallet with several nodes, of which the first are frozen, idle or lying.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
 
 use axum::http::Uri;
-use tessel_client::Nodes;
+use parking_lot::Mutex;
+use tessel_client::{Nodes, Patience};
 use tessel_protocol::SignedTransfer;
 
 use crate::*;
 
 /// A node that says `answer`, if there is one, to a request that does not wait. It never answers any other.
-async fn useless(answer: Option<Value>) -> (String, Arc<AtomicUsize>) {
-    let requests = Arc::new(AtomicUsize::new(0));
-    let counter = Arc::clone(&requests);
+/// Returns its URL, and when each request came.
+async fn useless(answer: Option<Value>) -> (String, Arc<Mutex<Vec<Instant>>>) {
+    let requests = Arc::new(Mutex::new(Vec::new()));
+    let noted = Arc::clone(&requests);
     let router = axum::Router::new().fallback(async move |uri: Uri| {
-        counter.fetch_add(1, Relaxed);
+        noted.lock().push(Instant::now());
         match answer.filter(|_| uri.query() == Some("wait_ms=0")) {
             Some(answer) => answer.to_string(),
             None => std::future::pending().await,
@@ -47,8 +48,15 @@ async fn pay(
 
 #[test]
 fn useless_nodes_delay_one_payment_and_are_then_left_alone() {
+    let requests = (0..20).find_map(|_| requests_to_useless_nodes());
+    assert_eq!(requests.expect("the payments were never in time"), [1, 2, 1]);
+}
+
+/// What each gets during three payments. `None` if the real node was so slow that a client is right to leave it.
+fn requests_to_useless_nodes() -> Option<[usize; 3]> {
     let stage = stage();
     let first = stage.payment(0, 0);
+    let patience = Duration::from_millis(Patience::of(&stage.chain).silent_ms);
     stage.run(async {
         let refusal = serde_json::json!({ "status": "refused", "code": "no", "message": "", "retry": false });
         let frozen = useless(None).await;
@@ -56,10 +64,15 @@ fn useless_nodes_delay_one_payment_and_are_then_left_alone() {
         let liar = useless(saying(&first, refusal)).await;
         let nodes = Nodes::new(&[&frozen.0, &idle.0, &liar.0, &stage.url], stage.client.verifier()).unwrap();
         for nonce in 0..3 {
+            let began = Instant::now();
             assert_eq!(pay(&stage, &nodes, stage.payment(0, nonce), async {}).await, "finalized");
+            // In the first payment, the real node's turn comes after the liar's.
+            if began.max(liar.1.lock()[0]).elapsed() >= patience {
+                return None;
+            }
         }
-        assert_eq!([frozen, idle, liar].map(|(_, requests)| requests.load(Relaxed)), [1, 2, 1]);
-    });
+        Some([frozen, idle, liar].map(|(_, requests)| requests.lock().len()))
+    })
 }
 
 #[test]
@@ -68,7 +81,7 @@ fn a_slow_node_is_still_heard_after_a_second_has_been_called() {
     stage.run(async {
         let (frozen, requests) = useless(None).await;
         let nodes = Nodes::new(&[&stage.url, &frozen], stage.client.verifier()).unwrap();
-        let called = until(async || requests.load(Relaxed) == 1);
+        let called = until(async || requests.lock().len() == 1);
         assert_eq!(pay(&stage, &nodes, stage.payment(0, 0), called).await, "finalized");
     });
 }
