@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import type { IncomingMessage } from "node:http";
 import { test } from "node:test";
 
-import { Roster } from "../src/failover.js";
+import { Roster, patienceMs } from "../src/failover.js";
 import { Client, Wallet } from "../src/index.js";
 import { never, node, query } from "./node.js";
 import { chain, pinned } from "./pinned.js";
@@ -19,13 +19,15 @@ function payer(urls: string[]): () => Promise<boolean> {
   return async () => (await client.send(signed, { signal: AbortSignal.timeout(300_000) })).paid;
 }
 
-const idle = (news: unknown) => (request: IncomingMessage) =>
-  query(request, "wait_ms") === 0 ? { status: "pending" } : news;
-
 test("a frozen node and an idle one each delay one payment, and are then left alone", async (t) => {
+  // Time passes only while these two are silent, so the others are never slow.
+  t.mock.timers.enable({ apis: ["setTimeout", "Date"] });
+  const hang = (heard: "nothing" | "pending") => (t.mock.timers.tick(patienceMs(chain, heard, 0)), never);
+  const idle = (request: IncomingMessage) =>
+    query(request, "wait_ms") === 0 ? { status: "pending" } : hang("pending");
   const nodes = [
-    t.mock.fn(() => never),
-    t.mock.fn(idle(never)),
+    t.mock.fn(() => hang("nothing")),
+    t.mock.fn(idle),
     t.mock.fn(() => paid),
     t.mock.fn(() => paid),
   ];
