@@ -1451,9 +1451,15 @@ By a second reader who made none of these changes, from the differences, and wit
 | `Replay.tla` excuses a block that is held back only for two beats after a traced step of the clock | It had been weaker than B104 needs, as the table above says | Much stricter. **Still weaker** than before B104: it takes the node's word for the step, and no planted bug covers it |
 | `Replay.tla` lets a node go through L12 again at any time | [B137](B137-an-archive-that-passed-over-and-voted.md) | **Weaker:** it asks for no reason. That can cost only votes |
 | Two tests of B120 mock `broadcastTransaction`, and B139's moved to `socket.rs` | The code that they called is gone | As strict. B139's now also requires that the patience begins anew |
-| `after_an_uplink_fails` also requires four more final blocks | It passed without [B152](B152-locked-on-a-head-that-it-alone-had.md)'s fix | None. It only gains an assertion |
-| Each trace of `compare` ends with a start on a chain that moves | With the new rules no random input showed the planted bug of rejoining a round too soon | None. The seeds and all earlier inputs are the same, and it only adds some |
-| `traces` counts a start once, when it checks that the run `leaping` has its leaps | It counted each start's two steps, so two starts and a leap could never pass | None. A trace with no leap still fails it |
+| `after_an_uplink_fails` also requires four more final blocks | It passed without [B152](B152-locked-on-a-head-that-it-alone-had.md)'s fix | Stricter. The reader made it count from the highest of the three nodes, and gave it to the two tests of rejoining unheard, which also asked for one block only |
+| Each trace of `compare` ends with a start on a chain that moves | With the new rules no random input showed the planted bug of rejoining a round too soon | Stricter. Each of the 52 old traces is the start of its new one, and 36 now show that bug |
+| `traces` counts a start once, when it checks that the run `leaping` has its leaps | It counted each start's two steps, so two starts and a leap could never pass | The old check was wrong: it asked for three leaps. Each trace has two starts and three roots. With no votes withheld it has two roots, and would fail |
+| `traces` also counts an input that has no fields among the kinds that occur | `StartOver` is written as a bare name, so its case could never be met | As strict. It is the only such name, and must still occur. The simulated runs alone have all 44 kinds, so this does not depend on the machine |
+| B122's test with rebooted peers became `known_b122`, and that of a skip certificate was deleted | Their fix was undone | **Weaker,** as B122 says. Nothing showed the second case any more, so it is back as a `known_b122`. Both now require that nothing is final until the fourth returns |
+| In `so_has_one_that_a_quorum_denies_them_...` two deniers are wiped, where they had been away | It gained a pause of the holders | Its assertions are as strict, but **a case was lost.** That still passes, and is back as `so_has_one_whose_deniers_have_passed_over_bodies` |
+| `l12_the_round_found` resumes with source 20, for 22 | B152 | The old line required the bug. It is still exact |
+| The bridge's tests sign with a key of their own, and their provider repeats no request for an hour | `transact` signs each offer itself | As strict. No assertion changed |
+| The black box gives a founder a record if its `init` came after the genesis | Seven had 10 s between them, and otherwise the chain never started | None. With the genesis at once, `short` hung before and passes now. No check changed |
 
 ## Changes for B154 and later
 
@@ -1470,12 +1476,3 @@ Both stories failed in [runs 8 and 9](../docs/results/promises.md#run-8-traced).
 |---|---|---|
 | `long_stretch` ends only when its record has every block, and fails if that takes five minutes | It ended with 60% of the blocks unread. Paid orders then seemed unpaid, a second payment could not have been seen, and the feed's books were not compared. No limit on the system has changed, so it is stricter | None yet |
 | `checkpoints` counts its follower's time from height 768, and allows what the 20 s leave at eight blocks a second, which is 3.4 s. The other nodes must have a new block within 20 s of its start | The follower cannot serve before that height, so the story measured how fast the host runs slots of 500 ms. In four late runs the follower served within 0.6 s of it. At full pace the limit is the same. **It no longer fails if the chain makes under 6.7 blocks a second,** which nothing promises | None yet |
-| `after_an_uplink_fails` also requires four more final blocks | It passed without [B152](B152-locked-on-a-head-that-it-alone-had.md)'s fix | Stricter. The reader made it count from the highest of the three nodes, and gave it to the two tests of rejoining unheard, which also asked for one block only |
-| Each trace of `compare` ends with a start on a chain that moves | With the new rules no random input showed the planted bug of rejoining a round too soon | Stricter. Each of the 52 old traces is the start of its new one, and 36 now show that bug |
-| `traces` counts a start once, when it checks that the run `leaping` has its leaps | It counted each start's two steps, so two starts and a leap could never pass | The old check was wrong: it asked for three leaps. Each trace has two starts and three roots. With no votes withheld it has two roots, and would fail |
-| `traces` also counts an input that has no fields among the kinds that occur | `StartOver` is written as a bare name, so its case could never be met | As strict. It is the only such name, and must still occur. The simulated runs alone have all 44 kinds, so this does not depend on the machine |
-| B122's test with rebooted peers became `known_b122`, and that of a skip certificate was deleted | Their fix was undone | **Weaker,** as B122 says. Nothing showed the second case any more, so it is back as a `known_b122`. Both now require that nothing is final until the fourth returns |
-| In `so_has_one_that_a_quorum_denies_them_...` two deniers are wiped, where they had been away | It gained a pause of the holders | Its assertions are as strict, but **a case was lost.** That still passes, and is back as `so_has_one_whose_deniers_have_passed_over_bodies` |
-| `l12_the_round_found` resumes with source 20, for 22 | B152 | The old line required the bug. It is still exact |
-| The bridge's tests sign with a key of their own, and their provider repeats no request for an hour | `transact` signs each offer itself | As strict. No assertion changed |
-| The black box gives a founder a record if its `init` came after the genesis | Seven had 10 s between them, and otherwise the chain never started | None. With the genesis at once, `short` hung before and passes now. No check changed |
