@@ -10,6 +10,7 @@
 
 **Cost.** A validator that listens on IPv6 alone must be listed by a name with no IPv4 address, or announce its own. A name's other addresses are still not tried.
 
-**Attacked.** An independent tester had the IPv4 route come a second after the start. The IPv6 address was then kept for 30 s. For two minutes such a name is now tried again as in [B167](B167-a-look-up-that-failed-once.md), and a host that has once had the route keeps to IPv4.
+**Attacked.** An independent tester had the IPv4 route come a second after the start. The IPv6 address was then kept for 30 s. For two minutes such a name is now tried again as in [B167](B167-a-look-up-that-failed-once.md).
+To keep to IPv4 once any route had been seen was tried too, and undone: another tester showed that it muted a host which has only IPv6. So a route that is gone just as a name is looked up can still cost that peer 30 s.
 
 **Found by** an independent tester of the operator's tools.

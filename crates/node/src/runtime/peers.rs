@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, UdpSocket};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use std::{ops::ControlFlow, path::PathBuf, thread};
@@ -130,15 +129,10 @@ fn resolve(
     addresses_of: LookUp,
 ) {
     let (hosts, watched): (Vec<_>, _) = (names.keys().cloned().collect(), directory.clone());
-    let (began, has_had_route) = (Instant::now(), AtomicBool::new(false));
+    let began = Instant::now();
     let look_up = move |host: &str| {
         let addresses = addresses_of(host);
-        // A route that is gone for a moment must not replace an address that worked.
-        let has_route = |address| {
-            has_had_route.fetch_or(has_route(local, address), Relaxed);
-            has_had_route.load(Relaxed)
-        };
-        let Some(found) = choose(&addresses, local, has_route) else {
+        let Some(found) = choose(&addresses, local, |address| has_route(local, address)) else {
             tracing::warn!(host, "a peer has no address that {local} can reach");
             return false;
         };
