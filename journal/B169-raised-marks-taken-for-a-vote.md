@@ -4,10 +4,12 @@
 
 **Cause.** An archive waits only for bodies that it has passed over since its last vote ([B137](B137-an-archive-that-passed-over-and-voted.md)). It took its target mark for that vote, and the command raises the mark to the head.
 
-**Fix.** It goes by the votes in its record. So the advice is now safe at any time.
+**Fix.** It goes by the votes in its record. One with none, which an import makes too, counts as having voted 16 rounds before its mark. So the advice is now safe at any time.
 
 **Test.** `b169_marks_that_were_only_raised_are_no_vote`, in the replica. It failed before.
 
-**Cost.** An imported record has no votes either. So in a stall, an archive that has just moved first fetches all that its peers have of any gap, however old.
+**Cost.** None beyond B137's.
+
+**Attacked.** At first such a record counted as never having voted. An independent tester then moved an archive that was filling in old history, and the chain stood for over 375 slots. Hence the 16 rounds.
 
 **Found by** an independent tester of the operator's tools.
