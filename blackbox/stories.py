@@ -522,8 +522,11 @@ async def checkpoints(s):
     s.probe(probes.ask_about_the_past, "truster", paid, checkpoint["header"]["height"])
     # How soon that height comes is up to the host. At the full eight blocks a second, it leaves this much of the 20 s.
     left = RECOVERY_S - (768 - checkpoint["header"]["height"]) / 8
-    s.note("recover", after="a follower began to ask in vain", nodes=[*ALL, "follower"], within=RECOVERY_S)
-    await s.reach(768, "v3")
+    arrival = asyncio.create_task(s.reach(768, "v3"))
+    while not arrival.done():
+        s.note("recover", after="a follower asked in vain", nodes=[*ALL, "follower"], within=left)
+        await asyncio.wait([arrival], timeout=0.5)
+    await arrival
     await s.recover("the first snapshot after a checkpoint, with all before it withheld", ["truster"], left)
     await s.examine("truster")
     s.net.kill("v0")

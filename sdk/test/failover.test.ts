@@ -20,7 +20,7 @@ function payer(urls: string[]): () => Promise<boolean> {
 }
 
 test("a frozen node and an idle one each delay one payment, and are then left alone", async (t) => {
-  // Time passes only while these two are silent, so the others are never slow.
+  // Time passes only while a node is silent, and the third answers just in time.
   t.mock.timers.enable({ apis: ["setTimeout", "Date"] });
   const hang = (heard: "nothing" | "pending") => (t.mock.timers.tick(patienceMs(chain, heard, 0)), never);
   const idle = (request: IncomingMessage) =>
@@ -28,7 +28,7 @@ test("a frozen node and an idle one each delay one payment, and are then left al
   const nodes = [
     t.mock.fn(() => hang("nothing")),
     t.mock.fn(idle),
-    t.mock.fn(() => paid),
+    t.mock.fn(() => (t.mock.timers.tick(patienceMs(chain, "nothing", 0) - 1), paid)),
     t.mock.fn(() => paid),
   ];
   const pay = payer(await Promise.all(nodes.map((answer) => node(t, { "/": answer }))));

@@ -67,7 +67,11 @@ fn requests_to_useless_nodes() -> Option<[usize; 3]> {
             let began = Instant::now();
             assert_eq!(pay(&stage, &nodes, stage.payment(0, nonce), async {}).await, "finalized");
             // In the first payment, the real node's turn comes after the liar's.
-            if began.max(liar.1.lock()[0]).elapsed() >= patience {
+            let from = began.max(liar.1.lock()[0]);
+            let is_early = |at: &Instant| *at > from && *at < from + patience - Duration::from_millis(5);
+            let has_left = [&frozen, &idle, &liar].iter().any(|node| node.1.lock().iter().any(is_early));
+            assert!(nonce == 0 || !has_left, "it left the real node too soon");
+            if from.elapsed() >= patience {
                 return None;
             }
         }
