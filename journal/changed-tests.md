@@ -1460,6 +1460,9 @@ By a second reader who made none of these changes, from the differences, and wit
 | `l12_the_round_found` resumes with source 20, for 22 | B152 | The old line required the bug. It is still exact |
 | The bridge's tests sign with a key of their own, and their provider repeats no request for an hour | `transact` signs each offer itself | As strict. No assertion changed |
 | The black box gives a founder a record if its `init` came after the genesis | Seven had 10 s between them, and otherwise the chain never started | None. With the genesis at once, `short` hung before and passes now. No check changed |
+| `useless_nodes_delay_one_payment_...` starts anew, up to 20 times, if the real node took 600 ms | The client is then right to leave that node. It failed so in 2 of 24 runs that were frozen at random | None. The counts are as exact, and the first run that is in time is judged |
+| The SDK's test of the same has a clock that moves only while a node is silent | It failed in 3 of 20 such runs | None. The counts are the same, and each wait is now exactly the patience |
+| `outside` takes screenshots only if asked, and starts a Chromium that hangs again | On starved cores it hung for good in 4 of about 60 launches with a screenshot, and in none of 60 without | None. Nothing checked the screenshots, and the first page that comes is judged |
 
 ## Changes for B154 and later
 

@@ -1,6 +1,6 @@
 //! The API as outside tools see it: the status page in Chromium, and the OpenAPI description under
 //! schemathesis. `CHROMIUM` and `SCHEMATHESIS` name the programs, if they are not on the path.
-//! Screenshots are left in `target/tmp`. `SCHEMATHESIS_SEED` repeats a run, which is otherwise random.
+//! With `SCREENSHOTS` set, those are left in `target/tmp`. `SCHEMATHESIS_SEED` repeats a run, which is otherwise random.
 
 #[expect(dead_code, reason = "the other tests use the rest of it")]
 mod stage;
@@ -15,30 +15,43 @@ use tessel_replica::Phase;
 
 use stage::Stage;
 
-/// Runs a tool, and returns what it printed.
-fn run(program: &str, arguments: &[&str], environment: &[(&str, &str)]) -> String {
+/// The exit status of `timeout` when the time is up.
+const TIMED_OUT: i32 = 124;
+
+/// Runs a tool, and returns what it printed, or `None` if it has not ended in so many seconds.
+fn run(program: &str, arguments: &[&str], environment: &[(&str, &str)], seconds: u32) -> Option<String> {
     let path = std::env::var(program.to_uppercase()).unwrap_or(program.into());
-    let output = Command::new(path)
+    let output = Command::new("timeout")
+        .args([seconds.to_string(), path])
         .args(arguments)
         .envs(environment.iter().copied())
         .current_dir(env!("CARGO_TARGET_TMPDIR"))
         .output();
-    let output = output.unwrap_or_else(|error| panic!("install {program} to run this test: {error}"));
+    let output = output.expect("install coreutils to run this test");
+    if output.status.code() == Some(TIMED_OUT) {
+        return None;
+    }
     let printed = String::from_utf8_lossy(&output.stdout).into_owned();
     assert!(output.status.success(), "{printed}\n{}", String::from_utf8_lossy(&output.stderr));
-    printed
+    Some(printed)
 }
 
-/// Opens a page, saves a screenshot, and returns the document as the script left it.
+/// Opens a page, and returns the document as the script left it.
 fn browse(stage: &Stage, path: &str, name: &str, size: &str) -> String {
-    let profile = tempfile::tempdir().unwrap();
-    let options = format!(
-        "--headless --no-sandbox --disable-background-networking --disable-component-update --hide-scrollbars \
-         --virtual-time-budget=1400 --dump-dom --window-size={size} --screenshot={name}.png --user-data-dir={} {}/{path}",
-        profile.path().display(),
-        stage.url
-    );
-    let page = run("chromium", &options.split(' ').collect::<Vec<_>>(), &[]);
+    // On a busy machine Chromium can wait for a screenshot for ever, and no check needs one.
+    let screenshot = std::env::var_os("SCREENSHOTS").map(|_| format!("--screenshot={name}.png"));
+    let attempt = |seconds| {
+        let profile = tempfile::tempdir().unwrap();
+        let options = format!(
+            "--headless --no-sandbox --disable-background-networking --disable-component-update --hide-scrollbars \
+             --virtual-time-budget=1400 --dump-dom --window-size={size} --user-data-dir={} {}/{path}",
+            profile.path().display(),
+            stage.url
+        );
+        run("chromium", &Vec::from_iter(options.split(' ').chain(screenshot.as_deref())), &[], seconds)
+    };
+    // A browser that hangs is started again. The first page that it gives is judged.
+    let page = [60, 120, 240, 480].into_iter().find_map(attempt).expect("Chromium never ends on this page");
     assert!(!page.contains("The node does not answer"), "the script failed: {page}");
     page
 }
@@ -247,5 +260,5 @@ fn schemathesis_finds_no_error_and_no_mismatch() {
     ];
     let seed = std::env::var("SCHEMATHESIS_SEED").unwrap_or_else(|_| rand::random::<u64>().to_string());
     let arguments = ["--config-file", &settings, "run", "--seed", &seed, &description];
-    println!("{}", run("schemathesis", &arguments, &environment));
+    println!("{}", run("schemathesis", &arguments, &environment, 3_600).expect("schemathesis hangs"));
 }
