@@ -1459,10 +1459,10 @@ By a second reader who made none of these changes, from the differences, and wit
 | In `so_has_one_that_a_quorum_denies_them_...` two deniers are wiped, where they had been away | It gained a pause of the holders | Its assertions are as strict, but **a case was lost.** That still passes, and is back as `so_has_one_whose_deniers_have_passed_over_bodies` |
 | `l12_the_round_found` resumes with source 20, for 22 | B152 | The old line required the bug. It is still exact |
 | The bridge's tests sign with a key of their own, and their provider repeats no request for an hour | `transact` signs each offer itself | As strict. No assertion changed |
-| The black box gives a founder a record if its `init` came after the genesis | Seven had 10 s between them, and otherwise the chain never started | None. With the genesis at once, `short` hung before and passes now. No check changed |
-| `useless_nodes_delay_one_payment_...` starts anew, up to 20 times, if the real node took 600 ms | The client is then right to leave that node. It failed so in 2 of 24 runs that were frozen at random | None. The counts are as exact, and the first run that is in time is judged |
-| The SDK's test of the same has a clock that moves only while a node is silent | It failed in 3 of 20 such runs | None. The counts are the same, and each wait is now exactly the patience |
-| `outside` takes screenshots only if asked, and starts a Chromium that hangs again | On starved cores it hung for good in 4 of about 60 launches with a screenshot, and in none of 60 without | None. Nothing checked the screenshots, and the first page that comes is judged |
+| The black box gives a founder a record if its `init` came after the genesis | Seven had 10 s between them, and otherwise the chain never started | As strict. No check changed, and `short` does not judge the founding |
+| `useless_nodes_delay_one_payment_...` starts anew, up to 20 times, if the real node took 600 ms | The client is then right to leave that node. It failed so in 2 of 24 runs that were frozen at random | **Weaker** at first: a client that left the real node too soon only caused another try. Each payment is now judged for that first, as the reader asked |
+| The SDK's test of the same has a clock that moves only while a node is silent | It failed in 3 of 20 such runs | **Weaker** at first: it passed with no patience at all. The third node now answers just in time, as the reader asked, and that fault fails it |
+| `outside` takes screenshots only if asked, and starts a Chromium that hangs again | On starved cores it hung for good in 4 of about 60 launches with a screenshot, and in none of 60 without | As strict. Nothing checked the screenshots, and the first page that comes is judged |
 
 ## Changes for B154 and later
 
@@ -1477,5 +1477,5 @@ Both stories failed in [runs 8 and 9](../docs/results/promises.md#run-8-traced).
 
 | Change | Why | A second reader's verdict |
 |---|---|---|
-| `long_stretch` ends only when its record has every block, and fails if that takes five minutes | It ended with 60% of the blocks unread. Paid orders then seemed unpaid, a second payment could not have been seen, and the feed's books were not compared. No limit on the system has changed, so it is stricter | None yet |
-| `checkpoints` counts its follower's time from height 768, and allows what the 20 s leave at eight blocks a second, which is 3.4 s. The other nodes must have a new block within 20 s of its start | The follower cannot serve before that height, so the story measured how fast the host runs slots of 500 ms. In four late runs the follower served within 0.6 s of it. At full pace the limit is the same. **It no longer fails if the chain makes under 6.7 blocks a second,** which nothing promises | None yet |
+| `long_stretch` ends only when its record has every block, and fails if that takes five minutes | It ended with 60% of the blocks unread. Paid orders then seemed unpaid, a second payment could not have been seen, and the feed's books were not compared. No limit on the system has changed, so it is stricter | The old one was wrong, and this is stricter |
+| `checkpoints` counts its follower's time from height 768, and allows what the 20 s leave at eight blocks a second, which is 3.4 s. The other nodes must go on meanwhile | The follower cannot serve before that height, so the story measured how fast the host runs slots of 500 ms. In four late runs the follower served within 0.6 s of it. At full pace the limit is the same. **It no longer fails if the chain makes under 6.7 blocks a second,** which nothing promises | The old one was wrong. **Weaker** at first, since a stall during the wait passed. As the reader asked, no gap in that wait may now be over those 3.4 s |
