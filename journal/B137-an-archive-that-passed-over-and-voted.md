@@ -18,7 +18,8 @@ A chain that needs such an archive waits 150 slots if the only holder of some bo
 
 **Still open.** If the only holders are out of reach while a quorum goes on, they prune as they return, before they can be asked. `known_b137_it_loses_bodies_...` loses 9 of 60 so, though it fetches the oldest first.
 No order of fetching mends that, and promise 5 has the archive vote. Peers could hold bodies for it, but then any validator could fill their disks.
-It also loses the few that are pruned while it seeks the oldest, and more if the peer that it asks is slow or lies.
+It also loses the few that are pruned while it seeks the oldest, and more if the peer that it asks is slow or lies, or if peers prune faster than it can fetch.
+Once it has voted, a later stall does not wait for it, so that promise 5 holds. An independent tester's archive, which fetched more slowly than its peers pruned, lost 107 and 121 of 519 so.
 By reading, it does not wait for bodies behind one which the whole quorum lacks. Three ways in which a restart made it forget to wait are [B168](B168-a-restart-just-after-a-snapshot.md), [B169](B169-raised-marks-taken-for-a-vote.md) and [B174](B174-a-lost-store-and-a-restart.md).
 
 **Attacked.** The first fix held the vote back until a quorum had denied a body, or none had come for three slots. An independent tester lost 109 to 172 of 399 bodies all the same: by a denial from a peer that could not vote, and by a pause of the peers.

@@ -10,4 +10,6 @@
 
 **Cost.** Two reads of the store at each review, until it is near the chain's end.
 
+**Attacked.** An independent tester's rerun lost none, and nor did 25 kills during one refill.
+
 **Found by** an independent tester of the core.
