@@ -9,7 +9,7 @@ import { FetchRequest, JsonRpcProvider, isError, keccak256 } from "ethers";
 import type { PerformActionRequest, Provider, Signer } from "ethers";
 import type { TransactionReceipt, TransactionRequest } from "ethers";
 
-import { answerTo } from "./requests.js";
+import { Pace, answerTo } from "./requests.js";
 
 const ASK_AGAIN_MS = 10_000;
 /** A little more than one of Ethereum's blocks. */
@@ -40,9 +40,15 @@ class LatestBlockProvider extends JsonRpcProvider {
 
 export function connect(rpc: string, askAgainMs = ASK_AGAIN_MS): JsonRpcProvider {
   const connection = new FetchRequest(rpc);
-  connection.getUrlFunc = (request) => answerTo(request, askAgainMs, () => !provider.destroyed);
-  // With its cache, ethers would give two transactions in a row the same nonce.
-  const provider = new LatestBlockProvider(connection, undefined, { cacheTimeout: -1, batchMaxCount: 1 });
+  const pace = new Pace(askAgainMs);
+  connection.getUrlFunc = (request) => answerTo(request, pace, () => !provider.destroyed);
+  const provider = new LatestBlockProvider(connection, undefined, {
+    // With its cache, ethers would give two transactions in a row the same nonce.
+    cacheTimeout: -1,
+    batchMaxCount: 1,
+    // Or it would ask for the chain's id beside nearly every request.
+    staticNetwork: true,
+  });
   return provider;
 }
 

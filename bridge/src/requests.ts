@@ -4,6 +4,7 @@
 // A freeze takes dozens of requests in a row, so it cannot start again whenever one fails. Failures have too many
 // forms to list. So this lists the answers, and repeats after everything else.
 
+import { setMaxListeners } from "node:events";
 import http from "node:http";
 import https from "node:https";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -12,6 +13,10 @@ import { FetchRequest, type GetUrlResponse, toUtf8String } from "ethers";
 
 const FIRST_PAUSE_MS = 50;
 const LONGEST_PAUSE_MS = 1000;
+/** Limits are counted by the second, and a refused request may count too. */
+const LIMITED_PAUSE_MS = 1000;
+/** How much of a slow answer's time is still remembered after the next answer. */
+const FADE = 0.9;
 const TOO_MANY_REQUESTS = 429;
 const REDIRECTS = [301, 302];
 /** The codes of EIP-1474. */
@@ -36,37 +41,66 @@ interface Call {
   params: unknown[];
 }
 
+/** When to repeat a request to one node. A repeat adds to its load, so it must not come sooner than an answer could. */
+export class Pace {
+  /** The longest that its recent answers took. */
+  #slowestMs = 0;
+
+  /** No wait is longer than `longestMs`. */
+  constructor(readonly longestMs: number) {}
+
+  answeredIn(ms: number): void {
+    this.#slowestMs = Math.max(ms, FADE * this.#slowestMs);
+  }
+
+  afterSilenceMs(repeats: number): number {
+    const firstMs = Math.max(this.longestMs / 8, 2 * this.#slowestMs);
+    return Math.min(firstMs * 2 ** repeats, this.longestMs);
+  }
+
+  afterFailureMs(kind: Kind, repeats: number): number {
+    // At random, since requests that keep in step could use up the limit for each other for ever.
+    if (kind === "limited") return Math.min(LIMITED_PAUSE_MS * (1 + Math.random()), this.longestMs);
+    return Math.min(FIRST_PAUSE_MS * 2 ** repeats, LONGEST_PAUSE_MS, this.longestMs);
+  }
+}
+
 /** A request that is met with silence is also repeated, on new connections. The first stays open, since it may only be slow. */
 export async function answerTo(
   request: FetchRequest,
-  askAgainMs: number,
+  pace: Pace,
   isWanted: () => boolean,
 ): Promise<GetUrlResponse> {
   const call: Call = JSON.parse(toUtf8String(request.body as Uint8Array));
   const agent = new (/^https:/i.test(request.url) ? https : http).Agent();
   const over = new AbortController();
+  // The wait for silence of each try listens.
+  setMaxListeners(0, over.signal);
   const seen = { answer: 0, doubtful: 0, lost: 0, limited: 0 };
   try {
     return await new Promise((resolve, reject) => {
-      const ask = async (options = {}) => {
+      const ask = async (options = {}): Promise<Kind> => {
+        const startMs = performance.now();
         const outcome = await FetchRequest.createGetUrlFunc(options)(request).catch((error: Error) => error);
         const kind = outcome instanceof Error ? "lost" : kindOf(outcome, call);
-        if (++seen[kind] < TRIES[kind]) return;
+        if (kind === "answer") pace.answeredIn(performance.now() - startMs);
+        if (++seen[kind] < TRIES[kind]) return kind;
         if (outcome instanceof Error) reject(outcome);
         else resolve(outcome);
+        return kind;
       };
-      const askAfterFailures = async () => {
-        for (let pauseMs = FIRST_PAUSE_MS; isWanted(); pauseMs *= 2) {
-          await ask();
-          await sleep(Math.min(pauseMs, LONGEST_PAUSE_MS, askAgainMs), undefined, over);
-        }
-        throw new Error("the provider was closed");
-      };
-      const askAfterSilence = async () => {
-        for (let pauseMs = askAgainMs / 8; ; pauseMs *= 2) {
-          await sleep(Math.min(pauseMs, askAgainMs), undefined, over);
+      const askThroughSilence = async (): Promise<Kind> => {
+        const first = ask();
+        for (let repeats = 0; ; repeats++) {
+          const kind = await Promise.race([first, sleep(pace.afterSilenceMs(repeats), undefined, over)]);
+          if (kind) return kind;
           void ask({ agent });
         }
+      };
+      const askAfterFailures = async () => {
+        for (let repeats = 0; isWanted(); repeats++)
+          await sleep(pace.afterFailureMs(await askThroughSilence(), repeats), undefined, over);
+        throw new Error("the provider was closed");
       };
       const giveUp = async () => {
         await sleep(request.timeout, undefined, over);
@@ -76,7 +110,7 @@ export async function answerTo(
             : "EVM_RPC does not answer: check it, or use another",
         );
       };
-      for (const task of [askAfterFailures, askAfterSilence, giveUp]) task().catch(reject);
+      for (const task of [askAfterFailures, giveUp]) task().catch(reject);
     });
   } finally {
     over.abort();

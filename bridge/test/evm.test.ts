@@ -6,6 +6,7 @@ import { type ServerResponse, createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
 import { type TestContext, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { Transaction, Wallet, ZeroHash, toQuantity } from "ethers";
 
@@ -238,3 +239,42 @@ test(
     await assert.rejects(remote.getCode(to), /oops/);
   },
 );
+
+// The next two set only a least time, so a slow machine cannot fail them.
+test("B157: a node that has been slow is given twice as long before a repeat", bounded, async (t) => {
+  const SLOW_MS = 1000;
+  let asked = 0;
+  const url = await lossy(t, async (method) => {
+    if (method === "eth_getCode") await sleep(SLOW_MS);
+    return method === "eth_getBalance" && ++asked === 1;
+  });
+  const remote = connect(url, 4 * SLOW_MS);
+  t.after(() => remote.destroy());
+  await remote.send("eth_getCode", [PAYMENT.to, "latest"]);
+  const startMs = performance.now();
+  await remote.send("eth_getBalance", [PAYMENT.to, "latest"]);
+  assert.ok(performance.now() - startMs > 1.9 * SLOW_MS);
+});
+
+test("B157: a request that meets a rate limit waits for a whole second", bounded, async (t) => {
+  const askedMs: number[] = [];
+  const url = await lossy(t, (method, response) => {
+    if (method !== "eth_getBalance" || askedMs.push(performance.now()) > 1) return false;
+    return (response.writeHead(429).end(), true);
+  });
+  const remote = connect(url, 8 * HANG_MS);
+  t.after(() => remote.destroy());
+  await remote.getBalance(PAYMENT.to);
+  assert.ok(askedMs[1]! - askedMs[0]! > 950);
+});
+
+test("B157: the chain's id is not asked for again with each request", bounded, async (t) => {
+  const methods: string[] = [];
+  const url = await lossy(t, (method) => (methods.push(method), false));
+  const remote = connect(url, 8 * HANG_MS);
+  t.after(() => remote.destroy());
+  await remote.getBalance(PAYMENT.to);
+  methods.length = 0;
+  await remote.getBalance(PAYMENT.to);
+  assert.deepEqual(methods, ["eth_getBalance"]);
+});
