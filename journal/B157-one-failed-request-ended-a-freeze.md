@@ -11,6 +11,20 @@ The first repeat after silence now comes at 1.25 s instead of 10, since those wa
 **Test.** Those named B157, in `bridge/test/evm.test.ts`. In nine, every request of a transaction first meets one kind of fault, and all nine failed before. The tenth checks that a revert and a refusal are asked for once, and arrive as they did.
 In the tester's cases the bridge froze within 6 s, and in 7 to 15 s when a quarter of the requests were never answered. The earlier repeat after silence has no test of its own, which would depend on the machine's speed.
 
-**Cost.** A wrong `EVM_RPC` takes about 30 s to end a command, and an unusual refusal about 3 s. A provider that takes 10 s over a request gets it four times. A longer outage still ends the relayer, which resumes from its file.
+**Cost.** A wrong `EVM_RPC` takes about 30 s to end a command, and an unusual refusal about 3 s. A provider that suddenly takes 10 s over a request gets it four times. A longer outage still ends the relayer, which resumes from its file.
+
+**Attacked.** An independent tester showed that this fix swamped a provider that is only slow. Once an answer took over 1.25 s, the repeats lengthened its queue, which made more repeats. At one request a second, a freeze that had taken 30 s missed a delay of 120 s, and 5,000 forked tokens were minted. The quick repeats after a 429 did the same under a limit that counts refused requests.
+Now a repeat after silence waits for twice the provider's slowest recent answer, any reply ends the silence, and a limit is followed by one to two seconds, at random.
+ethers no longer asks for the chain's id beside each request. Instead the watcher checks the contract with each read of its events, so a provider that moves to a chain without it still raises an alarm.
+Three more tests named B157 failed before, and a fourth guards that alarm. The cost is that after one slow answer, a lost request waits for up to 10 s, until some quick answers have come.
+
+| The provider | Seconds to the freeze before B157 | With the first fix | Now |
+|---|---|---|---|
+| Serves 1 a second | 28 to 32 | Over 120 | 17 to 22 |
+| 1.5 | 20 | 58 | 14 |
+| 2 | 18 | 31 | 11 to 12 |
+| 4 | 10 | 10 | 5 to 8 |
+| 429 beyond 3 in any second | 11 to 15, 13 on average | 31 | 9 to 16, 12 on average |
+| Beyond 2 | 20 to 41, minted once | 62, minted four times | 15 to 30 |
 
 **Found by** an independent tester of the clients and the bridge.

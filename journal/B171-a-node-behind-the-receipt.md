@@ -11,6 +11,11 @@ If the call passes there, the trial is repeated, for about half a minute.
 **Test.** Those named B171, in `bridge/test/lag.test.ts`. All three failed before. The tester's case now prints the tag, three times of three.
 
 **Cost.** Two more requests for such a refusal. If no node shows that block for about 3 s, the first refusal stands, since a reorganization may have taken the block away.
-By reading the code, a node that is behind can still cut `deploy` short just after the contract is created, and `enroll` then finishes it. It can also make the watcher say that a freeze was taken back, which it cannot tell from a reorganization.
+
+**The watcher** said that a freeze was taken back whenever such a node answered. Now it keeps the number of a block in which it saw the freeze, and asks no earlier one. The test named B171 in `bridge/test/watch.test.ts` failed before.
+If no node shows that block for about 3 s, it goes by the latest, and may raise the alarm: that cannot be told from a reorganization to a shorter chain. So a true alarm, and the next freeze, can come 3 s later.
+
+**Still open.** A node that lacks the new contract cuts `deploy` short, after it has printed `BRIDGE`, and `enroll` then finishes it. `known B171`, in `bridge/test/lag.test.ts`, shows it.
+To repeat the read is not enough: by reading the code, such a node also estimates too little gas for the first page of keys, since it sees no code there.
 
 **Found by** an independent tester of the clients and the bridge.

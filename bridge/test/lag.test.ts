@@ -18,6 +18,7 @@ import { toQuantity } from "ethers";
 import { Bridge } from "../src/bridge.js";
 import { connect } from "../src/evm.js";
 import { funded, startEvm } from "./evm.js";
+import { VAULT } from "./forge.js";
 import { RECIPIENT, Scene, forge, outcome } from "./scene.js";
 
 const CLI = fileURLToPath(new URL("../src/cli.js", import.meta.url));
@@ -58,6 +59,25 @@ test("B171: register takes no tag for somebody else's because a node is behind",
   await assert.rejects(register(), /EVM_RPC does not show whose: run this again/);
   await evm.provider.send("evm_mine", []);
   assert.equal((await register()).stdout, `${await bridge.read("tagOf", recipient)}\n`);
+});
+
+test("known B171: a node that lacks the new contract cuts deploy short, and enroll finishes it", async (t) => {
+  const env = {
+    ...process.env,
+    TESSEL_GENESIS: join(dir, "genesis.json"),
+    EVM_RPC: await balancer(t, (method) => method === "eth_call"),
+    EVM_KEY: funded(5).privateKey,
+  };
+  const run = (args: string[], changes = {}) =>
+    promisify(execFile)(process.execPath, [CLI, ...args], { env: { ...env, ...changes } });
+  const deploying = run(["deploy", "--vault", VAULT, "--delay", "3600"]);
+  // The expected failure. Once the bug is mended, assert that it succeeds, and run no `enroll`.
+  await assert.rejects(deploying, { stderr: /could not decode result data/ });
+  const BRIDGE = /BRIDGE=(\w+)/.exec((await deploying.catch((error) => error)).stdout)![1]!;
+  const enrolled = () => new Bridge(forge.chain, BRIDGE, evm.provider).read<bigint>("enrolled");
+  assert.equal(await enrolled(), 0n);
+  await run(["enroll"], { BRIDGE, EVM_RPC: evm.rpc });
+  assert.equal(await enrolled(), BigInt(forge.chain.size));
 });
 
 for (const [delaySeconds, first, second] of [
