@@ -139,8 +139,10 @@ function kindOfError(
   if (method === "eth_sendRawTransaction" && says(REFUSED_OFFER)) return "answer";
   if (params[0] === "finalized" && says(/finalized/i)) return "answer";
   if (code === TOO_MANY_REQUESTS || says(/rate.?limit|too many requests/i)) return "limited";
-  // For logs, the same code also says that there are too many of them.
-  return code === LIMIT_EXCEEDED && method !== "eth_getLogs" ? "limited" : "doubtful";
+  if (method !== "eth_getLogs") return code === LIMIT_EXCEEDED ? "limited" : "doubtful";
+  // Any error may say that there are too many logs. The caller repeats a range in halves, so only one block is repeated here.
+  const { fromBlock, toBlock } = params[0] as { fromBlock?: string; toBlock?: string };
+  return fromBlock === toBlock ? "doubtful" : "answer";
 }
 
 function mayBeNull({ method, params }: Call): boolean {

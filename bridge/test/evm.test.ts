@@ -278,3 +278,17 @@ test("B157: the chain's id is not asked for again with each request", bounded, a
   await remote.getBalance(PAYMENT.to);
   assert.deepEqual(methods, ["eth_getBalance"]);
 });
+
+test("B157: logs that are refused are asked for again only if they are one block's", bounded, async (t) => {
+  let asked = 0;
+  const url = await lossy(t, (method, response, body) => {
+    if (method !== "eth_getLogs" || ++asked > 2) return false;
+    reply(response, body, { error: { code: -32005, message: "query returned more than 1000 results" } });
+    return true;
+  });
+  const remote = connect(url, 8 * HANG_MS);
+  t.after(() => remote.destroy());
+  await assert.rejects(remote.getLogs({ fromBlock: 0, toBlock: 1 }), /more than 1000 results/);
+  assert.equal(asked, 1);
+  assert.deepEqual(await remote.getLogs({ fromBlock: 0, toBlock: 0 }), []);
+});
