@@ -21,13 +21,14 @@ Three more tests named B157 failed before, and a fourth guards that alarm. The c
 | The provider | Seconds to the freeze before B157 | With the first fix | Now |
 |---|---|---|---|
 | Serves 1 a second | 28 to 32 | Over 120 | 17 to 22 |
-| 1.5 | 20 | 58 | 14 |
+| 1.5 | 20 | 58 | 11 to 14 |
 | 2 | 18 | 31 | 11 to 12 |
 | 4 | 10 | 10 | 5 to 8 |
 | 429 beyond 3 in any second | 11 to 15, 13 on average | 31 | 9 to 16, 12 on average |
 | Beyond 2 | 20 to 41, minted once | 62, minted four times | 15 to 30 |
 
 The same tester found that this fix undid B156's halving. A refusal of too many logs was tried eight times before each halving, so with a cap of 1,000 logs, 12,000 decoys blinded the watcher, and a forked deposit was minted.
-Now an error for the logs of more than one block is an answer at once, unless it names a rate limit, and the halves are its repeat. One more test named B157 failed before. Each pass still begins at the full width.
+Now an error for the logs of more than one block is an answer at once, unless it names a rate limit, and the halves are its repeat. One more test named B157 failed before. In the tester's case the bridge froze after 8 s, twice of twice.
+Each pass still begins at the full width. And a rate limit in the same words as a cap now halves a range too: at three requests a second, the freeze took 24 s.
 
 **Found by** an independent tester of the clients and the bridge.
