@@ -275,7 +275,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B168](B168-a-restart-just-after-a-snapshot.md) | An archive that was killed just after its snapshot voted before it had its bodies | Fixed |
 | [B169](B169-raised-marks-taken-for-a-vote.md) | After `signer init`, a needed archive voted before it had its bodies | Fixed |
 | [B170](B170-thousands-of-cancels.md) | Thousands of cancels at once stopped the queue for minutes | Fixed |
-| [B171](B171-a-node-behind-the-receipt.md) | `bridge register` called a tag that it had just registered somebody else's | Fixed |
+| [B171](B171-a-node-behind-the-receipt.md) | `bridge register` called a tag that it had just registered somebody else's | In part |
 | [B172](B172-two-more-transfers-dated-by-the-clock.md) | Two more ways to sign a transfer that had expired, on a chain that is ahead | Fixed |
 | [B173](B173-a-404-for-a-kept-transfer.md) | A node said 404 for a transfer that it had refused while behind, and still held | Fixed |
 | [B174](B174-a-lost-store-and-a-restart.md) | A needed archive that had lost its store lost bodies, if it was restarted while it fetched them | Fixed |
