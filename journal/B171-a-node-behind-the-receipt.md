@@ -18,4 +18,6 @@ If no node shows that block for about 3 s, it goes by the latest, and may raise 
 **Still open.** A node that lacks the new contract cuts `deploy` short, after it has printed `BRIDGE`, and `enroll` then finishes it. `known B171`, in `bridge/test/lag.test.ts`, shows it.
 To repeat the read is not enough: by reading the code, such a node also estimates too little gas for the first page of keys, since it sees no code there.
 
+**Attacked.** An independent tester's relayer, 250 ms from its EVM node, fell ever further behind while a deposit waited, since each `TooEarly` was tried again. That refusal shows that the node has the accepted block, so it is now believed.
+
 **Found by** an independent tester of the clients and the bridge.

@@ -216,7 +216,8 @@ export class Bridge {
    * tried again in a block, named by its number, that is not before that one. Throws the refusal unless it passes.
    */
   async #confirm(refused: Refused, request: TransactionRequest): Promise<void> {
-    if (this.#minedIn === undefined) throw refused;
+    // Only a node that has the accepted block says that it is too early.
+    if (this.#minedIn === undefined || refused.reason === "TooEarly") throw refused;
     try {
       const blockTag = Math.max(this.#minedIn, await this.provider.getBlockNumber());
       await this.provider.call({ ...request, blockTag });
