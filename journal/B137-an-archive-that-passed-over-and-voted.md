@@ -27,6 +27,6 @@ It also held the chain for any archive that restarted while it filled in old his
 A second tester still lost 92 to 147 bodies, where peers that could not vote made up the quorum while another was giving. Hence the 5 s.
 A third lost 35 to 146 where that giver was paused, restarted or starved. It also lost 48 once to a giver that was only slow. Hence the 150 slots. A fourth found that those stalled the chain after a plain crash ([B163](B163-waiting-for-a-dead-giver.md)).
 That tester also measured the rescue on real nodes, over 4 Mbit/s and with five bodies pruned a second. After its snapshot a follower lost none, for 22 to 47 before, and a validator 3 and 7, for 78. On a saturated link it gained nothing.
-It lost 28 to 50 beside peers that kept fewer bodies, since it asked only whoever had given last. Hence the eight. All that 18 such archives served was right.
+It lost 28 to 50 beside peers that kept fewer bodies, since it asked only whoever had given last. Hence the eight, with which another tester's lost 2 to 4. All that 18 such archives served was right.
 
 **Found by** an independent tester of the store and catching up.

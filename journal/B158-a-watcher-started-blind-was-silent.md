@@ -10,4 +10,6 @@
 
 **Cost.** With another chain's contract the watcher no longer exits. It says so every second, and raises its alarm after 30 s.
 
+**Attacked.** An independent tester's rerun raised an alarm in all nine cases.
+
 **Found by** an independent tester of the clients and the bridge.

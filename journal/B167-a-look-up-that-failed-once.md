@@ -10,4 +10,6 @@
 
 **Cost.** A name that never resolves keeps a thread, and is looked up and logged every 8 s.
 
+**Attacked.** An independent tester's rerun held. After a resolver was out for 16 s, finality resumed in 8.3 s.
+
 **Found by** an independent tester of the operator's tools.

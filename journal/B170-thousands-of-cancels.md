@@ -12,4 +12,6 @@ In the tester's case the first order was cancelled after 5 s among 10,000, and a
 
 **Cost.** None. As before, cancels come first in a batch of 250, so a payment that is asked for with them waits for their batches.
 
+**Attacked.** An independent tester had two processes share a journal through seven kills. All 7,232 answers matched the chain.
+
 **Found by** an independent tester of the clients and the bridge.

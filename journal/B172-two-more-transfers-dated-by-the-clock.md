@@ -12,4 +12,6 @@
 
 **Left.** With `--nonce`, `send` still waits only half of `--timeout` for the slot, as B124 says.
 
+**Attacked.** An independent tester's rerun held. By reading, `build` still goes by the clock if the node cannot give its latest block.
+
 **Found by** an independent tester of the clients and the bridge.

@@ -11,4 +11,6 @@ Dropping them would have been simpler, but then a node that is behind would stop
 
 **Cost.** One search of the pool for each transfer that is refused like this. A look-up of a kept one waits its `wait_ms` before it says `catching_up`.
 
+**Attacked.** An independent tester's eight restarts, with eight kinds of transfer, gave no wrong look-up. Of 31,600 that expired, none that was sampled still said `pending`.
+
 **Found by** an independent tester of the core.

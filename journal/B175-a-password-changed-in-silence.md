@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
+**Attacked.** An independent tester's rerun held.
+
 **Found by** an independent tester.

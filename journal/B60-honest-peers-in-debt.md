@@ -48,4 +48,6 @@ No order can mend both: if one honest peer has 160 of each kind, the colluders' 
 
 **At 863e05a,** one of 20,000 fresh scenarios from seed 170,000,000 broke a promise, and it was this: 603 ms in 170014894.
 
+**At 34e80f7,** two of 20,000 from seed 210,000,000 broke a promise, and both were this: 517 ms in 210005038, and 603 ms in 210018358.
+
 **Found by** the audit of halts and the audit of recoveries, at 1f00fe2.

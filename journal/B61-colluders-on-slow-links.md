@@ -21,4 +21,7 @@ Ending no round early by its header gave 124, so that is now done only on the sl
 
 **At 863e05a,** 27 of 12,008 fresh scenarios with Byzantine validators were held up for over five slots, from seed 170,000,000. They were not traced. The first six are held up at 6168325 too.
 
+**At 34e80f7,** 24 of 11,969 were, from seed 210,000,000. With the usual limits in place of the shrunk ones, 17 of those are in time, and the other seven take 20.3 to 25 s.
+In the one that was traced, 210012199, a leader was down beside the Byzantine one, and each lost round took 8.7 s on `world`.
+
 **Found by** the audit of recoveries, at 1f00fe2.

@@ -267,7 +267,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B160](B160-an-offence-that-stopped-spreading.md) | Evidence of a lone offence stopped spreading for good | Fixed |
 | [B161](B161-a-move-taken-back-as-root.md) | A validator that was moved back by the guide lost the record that it had imported | Fixed |
 | [B162](B162-a-finalize-vote-barred-by-a-skip.md) | A plain restart can bar a finalize vote that a slow chain waits for | Open |
-| [B163](B163-waiting-for-a-dead-giver.md) | An archive returned, another validator died, and the chain stood for 150 slots | Fixed |
+| [B163](B163-waiting-for-a-dead-giver.md) | An archive returned, another validator died, and the chain stood for 150 slots | In part |
 | [B164](B164-a-restore-that-raced-the-unit.md) | Under the unit, restoring an archive's store by the guide restored nothing | Fixed |
 | [B165](B165-blocks-that-only-a-follower-had.md) | Where only a follower had the lost blocks, the guide led to giving them up | Fixed |
 | [B166](B166-a-name-with-both-kinds-of-address.md) | The first step of a move to IPv6 cut off each validator that took it | Fixed |

@@ -767,7 +767,7 @@ fn b174_an_archive_knows_after_a_restart_that_it_has_not_voted_since_it_passed_o
 
 /// Peer 1 gives the newest body and falls silent. The others lack the one before.
 #[test]
-fn b163_an_archive_waits_long_for_a_peer_that_gave_in_a_stall_and_not_for_one_whose_death_began_it() {
+fn known_b163_an_archive_waits_long_for_a_peer_that_gave_in_a_stall_and_not_for_one_whose_death_began_it() {
     for is_stalled in [false, true] {
         let mut node = Behind::new(2, Policy::validator(true));
         let mut ledger = Ledger::new();
