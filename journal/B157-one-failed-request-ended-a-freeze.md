@@ -31,4 +31,7 @@ The same tester found that this fix undid B156's halving. A refusal of too many 
 Now an error for the logs of more than one block is an answer at once, unless it names a rate limit, and the halves are its repeat. One more test named B157 failed before. In the tester's case the bridge froze after 8 s, twice of twice.
 Each pass still begins at the full width. And a rate limit in the same words as a cap now halves a range too: at three requests a second, the freeze took 24 s.
 
+A further tester found that a 307 or 308 now blinded the watcher, and that one which started on the wrong EVM chain signed for that for good. Both minted forked deposits. Redirects are now followed within each try.
+The watcher asks for the chain's id at each pass: it ends with an alarm if it began on the wrong one, and is blind if its provider moves. A revert inside another error is an answer, and a gateway's refusal costs 3 s, for 30.
+
 **Found by** an independent tester of the clients and the bridge.

@@ -18,7 +18,8 @@ const LIMITED_PAUSE_MS = 1000;
 /** How much of a slow answer's time is still remembered after the next answer. */
 const FADE = 0.9;
 const TOO_MANY_REQUESTS = 429;
-const REDIRECTS = [301, 302];
+const REDIRECTS = [301, 302, 307, 308];
+const MAX_REDIRECTS = 5;
 /** The codes of EIP-1474. */
 const [REVERTED, NO_SUCH_METHOD, INVALID_PARAMS, LIMIT_EXCEEDED] = [3, -32601, -32602, -32005];
 const REFUSED_OFFER = /insufficient funds|nonce too low|underpriced|already (known|imported)/i;
@@ -79,9 +80,9 @@ export async function answerTo(
   const seen = { answer: 0, doubtful: 0, lost: 0, limited: 0 };
   try {
     return await new Promise((resolve, reject) => {
-      const ask = async (options = {}): Promise<Kind> => {
+      const ask = async (through?: http.Agent): Promise<Kind> => {
         const startMs = performance.now();
-        const outcome = await FetchRequest.createGetUrlFunc(options)(request).catch((error: Error) => error);
+        const outcome = await fetchOnce(request, through).catch((error: Error) => error);
         const kind = outcome instanceof Error ? "lost" : kindOf(outcome, call);
         if (kind === "answer") pace.answeredIn(performance.now() - startMs);
         if (++seen[kind] < TRIES[kind]) return kind;
@@ -94,7 +95,7 @@ export async function answerTo(
         for (let repeats = 0; ; repeats++) {
           const kind = await Promise.race([first, sleep(pace.afterSilenceMs(repeats), undefined, over)]);
           if (kind) return kind;
-          void ask({ agent });
+          void ask(agent);
         }
       };
       const askAfterFailures = async () => {
@@ -118,23 +119,33 @@ export async function answerTo(
   }
 }
 
+/** It follows redirects itself, since ethers would repeat nothing behind one. An agent serves only its own protocol. */
+async function fetchOnce(request: FetchRequest, agent?: http.Agent, hops = 0): Promise<GetUrlResponse> {
+  const response = await FetchRequest.createGetUrlFunc(agent && { agent })(request);
+  if (!REDIRECTS.includes(response.statusCode)) return response;
+  if (hops === MAX_REDIRECTS) throw new Error("EVM_RPC redirects without end");
+  const next = request.redirect(response.headers.location ?? "");
+  const isAlike = new URL(next.url).protocol === new URL(request.url).protocol;
+  return fetchOnce(next, isAlike ? agent : undefined, hops + 1);
+}
+
 function kindOf({ statusCode, body }: GetUrlResponse, call: Call): Kind {
   // If ethers saw this, it would sleep for up to minutes.
   if (statusCode === TOO_MANY_REQUESTS) return "limited";
-  if (REDIRECTS.includes(statusCode)) return "answer";
   const reply = replyIn(body);
-  if (reply?.id !== call.id) return "lost";
+  // A gateway may refuse a method, or its parameters, in words of its own.
+  if (reply?.id !== call.id) return statusCode >= 400 && statusCode < 500 ? "doubtful" : "lost";
   if ("error" in reply) return kindOfError(reply.error ?? {}, call);
   if (statusCode >= 300 || !("result" in reply)) return "lost";
   return reply.result !== null || mayBeNull(call) ? "answer" : "doubtful";
 }
 
 function kindOfError(
-  { code, message }: { code?: unknown; message?: unknown },
+  { code, message, data }: { code?: unknown; message?: unknown; data?: unknown },
   { method, params }: Call,
 ): Kind {
   const says = (words: RegExp) => typeof message === "string" && words.test(message);
-  if (code === REVERTED || says(/revert/i)) return "answer";
+  if (code === REVERTED || /revert/i.test(JSON.stringify([message, data]))) return "answer";
   if (code === NO_SUCH_METHOD || code === INVALID_PARAMS) return "answer";
   if (method === "eth_sendRawTransaction" && says(REFUSED_OFFER)) return "answer";
   if (params[0] === "finalized" && says(/finalized/i)) return "answer";

@@ -240,6 +240,37 @@ test(
   },
 );
 
+for (const status of [301, 302, 307, 308])
+  test(`B157: a request is followed through a ${status}, and repeated behind it`, bounded, async (t) => {
+    let asked = 0;
+    const location = await lossy(t, (method, response) => {
+      return method === "eth_getBalance" && ++asked === 1 && (response.writeHead(502).end(), true);
+    });
+    const url = await lossy(t, (_, response) => (response.writeHead(status, { location }).end(), true));
+    const remote = connect(url, 8 * HANG_MS);
+    t.after(() => remote.destroy());
+    assert.ok((await remote.getBalance(funded(1).address)) > 0n);
+  });
+
+test(
+  "B157: a revert inside another error is an answer, and a gateway's refusal is soon one",
+  bounded,
+  async (t) => {
+    const asked = { eth_call: 0, eth_getCode: 0 };
+    const url = await lossy(t, (method, response, body) => {
+      const error = { code: -32603, message: "internal error", data: { message: "execution reverted" } };
+      if (method === "eth_call") return (asked[method]++, reply(response, body, { error }), true);
+      if (method === "eth_getCode") return (asked[method]++, response.writeHead(403).end(), true);
+      return false;
+    });
+    const remote = connect(url, 8 * HANG_MS);
+    t.after(() => remote.destroy());
+    await assert.rejects(remote.call(PAYMENT));
+    await assert.rejects(remote.getCode(PAYMENT.to));
+    assert.deepEqual(asked, { eth_call: 1, eth_getCode: 8 });
+  },
+);
+
 // The next two set only a least time, so a slow machine cannot fail them.
 test("B157: a node that has been slow is given twice as long before a repeat", bounded, async (t) => {
   const SLOW_MS = 1000;
