@@ -33,5 +33,6 @@ Each pass still begins at the full width. And a rate limit in the same words as 
 
 A further tester found that a 307 or 308 now blinded the watcher, and that one which started on the wrong EVM chain signed for that for good. Both minted forked deposits. Redirects are now followed within each try.
 The watcher asks for the chain's id at each pass: it ends with an alarm if it began on the wrong one, and is blind if its provider moves. A revert inside another error is an answer, and a gateway's refusal costs 3 s, for 30.
+A last tester's reruns held, but a gateway's 404 for 10 s now ended the relayer. That is mended, as the tester proposed. By reading, a provider that moves to a chain with a frozen twin of the bridge would end the watch.
 
 **Found by** an independent tester of the clients and the bridge.

@@ -20,6 +20,8 @@ const FADE = 0.9;
 const TOO_MANY_REQUESTS = 429;
 const REDIRECTS = [301, 302, 307, 308];
 const MAX_REDIRECTS = 5;
+/** How gateways refuse a method or its parameters. A 404 or a 408 is what they say while their node is away. */
+const REFUSALS = [400, 403, 405, 413, 422];
 /** The codes of EIP-1474. */
 const [REVERTED, NO_SUCH_METHOD, INVALID_PARAMS, LIMIT_EXCEEDED] = [3, -32601, -32602, -32005];
 const REFUSED_OFFER = /insufficient funds|nonce too low|underpriced|already (known|imported)/i;
@@ -134,7 +136,7 @@ function kindOf({ statusCode, body }: GetUrlResponse, call: Call): Kind {
   if (statusCode === TOO_MANY_REQUESTS) return "limited";
   const reply = replyIn(body);
   // A gateway may refuse a method, or its parameters, in words of its own.
-  if (reply?.id !== call.id) return statusCode >= 400 && statusCode < 500 ? "doubtful" : "lost";
+  if (reply?.id !== call.id) return REFUSALS.includes(statusCode) ? "doubtful" : "lost";
   if ("error" in reply) return kindOfError(reply.error ?? {}, call);
   if (statusCode >= 300 || !("result" in reply)) return "lost";
   return reply.result !== null || mayBeNull(call) ? "answer" : "doubtful";

@@ -271,6 +271,16 @@ test(
   },
 );
 
+test("B157: a gateway's 404, while its node is away, is no answer", bounded, async (t) => {
+  let asked = 0;
+  const url = await lossy(t, (method, response) => {
+    return method === "eth_getBalance" && ++asked <= 9 && (response.writeHead(404).end(), true);
+  });
+  const remote = connect(url, 8 * HANG_MS);
+  t.after(() => remote.destroy());
+  assert.ok((await remote.getBalance(funded(1).address)) > 0n);
+});
+
 // The next two set only a least time, so a slow machine cannot fail them.
 test("B157: a node that has been slow is given twice as long before a repeat", bounded, async (t) => {
   const SLOW_MS = 1000;
