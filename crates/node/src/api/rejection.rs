@@ -54,6 +54,8 @@ pub enum Rejection {
     Internal,
     #[error("the node failed, as its store is damaged, and its log says where; try another node")]
     Damaged,
+    #[error("a write to this node's store has not returned for {0} s; check its disk, and use another node")]
+    WriteOverdue(u64),
 }
 
 impl Rejection {
@@ -69,6 +71,7 @@ impl Rejection {
             | Self::Busy(_)
             | Self::ShareUsed(_)
             | Self::Evicted(_)
+            | Self::WriteOverdue(_)
             | Self::NotFinalizing => StatusCode::SERVICE_UNAVAILABLE,
             Self::Refused(Refusal::HistoryUnavailable) => StatusCode::GONE,
             Self::Refused(_) | Self::Undecided(_) | Self::Unprovable(_) | Self::Paid => StatusCode::CONFLICT,
@@ -95,6 +98,7 @@ impl Rejection {
             Self::RateLimited { .. } => ("rate_limited", true),
             Self::Busy(_) | Self::ShareUsed(_) | Self::Evicted(_) => ("busy", true),
             Self::NotFinalizing => ("not_finalizing", true),
+            Self::WriteOverdue(_) => ("write_overdue", true),
             Self::Undecided(_) => ("undecided", true),
             Self::Unprovable(_) => ("unprovable", false),
             Self::Paid => ("paid", false),

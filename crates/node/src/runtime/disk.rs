@@ -2,12 +2,14 @@
 
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
+use std::time::Instant;
 
 use anyhow::{Result, anyhow};
 use tessel_replica::Input;
 use tessel_store::{Batch, Store, StoreError};
 
 use super::CoreInbox;
+use crate::handle::WritingSince;
 
 pub(super) struct Disk {
     /// The replica bounds how many batches it has under way.
@@ -17,10 +19,15 @@ pub(super) struct Disk {
 
 impl Disk {
     /// A failed write stops the node: after it, nobody knows what the disk holds.
-    pub fn start(store: Store, inbox: Arc<CoreInbox>) -> std::io::Result<Self> {
+    pub fn start(store: Store, inbox: Arc<CoreInbox>, since: WritingSince) -> std::io::Result<Self> {
         let (batches, queue) = mpsc::channel();
         let write_all = move || {
-            let write = |batch| store.write(batch).map(|()| inbox.push_own(Input::Written));
+            let write = |batch| {
+                *since.lock() = Some(Instant::now());
+                let written = store.write(batch);
+                *since.lock() = None;
+                written.map(|()| inbox.push_own(Input::Written))
+            };
             queue.into_iter().try_for_each(write).inspect_err(|_| inbox.close())
         };
         Ok(Self { batches, thread: thread::Builder::new().name("disk".into()).spawn(write_all)? })

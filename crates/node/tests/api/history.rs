@@ -79,6 +79,20 @@ fn a_node_that_has_read_damage_says_so_and_is_neither_healthy_nor_ready() {
 }
 
 #[test]
+fn b186_a_node_is_unhealthy_while_a_write_is_overdue() {
+    let stage = stage();
+    let health = || code(stage.run(stage.client.endpoint().get::<tessel_client::NodeStatus>("/health")));
+    let timer = stage.core().timer.clone();
+    *stage.writing_since.lock() = Some(*timer.lock().unwrap());
+    for (seconds, expected) in [(59, "ok"), (2, "write_overdue")] {
+        *timer.lock().unwrap() += std::time::Duration::from_secs(seconds);
+        assert_eq!(health(), expected);
+    }
+    *stage.writing_since.lock() = None;
+    assert_eq!(health(), "ok");
+}
+
+#[test]
 fn failures_are_proved_only_once_they_are_certain() {
     let stage = stage();
     let expiring = stage.transfer(1, 0, |transfer| transfer.last_valid_slot = Slot(2)).transfer;

@@ -29,6 +29,8 @@ pub struct Stage {
     pub client: Client,
     pub url: String,
     pub handle: Handle,
+    #[allow(dead_code, reason = "only the API's tests use it")]
+    pub writing_since: handle::WritingSince,
     core: Arc<Mutex<Core>>,
     server: Server,
 }
@@ -88,6 +90,7 @@ impl Stage {
         let tip = Tip::at(&chain, None, core.state.clone());
         let core = Arc::new(Mutex::new(core));
         let inbox = Arc::downgrade(&core);
+        let writing_since = handle::WritingSince::default();
         let (publisher, handle) = handle::connect(Wiring {
             chain: chain.clone(),
             store,
@@ -99,6 +102,7 @@ impl Stage {
             clock: Box::new(move || Time(clock.load(Ordering::Relaxed))),
             timer: Box::new(move || *timer.lock().unwrap()),
             counters: Box::new(Vec::new),
+            writing_since: Arc::clone(&writing_since),
         })
         .unwrap();
         assert!(core.lock().unwrap().publisher.set(publisher).is_ok());
@@ -111,6 +115,7 @@ impl Stage {
             client,
             url,
             handle,
+            writing_since,
             core,
         }
     }
