@@ -120,7 +120,7 @@ impl Arguments {
 
 /// The name is quoted, since its validator chose it.
 fn named(chain: &Chain, validator: ValidatorId) -> String {
-    let entry = chain.genesis().validators.get(validator.index());
+    let entry = chain.members().get(validator);
     format!("#{validator} {:?}", entry.map_or("", |entry| &entry.name))
 }
 

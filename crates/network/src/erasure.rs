@@ -19,6 +19,11 @@ impl Code {
         self.bytes.div_ceil(self.needed).next_multiple_of(2)
     }
 
+    /// Whether the field has room for so many pieces. It runs out at bodies of about 28 MB.
+    pub const fn is_supported(&self) -> bool {
+        self.needed.next_power_of_two() + (self.total - self.needed).next_power_of_two() <= 1 << 16
+    }
+
     /// The pieces: first the data itself, padded with zeros, and then its parity.
     pub fn encode(&self, data: &[u8]) -> Vec<Bytes> {
         let size = self.piece_bytes();
@@ -29,7 +34,7 @@ impl Code {
         if self.needed == 1 {
             return vec![all.into(); self.total];
         }
-        self.append_parity(&mut all).expect("the longest part has far fewer pieces than the field allows");
+        self.append_parity(&mut all).expect("the code of the longest body is supported");
         let all = Bytes::from(all);
         (0..self.total).map(|index| all.slice(index * size..(index + 1) * size)).collect()
     }

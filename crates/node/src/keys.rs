@@ -109,7 +109,7 @@ impl Keys {
     /// The validator that these keys belong to.
     pub fn validator(&self, chain: &Chain) -> Result<ValidatorId> {
         let keys = (self.vote_key().public_key(), self.network_secret().public());
-        let mut listed = chain.validators().zip(&chain.genesis().validators);
+        let mut listed = chain.members().iter();
         let found = listed.find(|(_, entry)| (entry.vote_key, entry.network_key) == keys);
         found
             .map(|(id, _)| id)

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::block::HEADER_BYTES;
-use crate::{Beat, Chain, Header, Interval, MAX_SLOT_BYTES, Slot, Time};
+use crate::{Beat, Chain, Header, Interval, Slot, Time};
 
 impl Chain {
     pub fn slot_ms(&self) -> u64 {
@@ -23,7 +23,7 @@ impl Chain {
     }
 
     pub fn beats_per_slot(&self) -> u32 {
-        self.genesis().blocks_per_slot.into()
+        self.parameters().blocks_per_slot.into()
     }
 
     /// Rounded up to a millisecond.
@@ -68,7 +68,7 @@ impl Chain {
     /// earlier beats of its slot that no ancestor had. So no slot is overfilled, and no leader can use up the next one's room.
     pub fn room(&self, parent: Beat, beat: Beat) -> usize {
         let beats = beat.0.saturating_sub(parent.max(self.eve_of(beat)).0) as usize;
-        (beats * (MAX_SLOT_BYTES / self.beats_per_slot() as usize)).saturating_sub(HEADER_BYTES)
+        (beats * (self.parameters().slot_bytes / self.beats_per_slot()) as usize).saturating_sub(HEADER_BYTES)
     }
 
     /// How long an interval lasts with this chain's slots, rounded up to a millisecond.

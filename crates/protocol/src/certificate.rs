@@ -17,13 +17,13 @@ const MAX_BITMAP_BYTES: usize = MAX_VALIDATORS / 8;
 pub struct Signers(#[borsh(deserialize_with = "bounded_list::<MAX_BITMAP_BYTES, _>")] Vec<u8>);
 
 impl Signers {
-    /// The empty set, in a chain of `validators`.
-    pub fn none(validators: usize) -> Self {
-        Self(vec![0; validators.div_ceil(8)])
+    /// The empty set, with room for the numbers below `width`.
+    pub fn none(width: usize) -> Self {
+        Self(vec![0; width.div_ceil(8)])
     }
 
-    pub fn of(validators: usize, members: impl IntoIterator<Item = ValidatorId>) -> Self {
-        let mut signers = Self::none(validators);
+    pub fn of(width: usize, members: impl IntoIterator<Item = ValidatorId>) -> Self {
+        let mut signers = Self::none(width);
         for member in members {
             signers.insert(member);
         }
@@ -54,10 +54,9 @@ impl Signers {
         Self(self.0.iter().zip(&other.0).map(|(a, b)| a & b).collect())
     }
 
-    /// Whether this is the one bitmap that spells its set in a chain of `validators`.
-    pub fn fits(&self, validators: usize) -> bool {
-        let spare_bits_clear = |last: &u8| validators.is_multiple_of(8) || last >> (validators % 8) == 0;
-        self.0.len() == validators.div_ceil(8) && self.0.last().is_some_and(spare_bits_clear)
+    /// Whether this is a subset of `all`, in a bitmap of the same length.
+    pub(crate) fn is_within(&self, all: &Self) -> bool {
+        self.0.len() == all.0.len() && self.0.iter().zip(&all.0).all(|(ours, all)| ours & !all == 0)
     }
 }
 
@@ -124,9 +123,8 @@ impl Certificate {
 
     /// [`Self::verify`] for many at once, which is cheaper. `None` if any of them fails.
     pub fn verify_all(certificates: Vec<Self>, chain: &Chain) -> Option<Vec<Verified<Self>>> {
-        let in_form = |Self { vote, signers, .. }: &Self| {
-            vote.is_well_formed() && signers.fits(chain.size()) && signers.count() >= chain.quorum()
-        };
+        let in_form =
+            |Self { vote, signers, .. }: &Self| vote.is_well_formed() && chain.members().is_quorum(signers);
         let claims = certificates.iter().map(|Self { vote, signers, signature }| {
             (signers, chain.message(&Statement::Vote(*vote)), signature)
         });

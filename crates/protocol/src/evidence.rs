@@ -152,7 +152,7 @@ impl Evidence {
     }
 
     pub fn culprits(&self, chain: &Chain) -> Signers {
-        Signers::of(chain.size(), self.charges.iter().flat_map(|charge| charge.culprits.iter().copied()))
+        chain.members().set_of(self.charges.iter().flat_map(|charge| charge.culprits.iter().copied()))
     }
 
     pub fn proves_fork(&self, chain: &Chain) -> bool {
@@ -206,7 +206,7 @@ impl Evidence {
         if self.chain != chain.id() {
             return Err(EvidenceError::WrongChain);
         }
-        let (mut known, mut has_fork) = (Signers::none(chain.size()), false);
+        let (mut known, mut has_fork) = (chain.members().set_of([]), false);
         for Charge { culprits, offence } in &self.charges {
             check_offence(offence)?;
             let newly: Vec<_> = offence.culprits(chain).iter().filter(|&it| known.insert(it)).collect();

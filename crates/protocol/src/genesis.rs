@@ -7,7 +7,9 @@ use curve25519_dalek::MontgomeryPoint;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{ChainId, Fees, Hash, NetworkKey, Signature, StateSummary, Time, bls, decimal};
+use crate::{
+    ChainId, Fees, Hash, MAX_SLOT_BYTES, NetworkKey, Parameters, Signature, StateSummary, Time, bls, decimal,
+};
 
 /// With more, a signed header would no longer fit one datagram.
 pub const MAX_VALIDATORS: usize = 2_048;
@@ -74,6 +76,15 @@ impl Genesis {
 
     pub fn id(&self) -> ChainId {
         ChainId(Hash::of("tessel/genesis", self).0)
+    }
+
+    /// Those of epoch 0.
+    pub fn parameters(&self) -> Parameters {
+        Parameters {
+            blocks_per_slot: self.blocks_per_slot,
+            slot_bytes: MAX_SLOT_BYTES as u32,
+            fees: self.fees,
+        }
     }
 
     /// Everything that takes no signature arithmetic.

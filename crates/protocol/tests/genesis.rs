@@ -137,7 +137,7 @@ fn s1_two_quorums_share_a_third() {
     let mut genesis = genesis(100);
     while !genesis.validators.is_empty() {
         let chain = Chain::with_scheme(genesis.clone(), Box::new(Credulous)).unwrap();
-        assert!(3 * chain.overlap() >= chain.size());
+        assert!(3 * chain.members().overlap() >= chain.size());
         assert!(3 * (chain.quorum() - 1) < 2 * chain.size());
         genesis.validators.pop();
     }

@@ -87,7 +87,7 @@ fn root_of(chain: &Chain) -> String {
 }
 
 fn pubkey_of(chain: &Chain, validator: ValidatorId) -> String {
-    format!("0x{}", chain.genesis().validators[validator.index()].vote_key)
+    format!("0x{}", chain.members().get(validator).expect("a signer is a member").vote_key)
 }
 
 impl Interchange {

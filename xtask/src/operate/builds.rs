@@ -74,15 +74,15 @@ fn edits(writes: bool) -> [Edit; 4] {
         with: with.into(),
     };
     let backwards = |version| {
-        format!("if {version} == 4 {{ message.iter().rev().copied().collect() }} else {{ message }}")
+        format!("if {version} == 5 {{ message.iter().rev().copied().collect() }} else {{ message }}")
     };
-    let (version, name) = if writes { (4, "\"next-writer\"") } else { (3, "\"next-reader\"") };
+    let (version, name) = if writes { (5, "\"next-writer\"") } else { (4, "\"next-reader\"") };
     [
         edit("crates/node/src/runtime/peers.rs", "env!(\"CARGO_PKG_VERSION\")", name),
         edit(
             "crates/network/src/version.rs",
-            "writes: 3, oldest: 3, newest: 3",
-            &format!("writes: {version}, oldest: 3, newest: 4"),
+            "writes: 4, oldest: 4, newest: 4",
+            &format!("writes: {version}, oldest: 4, newest: 5"),
         ),
         edit(
             "crates/network/src/transport/threads.rs",

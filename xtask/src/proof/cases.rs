@@ -50,7 +50,10 @@ impl Language {
         let row = |cell: &dyn Fn(&Vote) -> String| self.list(&votes, cell);
         let mut tables = vec![
             ("Sizes", self.list(&sizes, usize::to_string)),
-            ("Quorums", self.list(&chains, |it| self.list(&[it.quorum(), it.overlap()], usize::to_string))),
+            (
+                "Quorums",
+                self.list(&chains, |it| self.list(&[it.quorum(), it.members().overlap()], usize::to_string)),
+            ),
             ("Votes", self.list(&votes, |vote| self.vote(vote))),
             ("SomeMarks", self.list(&marks, |marks| self.marks(*marks))),
             ("Conflicts", self.list(&votes, |a| row(&|b| self.truth(a.conflict(b).is_some())))),
@@ -74,8 +77,7 @@ impl Language {
     /// Every set of signers: whether each way to verify takes it, and what comes of a double vote by two of them.
     fn crowds(self, chain: &Chain) -> [(&'static str, String); 3] {
         let members = |bits: u16| (0..VALIDATORS).filter(move |bit| bits >> bit & 1 == 1).map(ValidatorId);
-        let crowds =
-            Vec::from_iter((0..1 << VALIDATORS).map(|bits| Signers::of(chain.size(), members(bits))));
+        let crowds = Vec::from_iter((0..1 << VALIDATORS).map(|bits| chain.members().set_of(members(bits))));
         let set = |crowd: &Signers| {
             format!("{{{}}}", Vec::from_iter(crowd.iter().map(|it| it.to_string())).join(", "))
         };

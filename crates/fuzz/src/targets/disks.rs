@@ -112,7 +112,7 @@ pub fn files(input: &[u8]) -> bool {
         let last = chain.beat_at(Time(u64::MAX));
         let calendar =
             (chain.time_of(last), chain.slot_closed_by(last), chain.room(chain.beat_of(None), last));
-        (chain.start_of(Slot(u32::MAX)), chain.slot_at(Time(u64::MAX)), calendar, chain.overlap())
+        (chain.start_of(Slot(u32::MAX)), chain.slot_at(Time(u64::MAX)), calendar, chain.members().overlap())
     };
     json(input).map(|genesis: Genesis| Chain::with_scheme(genesis, Box::new(Credulous)).map(timed)).is_some()
         || Config::parse(text).is_ok()

@@ -24,7 +24,7 @@ impl Announcement {
     }
 
     pub fn is_signed_by(&self, chain: &Chain, validator: ValidatorId) -> bool {
-        validator.index() < chain.size()
+        chain.members().contains(validator)
             && chain.scheme().verify(&chain.only(validator), &message(chain, self.address), &self.signature)
     }
 

@@ -1,26 +1,36 @@
 //! How many shards a body has. That depends on its length alone, so its root does too.
 
+use tessel_protocol::MAX_BODY_BYTES;
+
 use crate::{MAX_SHORT_MESSAGE_BYTES, erasure::Code};
 
+/// What a shard's path and data may take together. Every root depends on this, so it does not follow the datagram's size.
+const PAYLOAD_BYTES: usize = 1_364;
 /// What a shard takes besides its path and data, with the byte that marks a message as a shard.
 const FRAMING_BYTES: usize = 53;
 /// Enough for any body that a peer can name, valid or not.
 const MAX_TREE_DEPTH: usize = 24;
 
+const _: () = assert!(FRAMING_BYTES + PAYLOAD_BYTES <= MAX_SHORT_MESSAGE_BYTES);
+const _: () = assert!(code(MAX_BODY_BYTES).is_supported());
+
 /// The fewest shards that each fit a datagram. More shards mean longer paths and less room for data.
-pub(super) fn code(bytes: usize) -> Code {
-    let at_depth = |depth: usize| {
-        let needed = bytes.div_ceil(MAX_SHORT_MESSAGE_BYTES - FRAMING_BYTES - 32 * depth).max(1);
-        Code { bytes, needed, total: total(needed) }
-    };
-    let fits = |depth| Some(at_depth(depth)).filter(|code| code.total <= 1 << depth);
-    (4..MAX_TREE_DEPTH).find_map(fits).unwrap_or_else(|| at_depth(MAX_TREE_DEPTH))
+pub(super) const fn code(bytes: usize) -> Code {
+    let mut depth = 4;
+    loop {
+        let needed = if bytes == 0 { 1 } else { bytes.div_ceil(PAYLOAD_BYTES - 32 * depth) };
+        let code = Code { bytes, needed, total: total(needed) };
+        if code.total <= 1 << depth || depth == MAX_TREE_DEPTH {
+            return code;
+        }
+        depth += 1;
+    }
 }
 
 /// With a third of the relays down and 5% lost on each of two hops, a shard arrives three times in
 /// five. Of `m` shards, `0.6 m` then arrive, give or take `0.49 √m`. This is the least `m`, from
 /// twice `needed` up, that leaves four such deviations to spare: `0.6 m - 2 √m ≥ needed`.
-fn total(needed: usize) -> usize {
+const fn total(needed: usize) -> usize {
     let mut total = 2 * needed;
     while (3 * total - 5 * needed).pow(2) < 100 * total {
         total += 1;

@@ -63,7 +63,7 @@ impl Seals {
         is_peer: impl Fn(ValidatorId) -> bool,
     ) -> Self {
         let link = |peer: ValidatorId| {
-            let key = &chain.genesis().validators[peer.index()].network_key;
+            let key = &chain.members().get(peer)?.network_key;
             let shared = (peer != me && is_peer(peer)).then(|| secret.agree(key))??;
             let keys = Hkdf::<Sha256>::new(Some(&chain.id().0), shared.as_bytes());
             let cipher = |from: ValidatorId, to: ValidatorId| {

@@ -80,8 +80,8 @@ impl Transport {
         let clock_us = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_micros() as u64);
         let seals = Arc::new(Seals::new(chain, me, secret, clock_us));
         let shared = Arc::new(Shared {
-            paths: Mutex::new(Paths::new(chain.size())),
-            outbox: Mutex::new(Outbox::new(chain.size(), mbit_s, Instant::now())),
+            paths: Mutex::new(Paths::new(chain.members().width())),
+            outbox: Mutex::new(Outbox::new(chain.members().width(), mbit_s, Instant::now())),
             notes: Mutex::default(),
             queued: Condvar::new(),
             stopping: AtomicBool::new(false),

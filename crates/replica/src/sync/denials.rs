@@ -66,7 +66,7 @@ impl CatchUp {
             let earlier = self.denials.take().filter(|denials| denials.height == height);
             let denials = self.denials.insert(earlier.unwrap_or_else(|| Denials::new(height, cx.now)));
             denials.peers.insert(peer);
-            if denials.peers.len() >= cx.chain.overlap().max(2) {
+            if denials.peers.len() >= cx.chain.members().overlap().max(2) {
                 denials.third_at.get_or_insert(cx.now);
             }
         }

@@ -1,0 +1,75 @@
+//! Who may sign, and how many of them make a quorum.
+
+use crate::{Signers, ValidatorEntry, ValidatorId};
+
+/// The validators of one epoch, by number. A number may be vacant, so that nobody's changes when another leaves.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Members {
+    /// The last is never vacant.
+    seats: Vec<Option<ValidatorEntry>>,
+    /// The numbers in use, ascending.
+    numbers: Vec<ValidatorId>,
+    everyone: Signers,
+}
+
+impl Members {
+    /// From what each number holds, from 0 on.
+    pub fn new(mut seats: Vec<Option<ValidatorEntry>>) -> Self {
+        while seats.pop_if(|seat| seat.is_none()).is_some() {}
+        let numbered = (0..=u16::MAX).map(ValidatorId).zip(&seats);
+        let numbers: Vec<_> = numbered.filter_map(|(number, seat)| seat.as_ref().map(|_| number)).collect();
+        Self { everyone: Signers::of(seats.len(), numbers.iter().copied()), seats, numbers }
+    }
+
+    /// How many members there are.
+    pub fn size(&self) -> usize {
+        self.numbers.len()
+    }
+
+    /// One more than the highest number in use: the length of a bitmap, or of a table by number.
+    pub fn width(&self) -> usize {
+        self.seats.len()
+    }
+
+    /// S1: two thirds, rounded up.
+    pub fn quorum(&self) -> usize {
+        (2 * self.size()).div_ceil(3)
+    }
+
+    /// S1: how many members any two quorums share, and so the fewest that a fork convicts.
+    pub fn overlap(&self) -> usize {
+        2 * self.quorum() - self.size()
+    }
+
+    pub fn get(&self, number: ValidatorId) -> Option<&ValidatorEntry> {
+        self.seats.get(number.index())?.as_ref()
+    }
+
+    pub fn contains(&self, number: ValidatorId) -> bool {
+        self.get(number).is_some()
+    }
+
+    /// The numbers in use, ascending. Draw from these, so that no lot falls on a vacant one.
+    pub fn numbers(&self) -> &[ValidatorId] {
+        &self.numbers
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (ValidatorId, &ValidatorEntry)> {
+        self.numbers.iter().copied().zip(self.seats.iter().flatten())
+    }
+
+    /// The bitmap of these members.
+    pub fn set_of(&self, members: impl IntoIterator<Item = ValidatorId>) -> Signers {
+        Signers::of(self.width(), members)
+    }
+
+    /// Whether a bitmap has this epoch's length, and names only members.
+    pub fn fits(&self, signers: &Signers) -> bool {
+        signers.is_within(&self.everyone)
+    }
+
+    /// S1.
+    pub fn is_quorum(&self, signers: &Signers) -> bool {
+        self.fits(signers) && signers.count() >= self.quorum()
+    }
+}
