@@ -19,6 +19,8 @@ pub enum StoreError {
          know that the chain has not forked"
     )]
     Evidence(PathBuf),
+    #[error("the index of transfers is being built from the blocks: try again shortly")]
+    Indexing,
     #[error("another process has the store {0} open: stop it first")]
     Locked(PathBuf),
     #[error("the store belongs to chain {0}: use that chain's genesis, or another data folder")]

@@ -114,6 +114,9 @@ impl Rejection {
 
 impl From<StoreError> for Rejection {
     fn from(error: StoreError) -> Self {
+        if matches!(error, StoreError::Indexing) {
+            return Self::Busy("it is building its index of transfers");
+        }
         let internal = Self::internal(&error);
         if error.is_damage() { Self::Damaged } else { internal }
     }

@@ -36,6 +36,8 @@ type Inode = Arc<Mutex<Versions>>;
 pub struct MemoryFs {
     names: Mutex<Names>,
     hook: Arc<Mutex<Option<Hook>>>,
+    /// What [`Fs::room`] says, if not that there is no end to it. Only a hook makes writes fail.
+    pub room: Mutex<Option<u64>>,
 }
 
 #[derive(Default)]
@@ -190,7 +192,7 @@ impl Clone for MemoryFs {
             (path.clone(), Arc::clone(copies.entry(Arc::as_ptr(inode)).or_insert_with(new)))
         };
         let [now, synced] = [&names.now, &names.synced].map(|names| names.iter().map(&mut copy).collect());
-        Self { names: Mutex::new(Names { now, synced }), hook: Arc::default() }
+        Self { names: Mutex::new(Names { now, synced }), ..Self::default() }
     }
 }
 
@@ -264,6 +266,10 @@ impl Fs for MemoryFs {
         let inside = now.iter().filter(|(path, _)| path.parent() == Some(folder));
         synced.extend(inside.map(|(path, inode)| (path.clone(), Arc::clone(inode))));
         Ok(())
+    }
+
+    fn room(&self, _: &Path) -> io::Result<u64> {
+        Ok(self.room.lock().unwrap_or(u64::MAX))
     }
 
     /// Tests look into the disks of running nodes, so this keeps nobody out.

@@ -47,6 +47,9 @@ pub trait Fs: Send + Sync {
 
     fn sync_folder(&self, folder: &Path) -> io::Result<()>;
 
+    /// How many more bytes the disk under a folder can take.
+    fn room(&self, folder: &Path) -> io::Result<u64>;
+
     /// Keeps other processes from a folder until the result is dropped. Fails with `WouldBlock` if one has it.
     fn lock(&self, folder: &Path) -> io::Result<Box<dyn Send + Sync>>;
 }

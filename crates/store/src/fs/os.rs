@@ -72,6 +72,11 @@ impl Fs for OsFs {
         fs::File::open(folder)?.sync_all()
     }
 
+    fn room(&self, folder: &Path) -> io::Result<u64> {
+        let disk = rustix::fs::statvfs(folder)?;
+        Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
+    }
+
     fn lock(&self, folder: &Path) -> io::Result<Box<dyn Send + Sync>> {
         let folder = fs::File::open(folder)?;
         folder.try_lock()?;
