@@ -131,7 +131,7 @@ fn publish(store: &Store, chain: &Chain, limits: Limits, blocks: &[Block], keep:
         if limits.snapshot_before(header.height) == header.height {
             batch.snapshot(header.height, executed.state.clone());
         }
-        keep.into_iter().for_each(|keep| batch.prune(header.height - keep));
+        keep.into_iter().for_each(|keep| batch.prune(Height(1)..header.height - keep));
         store.write(batch).unwrap();
     }
 }

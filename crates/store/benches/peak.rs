@@ -79,7 +79,7 @@ fn main() {
         if height.0.is_multiple_of(SNAPSHOT_INTERVAL) {
             batch.snapshot(height, block.state.clone());
         }
-        batch.prune(height - keep);
+        batch.prune(tessel_protocol::Height(1)..height - keep);
         timed(&mut applies, || store.write(batch).unwrap());
         timed(&mut misses, || drop(store.locate(&TransferId(Hash::of("absent", &height).0))));
         own_cpu += cpu_ms().0 - cpu_before;

@@ -163,6 +163,34 @@ fn pruning_spares_headers_certificates_and_all_that_follows_a_snapshot() {
 }
 
 #[test]
+fn any_run_of_bodies_is_pruned_alone_and_comes_back_in_any_order() {
+    on_both_engines(|world, store, blocks| {
+        blocks.iter().for_each(|block| world.commit(store, block, 99).unwrap());
+        world.load(store).unwrap();
+        let state = &blocks.last().unwrap().state;
+        let held = || {
+            let held = store.held().unwrap();
+            for Block { header, transfers, .. } in blocks {
+                let found = store.transfers(header.height, state).unwrap();
+                assert_eq!(found.is_some(), held.contains(&header.height));
+                assert!(found.is_none() || store.locate(&transfers.ids()[0]).unwrap() == [header.height]);
+            }
+            Vec::from_iter(held.iter().map(|run| (run.start.0, run.end.0)))
+        };
+        write(store, |batch| batch.prune(Height(3)..Height(7))).unwrap();
+        assert_eq!((held(), store.history_start().unwrap()), (vec![(1, 3), (7, 15)], Height(7)));
+        let recover = |height: usize| {
+            let Block { header, body, transfers, .. } = &blocks[height - 1];
+            write(store, |batch| batch.recover(header.clone(), body.clone(), transfers.clone())).unwrap();
+        };
+        recover(4);
+        assert_eq!(held(), [(1, 3), (4, 5), (7, 15)]);
+        [3, 6, 4, 5].into_iter().for_each(recover);
+        assert_eq!((held(), store.history_start().unwrap()), (vec![(1, 15)], Height(1)));
+    });
+}
+
+#[test]
 fn a_skip_leaves_a_gap_and_keeps_what_came_before() {
     on_both_engines(|world, store, blocks| {
         world.commit(store, &blocks[0], 99).unwrap();

@@ -354,7 +354,7 @@ impl Core {
         // The store keeps what a restart would replay, and a snapshot makes that nothing.
         batch.snapshot(self.status.height, self.state.clone());
         self.store.write(std::mem::take(&mut batch)).unwrap();
-        batch.prune(self.status.height);
+        batch.prune(Height(1)..self.status.height);
         self.store.write(batch).unwrap();
         assert!(self.store.history_start().unwrap() > Height(1));
     }

@@ -159,7 +159,7 @@ impl Author {
         if self.rng.random() && !finals.is_empty() {
             let (mut save, mut prune) = (Batch::default(), Batch::default());
             save.snapshot(Height(finals.len() as u32), self.state.clone());
-            prune.prune(Height(u32::MAX));
+            prune.prune(Height(1)..Height(u32::MAX));
             store.write(save).and_then(|()| store.write(prune)).unwrap();
         }
         store

@@ -102,7 +102,7 @@ impl History {
     /// The store of a node that keeps the bodies from this height on.
     pub fn store_from(&self, height: u32) -> Store {
         let (store, mut batch) = (self.store(), Batch::default());
-        batch.prune(Height(height));
+        batch.prune(Height(1)..Height(height));
         store.write(batch).unwrap();
         store
     }
@@ -149,6 +149,6 @@ pub fn challenge_for(slot: u32) -> Hash {
 
 pub fn prune(store: &Store) {
     let mut batch = Batch::default();
-    batch.prune(Height(u32::MAX));
+    batch.prune(Height(1)..Height(u32::MAX));
     store.write(batch).unwrap();
 }

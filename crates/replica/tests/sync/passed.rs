@@ -32,7 +32,7 @@ fn store_up_to(history: &History, height: u32) -> Store {
 
 fn pruned_up_to(history: &History, height: u32, first_body: u32) -> Store {
     let (store, mut batch) = (store_up_to(history, height), Batch::default());
-    batch.prune(Height(first_body));
+    batch.prune(Height(1)..Height(first_body));
     store.write(batch).unwrap();
     store
 }
@@ -141,7 +141,7 @@ fn it_gets_the_oldest_bodies_before_its_upstream_prunes_them_though_it_is_restar
             for (upstream, keep) in upstreams.iter().zip(keeps) {
                 history.publish(upstream, Slot(slot));
                 let mut batch = Batch::default();
-                (0..3).for_each(|_| batch.prune(Height(slot + 1 - keep)));
+                (0..3).for_each(|_| batch.prune(Height(1)..Height(slot + 1 - keep)));
                 upstream.write(batch).unwrap();
             }
             archive.run(history.chain.slot_ms(), |peer, request| {
@@ -201,7 +201,7 @@ fn it_takes_a_snapshot_though_more_bodies_are_pruned_than_its_link_takes_request
 /// The store of a node that has the bodies of these heights, and those after its older snapshot.
 fn store_with(history: &History, heights: impl IntoIterator<Item = u32>) -> Store {
     let (store, mut batch) = (history.store(), Batch::default());
-    (0..history.blocks.len()).step_by(256).for_each(|_| batch.prune(Height(u32::MAX)));
+    (0..history.blocks.len()).step_by(256).for_each(|_| batch.prune(Height(1)..Height(u32::MAX)));
     for block in heights.into_iter().map(|height| &history.blocks[height as usize - 1]) {
         batch.recover(block.header.clone(), block.body.clone(), block.executed.transfers.clone());
     }

@@ -98,7 +98,7 @@ impl World {
             if block.header.height.0.is_multiple_of(4) {
                 batch.snapshot(block.header.height, block.state.clone());
             }
-            batch.prune(block.header.height - keep);
+            batch.prune(tessel_protocol::Height(1)..block.header.height - keep);
         })
     }
 

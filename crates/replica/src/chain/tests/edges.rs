@@ -183,7 +183,9 @@ fn each_reported_block_prunes_all_but_the_last_few_bodies() {
     report(&mut bench, 4);
     bench.blocks.settle(&mut bench.cx);
     let batch = bench.start_write().unwrap();
-    let below =
-        batch.steps().iter().filter_map(|step| if let Step::Prune(it) = step { Some(it.0) } else { None });
+    let below = batch
+        .steps()
+        .iter()
+        .filter_map(|step| if let Step::Prune(it) = step { Some(it.end.0) } else { None });
     assert_eq!(Vec::from_iter(below), [2, 3]);
 }
