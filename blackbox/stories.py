@@ -644,8 +644,8 @@ async def short(s):
         await s.grow(2, everyone)
 
 
-TIMED = (crashes, disks, backups, partitions, pruned, returns, snapshots, fork, rules, relapse, clocks, archives, halt)
-TIMED += (private, handed, lone, fees, bodies, single, full, checkpoints, astray, moves)
+TIMED = [crashes, disks, backups, partitions, pruned, returns, snapshots, fork, rules, relapse, clocks, archives, halt]
+TIMED += [private, handed, lone, fees, bodies, single, full, checkpoints, astray, moves]
 STORIES = {story.__name__: story for story in (*TIMED, short)}
 
 

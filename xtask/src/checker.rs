@@ -58,10 +58,6 @@ impl Checker {
         Ok(Self { java, jar, threads, pool })
     }
 
-    pub fn threads(&self) -> usize {
-        self.threads
-    }
-
     /// Does a job for each item, as many at a time as there are threads for their checkers.
     pub fn each<T: Sync, R: Send>(
         &self,
@@ -167,7 +163,9 @@ fn install(name: &str, requirement: &str) -> Result<PathBuf> {
                 .args(["-m", "pip", "install", "--quiet", "--disable-pip-version-check", "--no-deps"])
                 .args(["--only-binary", ":all:", "--target", "package", "-r", "requirements.txt"]),
         )?;
-        fs::rename(scratch.path().join("package"), &folder)?;
+        let moved = fs::rename(scratch.path().join("package"), &folder);
+        // Another step may have fetched it meanwhile.
+        ensure!(folder.exists(), "could not make {}: {moved:?}", folder.display());
     }
     Ok(folder)
 }

@@ -1,19 +1,16 @@
 //! `cargo xtask`: everything that checks Tessel, behind one command.
 
-mod bridge;
 mod checker;
-mod everything;
 mod fuzz;
 mod mutants;
 mod operate;
 mod package;
 mod proof;
-mod quick;
 mod refind;
 mod replay;
-mod sdk;
 mod shell;
 mod spec;
+mod steps;
 
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
@@ -22,6 +19,7 @@ use anyhow::Result;
 use clap::{Parser, Subcommand};
 
 use crate::checker::Checker;
+use crate::steps::Suite;
 
 /// Checks Tessel's code and its specification, and that the two agree.
 #[derive(Parser)]
@@ -35,19 +33,36 @@ struct Arguments {
     /// How many threads the model checker or the fuzzer may use [default: one for each core].
     #[arg(long, global = true, env = "TESSEL_THREADS")]
     threads: Option<NonZeroUsize>,
+    /// For the steps: the lab and the examples are built. Building one alone would do it again, with other features.
+    #[arg(long, global = true, hide = true)]
+    built: bool,
 }
 
 #[derive(Subcommand)]
 enum Task {
     /// Run the Rust tests but for the slowest, in about two minutes.
-    Quick,
+    Quick(steps::Options),
     /// Run the Rust and TypeScript tests, the proofs, the model checks and the trace replay.
     Test {
-        /// Model-check the larger scopes too, and run `planted`.
-        // It gains what `Spec::large` does, and shows that replay catches planted bugs. Off, since those
-        // take minutes more and want 16 cores. `.ci/run` turns it on where it has them. See journal/62.
+        /// Add the lints, the planted bugs, the black-box check, and the API under Chromium and nginx.
+        // It gains those checks, which have no figure. Off, since they need programs that only root can install.
+        // `.ci/run` turns it on. See journal/107.
         #[arg(long)]
-        large: bool,
+        ci: bool,
+        #[command(flatten)]
+        options: steps::Options,
+    },
+    /// Run all that is too slow for CI, with fresh seeds: the stories, the soak, the siege and the large models. Hours.
+    Slow(steps::Options),
+    /// For the steps: builds every test program.
+    #[command(hide = true)]
+    Build,
+    /// For the steps: runs one test program that is built.
+    #[command(hide = true)]
+    Program {
+        name: String,
+        #[arg(allow_hyphen_values = true)]
+        arguments: Vec<String>,
     },
     /// Model-check the spec, and require every broken variant to fail.
     Spec {
@@ -101,7 +116,11 @@ enum Task {
         check: bool,
     },
     /// Check the proofs, and that their definitions are the spec's and the code's. Needs Coq.
-    Proof,
+    Proof {
+        /// Without Coq, compare only the code and the spec.
+        #[arg(long)]
+        coq_if_installed: bool,
+    },
     /// For `mutants`: has the signer follow these behaviours, and writes the small cases that `proof` compares.
     #[command(hide = true)]
     Cases { behaviours: PathBuf, out: PathBuf },
@@ -125,11 +144,14 @@ enum Task {
 }
 
 fn main() -> Result<()> {
-    let Arguments { task, jar, threads } = Arguments::parse();
+    let Arguments { task, jar, threads, built } = Arguments::parse();
     let checker = || Checker::fetch(jar, threads);
     match task {
-        Task::Quick => quick::test(),
-        Task::Test { large } => everything::test(&checker()?, large),
+        Task::Quick(options) => steps::run(Suite::Quick, &options),
+        Task::Test { ci, options } => steps::run(if ci { Suite::Ci } else { Suite::Test }, &options),
+        Task::Slow(options) => steps::run(Suite::Slow, &options),
+        Task::Build => steps::programs::build(),
+        Task::Program { name, arguments } => steps::programs::run(&name, &arguments),
         Task::Spec { large, filter } => spec::check(&checker()?, large, filter.as_deref()),
         Task::Fuzz { targets, inputs, seconds } => fuzz::run(&targets, inputs, seconds, threads),
         Task::Replay { out } => {
@@ -137,9 +159,9 @@ fn main() -> Result<()> {
             verdicts.iter().for_each(|verdict| println!("{verdict}"));
             shell::conclude("replay", verdicts.iter().map(|verdict| verdict.rejection.is_none()))
         }
-        Task::Compare(options) => replay::random::check(&checker()?, &options),
+        Task::Compare(options) => replay::random::check(&checker()?, &options, built),
         Task::Behaviours => replay::generated::check(&checker()?),
-        Task::Traces => replay::fresh::check(&checker()?),
+        Task::Traces => replay::fresh::check(&checker()?, built),
         Task::Planted { filter } => replay::planted::check(&checker()?, filter.as_deref()),
         Task::Mutants(options) => mutants::run(&checker()?, &options),
         Task::Cases { behaviours, out } => {
@@ -153,13 +175,13 @@ fn main() -> Result<()> {
         Task::Operate(options) => operate::run(&options),
         Task::Monitoring { speed } => shell::run(
             shell::cargo()
-                .args(["test", "-p", "tessel-node", "--test", "monitoring", "--", "--nocapture"])
+                .args(["test", "--workspace", "--test", "monitoring", "--", "--nocapture"])
                 .env("TESSEL_SPEED", speed.to_string()),
         ),
         Task::Package { check } => package::build(check),
-        Task::Sdk => sdk::test(),
-        Task::Bridge => bridge::test(),
-        Task::Proof => proof::check(&checker()?, true),
-        Task::Proxy => sdk::through_proxy(),
+        Task::Sdk => steps::run_one("sdk"),
+        Task::Bridge => steps::run_one("bridge"),
+        Task::Proof { coq_if_installed } => proof::check(&checker()?, !coq_if_installed),
+        Task::Proxy => steps::run_one("proxy"),
     }
 }

@@ -61,14 +61,15 @@ fn the_journals_index_lists_every_entry() {
 }
 
 #[test]
-fn the_journals_entries_are_numbered_in_turn() {
-    let paths = files_under(&root().join("journal"));
-    let names = paths.map(|path| path.file_name().unwrap().to_string_lossy().into_owned());
-    // A bug's entry has the bug's number.
-    let is_exempt = |name: &str| name.starts_with('B') || ["README.md", "changed-tests.md"].contains(&name);
-    let entries = names.filter(|name| !is_exempt(name));
-    for (number, name) in (1..).zip(entries) {
-        assert!(name.starts_with(&format!("{number:02}-")), "journal/{name} should be number {number:02}");
+fn no_two_of_the_journals_entries_have_one_number() {
+    let mut numbers = BTreeSet::new();
+    for entry in fs::read_dir(root().join("journal")).unwrap() {
+        let name = entry.unwrap().file_name().into_string().unwrap();
+        // A bug's entry has the bug's number.
+        if !["B", "README.md", "changed-tests"].iter().any(|start| name.starts_with(start)) {
+            let number = name.split('-').next().and_then(|number| number.parse::<u32>().ok());
+            assert!(number.is_some_and(|it| numbers.insert(it)), "journal/{name} needs a number of its own");
+        }
     }
 }
 

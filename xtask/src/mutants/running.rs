@@ -11,7 +11,7 @@ use serde_json::Value;
 
 use super::weaving::{REACHED, SWITCH};
 use crate::checker::Checker;
-use crate::{quick, shell};
+use crate::{shell, steps};
 
 /// Those whose tests are run. The others' need real processes, and a busy machine could fail one by itself.
 const PACKAGES: [&str; 5] = ["protocol", "signer", "consensus", "replica", "lab"];
@@ -78,11 +78,12 @@ pub fn build(copy: &Path, target: &Path) -> Result<Vec<(String, PathBuf, PathBuf
     let output = cargo.stderr(Stdio::inherit()).output()?;
     ensure!(output.status.success(), "{} does not build", copy.display());
     let built = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<Value>().flatten();
+    let long = steps::List::read()?.long;
     let programs = built.filter(|it| it["profile"]["test"] == true).filter_map(|it| {
         let (name, folder) =
             (it["target"]["name"].as_str()?, Path::new(it["manifest_path"].as_str()?).parent()?);
-        let is_wanted = !quick::SLOW.contains(&name) && !folder.ends_with("xtask");
         let name = format!("{}/{name}", folder.file_name()?.display());
+        let is_wanted = !long.contains(&name) && !folder.ends_with("xtask");
         is_wanted.then_some((name, it["executable"].as_str()?.into(), folder.into()))
     });
     Ok(programs.collect())

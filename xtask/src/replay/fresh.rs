@@ -76,8 +76,12 @@ fn title(runner: Runner, scenario: &Path) -> String {
     format!("{} {}", runner.name(), scenario.file_stem().unwrap_or_default().display())
 }
 
-pub fn check(checker: &Checker) -> Result<()> {
-    let lab = Lab::build(&shell::root(), &shell::target())?;
+pub fn check(checker: &Checker, is_built: bool) -> Result<()> {
+    let lab = if is_built {
+        Lab::built_in(&shell::target())
+    } else {
+        Lab::build(&shell::root(), &shell::target())?
+    };
     let mut runs = Vec::new();
     for entry in fs::read_dir(shell::root().join("spec/replay/scenarios"))? {
         let scenario = entry?.path();

@@ -12,6 +12,7 @@ use crate::checker::Checker;
 use crate::shell;
 
 const INPUTS: usize = 1_500;
+const DRIVER: &str = "debug/examples/random_inputs";
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -35,7 +36,7 @@ pub fn build(source: &Path, target: &Path) -> Result<PathBuf> {
     let mut cargo = shell::cargo();
     cargo.current_dir(source).args(["build", "--quiet", "--package", "tessel-consensus"]);
     shell::run(cargo.args(["--example", "random_inputs", "--target-dir"]).arg(target))?;
-    Ok(target.join("debug/examples/random_inputs"))
+    Ok(target.join(DRIVER))
 }
 
 /// Runs the driver, and reads what it wrote.
@@ -53,8 +54,9 @@ pub fn judge(checker: &Checker, runs: &[Run]) -> Result<Vec<Verdict>> {
     Ok(checker.each(runs, |run| Judge::Equal.judge(checker, run))?.into_iter().flatten().collect())
 }
 
-pub fn check(checker: &Checker, options: &Options) -> Result<()> {
-    let driver = build(&shell::root(), &shell::target())?;
+pub fn check(checker: &Checker, options: &Options, is_built: bool) -> Result<()> {
+    let driver =
+        if is_built { shell::target().join(DRIVER) } else { build(&shell::root(), &shell::target())? };
     let runs = record(&mut Command::new(driver), &shell::target().join("spec/random"), options)?;
     let verdicts = judge(checker, &runs)?;
     verdicts.iter().filter(|verdict| verdict.rejection.is_some()).for_each(|verdict| println!("{verdict}"));
