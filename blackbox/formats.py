@@ -7,7 +7,8 @@ from bech32m import codecs
 from nacl.bindings import crypto_core_ed25519_is_valid_point
 from nacl.signing import SigningKey
 
-SLOT_BYTES, HEADER_BYTES = 2_000_000, 2_000
+# SLOT_BYTES is that of version 3, whose genesis names none.
+SLOT_BYTES, BLOCK_BYTES, HEADER_BYTES = 2_000_000, 2_000_000, 2_000
 
 
 def uint(size, value):
@@ -84,14 +85,15 @@ def chain_id(g):
 
     head = uint(4, g["version"]) + counted(g["name"].encode()) + uint(8, g["start"]) + uint(4, g["slot_ms"])
     head += uint(1, g["blocks_per_slot"]) + uint(8, g["fees"]["least"]) + uint(8, g["fees"]["opening"])
-    return digest(
-        "tessel/genesis", head + uint(8, g["supply"]) + state(g["state"]) + listed(validator, g["validators"])
-    )
+    head += uint(8, g["supply"]) + state(g["state"]) + listed(validator, g["validators"])
+    added = ((4, "rules"), (4, "slot_bytes"), (4, "epoch_slots"), (8, "deposit"), (2, "seats"))
+    return digest("tessel/genesis", head + b"".join(uint(size, g[name]) for size, name in added if g["version"] == 4))
 
 
 class Calendar:
-    def __init__(self, blocks_per_slot):
+    def __init__(self, blocks_per_slot: int, slot_bytes: int | None = None) -> None:
         self.beats = blocks_per_slot
+        self.slot_bytes = slot_bytes or SLOT_BYTES
         self.genesis_beat = blocks_per_slot - 1
 
     def slot(self, beat):
@@ -104,7 +106,7 @@ class Calendar:
     def room(self, parent_beat, beat):
         """The most bytes in a body."""
         shares = min(beat - parent_beat, beat % self.beats + 1)
-        return shares * (SLOT_BYTES // self.beats) - HEADER_BYTES
+        return min(shares * (self.slot_bytes // self.beats), BLOCK_BYTES) - HEADER_BYTES
 
 
 def checkpoint(c):
@@ -121,6 +123,24 @@ def certificate(c):
     return vote(c["vote"]) + counted(bytes.fromhex(c["signers"])) + bytes.fromhex(c["signature"])
 
 
+def extension(e: dict) -> bytes:
+    role = uint(1, ("plain", "closing", "trailing").index(e["role"]["kind"])) + bytes.fromhex(
+        e["role"].get("terms", "")
+    )
+    heard = optional(lambda bitmap: counted(bytes.fromhex(bitmap)), e.get("heard"))
+    return (
+        uint(4, e["epoch"]) + bytes.fromhex(e["registry"]) + role + heard + optional(bytes.fromhex, e.get("reserved"))
+    )
+
+
+def version_of(header: dict) -> int:
+    return 4 if header.get("extension") else 3
+
+
+def role_of(header: dict) -> str:
+    return header["extension"]["role"]["kind"] if header.get("extension") else "plain"
+
+
 def checkpoint_of(h):
     fields = [
         uint(4, h["round"]) + uint(4, h["beat"]) + uint(4, h["height"]) + uint(2, h["proposer"]),
@@ -128,7 +148,10 @@ def checkpoint_of(h):
         bytes.fromhex(h["body"]["root"]) + uint(4, h["body"]["bytes"]),
         uint(4, h["transfers"]) + bytes.fromhex(h["transfers_root"]) + state(h["state"]),
     ]
-    return {"round": h["round"], "hash": digest("tessel/header", b"".join(fields)).hex()}
+    domain, start = (
+        ("tessel/header4", bytes(4) + extension(h["extension"])) if h.get("extension") else ("tessel/header", b"")
+    )
+    return {"round": h["round"], "hash": digest(domain, start + b"".join(fields)).hex()}
 
 
 def link_of(header):

@@ -1,4 +1,4 @@
-"""A verifier for every proof in docs/formats.md. Each method returns, or raises Invalid."""
+"""A verifier for every proof of epoch 0 in docs/formats.md. Each method returns, or raises Invalid."""
 
 import json
 from functools import cache
@@ -63,8 +63,10 @@ class Verifier:
         self.keys = [validator["vote_key"] for validator in genesis["validators"]]
         self.quorum = (2 * len(self.keys) + 2) // 3
         self.origin = {"round": 0, "hash": self.id}
-        require(1 <= genesis["blocks_per_slot"] <= 4, "too many or too few blocks in a slot")
-        self.calendar = f.Calendar(genesis["blocks_per_slot"])
+        self.version, blocks = genesis["version"], genesis["blocks_per_slot"]
+        require(1 <= blocks <= (4 if self.version == 3 else 40), "too many or too few blocks in a slot")
+        require(10_000 * blocks <= genesis.get("slot_bytes", f.SLOT_BYTES) <= 80_000_000, "a slot of the wrong size")
+        self.calendar = f.Calendar(blocks, genesis.get("slot_bytes"))
         require(len({validator["name"] for validator in genesis["validators"]}) == len(self.keys), "a repeated name")
         for validator in genesis["validators"]:
             require(f.is_proper(validator["network_key"]), "an improper network key")
@@ -76,12 +78,16 @@ class Verifier:
         message = f.counted(b"tessel/statement") + bytes.fromhex(self.id) + statement
         require(signed_by(tuple(self.keys[i] for i in signers), message, signature), "a bad signature")
 
+    def members(self, text: str) -> list[int]:
+        bitmap, n = bytes.fromhex(text), len(self.keys)
+        bits = int.from_bytes(bitmap, "little")
+        require(len(bitmap) == (n + 7) // 8 and bits < 1 << n, "a bitmap that does not fit")
+        return [i for i in range(n) if bits >> i & 1]
+
     def signers(self, certificate):
         require_shape(shapes.CERTIFICATE, certificate)
-        bitmap, n = bytes.fromhex(certificate["signers"]), len(self.keys)
-        bits = int.from_bytes(bitmap, "little")
-        require(len(bitmap) == (n + 7) // 8 and 0 < bits < 1 << n, "a bitmap that does not fit")
-        vote, signers = certificate["vote"], [i for i in range(n) if bits >> i & 1]
+        vote, signers = certificate["vote"], self.members(certificate["signers"])
+        require(signers, "no signer")
         require(vote["kind"] == "finalize" or vote["source"]["round"] < vote["target"]["round"], "a backward link")
         self.statement(signers, b"\0" + f.vote(vote), certificate["signature"])
         return set(signers)
@@ -90,7 +96,17 @@ class Verifier:
         require(certificate["vote"] == vote, "a certificate for another vote")
         require(len(self.signers(certificate)) >= self.quorum, "no quorum")
 
+    def in_epoch(self, header: dict) -> None:
+        extension, role = header.get("extension") or {}, f.role_of(header)
+        require(extension.get("epoch", 0) == 0, "a block of another epoch")
+        require(f.version_of(header) == (self.version if role == "plain" else 4), "a header of another version")
+        is_empty = header["body"] == {"root": "00" * 32, "bytes": 0} and header["transfers"] == 0
+        require(is_empty or role != "trailing", "a trailing block that is not empty")
+        if (heard := extension.get("heard")) is not None:
+            self.members(heard)
+
     def well_formed(self, header):
+        self.in_epoch(header)
         body, certificate = header["body"], header.get("parent_certificate")
         require(header["round"] > header["parent"]["round"] and header["proposer"] < len(self.keys), "a bad header")
         require(0 < body["bytes"] <= 1_998_000 or body == {"root": "00" * 32, "bytes": 0}, "a bad body")
@@ -107,7 +123,13 @@ class Verifier:
     def finality(self, proof):
         require_shape(shapes.FINALITY, proof)
         headers = [proof["header"], *proof["descendants"]]
+        require(f.role_of(proof["header"]) != "trailing", "a trailing block")
+        for header in headers:
+            self.in_epoch(header)
         for before, after in pairwise(headers):
+            require(
+                (f.role_of(after) == "trailing") == (f.role_of(before) != "plain"), "a descendant in the wrong role"
+            )
             require(after["parent"] == f.checkpoint_of(before), "a descendant of another block")
             require(after["height"] == before["height"] + 1, "a descendant at the wrong height")
             require((after.get("parent_certificate") or {}).get("vote") == f.link_of(before), "a broken link")
@@ -115,16 +137,21 @@ class Verifier:
         self.quorum_for({"kind": "finalize", "target": f.checkpoint_of(headers[-1])}, proof["certificate"])
         return proof["header"]
 
+    def final_header(self, proof: dict) -> dict:
+        """That of a proof which has a version and a finality."""
+        require(proof["version"] == f.version_of(proof["finality"]["header"]), "another version than its header's")
+        return self.finality(proof["finality"])
+
     def receipt(self, proof):
         require_shape(shapes.RECEIPT, proof)
         require(proof["transfer"]["chain"] == self.id, "another chain")
-        header, content = self.finality(proof["finality"]), bytes.fromhex(f.transfer_id(proof["transfer"]))
+        header, content = self.final_header(proof), bytes.fromhex(f.transfer_id(proof["transfer"]))
         top = f.climb(content, proof["index"], header["transfers"], proof["path"])
         require(top == header["transfers_root"], "a path to another root")
 
     def balance(self, proof):
         require_shape(shapes.BALANCE, proof)
-        state = self.finality(proof["finality"])["state"]
+        state = self.final_header(proof)["state"]
         top = f.climb(f.account(proof["account"]), proof["number"], state["accounts"], proof["path"])
         require(top == state["root"], "a path to another root")
 
@@ -132,6 +159,7 @@ class Verifier:
         require_shape(shapes.FAILURE, proof)
         transfer, reason = proof["transfer"], proof["reason"]
         require(transfer["chain"] == self.id, "another chain")
+        require(proof["version"] == (reason.get("sender") or reason["rival"])["version"], "another version")
         require(proof["id"] == f.transfer_id(transfer), "another id")
         if reason["kind"] == "expired":
             self.balance(reason["sender"])
@@ -148,7 +176,7 @@ class Verifier:
     def block(self, block):
         """Rules 2 to 5 of the feed."""
         require_shape(shapes.BLOCK, block)
-        header = self.finality(block["finality"])
+        header = self.final_header(block)
         headers = [header, *block["finality"]["descendants"]]
         for each in headers:
             self.well_formed(each)
@@ -198,6 +226,8 @@ class Verifier:
         """Everyone convicted, and whether there was a fork."""
         require_shape(shapes.EVIDENCE, proof)
         require(proof["chain"] == self.id and proof["charges"], "no charge on this chain")
+        epoch = {"number": 0, "origin": self.id} if self.version == 4 else None
+        require((proof["version"], proof.get("epoch")) == (self.version, epoch), "another epoch")
         named, forked = set(), False
         for charge in proof["charges"]:
             convicted, fork = self.offence(charge["offence"])

@@ -1,6 +1,7 @@
 """The one spelling in JSON of each type in docs/formats.md. A shape says whether a value is so spelled."""
 
 import re
+from collections.abc import Callable
 from functools import cache
 
 import formats as f
@@ -58,8 +59,12 @@ def u64(value):
     return DIGITS(value) and int(value) < 1 << 64
 
 
+def exactly(wanted: int) -> Callable[[object], bool]:
+    return lambda value: U32(value) and value == wanted
+
+
 def version(value):
-    return U32(value) and value == 3
+    return U32(value) and value in (3, 4)
 
 
 @cache
@@ -79,8 +84,7 @@ TRANSFER = fields(
     chain=HASH, to=address, amount=u64, fee=u64, nonce=u64, last_valid_slot=U32, tag=optional(u64), **{"from": address}
 )
 STATE = fields(root=HASH, accounts=U32, burned=u64)
-GENESIS = fields(
-    version=version,
+FOUNDING = dict(  # noqa: C408
     name=TEXT,
     start=TIME,
     slot_ms=U32,
@@ -90,10 +94,24 @@ GENESIS = fields(
     state=STATE,
     validators=listed(fields(name=TEXT, vote_key=hexadecimal(48), proof_of_possession=SIGNATURE, network_key=HASH)),
 )
+GENESIS = either(
+    fields(version=exactly(3), **FOUNDING),
+    fields(
+        version=exactly(4),
+        rules=exactly(4),
+        slot_bytes=U32,
+        epoch_slots=exactly(0),
+        deposit=string("0"),
+        seats=exactly(0),
+        **FOUNDING,
+    ),
+)
 CHECKPOINT = fields(round=U32, hash=HASH)
 VOTE = either(tagged("justify", source=CHECKPOINT, target=CHECKPOINT), tagged("finalize", target=CHECKPOINT))
 CERTIFICATE = fields(vote=VOTE, signers=BYTES, signature=SIGNATURE)
+ROLE = either(tagged("plain"), tagged("closing", terms=HASH), tagged("trailing"))
 HEADER = fields(
+    extension=optional(fields(epoch=U32, registry=HASH, role=ROLE, heard=optional(BYTES), reserved=optional(HASH))),
     round=U32,
     beat=U32,
     height=U32,
@@ -118,5 +136,9 @@ OFFENCE = either(
     tagged("votes", first=CERTIFICATE, second=CERTIFICATE), tagged("proposals", first=PROPOSAL, second=PROPOSAL)
 )
 EVIDENCE = tagged(
-    "evidence", version=version, chain=HASH, charges=listed(fields(culprits=listed(U16), offence=OFFENCE))
+    "evidence",
+    version=version,
+    chain=HASH,
+    epoch=optional(fields(number=U32, origin=HASH)),
+    charges=listed(fields(culprits=listed(U16), offence=OFFENCE)),
 )

@@ -19,44 +19,85 @@ library Borsh {
     }
 }
 
-/// A header's only field of varying length is its parent's certificate, so the fields after that are found
-/// from the end.
+/// A header of version 4 is four zero bytes and an extension, and then the fields of version 3. Of those, only the
+/// parent's certificate varies in length, so the ones after it are found from the end.
 library Headers {
     error NotTheParent();
     error NotTheNextHeight();
     error NotTheParentsLink();
     error BeatNotLater();
     error BodyOverItsRoom();
+    error WrongRole();
+
+    uint256 private constant ROLE_OFFSET = 40;
+    bytes1 private constant PLAIN = 0x00;
+    bytes1 private constant CLOSING = 0x01;
+    bytes1 private constant TRAILING = 0x02;
 
     function hash(bytes calldata header) internal pure returns (bytes32) {
+        if (isExtended(header)) return sha256(abi.encodePacked(hex"0e000000", "tessel/header4", header));
         return sha256(abi.encodePacked(hex"0d000000", "tessel/header", header));
     }
 
     function checkpoint(bytes calldata header) internal pure returns (bytes memory) {
-        return abi.encodePacked(header[:4], hash(header));
+        return abi.encodePacked(fields(header)[:4], hash(header));
     }
 
     function height(bytes calldata header) internal pure returns (uint256) {
-        return Borsh.u32(header, 8);
+        return Borsh.u32(fields(header), 8);
     }
 
     function transfers(bytes calldata header) internal pure returns (bytes32 root, uint256 count) {
         return (bytes32(header[header.length - 76:]), Borsh.u32(header, header.length - 80));
     }
 
+    /// E3: a block that trails its epoch's last is not part of the chain.
+    function checkProvable(bytes calldata header) internal pure {
+        require(role(header) != TRAILING, WrongRole());
+    }
+
     /// S2.
-    function checkExtends(bytes calldata header, bytes calldata parent, uint256 blocksPerSlot) internal pure {
+    function checkExtends(bytes calldata header, bytes calldata parent, uint256 blocksPerSlot, uint256 slotBytes)
+        internal
+        pure
+    {
+        require((role(header) == TRAILING) == (role(parent) != PLAIN), WrongRole());
         bytes memory target = checkpoint(parent);
+        (header, parent) = (fields(header), fields(parent));
         require(keccak256(header[14:50]) == keccak256(target), NotTheParent());
-        require(height(header) == height(parent) + 1, NotTheNextHeight());
+        require(Borsh.u32(header, 8) == Borsh.u32(parent, 8) + 1, NotTheNextHeight());
         bytes memory someJustifyVote = abi.encodePacked(hex"0100", parent[14:50], target);
         require(keccak256(header[50:124]) == keccak256(someJustifyVote), NotTheParentsLink());
-        (uint256 beat, uint256 parentBeat) = (Borsh.u32(header, 4), Borsh.u32(parent, 4));
+        uint256 most = room(Borsh.u32(parent, 4), Borsh.u32(header, 4), blocksPerSlot, slotBytes);
+        require(Borsh.u32(header, header.length - 84) <= most, BodyOverItsRoom());
+    }
+
+    function room(uint256 parentBeat, uint256 beat, uint256 blocksPerSlot, uint256 slotBytes)
+        private
+        pure
+        returns (uint256)
+    {
         require(beat > parentBeat, BeatNotLater());
         uint256 beats = beat - parentBeat;
         if (beats > beat % blocksPerSlot + 1) beats = beat % blocksPerSlot + 1;
-        uint256 room = beats * (2_000_000 / blocksPerSlot) - 2_000;
-        require(Borsh.u32(header, header.length - 84) <= room, BodyOverItsRoom());
+        uint256 shares = beats * (slotBytes / blocksPerSlot);
+        return (shares < 2_000_000 ? shares : 2_000_000) - 2_000;
+    }
+
+    function isExtended(bytes calldata header) private pure returns (bool) {
+        return bytes4(header[:4]) == 0;
+    }
+
+    function role(bytes calldata header) private pure returns (bytes1) {
+        return isExtended(header) ? header[ROLE_OFFSET] : PLAIN;
+    }
+
+    /// What is left without the extension, which ends with a role, a bitmap and a hash. The last two may be absent.
+    function fields(bytes calldata header) private pure returns (bytes calldata) {
+        if (!isExtended(header)) return header;
+        uint256 end = ROLE_OFFSET + (header[ROLE_OFFSET] == CLOSING ? 33 : 1);
+        end += header[end] == 0 ? 1 : 5 + Borsh.u32(header, end + 1);
+        return header[end + (header[end] == 0 ? 1 : 33):];
     }
 }
 

@@ -19,6 +19,7 @@ abstract contract LightClient is Validators {
     /// How long a block must stand before it is believed: the time that watchers have to prove a fork.
     uint256 public immutable delaySeconds;
     uint256 private immutable blocksPerSlot;
+    uint256 private immutable slotBytes;
 
     bool public frozen;
     mapping(uint256 height => bytes32) public hashAt;
@@ -27,6 +28,7 @@ abstract contract LightClient is Validators {
 
     constructor(Genesis memory genesis, uint32 delay) Validators(genesis) {
         (delaySeconds, blocksPerSlot) = (delay, genesis.blocksPerSlot);
+        slotBytes = genesis.slotBytes;
     }
 
     /// S4. Accepts the first of `headers`, given its descendants and a quorum's finalize vote on the last.
@@ -34,8 +36,9 @@ abstract contract LightClient is Validators {
     /// Blocks may come in any order, and again. A second final block at one height is a fork.
     function accept(bytes[] calldata headers, Seal calldata seal) external {
         for (uint256 i = 1; i < headers.length; i++) {
-            headers[i].checkExtends(headers[i - 1], blocksPerSlot);
+            headers[i].checkExtends(headers[i - 1], blocksPerSlot, slotBytes);
         }
+        headers[0].checkProvable();
         bytes calldata last = headers[headers.length - 1];
         if (hashAt[last.height()] != last.hash()) checkQuorum(abi.encodePacked(hex"01", last.checkpoint()), seal);
 

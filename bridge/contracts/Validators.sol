@@ -8,6 +8,7 @@ struct Genesis {
     bytes32 chain;
     uint16 validators;
     uint8 blocksPerSlot;
+    uint32 slotBytes;
     /// Commits to the keys, a page at a time: keccak256(page, the same for the pages after it), ending in 0.
     bytes32 keysHash;
 }

@@ -40,7 +40,8 @@ export class Refused extends Error {
 
 /** The transaction that creates a bridge. Its bytes fix everything that the bridge will ever believe. */
 export function creation(chain: Chain, terms: Terms, keysHash: string, { abi, bytecode } = BUILT) {
-  const genesis = [`0x${chain.id}`, chain.size, chain.genesis.blocks_per_slot, keysHash];
+  const { blocks_per_slot, slot_bytes } = chain.epoch.parameters;
+  const genesis = [`0x${chain.id}`, chain.size, blocks_per_slot, slot_bytes, keysHash];
   return new ContractFactory(abi, bytecode).getDeployTransaction(
     genesis,
     keyOf(terms.vault),

@@ -6,7 +6,16 @@ import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 
 import { slotOf } from "./calendar.js";
 import { Invalid, ensure, hash, inDomain, parse, struct } from "./encoding.js";
-import { Certificate, type Checkpoint, type Cursor, Genesis, Hash, Statement } from "./formats.js";
+import { type Epoch, firstEpoch } from "./epoch.js";
+import {
+  Certificate,
+  type Checkpoint,
+  type Cursor,
+  Genesis,
+  Hash,
+  Statement,
+  type Validator,
+} from "./formats.js";
 
 const bls = bls12_381.longSignatures;
 type Key = ReturnType<typeof bls.getPublicKey>;
@@ -26,7 +35,7 @@ function isSigned(key: Key, tag: string, message: Uint8Array, signature: string)
   }
 }
 
-function provedKey({ vote_key, proof_of_possession }: Genesis["validators"][number], number: number): Key {
+function provedKey({ vote_key, proof_of_possession }: Validator, number: number): Key {
   let key: Key;
   try {
     key = bls12_381.G1.Point.fromHex(vote_key);
@@ -63,14 +72,32 @@ function isProper(networkKey: string): boolean {
   }
 }
 
+function admittedKey(validator: Validator, number: number): Key {
+  ensure(isProper(validator.network_key), `validator ${number} has an invalid network key`);
+  return provedKey(validator, number);
+}
+
+/** What a later epoch's `Chain` is made from, in place of a genesis. */
+class Succession {
+  constructor(
+    readonly previous: Chain,
+    readonly epoch: Epoch,
+  ) {}
+}
+
+/** The chain in the next epoch. The caller has verified the handover, but for its newcomers' keys. */
+export function entering(previous: Chain, epoch: Epoch): Chain {
+  return new Chain(new Succession(previous, epoch));
+}
+
+/** A chain in one of its epochs. A genesis gives it in epoch 0. */
 export class Chain {
   readonly genesis: Genesis;
   readonly id: string;
-  readonly size: number;
-  readonly quorum: number;
-  /** The genesis as a checkpoint. */
-  readonly origin: Checkpoint;
-  readonly #keys: Key[];
+  readonly epoch: Epoch;
+  /** The same chain in epoch 0. */
+  readonly atGenesis: Chain;
+  readonly #keys = new Map<number, Key>();
   readonly #signed = new Set<string>();
 
   /**
@@ -79,43 +106,52 @@ export class Chain {
    * someone you trust. Never take it from a node or from the file itself, since one rogue key can forge a quorum.
    */
   constructor(json: unknown, { checkedId }: { checkedId?: string } = {}) {
-    this.genesis = parse(Genesis, json);
-    const { validators, slot_ms, blocks_per_slot, fees } = this.genesis;
-    this.id = hash("tessel/genesis", Genesis, this.genesis);
-    this.size = validators.length;
-    this.quorum = Math.ceil((2 * this.size) / 3);
-    this.origin = { round: 0, hash: this.id };
-    ensure(this.size >= 1 && this.size <= 2048, "a genesis lists 1 to 2,048 validators");
-    ensure(slot_ms >= 50 && slot_ms <= 3_600_000, "a slot lasts from 50 ms to an hour");
-    ensure(blocks_per_slot >= 1 && blocks_per_slot <= 4, "a slot holds 1 to 4 blocks");
-    ensure(BigInt(fees.least) + BigInt(fees.opening) < 1n << 64n, "the fees add up to 2^64 or more");
-    for (const field of ["name", "vote_key", "network_key"] as const) {
-      ensure(new Set(validators.map((entry) => entry[field])).size === this.size, `a ${field} is repeated`);
-    }
-    if (checkedId !== undefined) {
-      ensure(checkedId === this.id, "the genesis is not that of the chain whose id was given");
-      this.#keys = validators.map(({ vote_key }) => knownKey(vote_key));
+    if (json instanceof Succession) {
+      const { previous, epoch } = json;
+      [this.genesis, this.id] = [previous.genesis, previous.id];
+      [this.epoch, this.atGenesis] = [epoch, previous.atGenesis];
+      for (const [number, validator] of epoch.validators)
+        this.#keys.set(number, previous.#keys.get(number) ?? admittedKey(validator, number));
       return;
     }
-    for (const [number, { network_key }] of validators.entries()) {
-      ensure(isProper(network_key), `validator ${number} has an invalid network key`);
-    }
-    this.#keys = validators.map(provedKey);
+    this.genesis = parse(Genesis, json);
+    this.id = hash("tessel/genesis", Genesis, this.genesis);
+    [this.epoch, this.atGenesis] = [firstEpoch(this.genesis, this.id), this];
+    const { slot_ms } = this.genesis;
+    ensure(slot_ms >= 50 && slot_ms <= 3_600_000, "a slot lasts from 50 ms to an hour");
+    const isChecked = checkedId !== undefined;
+    ensure(!isChecked || checkedId === this.id, "the genesis is not that of the chain whose id was given");
+    for (const [number, validator] of this.epoch.validators)
+      this.#keys.set(number, isChecked ? knownKey(validator.vote_key) : admittedKey(validator, number));
+  }
+
+  /** How many validators there are. */
+  get size(): number {
+    return this.epoch.validators.size;
+  }
+
+  get quorum(): number {
+    return Math.ceil((2 * this.size) / 3);
+  }
+
+  /** The epoch's origin. In epoch 0 that is the genesis, as a checkpoint. */
+  get origin(): Checkpoint {
+    return this.epoch.origin;
   }
 
   /** Where the feed starts. */
   get firstCursor(): Cursor {
-    return { height: 0, checkpoint: this.origin };
+    return { height: 0, checkpoint: this.atGenesis.origin };
   }
 
   /** The least time from one block's beat to the next. */
   get beatMs(): number {
-    return this.genesis.slot_ms / this.genesis.blocks_per_slot;
+    return this.genesis.slot_ms / this.epoch.parameters.blocks_per_slot;
   }
 
   /** The current beat, by this machine's clock. A block's time is its beat. */
   beatNow(): number {
-    const { start, slot_ms, blocks_per_slot } = this.genesis;
+    const [{ start, slot_ms }, { blocks_per_slot }] = [this.genesis, this.epoch.parameters];
     return Math.max(0, Math.floor(((Date.now() - start) * blocks_per_slot) / slot_ms));
   }
 
@@ -126,13 +162,13 @@ export class Chain {
 
   /** A block's slot, by which transfers expire. The chain may be ahead of the clock, so count their life from a recent block's. */
   slotOf(beat: number): number {
-    return slotOf(this.genesis, beat);
+    return slotOf(this.epoch.parameters, beat);
   }
 
   /** The bytes that a validator signs. */
   message(statement: Statement): Uint8Array {
-    return inDomain("tessel/statement", struct({ chain: Hash, statement: Statement }), {
-      chain: this.id,
+    return inDomain("tessel/statement", struct({ origin: Hash, statement: Statement }), {
+      origin: this.origin.hash,
       statement,
     });
   }
@@ -140,19 +176,20 @@ export class Chain {
   /** The validators in a bitmap, ascending. Throws unless it fits. */
   members(signers: string): number[] {
     const bitmap = [...hexToBytes(signers)];
-    ensure(bitmap.length === Math.ceil(this.size / 8), "a bitmap has the wrong length");
+    const highest = Math.max(...this.epoch.validators.keys());
+    ensure(bitmap.length === (highest >> 3) + 1, "a bitmap has the wrong length");
     const members = bitmap.flatMap((byte, at) =>
       [0, 1, 2, 3, 4, 5, 6, 7].flatMap((bit) => ((byte >> bit) & 1 ? [8 * at + bit] : [])),
     );
     ensure(
-      members.every((member) => member < this.size),
+      members.every((member) => this.epoch.validators.has(member)),
       "a bitmap names a validator that does not exist",
     );
     return members;
   }
 
   checkSignature(members: number[], statement: Statement, signature: string): void {
-    const keys = members.flatMap((member) => this.#keys[member] ?? []);
+    const keys = members.flatMap((member) => this.#keys.get(member) ?? []);
     ensure(keys.length > 0 && keys.length === members.length, "the signers are not validators");
     const sum = keys.reduce((sum, key) => sum.add(key));
     ensure(

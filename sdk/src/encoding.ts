@@ -61,9 +61,9 @@ export const u64: Type<string> = (value, out) => {
   littleEndian(BigInt(value), 8, out);
 };
 
-export function versioned(known: number): Type<number> {
+export function versioned(...known: number[]): Type<number> {
   return (value, out) => {
-    ensure(value === known, `only version ${known} is known`);
+    ensure(known.includes(value as number), `only version ${known.join(" or ")} is known`);
     u32(value, out);
   };
 }
@@ -145,6 +145,13 @@ export function optional<T>(type: Type<T>): Type<T | null | undefined> {
     const present = value !== null && value !== undefined;
     out.push(present ? 1 : 0);
     if (present) type(value, out);
+  };
+}
+
+/** A field that version 4 added. Where it is absent it has no Borsh, so version 3 keeps its bytes. */
+export function added<T>(type: Type<T>): Type<T | null | undefined> {
+  return (value, out) => {
+    if (value !== null && value !== undefined) type(value, out);
   };
 }
 

@@ -2,7 +2,7 @@
 
 import type { Chain } from "./chain.js";
 import { ensure, parse, same } from "./encoding.js";
-import { type Certificate, Evidence, Header, PROOF_VERSION, type Proposal, Vote } from "./formats.js";
+import { type Certificate, Evidence, Header, type Proposal, Vote } from "./formats.js";
 import { checkWellFormed, checkpointOf } from "./header.js";
 
 export interface Verdict {
@@ -10,6 +10,23 @@ export interface Verdict {
   culprits: number[];
   /** Whether two quorums contradict each other. If so, credit no more deposits. */
   fork: boolean;
+}
+
+/** How evidence names the chain and its epoch. */
+function headOf({
+  id,
+  epoch: { number, origin, parameters },
+}: Chain): Pick<Evidence, "version" | "chain" | "epoch"> {
+  if (parameters.rules === 3) return { version: 3, chain: id };
+  return { version: 4, chain: id, epoch: { number, origin: origin.hash } };
+}
+
+function parseEvidence(chain: Chain, json: unknown): Evidence {
+  const [evidence, { version, epoch }] = [parse(Evidence, json), headOf(chain)];
+  ensure(evidence.chain === chain.id, "the evidence is for another chain");
+  const isOfEpoch = evidence.epoch?.number === epoch?.number && evidence.epoch?.origin === epoch?.origin;
+  ensure(isOfEpoch && evidence.version === version, "the evidence is of another epoch");
+  return evidence;
 }
 
 function span(vote: Vote): { from: number; to: number } {
@@ -52,8 +69,7 @@ function judgeProposals(chain: Chain, first: Proposal, second: Proposal): Verdic
 export function forkIn(chain: Chain, json: unknown): Evidence | undefined {
   const claimsQuorum = (certificate: Certificate) =>
     chain.members(certificate.signers).length >= chain.quorum;
-  const evidence = parse(Evidence, json);
-  ensure(evidence.chain === chain.id, "the evidence is for another chain");
+  const evidence = parseEvidence(chain, json);
   for (const { culprits: listed, offence } of evidence.charges) {
     if (offence.kind !== "votes" || !claimsQuorum(offence.first) || !claimsQuorum(offence.second)) continue;
     const { culprits } = judgeVotes(chain, offence.first, offence.second);
@@ -79,8 +95,7 @@ export function evidenceBetween(
     const { culprits } = judgeVotes(chain, first, second);
     return {
       kind: "evidence",
-      version: PROOF_VERSION,
-      chain: chain.id,
+      ...headOf(chain),
       charges: [{ culprits, offence: { kind: "votes", first, second } }],
     };
   }
@@ -88,8 +103,7 @@ export function evidenceBetween(
 }
 
 export function verifyEvidence(chain: Chain, json: unknown): Verdict {
-  const evidence = parse(Evidence, json);
-  ensure(evidence.chain === chain.id, "the evidence is for another chain");
+  const evidence = parseEvidence(chain, json);
   ensure(evidence.charges.length > 0, "there is no charge");
   const convicted = new Set<number>();
   let fork = false;

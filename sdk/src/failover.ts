@@ -15,7 +15,7 @@ const MAX_GROWTH = 4;
 export function patienceMs(chain: Chain, heard: "nothing" | "pending", earlier: number): number {
   const slotMs = chain.genesis.slot_ms;
   const silenceMs = Math.max(Math.floor((3 * slotMs) / 20), MIN_SILENCE_MS);
-  const pendingMs = Math.max(chain.beatMs + (3 * slotMs) / 16, silenceMs);
+  const pendingMs = Math.max(Math.max(chain.beatMs, slotMs / 4) + (3 * slotMs) / 16, silenceMs);
   return (heard === "pending" ? pendingMs : silenceMs) * Math.min(Math.max(earlier - 1, 1), MAX_GROWTH);
 }
 

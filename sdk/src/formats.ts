@@ -2,6 +2,8 @@
 
 import {
   type Json,
+  type Type,
+  added,
   address,
   bytes,
   fixed,
@@ -14,12 +16,12 @@ import {
 } from "./encoding.js";
 import { text, time, u8, u16, u32, u64, variants, versioned } from "./encoding.js";
 
-export const PROOF_VERSION = 3;
-const version = versioned(PROOF_VERSION);
+const version = versioned(3, 4);
 
 export const Hash = fixed(32);
 const Signature = fixed(96);
-const MAX_VALIDATORS = 2048;
+export const MAX_VALIDATORS = 2048;
+const Signers = bytes(MAX_VALIDATORS / 8);
 /** No tree has more than 2^32 leaves. */
 const Path = list(Hash, 32);
 
@@ -49,18 +51,42 @@ export type Account = Json<typeof Account>;
 
 const State = struct({ root: Hash, accounts: u32, burned: u64 });
 
+const Fees = struct({ least: u64, opening: u64 });
+
+const Validator = struct({
+  name: text,
+  vote_key: fixed(48),
+  proof_of_possession: Signature,
+  network_key: Hash,
+});
+export type Validator = Json<typeof Validator>;
+
+const Parameters = struct({
+  rules: u32,
+  blocks_per_slot: u8,
+  slot_bytes: u32,
+  fees: Fees,
+  epoch_slots: u32,
+  deposit: u64,
+  seats: u16,
+});
+export type Parameters = Json<typeof Parameters>;
+
 export const Genesis = struct({
-  version: versioned(3),
+  version,
   name: text,
   start: time,
   slot_ms: u32,
   blocks_per_slot: u8,
-  fees: struct({ least: u64, opening: u64 }),
+  fees: Fees,
   supply: u64,
   state: State,
-  validators: list(
-    struct({ name: text, vote_key: fixed(48), proof_of_possession: Signature, network_key: Hash }),
-  ),
+  validators: list(Validator),
+  rules: added(u32),
+  slot_bytes: added(u32),
+  epoch_slots: added(u32),
+  deposit: added(u64),
+  seats: added(u16),
 });
 export type Genesis = Json<typeof Genesis>;
 
@@ -83,10 +109,25 @@ export const Statement = variants({
 });
 export type Statement = Json<typeof Statement>;
 
-export const Certificate = struct({ vote: Vote, signers: bytes(MAX_VALIDATORS / 8), signature: Signature });
+export const Certificate = struct({ vote: Vote, signers: Signers, signature: Signature });
 export type Certificate = Json<typeof Certificate>;
 
+const Extension = struct({
+  epoch: u32,
+  registry: Hash,
+  role: variants({ plain: {}, closing: { terms: Hash }, trailing: {} }),
+  heard: optional(Signers),
+  reserved: optional(Hash),
+});
+
+/** It comes after four zero bytes, with which no header of version 3 begins. */
+const marked: Type<Json<typeof Extension>> = (value, out) => {
+  u32(0, out);
+  Extension(value, out);
+};
+
 export const Header = struct({
+  extension: added(marked),
   round: u32,
   beat: u32,
   height: u32,
@@ -102,6 +143,21 @@ export type Header = Json<typeof Header>;
 
 export const Finality = struct({ header: Header, descendants: longList(Header), certificate: Certificate });
 export type Finality = Json<typeof Finality>;
+
+export const Terms = struct({
+  epoch: u32,
+  previous_origin: Hash,
+  blocks: Hash,
+  parameters: Parameters,
+  left: list(u16, MAX_VALIDATORS),
+  seated: list(struct({ number: u16, validator: Validator }), MAX_VALIDATORS),
+});
+export type Terms = Json<typeof Terms>;
+
+export const Handover = struct({ finality: Finality, terms: Terms });
+export type Handover = Json<typeof Handover>;
+
+const EpochId = struct({ number: u32, origin: Hash });
 
 export const HeaderPage = struct({ headers: list(Header, 256) });
 
@@ -153,6 +209,7 @@ export type Finalization = Json<typeof Finalization>;
 export const Cursor = struct({
   height: u32,
   checkpoint: Checkpoint,
+  epoch: optional(EpochId),
   finalized_by: optional(Finalization),
   ahead: optional(list(Finalization)),
 });
@@ -170,6 +227,7 @@ export const Evidence = struct({
   kind: kind("evidence"),
   version,
   chain: Hash,
+  epoch: added(EpochId),
   charges: list(struct({ culprits: list(u16, MAX_VALIDATORS), offence: Offence })),
 });
 export type Evidence = Json<typeof Evidence>;

@@ -6,7 +6,34 @@ import { ensure, hash, same } from "./encoding.js";
 import { Checkpoint, Header, Vote } from "./formats.js";
 
 export function checkpointOf(header: Header): Checkpoint {
-  return { round: header.round, hash: hash("tessel/header", Header, header) };
+  const domain = header.extension ? "tessel/header4" : "tessel/header";
+  return { round: header.round, hash: hash(domain, Header, header) };
+}
+
+export function roleOf(header: Header): "plain" | "closing" | "trailing" {
+  return header.extension?.role.kind ?? "plain";
+}
+
+/** A block of the chain's epoch could have this extension. */
+function checkFitsEpoch(chain: Chain, header: Header): void {
+  const [{ extension, body }, { number, parameters }] = [header, chain.epoch];
+  const epoch = extension?.epoch ?? 0;
+  ensure(epoch === number, `a block of epoch ${epoch} cannot be checked in epoch ${number}`);
+  const isOfVersion3 = parameters.rules === 3 && roleOf(header) === "plain";
+  ensure(!extension === isOfVersion3, "a header has another version than its epoch");
+  if (typeof extension?.heard === "string") chain.members(extension.heard);
+  const isEmpty = body.bytes === 0 && /^0+$/.test(body.root) && header.transfers === 0;
+  ensure(isEmpty || roleOf(header) !== "trailing", "a trailing block is not empty");
+}
+
+/** E3: a proof may be about this block. A trailing one could show a transfer expired that the next epoch pays. */
+export function checkProvable(chain: Chain, header: Header): void {
+  checkFitsEpoch(chain, header);
+  ensure(roleOf(header) !== "trailing", "the block trails the one that closed its epoch");
+}
+
+export function checkVersion({ version }: { version: number }, header: Header): void {
+  ensure(version === (header.extension ? 4 : 3), "the proof's version is not that of its header");
 }
 
 export function linkOf(header: Header): Vote {
@@ -18,8 +45,16 @@ export function checkExtends(chain: Chain, header: Header, parent: Header): void
   const follows =
     header.height === parent.height + 1 && same(Checkpoint, header.parent, checkpointOf(parent));
   ensure(follows && vote && same(Vote, vote, linkOf(parent)), "a header does not extend the one before it");
+  checkFitsEpoch(chain, header);
+  ensure(
+    (roleOf(header) === "trailing") === (roleOf(parent) !== "plain"),
+    "a closing block's descendants trail it, and no others do",
+  );
   ensure(parent.beat < header.beat, "a header's beat is not later than its parent's");
-  ensure(header.body.bytes <= room(chain.genesis, parent.beat, header.beat), "a body is over its room");
+  ensure(
+    header.body.bytes <= room(chain.epoch.parameters, parent.beat, header.beat),
+    "a body is over its room",
+  );
 }
 
 export function checkWellFormed(chain: Chain, header: Header): void {
@@ -33,12 +68,15 @@ export function checkWellFormed(chain: Chain, header: Header): void {
     chain.members(signers);
   } else {
     ensure(
-      header.height === 1 && same(Checkpoint, parent, chain.origin),
+      header.height === chain.epoch.height + 1 &&
+        same(Checkpoint, parent, chain.origin) &&
+        roleOf(header) !== "trailing",
       "a header lacks its parent's certificate",
     );
   }
   ensure(parent.round < header.round, "a header's round is not later than its parent's");
-  ensure(header.proposer < chain.size, "a header's proposer is no validator");
+  checkFitsEpoch(chain, header);
+  ensure(chain.epoch.validators.has(header.proposer), "a header's proposer is no validator");
   ensure(body.bytes <= MAX_BODY_BYTES, "a body does not fit");
   ensure(body.bytes > 0 || /^0+$/.test(body.root), "an empty body has a root");
 }

@@ -7,7 +7,15 @@ import type { Chain } from "./chain.js";
 import { encode, ensure, outline, parse, same } from "./encoding.js";
 import { Account, AccountProof, Checkpoint, type Cursor, FailureProof, FeedBlock } from "./formats.js";
 import { FeedPage, Finality, Header, Receipt, Vote, transferId } from "./formats.js";
-import { checkExtends, checkWellFormed, checkpointOf, linkOf } from "./header.js";
+import {
+  checkExtends,
+  checkProvable,
+  checkVersion,
+  checkWellFormed,
+  checkpointOf,
+  linkOf,
+  roleOf,
+} from "./header.js";
 import { isLinked } from "./runs.js";
 import { climb, rootOver } from "./tree.js";
 
@@ -18,6 +26,7 @@ const KNOWN_HEADERS_PER_PAUSE = 256;
  * the first that is made up ends the work.
  */
 function checkFinality(chain: Chain, { header, descendants, certificate }: Finality): Header {
+  checkProvable(chain, header);
   const last = parse(Header, descendants.length > 0 ? descendants.at(-1) : header);
   const finalizes = same(Vote, certificate.vote, { kind: "finalize", target: checkpointOf(last) });
   ensure(finalizes, "the certificate does not finalize the last header");
@@ -42,6 +51,7 @@ export function verifyReceipt(chain: Chain, json: unknown): Receipt {
   ensure(transfer.chain === chain.id, "the transfer is for another chain");
   const root = climb(hexToBytes(transferId(transfer)), index, finality.header.transfers, path);
   ensure(root === finality.header.transfers_root, "the block does not hold the transfer");
+  checkVersion(receipt, finality.header);
   checkFinality(chain, finality);
   return receipt;
 }
@@ -54,6 +64,7 @@ export function verifyAccount(chain: Chain, json: unknown): AccountProof {
     climb(encode(Account, proof.account), proof.number, accounts, proof.path) === root,
     "the state has no such account",
   );
+  checkVersion(proof, proof.finality.header);
   checkFinality(chain, proof.finality);
   return proof;
 }
@@ -63,11 +74,12 @@ export function verifyFailure(chain: Chain, json: unknown): FailureProof {
   const proof = outline(FailureProof, json);
   const { id, transfer, reason } = proof;
   ensure(transfer.chain === chain.id && id === transferId(transfer), "the proof is about another transfer");
+  checkVersion(proof, (reason.kind === "expired" ? reason.sender : reason.rival).finality.header);
   if (reason.kind === "expired") {
     const { account, finality } = verifyAccount(chain, reason.sender);
     ensure(account.address === transfer.from, "the account is not the sender's");
     ensure(BigInt(account.nonce) <= BigInt(transfer.nonce), "the transfer's nonce was used");
-    const closed = slotClosedBy(chain.genesis, finality.header.beat);
+    const closed = slotClosedBy(chain.epoch.parameters, finality.header.beat);
     ensure(closed >= transfer.last_valid_slot, "the transfer had not expired");
   } else {
     const rival = verifyReceipt(chain, reason.rival).transfer;
@@ -88,6 +100,7 @@ export interface FeedStep {
 
 /** This is the whole of the final block after `cursor`, with its certificates whole (S6). Also returns the next cursor. */
 export function verifyFeedBlock(chain: Chain, cursor: Cursor, json: unknown): FeedStep {
+  ensure((cursor.epoch?.origin ?? chain.id) === chain.origin.hash, "the cursor is of another epoch");
   const checks = checkFeedBlock(chain, cursor.height + 1, json, new Map());
   for (;;) {
     const check = checks.next();
@@ -108,13 +121,21 @@ export function verifyFeed(
   const { blocks } = parse(FeedPage, json);
   ensure(blocks[0], "the page holds no block");
   const { height, parent } = blocks[0].finality.header;
-  const after = height > 1 ? { height: height - 1, checkpoint: parent } : chain.firstCursor;
+  const after = height > 1 ? cursorAt(chain, height - 1, parent) : chain.firstCursor;
   const cursor = blocks.reduce((cursor, block) => verifyFeedBlock(chain, cursor, block).cursor, after);
   return { blocks, after, cursor };
 }
 
+/** A cursor after which comes a block of the chain's epoch. */
+function cursorAt({ epoch: { number, origin } }: Chain, height: number, checkpoint: Checkpoint): Cursor {
+  return { height, checkpoint, ...(number > 0 && { epoch: { number, origin: origin.hash } }) };
+}
+
 export function follows(block: FeedBlock, cursor: Cursor): boolean {
-  return same(Checkpoint, block.finality.header.parent, cursor.checkpoint);
+  const { parent, extension } = block.finality.header;
+  return (
+    same(Checkpoint, parent, cursor.checkpoint) && (extension?.epoch ?? 0) === (cursor.epoch?.number ?? 0)
+  );
 }
 
 /**
@@ -132,6 +153,7 @@ export function* checkFeedBlock(
   const { finality, justification, transfers } = block;
   const { header, descendants } = finality;
   ensure(header.height === height, "the block is of another height");
+  checkVersion(block, header);
   const last = checkFinality(chain, finality);
   const isKnown = (checkedHeaders.get(checkpointOf(last).hash) ?? Infinity) <= height;
   for (const each of isKnown ? [] : [header, ...descendants]) {
@@ -153,5 +175,9 @@ export function* checkFeedBlock(
   const checkpoint = checkpointOf(header);
   checkedHeaders.delete(checkpoint.hash);
   const finalized_by = { justify: justification, finalize: finality.certificate };
-  return { block, cursor: { height, checkpoint, finalized_by } };
+  if (roleOf(header) !== "closing")
+    return { block, cursor: { ...cursorAt(chain, height, checkpoint), finalized_by } };
+  // Votes under two origins never conflict, so the old epoch's are of no use against the new one's.
+  const epoch = { number: chain.epoch.number + 1, origin: checkpoint.hash };
+  return { block, cursor: { height, checkpoint, epoch } };
 }

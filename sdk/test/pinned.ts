@@ -2,9 +2,11 @@ import { readFileSync } from "node:fs";
 
 import { Chain } from "../src/index.js";
 
-export const vectors = JSON.parse(
-  readFileSync(new URL("../../../docs/vectors.json", import.meta.url), "utf8"),
-);
+export function readVectors(name: string) {
+  return JSON.parse(readFileSync(new URL(`../../../docs/${name}`, import.meta.url), "utf8"));
+}
+
+export const vectors = readVectors("vectors.json");
 export const chain = new Chain(vectors.genesis);
 
 export function pinned(about: string) {

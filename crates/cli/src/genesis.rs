@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use serde_json::json;
 use tessel_node::founding::{self, Founding};
 use tessel_node::now;
-use tessel_protocol::{Account, Fees, Time};
+use tessel_protocol::{Account, Fees, Parameters, Time};
 
 use crate::keys::Entry;
 use crate::printout::{Printout, read};
@@ -33,9 +33,12 @@ pub struct Arguments {
     /// The length of a slot.
     #[arg(long, default_value_t = 4_000, value_name = "MS")]
     slot_ms: u32,
-    /// How many blocks a slot may hold. They share its 2 MB.
-    #[arg(long, default_value_t = tessel_protocol::MAX_BLOCKS_PER_SLOT)]
+    /// How many blocks a slot may hold. The most is 40.
+    #[arg(long, default_value_t = Parameters::DEFAULT.blocks_per_slot)]
     blocks_per_slot: u8,
+    /// How many bytes the blocks of a slot may take together. None takes over 2,000,000.
+    #[arg(long, default_value_t = Parameters::DEFAULT.slot_bytes, value_name = "BYTES")]
+    slot_bytes: u32,
     /// The least that any transfer burns.
     #[arg(long, default_value_t = Fees::DEFAULT.least, value_name = "UNITS")]
     least_fee: u64,
@@ -59,8 +62,12 @@ impl Arguments {
             name: self.name,
             start,
             slot_ms: self.slot_ms,
-            blocks_per_slot: self.blocks_per_slot,
-            fees,
+            parameters: Parameters {
+                blocks_per_slot: self.blocks_per_slot,
+                slot_bytes: self.slot_bytes,
+                fees,
+                ..Parameters::DEFAULT
+            },
             validators,
             accounts,
         };

@@ -166,7 +166,7 @@ impl Client {
             return Err(Error::nonsense("it is another block"));
         }
         self.complete(&mut block.finality).await?;
-        block.verify(self.chain(), &Cursor::before(&block.finality.header))?;
+        block.verify(self.chain(), &Cursor::before(self.chain(), &block.finality.header))?;
         Ok(Some(block))
     }
 

@@ -29,7 +29,8 @@ impl Patience {
 
     pub fn new(slot_ms: u64, blocks_per_slot: u64) -> Self {
         let silent_ms = (3 * slot_ms / 20).max(MIN_SILENCE_MS);
-        let pending_ms = (slot_ms / blocks_per_slot + 3 * slot_ms / 16).max(silent_ms);
+        // However short the beats, a round around the world takes a good part of a second.
+        let pending_ms = (slot_ms / blocks_per_slot.min(4) + 3 * slot_ms / 16).max(silent_ms);
         Self { silent_ms, pending_ms, pause_ms: slot_ms / 2 }
     }
 }

@@ -99,7 +99,8 @@ impl FeedReader {
         if header.height != self.wanted() {
             return Err(ProofError::BrokenChain);
         }
-        let after = block.verify_with(chain, &Cursor::before(header), &mut self.checked)?;
+        let before = Cursor::before(chain, header);
+        let after = block.verify_with(chain, &before, &mut self.checked)?;
         // Even a block that follows can leave the branch through which the cursor became final.
         let sides = self.search.as_ref().map_or(self.cursor.finalized_by.as_slice(), |search| &search.sides);
         let held: Vec<_> = sides.iter().chain(&self.inherited).flat_map(Finalization::certificates).collect();
@@ -111,7 +112,8 @@ impl FeedReader {
         }
         let reach = Reach { finality: block.finality.clone(), end: block.finalization() };
         let evidence = evidence.or_else(|| self.furthest.as_ref()?.fork_with(&reach, chain));
-        if evidence.is_none() && header.parent == self.cursor.checkpoint {
+        let follows = header.parent == self.cursor.checkpoint && before.epoch == self.cursor.epoch;
+        if evidence.is_none() && follows {
             self.cursor = after;
             self.cursor.ahead = self.ends_after(&reach.end);
             self.furthest = self.furthest.take().into_iter().chain([reach]).max_by_key(Reach::height);

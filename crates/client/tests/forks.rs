@@ -180,7 +180,7 @@ fn b36_what_was_checked_of_one_proof_lets_no_false_one_pass() {
             // As far as it passes, a step at a time.
             while checked.advance(&chain, &block(known, end).finality, 1) == Ok(true) {}
             let verified =
-                block(&headers, end).verify_with(&chain, &Cursor::before(&headers[0]), &mut checked);
+                block(&headers, end).verify_with(&chain, &Cursor::before(&chain, &headers[0]), &mut checked);
             assert_eq!(verified.is_ok(), is_true, "choice {choice}: {verified:?}");
         }
     }

@@ -142,7 +142,7 @@ async fn a_node_that_drips_its_blocks_loses_its_turn_in_the_search_for_culprits(
             thread::sleep(SLOT);
         }
     });
-    let cursor = ours[1].verify(&chain, &Cursor::before(&ours[1].finality.header)).unwrap();
+    let cursor = ours[1].verify(&chain, &Cursor::before(&chain, &ours[1].finality.header)).unwrap();
     let nodes = Nodes::new(&[liar, serve(|_, _| {})], &Verifier::new(Arc::clone(&chain))).unwrap();
     let mut feed = nodes.feed(cursor);
     // On a busy machine, the stream may not open in time at first.

@@ -123,7 +123,7 @@ fn found(options: &Options, scenario: &Scenario) -> Result<(Arc<Chain>, Wallets,
         wallets: options.accounts,
         start: clock::now(),
         slot_ms: scenario.slot_ms,
-        blocks_per_slot: scenario.blocks_per_slot,
+        parameters: scenario.parameters(),
     };
     let devnet = Devnet::with_accounts(plan, accounts.collect())?;
     fs::create_dir(&options.out).with_context(|| format!("cannot create {}", options.out.display()))?;

@@ -214,8 +214,14 @@ fn hosts_need_no_controller_and_one_can_lose_power() {
 #[test]
 fn load_carries_on_from_the_nonces_that_it_finds() {
     let drill = Drill::new(json!({}));
-    let plan =
-        Plan { seed: 1, validators: 4, wallets: 100, start: clock::now(), slot_ms: 1000, blocks_per_slot: 4 };
+    let plan = Plan {
+        seed: 1,
+        validators: 4,
+        wallets: 100,
+        start: clock::now(),
+        slot_ms: 1000,
+        parameters: tessel_protocol::fixture::PARAMETERS,
+    };
     let configs = Devnet::derive(plan).unwrap().write_local(&drill.path("devnet")).unwrap();
     let urls: Vec<_> = configs.iter().map(|config| format!("http://{}", config.http)).collect();
     fs::write(drill.path("nodes.json"), json!(urls).to_string()).unwrap();

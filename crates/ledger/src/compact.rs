@@ -17,6 +17,9 @@
 //!
 //! Before the first transfer there may be a **stamp**: the bytes `80 00`, which spell no number, and any hash that the
 //! leader likes. It moves no money. It shows that the block was made after all that went into that hash.
+//!
+//! The bytes `81 00` spell no number either. They begin a list of operations, of which no rules yet allow any, so a body
+//! that has them is malformed.
 
 use tessel_protocol::{Account, AccountNumber, Address, ChainId, Hash, Slot, Transfer, WalletSignature};
 

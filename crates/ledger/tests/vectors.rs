@@ -1,4 +1,4 @@
-//! Pins `docs/vectors.json`, against which other implementations of `docs/formats.md` are tested.
+//! Pins `docs/vectors.json` and `docs/vectors-4.json`, against which other implementations of `docs/formats.md` are tested.
 //!
 //! A difference means that a format has changed, which needs a new version of it. To add a vector, run
 //! this test with `TESSEL_WRITE_VECTORS=1`.
@@ -21,12 +21,17 @@ fn transfer(chain: &Chain, from: u32, to: u32, amount: u64, nonce: u64) -> Trans
 }
 
 impl Story {
-    fn new() -> Self {
+    fn new(parameters: Parameters) -> Self {
         let account = |number| Account { address: Wallet::dev(number).address(), balance: 1 << 60, nonce: 0 };
         let mut state = State::new((0..2).map(account).collect(), 0).unwrap();
         let (start, supply) = (Time(1_800_000_000_000), 1 << 61);
-        let chain =
-            Chain::new(Genesis { start, supply, state: state.summary(), ..fixture::genesis(4) }).unwrap();
+        let chain = Chain::new(Genesis {
+            start,
+            supply,
+            state: state.summary(),
+            ..fixture::genesis_with(4, parameters)
+        })
+        .unwrap();
         let pay = |from, to, amount, nonce| transfer(&chain, from, to, amount, nonce);
         let tagged =
             Transfer { tag: Some(u64::MAX), fee: chain.fees().with_opening(), ..pay(0, 2, (1 << 53) + 1, 1) };
@@ -78,40 +83,20 @@ impl Story {
     fn receipt(&self, block: usize, index: u32) -> Receipt {
         let transfers = &self.blocks[block].1.transfers;
         let (transfer, path) = (transfers.list()[index as usize], transfers.path(index));
-        Receipt {
-            kind: Receipt::KIND,
-            version: Receipt::VERSION,
-            transfer,
-            index,
-            path,
-            finality: self.finality(block).into(),
-        }
+        Receipt::new(transfer, index, path, self.finality(block).into())
     }
 
     fn account(&self, block: usize, number: u32) -> AccountProof {
         let state = &self.blocks[block].1.state;
         let (account, path) = (state.get(number).unwrap(), state.path(number));
-        AccountProof {
-            kind: AccountProof::KIND,
-            version: AccountProof::VERSION,
-            account,
-            number,
-            path,
-            finality: self.finality(block),
-        }
+        AccountProof::new(account, number, path, self.finality(block))
     }
 
     fn feed(&self, block: usize) -> FeedBlock {
         let finality = self.finality(block);
         let justification =
             quorum(&self.chain, finality.descendants.last().unwrap_or(&finality.header).link());
-        FeedBlock {
-            kind: FeedBlock::KIND,
-            version: FeedBlock::VERSION,
-            finality,
-            justification,
-            transfers: self.blocks[block].1.transfers.list().to_vec(),
-        }
+        FeedBlock::new(finality, justification, self.blocks[block].1.transfers.list().to_vec())
     }
 
     fn encodings(&self) -> Value {
@@ -126,7 +111,8 @@ impl Story {
             json!({ "transfer": transfer, "bytes": hex::encode(bytes), "id": transfer.id(), "signature": signature })
         };
         let header = |(header, _): &(Header, Executed)| {
-            let bytes = hex::encode(encode(&("tessel/header", header)));
+            let domain = if header.version() == 3 { "tessel/header" } else { "tessel/header4" };
+            let bytes = hex::encode(encode(&(domain, header)));
             json!({ "header": header, "bytes": bytes, "hash": header.checkpoint().hash })
         };
         let statement = |(value, statement): (Value, Statement)| {
@@ -164,6 +150,7 @@ impl Story {
             vec![Header { beat: finality.header.beat, ..finality.descendants[0].clone() }].into();
         let target = finality.descendants[0].checkpoint();
         finality.certificate = quorum(&self.chain, Vote::Finalize { target });
+        let elsewhere = Chain::new(fixture::genesis_with(4, *self.chain.parameters())).unwrap();
         let at_one_beat = Receipt { finality: finality.into(), ..self.receipt(1, 0) };
         let cases = [
             ("a tagged transfer", true, self.receipt(0, 1)),
@@ -172,7 +159,7 @@ impl Story {
             ("less than a quorum", false, certified(certificate(&self.chain, vote, [0, 1]))),
             ("justified, not finalized", false, certified(self.feed(0).justification)),
             ("a descendant at the same beat", false, at_one_beat),
-            ("votes for another chain", false, certified(quorum(&fixture::chain(4), vote))),
+            ("votes for another chain", false, certified(quorum(&elsewhere, vote))),
         ];
         let case = |(about, valid, proof): (_, _, Receipt)| {
             self.case("receipt", about, valid, proof.verify(&self.chain).is_ok(), json!(proof))
@@ -197,13 +184,7 @@ impl Story {
             ("a rival with another nonce", false, pay(9, 3), replaced()),
         ];
         let case = |(about, valid, transfer, reason): (_, _, Transfer, _)| {
-            let proof = FailureProof {
-                kind: FailureProof::KIND,
-                version: FailureProof::VERSION,
-                id: transfer.id(),
-                transfer,
-                reason,
-            };
+            let proof = FailureProof::claim(transfer, reason);
             self.case("failure", about, valid, proof.verify(&self.chain).is_ok(), json!(proof))
         };
         cases.map(case).into()
@@ -288,11 +269,12 @@ impl Story {
             assert_eq!(verdict, valid, "{about}");
             json!({ "about": about, "valid": valid, "genesis": genesis, "proof": proof })
         };
+        let (version, stated) = (self.chain.genesis().version, |version| format!(r#""version":{version}"#));
         let spelled = [
             ("white space and an escape", true, r#""index":0"#, r#" "\u0069ndex" : 0 "#),
             ("no kind", false, r#""kind":"receipt","#, ""),
             ("another kind", false, r#""kind":"receipt""#, r#""kind":"balance""#),
-            ("an older version", false, r#""version":3"#, r#""version":2"#),
+            ("an older version", false, &*stated(version), &*stated(version - 1)),
             ("a key is repeated, with the true value last", false, r#""amount""#, r#""amount":"9","amount""#),
             ("a key is repeated with the same value", false, r#""index":0"#, r#""index":0,"index":0"#),
             ("a key is repeated through an escape", false, r#""index":0"#, r#""\u0069ndex":1,"index":0"#),
@@ -346,39 +328,58 @@ impl Story {
 }
 
 /// For a block at `beat` whose parent is at `parent_beat`: its slot, its room, and the last slot that it closes.
-fn calendar() -> Vec<Value> {
-    let cases = |blocks_per_slot: u8| {
-        let chain = Chain::new(Genesis { blocks_per_slot, ..fixture::genesis(1) }).unwrap();
+fn calendar(rules: Rules) -> Vec<Value> {
+    let cases = |(blocks_per_slot, slot_bytes): (u8, u32)| {
+        let parameters = Parameters { rules, blocks_per_slot, slot_bytes, ..Parameters::V3 };
+        let chain = Chain::new(fixture::genesis_with(1, parameters)).unwrap();
         [(3, 4), (4, 5), (4, 7), (5, 8), (3, 11)].map(|(parent, beat)| {
             let (parent, beat) = (Beat(parent), Beat(beat));
-            json!({
+            let mut case = json!({
                 "blocks_per_slot": blocks_per_slot,
                 "parent_beat": parent,
                 "beat": beat,
                 "slot": chain.slot_of(beat),
                 "room": chain.room(parent, beat),
                 "closes_slot": chain.slot_closed_by(beat),
-            })
+            });
+            if let Some(slot_bytes) = chain.genesis().slot_bytes {
+                case["slot_bytes"] = slot_bytes.into();
+            }
+            case
         })
     };
-    (1..=MAX_BLOCKS_PER_SLOT).flat_map(cases).collect()
+    match rules {
+        Rules::V3 => (1..=4).map(|blocks| (blocks, 2_000_000)).flat_map(cases).collect(),
+        _ => [(1, 8_000_000), (3, 100_000), (4, 2_000_000), (20, 8_000_000), (40, 24_000_000)]
+            .map(cases)
+            .concat(),
+    }
 }
 
 #[test]
-fn the_published_vectors_are_what_the_code_makes() {
-    let story = Story::new();
+fn the_published_vectors_of_version_3_are_what_the_code_makes() {
+    compare("vectors.json", Parameters::V3);
+}
+
+#[test]
+fn the_published_vectors_of_version_4_are_what_the_code_makes() {
+    compare("vectors-4.json", Parameters { slot_bytes: 3_000_000, ..fixture::PARAMETERS });
+}
+
+fn compare(file: &str, parameters: Parameters) {
+    let story = Story::new(parameters);
     let mut vectors = story.encodings();
     vectors["genesis"] = json!(story.chain.genesis());
     vectors["genesis_bytes"] = hex::encode(encode(&("tessel/genesis", story.chain.genesis()))).into();
-    vectors["calendar"] = calendar().into();
+    vectors["calendar"] = calendar(parameters.rules).into();
     vectors["weak_addresses"] = json!(fixture::weak_addresses());
     vectors["chain"] = json!(story.chain.id());
     vectors["proofs"] = [story.receipts(), story.failures(), story.feeds(), story.evidence()].concat().into();
     vectors["files"] = story.files().into();
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/vectors.json");
+    let path = format!("{}/../../docs/{file}", env!("CARGO_MANIFEST_DIR"));
     if std::env::var_os("TESSEL_WRITE_VECTORS").is_some() {
-        std::fs::write(path, format!("{vectors:#}\n")).unwrap();
+        std::fs::write(&path, format!("{vectors:#}\n")).unwrap();
     }
-    let published: Value = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
+    let published: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
     assert!(published == vectors, "an encoding differs from the one published in {path}");
 }

@@ -11,7 +11,7 @@ use common::{chain, noise, secret};
 use tessel_network::shards::{self, Assembler};
 use tessel_network::transport::{Intake, Purpose, Seals, Setup, Transport, UdpWire, cut};
 use tessel_network::{Datagram, Priority, Wire};
-use tessel_protocol::{Chain, MAX_BODY_BYTES, Round, ValidatorId, encode};
+use tessel_protocol::{Chain, MAX_BODY_BYTES, Round, Rules, ValidatorId, encode};
 
 const ME: ValidatorId = ValidatorId(0);
 /// The byte that marks a message as a shard, the frame's byte, the seal, UDP and IPv4.
@@ -48,7 +48,7 @@ fn bodies(chain: &Arc<Chain>) {
         let times = [median(cut), median(gather), median(|| gathered.clone().rebuild())];
         println!(
             "{bytes} {}/{} {:.2} {times:.1?}",
-            shards::needed(&body),
+            shards::needed(Rules::V4, &body),
             shards.len(),
             sent as f64 / bytes as f64
         );

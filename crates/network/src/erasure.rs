@@ -11,12 +11,14 @@ pub(crate) struct Code {
     pub bytes: usize,
     pub needed: usize,
     pub total: usize,
+    /// Every piece's length is a multiple of this, which is even, since the field's elements take two bytes.
+    pub unit: usize,
 }
 
 impl Code {
-    /// The length of every piece. The field's elements take two bytes.
+    /// The length of every piece.
     pub fn piece_bytes(&self) -> usize {
-        self.bytes.div_ceil(self.needed).next_multiple_of(2)
+        self.bytes.div_ceil(self.needed).next_multiple_of(self.unit)
     }
 
     /// Whether the field has room for so many pieces. It runs out at bodies of about 28 MB.

@@ -9,7 +9,7 @@ use common::{chain, noise};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use tessel_network::MAX_SHORT_MESSAGE_BYTES;
 use tessel_network::shards::{self, Assembler, Misfit, Shard};
-use tessel_protocol::{BodyRef, Chain, MAX_BODY_BYTES, Round, ValidatorId, encode, merkle};
+use tessel_protocol::{BodyRef, Chain, MAX_BODY_BYTES, Round, Rules, ValidatorId, encode, merkle};
 
 const ROUND: Round = Round(9);
 const PROPOSER: ValidatorId = ValidatorId(0);
@@ -40,8 +40,8 @@ fn any_half_rebuilds_a_body_and_too_few_do_not() {
     let (chain, mut rng) = (chain("a", 16), StdRng::seed_from_u64(1));
     for bytes in SIZES {
         let (body, mut shards) = spread(&chain, bytes, 0);
-        assert_eq!(body, shards::commit(&noise(bytes, 0)));
-        let needed = shards::needed(&body);
+        assert_eq!(body, shards::commit(Rules::V4, &noise(bytes, 0)));
+        let needed = shards::needed(Rules::V4, &body);
         assert!(2 * needed <= shards.len());
         assert_eq!(rebuild(&chain, body, &shards[..needed]), Some(Ok(noise(bytes, 0).into())));
         shards.shuffle(&mut rng);
@@ -57,6 +57,14 @@ fn a_shard_fits_a_datagram_whatever_the_body() {
         assert!(
             spread(&chain, bytes, 0).1.iter().all(|(_, shard)| encode(shard).len() < MAX_SHORT_MESSAGE_BYTES)
         );
+    }
+}
+
+#[test]
+fn under_rules_4_a_shard_is_a_multiple_of_64_bytes() {
+    let chain = chain("a", 4);
+    for bytes in SIZES.into_iter().chain((1..300_000).step_by(1_913)) {
+        assert!(spread(&chain, bytes, 0).1.iter().all(|(_, shard)| shard.data.len() % 64 == 0), "{bytes}");
     }
 }
 
@@ -84,7 +92,7 @@ fn bodies_survive_a_third_of_the_relays_down_and_loss_on_both_hops() {
             let (body, shards) = spread(&chain, bytes, seed);
             let relayed = shards.iter().filter(|(relay, _)| relay.0 >= 399 && rng.random_bool(0.95)).count();
             let received = |_| (0..relayed).filter(|_| rng.random_bool(0.95)).count();
-            short += (0..20).map(received).filter(|&got| got < shards::needed(&body)).count();
+            short += (0..20).map(received).filter(|&got| got < shards::needed(Rules::V4, &body)).count();
         }
         assert!(short <= 6, "{short} of 6,000 validators were short of a body of {bytes} bytes");
     }
@@ -168,7 +176,7 @@ fn invented_bodies_displace_only_their_inventors_shards() {
     assert!(inventions.iter().map(|(body, _)| assembler.held(ROUND, body)).sum::<usize>() <= 36);
     assert_eq!(
         assembler.want(ROUND, body).unwrap().rebuild(),
-        Ok(shards::Body::new(noise(20_000, 0).into()))
+        Ok(shards::Body::new(Rules::V4, noise(20_000, 0).into()))
     );
     assert!(assembler.want(ROUND, body).is_none());
     assembler.forget_before(ROUND + 1);

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
-use tessel_protocol::{Account, Chain, Fees, Hash, Marks, Time, ValidatorId, Wallet};
+use tessel_protocol::{Account, Chain, Hash, Marks, Parameters, Time, ValidatorId, Wallet};
 
 use crate::founding::{self, Founding};
 pub use crate::ports::{free_addresses, keep_addresses};
@@ -33,7 +33,7 @@ pub struct Plan {
     /// When slot 0 starts.
     pub start: Time,
     pub slot_ms: u32,
-    pub blocks_per_slot: u8,
+    pub parameters: Parameters,
 }
 
 impl Plan {
@@ -72,19 +72,13 @@ impl Devnet {
 
     /// The same, for a caller who derived the [`accounts`] before choosing when to start.
     pub fn with_accounts(plan: Plan, accounts: Vec<Account>) -> Result<Self> {
-        Self::with_fees(plan, accounts, Fees::DEFAULT)
-    }
-
-    /// The same, with other fees than the default.
-    pub fn with_fees(plan: Plan, accounts: Vec<Account>, fees: Fees) -> Result<Self> {
         let entry = |number| plan.keys(ValidatorId(number)).entry(format!("validator-{number}"));
         let validators = (0..plan.validators).into_par_iter().map(entry).collect();
         let founding = Founding {
             name: "devnet".into(),
             start: plan.start,
             slot_ms: plan.slot_ms,
-            blocks_per_slot: plan.blocks_per_slot,
-            fees,
+            parameters: plan.parameters,
             validators,
             accounts,
         };

@@ -24,7 +24,7 @@ fn found(folder: &Path, validators: u16) -> Vec<Config> {
         wallets: 10,
         start: tessel_node::now(),
         slot_ms: 600,
-        blocks_per_slot: 4,
+        parameters: tessel_protocol::fixture::PARAMETERS,
     };
     Devnet::derive(plan).unwrap().write_local(folder).unwrap()
 }

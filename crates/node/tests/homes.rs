@@ -8,8 +8,14 @@ use tessel_node::founding::PeerAddress;
 use tessel_node::{Config, Hooks, Keys, Node, founding};
 use tessel_protocol::{Marks, Time, ValidatorId, encode, fixture};
 
-const PLAN: Plan =
-    Plan { seed: 7, validators: 3, wallets: 5, start: Time(1_000), slot_ms: 500, blocks_per_slot: 4 };
+const PLAN: Plan = Plan {
+    seed: 7,
+    validators: 3,
+    wallets: 5,
+    start: Time(1_000),
+    slot_ms: 500,
+    parameters: tessel_protocol::fixture::PARAMETERS,
+};
 
 /// Why a validator does not start once `damage` is done to its config or files.
 fn refusal(damage: impl FnOnce(&mut Config)) -> String {

@@ -6,7 +6,7 @@ use blst::{BLST_ERROR::BLST_SUCCESS, MultiPoint, min_pk};
 
 use crate::encoding::hex_bytes;
 use crate::{Address, GenesisError, Hash, Scheme, Share, Signature, Signers, SigningKey, TransferId};
-use crate::{ValidatorEntry, WalletSignature};
+use crate::{Terms, ValidatorEntry, WalletSignature};
 
 const SIGNATURE_DOMAIN: &[u8] = b"BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION_DOMAIN: &[u8] = b"BLS_POP_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
@@ -110,8 +110,8 @@ impl SigningKey for SecretKey {
     }
 }
 
-/// Every validator's public key, each with its possession proved.
-pub struct Keys(Vec<min_pk::PublicKey>);
+/// Every validator's public key by its number, each with its possession proved.
+pub struct Keys(Vec<Option<min_pk::PublicKey>>);
 
 impl Keys {
     pub(crate) fn new(entries: &[ValidatorEntry]) -> Result<Self, GenesisError> {
@@ -120,7 +120,8 @@ impl Keys {
 
     /// Only for the very entries that [`Self::new`] once accepted.
     pub(crate) fn proved_before(entries: &[ValidatorEntry]) -> Option<Self> {
-        let keys = entries.iter().map(|entry| min_pk::PublicKey::uncompress(&entry.vote_key.0).ok());
+        let keys =
+            entries.iter().map(|entry| min_pk::PublicKey::uncompress(&entry.vote_key.0).ok().map(Some));
         keys.collect::<Option<_>>().map(Self)
     }
 
@@ -129,13 +130,14 @@ impl Keys {
         let keys: Vec<_> = entries.iter().map(|entry| entry.vote_key.point()).collect::<Option<_>>()?;
         let claims = keys.iter().zip(entries);
         let claims = claims.map(|(key, entry)| (key, &entry.vote_key.0[..], &entry.proof_of_possession));
-        verify_together(POSSESSION_DOMAIN, &claims.collect::<Vec<_>>()).then_some(Self(keys))
+        verify_together(POSSESSION_DOMAIN, &claims.collect::<Vec<_>>())
+            .then(|| Self(keys.iter().copied().map(Some).collect()))
     }
 
     /// The key under which the sum of these signers' shares verifies.
     fn sum(&self, signers: &Signers) -> Option<min_pk::PublicKey> {
         let keys: Vec<_> =
-            signers.iter().map(|signer| self.0.get(signer.index()).copied()).collect::<Option<_>>()?;
+            signers.iter().map(|signer| *self.0.get(signer.index())?).collect::<Option<_>>()?;
         (!keys.is_empty()).then(|| keys.add().to_public_key())
     }
 
@@ -147,8 +149,10 @@ impl Keys {
             };
             entry.vote_key.point().filter(possessed)
         };
-        let keys =
-            entries.iter().enumerate().map(|(i, entry)| proved(entry).ok_or(GenesisError::Unproved(i)));
+        let keys = entries
+            .iter()
+            .enumerate()
+            .map(|(i, entry)| proved(entry).map(Some).ok_or(GenesisError::Unproved(i)));
         keys.collect::<Result<_, _>>().map(Self)
     }
 }
@@ -178,6 +182,16 @@ impl Scheme for Keys {
         claims
             .collect::<Option<Vec<_>>>()
             .is_some_and(|claims| claims.is_empty() || verify_together(SIGNATURE_DOMAIN, &claims))
+    }
+
+    fn reseated(&self, terms: &Terms) -> Option<Box<dyn Scheme>> {
+        let mut keys = self.0.clone();
+        terms.left.iter().for_each(|number| keys[number.index()] = None);
+        for seat in &terms.seated {
+            keys.resize(keys.len().max(seat.number.index() + 1), None);
+            keys[seat.number.index()] = Self::one_by_one(std::slice::from_ref(&seat.validator)).ok()?.0[0];
+        }
+        Some(Box::new(Self(keys)))
     }
 
     fn verify_transfers(&self, batch: &[(Address, TransferId, WalletSignature)]) -> bool {

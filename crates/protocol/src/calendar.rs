@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::block::HEADER_BYTES;
+use crate::block::{HEADER_BYTES, MAX_BLOCK_BYTES};
 use crate::{Beat, Chain, Header, Interval, Slot, Time};
 
 impl Chain {
@@ -42,9 +42,9 @@ impl Chain {
         self.genesis().start + (u64::from(beat.0) * self.slot_ms()).div_ceil(self.beats_per_slot().into())
     }
 
-    /// A block's beat. The genesis, which has no header, has the last one of slot 0.
+    /// A block's beat, or the origin's. The genesis has the last one of slot 0.
     pub fn beat_of(&self, block: Option<&Header>) -> Beat {
-        block.map_or(Beat(self.beats_per_slot() - 1), |header| header.beat)
+        block.map_or(self.epoch().beat, |header| header.beat)
     }
 
     pub fn slot_of(&self, beat: Beat) -> Slot {
@@ -62,13 +62,24 @@ impl Chain {
         self.slot_of(beat + 1) - 1
     }
 
+    /// One beat's share of its slot's bytes, as far as a block can use it.
+    pub fn beat_bytes(&self) -> usize {
+        MAX_BLOCK_BYTES.min((self.parameters().slot_bytes / self.beats_per_slot()) as usize)
+    }
+
+    /// No slot's bodies take more than this together.
+    pub fn slot_body_bytes(&self) -> usize {
+        (MAX_BLOCK_BYTES * self.beats_per_slot() as usize).min(self.parameters().slot_bytes as usize)
+            - HEADER_BYTES
+    }
+
     /// The most bytes in the body of a block at `beat`, whose parent is at `parent`.
     ///
     /// Each beat brings an equal share of its slot's bytes. A block has its own beat's share, and those of the
     /// earlier beats of its slot that no ancestor had. So no slot is overfilled, and no leader can use up the next one's room.
     pub fn room(&self, parent: Beat, beat: Beat) -> usize {
         let beats = beat.0.saturating_sub(parent.max(self.eve_of(beat)).0) as usize;
-        (beats * (self.parameters().slot_bytes / self.beats_per_slot()) as usize).saturating_sub(HEADER_BYTES)
+        MAX_BLOCK_BYTES.min(beats * self.beat_bytes()).saturating_sub(HEADER_BYTES)
     }
 
     /// How long an interval lasts with this chain's slots, rounded up to a millisecond.

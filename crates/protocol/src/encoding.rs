@@ -127,6 +127,16 @@ pub fn encode(value: &impl BorshSerialize) -> Vec<u8> {
     borsh::to_vec(value).expect("no value of ours holds 2^32 items, and a vector takes any write")
 }
 
+/// Encodes a field that only some versions have as its value or as nothing, for `#[borsh(serialize_with)]`.
+pub(crate) fn if_present(field: &Option<impl BorshSerialize>, writer: &mut impl io::Write) -> io::Result<()> {
+    field.as_ref().map_or(Ok(()), |value| value.serialize(writer))
+}
+
+/// Decodes whatever the caller expects next.
+pub(crate) fn next<T: BorshDeserialize>(reader: &mut impl io::Read) -> io::Result<T> {
+    T::deserialize_reader(reader)
+}
+
 /// Decodes a Borsh list of at most `MOST` items, and refuses a longer one before it reads any. It is for
 /// `#[borsh(deserialize_with)]`, so that whoever keeps a decoded value need not wonder how large it is.
 pub fn bounded_list<const MOST: usize, T: BorshDeserialize>(

@@ -1,16 +1,10 @@
 //! A stretch of the chain with fixed validators and parameters.
 
-use crate::{Checkpoint, Fees, Members};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
-/// What an epoch fixes besides its validators.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Parameters {
-    /// How many blocks a slot may hold, and so how many beats it has.
-    pub blocks_per_slot: u8,
-    /// The most that the blocks of one slot may take together, headers included.
-    pub slot_bytes: u32,
-    pub fees: Fees,
-}
+use crate::{Beat, Checkpoint, Hash, Height, Members, Parameters, StateSummary};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Epoch {
@@ -18,6 +12,28 @@ pub struct Epoch {
     pub number: u32,
     /// The block that this epoch builds on, which is justified and final from its start. Validators sign over its hash.
     pub origin: Checkpoint,
+    /// The origin's height.
+    pub height: Height,
+    /// The last of this epoch's beats that begins before the origin's ends. Its blocks come after that.
+    pub beat: Beat,
+    /// The state after the origin.
+    pub state: StateSummary,
     pub members: Members,
     pub parameters: Parameters,
+}
+
+/// Names an epoch. After a fork, two with one number may have different origins.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)] //
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct EpochId {
+    pub number: u32,
+    /// The origin's hash.
+    pub origin: Hash,
+}
+
+impl Epoch {
+    pub fn id(&self) -> EpochId {
+        EpochId { number: self.number, origin: self.origin.hash }
+    }
 }

@@ -4,13 +4,16 @@
 //! S5, and the validators who signed both are at least a third. Offences that cause no fork are
 //! written the same way, with fewer signers.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::encoding::{if_present, next};
 use crate::kind::EvidenceKind;
 use crate::{Certificate, CertificateError, Chain, ChainId, Conflict, Proposal, Signers};
-use crate::{ValidatorId, Verified};
+use crate::{EpochId, Handover, Rules, ValidatorId, Verified};
 
 /// Two signed messages that nobody may both sign.
 #[derive(Debug, Clone, PartialEq, Eq)] //
@@ -23,10 +26,12 @@ pub enum Offence {
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum EvidenceError {
-    #[error("the evidence has version {0}, which this program does not read")]
+    #[error("the evidence has version {0}, which is not that of its epoch")]
     Version(u32),
     #[error("the evidence is for another chain")]
     WrongChain,
+    #[error("the evidence is of another epoch than its handovers, or this node's, lead to")]
+    OtherEpoch,
     #[error("the two messages of an offence do not conflict")]
     NoConflict,
     #[error("a vote is invalid: {0}")]
@@ -112,22 +117,42 @@ pub struct Charge {
 /// All that a node can prove against anyone. Each charge names somebody new or is the first proof
 /// of a fork, so no offender can make the file grow without end.
 #[derive(Debug, Clone, PartialEq, Eq)] //
-#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[derive(BorshSerialize, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Evidence {
     pub kind: EvidenceKind,
     pub version: u32,
     pub chain: ChainId,
+    /// E1: every signature is under this epoch's origin, and the culprits are its members. Absent in version 3.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[borsh(serialize_with = "if_present")]
+    pub epoch: Option<EpochId>,
     pub charges: Vec<Charge>,
+    /// Every handover from the genesis to that epoch. Only a saved file has them: see `Chain::following`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[borsh(skip)]
+    pub handovers: Vec<Handover>,
+}
+
+impl BorshDeserialize for Evidence {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (version, chain) = next(reader)?;
+        let epoch = (version > 3).then(|| next(reader)).transpose()?;
+        Ok(Self { kind: EvidenceKind, version, chain, epoch, charges: next(reader)?, handovers: Vec::new() })
+    }
 }
 
 impl Evidence {
-    pub const KIND: EvidenceKind = EvidenceKind;
-    pub const VERSION: u32 = 3;
-
     /// Evidence against nobody, to which offences are added.
     pub fn new(chain: &Chain) -> Self {
-        Self { kind: Self::KIND, version: Self::VERSION, chain: chain.id(), charges: Vec::new() }
+        Self {
+            kind: EvidenceKind,
+            version: chain.rules().format(),
+            chain: chain.id(),
+            epoch: (chain.rules() != Rules::V3).then(|| chain.epoch().id()),
+            charges: Vec::new(),
+            handovers: Vec::new(),
+        }
     }
 
     /// The file for one offence. No signature is checked.
@@ -200,11 +225,15 @@ impl Evidence {
         chain: &Chain,
         check_offence: impl Fn(&Offence) -> Result<(), EvidenceError>,
     ) -> Result<(), EvidenceError> {
-        if self.version != Self::VERSION {
-            return Err(EvidenceError::Version(self.version));
-        }
-        if self.chain != chain.id() {
+        let expected = Self::new(chain);
+        if self.chain != expected.chain {
             return Err(EvidenceError::WrongChain);
+        }
+        if self.epoch != expected.epoch || !self.handovers.is_empty() {
+            return Err(EvidenceError::OtherEpoch);
+        }
+        if self.version != expected.version {
+            return Err(EvidenceError::Version(self.version));
         }
         let (mut known, mut has_fork) = (chain.members().set_of([]), false);
         for Charge { culprits, offence } in &self.charges {

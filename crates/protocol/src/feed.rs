@@ -12,7 +12,7 @@ use utoipa::ToSchema;
 
 use crate::kind::{BlockKind, FeedKind};
 use crate::{Certificate, Chain, Checkpoint, FinalityProof, Header, Height, ProofError, Transfer, merkle};
-use crate::{Descendants, Hash};
+use crate::{Descendants, EpochId, Handover, Hash, Role};
 
 /// The last block that a client has taken from the feed. It is all that the client must remember.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +20,9 @@ use crate::{Descendants, Hash};
 pub struct Cursor {
     pub height: Height,
     pub checkpoint: Checkpoint,
+    /// The epoch of the next block, unless that is 0. Its origin vouches for the handovers that lead to it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub epoch: Option<EpochId>,
     /// What made the block final. If the chain forked, the client may hold the only honest copy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub finalized_by: Option<Finalization>,
@@ -49,12 +52,21 @@ impl Finalization {
 
 impl Cursor {
     pub fn genesis(chain: &Chain) -> Self {
-        Self { height: Height(0), checkpoint: chain.origin(), finalized_by: None, ahead: Vec::new() }
+        let chain = chain.at_genesis();
+        Self::at(chain, Height(0), chain.origin())
     }
 
-    /// The cursor that a header claims to follow. Starting from it means trusting that claim.
-    pub fn before(header: &Header) -> Self {
-        Self { height: header.height - 1, checkpoint: header.parent, finalized_by: None, ahead: Vec::new() }
+    /// The cursor that a header of this chain's epoch claims to follow. Starting from it means trusting that claim.
+    pub fn before(chain: &Chain, header: &Header) -> Self {
+        Self::at(chain, header.height - 1, header.parent)
+    }
+
+    fn at(chain: &Chain, height: Height, checkpoint: Checkpoint) -> Self {
+        Self { height, checkpoint, epoch: Self::epoch_of(chain), finalized_by: None, ahead: Vec::new() }
+    }
+
+    fn epoch_of(chain: &Chain) -> Option<EpochId> {
+        Some(chain.epoch().id()).filter(|epoch| epoch.number > 0)
     }
 }
 
@@ -71,8 +83,9 @@ pub struct FeedBlock {
 }
 
 impl FeedBlock {
-    pub const KIND: BlockKind = BlockKind;
-    pub const VERSION: u32 = 3;
+    pub fn new(finality: FinalityProof, justification: Certificate, transfers: Vec<Transfer>) -> Self {
+        Self { kind: BlockKind, version: finality.header.version(), finality, justification, transfers }
+    }
 
     /// The links from the block's grandparent to the last header, and the certificate that finalizes that.
     pub fn certificates(&self) -> impl Iterator<Item = &Certificate> {
@@ -95,11 +108,13 @@ impl FeedBlock {
         cursor: &Cursor,
         checked: &mut CheckedHeaders,
     ) -> Result<Cursor, ProofError> {
-        if self.version != Self::VERSION {
-            return Err(ProofError::Version(self.version));
-        }
         let header = &self.finality.header;
-        if header.parent != cursor.checkpoint || cursor.height.0.checked_add(1) != Some(header.height.0) {
+        header.check_version(self.version)?;
+        header.check_provable(chain)?;
+        if cursor.epoch != Cursor::epoch_of(chain)
+            || header.parent != cursor.checkpoint
+            || cursor.height.0.checked_add(1) != Some(header.height.0)
+        {
             return Err(ProofError::BrokenChain);
         }
         checked.check(chain, &self.finality)?;
@@ -113,12 +128,15 @@ impl FeedBlock {
         {
             return Err(ProofError::Incomplete);
         }
-        Ok(Cursor {
-            height: header.height,
-            checkpoint: header.checkpoint(),
-            finalized_by: Some(self.finalization()),
-            ahead: Vec::new(),
-        })
+        let (height, checkpoint) = (header.height, header.checkpoint());
+        let (epoch, finalized_by) = match header.role() {
+            // Votes under two origins never conflict, so the old epoch's are of no use against the new one's.
+            Role::Closing { .. } => {
+                (Some(EpochId { number: header.epoch().saturating_add(1), origin: checkpoint.hash }), None)
+            }
+            _ => (cursor.epoch, Some(self.finalization())),
+        };
+        Ok(Cursor { height, checkpoint, epoch, finalized_by, ahead: Vec::new() })
     }
 }
 
@@ -194,21 +212,41 @@ impl CheckedHeaders {
 pub struct BlockPage {
     pub kind: FeedKind,
     pub blocks: Vec<FeedBlock>,
+    /// Every handover from the genesis to the last block's epoch. Only a saved file has them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub handovers: Vec<Handover>,
 }
 
 impl BlockPage {
     pub fn of(blocks: Vec<FeedBlock>) -> Self {
-        Self { kind: FeedKind, blocks }
+        Self { kind: FeedKind, blocks, handovers: Vec::new() }
     }
 
     /// Checks a page that comes with no cursor, as a file does. Returns the cursors before and after it.
     /// Unless the first is the genesis, it is only what the first block claims.
     pub fn verify(&self, chain: &Chain) -> Result<(Cursor, Cursor), ProofError> {
         let first = &self.blocks.first().ok_or(ProofError::NoBlock)?.finality.header;
-        let start = if first.height > Height(1) { Cursor::before(first) } else { Cursor::genesis(chain) };
-        let mut checked = CheckedHeaders::default();
-        let next = |cursor, block: &FeedBlock| block.verify_with(chain, &cursor, &mut checked);
-        let end = self.blocks.iter().try_fold(start.clone(), next)?;
-        Ok((start, end))
+        let (mut chain, mut later) = match self.handovers.split_at_checked(first.epoch() as usize) {
+            Some((earlier, later)) if !self.handovers.is_empty() => {
+                (chain.at_genesis().through(earlier)?, later.iter())
+            }
+            _ => (chain.through(&self.handovers)?, [].iter()),
+        };
+        let start =
+            if first.height > Height(1) { Cursor::before(&chain, first) } else { Cursor::genesis(&chain) };
+        let (mut cursor, mut checked) = (start.clone(), CheckedHeaders::default());
+        for block in &self.blocks {
+            if block.finality.header.epoch() > chain.epoch().number
+                && let Some(handover) = later.next()
+            {
+                (chain, checked) = (chain.after(handover)?, CheckedHeaders::default());
+            }
+            cursor = block.verify_with(&chain, &cursor, &mut checked)?;
+        }
+        let (block, unused) = (chain.epoch().number, later.len() as u32);
+        if unused > 0 {
+            return Err(ProofError::OtherEpoch { block, known: block + unused });
+        }
+        Ok((start, cursor))
     }
 }

@@ -1,13 +1,14 @@
 //! What a transfer must burn. These are rules of block validity, so they bind proposers too.
 
-use borsh::BorshSerialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::decimal;
 
-/// The fees of a chain, which its genesis fixes.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, Serialize, Deserialize, ToSchema)]
+/// The fees of an epoch.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)] //
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Fees {
     /// The least that any transfer burns. With none, a wallet could fill blocks for ever at no cost.

@@ -2,22 +2,21 @@
 
 use std::collections::HashSet;
 
-use borsh::BorshSerialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use curve25519_dalek::MontgomeryPoint;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{
-    ChainId, Fees, Hash, MAX_SLOT_BYTES, NetworkKey, Parameters, Signature, StateSummary, Time, bls, decimal,
-};
+use crate::encoding::if_present;
+use crate::{ChainId, Fees, Hash, NetworkKey, ParameterError, Parameters, Rules, Signature, StateSummary};
+use crate::{Time, bls, decimal};
 
 /// With more, a signed header would no longer fit one datagram.
 pub const MAX_VALIDATORS: usize = 2_048;
-/// Also the default. Around the world, a round takes too long for more.
-pub const MAX_BLOCKS_PER_SLOT: u8 = 4;
 
 /// What a validator publishes in order to be included in a genesis.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, PartialEq, Eq)] //
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ValidatorEntry {
     pub name: String,
@@ -45,22 +44,43 @@ pub struct Genesis {
     /// The first accounts. Their list is a separate file, which a verifier does not need.
     pub state: StateSummary,
     pub validators: Vec<ValidatorEntry>,
+    /// The version of the rules. This field and those after it are in version 4, and not in version 3.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[borsh(serialize_with = "if_present")]
+    pub rules: Option<Rules>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[borsh(serialize_with = "if_present")]
+    pub slot_bytes: Option<u32>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[borsh(serialize_with = "if_present")]
+    pub epoch_slots: Option<u32>,
+    #[serde(default, with = "decimal::optional", skip_serializing_if = "Option::is_none")]
+    #[borsh(serialize_with = "if_present")]
+    #[schema(value_type = Option<decimal::Decimal>)]
+    pub deposit: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[borsh(serialize_with = "if_present")]
+    pub seats: Option<u16>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum GenesisError {
-    #[error("the genesis has version {0}, and this program reads version {known}", known = Genesis::VERSION)]
+    #[error("the genesis has version {0}, and this program reads versions 3 and 4")]
     Version(u32),
+    #[error(
+        "a genesis of version 4 has `rules`, `slot_bytes`, `epoch_slots`, `deposit` and `seats`, and one of 3 has none"
+    )]
+    Fields,
+    #[error("the genesis asks for version {0} of the rules, and this program has version 4")]
+    Rules(Rules),
     #[error("the genesis lists {0} validators, and must list 1 to {MAX_VALIDATORS}")]
     Size(usize),
     #[error("the genesis starts 2^53 ms or more after 1970, which JSON readers would round")]
     Start,
     #[error("the genesis has slots of {0} ms, and they must last from 50 ms to an hour")]
     SlotLength(u32),
-    #[error("the genesis allows {0} blocks in a slot, and must allow 1 to {MAX_BLOCKS_PER_SLOT}")]
-    BlocksPerSlot(u8),
-    #[error("the least fee and the opening fee add up to 2^64 or more")]
-    Fees,
+    #[error("by the genesis {0}")]
+    Parameters(#[from] ParameterError),
     #[error("validator {0} repeats a key of an earlier validator")]
     RepeatedKey(usize),
     #[error("validator {0} has the name of an earlier validator; evidence must tell them apart")]
@@ -72,26 +92,57 @@ pub enum GenesisError {
 }
 
 impl Genesis {
-    pub const VERSION: u32 = 3;
+    /// In the version of the formats that its rules use.
+    pub fn new(
+        name: String,
+        start: Time,
+        slot_ms: u32,
+        parameters: Parameters,
+        supply: u64,
+        state: StateSummary,
+        validators: Vec<ValidatorEntry>,
+    ) -> Self {
+        let Parameters { rules, blocks_per_slot, fees, .. } = parameters;
+        let added = (rules != Rules::V3).then_some(parameters);
+        Self {
+            version: rules.format(),
+            name,
+            start,
+            slot_ms,
+            blocks_per_slot,
+            fees,
+            supply,
+            state,
+            validators,
+            rules: added.map(|it| it.rules),
+            slot_bytes: added.map(|it| it.slot_bytes),
+            epoch_slots: added.map(|it| it.epoch_slots),
+            deposit: added.map(|it| it.deposit),
+            seats: added.map(|it| it.seats),
+        }
+    }
 
     pub fn id(&self) -> ChainId {
         ChainId(Hash::of("tessel/genesis", self).0)
     }
 
     /// Those of epoch 0.
-    pub fn parameters(&self) -> Parameters {
-        Parameters {
-            blocks_per_slot: self.blocks_per_slot,
-            slot_bytes: MAX_SLOT_BYTES as u32,
-            fees: self.fees,
+    fn parameters(&self) -> Result<Parameters, GenesisError> {
+        let Self { blocks_per_slot, fees, .. } = *self;
+        match (self.version, self.rules, self.slot_bytes, self.epoch_slots, self.deposit, self.seats) {
+            (3, None, None, None, None, None) => Ok(Parameters { blocks_per_slot, fees, ..Parameters::V3 }),
+            (4, Some(rules @ Rules::V4), Some(slot_bytes), Some(epoch_slots), Some(deposit), Some(seats)) => {
+                Ok(Parameters { rules, blocks_per_slot, slot_bytes, fees, epoch_slots, deposit, seats })
+            }
+            (4, Some(rules), ..) if rules != Rules::V4 => Err(GenesisError::Rules(rules)),
+            (3 | 4, ..) => Err(GenesisError::Fields),
+            (version, ..) => Err(GenesisError::Version(version)),
         }
     }
 
-    /// Everything that takes no signature arithmetic.
-    pub(crate) fn check_shape(&self) -> Result<(), GenesisError> {
-        if self.version != Self::VERSION {
-            return Err(GenesisError::Version(self.version));
-        }
+    /// Everything that takes no signature arithmetic. Returns the parameters.
+    pub(crate) fn check_shape(&self) -> Result<Parameters, GenesisError> {
+        let parameters = self.parameters()?;
         if !(1..=MAX_VALIDATORS).contains(&self.validators.len()) {
             return Err(GenesisError::Size(self.validators.len()));
         }
@@ -101,37 +152,42 @@ impl Genesis {
         if !(50..=3_600_000).contains(&self.slot_ms) {
             return Err(GenesisError::SlotLength(self.slot_ms));
         }
-        if !(1..=MAX_BLOCKS_PER_SLOT).contains(&self.blocks_per_slot) {
-            return Err(GenesisError::BlocksPerSlot(self.blocks_per_slot));
-        }
-        self.fees.least.checked_add(self.fees.opening).ok_or(GenesisError::Fees)?;
-        let (mut vote_keys, mut network_keys) = (HashSet::new(), HashSet::new());
-        let repeats = |entry: &ValidatorEntry| {
-            !vote_keys.insert(entry.vote_key) || !network_keys.insert(entry.network_key)
-        };
-        self.validators.iter().position(repeats).map_or(Ok(()), |i| Err(GenesisError::RepeatedKey(i)))
+        parameters.check()?;
+        check_keys(self.validators.iter())?;
+        Ok(parameters)
     }
 
     /// What matters only among real validators, who chose their own names and keys.
     pub(crate) fn check_identities(&self) -> Result<(), GenesisError> {
-        let mut names = HashSet::new();
-        for (number, entry) in self.validators.iter().enumerate() {
-            if !names.insert(&entry.name) {
-                return Err(GenesisError::RepeatedName(number));
-            }
-            if !is_proper(entry.network_key) {
-                return Err(GenesisError::NetworkKey(number));
-            }
-        }
-        Ok(())
+        check_names(self.validators.iter())?;
+        let improper = self.validators.iter().position(|entry| !is_proper(entry.network_key));
+        improper.map_or(Ok(()), |at| Err(GenesisError::NetworkKey(at)))
     }
+}
+
+pub(crate) fn check_keys<'a>(
+    mut entries: impl Iterator<Item = &'a ValidatorEntry>,
+) -> Result<(), GenesisError> {
+    let (mut vote_keys, mut network_keys) = (HashSet::new(), HashSet::new());
+    let repeats =
+        |entry: &ValidatorEntry| !vote_keys.insert(entry.vote_key) || !network_keys.insert(entry.network_key);
+    entries.position(repeats).map_or(Ok(()), |at| Err(GenesisError::RepeatedKey(at)))
+}
+
+pub(crate) fn check_names<'a>(
+    mut entries: impl Iterator<Item = &'a ValidatorEntry>,
+) -> Result<(), GenesisError> {
+    let mut names = HashSet::new();
+    entries
+        .position(|entry| !names.insert(&entry.name))
+        .map_or(Ok(()), |at| Err(GenesisError::RepeatedName(at)))
 }
 
 /// Whether this is the canonical spelling of a point of prime order, as every honest key is.
 ///
 /// A key of low order shares its secrets with everyone. X25519 also ignores the top bit, reduces modulo
 /// p and clears any component of low order, so other bytes can stand for another validator's key.
-fn is_proper(key: NetworkKey) -> bool {
+pub(crate) fn is_proper(key: NetworkKey) -> bool {
     let point = MontgomeryPoint(key.0).to_edwards(0);
     point.is_some_and(|point| point.is_torsion_free() && point.to_montgomery().0 == key.0)
 }

@@ -1,7 +1,7 @@
-//! Proofs that a client checks offline, with nothing but the genesis.
+//! Proofs that a client checks offline, with nothing but the genesis and the handovers that they carry.
 //!
 //! They rest on one finalize certificate, and cannot carry the chain of certificates that S6 asks
-//! of a node. So they assume that less than a quorum colludes.
+//! of a node. So they assume that less than a quorum colludes, in their own epoch and in each before it.
 
 use std::sync::Arc;
 
@@ -11,14 +11,22 @@ use utoipa::ToSchema;
 
 use crate::kind::{BalanceKind, ReceiptKind};
 use crate::{Account, AccountNumber, Certificate, CertificateError, Chain, Hash, Header, Transfer};
-use crate::{Descendants, Height, Verified, Vote, merkle};
+use crate::{Descendants, Handover, Height, TermsError, Verified, Vote, merkle};
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum ProofError {
-    #[error("the proof has version {0}, which this program does not read")]
+    #[error("the proof has version {0}, which is not that of the header in it")]
     Version(u32),
     #[error("the proof is for another chain")]
     WrongChain,
+    #[error("a block of epoch {block} cannot be checked in epoch {known}: the handovers do not lead to it")]
+    OtherEpoch { block: u32, known: u32 },
+    #[error("the block trails the one that closed its epoch, and is not part of the chain")]
+    Trailing,
+    #[error("the proof has handovers, which only a saved file may have")]
+    Unfollowed,
+    #[error("a handover is invalid: {0}")]
+    Handover(#[from] TermsError),
     #[error("a header does not follow from the one before it")]
     BrokenChain,
     #[error("the certificate does not finalize the last header")]
@@ -89,7 +97,9 @@ impl FinalityProof {
         self.descendants.is_empty() && self.certificate.vote.target().round > self.header.round
     }
 
+    /// Checks it against the chain in its block's epoch.
     pub fn verify(self, chain: &Chain) -> Result<Verified<Self>, ProofError> {
+        self.header.check_provable(chain)?;
         let mut pairs = self.headers().zip(self.descendants.iter());
         if !pairs.all(|(parent, header)| header.extends(chain, Some(parent))) {
             return Err(ProofError::BrokenChain);
@@ -107,11 +117,34 @@ impl FinalityProof {
     }
 }
 
-impl Verified<FinalityProof> {
-    /// A proof proves each of its descendants too.
-    pub fn of_descendant(&self, height: Height) -> Option<Self> {
-        self.at(height).map(Self::new)
+impl Header {
+    /// E3: whether a proof may be about this block. A trailing one could show a transfer expired that the next epoch pays.
+    pub(crate) fn check_provable(&self, chain: &Chain) -> Result<(), ProofError> {
+        let (block, known) = (self.epoch(), chain.epoch().number);
+        if block != known {
+            return Err(ProofError::OtherEpoch { block, known });
+        }
+        if self.is_trailing() {
+            return Err(ProofError::Trailing);
+        }
+        self.fits_epoch(chain).then_some(()).ok_or(ProofError::BrokenChain)
     }
+
+    /// A proof states the version of its header.
+    pub(crate) fn check_version(&self, stated: u32) -> Result<(), ProofError> {
+        (stated == self.version()).then_some(()).ok_or(ProofError::Version(stated))
+    }
+}
+
+impl Verified<FinalityProof> {
+    /// A proof proves each of its descendants too, but for those that trail.
+    pub fn of_descendant(&self, height: Height) -> Option<Self> {
+        self.at(height).filter(|proof| !proof.header.is_trailing()).map(Self::new)
+    }
+}
+
+fn check_followed(handovers: &[Handover]) -> Result<(), ProofError> {
+    handovers.is_empty().then_some(()).ok_or(ProofError::Unfollowed)
 }
 
 /// Proof that a transfer was paid. A block is valid only if all its transfers succeed, so being in
@@ -128,11 +161,16 @@ pub struct Receipt {
     /// Shared among a block's receipts, since nothing bounds its length.
     #[schema(value_type = FinalityProof)]
     pub finality: Arc<FinalityProof>,
+    /// Every handover from the genesis to the block's epoch. Only a saved file has them: see `Chain::following`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub handovers: Vec<Handover>,
 }
 
 impl Receipt {
-    pub const KIND: ReceiptKind = ReceiptKind;
-    pub const VERSION: u32 = 3;
+    pub fn new(transfer: Transfer, index: u32, path: Vec<Hash>, finality: Arc<FinalityProof>) -> Self {
+        let version = finality.header.version();
+        Self { kind: ReceiptKind, version, transfer, index, path, finality, handovers: Vec::new() }
+    }
 
     pub fn verify(&self, chain: &Chain) -> Result<(), ProofError> {
         self.verify_with(chain, &FinalityProof::clone(&self.finality).verify(chain)?)
@@ -140,9 +178,8 @@ impl Receipt {
 
     /// Verifies one of many receipts from a block whose finality was checked once.
     pub fn verify_with(&self, chain: &Chain, block: &Verified<FinalityProof>) -> Result<(), ProofError> {
-        if self.version != Self::VERSION {
-            return Err(ProofError::Version(self.version));
-        }
+        check_followed(&self.handovers)?;
+        self.finality.header.check_version(self.version)?;
         if self.transfer.chain != chain.id() {
             return Err(ProofError::WrongChain);
         }
@@ -166,16 +203,20 @@ pub struct AccountProof {
     pub number: AccountNumber,
     pub path: Vec<Hash>,
     pub finality: FinalityProof,
+    /// Every handover from the genesis to the block's epoch. Only a saved file has them: see `Chain::following`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub handovers: Vec<Handover>,
 }
 
 impl AccountProof {
-    pub const KIND: BalanceKind = BalanceKind;
-    pub const VERSION: u32 = 3;
+    pub fn new(account: Account, number: AccountNumber, path: Vec<Hash>, finality: FinalityProof) -> Self {
+        let version = finality.header.version();
+        Self { kind: BalanceKind, version, account, number, path, finality, handovers: Vec::new() }
+    }
 
     pub fn verify(&self, chain: &Chain) -> Result<(), ProofError> {
-        if self.version != Self::VERSION {
-            return Err(ProofError::Version(self.version));
-        }
+        check_followed(&self.handovers)?;
+        self.finality.header.check_version(self.version)?;
         let state = self.finality.clone().verify(chain)?.header.state;
         let root = merkle::climb(self.account.leaf(), self.number, state.accounts, &self.path);
         (root == Some(state.root)).then_some(()).ok_or(ProofError::NotIncluded)

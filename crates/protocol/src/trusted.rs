@@ -25,6 +25,7 @@ impl TrustedCheckpoint {
         if *version != Self::VERSION {
             return Err(ProofError::Version(*version));
         }
+        header.check_provable(chain)?;
         let votes = [header.link(), Vote::Finalize { target: header.checkpoint() }];
         if !header.is_well_formed(chain) || [justify.vote, finalize.vote] != votes {
             return Err(ProofError::NotJustified);

@@ -3,7 +3,9 @@
 use blst::min_pk::{AggregatePublicKey, AggregateSignature, PublicKey, Signature as Point};
 use curve25519_dalek::{MontgomeryPoint, constants::EIGHT_TORSION};
 use tessel_protocol::fixture::{Credulous, genesis, key};
-use tessel_protocol::{Chain, Genesis, GenesisError, Signature, SigningKey, bls};
+use tessel_protocol::{
+    Chain, Genesis, GenesisError, ParameterError, Parameters, Rules, Signature, SigningKey, bls, fixture,
+};
 
 fn error_after(change: impl FnOnce(&mut Genesis)) -> Option<GenesisError> {
     let mut genesis = genesis(4);
@@ -123,13 +125,35 @@ fn a_network_key_of_low_order_or_the_twin_of_another_is_refused() {
 fn the_shape_is_checked() {
     assert_eq!(error_after(|_| ()), None);
     assert_eq!(error_after(|genesis| genesis.version = 1), Some(GenesisError::Version(1)));
-    assert_eq!(error_after(|genesis| genesis.fees.opening = u64::MAX), Some(GenesisError::Fees));
+    assert_eq!(error_after(|genesis| genesis.fees.opening = u64::MAX), Some(ParameterError::Fees.into()));
     assert_eq!(error_after(|genesis| genesis.validators.clear()), Some(GenesisError::Size(0)));
     assert_eq!(error_after(|genesis| genesis.slot_ms = 0), Some(GenesisError::SlotLength(0)));
-    for blocks in [0, 5] {
-        let error = error_after(|genesis| genesis.blocks_per_slot = blocks);
-        assert_eq!(error, Some(GenesisError::BlocksPerSlot(blocks)));
+    assert_eq!(error_after(|genesis| genesis.version = 3), Some(GenesisError::Fields));
+    assert_eq!(error_after(|genesis| genesis.seats = None), Some(GenesisError::Fields));
+    for rules in [Rules(3), Rules(5)] {
+        assert_eq!(error_after(|genesis| genesis.rules = Some(rules)), Some(GenesisError::Rules(rules)));
     }
+}
+
+#[test]
+fn each_version_has_its_own_limits_on_a_slot() {
+    let is_good = |(rules, blocks_per_slot, slot_bytes)| {
+        let parameters = Parameters { rules: Rules(rules), blocks_per_slot, slot_bytes, ..Parameters::V3 };
+        let chain = Chain::new(fixture::genesis_with(1, parameters));
+        chain.is_ok_and(|chain| *chain.parameters() == parameters)
+    };
+    let good = [(3, 1, 2_000_000), (3, 4, 2_000_000), (4, 1, 10_000), (4, 40, 400_000), (4, 1, 80_000_000)];
+    let bad =
+        [(3, 5, 2_000_000), (4, 0, 2_000_000), (4, 41, 2_000_000), (4, 40, 399_999), (4, 40, 80_000_001)];
+    assert_eq!((good.map(is_good), bad.map(is_good)), ([true; 5], [false; 5]));
+}
+
+#[test]
+fn a_genesis_asks_for_nothing_that_has_no_rule() {
+    let refusal = Some(ParameterError::NoSuchRule(Rules::V4).into());
+    assert_eq!(error_after(|genesis| genesis.epoch_slots = Some(20)), refusal);
+    assert_eq!(error_after(|genesis| genesis.deposit = Some(1)), refusal);
+    assert_eq!(error_after(|genesis| genesis.seats = Some(5)), refusal);
 }
 
 #[test]

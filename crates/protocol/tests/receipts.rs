@@ -33,22 +33,8 @@ fn proofs(chain: &Chain, descendants: u32) -> (Receipt, AccountProof) {
     let finality = FinalityProof { header: headers.remove(0), descendants: headers.into(), certificate };
     let (transfer, path) = (transfer(chain, 2), transfers.path(2));
     (
-        Receipt {
-            kind: Receipt::KIND,
-            version: Receipt::VERSION,
-            transfer,
-            index: 2,
-            path,
-            finality: finality.clone().into(),
-        },
-        AccountProof {
-            kind: AccountProof::KIND,
-            version: AccountProof::VERSION,
-            account: account(4),
-            number: 4,
-            path: accounts.path(4),
-            finality,
-        },
+        Receipt::new(transfer, 2, path, finality.clone().into()),
+        AccountProof::new(account(4), 4, accounts.path(4), finality),
     )
 }
 

@@ -74,8 +74,18 @@ fn vectors() -> Value {
 }
 
 #[test]
-fn no_pinned_value_has_a_second_spelling() {
-    let vectors = vectors();
+fn no_pinned_value_of_version_3_has_a_second_spelling() {
+    assert_each_has_one_spelling(&vectors());
+}
+
+#[test]
+fn nor_has_any_of_version_4() {
+    assert_each_has_one_spelling(
+        &serde_json::from_str(include_str!("../../../docs/vectors-4.json")).unwrap(),
+    );
+}
+
+fn assert_each_has_one_spelling(vectors: &Value) {
     let each = |name| vectors[name].as_array().unwrap();
     assert_one_spelling::<Genesis>(&vectors["genesis"]);
     each("headers").iter().for_each(|vector| assert_one_spelling::<Header>(&vector["header"]));

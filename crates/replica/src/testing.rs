@@ -7,7 +7,7 @@ use tessel_ledger::State;
 use tessel_network::shards::Body;
 use tessel_protocol::fixture::{self, Credulous};
 use tessel_protocol::{
-    Account, Beat, Certificate, Chain, Genesis, Header, Round, SkipCertificate, Slot, Time,
+    Account, Beat, Certificate, Chain, Genesis, Header, Parameters, Round, Rules, SkipCertificate, Slot, Time,
 };
 use tessel_protocol::{ValidatorId, Vote, Wallet};
 use tessel_store::{Batch, MemoryEngine, Store};
@@ -201,7 +201,7 @@ impl Bench {
 
 /// The body that holds these payments, in order.
 pub fn body_of(payments: &[Body]) -> Body {
-    Body::new(payments.iter().flat_map(|payment| payment.bytes().iter().copied()).collect())
+    Body::new(Rules::V4, payments.iter().flat_map(|payment| payment.bytes().iter().copied()).collect())
 }
 
 fn commit_to(finished: &Finished, header: Header) -> Header {
@@ -223,21 +223,25 @@ pub struct Ledger {
 
 impl Ledger {
     pub fn new() -> Self {
+        Self::with(fixture::PARAMETERS)
+    }
+
+    pub fn with(parameters: Parameters) -> Self {
         let account = Account { address: Wallet::dev(0).address(), balance: 1_000_000, nonce: 0 };
         let state = State::new(vec![account], 0).unwrap();
-        let genesis = Genesis { state: state.summary(), ..fixture::genesis(4) };
+        let genesis = Genesis { state: state.summary(), ..fixture::genesis_with(4, parameters) };
         let chain = Arc::new(Chain::with_scheme(genesis, Box::new(Credulous)).unwrap());
         Self { chain, blocks: vec![(None, state)] }
     }
 
     /// A body in which the only account pays itself, and burns `fee`.
     pub fn payment(fee: u8) -> Body {
-        Body::new([&[0, 1, 0, fee, 0][..], &[0; 64]].concat().into())
+        Body::new(Rules::V4, [&[0, 1, 0, fee, 0][..], &[0; 64]].concat().into())
     }
 
     /// Eight payments, which are too long to travel with a header.
     pub fn large_body(fee: u8) -> Body {
-        Body::new(Self::payment(fee).bytes().repeat(8).into())
+        Body::new(Rules::V4, Self::payment(fee).bytes().repeat(8).into())
     }
 
     pub fn header(&self, height: usize) -> Option<&Header> {

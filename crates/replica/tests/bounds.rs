@@ -3,7 +3,7 @@
 use tessel_ledger::Page;
 use tessel_network::{MAX_SHORT_MESSAGE_BYTES, shards::Coded};
 use tessel_protocol::fixture::{self, finalize};
-use tessel_protocol::{Account, Height, MAX_BODY_BYTES};
+use tessel_protocol::{Account, Height, MAX_BODY_BYTES, Rules};
 use tessel_protocol::{Address, BodyRef, Certificate, Hash, Header, Round, Signature};
 use tessel_protocol::{SignedTransfer, Signers, Slot, Transfer, WalletSignature, encode};
 use tessel_replica::{JustifiedBlock, Leg, MAX_PIECES, Message, Piece, Request, Source, Trail};
@@ -83,7 +83,7 @@ fn each_piece_of_history_fits_one_datagram() {
     let account = Account { address: Address([1; 32]), balance: 0, nonce: 0 };
     let page = Page { index: 0, accounts: vec![account; 16], path: vec![Hash::ZERO; 15] };
     let shards = [1_236, 50_000, MAX_BODY_BYTES]
-        .map(|bytes| Piece::Shard(Coded::new(&vec![7; bytes]).shard(0).unwrap()));
+        .map(|bytes| Piece::Shard(Coded::new(Rules::V4, &vec![7; bytes]).shard(0).unwrap()));
     for piece in [
         Piece::Block(block.into()),
         Piece::Page { height: Height(0), block: fixture::finalize(1, 0).target(), page },

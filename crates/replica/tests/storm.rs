@@ -13,7 +13,9 @@ use tessel_consensus::{Signal, Standing};
 use tessel_ledger::{Draft, Executed, Origin, Pool, PoolLimits, State};
 use tessel_network::shards;
 use tessel_protocol::fixture::{self, Credulous};
-use tessel_protocol::{Account, Address, Chain, Genesis, Hash, Header, Height, Marks, SignedTransfer, Slot};
+use tessel_protocol::{
+    Account, Address, Chain, Genesis, Hash, Header, Height, Marks, Rules, SignedTransfer, Slot,
+};
 use tessel_protocol::{Certificate, Signature, Signers, Time, Transfer, ValidatorId, Vote, WalletSignature};
 use tessel_replica::{
     Best, Input, Job, Limits, Machine, Message, Output, PeerStatus, Phase, Recipients, Trail,
@@ -84,7 +86,7 @@ fn draw_blocks(chain: &Chain, genesis: &State, length: u32, rng: &mut SmallRng) 
         let mut draft = Draft::new(state, chain, Slot(round));
         let (body, executed) = (pool.fill(&mut draft, 100_000), draft.finish());
         let header = Header {
-            body: shards::commit(&body),
+            body: shards::commit(Rules::V4, &body),
             transfers: executed.transfers.list().len() as _,
             transfers_root: executed.transfers.root(),
             state: executed.state.summary(),
@@ -106,7 +108,7 @@ fn block_after(chain: &Chain, parent: &Block, now: Time, stamp: Option<Hash>) ->
     let body = Bytes::from(stamp.map(|stamp| draft.stamp(stamp)).unwrap_or_default());
     let executed = draft.finish();
     let header = Header {
-        body: shards::commit(&body),
+        body: shards::commit(Rules::V4, &body),
         transfers_root: executed.transfers.root(),
         state: executed.state.summary(),
         parent_certificate: Some(quorum(chain, parent.header.link())),

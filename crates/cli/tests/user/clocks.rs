@@ -20,7 +20,7 @@ fn both_ways_to_pay_work_on_a_chain_that_is_a_day_ahead() {
         wallets: 2,
         start: now(),
         slot_ms: 500,
-        blocks_per_slot: 4,
+        parameters: tessel_protocol::fixture::PARAMETERS,
     };
     let config = Devnet::derive(plan).unwrap().write_local(&shell.path("net")).unwrap().remove(0);
     let clock = Arc::new(|| now() + AHEAD_MS.load(Relaxed));

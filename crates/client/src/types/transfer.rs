@@ -95,13 +95,6 @@ pub struct Inclusion {
 
 impl Inclusion {
     pub fn into_receipt(self, transfer: Transfer, finality: Arc<FinalityProof>) -> Receipt {
-        Receipt {
-            kind: Receipt::KIND,
-            version: Receipt::VERSION,
-            transfer,
-            index: self.index,
-            path: self.path,
-            finality,
-        }
+        Receipt::new(transfer, self.index, self.path, finality)
     }
 }

@@ -13,7 +13,9 @@ use crate::node::{FIRST, Node};
 /// The transcripts' time 0, which is the start of a slot.
 pub const ZERO: Time = Time(400_000);
 
-pub static GENESIS: LazyLock<Genesis> = LazyLock::new(|| fixture::genesis(1_200));
+/// The transcripts name the leaders that this chain draws.
+pub static GENESIS: LazyLock<Genesis> =
+    LazyLock::new(|| fixture::genesis_with(1_200, tessel_protocol::Parameters::V3));
 
 /// How pings and keep votes are answered.
 #[derive(Default)]

@@ -47,7 +47,7 @@ pub fn request_seeds() -> Vec<Vec<u8>> {
 /// Any answer of the API, which covers the files that `tessel verify` reads, evidence aside.
 pub fn answer(input: &[u8]) -> bool {
     let chain = &SAMPLE.chain;
-    let follow = |block: FeedBlock| block.verify(chain, &Cursor::before(&block.finality.header));
+    let follow = |block: FeedBlock| block.verify(chain, &Cursor::before(chain, &block.finality.header));
     json(input).map(|receipt: Receipt| receipt.verify(chain)).is_some()
         || json(input).map(|proof: AccountProof| proof.verify(chain)).is_some()
         || json(input).map(|proof: FailureProof| proof.verify(chain)).is_some()
@@ -66,25 +66,12 @@ pub fn answer_seeds() -> Vec<Vec<u8>> {
     let (block, last) = (SAMPLE.block(), &SAMPLE.blocks[SAMPLE.blocks.len() - 1]);
     let receipt = block.receipt(1).expect("the block has transfers");
     let (account, path) = (block.state.get(2).expect("it is funded"), block.state.path(2));
-    let sender = AccountProof {
-        kind: AccountProof::KIND,
-        version: AccountProof::VERSION,
-        account,
-        number: 2,
-        path,
-        finality: block.proof.clone(),
-    };
+    let sender = AccountProof::new(account, 2, path, block.proof.clone());
     let rival = FailureReason::Replaced { rival: receipt.clone() };
     let justification = SAMPLE.store.certificate_for(last.proof.header.link()).ok().flatten();
     let justification = justification.expect("the block is justified");
     let transfers = last.transfers.list().to_vec();
-    let fed = FeedBlock {
-        kind: FeedBlock::KIND,
-        version: FeedBlock::VERSION,
-        finality: last.proof.clone(),
-        justification,
-        transfers,
-    };
+    let fed = FeedBlock::new(last.proof.clone(), justification, transfers);
     let status = TransferStatus {
         id: receipt.transfer.id(),
         outcome: Outcome::Finalized { receipt: receipt.clone().into() },

@@ -73,7 +73,7 @@ fn piece(piece: Piece) {
             let certificates = [block.justified].into_iter().chain(block.finalized).collect();
             drop(tessel_protocol::Certificate::verify_all(certificates, chain));
         }
-        Piece::Shard(shard) => _ = Gathered::none_of(shard.body).add(&shard),
+        Piece::Shard(shard) => _ = Gathered::none_of(chain.rules(), shard.body).add(&shard),
         Piece::Page { page, .. } => {
             let summary = SAMPLE.blocks[0].state.summary();
             let is_all = page.verify(&summary) && Page::count(&summary) == 1;

@@ -41,8 +41,9 @@ impl Tactic for Junk {
             if hand.leader(round) == hand.me
                 && let Some(model) = hand.empty_child(hand.replica.status().justified, round)
             {
-                let body =
-                    self.body.get_or_insert_with(|| Body::new(Bytes::from(vec![0xff; MAX_BODY_BYTES])));
+                let body = self.body.get_or_insert_with(|| {
+                    Body::new(hand.chain.rules(), Bytes::from(vec![0xff; MAX_BODY_BYTES]))
+                });
                 let header = Header { height: model.height + 1, body: body.name(), ..model };
                 let to = if self.is_for_all { hand.honest() } else { hand.victims() };
                 hand.send(to, hand.propose_with(header, body.bytes().clone()));

@@ -92,9 +92,9 @@ pub fn execute(chain: &Chain, state: &State, slot: Slot, body: &[u8]) -> Option<
 }
 
 /// A header that names `body` and commits to `executed`, whether or not the one leads to the other.
-pub fn commit(header: Header, body: &[u8], executed: &Executed) -> Header {
+pub fn commit(chain: &Chain, header: Header, body: &[u8], executed: &Executed) -> Header {
     Header {
-        body: shards::commit(body),
+        body: shards::commit(chain.rules(), body),
         transfers: executed.transfers.len() as u32,
         transfers_root: executed.transfers.root(),
         state: executed.state.summary(),

@@ -47,7 +47,7 @@ impl Layout {
             wallets: scenario.funded_wallets(),
             start: self.genesis,
             slot_ms: scenario.slot_ms,
-            blocks_per_slot: scenario.blocks_per_slot,
+            parameters: scenario.parameters(),
         }
     }
 

@@ -8,7 +8,7 @@ use std::cell::RefCell;
 
 use anyhow::Result;
 use tessel_protocol::{
-    Address, Chain, Fees, Genesis, NetworkKey, Scheme, Share, Signature, Signers, SigningKey,
+    Address, Chain, Genesis, NetworkKey, Parameters, Scheme, Share, Signature, Signers, SigningKey,
 };
 use tessel_protocol::{SignedTransfer, StateSummary, Time, Transfer, TransferId, ValidatorEntry};
 use tessel_protocol::{ValidatorId, WalletSignature, bls};
@@ -104,14 +104,14 @@ pub struct Founding {
     pub validators: usize,
     pub start: Time,
     pub slot_ms: u32,
-    pub blocks_per_slot: u8,
+    pub parameters: Parameters,
     pub supply: u64,
     pub state: StateSummary,
 }
 
 impl Founding {
     pub fn chain(self) -> Result<Chain> {
-        let Self { seed, validators, start, slot_ms, blocks_per_slot, supply, state } = self;
+        let Self { seed, validators, start, slot_ms, parameters, supply, state } = self;
         let keys: Vec<_> = (0..=u16::MAX).take(validators).map(ValidatorId).map(Key::of).collect();
         let entry = |key: &Key| ValidatorEntry {
             name: String::new(),
@@ -119,17 +119,8 @@ impl Founding {
             proof_of_possession: Signature([0; 96]),
             network_key: NetworkKey(padded(key.0)),
         };
-        let genesis = Genesis {
-            version: Genesis::VERSION,
-            name: format!("simulation {seed}"),
-            start,
-            slot_ms,
-            blocks_per_slot,
-            fees: Fees::DEFAULT,
-            supply,
-            state,
-            validators: keys.iter().map(entry).collect(),
-        };
+        let (name, entries) = (format!("simulation {seed}"), keys.iter().map(entry).collect());
+        let genesis = Genesis::new(name, start, slot_ms, parameters, supply, state, entries);
         Ok(Chain::with_scheme(genesis, Box::new(Keys(keys)))?)
     }
 }

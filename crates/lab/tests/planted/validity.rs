@@ -7,7 +7,7 @@ use tessel_lab::stores::StoredBlock;
 use tessel_ledger::{Draft, Origin, Pool, PoolLimits, State};
 use tessel_network::shards;
 use tessel_node::devnet::{Devnet, Plan};
-use tessel_protocol::{Beat, BodyRef, Header, Transfer, Wallet};
+use tessel_protocol::{Beat, BodyRef, Header, Rules, Transfer, Wallet};
 
 use super::*;
 
@@ -18,7 +18,7 @@ static DEVNET: LazyLock<Devnet> = LazyLock::new(|| {
         wallets: 5,
         start: Time(0),
         slot_ms: 4000,
-        blocks_per_slot: 4,
+        parameters: tessel_protocol::fixture::PARAMETERS,
     })
     .unwrap()
 });
@@ -43,13 +43,14 @@ fn blocks(count: u32) -> Vec<StoredBlock> {
         let body = Bytes::from([100, 1_000].map(|bytes| pool.fill(&mut draft, bytes)).concat());
         let executed = draft.finish();
         let header = Header {
+            extension: chain.extension(),
             round: Round(height),
             beat: Beat(4 * slot.0 + 1),
             height: Height(height),
             proposer: ValidatorId(0),
             parent,
             parent_certificate: None,
-            body: shards::commit(&body),
+            body: shards::commit(Rules::V4, &body),
             transfers: 3,
             transfers_root: executed.transfers.root(),
             state: executed.state.summary(),
@@ -80,7 +81,7 @@ fn flawed_body(words: &str, change: impl FnOnce(&mut Vec<u8>)) {
     flawed(words, |StoredBlock { header, body }| {
         let mut bytes = body.take().unwrap().to_vec();
         change(&mut bytes);
-        (header.body, *body) = (shards::commit(&bytes), Some(bytes.into()));
+        (header.body, *body) = (shards::commit(Rules::V4, &bytes), Some(bytes.into()));
     });
 }
 
@@ -93,7 +94,7 @@ fn a_beat_that_is_not_after_the_parents_and_a_body_beyond_its_room() {
     flawed_body("brings its slot to", |body| body.resize(2_000_000, 0));
     flawed("498001 bytes, and room for 498000", |StoredBlock { header, body }| {
         let bytes = Bytes::from(vec![0; 498_001]);
-        (header.beat, header.body, *body) = (Beat(10), shards::commit(&bytes), Some(bytes));
+        (header.beat, header.body, *body) = (Beat(10), shards::commit(Rules::V4, &bytes), Some(bytes));
     });
 }
 

@@ -3,19 +3,17 @@
 //! A node sees few of the transfers that wait, but all that are paid. So it goes by the final blocks,
 //! and by its own pool only when that is full. This is advice, and binds nobody.
 
-use tessel_protocol::MAX_BODY_BYTES;
+use tessel_protocol::Chain;
 
 use super::Pool;
 use super::rank::Rank;
 use super::rooms::Room;
 use crate::Transfers;
 
-/// A slot whose bodies take this much is crowded. It is under three quarters, so that one lost beat of four hides nothing.
-const CROWDED_BYTES: usize = MAX_BODY_BYTES * 7 / 10;
-
 /// The fees that were paid in the latest slot.
-#[derive(Default)]
 pub(super) struct Market {
+    /// A slot whose bodies take this much is crowded. It is under three quarters, so that one lost beat of four hides nothing.
+    crowded_bytes: usize,
     fees: Vec<u64>,
     /// The length of that slot's bodies.
     bytes: usize,
@@ -25,6 +23,11 @@ pub(super) struct Market {
 }
 
 impl Market {
+    pub fn new(chain: &Chain) -> Self {
+        let crowded_bytes = chain.slot_body_bytes() * 7 / 10;
+        Self { crowded_bytes, fees: Vec::new(), bytes: 0, latest: None, previous: None }
+    }
+
     pub fn next_slot(&mut self) {
         self.fees.clear();
         self.bytes = 0;
@@ -36,7 +39,7 @@ impl Market {
         self.fees.extend(transfers.list().iter().map(|transfer| transfer.fee));
         self.bytes += transfers.bytes;
         let count = self.fees.len();
-        if self.bytes >= CROWDED_BYTES && count > 0 {
+        if self.bytes >= self.crowded_bytes && count > 0 {
             self.latest = Some(self.fees.select_nth_unstable(count / 10).1.saturating_add(1));
         }
     }

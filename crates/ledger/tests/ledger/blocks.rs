@@ -100,6 +100,8 @@ fn each_kind_of_invalid_body_is_named() {
         ),
         (spell(&[&[0, 2, 5, 1, 0]], Transfer { nonce: 1, ..good }), InvalidBlock::BadSignature),
         (valid.repeat(2), InvalidBlock::BadSignature),
+        // A list of one operation, of one byte.
+        ([&[0x81, 0, 1, 1, 0][..], &valid].concat(), InvalidBlock::Malformed),
         (vec![0; MAX_BODY_BYTES + 1], InvalidBlock::TooLong),
     ];
     for (body, fault) in cases {

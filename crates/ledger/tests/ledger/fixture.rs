@@ -2,7 +2,7 @@
 
 use tessel_ledger::{Draft, Executed, Forward, InvalidBlock, Origin, Pool, PoolLimits, Refusal, State};
 use tessel_protocol::{
-    Account, Address, Chain, Fees, Genesis, Hash, MAX_BODY_BYTES, NetworkKey, Scheme, Share,
+    Account, Address, Chain, Fees, Genesis, Hash, MAX_BODY_BYTES, NetworkKey, Parameters, Scheme, Share,
 };
 use tessel_protocol::{Signature, SignedTransfer, Signers, Slot, Time, Transfer, TransferId};
 use tessel_protocol::{ValidatorEntry, Verified, WalletSignature, bls};
@@ -79,17 +79,10 @@ impl Node {
             proof_of_possession: Signature([0; 96]),
             network_key: NetworkKey(std::array::from_fn(|at| i.to_le_bytes()[at % 2])),
         };
-        let genesis = Genesis {
-            version: Genesis::VERSION,
-            name: "ledger".into(),
-            start: Time(0),
-            slot_ms: 4_000,
-            blocks_per_slot: 1,
-            fees,
-            supply: u64::from(wallets) * balance,
-            state: state.summary(),
-            validators: (0..validators).map(entry).collect(),
-        };
+        let parameters = Parameters { blocks_per_slot: 1, fees, ..tessel_protocol::fixture::PARAMETERS };
+        let (supply, entries) = (u64::from(wallets) * balance, (0..validators).map(entry).collect());
+        let genesis =
+            Genesis::new("ledger".into(), Time(0), 4_000, parameters, supply, state.summary(), entries);
         let chain = Chain::with_scheme(genesis, Box::new(Echo)).unwrap();
         let pool = Pool::new(&chain, limits, state.clone(), Slot(0));
         Self { chain, pool, state, slot: Slot(0), now: Time(1_000) }

@@ -1,7 +1,7 @@
 //! A block's transfers in their compact form, together with their name.
 
 use bytes::Bytes;
-use tessel_protocol::{BodyRef, Chain, INLINE_BODY_BYTES, Round, ValidatorId};
+use tessel_protocol::{BodyRef, Chain, INLINE_BODY_BYTES, Round, Rules, ValidatorId};
 
 use super::{Shard, commit, encode};
 
@@ -13,9 +13,11 @@ pub struct Body {
 }
 
 impl Body {
-    /// For a large body this takes milliseconds.
-    pub fn new(bytes: Bytes) -> Self {
-        Self { name: commit(&bytes), bytes }
+    pub const EMPTY: Self = Self { name: BodyRef::EMPTY, bytes: Bytes::new() };
+
+    /// Names it by the rules of its epoch. For a large body this takes milliseconds.
+    pub fn new(rules: Rules, bytes: Bytes) -> Self {
+        Self { name: commit(rules, &bytes), bytes }
     }
 
     /// The body, and its shards as [`encode`] gives them. One that travels with its header needs none.
@@ -26,7 +28,7 @@ impl Body {
         bytes: Bytes,
     ) -> (Self, Vec<(ValidatorId, Shard)>) {
         if bytes.len() <= INLINE_BODY_BYTES {
-            return (Self::new(bytes), Vec::new());
+            return (Self::new(chain.rules(), bytes), Vec::new());
         }
         let (name, shards) = encode(chain, round, proposer, &bytes);
         (Self { name, bytes }, shards)

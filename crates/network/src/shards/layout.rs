@@ -1,6 +1,6 @@
-//! How many shards a body has. That depends on its length alone, so its root does too.
+//! How many shards a body has. That depends on its length and the rules alone, so its root does too.
 
-use tessel_protocol::MAX_BODY_BYTES;
+use tessel_protocol::{MAX_BODY_BYTES, Rules};
 
 use crate::{MAX_SHORT_MESSAGE_BYTES, erasure::Code};
 
@@ -12,14 +12,18 @@ const FRAMING_BYTES: usize = 53;
 const MAX_TREE_DEPTH: usize = 24;
 
 const _: () = assert!(FRAMING_BYTES + PAYLOAD_BYTES <= MAX_SHORT_MESSAGE_BYTES);
-const _: () = assert!(code(MAX_BODY_BYTES).is_supported());
+const _: () =
+    assert!(code(Rules::V3, MAX_BODY_BYTES).is_supported() && code(Rules::V4, MAX_BODY_BYTES).is_supported());
 
 /// The fewest shards that each fit a datagram. More shards mean longer paths and less room for data.
-pub(super) const fn code(bytes: usize) -> Code {
+pub(super) const fn code(rules: Rules, bytes: usize) -> Code {
+    // Only for multiples of 64 does the library promise the same parity in all its versions.
+    let unit = if matches!(rules, Rules::V3) { 2 } else { 64 };
     let mut depth = 4;
     loop {
-        let needed = if bytes == 0 { 1 } else { bytes.div_ceil(PAYLOAD_BYTES - 32 * depth) };
-        let code = Code { bytes, needed, total: total(needed) };
+        let longest = (PAYLOAD_BYTES - 32 * depth) / unit * unit;
+        let needed = if bytes == 0 { 1 } else { bytes.div_ceil(longest) };
+        let code = Code { bytes, needed, total: total(needed), unit };
         if code.total <= 1 << depth || depth == MAX_TREE_DEPTH {
             return code;
         }

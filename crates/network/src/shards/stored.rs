@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tessel_protocol::{BodyRef, merkle};
+use tessel_protocol::{BodyRef, Rules, merkle};
 
 use super::{Gathered, cut, is_committed, layout, needed};
 
@@ -27,8 +27,8 @@ pub struct Coded {
 
 impl Coded {
     /// For a large body this takes milliseconds.
-    pub fn new(bytes: &[u8]) -> Self {
-        let (pieces, tree) = cut(bytes);
+    pub fn new(rules: Rules, bytes: &[u8]) -> Self {
+        let (pieces, tree) = cut(rules, bytes);
         Self { body: BodyRef { root: tree.root(), bytes: bytes.len() as u32 }, pieces, tree }
     }
 
@@ -44,20 +44,20 @@ impl Coded {
 }
 
 impl Gathered {
-    pub fn none_of(body: BodyRef) -> Self {
-        Self { body, pieces: Default::default() }
+    pub fn none_of(rules: Rules, body: BodyRef) -> Self {
+        Self { rules, body, pieces: Default::default() }
     }
 
     /// Says whether the shard is one of this body's.
     pub fn add(&mut self, StoredShard { body, index, path, data }: &StoredShard) -> bool {
-        let is_true = *body == self.body && is_committed(body, *index, path, data);
+        let is_true = *body == self.body && is_committed(self.rules, body, *index, path, data);
         self.pieces.extend(is_true.then(|| (*index, data.clone())));
         is_true
     }
 
     /// How many more shards it takes to rebuild the body.
     pub fn short(&self) -> usize {
-        needed(&self.body).saturating_sub(self.pieces.len())
+        needed(self.rules, &self.body).saturating_sub(self.pieces.len())
     }
 
     pub fn is_empty(&self) -> bool {
@@ -65,7 +65,7 @@ impl Gathered {
     }
 
     pub fn lacking(&self) -> impl Iterator<Item = u32> {
-        let total = layout::code(self.body.bytes as usize).total as u16;
+        let total = layout::code(self.rules, self.body.size()).total as u16;
         (0..total).filter(|index| !self.pieces.contains_key(index)).map(u32::from)
     }
 }

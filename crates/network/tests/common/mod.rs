@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tessel_network::NetworkSecret;
 use tessel_protocol::{
-    Address, Chain, Fees, Genesis, Hash, Scheme, Share, Signature, Signers, StateSummary, Time,
+    Address, Chain, Genesis, Hash, Scheme, Share, Signature, Signers, StateSummary, Time, fixture,
 };
 use tessel_protocol::{TransferId, ValidatorEntry, WalletSignature, bls};
 
@@ -36,17 +36,9 @@ pub fn chain(name: &str, validators: u16) -> Arc<Chain> {
         let network_key = secret(number).public();
         ValidatorEntry { name: String::new(), vote_key, proof_of_possession: Signature([0; 96]), network_key }
     };
-    let genesis = Genesis {
-        version: Genesis::VERSION,
-        name: name.into(),
-        start: Time(0),
-        slot_ms: 4_000,
-        blocks_per_slot: 4,
-        fees: Fees::DEFAULT,
-        supply: 0,
-        state: StateSummary { root: Hash::ZERO, accounts: 0, burned: 0 },
-        validators: (0..validators).map(entry).collect(),
-    };
+    let (state, entries) =
+        (StateSummary { root: Hash::ZERO, accounts: 0, burned: 0 }, (0..validators).map(entry));
+    let genesis = Genesis::new(name.into(), Time(0), 4_000, fixture::PARAMETERS, 0, state, entries.collect());
     Chain::with_scheme(genesis, Box::new(NoSignatures)).unwrap().into()
 }
 

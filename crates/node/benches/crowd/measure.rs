@@ -57,7 +57,10 @@ fn row(program: &str, attack: Attack, trusting: bool, [its, ours]: &[CpuSet; 2])
         wallets,
         start: now(),
         slot_ms: 1_000,
-        blocks_per_slot: 1,
+        parameters: tessel_protocol::Parameters {
+            blocks_per_slot: 1,
+            ..tessel_protocol::fixture::PARAMETERS
+        },
     })?;
     let (address, home) = (devnet::free_addresses(1)?[0], devnet::home(folder.path(), ValidatorId(0)));
     let mut config = devnet::config(address, address);

@@ -29,7 +29,7 @@ pub fn run(nice: Option<u8>, rounds: u8) -> Result<()> {
         wallets: WALLETS,
         start: now(),
         slot_ms: SLOT_MS,
-        blocks_per_slot: 4,
+        parameters: tessel_protocol::fixture::PARAMETERS,
     })?;
     let mut configs = devnet.write_local(folder.path())?;
     configs.truncate(devnet.chain.quorum());

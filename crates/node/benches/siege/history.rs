@@ -7,7 +7,9 @@ use rayon::prelude::*;
 use tessel_ledger::{Draft, Executed, Origin, Pool, PoolLimits, State};
 use tessel_network::shards;
 use tessel_node::devnet::{self, Devnet, Plan};
-use tessel_protocol::{Account, Address, Beat, Certificate, Chain, Hash, Header, MAX_BODY_BYTES, Round};
+use tessel_protocol::{
+    Account, Address, Beat, Certificate, Chain, Hash, Header, MAX_BODY_BYTES, Round, Rules,
+};
 use tessel_protocol::{SignedTransfer, Signers, SigningKey, Slot, Statement, Time, Transfer, ValidatorId};
 use tessel_protocol::{Verified, Vote, Wallet, bls, fixture};
 use tessel_replica::Limits;
@@ -44,8 +46,14 @@ impl History {
     pub fn new(length: u32, bodies: Bodies) -> Self {
         let beats_apart = if matches!(bodies, Bodies::Noise(_)) { 4 } else { 1 };
         let start = tessel_node::now() - 1_000 * u64::from(beats_apart * length + 8);
-        let plan =
-            Plan { seed: 1, validators: VALIDATORS, wallets: 0, start, slot_ms: 4_000, blocks_per_slot: 4 };
+        let plan = Plan {
+            seed: 1,
+            validators: VALIDATORS,
+            wallets: 0,
+            start,
+            slot_ms: 4_000,
+            parameters: tessel_protocol::fixture::PARAMETERS,
+        };
         let (payers, idle) = if matches!(bodies, Bodies::Peak) { (PAYERS, 400_000 - PAYERS) } else { (1, 0) };
         let idler = |number| Account { address: Address(Hash::of("idle", &number).0), balance: 1, nonce: 0 };
         let accounts = devnet::accounts(payers).into_iter().chain((0..idle).map(idler)).collect();
@@ -83,7 +91,7 @@ impl History {
                 height: tessel_protocol::Height(round),
                 parent: parent.map_or(chain.origin(), |parent| parent.header.checkpoint()),
                 parent_certificate: parent.map(|parent| Certificate::clone(&parent.certificates[0])),
-                body: shards::commit(&body),
+                body: shards::commit(Rules::V4, &body),
                 transfers: executed.transfers.len() as u32,
                 transfers_root: executed.transfers.root(),
                 state: executed.state.summary(),

@@ -108,7 +108,7 @@ impl Proof {
 
     pub fn into_receipt(self) -> Receipt {
         let Self { finality, transfer, index, path, .. } = self;
-        Receipt { kind: Receipt::KIND, version: Receipt::VERSION, transfer, index, path, finality }
+        Receipt::new(transfer, index, path, finality)
     }
 }
 

@@ -69,7 +69,7 @@ fn validators_and_a_follower_give_the_same_verified_answers() {
         wallets: 10,
         start: tessel_node::now(),
         slot_ms: 600,
-        blocks_per_slot: 4,
+        parameters: tessel_protocol::fixture::PARAMETERS,
     };
     let devnet = Devnet::derive(plan).unwrap();
     let start = |config| Node::start(config, Hooks::default()).unwrap();

@@ -42,7 +42,14 @@ impl Wire for Link {
 impl Net {
     pub fn found(folder: &Path, name: &'static str, validators: u16, slot: Duration) -> Self {
         let (start, slot_ms) = (tessel_node::now(), slot.as_millis() as u32);
-        let plan = Plan { seed: rand::random(), validators, wallets: 10, start, slot_ms, blocks_per_slot: 4 };
+        let plan = Plan {
+            seed: rand::random(),
+            validators,
+            wallets: 10,
+            start,
+            slot_ms,
+            parameters: tessel_protocol::fixture::PARAMETERS,
+        };
         let devnet = Devnet::derive(plan).unwrap();
         let configs = devnet.write_local(&folder.join(name)).unwrap();
         Self { name, devnet, configs, delay: Duration::ZERO, nodes: Vec::new() }

@@ -15,7 +15,7 @@ use tessel_node::attendance::Attendance;
 use tessel_node::devnet;
 use tessel_node::handle::{self, Handle, Publisher, Tip, Wiring};
 use tessel_protocol::{
-    Beat, MAX_BODY_BYTES, Round, Slot, Time, Transfer, ValidatorId, Vote, Wallet, fixture,
+    Beat, MAX_BODY_BYTES, Round, Rules, Slot, Time, Transfer, ValidatorId, Vote, Wallet, fixture,
 };
 use tessel_protocol::{Certificate, Chain, Evidence, Genesis, Header, Height, Offence, SignedTransfer};
 use tessel_replica::{Event, FinalBlock, Input, Message, Output, Phase, Status};
@@ -263,13 +263,14 @@ impl Core {
         let body = self.pool.fill(&mut draft, max_bytes.min(self.chain.room(self.status.final_beat, beat)));
         let executed = draft.finish();
         let header = Header {
+            extension: self.chain.extension(),
             round,
             beat,
             height: self.status.height + 1,
             proposer: ValidatorId(self.voters[round.0 as usize * 7919 % self.voters.len()]),
             parent: self.status.finalized,
             parent_certificate: self.tip.clone().map(|(_, justification)| justification),
-            body: tessel_network::shards::commit(&body),
+            body: tessel_network::shards::commit(Rules::V4, &body),
             transfers: executed.transfers.len() as u32,
             transfers_root: executed.transfers.root(),
             state: executed.state.summary(),

@@ -55,8 +55,9 @@ impl Blocks {
         let is_lacking = |blocks: &Self| blocks.tree.is(Class::Lacking, &checkpoint);
         let body = body
             .filter(|bytes| is_lacking(self) && header.body.is_inline() && bytes.len() == header.body.size());
-        let filled =
-            body.and_then(|bytes| self.tree.update(checkpoint, |it| it.fill(&Body::new(bytes.clone()))));
+        let filled = body.and_then(|bytes| {
+            self.tree.update(checkpoint, |it| it.fill(&Body::new(cx.chain.rules(), bytes.clone())))
+        });
         if filled == Some(true) || is_news {
             cx.notify(Notice::Changed);
         }

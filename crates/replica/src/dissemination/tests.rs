@@ -1,6 +1,6 @@
 use tessel_consensus::{Consensus, Highest, LONGEST_RUN};
 use tessel_network::shards::Body;
-use tessel_protocol::{Header, fixture};
+use tessel_protocol::{Header, Rules, fixture};
 
 use super::repairing::SILENCE_INTERVAL;
 use super::*;
@@ -226,7 +226,7 @@ fn a_body_that_no_block_has_room_for_is_neither_relayed_nor_gathered() {
         (1_998_000, 1, false, false),
         (1_998_000, 4, true, true),
     ] {
-        let (mut rig, body) = (Rig::new(), Body::new(vec![7; bytes].into()));
+        let (mut rig, body) = (Rig::new(), Body::new(Rules::V4, vec![7; bytes].into()));
         let beat = rig.bench.cx.chain.beat_at(rig.bench.cx.now) - 1;
         let parent = Header { beat, ..rig.bench.child(None, rig.round.0 - 1, &[]) };
         rig.bench.offer(&parent, &[]);

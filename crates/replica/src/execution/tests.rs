@@ -1,5 +1,5 @@
 use tessel_network::shards::Body;
-use tessel_protocol::{Header, Round};
+use tessel_protocol::{Header, Round, Rules};
 
 use super::*;
 use crate::chain::NEWEST_BLOCKS;
@@ -68,7 +68,7 @@ fn large_blocks_that_nothing_vouches_for_are_executed_one_at_a_time() {
 
 #[test]
 fn an_invalid_block_is_executed_once() {
-    let (mut bench, garbage) = (Bench::new(), Body::new(vec![0xff; 80].into()));
+    let (mut bench, garbage) = (Bench::new(), Body::new(Rules::V4, vec![0xff; 80].into()));
     let header = Header { body: garbage.name(), ..bench.child(None, 1, &[]) };
     bench.offer(&header, &[garbage]);
     assert!(matches!(run_blocks(&mut bench)[..], [Outcome::Invalid(block)] if block == header.checkpoint()));

@@ -279,7 +279,11 @@ fn moved_on_in(blocks: &Blocks, lacking: Option<&Header>) -> Result<Round, Fault
 impl Wanted {
     pub fn new(cx: &Context, header: Header, is_stored: bool) -> Self {
         let is_at_hand = is_stored || header.body == BodyRef::EMPTY;
-        let stage = if is_at_hand { Stage::AtHand } else { Stage::Asked(Gathered::none_of(header.body)) };
+        let stage = if is_at_hand {
+            Stage::AtHand
+        } else {
+            Stage::Asked(Gathered::none_of(cx.chain.rules(), header.body))
+        };
         Self { header, stage, since: cx.now, deniers: BTreeSet::new() }
     }
 

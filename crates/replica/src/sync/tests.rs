@@ -1,7 +1,9 @@
 use std::collections::BTreeSet;
 
 use tessel_network::shards::{Body, Coded};
-use tessel_protocol::{Header, Height, MAX_BODY_BYTES, Round, StateSummary, ValidatorId, fixture};
+use tessel_protocol::{
+    Header, Height, MAX_BODY_BYTES, Parameters, Round, StateSummary, ValidatorId, fixture,
+};
 
 use super::{CatchUp, Freshness, Policy, Serving};
 use crate::interface::{Doubt, Phase, Recipients};
@@ -140,7 +142,7 @@ impl Behind {
 }
 
 fn shards(body: &Body, indices: &[u32]) -> Vec<Piece> {
-    let coded = Coded::new(body.bytes());
+    let coded = Coded::new(fixture::PARAMETERS.rules, body.bytes());
     indices.iter().map(|&index| Piece::Shard(coded.shard(index).unwrap())).collect()
 }
 
@@ -166,20 +168,26 @@ fn a_body_is_taken_only_from_a_peer_that_was_asked_and_only_if_it_is_true() {
 /// Every other peer is silent, as half of a certificate's signers may be.
 #[test]
 fn one_try_brings_a_withheld_body_of_2_mb_and_no_peer_is_asked_for_more_than_16_shards() {
+    fetch_a_withheld_body(Parameters::V3, 400);
+    // Its shards are shorter, so it needs 2,230 in place of 2,039.
+    fetch_a_withheld_body(fixture::PARAMETERS, 430);
+}
+
+fn fetch_a_withheld_body(parameters: Parameters, most_peers: usize) {
     let mut node = Behind {
-        bench: Bench::new(),
+        bench: Bench::on(&Ledger::with(parameters)),
         catch_up: CatchUp::new(Policy::validator(false), 200),
         headers: Vec::new(),
     };
     node.bench.cx.peers = Peers::new(1_200, Some(ValidatorId(0)));
-    let body = Body::new((0..MAX_BODY_BYTES).map(|at| (at % 251) as u8).collect());
+    let body = Body::new(parameters.rules, (0..MAX_BODY_BYTES).map(|at| (at % 251) as u8).collect());
     let header = Header { body: body.name(), ..fixture::header(&node.bench.cx.chain, None, 1) };
     node.bench.offer(&header, &[]);
     node.bench.certify(header.link());
     let asked: Vec<_> = (0..50).flat_map(|_| node.asked_for_pieces(8)).collect();
     assert_eq!(asked.iter().map(|(peer, _)| peer).collect::<BTreeSet<_>>().len(), asked.len());
-    assert!(asked.len() < 400 && asked.iter().all(|(_, indices)| indices.len() == 16));
-    let coded = Coded::new(body.bytes());
+    assert!(asked.len() < most_peers && asked.iter().all(|(_, indices)| indices.len() == 16));
+    let coded = Coded::new(parameters.rules, body.bytes());
     let answers = asked.iter().filter(|(peer, _)| peer.0 % 2 == 0);
     let answer = |(peer, indices): &(_, Vec<_>)| {
         node.receive(*peer, indices.iter().map(|&it| Piece::Shard(coded.shard(it).unwrap())))

@@ -51,7 +51,7 @@ impl Recovery {
     pub fn run(self, chain: &Chain) -> Result<Recovered, StoreError> {
         let Self { store, next, base: (base, state), rewound, arrivals } = self;
         let mut done = Recovered { rewound, ..Recovered::default() };
-        arrivals.into_iter().for_each(|(height, name, arrival)| done.check(height, name, arrival));
+        arrivals.into_iter().for_each(|(height, name, arrival)| done.check(chain, height, name, arrival));
         let mut bytes = 0;
         for _ in 0..BLOCKS_PER_JOB {
             let height = done.rewound.as_ref().map_or(base, |it| it.height);
@@ -80,9 +80,9 @@ impl Recovery {
 }
 
 impl Recovered {
-    fn check(&mut self, height: Height, name: BodyRef, arrival: Arrival) {
+    fn check(&mut self, chain: &Chain, height: Height, name: BodyRef, arrival: Arrival) {
         let sender = if let Arrival::Whole { from, .. } = arrival { Some(from) } else { None };
-        match arrival.check(name) {
+        match arrival.check(chain, name) {
             Some(body) => _ = self.bodies.insert(height, body),
             None => self.liars.extend(sender),
         }
@@ -90,11 +90,11 @@ impl Recovered {
 }
 
 impl Arrival {
-    fn check(self, name: BodyRef) -> Option<Bytes> {
+    fn check(self, chain: &Chain, name: BodyRef) -> Option<Bytes> {
         match self {
-            Self::Whole { bytes, .. } => {
-                (bytes.len() <= MAX_BODY_BYTES && Body::new(bytes.clone()).name() == name).then_some(bytes)
-            }
+            Self::Whole { bytes, .. } => (bytes.len() <= MAX_BODY_BYTES
+                && Body::new(chain.rules(), bytes.clone()).name() == name)
+                .then_some(bytes),
             Self::Shards(gathered) => gathered.rebuild().ok().map(|body| body.bytes().clone()),
             Self::Checked(bytes) => Some(bytes),
         }
@@ -123,7 +123,7 @@ impl Salvage {
     pub fn run(self, chain: &Chain) -> Salvaged {
         let Self { from, header, arrival, nonces, state } = self;
         let height = header.height;
-        let body = arrival.map_or(Some(Bytes::new()), |arrival| arrival.check(header.body));
+        let body = arrival.map_or(Some(Bytes::new()), |arrival| arrival.check(chain, header.body));
         let block = body.and_then(|body| {
             let transfers = expand(chain, &header, &body, &nonces, &state)?;
             Some((header.into(), body, transfers.into()))

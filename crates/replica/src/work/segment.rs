@@ -41,7 +41,7 @@ pub fn check(chain: &Chain, segment: Segment) -> Option<CheckedSegment> {
     let Segment { headers, bodies, .. } = segment;
     let header = |header: Header| header.is_well_formed(chain).then(|| header.into());
     let body = |(block, bytes): (Checkpoint, Bytes)| {
-        (bytes.len() <= MAX_BODY_BYTES).then(|| (block, Body::new(bytes)))
+        (bytes.len() <= MAX_BODY_BYTES).then(|| (block, Body::new(chain.rules(), bytes)))
     };
     let headers = headers.into_iter().map(header).collect::<Option<_>>()?;
     let bodies = bodies.into_iter().map(body).collect::<Option<_>>()?;

@@ -7,8 +7,8 @@ use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 use tessel_ledger::{Draft, Executed, Origin, Pool, PoolLimits, State};
 use tessel_network::shards;
 use tessel_protocol::{
-    Beat, BodyRef, Certificate, Chain, Hash, Header, Height, Round, Signature, Signers, Slot, ValidatorId,
-    Vote,
+    Beat, BodyRef, Certificate, Chain, Hash, Header, Height, Round, Rules, Signature, Signers, Slot,
+    ValidatorId, Vote,
 };
 use tessel_protocol::{SignedTransfer, Time, Transfer, WalletSignature};
 use tessel_store::{Batch, MemoryEngine, Store};
@@ -97,6 +97,7 @@ impl Author {
         let justifying =
             |parent: &Header| branch.certificates.iter().find(|it| it.vote == parent.link()).cloned();
         Header {
+            extension: self.chain.extension(),
             round: branch.round,
             beat: Beat(branch.round.0 * self.chain.beats_per_slot()),
             height: Height(branch.headers.len() as u32 + 1),
@@ -129,7 +130,7 @@ impl Author {
         let mut draft = Draft::new(&self.state, &self.chain, branch.slot());
         let (body, Executed { state, transfers }) = (pool.fill(&mut draft, 1_000), draft.finish());
         let header = Arc::new(Header {
-            body: shards::commit(&body),
+            body: shards::commit(Rules::V4, &body),
             transfers: 1,
             transfers_root: transfers.root(),
             state: state.summary(),

@@ -8,7 +8,9 @@ use tessel_consensus::Roster;
 use tessel_ledger::State;
 use tessel_network::shards;
 use tessel_protocol::fixture::{self, Credulous};
-use tessel_protocol::{Account, Address, Chain, Genesis, Header, Height, Round, Time, ValidatorId, Vote};
+use tessel_protocol::{
+    Account, Address, Chain, Genesis, Header, Height, Round, Rules, Time, ValidatorId, Vote,
+};
 use tessel_replica::{Best, Input, Limits, Machine, Message, Output, Replica, Role, Settings, Setup};
 use tessel_signer::{MemoryMedium, Signer};
 use tessel_store::{MemoryEngine, Store};
@@ -48,7 +50,7 @@ fn a_validator_that_is_far_behind_holds_no_more_new_bodies_than_two_windows() {
     for round in (1..).filter(|&round| roster.leader(Round(round)) != ME).take(BLOCKS as usize) {
         let (proposer, body) = (roster.leader(Round(round)), Bytes::from(round.to_le_bytes().repeat(100)));
         let empty = fixture::header(&chain, parent.as_ref(), round);
-        let header = Header { proposer, body: shards::commit(&body), transfers: 5, ..empty };
+        let header = Header { proposer, body: shards::commit(Rules::V4, &body), transfers: 5, ..empty };
         let now = chain.time_of(header.beat);
         let proposal = fixture::proposal(&chain, header.clone()).into();
         let message = Message::Proposal { proposal, body: parent.is_some().then(|| body.clone()) };

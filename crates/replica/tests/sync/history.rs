@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tessel_ledger::{Draft, Executed, Origin, Pool, PoolLimits, State};
 use tessel_network::shards;
 use tessel_protocol::fixture::{self, Credulous};
-use tessel_protocol::{Account, Address, Chain, Genesis, Header, Height, SignedTransfer, Slot, Time};
+use tessel_protocol::{Account, Address, Chain, Genesis, Header, Height, Rules, SignedTransfer, Slot, Time};
 use tessel_protocol::{Hash, Transfer, Vote, WalletSignature};
 use tessel_replica::{Limits, Message, Request, Trail, serve};
 use tessel_store::{Batch, MemoryEngine, Store};
@@ -76,7 +76,7 @@ impl History {
         let body = Bytes::from([&stamp[..], &pool.fill(&mut draft, 200_000)].concat());
         let executed = draft.finish();
         let header = Header {
-            body: shards::commit(&body),
+            body: shards::commit(Rules::V4, &body),
             transfers: executed.transfers.len() as u32,
             transfers_root: executed.transfers.root(),
             state: executed.state.summary(),

@@ -168,7 +168,7 @@ impl Lead {
         };
         let body = hand.body(state, slot, Order { from: 0, to: 1, amount: 0, count: bytes / TRANSFER_BYTES });
         let executed = purse::execute(&hand.chain, state, slot, &body)?;
-        Some((purse::commit(header, &body, &executed), body))
+        Some((purse::commit(&hand.chain, header, &body, &executed), body))
     }
 }
 
@@ -189,7 +189,7 @@ fn spread(hand: &mut Hand, header: Header, body: Bytes) -> Message {
     }
     allies.retain(|&ally| ally != hand.me);
     let (name, shards) = shards::encode(&hand.chain, round, hand.me, &body);
-    let (needed, holders) = (shards::needed(&name), holders(hand, round));
+    let (needed, holders) = (shards::needed(hand.chain.rules(), &name), holders(hand, round));
     let count = if allies.is_empty() { shards.len() } else { needed + needed.div_ceil(SHARDS_PER_SPARE) };
     for (place, (relay, shard)) in shards.into_iter().take(count).enumerate() {
         let to = match place.checked_rem(allies.len()) {

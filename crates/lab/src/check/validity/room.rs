@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use tessel_protocol::{Beat, Chain, Header, Slot, encode};
 
-const SLOT_BYTES: usize = 2_000_000;
+const BLOCK_BYTES: usize = 2_000_000;
 /// What each block sets aside for its header.
 const HEADER_BYTES: usize = 2_000;
 const SIGNATURE_BYTES: usize = 96;
@@ -14,6 +14,7 @@ const USUAL_BYTES: usize = 1_000_000;
 #[derive(Clone, Copy)]
 pub struct Room {
     beats: u32,
+    slot_bytes: usize,
     last: u32,
     spent_bytes: usize,
 }
@@ -21,8 +22,9 @@ pub struct Room {
 impl Room {
     /// After the block of `beat`, or the genesis, which has the last beat of slot 0.
     pub fn after(chain: &Chain, beat: Option<Beat>) -> Self {
-        let beats = chain.genesis().blocks_per_slot.into();
-        Self { beats, last: beat.map_or(beats - 1, |beat| beat.0), spent_bytes: 0 }
+        let (beats, slot_bytes) =
+            (chain.parameters().blocks_per_slot.into(), chain.parameters().slot_bytes as usize);
+        Self { beats, slot_bytes, last: beat.map_or(beats - 1, |beat| beat.0), spent_bytes: 0 }
     }
 
     /// Takes the next block, and says which slot it is in.
@@ -31,7 +33,7 @@ impl Room {
         ensure!(beat > self.last, "its beat is {beat}, and its parent's {}", self.last);
         let earlier_bytes = if self.last / self.beats == slot { self.spent_bytes } else { 0 };
         let spent_bytes = earlier_bytes + encode(header).len() + SIGNATURE_BYTES + body_bytes;
-        ensure!(spent_bytes <= SLOT_BYTES, "it brings its slot to {spent_bytes} bytes");
+        ensure!(spent_bytes <= self.slot_bytes, "it brings its slot to {spent_bytes} bytes");
         let room = self.of(header.beat);
         ensure!(body_bytes <= room, "its body has {body_bytes} bytes, and room for {room}");
         *self = Self { last: beat, spent_bytes, ..*self };
@@ -40,12 +42,14 @@ impl Room {
 
     /// The most that an honest leader is sure to put in the next block.
     pub fn usual(self, beat: Beat) -> usize {
-        self.of(beat).min(USUAL_BYTES.max(SLOT_BYTES / self.beats as usize))
+        self.of(beat).min(USUAL_BYTES.max(self.slot_bytes / self.beats as usize))
     }
 
     /// The shares of the beats up to this one that are in its slot, and after the parent's.
     fn of(self, Beat(beat): Beat) -> usize {
         let unused = (beat % self.beats + 1).min(beat.saturating_sub(self.last));
-        (unused as usize * (SLOT_BYTES / self.beats as usize)).saturating_sub(HEADER_BYTES)
+        (unused as usize * (self.slot_bytes / self.beats as usize))
+            .min(BLOCK_BYTES)
+            .saturating_sub(HEADER_BYTES)
     }
 }

@@ -13,9 +13,17 @@ const PEER: ValidatorId = ValidatorId(7);
 fn chain() -> Chain {
     let state = Funds::new(1).unwrap().state.summary();
     let supply = crate::wallets::FIRST_BALANCE;
-    Founding { seed: 1, validators: 1_200, start: Time(0), slot_ms: 4_000, blocks_per_slot: 4, supply, state }
-        .chain()
-        .unwrap()
+    Founding {
+        seed: 1,
+        validators: 1_200,
+        start: Time(0),
+        slot_ms: 4_000,
+        parameters: tessel_protocol::fixture::PARAMETERS,
+        supply,
+        state,
+    }
+    .chain()
+    .unwrap()
 }
 
 /// Two certificates, in some 700 bytes.

@@ -44,8 +44,10 @@ fn a_greedy_peer_uses_up_only_its_own_allowance() {
 #[test]
 fn nothing_is_asked_for_while_shards_are_due_but_a_trickle_delays_no_further() {
     let (mut mending, body, shards) = proposer(400_000);
-    let ((relay, shard), last_due) =
-        (&shards[0], shards::spread_interval(&body).plus(QUIET_INTERVAL).as_millis());
+    let ((relay, shard), last_due) = (
+        &shards[0],
+        shards::spread_interval(tessel_protocol::Rules::V4, &body).plus(QUIET_INTERVAL).as_millis(),
+    );
     mending.expect(ROUND, PROPOSER, body, Time(0));
     for now in (0..2_000).step_by(100) {
         mending.hear(*relay, shard, Time(now));

@@ -1,5 +1,5 @@
 use tessel_ledger::Origin;
-use tessel_protocol::{Slot, Time, Transfer, Wallet};
+use tessel_protocol::{Extension, Role, Slot, Time, Transfer, Wallet};
 
 use super::*;
 use crate::testing::Ledger;
@@ -35,6 +35,27 @@ fn a_header_must_commit_to_what_came_of_its_body() {
         Header { transfers: 2, ..header },
     ];
     assert!(altered.iter().all(|header| ledger.finish(0, header.beat, &payments).validate(header).is_none()));
+}
+
+#[test]
+fn a_header_may_hold_nothing_for_which_there_is_no_rule() {
+    let ledger = Ledger::new();
+    let (header, plain, hash) = (ledger.child(0, 1, &[]), Extension::plain(0), Hash([1; 32]));
+    let is_valid = |extension: Option<Extension>| {
+        let header = Header { extension: extension.map(Box::new), ..header.clone() };
+        ledger.finish(0, header.beat, &[]).validate(&header).is_some()
+    };
+    assert!(is_valid(Some(plain.clone())) && !is_valid(None));
+    for extension in [
+        Extension::plain(1),
+        Extension { registry: hash, ..plain.clone() },
+        Extension { role: Role::Closing { terms: hash }, ..plain.clone() },
+        Extension { role: Role::Trailing {}, ..plain.clone() },
+        Extension { heard: Some(ledger.chain.only(ValidatorId(0))), ..plain.clone() },
+        Extension { reserved: Some(hash), ..plain },
+    ] {
+        assert!(!is_valid(Some(extension.clone())), "{extension:?}");
+    }
 }
 
 #[test]

@@ -1,0 +1,86 @@
+//! What a header of version 4 holds besides the fields of version 3.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{BodyRef, Chain, Hash, Header, Rules, Signers};
+
+#[derive(Debug, Clone, PartialEq, Eq)] //
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Extension {
+    pub epoch: u32,
+    /// Commits to the seats, their owners and their queue after this block. All zeros until an operation changes them.
+    pub registry: Hash,
+    pub role: Role,
+    /// The validators whom the proposer says that it has heard from lately.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub heard: Option<Signers>,
+    /// Commits to whatever later rules add. It is hashed, and no verifier reads it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reserved: Option<Hash>,
+}
+
+/// A block's part in the end of its epoch. The braces make JSON readers refuse a field that does not belong.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)] //
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Role {
+    Plain {},
+    /// The epoch's last block, and the next one's origin. `terms` is the hash of that one's terms.
+    Closing {
+        terms: Hash,
+    },
+    /// An empty descendant of a closing block, which serves only to make that final. It is not part of the chain.
+    Trailing {},
+}
+
+impl Extension {
+    pub fn plain(epoch: u32) -> Self {
+        Self { epoch, registry: Hash::ZERO, role: Role::Plain {}, heard: None, reserved: None }
+    }
+}
+
+impl Chain {
+    /// What a leader puts in its header.
+    pub fn extension(&self) -> Option<Box<Extension>> {
+        (self.rules() != Rules::V3).then(|| Extension::plain(self.epoch().number).into())
+    }
+}
+
+impl Header {
+    /// The version of its format, which is also that of a proof about it.
+    pub fn version(&self) -> u32 {
+        if self.extension.is_some() { 4 } else { 3 }
+    }
+
+    pub fn epoch(&self) -> u32 {
+        self.extension.as_ref().map_or(0, |extension| extension.epoch)
+    }
+
+    pub fn role(&self) -> Role {
+        self.extension.as_ref().map_or(Role::Plain {}, |extension| extension.role)
+    }
+
+    pub fn is_trailing(&self) -> bool {
+        self.role() == Role::Trailing {}
+    }
+
+    /// Whether a block of this epoch could have this extension, under any rules. That is all that a verifier asks.
+    pub(crate) fn fits_epoch(&self, chain: &Chain) -> bool {
+        let is_of_version_3 = chain.rules() == Rules::V3 && self.role() == Role::Plain {};
+        let heard = self.extension.as_ref().and_then(|extension| extension.heard.as_ref());
+        let is_empty = self.body == BodyRef::EMPTY && self.transfers == 0;
+        self.epoch() == chain.epoch().number
+            && self.extension.is_none() == is_of_version_3
+            && heard.is_none_or(|heard| chain.members().fits(heard))
+            && (is_empty || !self.is_trailing())
+    }
+
+    /// Whether a validator may take this extension as valid. The rules of versions 3 and 4 close no epoch, keep no
+    /// registry and ask nobody whom they heard, so they allow just one.
+    pub fn follows_rules(&self, chain: &Chain) -> bool {
+        self.extension == chain.extension()
+    }
+}

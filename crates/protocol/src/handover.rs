@@ -1,0 +1,132 @@
+//! How one epoch names the validators and parameters of the next, and how a verifier follows that.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::genesis::{check_keys, check_names, is_proper};
+use crate::{Beat, Chain, Epoch, FinalityProof, Hash, Members, ParameterError, Parameters, ProofError};
+use crate::{MAX_VALIDATORS, Role, Rules, ValidatorEntry, ValidatorId};
+
+/// What a closing block commits to about the next epoch.
+#[derive(Debug, Clone, PartialEq, Eq)] //
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Terms {
+    /// The number of the epoch that begins.
+    pub epoch: u32,
+    /// The hash of the origin of the epoch that closes. So one origin's hash vouches for all earlier handovers.
+    pub previous_origin: Hash,
+    /// The root of the tree over the hashes of the final headers of the epoch before the one that closes, if any.
+    pub blocks: Hash,
+    pub parameters: Parameters,
+    /// Ascending.
+    pub left: Vec<ValidatorId>,
+    /// Ascending, at numbers that were vacant.
+    pub seated: Vec<Seat>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)] //
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Seat {
+    pub number: ValidatorId,
+    pub validator: ValidatorEntry,
+}
+
+/// E4: proof that a closing block is final, with the terms that it commits to.
+#[derive(Debug, Clone, PartialEq, Eq)] //
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Handover {
+    pub finality: FinalityProof,
+    pub terms: Terms,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum TermsError {
+    #[error("its block does not close the epoch on these terms")]
+    NotCommitted,
+    #[error("its terms follow another epoch")]
+    OtherOrigin,
+    #[error("its terms name rules of before version 4")]
+    OldRules,
+    #[error("by its terms {0}")]
+    Parameters(#[from] ParameterError),
+    #[error(
+        "its terms remove somebody who has no seat, give out a number that is not free, or are out of order"
+    )]
+    Numbers,
+    #[error("its terms leave no validator, or seat one whose name or keys a genesis could not have")]
+    Validators,
+}
+
+impl Terms {
+    pub fn hash(&self) -> Hash {
+        Hash::of("tessel/terms", self)
+    }
+
+    /// Everything that takes no signature arithmetic. Returns the new members.
+    fn check(&self, closing: &Epoch) -> Result<Members, TermsError> {
+        if closing.number.checked_add(1) != Some(self.epoch) || self.previous_origin != closing.origin.hash {
+            return Err(TermsError::OtherOrigin);
+        }
+        if self.parameters.rules < Rules::V4 {
+            return Err(TermsError::OldRules);
+        }
+        self.parameters.check()?;
+        let (old, seated) = (&closing.members, || self.seated.iter().map(|seat| seat.number));
+        let is_in_order = self.left.is_sorted_by(|a, b| a < b) && seated().is_sorted_by(|a, b| a < b);
+        let is_free = |number: ValidatorId| number.index() < MAX_VALIDATORS && !old.contains(number);
+        if !is_in_order || !self.left.iter().all(|&number| old.contains(number)) || !seated().all(is_free) {
+            return Err(TermsError::Numbers);
+        }
+        let mut seats = vec![None; MAX_VALIDATORS];
+        let staying = old.iter().filter(|(number, _)| self.left.binary_search(number).is_err());
+        for (number, entry) in staying.chain(self.seated.iter().map(|seat| (seat.number, &seat.validator))) {
+            seats[number.index()] = Some(entry.clone());
+        }
+        let entries = || seats.iter().flatten();
+        let is_good = entries().next().is_some()
+            && check_keys(entries()).and(check_names(entries())).is_ok()
+            && self.seated.iter().all(|seat| is_proper(seat.validator.network_key));
+        is_good.then(|| Members::new(seats)).ok_or(TermsError::Validators)
+    }
+}
+
+impl Chain {
+    /// The chain in the next epoch, if this one's quorum made the handover final.
+    pub fn after(&self, Handover { finality, terms }: &Handover) -> Result<Self, ProofError> {
+        let header = &finality.header;
+        finality.clone().verify(self)?;
+        if header.role() != (Role::Closing { terms: terms.hash() }) {
+            return Err(TermsError::NotCommitted.into());
+        }
+        let members = terms.check(self.epoch())?;
+        // The first new beat begins no earlier than the closing block's ends, so it is in no slot that is closed.
+        let first_beat = ((u64::from(header.beat.0) + 1) * u64::from(terms.parameters.blocks_per_slot))
+            .div_ceil(self.beats_per_slot().into());
+        let epoch = Epoch {
+            number: terms.epoch,
+            origin: header.checkpoint(),
+            height: header.height,
+            beat: Beat((first_beat - 1).try_into().unwrap_or(u32::MAX)),
+            state: header.state,
+            members,
+            parameters: terms.parameters,
+        };
+        Ok(self.entering(epoch, terms).ok_or(TermsError::Validators)?)
+    }
+
+    /// The chain in the epoch to which these lead from the genesis. With none, it stays in this one.
+    pub fn through(&self, handovers: &[Handover]) -> Result<Self, ProofError> {
+        let start = if handovers.is_empty() { self } else { self.at_genesis() };
+        handovers.iter().try_fold(start.clone(), |chain, handover| chain.after(handover))
+    }
+
+    /// Takes a file's handovers out of it, and returns the chain against which the rest is to be verified. A proof's
+    /// `verify` does not do this by itself, since its beats and its validators' numbers mean something only in that chain.
+    pub fn following(&self, handovers: &mut Vec<Handover>) -> Result<Self, ProofError> {
+        self.through(&std::mem::take(handovers))
+    }
+}

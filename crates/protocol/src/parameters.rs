@@ -1,0 +1,91 @@
+//! What an epoch fixes besides its validators.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{Fees, Rules, decimal};
+
+impl Rules {
+    /// Those of a chain that was founded with version 3 of the formats, until its first handover.
+    pub const V3: Self = Self(3);
+    /// Headers have an [`Extension`](crate::Extension), and shards are multiples of 64 bytes.
+    pub const V4: Self = Self(4);
+
+    /// The version of the formats that these rules use.
+    pub fn format(self) -> u32 {
+        self.min(Self::V4).0
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)] //
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Parameters {
+    pub rules: Rules,
+    /// How many blocks a slot may hold, and so how many beats it has.
+    pub blocks_per_slot: u8,
+    /// The most that the blocks of one slot may take together, headers included.
+    pub slot_bytes: u32,
+    pub fees: Fees,
+    /// How many slots after its origin the epoch closes. With 0, only a change of the rules closes it.
+    pub epoch_slots: u32,
+    /// What a seat must be backed by. With 0, nobody joins.
+    #[serde(with = "decimal")]
+    #[schema(value_type = decimal::Decimal)]
+    pub deposit: u64,
+    /// Nobody joins while there are this many validators or more.
+    pub seats: u16,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum ParameterError {
+    #[error("a slot may hold {given} blocks, which must be from 1 to {most}")]
+    BlocksPerSlot { given: u8, most: u8 },
+    #[error("a slot may hold {given} bytes, which must be from {least} to {most}")]
+    SlotBytes { given: u32, least: u32, most: u32 },
+    #[error("the least fee and the opening fee add up to 2^64 or more")]
+    Fees,
+    #[error("`epoch_slots`, `deposit` and `seats` must be 0 under version {0} of the rules")]
+    NoSuchRule(Rules),
+}
+
+impl Parameters {
+    /// A 32-bit beat then lasts 13 years with slots of 4 s.
+    pub const MOST_BLOCKS_PER_SLOT: u8 = 40;
+    const LEAST_BEAT_BYTES: u32 = 10_000;
+    const MOST_SLOT_BYTES: u32 = 80_000_000;
+
+    /// The defaults of version 3, which allowed no more blocks, and no other number of bytes.
+    pub const V3: Self = Self {
+        rules: Rules::V3,
+        blocks_per_slot: 4,
+        slot_bytes: 2_000_000,
+        fees: Fees::DEFAULT,
+        epoch_slots: 0,
+        deposit: 0,
+        seats: 0,
+    };
+    /// Those of a new chain.
+    pub const DEFAULT: Self = Self { rules: Rules::V4, ..Self::V3 };
+
+    pub fn check(&self) -> Result<(), ParameterError> {
+        let Self { rules, blocks_per_slot, slot_bytes, fees, epoch_slots, deposit, seats } = *self;
+        let (most_blocks, least, most) = if rules == Rules::V3 {
+            (Self::V3.blocks_per_slot, Self::V3.slot_bytes, Self::V3.slot_bytes)
+        } else {
+            let least = u32::from(blocks_per_slot) * Self::LEAST_BEAT_BYTES;
+            (Self::MOST_BLOCKS_PER_SLOT, least, Self::MOST_SLOT_BYTES)
+        };
+        if !(1..=most_blocks).contains(&blocks_per_slot) {
+            return Err(ParameterError::BlocksPerSlot { given: blocks_per_slot, most: most_blocks });
+        }
+        if !(least..=most).contains(&slot_bytes) {
+            return Err(ParameterError::SlotBytes { given: slot_bytes, least, most });
+        }
+        if rules <= Rules::V4 && (epoch_slots, deposit, seats) != (0, 0, 0) {
+            return Err(ParameterError::NoSuchRule(rules));
+        }
+        fees.least.checked_add(fees.opening).map(drop).ok_or(ParameterError::Fees)
+    }
+}
