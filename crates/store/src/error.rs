@@ -27,6 +27,13 @@ pub enum StoreError {
     WrongChain(ChainId),
     #[error("the store has version {0}, which this program does not read: use a newer release")]
     Version(u32),
+    #[error("{0} was written by a later release of this program: use that release")]
+    Newer(PathBuf),
+    #[error(
+        "{0} leads to a folder that is not there: mount its disk, or if that is lost for good, remove the link and \
+         the node will fetch its old blocks again"
+    )]
+    Unmounted(PathBuf),
     #[error("the node asked its store to {0}: this is a bug, please report it")]
     OutOfOrder(String),
 }
@@ -44,6 +51,15 @@ impl StoreError {
         // EIO, and what file systems with checksums return: EBADMSG and EUCLEAN.
         let is_bad_read = |error: &io::Error| matches!(error.raw_os_error(), Some(5 | 74 | 117));
         matches!(self, Self::Damaged(_)) || matches!(self, Self::Io(error) if is_bad_read(error))
+    }
+
+    /// What is wrong, without the advice, for damage that the node mends by itself.
+    pub(crate) fn cause(&self) -> String {
+        match self {
+            Self::Io(error) => error.to_string(),
+            Self::Damaged(what) => what.clone(),
+            other => other.to_string(),
+        }
     }
 
     pub fn damaged(what: impl Display) -> Self {

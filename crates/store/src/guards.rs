@@ -1,20 +1,21 @@
-//! Two small files beside the store, which owe nothing to its engine and outlast its folder.
+//! Two small files beside the store, which outlast its folder.
 //!
 //! `confirmed` says how far the writes had come, so a store that has gone back is noticed, and a write that
 //! was torn can be told from one that has rotted. `evidence` holds the evidence, and with it the halt.
 //!
 //! Each file has two halves, and each half is a copy with its own checksum.
 
-use std::fs::{self, File};
-use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
-use std::os::unix::fs::FileExt;
+use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use tessel_protocol::{Chain, ChainId, Evidence, Hash, Height, Verified, encode};
 
 use crate::StoreError;
+use crate::fs::{Draft, File, Fs, if_found};
 
 const VERSION: u32 = 1;
 const PAGE_BYTES: usize = 4096;
@@ -25,15 +26,16 @@ const CHECKSUM_BYTES: usize = 32;
 pub(crate) struct Progress {
     /// Its number among the writes to this file, which go to the two halves in turn.
     count: u64,
-    /// Its [`Stamp::seal`](crate::inspect::Stamp::seal).
-    pub seal: u64,
+    /// The number of its frame in the log.
+    pub frame: u64,
     /// The highest block that any store in this place has applied, and that the node may thus have reported.
     pub height: Height,
 }
 
 /// The file `confirmed`.
 pub(crate) struct Confirmed {
-    file: File,
+    file: Arc<dyn File>,
+    is_threaded: bool,
     chain: ChainId,
     progress: Progress,
     syncing: Option<JoinHandle<io::Result<()>>>,
@@ -41,31 +43,33 @@ pub(crate) struct Confirmed {
 
 impl Confirmed {
     /// `None` if the file is missing or beyond reading. A store is then taken as it is found.
-    pub fn read(folder: &Path, chain: ChainId) -> Result<Option<Progress>, StoreError> {
-        let copies = read_copies::<Progress>(&folder.join("confirmed"), chain)?;
+    pub fn read(fs: &dyn Fs, folder: &Path, chain: ChainId) -> Result<Option<Progress>, StoreError> {
+        let copies = read_copies::<Progress>(fs, &folder.join("confirmed"), chain)?;
         Ok(copies.into_iter().flatten().max_by_key(|progress| progress.count))
     }
 
     /// Makes the file anew, since what was read of it may be only in the page cache.
-    pub fn create(folder: &Path, chain: ChainId, seal: u64, height: Height) -> io::Result<Self> {
-        let progress = Progress { count: 0, seal, height };
-        let file = replace(&folder.join("confirmed"), &half(chain, &progress).repeat(2))?;
-        Ok(Self { file, chain, progress, syncing: None })
+    pub fn create(fs: &dyn Fs, folder: &Path, chain: ChainId, (frame, height): (u64, Height), is_threaded: bool) -> io::Result<Self> {
+        let progress = Progress { count: 0, frame, height };
+        let file = Draft::replace(fs, &folder.join("confirmed"), half(chain, &progress).repeat(2).into())?;
+        Ok(Self { file, is_threaded, chain, progress, syncing: None })
     }
 
     /// Notes a write that has been synced. The note's own sync overlaps the next write, since on a slow disk two in a row
     /// cost rounds. So a power cut may leave the file one write behind, though never ahead.
-    pub fn advance(&mut self, seal: u64, applied: Height) -> io::Result<()> {
+    pub fn advance(&mut self, frame: u64, applied: Height) -> io::Result<()> {
         if let Some(syncing) = self.syncing.take() {
             syncing.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
         }
         let next =
-            Progress { count: self.progress.count + 1, seal, height: self.progress.height.max(applied) };
-        self.file.write_all_at(&half(self.chain, &next), next.count % 2 * PAGE_BYTES as u64)?;
-        let file = self.file.try_clone()?;
-        self.syncing =
-            Some(thread::Builder::new().name("confirming".into()).spawn(move || file.sync_data())?);
+            Progress { count: self.progress.count + 1, frame, height: self.progress.height.max(applied) };
+        self.file.write(next.count % 2 * PAGE_BYTES as u64, &[half(self.chain, &next).into()])?;
         self.progress = next;
+        if !self.is_threaded {
+            return self.file.sync();
+        }
+        let file = Arc::clone(&self.file);
+        self.syncing = Some(thread::Builder::new().name("confirming".into()).spawn(move || file.sync())?);
         Ok(())
     }
 }
@@ -79,8 +83,8 @@ impl EvidenceFile {
     }
 
     /// All that the file or the store holds. Either may have been lost, or put back from a copy.
-    pub fn join(&self, stored: Option<Evidence>, chain: &Chain) -> Result<Option<Evidence>, StoreError> {
-        let Some(copies) = read_copies::<Evidence>(&self.0, chain.id())? else { return Ok(stored) };
+    pub fn join(&self, fs: &dyn Fs, stored: Option<Evidence>, chain: &Chain) -> Result<Option<Evidence>, StoreError> {
+        let Some(copies) = read_copies::<Evidence>(fs, &self.0, chain.id())? else { return Ok(stored) };
         let mut kept = copies.into_iter().next().ok_or_else(|| StoreError::Evidence(self.0.clone()))?;
         for charge in stored.into_iter().flat_map(|stored| stored.charges) {
             kept.add(&Verified::from_own_disk(charge.offence), chain);
@@ -88,8 +92,8 @@ impl EvidenceFile {
         Ok(Some(kept))
     }
 
-    pub fn save(&self, evidence: &Evidence) -> io::Result<()> {
-        replace(&self.0, &half(evidence.chain, evidence).repeat(2)).map(drop)
+    pub fn save(&self, fs: &dyn Fs, evidence: &Evidence) -> io::Result<()> {
+        Draft::replace(fs, &self.0, half(evidence.chain, evidence).repeat(2).into()).map(drop)
     }
 }
 
@@ -105,12 +109,9 @@ fn half(chain: ChainId, value: &impl BorshSerialize) -> Vec<u8> {
 }
 
 /// The halves that are whole, or `None` if there is no such file.
-fn read_copies<T: BorshDeserialize>(path: &Path, chain: ChainId) -> Result<Option<Vec<T>>, StoreError> {
-    let file = match File::open(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-        file => file?,
-    };
-    let halves = [read_half(&file, 0)?, read_half(&file, 1)?];
+fn read_copies<T: BorshDeserialize>(fs: &dyn Fs, path: &Path, chain: ChainId) -> Result<Option<Vec<T>>, StoreError> {
+    let Some(file) = if_found(fs.open(path))? else { return Ok(None) };
+    let halves = [read_half(&*file, 0)?, read_half(&*file, 1)?];
     let mut copies = Vec::new();
     for (sum, mut content) in halves.iter().filter_map(|half| half.split_first_chunk()) {
         if *sum == checksum(content).0 {
@@ -125,23 +126,10 @@ fn read_copies<T: BorshDeserialize>(path: &Path, chain: ChainId) -> Result<Optio
 }
 
 /// Nothing, if the disk cannot read it.
-fn read_half(mut file: &File, which: u64) -> Result<Vec<u8>, StoreError> {
-    let length = file.metadata()?.len() / 2;
-    let mut half = vec![0; length as usize];
-    file.seek(SeekFrom::Start(which * length))?;
-    match file.read_exact(&mut half).map_err(StoreError::Io) {
-        Err(error) if error.is_damage() => Ok(Vec::new()),
-        read => read.map(|()| half),
+fn read_half(file: &dyn File, which: u64) -> Result<Bytes, StoreError> {
+    let length = file.size()? / 2;
+    match file.read(which * length, length as usize).map_err(StoreError::Io) {
+        Err(error) if error.is_damage() => Ok(Bytes::new()),
+        read => read,
     }
-}
-
-/// After a power cut, the file has either its old content or the new.
-pub(crate) fn replace(path: &Path, content: &[u8]) -> io::Result<File> {
-    let draft = path.with_extension("draft");
-    let mut file = File::create(&draft)?;
-    file.write_all(content)?;
-    file.sync_all()?;
-    fs::rename(draft, path)?;
-    File::open(path.parent().unwrap_or(path))?.sync_all()?;
-    Ok(file)
 }

@@ -1,47 +1,121 @@
-//! Opening a store, and writing to it.
+//! Opening a store.
 
+use std::hash::{BuildHasher, RandomState};
+use std::io::ErrorKind;
 use std::path::Path;
-use std::sync::{Arc, Mutex, PoisonError};
-use std::thread::{self, JoinHandle};
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 
-use tessel_ledger::State;
-use tessel_protocol::{Chain, ChainId, Checkpoint, Hash, Height, Round, encode};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+use tessel_protocol::{Chain, ChainId, Height};
 
-use crate::batch::Step;
-use crate::guards::EvidenceFile;
-use crate::timed::Timed;
-use crate::transaction::{Tips, Transaction};
-use crate::{Batch, DiskEngine, Engine, StoreError, footholds, key, snapshot};
+use crate::background::Background;
+use crate::files::{ERAS, Folder, INDEX, LOG, PACKS, SNAPSHOTS, UNFINISHED};
+use crate::fs::{Fs, OsFs, if_found};
+use crate::guards::{Confirmed, EvidenceFile};
+use crate::index::Index;
+use crate::log::Log;
+use crate::manifest::Manifest;
+use crate::packs::Packs;
+use crate::recent::Recent;
+use crate::record::Tips;
+use crate::snapshot::Snapshots;
+use crate::write::Writer;
+use crate::{Batch, ERA_BLOCKS, StoreError};
 
-const VERSION: u32 = 3;
+/// Nodes use the defaults. Tests shrink them, so that a few blocks cross every boundary.
+#[derive(Debug, Clone, Copy)]
+pub struct Options {
+    /// Without threads, all the work is done by the caller, as a simulation needs.
+    pub is_threaded: bool,
+    /// How many heights share a folder of bodies. A store keeps the number that it was created with.
+    pub era_blocks: u32,
+    /// It seeds the checksums of a new store's log. No peer may know it.
+    pub salt: u64,
+    /// A segment is full at this size,
+    pub segment_bytes: u64,
+    /// or once its records have this, since those stay in memory and are read by a start.
+    pub segment_record_bytes: u64,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { is_threaded: true, salt: RandomState::new().hash_one(0), era_blocks: ERA_BLOCKS, segment_bytes: 128 << 20, segment_record_bytes: 2 << 20 }
+    }
+}
 
 /// A handle that any thread may read through. Reads see only what is synced.
 #[derive(Clone)]
 pub struct Store {
-    engine: Arc<dyn Engine>,
-    writer: Arc<Mutex<Writer>>,
-    confirmed_height: Height,
+    /// The handles that the workers themselves hold have none, so that the last of the others ends them.
+    workers: Option<Arc<Workers>>,
+    pub(crate) shared: Arc<Shared>,
     pub(crate) chain: ChainId,
-    pub(crate) trees: Arc<snapshot::Trees>,
+    confirmed_height: Height,
 }
 
-/// What writes share. They take turns.
-struct Writer {
-    /// Whether a snapshot may have a thread. A simulation allows none.
-    threaded: bool,
-    evidence_file: Option<EvidenceFile>,
-    saving: Option<JoinHandle<Result<(), StoreError>>>,
+pub(crate) struct Workers {
+    pub folding: Background,
+    pub saving: Background,
+    pub index: Index,
+}
+
+pub(crate) struct Shared {
+    pub folder: Folder,
+    pub options: Options,
+    pub log: Log,
+    pub packs: Packs,
+    pub snapshots: Snapshots,
+    /// Nobody waits for the disk while holding it.
+    pub recent: RwLock<Recent>,
+    pub writer: Mutex<Writer>,
+    /// Whoever folds, or removes an era, holds this.
+    pub folding: Mutex<()>,
+    /// How many snapshots, and how many footholds, wait to be saved.
+    pub unsaved: [AtomicUsize; 2],
+    _lock: Box<dyn Send + Sync>,
 }
 
 impl Store {
     /// Opens a node's store, or creates it, with its [`guards`](crate::guards) in the folder `beside`.
     pub fn open_guarded(path: &Path, beside: &Path, chain: &Chain) -> Result<Self, StoreError> {
-        let beside = std::path::absolute(beside)?;
-        let (engine, confirmed_height) = DiskEngine::open_guarded(path, &beside, chain.id())?;
-        let store = Self { confirmed_height, ..Self::start(Arc::new(engine), chain.id(), true)? };
-        let file = EvidenceFile::at(&beside);
-        let evidence = file.join(store.evidence()?, chain)?;
-        store.writer.lock().unwrap_or_else(PoisonError::into_inner).evidence_file = Some(file);
+        let (path, beside) = (std::path::absolute(path)?, std::path::absolute(beside)?);
+        Self::open_on(Arc::new(OsFs), &path, chain.id(), Some((&beside, chain)), Options::default())
+    }
+
+    /// Opens the store in a folder, or creates it there. This is for tools: it has no guards.
+    pub fn open(path: impl AsRef<Path>, chain: ChainId) -> Result<Self, StoreError> {
+        Self::open_on(Arc::new(OsFs), &std::path::absolute(path)?, chain, None, Options::default())
+    }
+
+    /// Either of those, on any file system. It reads the manifest and the segments that are not folded, but for their bodies.
+    pub fn open_on(
+        fs: Arc<dyn Fs>,
+        path: &Path,
+        chain: ChainId,
+        guards: Option<(&Path, &Chain)>,
+        options: Options,
+    ) -> Result<Self, StoreError> {
+        let folder = Folder { fs, path: path.into() };
+        let lock = lock(&folder)?;
+        if folder.has("fjall")? {
+            return Err(StoreError::Version(3));
+        }
+        if folder.has(UNFINISHED)? {
+            return Err(StoreError::damaged("its migration was not finished, and the old store has gone"));
+        }
+        let Some((beside, chain)) = guards else { return Self::recover(folder, lock, chain, 0, options) };
+
+        let fs = Arc::clone(&folder.fs);
+        let noted = Confirmed::read(&*fs, beside, chain.id())?.unwrap_or_default();
+        let mut store = Self::recover(folder, lock, chain.id(), noted.frame, options)?;
+        store.confirmed_height = noted.height.max(store.tips().applied.height);
+        let file = EvidenceFile::at(beside);
+        let evidence = file.join(&*fs, store.evidence()?, chain)?;
+        let mut writer = store.shared.writer.lock();
+        let progress = (writer.next - 1, store.confirmed_height);
+        writer.guards = Some((Confirmed::create(&*fs, beside, chain.id(), progress, options.is_threaded)?, file));
+        drop(writer);
         if let Some(evidence) = evidence {
             let mut batch = Batch::default();
             batch.evidence(evidence.into());
@@ -50,136 +124,110 @@ impl Store {
         Ok(store)
     }
 
+    /// `confirmed` is the last frame that is known to have been synced.
+    pub(crate) fn recover(
+        folder: Folder,
+        lock: Box<dyn Send + Sync>,
+        chain: ChainId,
+        confirmed: u64,
+        options: Options,
+    ) -> Result<Self, StoreError> {
+        let found = Manifest::read(&folder, chain)?;
+        for inner in [LOG, PACKS, ERAS, SNAPSHOTS].map(|name| folder.path.join(name)) {
+            folder.fs.create_folder(&inner)?;
+            if_found(folder.fs.sync_folder(&inner))?.ok_or(StoreError::Unmounted(inner))?;
+        }
+        let manifest = found.map_or_else(|| create(&folder, chain, options), Ok)?;
+        let log = Log { folder: folder.inner(LOG), salt: manifest.salt };
+        let (mut segments, mut next) = (log.folder.numbers()?, manifest.segment);
+        segments.retain(|&segment| segment >= next);
+        // A fold starts only once the next segment is there.
+        if segments.first() != Some(&next) && (next > 1 || !segments.is_empty()) {
+            return Err(StoreError::damaged(format!("{} is missing", log.folder.numbered(next).display())));
+        }
+        let mut recent = Recent::new(manifest);
+        for pair in segments.windows(2) {
+            log.replay(pair[0], pair[1], |frame| recent.take(&frame))?;
+        }
+        if let Some(&last) = segments.last() {
+            next = log.recover(last, confirmed, |frame| recent.take(&frame))?;
+        }
+        recent.lose_eras_but(&folder.inner(ERAS).numbers()?);
+
+        let (fs, held, is_threaded) = (Arc::clone(&folder.fs), recent.manifest.held.clone(), options.is_threaded);
+        let workers = Workers {
+            folding: Background::new("fold", is_threaded)?,
+            saving: Background::new("snapshot", is_threaded)?,
+            index: Index::open(fs, folder.path.join(INDEX), chain, held, is_threaded)?,
+        };
+        let shared = Shared {
+            packs: Packs::new(folder.inner(PACKS)),
+            snapshots: Snapshots::new(folder.inner(SNAPSHOTS)),
+            folder,
+            options,
+            log,
+            recent: RwLock::new(recent),
+            writer: Mutex::new(Writer::before(next)),
+            folding: Mutex::default(),
+            unsaved: Default::default(),
+            _lock: lock,
+        };
+        Ok(Self { workers: Some(workers.into()), shared: shared.into(), chain, confirmed_height: Height(0) })
+    }
+
     /// The highest block that the node may have reported before this start. If the applied tip is
     /// lower, the store has gone back.
     pub fn confirmed_height(&self) -> Height {
         self.confirmed_height
     }
 
-    /// Opens the store in a folder, or creates it there. This is for tools: it has no guards.
-    pub fn open(path: impl AsRef<Path>, chain: ChainId) -> Result<Self, StoreError> {
-        Self::start(Arc::new(DiskEngine::open(path.as_ref())?), chain, true)
+    pub(crate) fn recent(&self) -> RwLockReadGuard<'_, Recent> {
+        self.shared.recent.read()
     }
 
-    fn start(engine: Arc<dyn Engine>, chain: ChainId, threaded: bool) -> Result<Self, StoreError> {
-        match engine.read::<(u32, ChainId)>(key::IDENTITY)? {
-            Some((VERSION, id)) if id == chain => {}
-            Some((VERSION, id)) => return Err(StoreError::WrongChain(id)),
-            Some((version, _)) => return Err(StoreError::Version(version)),
-            None => {
-                let tips = Tips::at_genesis(Checkpoint { round: Round(0), hash: Hash(chain.0) });
-                let first = [(key::IDENTITY, encode(&(VERSION, chain))), (key::TIPS, encode(&tips))];
-                engine.write(first.map(|(key, value)| (key.into(), Some(value.into()))).into())?;
-            }
-        }
-        let writer = Arc::new(Mutex::new(Writer { threaded, evidence_file: None, saving: None }));
-        Ok(Self {
-            engine: Arc::new(Timed(engine)),
-            writer,
-            confirmed_height: Height(0),
-            chain,
-            trees: Arc::default(),
-        })
+    pub(crate) fn tips(&self) -> Tips {
+        self.recent().manifest.tips
     }
 
-    pub(crate) fn engine(&self) -> &(dyn Engine + 'static) {
-        self.engine.as_ref()
+    /// A handle for a worker.
+    pub(crate) fn detached(&self) -> Self {
+        Self { workers: None, shared: Arc::clone(&self.shared), ..*self }
     }
 
-    pub(crate) fn tips(&self) -> Result<Tips, StoreError> {
-        Tips::read(self.engine())
+    pub(crate) fn workers(&self) -> Result<&Workers, StoreError> {
+        self.workers.as_deref().ok_or_else(|| StoreError::OutOfOrder("start work from within a worker".into()))
     }
 
-    /// Takes all the batch's steps or none, and returns once they are synced.
-    pub fn write(&self, batch: Batch) -> Result<(), StoreError> {
-        self.commit(batch)?.map_or(Ok(()), |(height, state)| self.start_saving(height, state))
+    pub(crate) fn index(&self) -> Result<&Index, StoreError> {
+        Ok(&self.workers()?.index)
     }
+}
 
-    /// Syncs the batch, and returns the snapshot that it asks for.
-    fn commit(&self, batch: Batch) -> Result<Option<(Height, State)>, StoreError> {
-        let mut writer = self.writer.lock().unwrap_or_else(PoisonError::into_inner);
-        if writer.saving.as_ref().is_some_and(JoinHandle::is_finished) {
-            writer.finish_saving()?;
-        }
-        let mut transaction = Transaction::new(self.engine())?;
-        batch.0.iter().try_for_each(|step| transaction.take(step))?;
-        let mut changes = transaction.finish();
+fn lock(folder: &Folder) -> Result<Box<dyn Send + Sync>, StoreError> {
+    folder.fs.create_folder(&folder.path)?;
+    folder.fs.lock(&folder.path).map_err(|error| match error.kind() {
+        ErrorKind::WouldBlock => StoreError::Locked(folder.path.clone()),
+        _ => error.into(),
+    })
+}
 
-        let (mut skipped, mut saved, mut foothold, mut evidence) = (None, None, None, None);
-        for step in batch.0 {
-            match step {
-                Step::SkipTo(header, state) => skipped = Some((header.height, state)),
-                Step::Snapshot(height, state) => saved = Some((height, state)),
-                Step::Foothold(height, state) => foothold = Some((height, state)),
-                Step::Evidence(new) => evidence = Some(new),
-                _ => {}
-            }
-        }
-        if let Some((file, evidence)) = writer.evidence_file.as_ref().zip(evidence) {
-            file.save(&evidence)?;
-        }
-        if let Some((height, state)) = skipped {
-            // Nothing else here leads to this state, so it must count in the same write as the new tip.
-            writer.finish_saving()?;
-            changes.extend(snapshot::stage(self.engine(), height, &state)?);
-        }
-        self.engine.write(changes)?;
-        if let Some((height, state)) = foothold {
-            let engine = Arc::clone(&self.engine);
-            writer.save(move || footholds::save(engine.as_ref(), height, &state))?;
-        }
-        Ok(saved)
-    }
+fn create(folder: &Folder, chain: ChainId, options: Options) -> Result<Manifest, StoreError> {
+    let manifest = Manifest::at_genesis(chain, options.salt, options.era_blocks);
+    manifest.write(folder, chain)?;
+    Ok(manifest)
+}
 
-    /// A store on disk returns at once, and saves the snapshot on a thread.
-    pub(crate) fn start_saving(&self, height: Height, state: State) -> Result<(), StoreError> {
-        let mut writer = self.writer.lock().unwrap_or_else(PoisonError::into_inner);
-        let engine = Arc::clone(&self.engine);
-        writer.save(move || engine.write(snapshot::stage(engine.as_ref(), height, &state)?))
-    }
+#[cfg(feature = "simulation")]
+impl Options {
+    /// Each few blocks fill a segment, and a folder of bodies.
+    pub const SMALL: Self =
+        Self { is_threaded: false, salt: 0, era_blocks: 4, segment_bytes: 100_000, segment_record_bytes: 8_000 };
 }
 
 #[cfg(feature = "simulation")]
 impl Store {
-    /// A store on any engine, which does all its work on the caller's thread.
-    pub fn new(engine: Arc<dyn Engine>, chain: ChainId) -> Result<Self, StoreError> {
-        Self::start(engine, chain, false)
-    }
-
-    /// The first half of [`Self::write`]. It returns the snapshot that the batch asks for, so that a
-    /// simulation can let time pass, and the power fail, before that is saved.
-    pub fn write_but_for_snapshot(&self, batch: Batch) -> Result<Option<(Height, State)>, StoreError> {
-        self.commit(batch)
-    }
-
-    /// The second half.
-    pub fn save_snapshot(&self, height: Height, state: State) -> Result<(), StoreError> {
-        self.start_saving(height, state)
-    }
-}
-
-impl Writer {
-    fn save(
-        &mut self,
-        save: impl FnOnce() -> Result<(), StoreError> + Send + 'static,
-    ) -> Result<(), StoreError> {
-        self.finish_saving()?;
-        if !self.threaded {
-            return save();
-        }
-        self.saving = Some(thread::Builder::new().name("snapshot".into()).spawn(save)?);
-        Ok(())
-    }
-
-    fn finish_saving(&mut self) -> Result<(), StoreError> {
-        let Some(thread) = self.saving.take() else { return Ok(()) };
-        thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-    }
-}
-
-impl Drop for Writer {
-    fn drop(&mut self) {
-        // The thread holds the engine, and so its lock. If it failed, the older snapshots still stand.
-        self.finish_saving().ok();
+    /// A store with no guards, in the folder `store`, which does all its work on the caller's thread.
+    pub fn new(fs: Arc<dyn Fs>, chain: ChainId) -> Result<Self, StoreError> {
+        Self::open_on(fs, Path::new("store"), chain, None, Options { is_threaded: false, salt: 0, ..Options::default() })
     }
 }

@@ -1,0 +1,127 @@
+//! Reading bodies, and which of them are held.
+
+use bytes::Bytes;
+use tessel_ledger::{State, Transfers};
+use tessel_protocol::{Checkpoint, Header, Height, Round};
+
+use crate::record::{Key, Kind, Place};
+use crate::{Heights, Store, StoreError};
+
+/// A body is the first part of what is written for it, and its nonces are the second.
+#[derive(Clone, Copy)]
+enum Part {
+    Body,
+    Nonces,
+}
+
+impl Store {
+    /// The applied heights whose bodies are here. One that turns out to be damaged leaves, until it is
+    /// [recovered](crate::Batch::recover).
+    pub fn held(&self) -> Result<Heights, StoreError> {
+        let recent = self.recent();
+        let mut held = recent.manifest.held.clone();
+        recent.lost.iter().for_each(|lost| held.remove(lost.clone()));
+        Ok(held)
+    }
+
+    /// Every applied block from this height on has its body here.
+    pub fn history_start(&self) -> Result<Height, StoreError> {
+        let applied = self.tips().applied.height;
+        Ok(self.held()?.get(&applied).map_or(applied + 1, |run| run.start))
+    }
+
+    /// A final body that is damaged reads as missing. One that is not final yet is an error, since a vote may have promised it.
+    pub fn body(&self, block: &Checkpoint) -> Result<Option<Bytes>, StoreError> {
+        self.part(block, Part::Body)
+    }
+
+    /// What the body leaves implicit.
+    pub fn nonces(&self, block: &Checkpoint) -> Result<Option<Bytes>, StoreError> {
+        self.part(block, Part::Nonces)
+    }
+
+    pub fn has_body(&self, block: &Checkpoint) -> Result<bool, StoreError> {
+        let Some((place, is_final)) = self.place(block)? else { return Ok(false) };
+        Ok(!is_final || !self.recent().lost.contains(&place.body.height))
+    }
+
+    /// The headers of later rounds whose bodies are here, in order of round. A long stall leaves many,
+    /// so the caller chooses which bodies to read.
+    pub fn stored_after(&self, round: Round) -> Result<Vec<Header>, StoreError> {
+        let mut headers = Vec::new();
+        if let Some(first) = self.first_final_after(round)? {
+            for run in self.held()?.iter().filter(|run| run.end > first.height) {
+                headers.extend(self.final_headers(run.start.max(first.height)..=run.end - 1)?);
+            }
+        }
+        let recent = self.recent();
+        let stored = recent.manifest.stored.values().map(|(header, _)| &**header);
+        headers.extend(stored.filter(|header| header.round > round).cloned());
+        Ok(headers)
+    }
+
+    /// The transfers of the anchored block at a height, if its body is here. `later` is the state
+    /// after that block or any later one, and supplies the addresses behind the account numbers.
+    pub fn transfers(&self, height: Height, later: &State) -> Result<Option<Transfers>, StoreError> {
+        let Some(header) = self.header_at(height)? else { return Ok(None) };
+        if later.summary().accounts < header.state.accounts {
+            return Ok(None);
+        }
+        let block = header.checkpoint();
+        let Some((place, _)) = self.place(&block)? else { return Ok(None) };
+        let Some((body, nonces)) = self.body(&block)?.zip(self.nonces(&block)?) else { return Ok(None) };
+        match Transfers::expand(&body, &nonces, place.body.slot, self.chain, later) {
+            Ok(transfers) if transfers.root() == header.transfers_root => Ok(Some(transfers)),
+            _ => Err(StoreError::damaged(format!("the body at height {height} does not match its header"))),
+        }
+    }
+
+    /// Where a body is, and whether the applied tip has passed it.
+    fn place(&self, block: &Checkpoint) -> Result<Option<(Place, bool)>, StoreError> {
+        if let Some((_, place)) = self.recent().manifest.stored.get(block) {
+            return Ok(Some((*place, false)));
+        }
+        let header = self.header(block)?;
+        if !header.is_some_and(|header| self.recent().manifest.held.contains(&header.height)) {
+            return Ok(None);
+        }
+        Ok(self.item(Key::new(block.round, Kind::Body))?.and_then(|item| Some((*item.place()?, true))))
+    }
+
+    fn part(&self, block: &Checkpoint, part: Part) -> Result<Option<Bytes>, StoreError> {
+        let mut found = self.place(block)?;
+        while let Some((place, is_final)) = found {
+            let error = match self.read_part(&place, part) {
+                Err(error) if error.is_damage() => error,
+                read => return read.map(Some),
+            };
+            // A fold may have moved it meanwhile, or a write pruned or replaced it.
+            let now = self.place(block)?;
+            if now == found {
+                return if is_final { Ok(self.lose(place, &error)) } else { Err(error) };
+            }
+            found = now;
+        }
+        Ok(None)
+    }
+
+    fn read_part(&self, place: &Place, part: Part) -> Result<Bytes, StoreError> {
+        let extent = place.extents()[part as usize];
+        if extent.length == 0 {
+            return Ok(Bytes::new());
+        }
+        let era = self.recent().manifest.era_of(place.body.height);
+        let folder = if place.is_in_era { self.era_folder(era) } else { self.shared.log.folder.clone() };
+        folder.open(folder.numbered(place.segment))?.checked(extent)
+    }
+
+    fn lose(&self, place: Place, error: &StoreError) -> Option<Bytes> {
+        let (height, mut recent) = (place.body.height, self.shared.recent.write());
+        if !recent.lost.contains(&height) {
+            recent.lost.insert(height..height + 1);
+            drop(recent);
+            tracing::warn!(height = height.0, cause = error.cause(), "a final block is damaged, and will be fetched again");
+        }
+        None
+    }
+}

@@ -1,0 +1,138 @@
+//! A store's folder: where each file is, and how checked pieces of them are read and written.
+
+use std::cell::Cell;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use tessel_protocol::encode;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::StoreError;
+use crate::fs::{File, Fs};
+
+pub(crate) const MANIFEST: &str = "manifest";
+pub(crate) const LOG: &str = "log";
+pub(crate) const PACKS: &str = "headers";
+pub(crate) const ERAS: &str = "eras";
+pub(crate) const SNAPSHOTS: &str = "snapshots";
+pub(crate) const INDEX: &str = "index";
+/// It is there while a migration fills the store.
+pub(crate) const UNFINISHED: &str = "unfinished";
+
+thread_local! {
+    static READING: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+/// How long this thread has spent reading stores, waits for the disk included, so that whoever caused a read
+/// can be charged for it.
+pub fn reading_time() -> Duration {
+    READING.get()
+}
+
+pub(crate) fn timed<T>(read: impl FnOnce() -> T) -> T {
+    // Reads within this one are not counted twice.
+    let (before, began, result) = (READING.get(), Instant::now(), read());
+    READING.set(before + began.elapsed());
+    result
+}
+
+#[derive(Clone)]
+pub(crate) struct Folder {
+    pub fs: Arc<dyn Fs>,
+    pub path: PathBuf,
+}
+
+impl Folder {
+    pub fn inner(&self, name: impl AsRef<Path>) -> Self {
+        Self { fs: Arc::clone(&self.fs), path: self.path.join(name) }
+    }
+
+    pub fn has(&self, name: &str) -> io::Result<bool> {
+        Ok(self.fs.list(&self.path)?.iter().any(|it| it == name))
+    }
+
+    /// Files are named by numbers, padded so that they are listed in order.
+    pub fn numbered(&self, number: u64) -> PathBuf {
+        self.path.join(format!("{number:012}"))
+    }
+
+    /// Lowest first. Other names are left alone.
+    pub fn numbers(&self) -> io::Result<Vec<u64>> {
+        let mut numbers = Vec::from_iter(self.fs.list(&self.path)?.iter().filter_map(|name| name.parse().ok()));
+        numbers.sort_unstable();
+        Ok(numbers)
+    }
+
+    /// A file that must be there.
+    pub fn open(&self, path: PathBuf) -> Result<Reader, StoreError> {
+        match timed(|| self.fs.open(&path)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                Err(StoreError::damaged(format!("{} is missing", path.display())))
+            }
+            file => Ok(Reader { file: file?, path }),
+        }
+    }
+}
+
+/// An open file, whose errors name it.
+pub(crate) struct Reader {
+    pub file: Arc<dyn File>,
+    path: PathBuf,
+}
+
+/// A piece of a file, with its checksum.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Extent {
+    pub offset: u64,
+    pub length: u32,
+    pub checksum: u64,
+}
+
+impl Extent {
+    pub fn of(piece: &[u8], offset: u64) -> Self {
+        Self { offset, length: piece.len() as u32, checksum: xxh3_64(piece) }
+    }
+}
+
+impl Reader {
+    pub fn broken(&self, offset: u64) -> StoreError {
+        StoreError::damaged(format!("{} is broken at byte {offset}", self.path.display()))
+    }
+
+    pub fn read(&self, offset: u64, length: usize) -> Result<Bytes, StoreError> {
+        match timed(|| self.file.read(offset, length)) {
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => Err(self.broken(offset)),
+            bytes => Ok(bytes?),
+        }
+    }
+
+    pub fn checked(&self, extent: Extent) -> Result<Bytes, StoreError> {
+        let bytes = self.read(extent.offset, extent.length as usize)?;
+        (xxh3_64(&bytes) == extent.checksum).then_some(bytes).ok_or_else(|| self.broken(extent.offset))
+    }
+
+    /// A value that went through [`compress`].
+    pub fn expanded<T: BorshDeserialize>(&self, extent: Extent) -> Result<T, StoreError> {
+        let bytes = self.checked(extent)?;
+        let plain = bytes.split_first_chunk().and_then(|(length, compressed)| {
+            zstd::bulk::decompress(compressed, u32::from_le_bytes(*length) as usize).ok()
+        });
+        self.decode(&plain.ok_or_else(|| self.broken(extent.offset))?)
+    }
+
+    /// Bytes that match their checksum and do not decode were written by a later release.
+    pub fn decode<T: BorshDeserialize>(&self, bytes: &[u8]) -> Result<T, StoreError> {
+        borsh::from_slice(bytes).map_err(|_| StoreError::Newer(self.path.clone()))
+    }
+}
+
+/// The length of the value's encoding, and then that as a zstd frame.
+pub(crate) fn compress(value: &impl BorshSerialize) -> io::Result<Bytes> {
+    const LEVEL: i32 = 1;
+    let plain = encode(value);
+    Ok([&(plain.len() as u32).to_le_bytes()[..], &zstd::bulk::compress(&plain, LEVEL)?].concat().into())
+}

@@ -1,0 +1,130 @@
+//! Folding a full segment into packs, eras and the manifest, after which no start reads it.
+//!
+//! A fold works from the manifest and the segment on disk alone, and counts once the new manifest has its name.
+//! One that is interrupted is simply done again.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::files::{ERAS, Folder};
+use crate::fs::Draft;
+use crate::manifest::Manifest;
+use crate::packs::{Change, pack_of};
+use crate::recent::{Moves, Recent};
+use crate::record::{Key, Kind, Place};
+use crate::{Store, StoreError};
+
+/// A segment becomes a file of an era as it is, if that era's bodies are at least this much of it.
+const ADOPTED_PERCENT: u64 = 80;
+
+impl Store {
+    /// Folds each segment before this one.
+    pub(crate) fn fold_up_to(&self, open: u64) -> Result<(), StoreError> {
+        let _turn = self.shared.folding.lock();
+        let (log, first) = (&self.shared.log.folder, self.recent().manifest.segment);
+        let numbers = log.numbers()?;
+        for pair in numbers.windows(2).filter(|pair| first <= pair[0] && pair[1] <= open) {
+            self.fold(pair[0], pair[1])?;
+            for &number in numbers.iter().filter(|&&number| number == pair[0] || number < first) {
+                log.fs.remove(&log.numbered(number))?;
+            }
+        }
+        self.remove_pruned_eras()
+    }
+
+    fn fold(&self, segment: u64, next: u64) -> Result<(), StoreError> {
+        let folder = &self.shared.folder;
+        let manifest = Manifest::read(folder, self.chain)?.filter(|manifest| manifest.segment == segment);
+        let changed = || StoreError::damaged(format!("{} changed while it was open", folder.path.display()));
+        let mut folded = Recent::new(manifest.ok_or_else(changed)?);
+        self.shared.log.replay(segment, next, |frame| folded.take(&frame))?;
+
+        let moves = self.file_bodies(&mut folded, segment)?;
+        folded.relocate(segment, &moves);
+        self.write_packs(&mut folded)?;
+        let manifest = &mut folded.manifest;
+        let eras = manifest.eras.iter().cloned().flatten().filter(|&era| manifest.needs(era));
+        manifest.eras = eras.map(|era| era..era + 1).collect();
+        manifest.segment = next;
+        manifest.write(folder, self.chain)?;
+
+        let mut recent = self.shared.recent.write();
+        recent.relocate(segment, &moves);
+        recent.forget(segment, manifest);
+        Ok(())
+    }
+
+    /// Gives each era a file with its bodies from the segment.
+    fn file_bodies(&self, folded: &mut Recent, segment: u64) -> Result<Moves, StoreError> {
+        let (mut by_era, mut moves) = (BTreeMap::<u64, Vec<Place>>::new(), Moves::new());
+        for place in Vec::from_iter(folded.places_in(segment).map(|it| *it).filter(|it| it.body.size() > 0)) {
+            by_era.entry(folded.manifest.era_of(place.body.height)).or_default().push(place);
+        }
+        let log = &self.shared.log.folder;
+        let (fs, source) = (&*log.fs, log.open(log.numbered(segment))?);
+        for (era, places) in by_era {
+            let folder = self.era_folder(era);
+            let (path, bytes) = (folder.numbered(segment), places.iter().map(|it| it.body.size()).sum::<u64>());
+            fs.create_folder(&folder.path)?;
+            fs.remove(&path)?;
+            let mut moved = |from: &Place, offset| {
+                moves.insert((from.offset, from.body.height), Place { is_in_era: true, offset, ..*from })
+            };
+            // No link reaches another disk, and some file systems have none.
+            if 100 * bytes >= ADOPTED_PERCENT * source.file.size()? && fs.link(&log.numbered(segment), &path).is_ok() {
+                fs.sync_folder(&folder.path)?;
+                places.iter().for_each(|place| _ = moved(place, place.offset));
+            } else {
+                let mut draft = Draft::new(fs, &path)?;
+                for place in &places {
+                    moved(place, draft.size());
+                    // Rot is copied as it is, and whoever reads the body finds it.
+                    for extent in place.extents() {
+                        draft.push(source.read(extent.offset, extent.length as usize)?)?;
+                    }
+                }
+                draft.finish()?;
+            }
+            folded.manifest.eras.insert(era..era + 1);
+        }
+        Ok(moves)
+    }
+
+    fn write_packs(&self, folded: &mut Recent) -> Result<(), StoreError> {
+        let manifest = &mut folded.manifest;
+        // The anchor's pack and the one before it keep all that they have.
+        let anchor = pack_of(Key::new(manifest.tips.anchored.block.round, Kind::Header));
+        let newly_thin = manifest.thinned..anchor.saturating_sub(1).max(manifest.thinned);
+        let listed = manifest.packs.overlapping(&newly_thin).cloned().flatten();
+        let mut numbers = BTreeSet::from_iter(listed.filter(|number| newly_thin.contains(number)));
+        numbers.extend(folded.items.keys().map(|&key| pack_of(key)));
+        let mut items = std::mem::take(&mut folded.items).into_iter().map(|(key, (item, _))| (key, item)).peekable();
+        for number in numbers {
+            let change = Change {
+                exists: manifest.packs.contains(&number),
+                items: std::iter::from_fn(|| items.next_if(|(key, _)| pack_of(*key) == number)).collect(),
+                is_thin: number < newly_thin.end,
+                thins_all: newly_thin.contains(&number),
+            };
+            self.shared.packs.write(number, change)?;
+            manifest.packs.insert(number..number + 1);
+        }
+        manifest.thinned = newly_thin.end;
+        Ok(())
+    }
+
+    /// Only a fold adds to an era's folder, so one that nothing needs now stays needless while this has the turn.
+    fn remove_pruned_eras(&self) -> Result<(), StoreError> {
+        let eras = self.shared.folder.inner(ERAS);
+        for era in eras.numbers()? {
+            if !self.recent().manifest.needs(era) {
+                eras.fs.remove_folder(&eras.numbered(era))?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn era_folder(&self, era: u64) -> Folder {
+        let eras = self.shared.folder.inner(ERAS);
+        Folder { path: eras.numbered(era), ..eras }
+    }
+}

@@ -1,0 +1,124 @@
+//! Finding items, first among the recent ones and then in the packs.
+//!
+//! A fold writes its packs before it forgets their items, so one that is not recent is in the packs.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tessel_protocol::{Header, Height};
+
+use crate::packs::{Pack, pack_of, page_of, pages_between};
+use crate::record::{Item, Key, Kind};
+use crate::{Store, StoreError};
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Order {
+    Ascending,
+    Descending,
+}
+
+impl Order {
+    fn of<T>(self, mut items: impl DoubleEndedIterator<Item = T>) -> impl Iterator<Item = T> {
+        std::iter::from_fn(move || if self == Self::Ascending { items.next() } else { items.next_back() })
+    }
+}
+
+impl Store {
+    pub(crate) fn item(&self, key: Key) -> Result<Option<Item>, StoreError> {
+        let recent = self.recent();
+        let found = recent.items.get(&key).map(|(item, _)| item.clone());
+        if found.is_some() || !recent.manifest.packs.contains(&pack_of(key)) {
+            return Ok(found);
+        }
+        drop(recent);
+        let packs = &self.shared.packs;
+        Ok(packs.page(&*packs.open(pack_of(key))?, page_of(key))?.get(&key).cloned())
+    }
+
+    /// Up to `limit` items of these kinds, from one end of the keys from `first` to `last`.
+    pub(crate) fn scan(
+        &self,
+        (mut first, mut last): (Key, Key),
+        kinds: &[Kind],
+        order: Order,
+        limit: usize,
+    ) -> Result<Vec<Item>, StoreError> {
+        let is_wanted = |(key, _): &(&Key, &Item)| kinds.contains(&key.kind);
+        let owned = |(key, item): (&Key, &Item)| (*key, item.clone());
+        let recent = self.recent();
+        let items = recent.items.range(first..=last).map(|(key, (item, _))| (key, item));
+        let newer = Vec::from_iter(order.of(items).filter(is_wanted).take(limit).map(owned));
+        if let Some(&(furthest, _)) = newer.last().filter(|_| newer.len() == limit) {
+            *(if order == Order::Ascending { &mut last } else { &mut first }) = furthest;
+        }
+        let numbers = pack_of(first)..pack_of(last) + 1;
+        let runs = recent.manifest.packs.overlapping(&numbers);
+        let runs = Vec::from_iter(runs.map(|run| run.start.max(numbers.start)..run.end.min(numbers.end)));
+        drop(recent);
+
+        let mut found = BTreeMap::new();
+        'packs: for number in order.of(runs.into_iter().flatten()) {
+            let pack = self.shared.packs.open(number)?;
+            for page in order.of(pages_between(number, first, last)) {
+                found.extend(self.shared.packs.page(&pack, page)?.range(first..=last).filter(is_wanted).map(owned));
+                if found.len() >= limit {
+                    break 'packs;
+                }
+            }
+        }
+        found.extend(newer);
+        Ok(order.of(found.into_values()).take(limit).collect())
+    }
+
+    pub(crate) fn header_at(&self, height: Height) -> Result<Option<Arc<Header>>, StoreError> {
+        let recent = self.recent();
+        let tips = recent.manifest.tips;
+        if height == Height(0) || height < tips.oldest.height || height > tips.anchored.height {
+            return Ok(None);
+        }
+        if let Some((item, _)) = recent.heights.get(&height).and_then(|key| recent.items.get(key)) {
+            return Ok(item.header().cloned());
+        }
+        drop(recent);
+        let missing = || StoreError::damaged(format!("the header at height {height} is missing"));
+        let pack = match self.shared.packs.cached_with(height) {
+            Some(pack) => pack,
+            None => {
+                let [first, last] = [tips.oldest, tips.anchored].map(|it| Key::new(it.block.round, Kind::Header));
+                self.pack_with(height, pack_of(first), pack_of(last) + 1)?.ok_or_else(missing)?
+            }
+        };
+        let page = self.shared.packs.page(&pack, pack.page_with(height).ok_or_else(missing)?)?;
+        let header = page.values().filter_map(Item::header).find(|header| header.height == height);
+        header.cloned().map(Some).ok_or_else(missing)
+    }
+
+    /// A binary search, which steps over packs that have no header. It steps over damaged ones too, so that those
+    /// cost only their own heights.
+    fn pack_with(&self, height: Height, mut low: u64, mut high: u64) -> Result<Option<Arc<Pack>>, StoreError> {
+        let (listed, mut damage) = (self.recent().manifest.packs.clone(), None);
+        'search: while low < high {
+            let middle = low.midpoint(high);
+            for number in (middle..high).filter(|number| listed.contains(number)) {
+                let pack = match self.shared.packs.open(number) {
+                    Err(error) if error.is_damage() => {
+                        damage = Some(error);
+                        continue;
+                    }
+                    pack => pack?,
+                };
+                match pack.heights() {
+                    Some(heights) if heights.contains(&height) => return Ok(Some(pack)),
+                    Some(heights) if heights.end <= height => {
+                        low = number + 1;
+                        continue 'search;
+                    }
+                    Some(_) => break,
+                    None => {}
+                }
+            }
+            high = middle;
+        }
+        damage.map_or(Ok(None), Err)
+    }
+}

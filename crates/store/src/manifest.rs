@@ -1,0 +1,111 @@
+//! The one file that is replaced: all that the folded segments left, but for what went into packs and eras.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rangemap::RangeSet;
+use tessel_protocol::{ChainId, Checkpoint, Evidence, Hash, Header, Height, Round, SkipCertificate, encode};
+
+use crate::files::{Folder, LOG, MANIFEST, PACKS};
+use crate::fs::{Draft, seal, unseal};
+use crate::record::{Place, Tip, Tips};
+use crate::snapshot::Shelf;
+use crate::{Heights, StoreError};
+
+/// Versions 1 to 3 were kept in a database, and are read by the migration.
+const VERSION: u32 = 4;
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Manifest {
+    /// It seeds the checksums of the log's heads, and no peer knows it.
+    pub salt: u64,
+    pub era_blocks: u32,
+    /// The first segment that is not folded.
+    pub segment: u64,
+    pub tips: Tips,
+    /// The applied heights whose bodies were written, and not pruned since.
+    #[borsh(serialize_with = "write_ranges", deserialize_with = "read_ranges")]
+    pub held: Heights,
+    /// The blocks after the applied tip whose bodies are here.
+    pub stored: BTreeMap<Checkpoint, (Arc<Header>, Place)>,
+    #[borsh(serialize_with = "write_ranges", deserialize_with = "read_ranges")]
+    pub packs: RangeSet<u64>,
+    /// The packs below this one have only some of their finalize certificates.
+    pub thinned: u64,
+    /// The eras that have a folder.
+    #[borsh(serialize_with = "write_ranges", deserialize_with = "read_ranges")]
+    pub eras: RangeSet<u64>,
+    pub shelf: Shelf,
+    pub skipped: Option<Arc<SkipCertificate>>,
+    pub evidence: Option<Arc<Evidence>>,
+}
+
+impl Manifest {
+    pub fn at_genesis(chain: ChainId, salt: u64, era_blocks: u32) -> Self {
+        let tip = Tip { height: Height(0), block: Checkpoint { round: Round(0), hash: Hash(chain.0) } };
+        Self {
+            salt,
+            era_blocks,
+            segment: 1,
+            tips: Tips { oldest: tip, anchored: tip, applied: tip, snapshot_due: Height(0) },
+            held: Heights::new(),
+            stored: BTreeMap::new(),
+            packs: RangeSet::new(),
+            thinned: 0,
+            eras: RangeSet::new(),
+            shelf: Shelf::default(),
+            skipped: None,
+            evidence: None,
+        }
+    }
+
+    /// `None` if the folder has no store.
+    pub fn read(folder: &Folder, chain: ChainId) -> Result<Option<Self>, StoreError> {
+        let path = folder.path.join(MANIFEST);
+        let is_empty = |name| folder.inner(name).numbers().map(|numbers| numbers.is_empty());
+        if !folder.has(MANIFEST)? && is_empty(LOG)? && is_empty(PACKS)? {
+            return Ok(None);
+        }
+        let reader = folder.open(path)?;
+        let sealed = reader.read(0, reader.file.size()? as usize)?;
+        let mut content = unseal(&sealed).ok_or_else(|| reader.broken(0))?;
+        match <(u32, ChainId)>::deserialize(&mut content)? {
+            (VERSION, id) if id == chain => reader.decode(content).map(Some),
+            (VERSION, id) => Err(StoreError::WrongChain(id)),
+            (version, _) => Err(StoreError::Version(version)),
+        }
+    }
+
+    pub fn write(&self, folder: &Folder, chain: ChainId) -> io::Result<()> {
+        Draft::replace(&*folder.fs, &folder.path.join(MANIFEST), seal(encode(&(VERSION, chain, self)))).map(drop)
+    }
+
+    pub fn era_of(&self, height: Height) -> u64 {
+        ((height - 1).0 / self.era_blocks).into()
+    }
+
+    pub fn heights_of(&self, era: u64) -> Range<Height> {
+        let start = |era: u64| Height(u32::try_from(era * u64::from(self.era_blocks) + 1).unwrap_or(u32::MAX));
+        start(era)..start(era + 1)
+    }
+
+    /// Whether any body in this era may still be read.
+    pub fn needs(&self, era: u64) -> bool {
+        let heights = self.heights_of(era);
+        self.held.overlaps(&heights) || self.stored.values().any(|(header, _)| heights.contains(&header.height))
+    }
+}
+
+fn write_ranges<T>(set: &RangeSet<T>, writer: &mut impl io::Write) -> io::Result<()>
+where
+    T: BorshSerialize + Ord + Clone,
+{
+    Vec::from_iter(set.iter()).serialize(writer)
+}
+
+fn read_ranges<T: BorshDeserialize + Ord + Clone>(reader: &mut impl io::Read) -> io::Result<RangeSet<T>> {
+    Ok(Vec::<Range<T>>::deserialize_reader(reader)?.into_iter().filter(|it| !it.is_empty()).collect())
+}

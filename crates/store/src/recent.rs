@@ -1,0 +1,110 @@
+//! A manifest and the frames since, in memory. Readers look here first, and then in the packs.
+
+use std::collections::{BTreeMap, HashMap};
+
+use tessel_protocol::Height;
+
+use crate::Heights;
+use crate::log::Frame;
+use crate::manifest::Manifest;
+use crate::record::{Item, Key, Place, Record};
+
+pub(crate) struct Recent {
+    pub manifest: Manifest,
+    /// Each with the segment that it was written in.
+    pub items: BTreeMap<Key, (Item, u64)>,
+    /// The final headers among those.
+    pub heights: BTreeMap<Height, Key>,
+    /// Held heights whose bodies could not be read. This is not written down, since a disk may fail only for
+    /// a while, and the body may be the last copy.
+    pub lost: Heights,
+}
+
+/// The new place of each body that a fold has moved, by its offset in the segment and its height.
+pub(crate) type Moves = HashMap<(u64, Height), Place>;
+
+impl Recent {
+    pub fn new(manifest: Manifest) -> Self {
+        Self { manifest, items: BTreeMap::new(), heights: BTreeMap::new(), lost: Heights::new() }
+    }
+
+    pub fn take(&mut self, frame: &Frame) {
+        for (record, place) in frame.placed() {
+            let manifest = &mut self.manifest;
+            match record {
+                Record::Item(key, item) => self.put(*key, item.clone(), frame.segment),
+                Record::Block(block, header, _) => manifest.stored.extend(place.map(|it| (*block, (header.clone(), it)))),
+                Record::Recovered(key, _) => self.hold(*key, place, frame.segment),
+                Record::Kept(block, key) => {
+                    let place = manifest.stored.remove(block).map(|(_, place)| place);
+                    self.hold(*key, place, frame.segment);
+                }
+                Record::Tips(tips) => {
+                    manifest.tips = *tips;
+                    while let Some(first) = manifest.stored.first_entry()
+                        && first.key().round <= tips.applied.block.round
+                    {
+                        first.remove();
+                    }
+                }
+                Record::Pruned(heights) if heights.is_empty() => {}
+                Record::Pruned(heights) => {
+                    manifest.held.remove(heights.clone());
+                    self.lost.remove(heights.clone());
+                }
+                Record::Shelf(shelf) => manifest.shelf = shelf.clone(),
+                Record::Skipped(skipped) => manifest.skipped = Some(skipped.clone()),
+                Record::Evidence(evidence) => manifest.evidence = Some(evidence.clone()),
+            }
+        }
+    }
+
+    fn put(&mut self, key: Key, item: Item, segment: u64) {
+        self.heights.extend(item.header().map(|header| (header.height, key)));
+        self.items.insert(key, (item, segment));
+    }
+
+    fn hold(&mut self, key: Key, place: Option<Place>, segment: u64) {
+        let Some(place) = place else { return };
+        let height = place.body.height;
+        self.manifest.held.insert(height..height + 1);
+        self.lost.remove(height..height + 1);
+        self.put(key, Item::Body(place), segment);
+    }
+
+    /// Notes the eras whose folders are not among these, as after the loss of their disk.
+    pub fn lose_eras_but(&mut self, found: &[u64]) {
+        let Self { manifest, lost, .. } = self;
+        let gone = manifest.eras.iter().cloned().flatten().filter(|era| found.binary_search(era).is_err());
+        lost.extend(gone.map(|era| manifest.heights_of(era)).filter(|heights| !heights.is_empty()));
+        for place in self.items.values().filter_map(|(item, _)| item.place()).filter(|it| !it.is_in_era) {
+            self.lost.remove(place.body.height..place.body.height + 1);
+        }
+    }
+
+    /// The bodies in a segment that may still be read.
+    pub fn places_in(&mut self, segment: u64) -> impl Iterator<Item = &mut Place> {
+        let Manifest { held, stored, .. } = &mut self.manifest;
+        let finals = self.items.values_mut().filter_map(|(item, _)| match item {
+            Item::Body(place) if held.contains(&place.body.height) => Some(place),
+            _ => None,
+        });
+        let places = finals.chain(stored.values_mut().map(|(_, place)| place));
+        places.filter(move |place| place.segment == segment && !place.is_in_era)
+    }
+
+    pub fn relocate(&mut self, segment: u64, moves: &Moves) {
+        for place in self.places_in(segment) {
+            *place = moves.get(&(place.offset, place.body.height)).copied().unwrap_or(*place);
+        }
+    }
+
+    /// Leaves a segment's items to the packs, given the manifest that its fold wrote.
+    pub fn forget(&mut self, segment: u64, folded: &Manifest) {
+        let Manifest { packs, thinned, eras, .. } = folded;
+        let own = &mut self.manifest;
+        (own.segment, own.packs, own.thinned, own.eras) = (folded.segment, packs.clone(), *thinned, eras.clone());
+        self.items.retain(|_, (_, written_in)| *written_in > segment);
+        self.heights.retain(|_, key| self.items.contains_key(key));
+    }
+}

@@ -1,0 +1,136 @@
+//! A layer: a file of patches, one for each chunk that differs from the layers below, and then a table of them.
+//!
+//! Payments land all over the accounts, so a few thousand of them touch most chunks. Writing whole the
+//! chunks that changed would therefore save nothing but on an idle chain.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tessel_ledger::State;
+use tessel_protocol::{Account, Hash, encode};
+
+use crate::StoreError;
+use crate::files::{Extent, Folder, Reader, compress};
+use crate::fs::Draft;
+
+/// Names a layer, and vouches for its table.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct LayerRef {
+    pub number: u64,
+    table: Extent,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Row {
+    chunk: u32,
+    root: Hash,
+    patch: Extent,
+}
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Patch {
+    /// How many of the accounts below it stay. If none does, the layers below need not be read.
+    kept: u16,
+    /// Those of them that changed. Each field has a list of its own, which compresses better.
+    places: Vec<u8>,
+    balances: Vec<u64>,
+    nonces: Vec<u64>,
+    opened: Vec<Account>,
+}
+
+impl Patch {
+    fn between(old: &[Account], new: &[Account]) -> Self {
+        let mut patch = Self::default();
+        for (place, (old, new)) in (0..=u8::MAX).zip(old.iter().zip(new).take_while(|(a, b)| a.address == b.address)) {
+            patch.kept += 1;
+            if old != new {
+                patch.places.push(place);
+                patch.balances.push(new.balance);
+                patch.nonces.push(new.nonce);
+            }
+        }
+        Self { opened: new[patch.kept.into()..].to_vec(), ..patch }
+    }
+
+    fn apply(self, accounts: &mut Vec<Account>) {
+        accounts.truncate(self.kept.into());
+        for (place, (balance, nonce)) in self.places.into_iter().zip(self.balances.into_iter().zip(self.nonces)) {
+            if let Some(account) = accounts.get_mut(usize::from(place)) {
+                (account.balance, account.nonce) = (balance, nonce);
+            }
+        }
+        accounts.extend(self.opened);
+    }
+}
+
+pub(super) struct Layer {
+    pub name: LayerRef,
+    reader: Reader,
+    /// In order of chunk.
+    rows: Vec<Row>,
+}
+
+impl LayerRef {
+    pub fn bytes(&self) -> u64 {
+        self.table.offset + u64::from(self.table.length)
+    }
+
+    pub(super) fn open(self, folder: &Folder) -> Result<Layer, StoreError> {
+        let reader = folder.open(folder.numbered(self.number))?;
+        Ok(Layer { name: self, rows: reader.decode(&reader.checked(self.table)?)?, reader })
+    }
+}
+
+/// Layers that add up to a state, lowest first. Nothing here is checked against a header.
+#[derive(Default)]
+pub(super) struct Stack(pub Vec<Arc<Layer>>);
+
+impl Stack {
+    pub fn roots(&self, chunks: usize) -> Vec<Hash> {
+        let mut roots = vec![Hash::ZERO; chunks];
+        for row in self.0.iter().flat_map(|layer| &layer.rows).filter(|row| (row.chunk as usize) < chunks) {
+            roots[row.chunk as usize] = row.root;
+        }
+        roots
+    }
+
+    pub fn accounts(&self, chunk: u32) -> Result<Vec<Account>, StoreError> {
+        let mut patches = Vec::new();
+        for layer in self.0.iter().rev() {
+            if let Ok(row) = layer.rows.binary_search_by_key(&chunk, |row| row.chunk)
+                && patches.push_mut(layer.reader.expanded::<Patch>(layer.rows[row].patch)?).kept == 0
+            {
+                break;
+            }
+        }
+        let mut accounts = Vec::new();
+        patches.into_iter().rev().for_each(|patch| patch.apply(&mut accounts));
+        Ok(accounts)
+    }
+
+    /// Writes the layer that makes these add up to `state`, unless they do already.
+    pub fn cover(&self, folder: &Folder, number: u64, state: &State) -> Result<Option<LayerRef>, StoreError> {
+        let roots = state.chunk_roots();
+        let below = self.roots(roots.len());
+        if below == roots {
+            return Ok(None);
+        }
+        let (mut draft, mut rows) = (Draft::new(&*folder.fs, &folder.numbered(number))?, Vec::new());
+        let changed = (0..).zip(roots).filter(|&(index, root)| below[index as usize] != root);
+        for (chunk, root) in changed.filter_map(|(index, root)| Some((state.chunk(index)?, root))) {
+            let old = match self.accounts(chunk.index) {
+                // Then it is written whole.
+                Err(error) if error.is_damage() => Vec::new(),
+                old => old?,
+            };
+            let patch = compress(&Patch::between(&old, &chunk.accounts))?;
+            rows.push(Row { chunk: chunk.index, root, patch: Extent::of(&patch, draft.size()) });
+            draft.push(patch)?;
+        }
+        let encoded = bytes::Bytes::from(encode(&rows));
+        let table = Extent::of(&encoded, draft.size());
+        draft.push(encoded)?;
+        draft.finish()?;
+        Ok(Some(LayerRef { number, table }))
+    }
+}

@@ -1,0 +1,203 @@
+//! States at fixed heights, in the chunks that peers ask for.
+//!
+//! A snapshot is a stack of [layers](layer), most of which it shares with the one before. It counts once
+//! a frame of the log has put it on the [`Shelf`].
+//!
+//! A foothold is the same for a block that is not final, so that a start need not go through hours of those again.
+//! It only saves time: nobody is served from one, and one that is wrong is passed over.
+
+mod layer;
+mod load;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+use tessel_ledger::{Chunk, State};
+use tessel_protocol::{Hash, Height, merkle};
+
+use self::layer::{Layer, LayerRef, Stack};
+use crate::files::Folder;
+use crate::record::Record;
+use crate::{Store, StoreError};
+
+/// Of each kind. A peer can finish fetching one snapshot while the next appears, and the newest foothold may be
+/// of a later block than a start has use for.
+pub(crate) const KEPT: usize = 2;
+/// A layer is merged with those above it once they are this many times its size.
+const MERGE_RATIO: u64 = 2;
+/// Each is one more read for a chunk.
+const MOST_LAYERS: usize = 12;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    Snapshot,
+    Foothold,
+}
+
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+struct Saved {
+    height: Height,
+    chunks: u32,
+    root: Hash,
+    layers: Vec<LayerRef>,
+}
+
+/// The states that are whole, oldest first.
+#[derive(Debug, Default, Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Shelf {
+    snapshots: Vec<Saved>,
+    footholds: Vec<Saved>,
+    next_layer: u64,
+}
+
+impl Shelf {
+    pub fn heights(&self) -> Vec<Height> {
+        self.snapshots.iter().map(|snapshot| snapshot.height).collect()
+    }
+
+    fn has_layer(&self, number: u64) -> bool {
+        self.snapshots.iter().chain(&self.footholds).flat_map(|it| &it.layers).any(|it| it.number == number)
+    }
+
+    /// The layers that the next state is written on top of.
+    fn base(&self) -> &[LayerRef] {
+        let layers = self.snapshots.last().map_or(&[][..], |newest| &newest.layers);
+        let above = |place: usize| layers[place + 1..].iter().map(LayerRef::bytes).sum::<u64>();
+        let outgrown = (0..layers.len()).find(|&place| above(place) >= MERGE_RATIO * layers[place].bytes());
+        let crowded = if layers.len() < MOST_LAYERS { layers.len() } else { MOST_LAYERS / 2 };
+        &layers[..outgrown.unwrap_or(crowded).min(crowded)]
+    }
+
+    fn add(&mut self, purpose: Purpose, saved: Saved) {
+        let list = match purpose {
+            Purpose::Snapshot => {
+                self.footholds.retain(|foothold| foothold.height > saved.height);
+                &mut self.snapshots
+            }
+            Purpose::Foothold => &mut self.footholds,
+        };
+        list.retain(|older| older.height < saved.height);
+        list.push(saved);
+        list.drain(..list.len().saturating_sub(KEPT));
+        self.next_layer += 1;
+    }
+}
+
+pub(crate) struct Snapshots {
+    folder: Folder,
+    /// Whoever changes the shelf holds this from reading it until the change is synced.
+    pub turn: Mutex<()>,
+    /// Whether damage was found, so that the next state is written whole.
+    is_suspect: AtomicBool,
+    layers: Mutex<Vec<Arc<Layer>>>,
+    /// The trees over the chunks of the snapshots that were last served, which their paths are read from.
+    trees: Mutex<VecDeque<Arc<merkle::Tree>>>,
+}
+
+impl Snapshots {
+    pub fn new(folder: Folder) -> Self {
+        Self { folder, turn: Mutex::default(), is_suspect: false.into(), layers: Mutex::default(), trees: Mutex::default() }
+    }
+
+    fn stack(&self, names: &[LayerRef]) -> Result<Stack, StoreError> {
+        let open = |name: &LayerRef| {
+            if let Some(layer) = self.layers.lock().iter().find(|layer| layer.name == *name) {
+                return Ok(Arc::clone(layer));
+            }
+            let layer = Arc::new(name.open(&self.folder)?);
+            self.layers.lock().push(Arc::clone(&layer));
+            Ok(layer)
+        };
+        names.iter().map(open).collect::<Result<_, _>>().map(Stack)
+    }
+
+    fn chunk(&self, saved: &Saved, index: u32) -> Result<Chunk, StoreError> {
+        let stack = self.stack(&saved.layers)?;
+        let mut trees = self.trees.lock();
+        if !trees.iter().any(|tree| tree.root() == saved.root) {
+            trees.push_front(Arc::new(merkle::Tree::new(stack.roots(saved.chunks as usize))));
+            trees.truncate(KEPT + 1);
+        }
+        let tree = trees.iter().find(|tree| tree.root() == saved.root);
+        let path = tree.ok_or_else(|| damaged("snapshot", saved.height, "has another root"))?.path(index);
+        drop(trees);
+        Ok(Chunk { index, accounts: stack.accounts(index)?, path })
+    }
+
+    fn suspect(&self, error: &StoreError) {
+        if !self.is_suspect.swap(true, Relaxed) {
+            tracing::warn!(cause = error.cause(), "a snapshot is damaged, so the next will be written whole");
+        }
+    }
+}
+
+impl Store {
+    fn shelf(&self) -> Shelf {
+        self.recent().manifest.shelf.clone()
+    }
+
+    /// Writes what a state has changed, and returns the record that will make it count. The caller has the turn.
+    pub(crate) fn stage(&self, purpose: Purpose, height: Height, state: &State) -> Result<Option<Record>, StoreError> {
+        let (mut shelf, snapshots) = (self.shelf(), &self.shared.snapshots);
+        let is_suspect = snapshots.is_suspect.load(Relaxed);
+        if shelf.snapshots.last().is_some_and(|newest| newest.height > height || newest.height == height && !is_suspect) {
+            return Ok(None);
+        }
+        if purpose == Purpose::Snapshot {
+            snapshots.is_suspect.store(false, Relaxed);
+        }
+        let base = match snapshots.stack(if is_suspect { &[] } else { shelf.base() }) {
+            Err(error) if error.is_damage() => Stack::default(),
+            base => base?,
+        };
+        let top = base.cover(&snapshots.folder, shelf.next_layer, state)?;
+        let (layers, summary) = (base.0.iter().map(|layer| layer.name).chain(top).collect(), state.summary());
+        shelf.add(purpose, Saved { height, chunks: Chunk::count(&summary), root: summary.root, layers });
+        Ok(Some(Record::Shelf(shelf)))
+    }
+
+    pub(crate) fn save(&self, purpose: Purpose, height: Height, state: &State) -> Result<(), StoreError> {
+        let _turn = self.shared.snapshots.turn.lock();
+        let Some(record) = self.stage(purpose, height, state)? else { return Ok(()) };
+        self.append(&mut self.shared.writer.lock(), vec![record], Vec::new(), || ())?;
+        self.remove_spent_layers()
+    }
+
+    /// The caller has the turn.
+    pub(crate) fn remove_spent_layers(&self) -> Result<(), StoreError> {
+        let (shelf, Snapshots { folder, layers, .. }) = (self.shelf(), &self.shared.snapshots);
+        layers.lock().retain(|layer| shelf.has_layer(layer.name.number));
+        for name in folder.fs.list(&folder.path)? {
+            if !name.parse().is_ok_and(|number| shelf.has_layer(number)) {
+                folder.fs.remove(&folder.path.join(name))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The heights of the snapshots that are whole, oldest first.
+    pub fn snapshot_heights(&self) -> Result<Vec<Height>, StoreError> {
+        Ok(self.recent().manifest.shelf.heights())
+    }
+
+    /// A chunk of a snapshot that is whole. One that is damaged reads as missing.
+    pub fn snapshot_chunk(&self, height: Height, index: u32) -> Result<Option<Chunk>, StoreError> {
+        let find = || self.shelf().snapshots.into_iter().find(|it| it.height == height && index < it.chunks);
+        let Some(saved) = find() else { return Ok(None) };
+        match self.shared.snapshots.chunk(&saved, index) {
+            Err(error) if error.is_damage() => {
+                // One that was retired meanwhile may just have lost its layers.
+                find().inspect(|_| self.shared.snapshots.suspect(&error));
+                Ok(None)
+            }
+            chunk => chunk.map(Some),
+        }
+    }
+}
+
+fn damaged(what: &str, height: Height, how: &str) -> StoreError {
+    StoreError::Damaged(format!("the {what} at height {height} {how}"))
+}

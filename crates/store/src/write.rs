@@ -1,0 +1,184 @@
+//! Writing a batch, and handing on the work that it leaves.
+
+use std::io;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use tessel_ledger::State;
+use tessel_protocol::Height;
+
+use crate::batch::Step;
+use crate::guards::{Confirmed, EvidenceFile};
+use crate::index::Source;
+use crate::log::Segment;
+use crate::record::Record;
+use crate::snapshot::{KEPT, Purpose};
+use crate::transaction::Transaction;
+use crate::{Batch, Store, StoreError};
+
+/// What writes share. They take turns.
+pub(crate) struct Writer {
+    /// The number of the next frame.
+    pub next: u64,
+    /// `None` until the first write, so that a store that is only read does not change.
+    segment: Option<Segment>,
+    /// The latest era of the blocks in it.
+    era: Option<u64>,
+    /// Whether a segment has been closed, or bodies pruned, since the last fold was asked for.
+    is_fold_due: bool,
+    /// After a failed write, nobody knows what the disk holds.
+    has_failed: bool,
+    /// Whether the index has a state to read old bodies with.
+    has_lent_state: bool,
+    pub guards: Option<(Confirmed, EvidenceFile)>,
+}
+
+impl Writer {
+    pub fn before(next: u64) -> Self {
+        Self { next, segment: None, era: None, is_fold_due: false, has_failed: false, has_lent_state: false, guards: None }
+    }
+}
+
+impl Store {
+    /// Takes all the batch's steps or none, and returns once they are synced.
+    pub fn write(&self, batch: Batch) -> Result<(), StoreError> {
+        self.commit(batch)?.map_or(Ok(()), |(height, state)| self.start_saving(Purpose::Snapshot, height, state))
+    }
+
+    /// Syncs the batch, and returns the snapshot that it asks for.
+    fn commit(&self, batch: Batch) -> Result<Option<(Height, State)>, StoreError> {
+        let workers = self.workers()?;
+        workers.folding.check()?;
+        workers.saving.check()?;
+        let (mut skipped, mut saved, mut foothold, mut evidence) = (None, None, None, None);
+        for step in &batch.0 {
+            match step {
+                Step::SkipTo(header, state) => skipped = Some((header.height, state)),
+                Step::Snapshot(height, state) => saved = Some((*height, state.clone())),
+                Step::Foothold(height, state) => foothold = Some((*height, state.clone())),
+                Step::Evidence(new) => evidence = Some(new),
+                _ => {}
+            }
+        }
+        let turn = skipped.map(|_| self.shared.snapshots.turn.lock());
+        let mut writer = self.shared.writer.lock();
+        let mut transaction = Transaction::new(self);
+        batch.0.iter().try_for_each(|step| transaction.take(step))?;
+        if let Some(((_, file), evidence)) = writer.guards.as_ref().zip(evidence) {
+            file.save(&*self.shared.folder.fs, evidence)?;
+        }
+        let (mut records, bodies) = transaction.finish();
+        if let Some((height, state)) = skipped {
+            // Nothing else here leads to this state, so it must count in the same frame as the new tip.
+            records.extend(self.stage(Purpose::Snapshot, height, state)?);
+        }
+        let pruned = records.iter().filter_map(|it| if let Record::Pruned(heights) = it { Some(heights) } else { None });
+        let pruned = Vec::from_iter(pruned.cloned());
+        self.append(&mut writer, records, bodies, || {
+            for step in &batch.0 {
+                if let Step::Apply(header, transfers) | Step::Recover(header, _, transfers) = step {
+                    workers.index.add(header.height, transfers);
+                }
+            }
+        })?;
+        for heights in &pruned {
+            let gaps = Vec::from_iter(self.recent().manifest.held.gaps(heights));
+            gaps.into_iter().for_each(|gap| workers.index.forget(gap));
+        }
+        if let Some((_, state)) = skipped {
+            self.lend_state(&mut writer, Some(state))?;
+        } else if let Some((_, state)) = saved.as_ref().filter(|_| writer.has_lent_state || !workers.index.is_whole()) {
+            self.lend_state(&mut writer, (!workers.index.is_whole()).then_some(state))?;
+        }
+        writer.is_fold_due |= !pruned.is_empty();
+        self.start_folding(writer)?;
+        turn.map_or(Ok(()), |_turn| self.remove_spent_layers())?;
+        foothold.map_or(Ok(()), |(height, state)| self.start_saving(Purpose::Foothold, height, state))?;
+        Ok(saved)
+    }
+
+    /// Appends a frame and syncs it. `synced` is called before any reader sees it.
+    pub(crate) fn append(
+        &self,
+        writer: &mut Writer,
+        records: Vec<Record>,
+        bodies: Vec<Bytes>,
+        synced: impl FnOnce(),
+    ) -> Result<(), StoreError> {
+        if std::mem::replace(&mut writer.has_failed, true) {
+            return Err(io::Error::other("an earlier write failed").into());
+        }
+        let (log, options) = (&self.shared.log, &self.shared.options);
+        let blocks = records.iter().filter_map(|it| if let Record::Block(.., body) = it { Some(body) } else { None });
+        let era = blocks.map(|body| self.recent().manifest.era_of(body.height)).max();
+        // A segment ends with its era, so that it can become a file of that era without being copied.
+        let has_room = |segment: &Segment| {
+            segment.bytes < options.segment_bytes
+                && segment.record_bytes < options.segment_record_bytes
+                && (writer.era.is_none() || era <= writer.era)
+        };
+        let segment = match writer.segment.take().filter(has_room) {
+            Some(segment) => segment,
+            None => {
+                (writer.era, writer.is_fold_due) = (None, true);
+                log.begin(writer.next)?
+            }
+        };
+        let frame = log.append(writer.segment.insert(segment), writer.next, records, bodies)?;
+        let tips = frame.records.iter().find_map(|it| if let Record::Tips(tips) = it { Some(*tips) } else { None });
+        if let Some((confirmed, _)) = &mut writer.guards {
+            confirmed.advance(writer.next, tips.map_or(Height(0), |tips| tips.applied.height))?;
+        }
+        synced();
+        self.shared.recent.write().take(&frame);
+        (writer.next, writer.era, writer.has_failed) = (writer.next + 1, writer.era.max(era), false);
+        Ok(())
+    }
+
+    pub(crate) fn start_folding(&self, mut writer: parking_lot::MutexGuard<Writer>) -> Result<(), StoreError> {
+        let is_due = std::mem::take(&mut writer.is_fold_due);
+        let Some(open) = writer.segment.as_ref().filter(|_| is_due).map(|it| it.number) else { return Ok(()) };
+        drop(writer);
+        let store = self.detached();
+        self.workers()?.folding.run(move || store.fold_up_to(open))
+    }
+
+    /// States that come faster than they can be saved are passed over, if they would not be kept.
+    pub(crate) fn start_saving(&self, purpose: Purpose, height: Height, state: State) -> Result<(), StoreError> {
+        let store = self.detached();
+        store.shared.unsaved[purpose as usize].fetch_add(1, Relaxed);
+        self.workers()?.saving.run(move || {
+            let is_kept = store.shared.unsaved[purpose as usize].fetch_sub(1, Relaxed) <= KEPT;
+            if is_kept { store.save(purpose, height, &state) } else { Ok(()) }
+        })
+    }
+
+    pub(crate) fn resume_index(&self, state: &State) -> Result<(), StoreError> {
+        self.lend_state(&mut self.shared.writer.lock(), Some(state))
+    }
+
+    /// The index needs a state to read the bodies that it lacks. An old state takes memory, so each snapshot replaces
+    /// that one, or takes it back if nothing is lacking.
+    fn lend_state(&self, writer: &mut Writer, state: Option<&State>) -> Result<(), StoreError> {
+        writer.has_lent_state = state.is_some();
+        let (store, state) = (self.detached(), state.cloned());
+        let source: Source = Box::new(move |height| store.transfers(height, state.as_ref().ok_or(StoreError::Indexing)?));
+        let held = self.recent().manifest.held.clone();
+        self.index()?.resume(held, source);
+        Ok(())
+    }
+}
+
+#[cfg(feature = "simulation")]
+impl Store {
+    /// The first half of [`Self::write`]. It returns the snapshot that the batch asks for, so that a
+    /// simulation can let time pass, and the power fail, before that is saved.
+    pub fn write_but_for_snapshot(&self, batch: Batch) -> Result<Option<(Height, State)>, StoreError> {
+        self.commit(batch)
+    }
+
+    /// The second half.
+    pub fn save_snapshot(&self, height: Height, state: State) -> Result<(), StoreError> {
+        self.start_saving(Purpose::Snapshot, height, state)
+    }
+}
