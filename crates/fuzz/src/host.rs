@@ -7,14 +7,14 @@ use tessel_ledger::State;
 use tessel_protocol::{Chain, Marks, Time, ValidatorId, fixture::Credulous};
 use tessel_replica::{Input, Machine, Output, Replica, Role, Settings, Setup};
 use tessel_signer::{MemoryMedium, Signer, SignerError};
-use tessel_store::{MemoryEngine, Store};
+use tessel_store::{MemoryFs, Store};
 
 /// Far more steps than one input ever leads to, unless the replica is going round in circles.
 const MAX_STEPS: usize = 10_000;
 
 pub struct Host {
     replica: Replica,
-    pub engine: Arc<MemoryEngine>,
+    pub files: Arc<MemoryFs>,
     pub store: Store,
 }
 
@@ -25,14 +25,14 @@ pub fn signer(chain: &Arc<Chain>, me: ValidatorId, medium: MemoryMedium) -> Resu
 impl Host {
     /// A validator at the genesis.
     pub fn new(chain: &Arc<Chain>, state: &State, me: ValidatorId) -> Self {
-        let engine = Arc::new(MemoryEngine::default());
-        let store = Store::new(engine.clone(), chain.id()).expect("an empty store opens");
+        let files = Arc::new(MemoryFs::default());
+        let store = Store::small(files.clone(), chain.id()).expect("an empty store opens");
         let mut signer = signer(chain, me, MemoryMedium::default()).expect("an empty record opens");
         signer.raise(Marks::default()).expect("memory does not fail");
         let (chain, role, settings) = (Arc::clone(chain), Role::Validator(signer), Settings::default());
         let setup =
             Setup { chain, role, store: store.clone(), state: state.clone(), seed: me.0.into(), settings };
-        Self { replica: Replica::new(setup, Time(0)).expect("an empty replica starts"), engine, store }
+        Self { replica: Replica::new(setup, Time(0)).expect("an empty replica starts"), files, store }
     }
 
     /// Takes an input and all that follows from it. A fault ends a node, so here it is a panic.

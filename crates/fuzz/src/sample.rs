@@ -9,7 +9,7 @@ use tessel_protocol::fixture::{self, Credulous};
 use tessel_protocol::{Account, Chain, Evidence, Genesis, Offence, SignedTransfer, Slot, Time, Transfer};
 use tessel_protocol::{ValidatorId, Wallet, WalletSignature};
 use tessel_replica::{FinalBlock, Input, Message, Output, Recipients};
-use tessel_store::{Batch, MemoryEngine, Store};
+use tessel_store::{Batch, MemoryFs, Store};
 
 use crate::host::Host;
 
@@ -29,7 +29,7 @@ pub struct Sample {
     /// What [`ME`] received, and when.
     pub mail: Vec<(Time, ValidatorId, Arc<Message>)>,
     pub blocks: Vec<Arc<FinalBlock>>,
-    pub engine: Arc<MemoryEngine>,
+    pub files: Arc<MemoryFs>,
     pub store: Store,
 }
 
@@ -44,9 +44,9 @@ impl Sample {
         }
         let chain = Arc::new(Chain::with_scheme(genesis, Box::new(Credulous)).expect("the genesis is sound"));
         let mut hosts: Vec<_> = chain.validators().map(|me| Host::new(&chain, &first_state, me)).collect();
-        let (engine, store) = (Arc::clone(&hosts[0].engine), hosts[0].store.clone());
+        let (files, store) = (Arc::clone(&hosts[0].files), hosts[0].store.clone());
         let mut sample =
-            Self { chain, accounts, first_state, mail: Vec::new(), blocks: Vec::new(), engine, store };
+            Self { chain, accounts, first_state, mail: Vec::new(), blocks: Vec::new(), files, store };
 
         for now in (0..60_000).step_by(STEP_MS as usize).map(Time) {
             sample.step(&mut hosts, now);

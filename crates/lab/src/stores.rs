@@ -37,7 +37,7 @@ pub fn read_final(
         if !keep(block)? {
             return Ok(());
         }
-        let (Some(header), Some(body)) = (store.header(&parent.hash)?, store.body(&parent)?) else {
+        let (Some(header), Some(body)) = (store.header(&parent)?, store.body(&parent)?) else {
             return Ok(());
         };
         block = StoredBlock { header, body: Some(body) };

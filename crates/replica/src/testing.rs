@@ -10,7 +10,7 @@ use tessel_protocol::{
     Account, Beat, Certificate, Chain, Genesis, Header, Parameters, Round, Rules, SkipCertificate, Slot, Time,
 };
 use tessel_protocol::{ValidatorId, Vote, Wallet};
-use tessel_store::{Batch, MemoryEngine, Store};
+use tessel_store::{Batch, MemoryFs, Store};
 
 use crate::chain::Blocks;
 use crate::context::{Context, Effect};
@@ -90,7 +90,7 @@ impl Bench {
     }
 
     pub fn on(ledger: &Ledger) -> Self {
-        let store = Store::new(Arc::new(MemoryEngine::default()), ledger.chain.id()).unwrap();
+        let store = Store::new(Arc::new(MemoryFs::default()), ledger.chain.id()).unwrap();
         let mut bench = Self::open(context(&ledger.chain), store, ledger.state(0).clone());
         bench.effects();
         bench

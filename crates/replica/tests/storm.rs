@@ -3,7 +3,6 @@
 //! It must answer clients too, then or, if it cannot know that it is current, after one more final block.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
@@ -22,30 +21,25 @@ use tessel_replica::{
 };
 use tessel_replica::{Doubt, Replica, Request, Role, Settings, Setup, Status, serve};
 use tessel_signer::{MemoryMedium, Signer};
-use tessel_store::{Batch, Change, Engine, Key, MemoryEngine, Order, Store, StoreError};
+use tessel_store::{Batch, MemoryFs, Store, StoreError, fs::Call};
 
 const ME: ValidatorId = ValidatorId(3);
 /// A follower's. Only a block that is added after the storm meets it.
 const CHALLENGE: Hash = Hash([7; 32]);
 
-struct Disk(MemoryEngine, AtomicU32);
+/// A disk, and how many more frames of the log it takes before its power fails.
+struct Disk(Arc<MemoryFs>, Arc<AtomicU32>);
 
-impl Engine for Disk {
-    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
-        self.0.get(key)
-    }
-    fn scan(
-        &self,
-        range: RangeInclusive<Key>,
-        order: Order,
-        limit: usize,
-    ) -> Result<Vec<(Key, Bytes)>, StoreError> {
-        self.0.scan(range, order, limit)
-    }
-    fn write(&self, changes: Vec<Change>) -> Result<(), StoreError> {
-        let left = self.1.load(Relaxed).checked_sub(1).ok_or(std::io::Error::other("no power"))?;
-        self.1.store(left, Relaxed);
-        self.0.write(changes)
+impl Disk {
+    fn new() -> Self {
+        let (disk, left) = (MemoryFs::default(), Arc::new(AtomicU32::new(u32::MAX)));
+        let counter = Arc::clone(&left);
+        disk.set_hook(move |call, path| {
+            let is_frame = matches!(call, Call::Write(_)) && path.starts_with("store/log");
+            let taken = counter.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(is_frame.into()));
+            taken.map(drop).map_err(|_| std::io::Error::other("no power"))
+        });
+        Self(disk.into(), left)
     }
 }
 
@@ -187,7 +181,7 @@ fn run(seed: u64, is_long: bool, [is_late, has_gaps]: [bool; 2], seen: &mut BTre
     let keeps = [None, rng.random::<bool>().then_some(3), rng.random::<bool>().then_some(3)];
     let (keep_bodies, keeps) =
         if is_late { (None, [Some(3), Some(30), Some(10)]) } else { (keep_bodies, keeps) };
-    let peers = keeps.map(|_| Store::new(Arc::new(MemoryEngine::default()), chain.id()).unwrap());
+    let peers = keeps.map(|_| Store::new(Arc::new(MemoryFs::default()), chain.id()).unwrap());
     let (disk_ms, job_ms) =
         ([5, 500, 20_000][rng.random_range(0..3)], [5, 500, 20_000][rng.random_range(0..3)]);
     let case =
@@ -197,7 +191,7 @@ fn run(seed: u64, is_long: bool, [is_late, has_gaps]: [bool; 2], seen: &mut BTre
     let mut published = 0;
     let mut now = chain.time_of(blocks[first - 1].header.beat);
     let calm = chain.time_of(blocks[length as usize - 1].header.beat) + 40_000;
-    let (disk, record) = (Arc::new(Disk(MemoryEngine::default(), u32::MAX.into())), MemoryMedium::default());
+    let (disk, record) = (Disk::new(), MemoryMedium::default());
     let signer = || Signer::open(chain.clone(), ME, Box::new(Credulous), Box::new(record.clone())).unwrap();
     signer().raise(Marks::default()).unwrap();
     let mut settings = Settings { keep_bodies, limits, ..Settings::default() };
@@ -261,7 +255,7 @@ fn run(seed: u64, is_long: bool, [is_late, has_gaps]: [bool; 2], seen: &mut BTre
             if trusts && (settings.checkpoint.is_none() || rng.random()) {
                 settings.checkpoint = peers[0].checkpoint().unwrap().map(|it| it.verify(&chain).unwrap());
             }
-            let store = Store::new(disk.clone(), chain.id()).unwrap();
+            let store = Store::small(disk.0.clone(), chain.id()).unwrap();
             let state = store.load_state(&chain, || Ok(genesis.clone())).expect(&case);
             let applied = store.applied().unwrap().map_or(0, |it| it.height.0);
             assert!(applied >= reported, "it lost a reported block: {case}");
@@ -390,8 +384,8 @@ fn run(seed: u64, is_long: bool, [is_late, has_gaps]: [bool; 2], seen: &mut BTre
             status.anchored
         );
     }
-    let store = Store::new(disk.clone(), chain.id()).unwrap();
     disk.1.store(u32::MAX, Relaxed);
+    let store = Store::small(disk.0.clone(), chain.id()).unwrap();
     let state = store.load_state(&chain, || Ok(genesis.clone())).expect(&case);
     let start = store.history_start().unwrap().0;
     for height in 1..=last_final {

@@ -29,7 +29,10 @@ impl Background {
         Ok(Self { running: thread.map(|thread| (sender, thread)), failure })
     }
 
-    pub fn run(&self, job: impl FnOnce() -> Result<(), StoreError> + Send + 'static) -> Result<(), StoreError> {
+    pub fn run(
+        &self,
+        job: impl FnOnce() -> Result<(), StoreError> + Send + 'static,
+    ) -> Result<(), StoreError> {
         let Some((sender, _)) = &self.running else { return job() };
         // Sending fails only after a failure, which the next check reports.
         sender.send(Box::new(job)).ok();

@@ -120,7 +120,11 @@ impl Store {
         if !recent.lost.contains(&height) {
             recent.lost.insert(height..height + 1);
             drop(recent);
-            tracing::warn!(height = height.0, cause = error.cause(), "a final block is damaged, and will be fetched again");
+            tracing::warn!(
+                height = height.0,
+                cause = error.cause(),
+                "a final block is damaged, and will be fetched again"
+            );
         }
         None
     }

@@ -62,7 +62,8 @@ impl Folder {
 
     /// Lowest first. Other names are left alone.
     pub fn numbers(&self) -> io::Result<Vec<u64>> {
-        let mut numbers = Vec::from_iter(self.fs.list(&self.path)?.iter().filter_map(|name| name.parse().ok()));
+        let mut numbers =
+            Vec::from_iter(self.fs.list(&self.path)?.iter().filter_map(|name| name.parse().ok()));
         numbers.sort_unstable();
         Ok(numbers)
     }

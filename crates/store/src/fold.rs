@@ -63,14 +63,17 @@ impl Store {
         let (fs, source) = (&*log.fs, log.open(log.numbered(segment))?);
         for (era, places) in by_era {
             let folder = self.era_folder(era);
-            let (path, bytes) = (folder.numbered(segment), places.iter().map(|it| it.body.size()).sum::<u64>());
+            let (path, bytes) =
+                (folder.numbered(segment), places.iter().map(|it| it.body.size()).sum::<u64>());
             fs.create_folder(&folder.path)?;
             fs.remove(&path)?;
             let mut moved = |from: &Place, offset| {
                 moves.insert((from.offset, from.body.height), Place { is_in_era: true, offset, ..*from })
             };
             // No link reaches another disk, and some file systems have none.
-            if 100 * bytes >= ADOPTED_PERCENT * source.file.size()? && fs.link(&log.numbered(segment), &path).is_ok() {
+            if 100 * bytes >= ADOPTED_PERCENT * source.file.size()?
+                && fs.link(&log.numbered(segment), &path).is_ok()
+            {
                 fs.sync_folder(&folder.path)?;
                 places.iter().for_each(|place| _ = moved(place, place.offset));
             } else {
@@ -97,7 +100,8 @@ impl Store {
         let listed = manifest.packs.overlapping(&newly_thin).cloned().flatten();
         let mut numbers = BTreeSet::from_iter(listed.filter(|number| newly_thin.contains(number)));
         numbers.extend(folded.items.keys().map(|&key| pack_of(key)));
-        let mut items = std::mem::take(&mut folded.items).into_iter().map(|(key, (item, _))| (key, item)).peekable();
+        let mut items =
+            std::mem::take(&mut folded.items).into_iter().map(|(key, (item, _))| (key, item)).peekable();
         for number in numbers {
             let change = Change {
                 exists: manifest.packs.contains(&number),

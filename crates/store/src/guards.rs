@@ -49,7 +49,13 @@ impl Confirmed {
     }
 
     /// Makes the file anew, since what was read of it may be only in the page cache.
-    pub fn create(fs: &dyn Fs, folder: &Path, chain: ChainId, (frame, height): (u64, Height), is_threaded: bool) -> io::Result<Self> {
+    pub fn create(
+        fs: &dyn Fs,
+        folder: &Path,
+        chain: ChainId,
+        (frame, height): (u64, Height),
+        is_threaded: bool,
+    ) -> io::Result<Self> {
         let progress = Progress { count: 0, frame, height };
         let file = Draft::replace(fs, &folder.join("confirmed"), half(chain, &progress).repeat(2).into())?;
         Ok(Self { file, is_threaded, chain, progress, syncing: None })
@@ -83,7 +89,12 @@ impl EvidenceFile {
     }
 
     /// All that the file or the store holds. Either may have been lost, or put back from a copy.
-    pub fn join(&self, fs: &dyn Fs, stored: Option<Evidence>, chain: &Chain) -> Result<Option<Evidence>, StoreError> {
+    pub fn join(
+        &self,
+        fs: &dyn Fs,
+        stored: Option<Evidence>,
+        chain: &Chain,
+    ) -> Result<Option<Evidence>, StoreError> {
         let Some(copies) = read_copies::<Evidence>(fs, &self.0, chain.id())? else { return Ok(stored) };
         let mut kept = copies.into_iter().next().ok_or_else(|| StoreError::Evidence(self.0.clone()))?;
         for charge in stored.into_iter().flat_map(|stored| stored.charges) {
@@ -109,7 +120,11 @@ fn half(chain: ChainId, value: &impl BorshSerialize) -> Vec<u8> {
 }
 
 /// The halves that are whole, or `None` if there is no such file.
-fn read_copies<T: BorshDeserialize>(fs: &dyn Fs, path: &Path, chain: ChainId) -> Result<Option<Vec<T>>, StoreError> {
+fn read_copies<T: BorshDeserialize>(
+    fs: &dyn Fs,
+    path: &Path,
+    chain: ChainId,
+) -> Result<Option<Vec<T>>, StoreError> {
     let Some(file) = if_found(fs.open(path))? else { return Ok(None) };
     let halves = [read_half(&*file, 0)?, read_half(&*file, 1)?];
     let mut copies = Vec::new();

@@ -41,8 +41,7 @@ pub(crate) struct Rest {
 impl Import {
     /// Whether the folder has a store of today's layout that is not an unfinished import. The caller has its lock.
     pub fn is_done(folder: &Folder, chain: ChainId) -> Result<bool, StoreError> {
-        Ok(!folder.has(UNFINISHED)?
-            && Manifest::read(folder, chain)?.is_some())
+        Ok(!folder.has(UNFINISHED)? && Manifest::read(folder, chain)?.is_some())
     }
 
     /// Clears what an earlier try left. `applied` is the height of the applied tip.
@@ -113,7 +112,11 @@ impl Import {
                 Entry::Certificate(certificate) => transaction.certificate(certificate)?,
                 Entry::Header(header) => {
                     let is_first = transaction.tips.anchored.height == Height(0);
-                    if is_first { transaction.trust(&header)? } else { transaction.anchor(&header)? }
+                    if is_first {
+                        transaction.trust(&header)?
+                    } else {
+                        transaction.anchor(&header)?
+                    }
                     if header.height <= self.applied {
                         transaction.tips.applied = Tip::of(&header);
                     }

@@ -129,7 +129,10 @@ impl Log {
         for number in segment..next {
             if offset == size {
                 let folder = self.folder.path.display();
-                return Err(StoreError::damaged(format!("writes {number} to {} are missing from {folder}", next - 1)));
+                return Err(StoreError::damaged(format!(
+                    "writes {number} to {} are missing from {folder}",
+                    next - 1
+                )));
             }
             let (frame, end) =
                 self.frame(&reader, segment, number, offset, size)?.map_err(|_| reader.broken(offset))?;
@@ -141,7 +144,12 @@ impl Log {
 
     /// Reads the last segment, given the number of the last write that is known to have been synced.
     /// Returns the number of the next.
-    pub fn recover(&self, segment: u64, confirmed: u64, mut take: impl FnMut(Frame)) -> Result<u64, StoreError> {
+    pub fn recover(
+        &self,
+        segment: u64,
+        confirmed: u64,
+        mut take: impl FnMut(Frame),
+    ) -> Result<u64, StoreError> {
         let reader = self.folder.open(self.folder.numbered(segment))?;
         let (size, mut number, mut last) = (reader.file.size()?, segment, 0..0);
         while last.end < size {

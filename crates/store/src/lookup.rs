@@ -5,9 +5,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use parking_lot::RwLockReadGuard;
 use tessel_protocol::{Header, Height};
 
 use crate::packs::{Pack, pack_of, page_of, pages_between};
+use crate::recent::Recent;
 use crate::record::{Item, Key, Kind};
 use crate::{Store, StoreError};
 
@@ -24,8 +26,14 @@ impl Order {
 }
 
 impl Store {
+    fn begin_look_up(&self) -> RwLockReadGuard<'_, Recent> {
+        #[cfg(feature = "simulation")]
+        self.shared.look_ups.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+        self.recent()
+    }
+
     pub(crate) fn item(&self, key: Key) -> Result<Option<Item>, StoreError> {
-        let recent = self.recent();
+        let recent = self.begin_look_up();
         let found = recent.items.get(&key).map(|(item, _)| item.clone());
         if found.is_some() || !recent.manifest.packs.contains(&pack_of(key)) {
             return Ok(found);
@@ -45,7 +53,7 @@ impl Store {
     ) -> Result<Vec<Item>, StoreError> {
         let is_wanted = |(key, _): &(&Key, &Item)| kinds.contains(&key.kind);
         let owned = |(key, item): (&Key, &Item)| (*key, item.clone());
-        let recent = self.recent();
+        let recent = self.begin_look_up();
         let items = recent.items.range(first..=last).map(|(key, (item, _))| (key, item));
         let newer = Vec::from_iter(order.of(items).filter(is_wanted).take(limit).map(owned));
         if let Some(&(furthest, _)) = newer.last().filter(|_| newer.len() == limit) {
@@ -60,7 +68,9 @@ impl Store {
         'packs: for number in order.of(runs.into_iter().flatten()) {
             let pack = self.shared.packs.open(number)?;
             for page in order.of(pages_between(number, first, last)) {
-                found.extend(self.shared.packs.page(&pack, page)?.range(first..=last).filter(is_wanted).map(owned));
+                found.extend(
+                    self.shared.packs.page(&pack, page)?.range(first..=last).filter(is_wanted).map(owned),
+                );
                 if found.len() >= limit {
                     break 'packs;
                 }
@@ -71,7 +81,7 @@ impl Store {
     }
 
     pub(crate) fn header_at(&self, height: Height) -> Result<Option<Arc<Header>>, StoreError> {
-        let recent = self.recent();
+        let recent = self.begin_look_up();
         let tips = recent.manifest.tips;
         if height == Height(0) || height < tips.oldest.height || height > tips.anchored.height {
             return Ok(None);
@@ -84,7 +94,8 @@ impl Store {
         let pack = match self.shared.packs.cached_with(height) {
             Some(pack) => pack,
             None => {
-                let [first, last] = [tips.oldest, tips.anchored].map(|it| Key::new(it.block.round, Kind::Header));
+                let [first, last] =
+                    [tips.oldest, tips.anchored].map(|it| Key::new(it.block.round, Kind::Header));
                 self.pack_with(height, pack_of(first), pack_of(last) + 1)?.ok_or_else(missing)?
             }
         };
@@ -95,7 +106,12 @@ impl Store {
 
     /// A binary search, which steps over packs that have no header. It steps over damaged ones too, so that those
     /// cost only their own heights.
-    fn pack_with(&self, height: Height, mut low: u64, mut high: u64) -> Result<Option<Arc<Pack>>, StoreError> {
+    fn pack_with(
+        &self,
+        height: Height,
+        mut low: u64,
+        mut high: u64,
+    ) -> Result<Option<Arc<Pack>>, StoreError> {
         let (listed, mut damage) = (self.recent().manifest.packs.clone(), None);
         'search: while low < high {
             let middle = low.midpoint(high);

@@ -50,7 +50,13 @@ impl Manifest {
             salt,
             era_blocks,
             segment: 1,
-            tips: Tips { oldest: tip, anchored: tip, applied: tip, snapshot_due: Height(0) },
+            tips: Tips {
+                oldest: tip,
+                anchored: tip,
+                applied: tip,
+                snapshot_due: Height(0),
+                passed_in: Round(0),
+            },
             held: Heights::new(),
             stored: BTreeMap::new(),
             packs: RangeSet::new(),
@@ -80,7 +86,8 @@ impl Manifest {
     }
 
     pub fn write(&self, folder: &Folder, chain: ChainId) -> io::Result<()> {
-        Draft::replace(&*folder.fs, &folder.path.join(MANIFEST), seal(encode(&(VERSION, chain, self)))).map(drop)
+        Draft::replace(&*folder.fs, &folder.path.join(MANIFEST), seal(encode(&(VERSION, chain, self))))
+            .map(drop)
     }
 
     pub fn era_of(&self, height: Height) -> u64 {
@@ -88,14 +95,16 @@ impl Manifest {
     }
 
     pub fn heights_of(&self, era: u64) -> Range<Height> {
-        let start = |era: u64| Height(u32::try_from(era * u64::from(self.era_blocks) + 1).unwrap_or(u32::MAX));
+        let start =
+            |era: u64| Height(u32::try_from(era * u64::from(self.era_blocks) + 1).unwrap_or(u32::MAX));
         start(era)..start(era + 1)
     }
 
     /// Whether any body in this era may still be read.
     pub fn needs(&self, era: u64) -> bool {
         let heights = self.heights_of(era);
-        self.held.overlaps(&heights) || self.stored.values().any(|(header, _)| heights.contains(&header.height))
+        self.held.overlaps(&heights)
+            || self.stored.values().any(|(header, _)| heights.contains(&header.height))
     }
 }
 

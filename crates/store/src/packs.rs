@@ -162,7 +162,8 @@ impl Packs {
                         thin(&mut page);
                     }
                     let mut heights = page.values().filter_map(Item::header).map(|header| header.height);
-                    let (headers, first_height) = (heights.clone().count() as u32, heights.next().unwrap_or_default());
+                    let (headers, first_height) =
+                        (heights.clone().count() as u32, heights.next().unwrap_or_default());
                     let piece = if page.is_empty() { Default::default() } else { compress(&page)? };
                     *row = Row { page: Extent::of(&piece, offset), first_height, headers };
                     piece
@@ -196,10 +197,13 @@ pub(crate) struct Change {
 fn thin(page: &mut Page) {
     let finalizes_a_header = |(key, item): (&Key, &Item)| {
         let header = page.get(&Key { kind: Kind::Header, ..*key })?.header()?;
-        (key.kind == Kind::Finalize && item.certificate()?.vote.target() == header.checkpoint()).then_some(*key)
+        (key.kind == Kind::Finalize && item.certificate()?.vote.target() == header.checkpoint())
+            .then_some(*key)
     };
     let keys = Vec::from_iter(page.iter().filter_map(finalizes_a_header));
-    for pair in keys.windows(2).filter(|it| it[0].position / THINNED_ROUNDS == it[1].position / THINNED_ROUNDS) {
+    for pair in
+        keys.windows(2).filter(|it| it[0].position / THINNED_ROUNDS == it[1].position / THINNED_ROUNDS)
+    {
         page.remove(&pair[0]);
     }
 }

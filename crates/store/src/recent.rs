@@ -33,7 +33,9 @@ impl Recent {
             let manifest = &mut self.manifest;
             match record {
                 Record::Item(key, item) => self.put(*key, item.clone(), frame.segment),
-                Record::Block(block, header, _) => manifest.stored.extend(place.map(|it| (*block, (header.clone(), it)))),
+                Record::Block(block, header, _) => {
+                    manifest.stored.extend(place.map(|it| (*block, (header.clone(), it))))
+                }
                 Record::Recovered(key, _) => self.hold(*key, place, frame.segment),
                 Record::Kept(block, key) => {
                     let place = manifest.stored.remove(block).map(|(_, place)| place);
@@ -103,7 +105,8 @@ impl Recent {
     pub fn forget(&mut self, segment: u64, folded: &Manifest) {
         let Manifest { packs, thinned, eras, .. } = folded;
         let own = &mut self.manifest;
-        (own.segment, own.packs, own.thinned, own.eras) = (folded.segment, packs.clone(), *thinned, eras.clone());
+        (own.segment, own.packs, own.thinned, own.eras) =
+            (folded.segment, packs.clone(), *thinned, eras.clone());
         self.items.retain(|_, (_, written_in)| *written_in > segment);
         self.heights.retain(|_, key| self.items.contains_key(key));
     }

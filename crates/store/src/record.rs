@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tessel_protocol::{Certificate, Checkpoint, Evidence, Header, Height, Round, SkipCertificate, Slot, Vote};
+use tessel_protocol::{
+    Certificate, Checkpoint, Evidence, Header, Height, Round, SkipCertificate, Slot, Vote,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::snapshot::Shelf;
@@ -58,7 +60,10 @@ impl Key {
     }
 
     pub fn of_target(target: u64) -> Self {
-        Self { position: target / 2, kind: if target.is_multiple_of(2) { Kind::Justify } else { Kind::Finalize } }
+        Self {
+            position: target / 2,
+            kind: if target.is_multiple_of(2) { Kind::Justify } else { Kind::Finalize },
+        }
     }
 
     pub fn of_vote(vote: &Vote) -> Self {
@@ -118,6 +123,7 @@ pub(crate) struct Tips {
     pub applied: Tip,
     /// The height of the last snapshot that a batch asked for, whether or not it was saved.
     pub snapshot_due: Height,
+    pub passed_in: Round,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

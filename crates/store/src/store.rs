@@ -40,7 +40,13 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { is_threaded: true, salt: RandomState::new().hash_one(0), era_blocks: ERA_BLOCKS, segment_bytes: 128 << 20, segment_record_bytes: 2 << 20 }
+        Self {
+            is_threaded: true,
+            salt: RandomState::new().hash_one(0),
+            era_blocks: ERA_BLOCKS,
+            segment_bytes: 128 << 20,
+            segment_record_bytes: 2 << 20,
+        }
     }
 }
 
@@ -73,6 +79,8 @@ pub(crate) struct Shared {
     pub folding: Mutex<()>,
     /// How many snapshots, and how many footholds, wait to be saved.
     pub unsaved: [AtomicUsize; 2],
+    #[cfg(feature = "simulation")]
+    pub look_ups: AtomicUsize,
     _lock: Box<dyn Send + Sync>,
 }
 
@@ -114,7 +122,8 @@ impl Store {
         let evidence = file.join(&*fs, store.evidence()?, chain)?;
         let mut writer = store.shared.writer.lock();
         let progress = (writer.next - 1, store.confirmed_height);
-        writer.guards = Some((Confirmed::create(&*fs, beside, chain.id(), progress, options.is_threaded)?, file));
+        writer.guards =
+            Some((Confirmed::create(&*fs, beside, chain.id(), progress, options.is_threaded)?, file));
         drop(writer);
         if let Some(evidence) = evidence {
             let mut batch = Batch::default();
@@ -154,7 +163,8 @@ impl Store {
         }
         recent.lose_eras_but(&folder.inner(ERAS).numbers()?);
 
-        let (fs, held, is_threaded) = (Arc::clone(&folder.fs), recent.manifest.held.clone(), options.is_threaded);
+        let (fs, held, is_threaded) =
+            (Arc::clone(&folder.fs), recent.manifest.held.clone(), options.is_threaded);
         let workers = Workers {
             folding: Background::new("fold", is_threaded)?,
             saving: Background::new("snapshot", is_threaded)?,
@@ -170,6 +180,8 @@ impl Store {
             writer: Mutex::new(Writer::before(next)),
             folding: Mutex::default(),
             unsaved: Default::default(),
+            #[cfg(feature = "simulation")]
+            look_ups: 0.into(),
             _lock: lock,
         };
         Ok(Self { workers: Some(workers.into()), shared: shared.into(), chain, confirmed_height: Height(0) })
@@ -195,10 +207,12 @@ impl Store {
     }
 
     pub(crate) fn workers(&self) -> Result<&Workers, StoreError> {
-        self.workers.as_deref().ok_or_else(|| StoreError::OutOfOrder("start work from within a worker".into()))
+        self.workers
+            .as_deref()
+            .ok_or_else(|| StoreError::OutOfOrder("start work from within a worker".into()))
     }
 
-    pub(crate) fn index(&self) -> Result<&Index, StoreError> {
+    pub fn index(&self) -> Result<&Index, StoreError> {
         Ok(&self.workers()?.index)
     }
 }
@@ -220,14 +234,30 @@ fn create(folder: &Folder, chain: ChainId, options: Options) -> Result<Manifest,
 #[cfg(feature = "simulation")]
 impl Options {
     /// Each few blocks fill a segment, and a folder of bodies.
-    pub const SMALL: Self =
-        Self { is_threaded: false, salt: 0, era_blocks: 4, segment_bytes: 100_000, segment_record_bytes: 8_000 };
+    pub const SMALL: Self = Self {
+        is_threaded: false,
+        salt: 0,
+        era_blocks: 4,
+        segment_bytes: 100_000,
+        segment_record_bytes: 8_000,
+    };
 }
 
 #[cfg(feature = "simulation")]
 impl Store {
     /// A store with no guards, in the folder `store`, which does all its work on the caller's thread.
     pub fn new(fs: Arc<dyn Fs>, chain: ChainId) -> Result<Self, StoreError> {
-        Self::open_on(fs, Path::new("store"), chain, None, Options { is_threaded: false, salt: 0, ..Options::default() })
+        let options = Options { is_threaded: false, salt: 0, ..Options::default() };
+        Self::open_on(fs, Path::new("store"), chain, None, options)
+    }
+
+    /// The same, with the [smallest](Options::SMALL) files.
+    pub fn small(fs: Arc<dyn Fs>, chain: ChainId) -> Result<Self, StoreError> {
+        Self::open_on(fs, Path::new("store"), chain, None, Options::SMALL)
+    }
+
+    /// How many times a header, a certificate or a body's place has been sought, whether in memory or on the disk.
+    pub fn look_ups(&self) -> usize {
+        self.shared.look_ups.load(std::sync::atomic::Ordering::Relaxed)
     }
 }

@@ -35,14 +35,23 @@ pub(crate) struct Writer {
 
 impl Writer {
     pub fn before(next: u64) -> Self {
-        Self { next, segment: None, era: None, is_fold_due: false, has_failed: false, has_lent_state: false, guards: None }
+        Self {
+            next,
+            segment: None,
+            era: None,
+            is_fold_due: false,
+            has_failed: false,
+            has_lent_state: false,
+            guards: None,
+        }
     }
 }
 
 impl Store {
     /// Takes all the batch's steps or none, and returns once they are synced.
     pub fn write(&self, batch: Batch) -> Result<(), StoreError> {
-        self.commit(batch)?.map_or(Ok(()), |(height, state)| self.start_saving(Purpose::Snapshot, height, state))
+        self.commit(batch)?
+            .map_or(Ok(()), |(height, state)| self.start_saving(Purpose::Snapshot, height, state))
     }
 
     /// Syncs the batch, and returns the snapshot that it asks for.
@@ -72,7 +81,9 @@ impl Store {
             // Nothing else here leads to this state, so it must count in the same frame as the new tip.
             records.extend(self.stage(Purpose::Snapshot, height, state)?);
         }
-        let pruned = records.iter().filter_map(|it| if let Record::Pruned(heights) = it { Some(heights) } else { None });
+        let pruned = records
+            .iter()
+            .filter_map(|it| if let Record::Pruned(heights) = it { Some(heights) } else { None });
         let pruned = Vec::from_iter(pruned.cloned());
         self.append(&mut writer, records, bodies, || {
             for step in &batch.0 {
@@ -87,7 +98,9 @@ impl Store {
         }
         if let Some((_, state)) = skipped {
             self.lend_state(&mut writer, Some(state))?;
-        } else if let Some((_, state)) = saved.as_ref().filter(|_| writer.has_lent_state || !workers.index.is_whole()) {
+        } else if let Some((_, state)) =
+            saved.as_ref().filter(|_| writer.has_lent_state || !workers.index.is_whole())
+        {
             self.lend_state(&mut writer, (!workers.index.is_whole()).then_some(state))?;
         }
         writer.is_fold_due |= !pruned.is_empty();
@@ -109,7 +122,8 @@ impl Store {
             return Err(io::Error::other("an earlier write failed").into());
         }
         let (log, options) = (&self.shared.log, &self.shared.options);
-        let blocks = records.iter().filter_map(|it| if let Record::Block(.., body) = it { Some(body) } else { None });
+        let blocks =
+            records.iter().filter_map(|it| if let Record::Block(.., body) = it { Some(body) } else { None });
         let era = blocks.map(|body| self.recent().manifest.era_of(body.height)).max();
         // A segment ends with its era, so that it can become a file of that era without being copied.
         let has_room = |segment: &Segment| {
@@ -125,7 +139,8 @@ impl Store {
             }
         };
         let frame = log.append(writer.segment.insert(segment), writer.next, records, bodies)?;
-        let tips = frame.records.iter().find_map(|it| if let Record::Tips(tips) = it { Some(*tips) } else { None });
+        let tips =
+            frame.records.iter().find_map(|it| if let Record::Tips(tips) = it { Some(*tips) } else { None });
         if let Some((confirmed, _)) = &mut writer.guards {
             confirmed.advance(writer.next, tips.map_or(Height(0), |tips| tips.applied.height))?;
         }
@@ -135,16 +150,26 @@ impl Store {
         Ok(())
     }
 
-    pub(crate) fn start_folding(&self, mut writer: parking_lot::MutexGuard<Writer>) -> Result<(), StoreError> {
+    pub(crate) fn start_folding(
+        &self,
+        mut writer: parking_lot::MutexGuard<Writer>,
+    ) -> Result<(), StoreError> {
         let is_due = std::mem::take(&mut writer.is_fold_due);
-        let Some(open) = writer.segment.as_ref().filter(|_| is_due).map(|it| it.number) else { return Ok(()) };
+        let Some(open) = writer.segment.as_ref().filter(|_| is_due).map(|it| it.number) else {
+            return Ok(());
+        };
         drop(writer);
         let store = self.detached();
         self.workers()?.folding.run(move || store.fold_up_to(open))
     }
 
     /// States that come faster than they can be saved are passed over, if they would not be kept.
-    pub(crate) fn start_saving(&self, purpose: Purpose, height: Height, state: State) -> Result<(), StoreError> {
+    pub(crate) fn start_saving(
+        &self,
+        purpose: Purpose,
+        height: Height,
+        state: State,
+    ) -> Result<(), StoreError> {
         let store = self.detached();
         store.shared.unsaved[purpose as usize].fetch_add(1, Relaxed);
         self.workers()?.saving.run(move || {
@@ -162,7 +187,8 @@ impl Store {
     fn lend_state(&self, writer: &mut Writer, state: Option<&State>) -> Result<(), StoreError> {
         writer.has_lent_state = state.is_some();
         let (store, state) = (self.detached(), state.cloned());
-        let source: Source = Box::new(move |height| store.transfers(height, state.as_ref().ok_or(StoreError::Indexing)?));
+        let source: Source =
+            Box::new(move |height| store.transfers(height, state.as_ref().ok_or(StoreError::Indexing)?));
         let held = self.recent().manifest.held.clone();
         self.index()?.resume(held, source);
         Ok(())
@@ -177,7 +203,19 @@ impl Store {
         self.commit(batch)
     }
 
-    /// The second half.
+    /// Gives a held body nonces that are wrong, under a checksum that is right, as a bug might.
+    pub fn spoil_nonces(&self, height: Height) -> Result<(), StoreError> {
+        let missing =
+            || StoreError::OutOfOrder(format!("spoil a body that is not there, at height {height}"));
+        let header = self.header_at(height)?.ok_or_else(missing)?;
+        let parts = [self.body(&header.checkpoint())?.ok_or_else(missing)?, vec![0xff; 99].into()];
+        let mut transaction = Transaction::new(self);
+        transaction.recover(&header, tessel_protocol::Slot(0), parts)?;
+        let (records, bodies) = transaction.finish();
+        self.append(&mut self.shared.writer.lock(), records, bodies, || ())
+    }
+
+    /// The second half of [`Self::write`].
     pub fn save_snapshot(&self, height: Height, state: State) -> Result<(), StoreError> {
         self.start_saving(Purpose::Snapshot, height, state)
     }

@@ -4,20 +4,21 @@
 mod common;
 
 use std::io::{BufRead, BufReader};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
-use common::{Block, Filmed, World, files_under, write};
-use tessel_store::{Store, StoreError};
+use common::{Block, World, files_in, files_under, film, write};
+use tessel_store::{MemoryFs, Options, Store, StoreError, fs::OsFs};
 
 #[test]
-fn a_crash_between_any_two_writes_leaves_a_store_that_goes_on_and_leaks_no_chunk() {
-    let (world, filmed) = (World::new(17_000), Arc::new(Filmed::default()));
+fn a_crash_between_any_two_calls_leaves_a_store_that_goes_on_and_leaks_no_chunk() {
+    let (world, disk) = (World::new(600), Arc::new(MemoryFs::default()));
+    let frames = film(&disk);
     let blocks: Vec<_> = world.blocks(3).take(20).collect();
-    let store = Store::new(filmed.clone(), world.chain.id()).unwrap();
+    let store = Store::small(disk.clone(), world.chain.id()).unwrap();
     blocks[..5].iter().for_each(|block| world.commit(&store, block, 0).unwrap());
     write(&store, |batch| {
         for Block { header, .. } in &blocks[5..8] {
@@ -31,26 +32,39 @@ fn a_crash_between_any_two_writes_leaves_a_store_that_goes_on_and_leaks_no_chunk
     .unwrap();
     blocks[8..12].iter().for_each(|block| world.commit(&store, block, 0).unwrap());
 
-    for frame in filmed.frames.lock().unwrap().drain(..) {
-        let store = Store::new(Arc::new(frame), world.chain.id()).unwrap();
+    let frames = std::mem::take(&mut *frames.lock().unwrap());
+    for frame in
+        (0..).zip(frames).flat_map(|(seed, frame)| [frame.after_power_cut(seed), frame]).map(Arc::new)
+    {
+        let store = Store::small(frame.clone(), world.chain.id()).unwrap();
         let applied = world.audit(&store, &blocks).unwrap();
         blocks[applied..].iter().for_each(|block| world.commit(&store, block, 0).unwrap());
         assert_eq!(world.audit(&store, &blocks).unwrap(), 20);
         let has_chunks = |block: &&Block| store.snapshot_chunk(block.header.height, 0).unwrap().is_some();
         assert_eq!(blocks.iter().filter(has_chunks).count(), 2);
+        assert!(frame.files().iter().all(|(path, _)| path.extension().is_none()), "{:?}", frame.files());
+        assert!(
+            files_in(&frame, "store/log").len() == 1
+                && files_in(&frame, "store/eras/000000000002").is_empty()
+        );
     }
 }
 
 const VICTIM_FOLDER: &str = "TESSEL_TEST_VICTIM_FOLDER";
 const BLOCKS: usize = 60;
-/// Enough for the engine to flush and compact on the way.
 const TRANSFERS: u32 = 3_000;
+
+/// With threads, and with files so small that there are folds all the way.
+fn open(folder: &Path, world: &World) -> Result<Store, StoreError> {
+    let options = Options { era_blocks: 4, segment_bytes: 1 << 20, ..Options::default() };
+    Store::open_on(Arc::new(OsFs), folder, world.chain.id(), None, options)
+}
 
 /// What the killed process does: it goes on from wherever the store is, and reports each sync.
 fn be_the_victim(folder: &Path) {
     let world = World::new(17_000);
     println!("\nopening");
-    let store = Store::open(folder, world.chain.id()).unwrap();
+    let store = open(folder, &world).unwrap();
     println!("synced 0");
     let applied = store.applied().unwrap().map_or(0, |header| header.height.0 as usize);
     for block in world.blocks(TRANSFERS).take(BLOCKS).skip(applied) {
@@ -95,8 +109,7 @@ fn a_killed_process_loses_nothing_that_it_confirmed() {
     }
     let world = World::new(17_000);
     let blocks: Vec<_> = world.blocks(TRANSFERS).take(BLOCKS).collect();
-    let audit =
-        |folder: &Path| world.audit(&Store::open(folder, world.chain.id()).unwrap(), &blocks).unwrap();
+    let audit = |folder: &Path| world.audit(&open(folder, &world).unwrap(), &blocks).unwrap();
 
     let folder = tempfile::tempdir().unwrap();
     let (_, creation) = kill_victim(folder.path(), "synced 0", Duration::ZERO);
@@ -120,11 +133,9 @@ fn damage_to_any_file_gives_an_error_or_a_store_that_is_whole() {
     let (world, folder) = (World::new(17_000), tempfile::tempdir().unwrap());
     let blocks: Vec<_> = world.blocks(6_000).take(14).collect();
     let (original, copy) = (folder.path().join("original"), folder.path().join("copy"));
-    let store = Store::open(&original, world.chain.id()).unwrap();
+    let store = open(&original, &world).unwrap();
     blocks.iter().for_each(|block| world.commit(&store, block, 2).unwrap());
     drop(store);
-    // Opening it again cuts the journal down to what it holds.
-    drop(Store::open(&original, world.chain.id()).unwrap());
 
     type Damage = fn(Vec<u8>) -> Option<Vec<u8>>;
     fn flip(mut bytes: Vec<u8>, percent: usize) -> Option<Vec<u8>> {
@@ -150,34 +161,11 @@ fn damage_to_any_file_gives_an_error_or_a_store_that_is_whole() {
             .map_or_else(|| fs::remove_file(&target), |bytes| fs::write(&target, bytes))
             .unwrap();
         println!("damage {kind} to {}", target.display());
-        if let Err(error) =
-            Store::open(&copy, world.chain.id()).and_then(|store| world.audit(&store, &blocks))
-        {
+        if let Err(error) = open(&copy, &world).and_then(|store| world.audit(&store, &blocks)) {
             assert!(matches!(error, StoreError::Damaged(_)), "{error}");
             errors += 1;
         }
         fs::remove_dir_all(&copy).unwrap();
     }
     assert!(errors > 20);
-}
-
-/// fjall's checksum leaves out a batch's sequence number. With a higher one, an old batch hides the tips of all later ones.
-#[test]
-fn one_wrong_bit_in_a_sequence_number_does_not_give_the_state_of_another_height() {
-    /// In the first batch's number, which follows a tag and a count.
-    const DAMAGED_BYTE: usize = 7;
-    let (world, folder) = (World::new(100), tempfile::tempdir().unwrap());
-    let blocks: Vec<_> = world.blocks(5).take(10).collect();
-    let store = Store::open(folder.path(), world.chain.id()).unwrap();
-    blocks.iter().for_each(|block| world.commit(&store, block, 2).unwrap());
-    drop(store);
-    drop(Store::open(folder.path(), world.chain.id()).unwrap());
-
-    let is_journal = |file: &PathBuf| file.extension().is_some_and(|it| it == "jnl");
-    let journal = files_under(folder.path()).into_iter().find(is_journal).unwrap();
-    let mut bytes = fs::read(&journal).unwrap();
-    bytes[DAMAGED_BYTE] ^= 0x10;
-    fs::write(journal, bytes).unwrap();
-    let audit = Store::open(folder.path(), world.chain.id()).and_then(|store| world.audit(&store, &blocks));
-    assert!(matches!(audit, Err(StoreError::Damaged(_))), "{audit:?}");
 }

@@ -2,21 +2,16 @@
 
 mod common;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
-use bytes::Bytes;
-use common::{Filmed, World, write};
+use common::{World, bytes_in, count, files_in, film, find, flip, write};
 use tessel_ledger::{Chunk, State};
 use tessel_protocol::{Account, Address, Hash, Header, Height, fixture};
-use tessel_store::{Engine, Key, MemoryEngine, Order, Store, StoreError};
+use tessel_store::{MemoryFs, Store, StoreError, fs::Call};
 
 const ACCOUNT_BYTES: usize = 48;
-
-/// The table of snapshots.
-fn records(engine: &MemoryEngine) -> BTreeMap<Key, Bytes> {
-    engine.scan(b"k".to_vec()..=b"l".to_vec(), Order::Ascending, usize::MAX).unwrap().into_iter().collect()
-}
+const LAYERS: &str = "store/snapshots";
 
 /// Headers with their states. At each height `step` gives how many accounts change, and how many open.
 fn history(world: &World, length: u32, step: impl Fn(u32) -> (u32, u32)) -> Vec<(Arc<Header>, State)> {
@@ -61,49 +56,49 @@ fn assert_serves(store: &Store, history: &[(Arc<Header>, State)]) {
 
 #[test]
 fn a_snapshot_writes_what_changed_and_nothing_on_an_idle_chain() {
-    let (world, engine) = (World::new(50_000), Arc::new(MemoryEngine::default()));
+    let (world, disk) = (World::new(50_000), Arc::new(MemoryFs::default()));
     let history = history(&world, 6, |height| ([0, 0, 1, 1_000, 0, 0][height as usize - 1], 0));
-    let store = Store::new(engine.clone(), world.chain.id()).unwrap();
+    let store = Store::new(disk.clone(), world.chain.id()).unwrap();
+    let bytes = count(&disk, |call, path| match call {
+        Call::Write(bytes) if path.starts_with(LAYERS) => bytes,
+        _ => 0,
+    });
     let written = [1, 2, 3, 4, 5, 6].map(|length| {
-        let before = records(&engine);
         save(&store, &history[..length]);
         assert_serves(&store, &history);
-        let new = records(&engine).into_iter().filter(|(key, value)| before.get(key) != Some(value));
-        new.map(|(key, value)| key.len() + value.len()).sum::<usize>()
+        bytes.swap(0, Relaxed)
     });
-    let [first, 0, one, thousand, 0, 0] = written else { panic!("{written:?}") };
-    let roots = 32 * 50_000 / 256 + 100;
-    assert!(
-        first > 50_000 * ACCOUNT_BYTES && one < roots + 50 && thousand < roots + 1_000 * 25,
-        "{written:?}"
-    );
+    // The fifth merges the two small layers.
+    let [first, 0, one, thousand, merged, 0] = written else { panic!("{written:?}") };
+    let most = (32 * 50_000 / 256 + 100) + 1_000 * 25;
+    assert!(first > 50_000 * 32 && one < 150 && thousand.max(merged) < most, "{written:?}");
 }
 
 #[test]
-fn records_do_not_pile_up() {
+fn layers_do_not_pile_up() {
     for changed in [5, 100, 1_000] {
-        let (world, engine) = (World::new(1_000), Arc::new(MemoryEngine::default()));
+        let (world, disk) = (World::new(1_000), Arc::new(MemoryFs::default()));
         let history = history(&world, 150, |_| (changed, 0));
-        let store = Store::new(engine.clone(), world.chain.id()).unwrap();
+        let store = Store::new(disk.clone(), world.chain.id()).unwrap();
         for length in 1..=history.len() {
             save(&store, &history[..length]);
-            let records = records(&engine);
-            assert!(records.len() <= 4 * 25, "{} records", records.len());
-            assert!(records.values().map(Bytes::len).sum::<usize>() <= 4 * 1_000 * ACCOUNT_BYTES);
+            assert_serves(&store, &history);
+            assert!(files_in(&disk, LAYERS).len() <= 13, "{:?}", disk.files());
+            assert!(bytes_in(&disk, LAYERS) as usize <= 4 * 1_000 * ACCOUNT_BYTES);
         }
     }
 }
 
-/// Each frame is what a peer is served from between two writes, and what a power cut leaves.
+/// Each frame is what a peer is served from between two calls, and what a crash leaves.
 #[test]
-fn between_any_two_writes_both_snapshots_are_served_and_a_start_goes_on() {
-    let (world, filmed) = (World::new(17_000), Arc::new(Filmed::default()));
+fn between_any_two_calls_both_snapshots_are_served_and_a_start_goes_on() {
+    let (world, disk) = (World::new(17_000), Arc::new(MemoryFs::default()));
     let history = history(&world, 12, |height| (17_000 >> (4 * (height % 3)), 200 * (height % 2)));
-    let store = Store::new(filmed.clone(), world.chain.id()).unwrap();
+    let (frames, store) = (film(&disk), Store::new(disk.clone(), world.chain.id()).unwrap());
     (1..=6).for_each(|step| save(&store, &history[..2 * step]));
 
-    for frame in filmed.frames.lock().unwrap().drain(..) {
-        let frame = Arc::new(frame);
+    for (seed, frame) in (0..).zip(std::mem::take(&mut *frames.lock().unwrap())) {
+        let frame = Arc::new(frame.after_power_cut(seed));
         let store = Store::new(frame.clone(), world.chain.id()).unwrap();
         assert_serves(&store, &history);
         let applied = store.applied().unwrap().map_or(0, |header| header.height.0 as usize);
@@ -114,73 +109,85 @@ fn between_any_two_writes_both_snapshots_are_served_and_a_start_goes_on() {
         for length in later {
             save(&store, &history[..length]);
             assert_serves(&store, &history);
-            let cut_short = (applied as u32 + 2).to_be_bytes();
-            assert!(!records(&frame).keys().any(|key| key.ends_with(&cut_short)));
+            assert!(files_in(&frame, LAYERS).iter().all(|(path, _)| path.extension().is_none()));
         }
     }
 }
 
 #[test]
-fn a_wrong_record_or_body_is_not_believed() {
-    let (world, engine) = (World::new(600), Arc::new(MemoryEngine::default()));
-    let store = Store::new(engine.clone(), world.chain.id()).unwrap();
+fn a_wrong_layer_or_body_is_not_believed() {
+    let (world, disk) = (World::new(600), Arc::new(MemoryFs::default()));
+    let store = Store::new(disk.clone(), world.chain.id()).unwrap();
     let blocks: Vec<_> = world.blocks(20).take(11).collect();
     blocks.iter().for_each(|block| world.commit(&store, block, 99).unwrap());
     assert_eq!(store.snapshot_heights().unwrap(), [Height(4), Height(8)]);
 
-    let all = engine.scan(vec![]..=vec![u8::MAX], Order::Ascending, usize::MAX).unwrap();
-    let is_replayed = |value: &Bytes| blocks[8..].iter().any(|block| block.body == value);
-    let read = all.into_iter().filter(|(key, value)| key.starts_with(b"k\0") || is_replayed(value));
-    let mut refused = 0;
-    for (key, value) in read {
-        for place in (0..value.len()).step_by(value.len() / 40) {
-            let (copy, mut wrong) = (MemoryEngine::clone(&engine), value.to_vec());
-            wrong[place] ^= 1;
-            copy.write(vec![(key.clone(), Some(wrong.into()))]).unwrap();
-            // A signature, or a balance that a later record replaces, does not bear on the state.
-            match world.load(&Store::new(Arc::new(copy), world.chain.id()).unwrap()) {
-                Ok(state) => assert_eq!(state.summary(), blocks[10].header.state),
-                Err(StoreError::Damaged(_)) => refused += 1,
-                Err(other) => panic!("{other}"),
+    let [base, top] = files_in(&disk, LAYERS).try_into().unwrap();
+    let bodies = blocks[8..].iter().map(|block| (find(&disk, &block.body), block.body.len()));
+    let layers = [&base, &top].map(|(path, size)| ((path.clone(), 0), *size as usize));
+    for ((path, start), length) in bodies.chain(layers) {
+        for place in (start..start + length).step_by(length / 40) {
+            let copy = MemoryFs::clone(&disk);
+            flip(&copy, &path, 8 * place);
+            let store = Store::new(Arc::new(copy), world.chain.id()).unwrap();
+            match world.load(&store) {
+                // The snapshot before does without that layer, and the newer one is saved again.
+                Ok(state) if path == top.0 => {
+                    assert_eq!(state.summary(), blocks[10].header.state);
+                    assert!(
+                        (0..3)
+                            .all(|it| store.snapshot_chunk(Height(8), it).unwrap()
+                                == blocks[7].state.chunk(it))
+                    );
+                }
+                Err(StoreError::Damaged(_)) if path != top.0 => {}
+                other => panic!("byte {place} of {path:?} gave {other:?}"),
             }
         }
     }
-    assert!(refused > 200, "{refused}");
 }
 
-/// B37. A foothold of two pieces is saved after each of three blocks, and the power fails after any write.
+#[test]
+fn a_chunk_that_has_rotted_is_not_served_and_the_next_snapshot_is_whole() {
+    let (world, disk) = (World::new(600), Arc::new(MemoryFs::default()));
+    let (history, store) =
+        (history(&world, 2, |_| (0, 0)), Store::new(disk.clone(), world.chain.id()).unwrap());
+    save(&store, &history[..1]);
+    flip(&disk, &files_in(&disk, LAYERS)[0].0, 800);
+    assert_eq!([0, 1].map(|index| store.snapshot_chunk(Height(1), index).unwrap().is_some()), [false, true]);
+    save(&store, &history);
+    assert!(store.snapshot_chunk(Height(2), 0).unwrap() == history[1].1.chunk(0));
+}
+
+/// B37. A foothold is saved after each of three blocks, and the process ends after any call.
 #[test]
 fn a_foothold_spares_bodies_if_it_is_whole_and_right_and_goes_with_the_next_snapshot() {
-    let (world, engine) = (World::new(16_001), Arc::new(Filmed::default()));
-    let store = Store::new(engine.clone(), world.chain.id()).unwrap();
+    let (world, disk) = (World::new(16_001), Arc::new(MemoryFs::default()));
+    let store = Store::new(disk.clone(), world.chain.id()).unwrap();
     let blocks = Vec::from_iter(world.blocks(20).take(4));
     let run = Vec::from_iter(blocks.iter().map(|block| block.header.clone()));
     write(&store, |batch| blocks.iter().for_each(|block| block.store(batch))).unwrap();
-    let bodies_read = |engine: &MemoryEngine| {
-        let store = Store::new(Arc::new(engine.clone()), world.chain.id()).unwrap();
+    let bodies_read = |disk: &MemoryFs| {
+        let store = Store::new(Arc::new(disk.clone()), world.chain.id()).unwrap();
         let (state, bytes) = store.state_after(&world.chain, world.genesis.clone(), &run).unwrap();
         assert_eq!(state.summary(), blocks[3].header.state);
         (bytes as f64 / blocks[0].body.len() as f64).round() as u32
     };
-    engine.frames.lock().unwrap().clear();
+    let frames = film(&disk);
     for block in &blocks[..3] {
         write(&store, |batch| batch.foothold(block.header.height, block.state.clone())).unwrap();
     }
-    let mut reads = Vec::from_iter(engine.frames.lock().unwrap().iter().map(bodies_read));
+    let mut reads = Vec::from_iter(frames.lock().unwrap().iter().map(bodies_read));
     reads.dedup();
-    assert_eq!((reads, records(&engine.now).len()), (vec![4, 3, 2, 1], 4));
+    assert_eq!(reads, [4, 3, 2, 1]);
 
-    // A wrong balance in the newest, and then nonsense in the other.
-    let (rotten, mut pieces) = (engine.now.clone(), records(&engine.now));
-    let (key, piece) = pieces.pop_last().unwrap();
-    let mut piece = piece.to_vec();
-    piece[4 + 32] ^= 1;
-    rotten.write(vec![(key, Some(piece.into()))]).unwrap();
+    let (rotten, [older, newer]) = (MemoryFs::clone(&disk), files_in(&disk, LAYERS).try_into().unwrap());
+    flip(&rotten, &newer.0, 800);
     assert_eq!(bodies_read(&rotten), 2);
-    rotten.write(vec![(pieces.pop_first().unwrap().0, Some(vec![0xff; 9].into()))]).unwrap();
+    rotten.edit(&older.0, |bytes| *bytes = vec![0xff; 9]);
     assert_eq!(bodies_read(&rotten), 4);
 
     blocks.iter().for_each(|block| world.commit(&store, block, u32::MAX).unwrap());
-    assert!(records(&engine.now).keys().all(|key| key[1] != 0xfe));
+    assert_eq!(files_in(&disk, LAYERS).len(), 1);
     assert_eq!(world.audit(&store, &blocks).unwrap(), 4);
 }

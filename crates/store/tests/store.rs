@@ -1,26 +1,29 @@
-//! What a store keeps and drops, on both engines.
+//! What a store keeps and drops, in memory and on a real disk.
 
 mod common;
 
 use std::sync::Arc;
 
-use common::{Block, Filmed, World, write};
+use common::{Block, World, write};
 use tessel_protocol::Transfer;
 use tessel_protocol::fixture::{finalize, justify};
 use tessel_protocol::{Certificate, ChainId, Evidence, Height, Round, SkipCertificate, Verified, Vote};
-use tessel_store::{Engine, MemoryEngine, Order, Store, StoreError};
+use tessel_store::{MemoryFs, Options, Store, StoreError, fs::OsFs};
 
-fn on_both_engines(test: impl Fn(&World, &Store, &[Block])) {
+fn on_each_disk(test: impl Fn(&World, &Store, &[Block])) {
     let (world, folder) = (World::new(50), tempfile::tempdir().unwrap());
     let blocks: Vec<_> = world.blocks(10).take(14).collect();
-    let disk = tessel_store::DiskEngine::open(folder.path()).unwrap();
-    test(&world, &Store::new(Arc::new(MemoryEngine::default()), world.chain.id()).unwrap(), &blocks);
-    test(&world, &Store::new(Arc::new(disk), world.chain.id()).unwrap(), &blocks);
+    let chain = world.chain.id();
+    test(&world, &Store::new(Arc::new(MemoryFs::default()), chain).unwrap(), &blocks);
+    test(&world, &Store::small(Arc::new(MemoryFs::default()), chain).unwrap(), &blocks);
+    // Each write is folded as soon as the next is made.
+    let options = Options { segment_bytes: 1, ..Options::SMALL };
+    test(&world, &Store::open_on(Arc::new(OsFs), folder.path(), chain, None, options).unwrap(), &blocks);
 }
 
 #[test]
 fn a_stored_block_is_not_found_until_it_is_applied() {
-    on_both_engines(|world, store, blocks| {
+    on_each_disk(|world, store, blocks| {
         let (first, id) = (&blocks[0], blocks[0].transfers.ids()[0]);
         write(store, |batch| first.store(batch)).unwrap();
         assert_eq!(store.stored_after(Round(1)).unwrap(), [(*first.header).clone()]);
@@ -37,7 +40,7 @@ fn a_stored_block_is_not_found_until_it_is_applied() {
 /// B68. If a key were a sum of the two, each address that is tried would have as many chances as it can afford nonces.
 #[test]
 fn no_arithmetic_on_a_sender_and_a_nonce_leads_to_the_blocks_of_another() {
-    on_both_engines(|world, store, blocks| {
+    on_each_disk(|world, store, blocks| {
         world.commit(store, &blocks[0], 8).unwrap();
         let paid = blocks[0].transfers.list()[0];
         assert_eq!(store.locate_nonce(&paid).unwrap(), [Height(1)]);
@@ -51,7 +54,7 @@ fn no_arithmetic_on_a_sender_and_a_nonce_leads_to_the_blocks_of_another() {
 
 #[test]
 fn an_abandoned_block_leaves_only_its_certificate() {
-    on_both_engines(|world, store, blocks| {
+    on_each_disk(|world, store, blocks| {
         let [early, same_batch, late] =
             [(1, 3), (2, 4), (1, 5)].map(|(round, size)| world.block(None, round, size));
         write(store, |batch| {
@@ -67,7 +70,7 @@ fn an_abandoned_block_leaves_only_its_certificate() {
         .unwrap();
         for Block { header, .. } in [&early, &same_batch, &late] {
             assert_eq!(store.body(&header.checkpoint()).unwrap(), None);
-            assert_eq!(store.header(&header.checkpoint().hash).unwrap(), None);
+            assert_eq!(store.header(&header.checkpoint()).unwrap(), None);
         }
         assert_eq!(store.certificate(2).unwrap().unwrap().vote, early.header.link());
         assert_eq!(store.stored_after(Round(0)).unwrap().len(), 2);
@@ -75,28 +78,8 @@ fn an_abandoned_block_leaves_only_its_certificate() {
 }
 
 #[test]
-fn a_store_has_the_same_keys_whether_or_not_blocks_were_abandoned() {
-    let world = World::new(50);
-    let blocks: Vec<_> = world.blocks(10).take(6).collect();
-    let keys = |abandons: bool| {
-        let engine = Arc::new(MemoryEngine::default());
-        let store = Store::new(engine.clone(), world.chain.id()).unwrap();
-        for (parent, block) in blocks.iter().zip(&blocks[1..]) {
-            world.commit(&store, parent, 99).unwrap();
-            for round in [block.header.round - 1, block.header.round].into_iter().filter(|_| abandons) {
-                write(&store, |batch| world.block(Some(parent), round.0, 40).store(batch)).unwrap();
-            }
-        }
-        world.commit(&store, &blocks[5], 99).unwrap();
-        let entries = engine.scan(vec![]..=vec![0xff], Order::Ascending, usize::MAX).unwrap();
-        entries.into_iter().map(|(key, _)| key).collect::<Vec<_>>()
-    };
-    assert_eq!(keys(true), keys(false));
-}
-
-#[test]
 fn a_batch_with_a_step_out_of_order_changes_nothing() {
-    on_both_engines(|world, store, blocks| {
+    on_each_disk(|world, store, blocks| {
         let [first, second] = [0, 1].map(|i| &blocks[i].header);
         let refused = |fill: &dyn Fn(&mut _)| matches!(write(store, fill), Err(StoreError::OutOfOrder(_)));
         assert!(refused(&|batch| world.finalize(&blocks[0], batch)));
@@ -113,7 +96,7 @@ fn a_batch_with_a_step_out_of_order_changes_nothing() {
 
 #[test]
 fn certificates_are_in_order_of_target_and_never_replaced() {
-    on_both_engines(|world, store, _| {
+    on_each_disk(|world, store, _| {
         let votes = [justify(0, 1, 0), finalize(1, 0), justify(1, 300, 0), finalize(300, 0)];
         for vote in votes.into_iter().rev().chain([finalize(1, 1)]) {
             write(store, |batch| batch.certificate(world.certificate(vote))).unwrap();
@@ -130,7 +113,7 @@ fn certificates_are_in_order_of_target_and_never_replaced() {
 
 #[test]
 fn a_block_can_be_final_through_a_descendant() {
-    on_both_engines(|world, store, blocks| {
+    on_each_disk(|world, store, blocks| {
         write(store, |batch| {
             blocks[..4].iter().for_each(|block| batch.anchor(block.header.clone()));
             batch.certificate(world.certificate(Vote::Finalize { target: blocks[2].header.checkpoint() }));
@@ -149,7 +132,7 @@ fn a_block_can_be_final_through_a_descendant() {
 
 #[test]
 fn pruning_spares_headers_certificates_and_all_that_follows_a_snapshot() {
-    on_both_engines(|world, store, blocks| {
+    on_each_disk(|world, store, blocks| {
         for (applied, block) in (1..).zip(blocks) {
             world.commit(store, block, 0).unwrap();
             assert_eq!(world.audit(store, blocks).unwrap(), applied);
@@ -164,7 +147,7 @@ fn pruning_spares_headers_certificates_and_all_that_follows_a_snapshot() {
 
 #[test]
 fn any_run_of_bodies_is_pruned_alone_and_comes_back_in_any_order() {
-    on_both_engines(|world, store, blocks| {
+    on_each_disk(|world, store, blocks| {
         blocks.iter().for_each(|block| world.commit(store, block, 99).unwrap());
         world.load(store).unwrap();
         let state = &blocks.last().unwrap().state;
@@ -192,7 +175,7 @@ fn any_run_of_bodies_is_pruned_alone_and_comes_back_in_any_order() {
 
 #[test]
 fn a_skip_leaves_a_gap_and_keeps_what_came_before() {
-    on_both_engines(|world, store, blocks| {
+    on_each_disk(|world, store, blocks| {
         world.commit(store, &blocks[0], 99).unwrap();
         write(store, |batch| {
             blocks[1].store(batch);
@@ -209,6 +192,7 @@ fn a_skip_leaves_a_gap_and_keeps_what_came_before() {
         assert_eq!(store.history_start().unwrap(), Height(9));
         let has_body = |height| store.transfers(Height(height), &blocks[8].state).unwrap().is_some();
         assert_eq!([1, 2, 8].map(has_body), [true, true, false]);
+        assert_eq!(Vec::from_iter(store.held().unwrap()), [Height(1)..Height(3), Height(9)..Height(10)]);
     });
 }
 
@@ -232,7 +216,7 @@ fn a_store_opens_again_but_not_twice_nor_for_another_chain() {
 
 #[test]
 fn the_last_skip_certificate_is_kept() {
-    on_both_engines(|world, store, blocks| {
+    on_each_disk(|world, store, blocks| {
         assert_eq!(store.skip_certificate().unwrap(), None);
         let Certificate { signers, signature, .. } = &*world.certificate(blocks[0].header.link());
         for round in [Round(3), Round(9)] {
@@ -242,24 +226,4 @@ fn the_last_skip_certificate_is_kept() {
             assert_eq!(store.skip_certificate().unwrap(), Some(skipped));
         }
     });
-}
-
-/// B10. Any peer can ask, and on a real disk a scan steps over every removed entry that has not been compacted away.
-#[test]
-fn the_last_body_is_not_sought_among_those_that_were_pruned() {
-    let (world, engine) = (World::new(50), Arc::new(Filmed::default()));
-    let store = Store::new(engine.clone(), world.chain.id()).unwrap();
-    let blocks: Vec<_> = world.blocks(1).take(14).collect();
-    blocks.iter().for_each(|block| world.commit(&store, block, 0).unwrap());
-    let last = |round| store.last_body_up_to(Round(round)).unwrap().0;
-
-    engine.scans.lock().unwrap().clear();
-    assert_eq!([0, 16, 17, 18, 99].map(last), [0, 0, 0, 9, 14]);
-    assert_eq!(store.first_body_of_run(Height(14), 99).unwrap(), Height(9));
-    let after_pruned = [&b"b"[..], &17_u32.to_be_bytes()].concat();
-    assert!(engine.scans.lock().unwrap().iter().all(|first| *first > after_pruned));
-
-    let Block { header, body, transfers, .. } = blocks[2].clone();
-    write(&store, |batch| batch.recover(header, body, transfers)).unwrap();
-    assert_eq!([5, 6, 17].map(last), [0, 3, 3]);
 }

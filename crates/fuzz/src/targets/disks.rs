@@ -8,7 +8,7 @@ use tessel_protocol::fixture::{self, Credulous};
 use tessel_protocol::{Chain, Genesis, Height, Marks, Round, Slot, Time, encode};
 use tessel_replica::{Replica, Role, Settings, Setup, serve};
 use tessel_signer::{Interchange, MemoryMedium, Signer};
-use tessel_store::{Change, Engine, MemoryEngine, Order, Store, StoreError};
+use tessel_store::{MemoryFs, Store, StoreError, fs::Fs};
 
 use super::{json, peers, sequence, to_json};
 use crate::host::signer;
@@ -40,9 +40,7 @@ pub fn record(input: &[u8]) -> bool {
         let Some((length, flips)) = input.split_first_chunk() else { return false };
         let mut bytes = medium.bytes();
         bytes.resize(u16::from_le_bytes(*length).into(), 0);
-        for (offset, flip) in sequence::<(u16, u8)>(flips) {
-            bytes.get_mut(usize::from(offset)).into_iter().for_each(|byte| *byte ^= flip);
-        }
+        flip(&mut bytes, flips);
         drop(bytes);
         reopen(medium)
     };
@@ -59,26 +57,39 @@ pub fn record_seeds() -> Vec<Vec<u8>> {
     vec![history.to_json().into_bytes(), [encode(&length), idle_flips].concat()]
 }
 
-static ENTRIES: LazyLock<Vec<Change>> = LazyLock::new(|| {
-    let all =
-        SAMPLE.engine.scan(vec![]..=vec![u8::MAX; 64], Order::Ascending, 256).expect("memory does not fail");
-    all.into_iter().map(|(key, value)| (key, Some(value))).collect()
-});
-
-/// A store in which one value is replaced or gone, and one way of reading it.
+/// A store in which one file is gone, or is cut to some length and has bytes flipped, and one way of reading it.
+/// Whatever is read must be what was written.
 pub fn store(input: &[u8]) -> bool {
-    let Some((&[entry, reading], value)) = input.split_first_chunk() else { return false };
-    let (engine, key) = (MemoryEngine::clone(&SAMPLE.engine), &ENTRIES[usize::from(entry) % ENTRIES.len()].0);
-    engine
-        .write(vec![(key.clone(), (value != [0]).then(|| value.to_vec().into()))])
-        .expect("memory does not fail");
-    Store::new(Arc::new(engine), SAMPLE.chain.id()).and_then(|store| read(store, reading)).is_ok()
+    let Some((&[file, reading], edits)) = input.split_first_chunk() else { return false };
+    let (disk, files) = (MemoryFs::clone(&SAMPLE.files), SAMPLE.files.files());
+    let path = &files[usize::from(file) % files.len()].0;
+    match edits.split_first_chunk() {
+        None => disk.remove(path).expect("memory does not fail"),
+        Some((length, flips)) => disk.edit(path, |bytes| {
+            bytes.resize(u16::from_le_bytes(*length).into(), 0);
+            flip(bytes, flips);
+        }),
+    }
+    Store::new(Arc::new(disk), SAMPLE.chain.id()).and_then(|store| read(store, reading)).is_ok()
+}
+
+fn flip(bytes: &mut [u8], flips: &[u8]) {
+    for (offset, flip) in sequence::<(u16, u8)>(flips) {
+        bytes.get_mut(usize::from(offset)).into_iter().for_each(|byte| *byte ^= flip);
+    }
 }
 
 const READINGS: u8 = 6;
 
 fn read(store: Store, reading: u8) -> Result<(), StoreError> {
     let (chain, block) = (Arc::clone(&SAMPLE.chain), SAMPLE.block());
+    for height in (1..4).map(Height) {
+        if let Some(header) = store.final_header(height)? {
+            assert_eq!(SAMPLE.store.final_header(height)?.as_ref(), Some(&header));
+            let [found, written] = [&store, &SAMPLE.store].map(|it| it.body(&header.checkpoint()));
+            assert!(found?.is_none_or(|found| Some(found) == written.expect("memory does not fail")));
+        }
+    }
     match reading % READINGS {
         0 => store.load_state(&chain, || Ok(SAMPLE.first_state.clone())).map(drop),
         1 => {
@@ -90,7 +101,8 @@ fn read(store: Store, reading: u8) -> Result<(), StoreError> {
         3 => (0..4).try_for_each(|height| store.finality_proof(Height(height)).map(drop)),
         4 => store.transfers(block.proof.header.height, &block.state).map(drop),
         _ => store
-            .locate(&block.transfers.ids()[0])
+            .load_state(&chain, || Ok(SAMPLE.first_state.clone()))
+            .and_then(|_| store.locate(&block.transfers.ids()[0]))
             .and(store.stored_after(Round(0)))
             .and(store.skip_certificate())
             .map(drop),
@@ -98,11 +110,10 @@ fn read(store: Store, reading: u8) -> Result<(), StoreError> {
 }
 
 pub fn store_seeds() -> Vec<Vec<u8>> {
-    let seeds = |(entry, (_, value)): (u8, &Change)| {
-        let value = value.clone().unwrap_or_default();
-        (0..READINGS).map(move |reading| [&[entry, reading][..], &value].concat())
+    let seeds = |(file, (_, size)): (u8, (_, u64))| {
+        (0..READINGS).map(move |reading| encode(&(file, reading, size as u16, (size as u16 / 2, 0u8))))
     };
-    (0..=u8::MAX).zip(ENTRIES.iter()).flat_map(seeds).collect()
+    (0..=u8::MAX).zip(SAMPLE.files.files()).flat_map(seeds).collect()
 }
 
 /// A config, a genesis, or a file of peers or accounts.

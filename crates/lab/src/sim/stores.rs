@@ -36,7 +36,7 @@ impl Simulation<'_> {
     pub(super) fn take_stock(&mut self, at: Place) -> Option<Bodies> {
         let node = self.nodes[at as usize].as_deref()?;
         let me = node.instance.validator;
-        let read = || take_stock(&node.disk.store(&self.chain)?, |block| self.shelf.0.contains_key(block));
+        let read = || take_stock(&node.disk.inspect(&self.chain)?, |block| self.shelf.0.contains_key(block));
         let (bodies, unshelved) =
             read().inspect_err(|error| self.note(me, Fact::Unreadable(format!("{error:#}")))).ok()?;
         unshelved.into_iter().for_each(|block| _ = self.shelf.keep(block));
@@ -48,7 +48,7 @@ impl Simulation<'_> {
         self.plan.from_checkpoint.as_ref().filter(|group| group.contains(me))?;
         let mut others = self.plan.ids().filter(|&other| other != me && self.plan.is_honest(other));
         let of = |other: ValidatorId| {
-            self.nodes[other.index()].as_ref()?.disk.store(&self.chain).ok()?.checkpoint().ok()?
+            self.nodes[other.index()].as_ref()?.disk.inspect(&self.chain).ok()?.checkpoint().ok()?
         };
         others.find_map(of)?.verify(&self.chain).ok()
     }
@@ -74,7 +74,11 @@ impl Simulation<'_> {
         let failures = honest.filter_map(|node| {
             let (me, disk) = (node.instance.validator, &node.disk);
             let reopen = || {
-                reopener.reopen(disk.store(&self.chain)?, disk.signer_copy(&self.chain, me)?, self.clock(me))
+                reopener.reopen(
+                    disk.inspect(&self.chain)?,
+                    disk.signer_copy(&self.chain, me)?,
+                    self.clock(me),
+                )
             };
             Some((me, Fact::Unreadable(format!("{:#}", reopen().err()?))))
         });

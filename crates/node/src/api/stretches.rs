@@ -86,44 +86,18 @@ fn within(store: &Store, height: Height, end: FinalityProof) -> Result<Option<Fi
 
 #[cfg(test)]
 mod tests {
-    use std::ops::RangeInclusive;
     use std::sync::Arc;
-    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-    use bytes::Bytes;
     use tessel_protocol::{Vote, fixture};
-    use tessel_store::{Batch, Change, Engine, Key, MemoryEngine, Order};
+    use tessel_store::{Batch, MemoryFs};
 
     use super::*;
-
-    #[derive(Default)]
-    struct Counted(MemoryEngine, AtomicUsize);
-
-    impl Engine for Counted {
-        fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
-            self.1.fetch_add(1, Relaxed);
-            self.0.get(key)
-        }
-
-        fn scan(
-            &self,
-            keys: RangeInclusive<Key>,
-            order: Order,
-            most: usize,
-        ) -> Result<Vec<(Key, Bytes)>, StoreError> {
-            self.0.scan(keys, order, most)
-        }
-
-        fn write(&self, changes: Vec<Change>) -> Result<(), StoreError> {
-            self.0.write(changes)
-        }
-    }
 
     /// B89. Only the blocks at heights 300 and 1,000 have finalize certificates.
     #[test]
     fn a_stretch_is_searched_once_in_whichever_order_its_blocks_are_asked_for() {
-        let (chain, engine) = (fixture::credulous_chain(4), Arc::new(Counted::default()));
-        let (store, mut batch) = (Store::new(engine.clone(), chain.id()).unwrap(), Batch::default());
+        let (chain, disk) = (fixture::credulous_chain(4), Arc::new(MemoryFs::default()));
+        let (store, mut batch) = (Store::new(disk, chain.id()).unwrap(), Batch::default());
         for header in fixture::branch(&chain, 1..=1_000) {
             if [300, 1_000].contains(&header.height.0) {
                 let vote = Vote::Finalize { target: header.checkpoint() };
@@ -134,14 +108,15 @@ mod tests {
         store.write(batch).unwrap();
         let stretches = Stretches::new(40);
         for height in (1..=1_000).rev().chain(1..=1_000) {
-            engine.1.store(0, Relaxed);
+            let before = store.look_ups();
             let proof = stretches.proof(&store, Height(height)).unwrap().unwrap();
             let end = if height <= 300 { 300 } else { 1_000 };
             assert_eq!((proof.header.height.0, proof.certificate.vote.target().round.0), (height, end));
             // B99: one that is short enough is never abridged.
             let descendants = Some(end - height).filter(|&count| count <= 40).unwrap_or_default();
             assert_eq!(proof.descendants.len(), descendants as usize);
-            assert!(engine.1.load(Relaxed) < 100, "{:?} reads for height {height}", engine.1);
+            let reads = store.look_ups() - before;
+            assert!(reads < 100, "{reads} reads for height {height}");
         }
     }
 }

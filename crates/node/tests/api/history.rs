@@ -53,7 +53,7 @@ fn a_paid_transfer_that_the_index_has_lost_is_not_said_to_have_failed() {
         let paid = stage.payment(0, 0);
         pay_each(&stage, [paid]);
         fill(&stage, 8..4 * 20);
-        stage.core().lose(tessel_store::INDEX_TABLE, |entry| lost.contains(&entry));
+        stage.core().lose_entries(|entry| lost.contains(&entry));
         assert_eq!(word(stage.run(stage.client.submit(&paid, NOW))), answer);
         assert_eq!(code(stage.run(stage.client.failure(paid.transfer, None))), proof);
     }
@@ -66,7 +66,7 @@ fn a_node_that_has_read_damage_says_so_and_is_neither_healthy_nor_ready() {
         let stage = stage();
         let paid = stage.payment(0, 0);
         pay_each(&stage, [paid, stage.payment(0, 1)]);
-        stage.core().lose(b'p', |_| true);
+        stage.core().spoil_bodies();
         let probe = |path| code(stage.run(stage.client.endpoint().get::<tessel_client::NodeStatus>(path)));
         assert_eq!(["/health", "/ready"].map(probe), ["ok"; 2]);
         let answer = match is_submitted {
@@ -157,7 +157,7 @@ fn a_rival_that_the_index_of_nonces_lacks_is_found_if_it_is_named() {
         let bystander = stage.payment(0, 1);
         pay_each(&stage, [winner, bystander]);
         fill(&stage, 12..4 * 20);
-        stage.core().lose(tessel_store::INDEX_TABLE, |entry| entry == lost);
+        stage.core().lose_entries(|entry| entry == lost);
         let names = [None, Some(bystander.transfer.id()), Some(winner.transfer.id())];
         names.map(|named| code(stage.run(stage.client.failure(loser, named))))
     });

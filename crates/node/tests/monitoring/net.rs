@@ -15,7 +15,7 @@ use tessel_node::devnet::{Devnet, Plan, free_addresses};
 use tessel_node::{Config, Hooks, Node};
 use tessel_protocol::{Certificate, Evidence, Height, Offence, SignedTransfer, Signers, Slot, Statement};
 use tessel_protocol::{SigningKey, Transfer, ValidatorId, Wallet, fixture};
-use tessel_store::{DiskEngine, Engine, Order};
+use tessel_store::Store;
 
 pub struct Net {
     pub name: &'static str,
@@ -149,15 +149,11 @@ impl Net {
 
     /// Restarts the first validator with the nonces of a final block spoilt, which only the API reads.
     pub fn damage(&mut self, height: Height) {
-        let header =
-            self.nodes[0].as_ref().unwrap().0.handle().store().final_header(height).unwrap().unwrap();
         self.stop(0);
-        let engine = DiskEngine::open(&self.configs[0].data.join("store")).unwrap();
-        let suffix = [&header.checkpoint().hash.0[..], &[0]].concat();
-        let bodies = engine.scan(b"p".to_vec()..=b"q".to_vec(), Order::Ascending, 1_000).unwrap();
-        let (key, _) = bodies.into_iter().find(|(key, _)| key.ends_with(&suffix)).unwrap();
-        engine.write(vec![(key, Some(vec![0xff; 99].into()))]).unwrap();
-        drop(engine);
+        Store::open(self.configs[0].data.join("store"), self.chain.id())
+            .unwrap()
+            .spoil_nonces(height)
+            .unwrap();
         self.start([0]);
     }
 }

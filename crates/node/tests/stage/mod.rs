@@ -19,7 +19,7 @@ use tessel_protocol::{
 };
 use tessel_protocol::{Certificate, Chain, Evidence, Genesis, Header, Height, Offence, SignedTransfer};
 use tessel_replica::{Event, FinalBlock, Input, Message, Output, Phase, Status};
-use tessel_store::{Batch, Engine, MemoryEngine, Order, Store};
+use tessel_store::{Batch, MemoryFs, Store};
 
 pub const WALLETS: u32 = 100;
 pub const TIMES: [u64; 3] = [20, 150, 280];
@@ -37,7 +37,6 @@ pub struct Stage {
 
 pub struct Core {
     chain: Arc<Chain>,
-    engine: Arc<MemoryEngine>,
     store: Store,
     pool: Pool,
     state: State,
@@ -168,10 +167,8 @@ impl Core {
             met: None,
             trails: Arc::default(),
         };
-        let engine = Arc::new(MemoryEngine::default());
         Self {
-            store: Store::new(engine.clone(), chain.id()).unwrap(),
-            engine,
+            store: Store::new(Arc::new(MemoryFs::default()), chain.id()).unwrap(),
             pool: Pool::new(&chain, PoolLimits::default(), state.clone(), Slot(0)),
             voters: (0..).take(chain.quorum()).collect(),
             attendance: Attendance::new(chain.clone(), Instant::now()),
@@ -360,11 +357,14 @@ impl Core {
         assert!(self.store.history_start().unwrap() > Height(1));
     }
 
-    /// Takes from the store, behind its back, the entries of a table that `is_lost` picks by their order.
-    pub fn lose(&mut self, table: u8, is_lost: impl Fn(usize) -> bool) {
-        let entries = self.engine.scan(vec![table]..=vec![table + 1], Order::Ascending, usize::MAX).unwrap();
-        let lost = entries.into_iter().enumerate().filter(|&(at, _)| is_lost(at));
-        self.engine.write(lost.map(|(_, (key, _))| (key, None)).collect()).unwrap();
+    /// Takes from the index, behind its back, the entries that `is_lost` picks by their order.
+    pub fn lose_entries(&mut self, is_lost: impl Fn(usize) -> bool) {
+        self.store.index().unwrap().lose(is_lost);
+    }
+
+    /// Makes each body differ from its header.
+    pub fn spoil_bodies(&mut self) {
+        (1..=self.status.height.0).for_each(|height| self.store.spoil_nonces(Height(height)).unwrap());
     }
 
     /// Reports evidence that `ours` finalized the tip, and `theirs` another block in its round.

@@ -11,7 +11,7 @@ use tessel_protocol::{
     ValidatorId, Vote,
 };
 use tessel_protocol::{SignedTransfer, Time, Transfer, WalletSignature};
-use tessel_store::{Batch, MemoryEngine, Store};
+use tessel_store::{Batch, MemoryFs, Store};
 
 /// S5 in rounds, written without the numbering that the nodes use.
 pub fn conflict(a: &Vote, b: &Vote) -> bool {
@@ -143,7 +143,7 @@ impl Author {
     /// The disk of a node that has followed a branch: by blocks, or in part by a snapshot, and
     /// perhaps with its bodies pruned.
     pub fn disk(&mut self, branch: &Branch) -> Store {
-        let store = Store::new(Arc::new(MemoryEngine::default()), self.chain.id()).unwrap();
+        let store = Store::new(Arc::new(MemoryFs::default()), self.chain.id()).unwrap();
         let (mut batch, finals) = (Batch::default(), &branch.headers[..branch.finals]);
         branch.certificates.iter().for_each(|it| batch.certificate(it.clone().verify(&self.chain).unwrap()));
         let skipped = if self.rng.random() { self.rng.random_range(0..=finals.len()) } else { 0 };

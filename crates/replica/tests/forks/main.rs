@@ -19,7 +19,7 @@ use tessel_replica::{
     Setup, Wait,
 };
 use tessel_signer::{MemoryMedium, Signer};
-use tessel_store::{Batch, MemoryEngine, Store};
+use tessel_store::{Batch, MemoryFs, Store};
 
 const SLOT_MS: u64 = 4_000;
 
@@ -282,7 +282,7 @@ proptest! {
         votes in prop::collection::vec((0..40u32, 0..5u32, 0..2u8, prop::option::weighted(0.2, 0..50u32)), 1..60),
     ) {
         let mut author = author(1, 0);
-        let store = Store::new(Arc::new(MemoryEngine::default()), author.chain.id()).unwrap();
+        let store = Store::new(Arc::new(MemoryFs::default()), author.chain.id()).unwrap();
         let mut index = Certificates::load(store.clone(), Default::default()).unwrap();
         let (mut kept, mut unsynced) = (Vec::new(), Batch::default());
         for (round, jump, branch, restart_at) in votes {

@@ -13,7 +13,7 @@ use tessel_protocol::{
 };
 use tessel_replica::{Best, Input, Limits, Machine, Message, Output, Replica, Role, Settings, Setup};
 use tessel_signer::{MemoryMedium, Signer};
-use tessel_store::{MemoryEngine, Store};
+use tessel_store::{MemoryFs, Store};
 
 use crate::certified;
 
@@ -39,7 +39,7 @@ fn a_validator_that_is_far_behind_holds_no_more_new_bodies_than_two_windows() {
     let state = State::new(vec![Account { address: Address([1; 32]), balance: 0, nonce: 0 }], 0).unwrap();
     let genesis = Genesis { state: state.summary(), ..fixture::genesis(4) };
     let chain = Arc::new(Chain::with_scheme(genesis, Box::new(Credulous)).unwrap());
-    let store = Store::new(Arc::new(MemoryEngine::default()), chain.id()).unwrap();
+    let store = Store::new(Arc::new(MemoryFs::default()), chain.id()).unwrap();
     let signer = Signer::open(Arc::clone(&chain), ME, Box::new(Credulous), Box::new(MemoryMedium::default()));
     let (role, settings) =
         (Role::Validator(signer.unwrap()), Settings { keep_bodies: None, ..Default::default() });

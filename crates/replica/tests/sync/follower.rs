@@ -1,17 +1,16 @@
 //! A real follower with one worker and a disk, whose upstreams are played by a function.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::{io, path::Path};
 
-use bytes::Bytes;
 use tessel_protocol::{Time, ValidatorId};
 use tessel_replica::{
     Description, FinalBlock, Input, Machine, Message, Output, Recipients, Replica, Request,
 };
 use tessel_replica::{Job, Lack, Role, Settings, Setup};
-use tessel_store::{BODIES_TABLE, Change, Engine, Key, MemoryEngine, Order, Store, StoreError};
+use tessel_store::{MemoryFs, Store, StoreError, fs::Call};
 
 use crate::history::{Block, History, challenge_for};
 
@@ -19,42 +18,36 @@ pub const ARCHIVE: Option<u32> = None;
 pub const PRUNING: Option<u32> = Some(21_600);
 const SYNC_MS: u64 = 2;
 
-/// A disk that loses power once it has taken a given number of writes.
+/// A disk that loses power once its log has taken a given number of writes.
 #[derive(Default)]
 pub struct Disk {
-    engine: MemoryEngine,
+    files: Arc<MemoryFs>,
     pub writes_left: AtomicU32,
-    pub reads: AtomicU32,
     pub body_reads: AtomicU32,
     /// The next body that is read seems to be missing.
     pub hides_a_body: AtomicBool,
 }
 
-impl Engine for Disk {
-    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
-        self.reads.fetch_add(1, Relaxed);
-        if key[0] == BODIES_TABLE {
+impl Disk {
+    fn new() -> Arc<Self> {
+        let disk = Arc::new(Self { writes_left: u32::MAX.into(), ..Self::default() });
+        let weak = Arc::downgrade(&disk);
+        disk.files.set_hook(move |call, path| weak.upgrade().map_or(Ok(()), |disk| disk.allow(call, path)));
+        disk
+    }
+
+    fn allow(&self, call: Call, path: &Path) -> io::Result<()> {
+        let in_log = path.starts_with("store/log");
+        // Each read of a body opens its file.
+        if call == Call::Open && (in_log || path.starts_with("store/eras")) {
             self.body_reads.fetch_add(1, Relaxed);
             if self.hides_a_body.swap(false, Relaxed) {
-                return Ok(None);
+                return Err(io::ErrorKind::NotFound.into());
             }
         }
-        self.engine.get(key)
-    }
-
-    fn scan(
-        &self,
-        range: RangeInclusive<Key>,
-        order: Order,
-        limit: usize,
-    ) -> Result<Vec<(Key, Bytes)>, StoreError> {
-        self.engine.scan(range, order, limit)
-    }
-
-    fn write(&self, changes: Vec<Change>) -> Result<(), StoreError> {
-        let left = self.writes_left.load(Relaxed).checked_sub(1).ok_or(std::io::Error::other("no power"))?;
-        self.writes_left.store(left, Relaxed);
-        self.engine.write(changes)
+        let is_frame = in_log && matches!(call, Call::Write(_));
+        let taken = self.writes_left.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(is_frame.into()));
+        taken.map(drop).map_err(|_| io::Error::other("no power"))
     }
 }
 
@@ -94,8 +87,8 @@ impl<'a> Follower<'a> {
     }
 
     pub fn starting_at(now: Time, history: &'a History, upstreams: u16, keep_bodies: Option<u32>) -> Self {
-        let disk = Arc::new(Disk { writes_left: u32::MAX.into(), ..Disk::default() });
-        let store = Store::new(disk.clone(), history.chain.id()).unwrap();
+        let disk = Disk::new();
+        let store = Store::new(disk.files.clone(), history.chain.id()).unwrap();
         let settings = Settings { keep_bodies, limits: history.limits, ..Settings::default() };
         Self {
             replica: start(history, &store, upstreams, settings.clone(), now),
@@ -123,6 +116,7 @@ impl<'a> Follower<'a> {
     pub fn restart(&mut self) {
         self.disk.writes_left.store(u32::MAX, Relaxed);
         self.agenda.clear();
+        self.store = Store::new(self.disk.files.clone(), self.history.chain.id()).unwrap();
         self.replica = start(self.history, &self.store, self.upstreams, self.settings.clone(), self.now);
     }
 

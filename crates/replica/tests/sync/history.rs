@@ -9,7 +9,7 @@ use tessel_protocol::fixture::{self, Credulous};
 use tessel_protocol::{Account, Address, Chain, Genesis, Header, Height, Rules, SignedTransfer, Slot, Time};
 use tessel_protocol::{Hash, Transfer, Vote, WalletSignature};
 use tessel_replica::{Limits, Message, Request, Trail, serve};
-use tessel_store::{Batch, MemoryEngine, Store};
+use tessel_store::{Batch, MemoryFs, Store};
 
 #[derive(Clone)]
 pub struct Block {
@@ -87,7 +87,7 @@ impl History {
 
     /// The store of an archive that has every block.
     pub fn store(&self) -> Store {
-        let store = Store::new(Arc::new(MemoryEngine::default()), self.chain.id()).unwrap();
+        let store = Store::new(Arc::new(MemoryFs::default()), self.chain.id()).unwrap();
         self.publish(&store, Slot(u32::MAX));
         store
     }

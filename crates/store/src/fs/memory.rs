@@ -24,7 +24,8 @@ pub enum Call {
     Write(usize),
     /// One that fails leaves its writes readable, and no later sync saves them, as on Linux.
     Sync,
-    /// A change to a folder.
+    Link,
+    /// Any other change to a folder.
     Name,
 }
 
@@ -216,7 +217,7 @@ impl Fs for MemoryFs {
     }
 
     fn link(&self, from: &Path, to: &Path) -> io::Result<()> {
-        ask(&self.hook, Call::Name, to)?;
+        ask(&self.hook, Call::Link, to)?;
         if self.inode(to).is_ok() {
             return Err(ErrorKind::AlreadyExists.into());
         }

@@ -223,6 +223,23 @@ impl Index {
     }
 }
 
+#[cfg(feature = "simulation")]
+impl Index {
+    /// Drops the entries in memory that `is_lost` picks by their order, and does not note that they are missing.
+    pub fn lose(&self, is_lost: impl Fn(usize) -> bool) {
+        let mut contents = self.shared.contents.lock();
+        let (blocks, mut all) = (std::mem::take(&mut contents.recent), Vec::new());
+        blocks.iter().for_each(|block| all.extend(block.keys.iter().copied()));
+        all.sort_unstable();
+        for block in blocks {
+            let is_kept = |key: &Key| !all.binary_search(key).is_ok_and(&is_lost);
+            let keys = Vec::from_iter(block.keys.iter().copied().filter(is_kept));
+            contents.missing.insert(block.height..block.height + 1);
+            contents.push(block.height, keys.len(), move || keys);
+        }
+    }
+}
+
 impl Drop for Index {
     fn drop(&mut self) {
         if self.thread.is_some() {

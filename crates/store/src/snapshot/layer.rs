@@ -41,7 +41,9 @@ struct Patch {
 impl Patch {
     fn between(old: &[Account], new: &[Account]) -> Self {
         let mut patch = Self::default();
-        for (place, (old, new)) in (0..=u8::MAX).zip(old.iter().zip(new).take_while(|(a, b)| a.address == b.address)) {
+        for (place, (old, new)) in
+            (0..=u8::MAX).zip(old.iter().zip(new).take_while(|(a, b)| a.address == b.address))
+        {
             patch.kept += 1;
             if old != new {
                 patch.places.push(place);
@@ -54,7 +56,9 @@ impl Patch {
 
     fn apply(self, accounts: &mut Vec<Account>) {
         accounts.truncate(self.kept.into());
-        for (place, (balance, nonce)) in self.places.into_iter().zip(self.balances.into_iter().zip(self.nonces)) {
+        for (place, (balance, nonce)) in
+            self.places.into_iter().zip(self.balances.into_iter().zip(self.nonces))
+        {
             if let Some(account) = accounts.get_mut(usize::from(place)) {
                 (account.balance, account.nonce) = (balance, nonce);
             }

@@ -52,7 +52,9 @@ impl Store {
             Some(Chunk { index, accounts, path: Vec::new() })
         });
         let state = State::from_chunks(&header.state, chunks);
-        state.map_err(|error| failure.unwrap_or(damaged("snapshot", header.height, &format!("is wrong: {error}"))))
+        state.map_err(|error| {
+            failure.unwrap_or(damaged("snapshot", header.height, &format!("is wrong: {error}")))
+        })
     }
 
     /// The state after a run of stored blocks, given the one before it, and how many bytes of bodies had to be read.
@@ -63,7 +65,8 @@ impl Store {
         run: &[Arc<Header>],
     ) -> Result<(State, u64), StoreError> {
         let load = |foothold: &Saved| {
-            let place = run.iter().position(|it| it.height == foothold.height && it.state.root == foothold.root)?;
+            let place =
+                run.iter().position(|it| it.height == foothold.height && it.state.root == foothold.root)?;
             Some((self.load(foothold, &run[place]).ok()?, &run[place + 1..]))
         };
         let (state, rest) = self.shelf().footholds.iter().rev().find_map(load).unwrap_or((before, run));

@@ -99,7 +99,13 @@ pub(crate) struct Snapshots {
 
 impl Snapshots {
     pub fn new(folder: Folder) -> Self {
-        Self { folder, turn: Mutex::default(), is_suspect: false.into(), layers: Mutex::default(), trees: Mutex::default() }
+        Self {
+            folder,
+            turn: Mutex::default(),
+            is_suspect: false.into(),
+            layers: Mutex::default(),
+            trees: Mutex::default(),
+        }
     }
 
     fn stack(&self, names: &[LayerRef]) -> Result<Stack, StoreError> {
@@ -140,10 +146,19 @@ impl Store {
     }
 
     /// Writes what a state has changed, and returns the record that will make it count. The caller has the turn.
-    pub(crate) fn stage(&self, purpose: Purpose, height: Height, state: &State) -> Result<Option<Record>, StoreError> {
+    pub(crate) fn stage(
+        &self,
+        purpose: Purpose,
+        height: Height,
+        state: &State,
+    ) -> Result<Option<Record>, StoreError> {
         let (mut shelf, snapshots) = (self.shelf(), &self.shared.snapshots);
         let is_suspect = snapshots.is_suspect.load(Relaxed);
-        if shelf.snapshots.last().is_some_and(|newest| newest.height > height || newest.height == height && !is_suspect) {
+        if shelf
+            .snapshots
+            .last()
+            .is_some_and(|newest| newest.height > height || newest.height == height && !is_suspect)
+        {
             return Ok(None);
         }
         if purpose == Purpose::Snapshot {

@@ -3,8 +3,8 @@
 #![allow(dead_code, reason = "each test and benchmark uses its own share of this")]
 
 use std::fs;
-use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
@@ -13,7 +13,8 @@ use tessel_protocol::{Account, Address, Certificate, Chain, Genesis, Hash, Heade
 use tessel_protocol::{
     BodyRef, SignedTransfer, Slot, Time, Transfer, Verified, Vote, WalletSignature, fixture,
 };
-use tessel_store::{Batch, Change, Engine, Key, MemoryEngine, Order, Store, StoreError};
+use tessel_store::fs::{Call, Fs};
+use tessel_store::{Batch, MemoryFs, Store, StoreError};
 
 #[derive(Clone)]
 pub struct Block {
@@ -117,8 +118,9 @@ impl World {
         );
         for Block { header, transfers, .. } in &blocks[..applied] {
             assert_eq!(store.finality_proof(header.height)?.unwrap().header, **header);
-            if header.height >= store.history_start()? {
-                assert_eq!(store.transfers(header.height, &state)?.unwrap().list(), transfers.list());
+            let found = store.transfers(header.height, &state)?;
+            if store.held()?.contains(&header.height) {
+                assert_eq!(found.unwrap().list(), transfers.list());
                 for id in transfers.ids().iter().take(20) {
                     assert_eq!(store.locate(id)?, [header.height]);
                 }
@@ -145,48 +147,50 @@ pub fn files_under(folder: &Path) -> Vec<PathBuf> {
     paths.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
 }
 
-/// Copies a folder's files into another, over any of the same names.
-pub fn copy(from: &Path, to: &Path) {
-    fs::create_dir_all(to).unwrap();
-    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
-        let (from, to) = (entry.path(), to.join(entry.file_name()));
-        if from.is_dir() { copy(&from, &to) } else { _ = fs::copy(from, to).unwrap() }
-    }
-}
-
-/// Where the batches of one of fjall's journals begin.
-pub fn batch_starts(journal: &[u8]) -> Vec<usize> {
-    let ends = journal.windows(4).enumerate().filter(|(_, it)| it.starts_with(b"FJL")).map(|(at, _)| at + 4);
-    [0].into_iter().chain(ends).filter(|&at| journal.get(at).is_some_and(|&tag| tag != 0)).collect()
-}
-
-/// Keeps a copy of the disk as it was after each write.
-#[derive(Default)]
-pub struct Filmed {
-    pub now: MemoryEngine,
-    pub frames: Mutex<Vec<MemoryEngine>>,
-    /// The lowest key of each scan.
-    pub scans: Mutex<Vec<Key>>,
-}
-
-impl Engine for Filmed {
-    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
-        self.now.get(key)
-    }
-
-    fn scan(
-        &self,
-        range: RangeInclusive<Key>,
-        order: Order,
-        limit: usize,
-    ) -> Result<Vec<(Key, Bytes)>, StoreError> {
-        self.scans.lock().unwrap().push(range.start().clone());
-        self.now.scan(range, order, limit)
-    }
-
-    fn write(&self, changes: Vec<Change>) -> Result<(), StoreError> {
-        self.now.write(changes)?;
-        self.frames.lock().unwrap().push(self.now.clone());
+/// From now on, keeps a copy of the disk as it is before each call that changes it.
+pub fn film(disk: &Arc<MemoryFs>) -> Arc<Mutex<Vec<MemoryFs>>> {
+    let frames = Arc::new(Mutex::new(Vec::new()));
+    let (weak, kept) = (Arc::downgrade(disk), Arc::clone(&frames));
+    disk.set_hook(move |call, _| {
+        if !matches!(call, Call::Open | Call::Read(_)) {
+            kept.lock().unwrap().extend(weak.upgrade().map(|disk| MemoryFs::clone(&disk)));
+        }
         Ok(())
-    }
+    });
+    frames
+}
+
+/// The files under a folder, with their sizes.
+pub fn files_in(disk: &MemoryFs, folder: &str) -> Vec<(PathBuf, u64)> {
+    disk.files().into_iter().filter(|(path, _)| path.starts_with(folder)).collect()
+}
+
+pub fn bytes_in(disk: &MemoryFs, folder: &str) -> u64 {
+    files_in(disk, folder).iter().map(|(_, size)| size).sum()
+}
+
+pub fn content(disk: &MemoryFs, path: &Path) -> Vec<u8> {
+    let file = disk.open(path).unwrap();
+    file.read(0, file.size().unwrap() as usize).unwrap().into()
+}
+
+pub fn flip(disk: &MemoryFs, path: &Path, bit: usize) {
+    disk.edit(path, |bytes| bytes[bit / 8] ^= 1 << (bit % 8));
+}
+
+/// The file that holds these bytes, and where.
+pub fn find(disk: &MemoryFs, wanted: &[u8]) -> (PathBuf, usize) {
+    let place = |path: &Path| content(disk, path).windows(wanted.len()).position(|it| it == wanted);
+    disk.files().into_iter().find_map(|(path, _)| place(&path).map(|at| (path, at))).unwrap()
+}
+
+/// From now on, adds up what `weigh` says of each call.
+pub fn count(
+    disk: &MemoryFs,
+    weigh: impl Fn(Call, &Path) -> usize + Send + Sync + 'static,
+) -> Arc<AtomicUsize> {
+    let total = Arc::new(AtomicUsize::new(0));
+    let counter = Arc::clone(&total);
+    disk.set_hook(move |call, path| Ok(_ = counter.fetch_add(weigh(call, path), Relaxed)));
+    total
 }

@@ -3,7 +3,7 @@
 use tessel_ledger::State;
 use tessel_protocol::fixture::{self, certificate, finalize, justify};
 use tessel_protocol::{Account, Certificate, Chain, Evidence, Genesis, Header, Offence, Wallet};
-use tessel_store::{Batch, MemoryEngine, Store};
+use tessel_store::{Batch, MemoryFs, Store};
 
 use super::*;
 use crate::chain::Blocks;
@@ -24,7 +24,7 @@ fn chain() -> Arc<Chain> {
 /// Its record ends at round 10, and its store holds `stored`.
 fn start(chain: &Arc<Chain>, stored: Batch) -> (Validator, Context) {
     let mut cx = context(chain);
-    let store = Store::new(Arc::new(MemoryEngine::default()), chain.id()).unwrap();
+    let store = Store::new(Arc::new(MemoryFs::default()), chain.id()).unwrap();
     store.write(stored).unwrap();
     let blocks = Blocks::open(&cx, store, state(), None, false).unwrap();
     let (key, medium) = (Box::new(fixture::key(0)), Box::<MemoryMedium>::default());

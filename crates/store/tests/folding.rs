@@ -1,0 +1,308 @@
+//! What becomes of the log: packs that stay, eras that can go, and starts that read neither.
+
+mod common;
+
+use std::path::Path;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, RwLock};
+use std::{fs, io, thread};
+
+use common::{Block, World, bytes_in, count, files_in, files_under, find, flip, write};
+use tessel_protocol::{Certificate, Header, Height, Round, Signature, Signers, Verified, Vote, fixture};
+use tessel_store::fs::{Call, Fs, OsFs};
+use tessel_store::{Batch, MemoryFs, Options, Store, StoreError};
+
+const THREADED: Options = Options { is_threaded: true, ..Options::SMALL };
+
+fn open(world: &World, disk: &Arc<MemoryFs>, options: Options) -> Store {
+    Store::open_on(disk.clone(), "store".as_ref(), world.chain.id(), None, options).unwrap()
+}
+
+/// A chain of empty blocks in these rounds, which is quick to make.
+fn headers(world: &World, rounds: impl IntoIterator<Item = u32>) -> Vec<Arc<Header>> {
+    let first = fixture::header(&world.chain, None, 1);
+    let mut parent = (world.chain.origin(), Height(0));
+    let next = |round| {
+        let header = Header { round: Round(round), parent: parent.0, height: parent.1 + 1, ..first.clone() };
+        parent = (header.checkpoint(), header.height);
+        Arc::new(header)
+    };
+    rounds.into_iter().map(next).collect()
+}
+
+fn certify(batch: &mut Batch, vote: Vote) {
+    let (signers, signature) = (Signers::none(1), Signature([7; 96]));
+    batch.certificate(Verified::from_own_disk(Certificate { vote, signers, signature }));
+}
+
+/// Each has both its certificates.
+fn anchor(store: &Store, headers: &[Arc<Header>]) {
+    for some in headers.chunks(256) {
+        write(store, |batch| {
+            for header in some {
+                certify(batch, header.link());
+                certify(batch, Vote::Finalize { target: header.checkpoint() });
+                batch.anchor(header.clone());
+            }
+        })
+        .unwrap();
+    }
+}
+
+/// Promise 2. Two packs in the middle have no final header, and one of them has an abandoned block's certificate.
+#[test]
+fn old_packs_keep_every_header_and_justify_certificate_and_a_short_proof_of_each_block() {
+    let (world, disk) = (World::new(1), Arc::new(MemoryFs::default()));
+    let headers = headers(&world, (1..6_000).chain(17_000..26_000).filter(|round| round % 100 != 0));
+    let store = open(&world, &disk, Options::SMALL);
+    anchor(&store, &headers);
+    // They come long after their packs were thinned.
+    let abandoned = [100, 9_000, 17_100].map(|round| fixture::justify(round - 1, round, 1));
+    write(&store, |batch| abandoned.iter().for_each(|&vote| certify(batch, vote))).unwrap();
+    write(&open(&world, &disk, Options::SMALL), |_| ()).unwrap();
+
+    let store = open(&world, &disk, Options::SMALL);
+    let all = store.certificates_from(0, usize::MAX).unwrap();
+    let mut links = Vec::from_iter(headers.iter().map(|header| header.link()).chain(abandoned));
+    links.sort_by_key(|link| link.span().target);
+    assert!(all.iter().map(|it| it.vote).filter(|vote| !vote.is_finalize()).eq(links));
+    assert!(store.certificates_before(u64::MAX, usize::MAX).unwrap().iter().eq(all.iter().rev()));
+    let finalized = |rounds: std::ops::Range<u32>| {
+        all.iter().filter(|it| it.vote.is_finalize() && rounds.contains(&it.vote.target().round.0)).count()
+    };
+    assert_eq!([finalized(1_600..3_200), finalized(21_000..22_600)], [100, 1_584]);
+    // In an order that no cache follows.
+    for header in (0..headers.len()).map(|place| &headers[place * 7_919 % headers.len()]).step_by(5) {
+        let proof = store.finality_proof(header.height).unwrap().unwrap();
+        assert!(proof.header == **header && proof.descendants.len() < 16, "{}", header.height);
+        assert_eq!(store.first_final_after(header.parent.round).unwrap().as_ref(), Some(&**header));
+        assert_eq!(store.header(&header.checkpoint()).unwrap().as_ref(), Some(&**header));
+    }
+}
+
+#[test]
+fn headers_that_are_filled_in_behind_a_checkpoint_join_the_packs() {
+    let (world, disk) = (World::new(1), Arc::new(MemoryFs::default()));
+    let (headers, store) =
+        (headers(&world, (1..2_000).map(|it| 9 * it)), open(&world, &disk, Options::SMALL));
+    write(&store, |batch| batch.trust(headers[1_500].clone())).unwrap();
+    anchor(&store, &headers[1_501..]);
+    for some in headers[..1_500].rchunks(100) {
+        assert_eq!(store.final_header(some[99].height).unwrap(), None);
+        write(&store, |batch| some.iter().rev().for_each(|header| batch.backfill(header.clone()))).unwrap();
+        assert_eq!(store.first_final_after(Round(0)).unwrap().as_ref(), Some(&*some[0]));
+    }
+    let all = open(&world, &disk, Options::SMALL).final_headers(Height(1)..=Height(1_999)).unwrap();
+    assert!(all.iter().eq(headers.iter().map(|header| &**header)));
+}
+
+#[test]
+fn a_damaged_pack_costs_only_its_own_headers_and_never_reads_as_empty() {
+    let (world, disk) = (World::new(1), Arc::new(MemoryFs::default()));
+    let headers = headers(&world, (1..=700).map(|it| 64 * it - 1));
+    anchor(&open(&world, &disk, Options::SMALL), &headers);
+    for (pack, (path, _)) in files_in(&disk, "store/headers").iter().enumerate() {
+        let copy = Arc::new(MemoryFs::clone(&disk));
+        copy.remove(path).unwrap();
+        for (place, header) in headers[..512].iter().enumerate().step_by(9) {
+            let store = open(&world, &copy, Options::SMALL);
+            let errors =
+                [store.final_header(header.height).err(), store.certificate_for(header.link()).err()];
+            assert_eq!(errors.map(|it| matches!(it, Some(StoreError::Damaged(_)))), [place / 64 == pack; 2]);
+        }
+    }
+}
+
+#[test]
+fn a_start_reads_no_more_of_an_old_chain_than_of_a_young_one() {
+    let (world, disk) = (World::new(1), Arc::new(MemoryFs::default()));
+    let headers = headers(&world, (1..=40 * 256).map(|it| 100 * it));
+    let reads = [0..512, 512..headers.len()].map(|some| {
+        anchor(&open(&world, &disk, Options::SMALL), &headers[some]);
+        let reads = count(&disk, |call, _| if let Call::Read(bytes) = call { bytes } else { 1 });
+        open(&world, &disk, Options::SMALL).checkpoint().unwrap().unwrap();
+        reads.load(Relaxed)
+    });
+    assert_eq!(reads[0], reads[1]);
+}
+
+/// B14. A node that catches up anchors headers in batches, while a worker reads them for a peer. An error there ends the node.
+#[test]
+fn a_reader_does_not_take_a_write_or_a_fold_under_way_for_damage() {
+    let (world, folder) = (World::new(100), tempfile::tempdir().unwrap());
+    let (store, headers) =
+        (Store::open(folder.path(), world.chain.id()).unwrap(), headers(&world, 1..=300_000));
+    thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            for some in headers.chunks(256) {
+                write(&store, |batch| some.iter().for_each(|it| batch.anchor(it.clone()))).unwrap();
+            }
+        });
+        let mut next = Height(1);
+        while !writer.is_finished() {
+            next = next + store.final_header(next).unwrap().map_or(0, |_| 256);
+            // This is about where the folds are.
+            let behind = (next - 256 * (1 + next.0 % 61)).max(Height(1));
+            assert!(next == Height(1) || store.final_header(behind).unwrap().is_some());
+        }
+    });
+}
+
+#[test]
+fn nor_a_body_that_is_being_moved_or_pruned() {
+    let (world, disk) = (World::new(100), Arc::new(MemoryFs::default()));
+    let (store, blocks) = (open(&world, &disk, THREADED), Vec::from_iter(world.blocks(20).take(400)));
+    // A reader then waits between finding a body and opening its file.
+    disk.set_hook(|_, _| {
+        thread::yield_now();
+        Ok(())
+    });
+    thread::scope(|scope| {
+        let writer = scope.spawn(|| blocks.iter().for_each(|block| world.commit(&store, block, 12).unwrap()));
+        while !writer.is_finished() {
+            for Block { header, body, .. } in store
+                .held()
+                .unwrap()
+                .iter()
+                .flat_map(|run| &blocks[run.start.0 as usize - 1..run.end.0 as usize - 1])
+            {
+                let found = store.body(&header.checkpoint()).unwrap();
+                assert!(
+                    found.map_or_else(|| store.history_start().unwrap() > header.height, |it| it == body)
+                );
+            }
+        }
+    });
+    assert!(store.history_start().unwrap() <= Height(388));
+}
+
+/// B13. Every file but the log and the guards is held up, for as long as 400 blocks take.
+#[test]
+fn no_write_waits_for_a_fold_a_snapshot_or_the_index() {
+    let (world, disk, gate) = (World::new(100), Arc::new(MemoryFs::default()), Arc::new(RwLock::new(())));
+    let (store, blocks) = (open(&world, &disk, THREADED), Vec::from_iter(world.blocks(20).take(400)));
+    let (closed, shared) = (gate.write().unwrap(), Arc::clone(&gate));
+    disk.set_hook(move |_, path| {
+        drop((!path.starts_with("store/log")).then(|| shared.read()));
+        Ok(())
+    });
+    blocks.iter().for_each(|block| world.commit(&store, block, 12).unwrap());
+    assert_eq!(store.snapshot_heights().unwrap(), []);
+    drop((closed, store));
+
+    let store = open(&world, &disk, Options::SMALL);
+    assert_eq!(store.snapshot_heights().unwrap(), [Height(396), Height(400)]);
+    assert_eq!(world.audit(&store, &blocks).unwrap(), 400);
+    assert!(files_in(&disk, "store/log").len() <= 3);
+}
+
+#[test]
+fn a_fold_that_fails_fails_a_later_write() {
+    let (world, disk) = (World::new(100), Arc::new(MemoryFs::default()));
+    let store = open(&world, &disk, THREADED);
+    disk.set_hook(|_, path| {
+        if path.starts_with("store/headers") { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+    });
+    let error = world.blocks(1).find_map(|block| world.commit(&store, &block, 12).err());
+    assert!(matches!(error, Some(StoreError::Io(error)) if error.kind() == io::ErrorKind::StorageFull));
+}
+
+#[test]
+fn a_body_is_written_once_unless_its_era_is_on_another_disk() {
+    let world = World::new(100);
+    let blocks = Vec::from_iter(world.blocks(500).take(17));
+    let bodies: usize = blocks.iter().map(|block| block.body.len()).sum();
+    let written = [false, true].map(|is_elsewhere| {
+        let (disk, written) = (Arc::new(MemoryFs::default()), Arc::new(AtomicUsize::new(0)));
+        let counter = Arc::clone(&written);
+        disk.set_hook(move |call, path| match call {
+            Call::Link if is_elsewhere => Err(io::ErrorKind::CrossesDevices.into()),
+            Call::Write(bytes) if !path.starts_with("store/headers") => {
+                Ok(_ = counter.fetch_add(bytes, Relaxed))
+            }
+            _ => Ok(()),
+        });
+        let store = open(&world, &disk, Options { segment_bytes: 1 << 20, ..Options::SMALL });
+        blocks.iter().for_each(|block| world.commit(&store, block, 99).unwrap());
+        assert_eq!(world.audit(&store, &blocks).unwrap(), 17);
+        (written.load(Relaxed) as f64 / bodies as f64).round()
+    });
+    assert_eq!(written, [1.0, 2.0]);
+}
+
+/// B16.
+#[test]
+fn pruning_any_era_gives_its_disk_back_and_abandoned_bodies_take_none() {
+    let (world, disk) = (World::new(100), Arc::new(MemoryFs::default()));
+    let (store, blocks) = (open(&world, &disk, Options::SMALL), Vec::from_iter(world.blocks(20).take(41)));
+    for (parent, block) in [None].into_iter().chain(blocks.iter().map(Some)).zip(&blocks) {
+        write(&store, |batch| world.block(parent, block.header.round.0 - 1, 40).store(batch)).unwrap();
+        world.commit(&store, block, 99).unwrap();
+    }
+    let bytes = |blocks: &[Block]| {
+        blocks.iter().map(|it| (it.body.len() + it.transfers.nonces().len()) as u64).sum::<u64>()
+    };
+    // The block that begins the next era was abandoned only after the fold.
+    let slack = bytes(&blocks[..2]);
+    let before = bytes_in(&disk, "store/eras");
+    assert!(before <= bytes(&blocks[..40]) + slack * 10, "{before}");
+    let era = bytes_in(&disk, "store/eras/000000000003");
+    write(&store, |batch| batch.prune(Height(13)..Height(16))).unwrap();
+    assert_eq!(bytes_in(&disk, "store/eras"), before);
+    write(&store, |batch| batch.prune(Height(16)..Height(17))).unwrap();
+    assert!(era >= bytes(&blocks[12..16]) && bytes_in(&disk, "store/eras") == before - era);
+    assert_eq!(world.audit(&open(&world, &disk, Options::SMALL), &blocks).unwrap(), 41);
+}
+
+#[test]
+fn an_old_body_that_is_damaged_or_gone_is_not_held_until_it_is_recovered() {
+    let (world, disk) = (World::new(100), Arc::new(MemoryFs::default()));
+    let blocks = Vec::from_iter(world.blocks(20).take(21));
+    let store = open(&world, &disk, Options::SMALL);
+    blocks.iter().for_each(|block| world.commit(&store, block, 99).unwrap());
+    let (path, at) = find(&disk, &blocks[1].body);
+    flip(&disk, &path, 8 * at);
+    disk.remove_folder("store/eras/000000000002".as_ref()).unwrap();
+
+    let store = open(&world, &disk, Options::SMALL);
+    let lacking =
+        |store: &Store| Vec::from_iter((1..=21).filter(|&it| !store.held().unwrap().contains(&Height(it))));
+    assert_eq!(lacking(&store), [9, 10, 11, 12]);
+    assert_eq!(store.body(&blocks[1].header.checkpoint()).unwrap(), None);
+    assert_eq!(lacking(&store), [2, 9, 10, 11, 12]);
+    assert!(!store.has_body(&blocks[1].header.checkpoint()).unwrap());
+    for Block { header, body, transfers, .. } in
+        lacking(&store).iter().map(|&it| blocks[it as usize - 1].clone())
+    {
+        write(&store, |batch| batch.recover(header, body, transfers)).unwrap();
+    }
+    for store in [store, open(&world, &disk, Options::SMALL)] {
+        assert_eq!((world.audit(&store, &blocks).unwrap(), lacking(&store)), (21, vec![]));
+    }
+}
+
+/// B87. Some tools copy no empty folders.
+#[test]
+fn eras_can_be_moved_behind_a_link_and_a_start_says_when_that_leads_nowhere() {
+    let (world, folder) = (World::new(100), tempfile::tempdir().unwrap());
+    let [path, moved, away] = ["store", "eras", "away"].map(|name| folder.path().join(name));
+    let open = |path: &Path| Store::open_on(Arc::new(OsFs), path, world.chain.id(), None, THREADED);
+    let blocks = Vec::from_iter(world.blocks(20).take(30));
+    let commit = |blocks: &[Block]| {
+        let store = open(&path).unwrap();
+        blocks.iter().for_each(|block| world.commit(&store, block, 99).unwrap());
+    };
+    commit(&blocks[..1]);
+    ["headers", "eras", "snapshots"].iter().for_each(|name| fs::remove_dir(path.join(name)).unwrap());
+    commit(&blocks[1..10]);
+    fs::rename(path.join("eras"), &moved).unwrap();
+    std::os::unix::fs::symlink(&moved, path.join("eras")).unwrap();
+    commit(&blocks[10..]);
+    assert!(files_under(&moved).len() >= 6);
+
+    fs::rename(&moved, &away).unwrap();
+    assert!(matches!(open(&path), Err(StoreError::Unmounted(link)) if link == path.join("eras")));
+    fs::rename(&away, &moved).unwrap();
+    let store = open(&path).unwrap();
+    assert_eq!((world.audit(&store, &blocks).unwrap(), store.history_start().unwrap()), (30, Height(1)));
+}
