@@ -5,7 +5,7 @@
 // The one rule: a block's credits and its cursor are saved together or not at all. Here that is a file
 // replaced atomically. With a database, it is one transaction. Run one copy at a time.
 
-import { Client, type Cursor, loadChain } from "../src/index.js";
+import { Client, type Cursor, loadChain, spelled } from "../src/index.js";
 import { load, save } from "./save.js";
 
 interface Books {
@@ -15,14 +15,14 @@ interface Books {
   balances: Record<string, string>;
 }
 
-const [genesisFile, address, booksFile, ...urls] = process.argv.slice(2);
-if (!genesisFile || !address || !booksFile || urls.length === 0) {
+const [genesisFile, typed, booksFile, ...urls] = process.argv.slice(2);
+if (!genesisFile || !typed || !booksFile || urls.length === 0) {
   console.error("usage: node dist/examples/deposits.js GENESIS ADDRESS BOOKS URL...");
   process.exit(2);
 }
 
-const chain = loadChain(genesisFile);
-const client = new Client(chain, urls, { onTrouble: (url, trouble) => console.error(`${url}: ${trouble}`) });
+const [chain, address] = [loadChain(genesisFile), spelled(typed)];
+const client = new Client(chain, urls);
 const isOurs = (json: Partial<Books>) => json.address === address && !!json.cursor && !!json.balances;
 const books = load<Books>(booksFile, isOurs) ?? { address, cursor: chain.firstCursor, balances: {} };
 

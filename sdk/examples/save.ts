@@ -7,12 +7,13 @@ import {
   linkSync,
   lstatSync,
   openSync,
-  readFileSync,
   renameSync,
   rmSync,
   writeFileSync,
 } from "node:fs";
 import { dirname } from "node:path";
+
+import { readText } from "../src/index.js";
 
 function sync(path: string): void {
   const file = openSync(path, "r");
@@ -25,7 +26,7 @@ export function load<T>(path: string, isOurs: (json: any) => boolean): T | undef
   const stats = lstatSync(path, { throwIfNoEntry: false });
   if (!stats) return undefined;
   try {
-    const json = stats.isFile() ? JSON.parse(readFileSync(path, "utf8")) : undefined;
+    const json = stats.isFile() ? JSON.parse(readText(path)) : undefined;
     if (json && isOurs(json)) return json;
   } catch (error) {
     if (!(error instanceof SyntaxError)) throw error;

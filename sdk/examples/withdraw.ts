@@ -6,10 +6,19 @@
 // if the order is paid, 1 if it is not known to be paid and stays in the queue, 2 if this run ordered nothing, as
 // for a mistake in the arguments, and 3 if the order is paid but its receipt could not be saved.
 
-import { accessSync, constants, readFileSync, realpathSync } from "node:fs";
+import { accessSync, constants, realpathSync } from "node:fs";
 import { dirname } from "node:path";
 
-import { type Block, Cancelled, Client, Invalid, Wallet, Withdrawals, loadChain } from "../src/index.js";
+import {
+  type Block,
+  Cancelled,
+  Client,
+  Invalid,
+  Wallet,
+  Withdrawals,
+  loadChain,
+  readText,
+} from "../src/index.js";
 import { load, save } from "./save.js";
 
 function quit(status: number, reason: string): never {
@@ -37,10 +46,8 @@ const isReceipt = (json: { kind?: unknown }) => json.kind === "receipt";
 async function openQueue(genesisFile: string, keyFile: string): Promise<Withdrawals> {
   accessSync(dirname(receiptFile), constants.W_OK);
   load(receiptFile, isReceipt);
-  const client = new Client(loadChain(genesisFile), urls, {
-    onTrouble: (url, trouble) => console.error(`${url}: ${trouble}`),
-  });
-  const wallet = new Wallet(readFileSync(keyFile, "utf8"));
+  const client = new Client(loadChain(genesisFile), urls);
+  const wallet = new Wallet(readText(keyFile));
   return Withdrawals.open(client, wallet, `${realpathSync(keyFile)}.queue`, { maxFee: 100n, onBlocked });
 }
 

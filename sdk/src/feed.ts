@@ -6,9 +6,10 @@ import { ensure } from "./encoding.js";
 import { Inquest, checkNoConflict, checkOneBranch, endOf, isSameEnd, reachOf } from "./fork.js";
 import type { Cursor, FeedBlock, Finalization } from "./formats.js";
 import { Lookout } from "./lookout.js";
-import { type Ask, Forked, type Nodes, Problem } from "./nodes.js";
+import type { Ask, Nodes } from "./nodes.js";
 import { Pacer } from "./pacer.js";
 import { type FeedStep, checkFeedBlock, follows } from "./proofs.js";
+import { Forked, Problem, Refusals } from "./trouble.js";
 
 /** Checking a block takes a while here, so pages are kept short. */
 const PAGE_BLOCKS = 20;
@@ -23,6 +24,7 @@ export class Feed {
   readonly #signal: AbortSignal | undefined;
   readonly #pacer: Pacer;
   readonly #lookout: Lookout;
+  #refusals: Refusals;
   readonly #checkedHeaders = new Map<string, number>();
   /** The block whose proof reaches furthest. A cursor holds only the end of its own, which may be nearer. */
   #furthest: FeedBlock | undefined;
@@ -38,6 +40,7 @@ export class Feed {
     this.#timeoutMs = timeoutMs;
     this.#signal = signal;
     this.#pacer = new Pacer(nodes.urls.length);
+    this.#refusals = new Refusals(nodes.urls);
     this.#lookout = new Lookout(nodes, timeoutMs, signal);
   }
 
@@ -52,7 +55,7 @@ export class Feed {
         const steps = await this.#page(cursor, lookout.silenceOf(serving));
         if (this.#inquest) await this.#inquire(this.#inquest);
         for (const step of steps) {
-          await lookout.clear(serving);
+          await lookout.clear(step === steps[0] ? serving : undefined);
           this.#signal?.throwIfAborted();
           cursor = step.cursor;
           yield step;
@@ -86,10 +89,14 @@ export class Feed {
   async #page(cursor: Cursor, silence: AbortSignal | undefined): Promise<FeedStep[]> {
     let startMs = performance.now();
     const signal = silence ? AbortSignal.any([silence, this.#signal ?? silence]) : this.#signal;
-    const turn = this.#nodes.once(this.#pacer.node, signal, async (ask) => {
+    const attempt = async (ask: Ask) => {
       const verified = await this.#fetch(cursor, ask);
-      return verified.length > 0 ? verified : undefined;
-    });
+      if (verified.length === 0) return undefined;
+      // What a node lacked before says nothing of the next block.
+      this.#refusals = new Refusals(this.#nodes.urls);
+      return verified;
+    };
+    const turn = this.#nodes.once(this.#pacer.node, signal, attempt, this.#refusals);
     const steps = await turn.catch((error) => {
       if (error !== silence?.reason) throw error;
       // It rests as if it had been waited for.
@@ -106,10 +113,14 @@ export class Feed {
   }
 
   async #fetch(cursor: Cursor, ask: Ask): Promise<FeedStep[]> {
-    const { blocks } = await ask(
-      `/v1/feed?after=${cursor.height}&limit=${PAGE_BLOCKS}&wait_ms=${this.#waitMs}`,
-    );
+    const route = `/v1/feed?after=${cursor.height}&limit=${PAGE_BLOCKS}&wait_ms=${this.#waitMs}`;
+    const { blocks } = await ask(route).catch((trouble) => {
+      if (!(trouble instanceof Problem && trouble.code === "history_unavailable")) throw trouble;
+      throw new Problem(trouble.code, `it does not keep block ${cursor.height + 1}`, trouble.retry);
+    });
     ensure(Array.isArray(blocks), "the answer is no page of blocks");
+    if (blocks.length === 0)
+      throw new Error(`it has no block after ${cursor.height}: it is behind, or the chain has stalled`);
     const steps: FeedStep[] = [];
     for (const json of blocks.slice(0, PAGE_BLOCKS)) {
       const step = await this.#verify(cursor.height + 1, json, ask);

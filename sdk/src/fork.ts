@@ -8,7 +8,7 @@ import { same } from "./encoding.js";
 import { evidenceBetween, verifyEvidence } from "./evidence.js";
 import { Checkpoint, type FeedBlock, type Finalization, Vote } from "./formats.js";
 import { checkpointOf } from "./header.js";
-import { Forked } from "./nodes.js";
+import { Forked } from "./trouble.js";
 
 const MAX_HEIGHT = 2 ** 32 - 1;
 

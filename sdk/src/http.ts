@@ -8,6 +8,7 @@ import { request as httpsRequest } from "node:https";
 
 import { ensure } from "./encoding.js";
 import { lookup } from "./names.js";
+import { proxyFor } from "./proxy.js";
 
 export interface Answer {
   status: number;
@@ -17,18 +18,25 @@ export interface Answer {
 /** Posts `json`, or without it gets. It follows no redirect and undoes no compression, and leaves nothing running. */
 export async function exchange(
   url: URL,
+  credentials: Record<string, string>,
   json: string | undefined,
   maxBytes: number,
   signal: AbortSignal,
 ): Promise<Answer> {
   signal.throwIfAborted();
   // A long run of descendants is then left out of each proof, to be fetched once.
-  const headers = { prefer: "return=minimal" };
+  const headers = { ...credentials, prefer: "return=minimal" };
   const options =
     json === undefined
       ? { headers }
       : { method: "POST", headers: { ...headers, "content-type": "application/json" } };
-  const request = (url.protocol === "https:" ? httpsRequest : httpRequest)(url, { ...options, lookup });
+  const over = new AbortController();
+  const agent = proxyFor(url, over.signal);
+  const request = (url.protocol === "https:" ? httpsRequest : httpRequest)(url, {
+    ...options,
+    lookup,
+    agent,
+  });
   let abort = () => {};
   try {
     return await new Promise((resolve, reject) => {
@@ -42,6 +50,7 @@ export async function exchange(
     signal.removeEventListener("abort", abort);
     // A connection whose request and answer are both whole is back in the pool by now, and stays open.
     request.destroy();
+    if (agent) over.abort();
   }
 }
 

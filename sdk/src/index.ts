@@ -1,8 +1,9 @@
 // A client for Tessel that takes no node's word. docs/formats.md specifies all that it encodes and checks.
 
+export { isAddress, spelled } from "./address.js";
 export { Chain } from "./chain.js";
 export { Client, type ClientOptions, type Deposit, type Progress, type Settlement } from "./client.js";
-export { Invalid, isAddress } from "./encoding.js";
+export { Invalid } from "./encoding.js";
 export { type Verdict, verifyEvidence } from "./evidence.js";
 export type {
   Account,
@@ -19,11 +20,18 @@ export type {
 } from "./formats.js";
 export { transferId } from "./formats.js";
 export { parseJson } from "./json.js";
-export { type LoadOptions, loadChain } from "./load.js";
-export { Forked, Problem } from "./nodes.js";
-export { verifyAccount, verifyFailure, verifyFeed, verifyFeedBlock, verifyReceipt } from "./proofs.js";
-export { Wallet } from "./wallet.js";
-export type { Block } from "./withdrawals/blocks.js";
+export { type LoadOptions, loadChain, readText } from "./load.js";
+export {
+  type Expected,
+  verifyAccount,
+  verifyFailure,
+  verifyFeed,
+  verifyFeedBlock,
+  verifyReceipt,
+} from "./proofs.js";
+export { Forked, Problem, Unavailable } from "./trouble.js";
+export { Wallet, isDevelopment } from "./wallet.js";
+export { type Block, Blocked } from "./withdrawals/blocks.js";
 export type { Order } from "./withdrawals/books.js";
 export { FolderJournal, type Journal } from "./withdrawals/journal.js";
 export { Cancelled, type WithdrawalOptions, Withdrawals } from "./withdrawals/queue.js";
@@ -34,7 +42,9 @@ export * as formats from "./formats.js";
 export { checkpointOf, linkOf } from "./header.js";
 
 // For a program that questions each node by itself, such as a bridge's watcher, within the client's own bounds.
+export { hiding, httpUrl, secretsIn } from "./endpoint.js";
 export { forkIn } from "./evidence.js";
+export { proxyFor } from "./proxy.js";
 export { type Ask, Nodes } from "./nodes.js";
 export { abridged, isAbridged } from "./runs.js";
 export { verifyFinality } from "./proofs.js";

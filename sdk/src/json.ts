@@ -49,7 +49,8 @@ export function parseJson(text: string): unknown {
   checkShape(text);
   let value: unknown;
   try {
-    value = JSON.parse(text);
+    // Node.js leaves a file's byte-order mark in its text.
+    value = JSON.parse(text.replace(/^\uFEFF/, ""));
   } catch {
     throw new Invalid("that is not JSON");
   }

@@ -4,6 +4,8 @@ import { mkdirSync, readFileSync, statSync, writeFileSync } from "node:fs";
 import { homedir } from "node:os";
 import { join } from "node:path";
 
+import { legacyHookDecode } from "@exodus/bytes/encoding-lite.js";
+
 import { Chain } from "./chain.js";
 import { hash } from "./encoding.js";
 import { Genesis } from "./formats.js";
@@ -19,6 +21,11 @@ export interface LoadOptions {
    * beside the genesis, where a note could arrive along with the file.
    */
   notes?: string;
+}
+
+/** A file's text, in UTF-8 or by its byte-order mark, as Windows and spreadsheets save it. */
+export function readText(file: string): string {
+  return legacyHookDecode(readFileSync(file));
 }
 
 /** Whoever can write a note can have a rogue key accepted. */
@@ -37,7 +44,7 @@ function isNoted(notes: string, id: string): boolean {
 
 /** The first load of a genesis checks all of it, unless its id is given. The id is a hash of every field. */
 export function loadChain(file: string, options: LoadOptions = {}): Chain {
-  const json = parseJson(readFileSync(file, "utf8"));
+  const json = parseJson(readText(file));
   if (options.checkedId !== undefined) return new Chain(json, { checkedId: options.checkedId });
   const notes =
     options.notes ?? join(process.env.XDG_CACHE_HOME || join(homedir(), ".cache"), "tessel", "checked");

@@ -2,11 +2,12 @@
 
 import { hexToBytes } from "@noble/hashes/utils.js";
 
+import { spelled } from "./address.js";
 import { slotClosedBy } from "./calendar.js";
 import type { Chain } from "./chain.js";
-import { encode, ensure, outline, parse, same } from "./encoding.js";
+import { Invalid, encode, ensure, outline, parse, same } from "./encoding.js";
 import { Account, AccountProof, Checkpoint, type Cursor, FailureProof, FeedBlock } from "./formats.js";
-import { FeedPage, Finality, Header, Receipt, Vote, transferId } from "./formats.js";
+import { FeedPage, Finality, Header, Receipt, type Transfer, Vote, transferId } from "./formats.js";
 import {
   checkExtends,
   checkProvable,
@@ -30,7 +31,14 @@ function checkFinality(chain: Chain, { header, descendants, certificate }: Final
   const last = parse(Header, descendants.length > 0 ? descendants.at(-1) : header);
   const finalizes = same(Vote, certificate.vote, { kind: "finalize", target: checkpointOf(last) });
   ensure(finalizes, "the certificate does not finalize the last header");
-  chain.checkQuorum(certificate);
+  try {
+    chain.checkQuorum(certificate);
+  } catch (error) {
+    // A proof of a balance or of a block does not name its chain.
+    if (error instanceof Invalid)
+      error.message += ": the proof is false, or for another chain than the genesis";
+    throw error;
+  }
   const unchecked = isLinked(chain, descendants) ? Math.min(descendants.length, 1) : descendants.length;
   for (let at = unchecked - 1; at >= 0; at--)
     checkExtends(chain, descendants[at]!, parse(Header, at > 0 ? descendants[at - 1] : header));
@@ -44,11 +52,40 @@ export function verifyFinality(chain: Chain, json: unknown): Finality {
   return finality;
 }
 
-/** `receipt.transfer` was paid. Check that it is the transfer that you mean. */
-export function verifyReceipt(chain: Chain, json: unknown): Receipt {
+function checkChain(chain: Chain, transfer: Transfer): void {
+  ensure(
+    transfer.chain === chain.id,
+    `the transfer is for another chain, ${transfer.chain}, and the genesis is of ${chain.id}`,
+  );
+}
+
+/** What a receipt must be for. A field that is left out may be anything. A tag of null or undefined must be absent. */
+export interface Expected {
+  from?: string;
+  to?: string;
+  amount?: string | bigint;
+  tag?: string | bigint | null | undefined;
+}
+
+/** A field that is misspelt or undefined must not pass for one that was checked. */
+function checkExpected(transfer: Transfer, expected: Expected): void {
+  for (const [name, value] of Object.entries(expected)) {
+    if (name !== "from" && name !== "to" && name !== "amount" && name !== "tag")
+      throw new TypeError(`a receipt can be checked for from, to, amount and tag, and not for ${name}`);
+    const wanted = name === "from" || name === "to" ? spelled(value) : String(value ?? "none");
+    const found = transfer[name] ?? "none";
+    ensure(found === wanted, `the receipt is for another payment: "${name}" is ${found}, and not ${wanted}`);
+  }
+}
+
+/** `receipt.transfer` was paid. Anyone can have a true receipt for something else, so say what you expect. */
+export function verifyReceipt(chain: Chain, json: unknown, expected: Expected = {}): Receipt {
+  const isFailure = (json as FailureProof | null)?.kind === "failure";
+  ensure(!isFailure, "that is no receipt: it claims that a transfer was NOT paid");
   const receipt = outline(Receipt, json);
   const { transfer, index, path, finality } = receipt;
-  ensure(transfer.chain === chain.id, "the transfer is for another chain");
+  checkChain(chain, transfer);
+  checkExpected(transfer, expected);
   const root = climb(hexToBytes(transferId(transfer)), index, finality.header.transfers, path);
   ensure(root === finality.header.transfers_root, "the block does not hold the transfer");
   checkVersion(receipt, finality.header);
@@ -73,7 +110,8 @@ export function verifyAccount(chain: Chain, json: unknown): AccountProof {
 export function verifyFailure(chain: Chain, json: unknown): FailureProof {
   const proof = outline(FailureProof, json);
   const { id, transfer, reason } = proof;
-  ensure(transfer.chain === chain.id && id === transferId(transfer), "the proof is about another transfer");
+  checkChain(chain, transfer);
+  ensure(id === transferId(transfer), "the proof is about another transfer");
   checkVersion(proof, (reason.kind === "expired" ? reason.sender : reason.rival).finality.header);
   if (reason.kind === "expired") {
     const { account, finality } = verifyAccount(chain, reason.sender);

@@ -5,9 +5,9 @@ import type { IncomingMessage } from "node:http";
 import { test } from "node:test";
 
 import { Roster, patienceMs } from "../src/failover.js";
-import { Client, Wallet } from "../src/index.js";
+import { Client } from "../src/index.js";
 import { never, node, query } from "./node.js";
-import { chain, pinned } from "./pinned.js";
+import { chain, pinned, walletOf } from "./pinned.js";
 
 const receipt = pinned("a tagged transfer");
 const paid = { status: "finalized", receipt };
@@ -15,7 +15,7 @@ const paid = { status: "finalized", receipt };
 /** No turn ends by itself, so only a call to a second node can get the transfer paid. */
 function payer(urls: string[]): () => Promise<boolean> {
   const client = new Client(chain, urls, { timeoutMs: 3_600_000 });
-  const signed = Wallet.dev(0).sign(receipt.transfer);
+  const signed = walletOf(0).sign(receipt.transfer);
   return async () => (await client.send(signed, { signal: AbortSignal.timeout(300_000) })).paid;
 }
 

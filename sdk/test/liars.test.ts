@@ -2,14 +2,13 @@
 
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 import { isDeepStrictEqual } from "node:util";
 
-import { Client, type FeedBlock, Forked, Invalid, Wallet, parseJson } from "../src/index.js";
+import { Client, type FeedBlock, Forked, Invalid, parseJson } from "../src/index.js";
 import { verifyFeedBlock, verifyReceipt } from "../src/index.js";
 import { Nodes } from "../src/nodes.js";
 import { node } from "./node.js";
-import { chain, pinned } from "./pinned.js";
+import { chain, pinned, walletOf } from "./pinned.js";
 
 test("a paid transfer is reported paid, whatever the first nodes say", async (t) => {
   const receipt = pinned("a tagged transfer");
@@ -21,7 +20,7 @@ test("a paid transfer is reported paid, whatever the first nodes say", async (t)
     node(t, { "/": { code: "nonce_used", message: "", retry: false } }),
     node(t, { "/": { status: "finalized", receipt } }),
   ]);
-  assert.deepEqual(await new Client(chain, urls).send(Wallet.dev(0).sign(receipt.transfer)), {
+  assert.deepEqual(await new Client(chain, urls).send(walletOf(0).sign(receipt.transfer)), {
     paid: true,
     receipt,
   });
@@ -32,7 +31,7 @@ test("a replaced transfer is proved failed by a node that lacks old blocks, befo
   const proof = pinned("replaced");
   const refusal = { code: "history_unavailable", message: "", retry: true };
   const client = new Client(chain, [await node(t, { "/v1/transfers": refusal, "/v1/failures": proof })]);
-  const settlement = await client.send(Wallet.dev(0).sign(proof.transfer), {
+  const settlement = await client.send(walletOf(0).sign(proof.transfer), {
     lastRound: AbortSignal.abort(),
   });
   assert.deepEqual(settlement, { paid: false, proof });
@@ -43,12 +42,12 @@ test("a node that denies an account costs the payer the opening fee, and no more
   const feeAt = async (to: string, ...answers: unknown[]) => {
     const client = new Client(chain, await Promise.all(answers.map((answer) => node(t, { "/": answer }))));
     const payment = { to, amount: "5", nonce: "0", last_valid_slot: 9 };
-    return (await client.sign(Wallet.dev(0), payment)).transfer.fee;
+    return (await client.sign(walletOf(0), payment)).transfer.fee;
   };
   const denial = { code: "not_found", message: "", retry: true, fees: { least: "999", opening: "999" } };
   assert.equal(await feeAt(proof.account.address, proof), "1");
   assert.equal(await feeAt(proof.account.address, denial), "11");
-  assert.equal(await feeAt(Wallet.dev(9).address, proof, denial), "11");
+  assert.equal(await feeAt(walletOf(9).address, proof, denial), "11");
 });
 
 test("no node can hide, repeat or skip a deposit, or hold the client up", async (t) => {
@@ -62,7 +61,7 @@ test("no node can hide, repeat or skip a deposit, or hold the client up", async 
   ]);
   const amounts = [];
   const client = new Client(chain, urls, { timeoutMs: 0 });
-  for await (const { deposits, cursor } of client.deposits(Wallet.dev(1).address, chain.firstCursor)) {
+  for await (const { deposits, cursor } of client.deposits(walletOf(1).address, chain.firstCursor)) {
     amounts.push(deposits.map((deposit) => deposit.amount));
     if (cursor.height === 3) break;
   }
@@ -79,7 +78,7 @@ test("only genuine evidence of a fork stops the client", async (t) => {
 
 test("a call ends when its signal aborts", async (t) => {
   const client = new Client(chain, [await node(t, {})]);
-  await assert.rejects(client.account(Wallet.dev(0).address, { signal: AbortSignal.timeout(50) }), {
+  await assert.rejects(client.account(walletOf(0).address, { signal: AbortSignal.timeout(50) }), {
     name: "TimeoutError",
   });
 });
@@ -159,8 +158,7 @@ test("a payer who has run out of patience gives up only after every node has had
   const liar = await node(t, { "/": { status: "expired" } });
   const honest = await node(t, { "/": { status: "finalized", receipt } });
   const options = { lastRound: AbortSignal.abort(), signal: AbortSignal.timeout(300_000) };
-  const send = (urls: string[]) =>
-    new Client(chain, urls).send(Wallet.dev(0).sign(receipt.transfer), options);
+  const send = (urls: string[]) => new Client(chain, urls).send(walletOf(0).sign(receipt.transfer), options);
   assert.equal((await send([liar, liar, honest])).paid, true);
   await assert.rejects(send([liar, liar]), { name: "AbortError" });
 });
@@ -176,27 +174,24 @@ test("JSON that would swell in memory is refused before it is parsed", (t) => {
   assert.deepEqual(parseJson(JSON.stringify(inString)), inString);
 });
 
-test("a feed stops on a fork that another node proves, though its own node keeps up", async (t) => {
-  let nowMs = Date.now();
+test("a feed yields no page after another node has proof of a fork, though its own node keeps up", async (t) => {
+  const nowMs = Date.now();
   t.mock.method(Date, "now", () => nowMs);
-  const finder = { "/v1/evidence": { charges: [] } };
-  const urls = await Promise.all([
-    node(t, { "/v1/feed": pinned("three blocks") }),
-    node(t, {}),
-    node(t, { "/v1/evidence": { charges: [] } }),
-    node(t, finder),
-  ]);
-  const checks = t.mock.method(chain, "checkSigned").mock;
-  const proof = pinned("a fork by double vote").charges.at(-1).offence.second;
-  const heard = () => checks.calls.some((call) => isDeepStrictEqual(call.arguments[0], proof));
-  const feed = new Client(chain, urls, { timeoutMs: 3000 }).blocks(chain.firstCursor);
+  // No grace ends, however slow the machine.
+  const later = globalThis.setTimeout;
+  t.mock.method(globalThis, "setTimeout", (resume: () => void, ms = 0) =>
+    later(resume, ms < 1000 ? ms : 300_000),
+  );
+  const blocks: FeedBlock[] = pinned("three blocks").blocks;
+  const pages = blocks.map((block, after) => [`/v1/feed?after=${after}`, { blocks: [block] }]);
+  const [finder, none] = [{ "/v1/evidence": { charges: [] } }, { "/": { code: "not_found" } }];
+  const urls = await Promise.all(
+    [{ ...Object.fromEntries(pages), ...none }, { "/": { charges: [] } }, finder].map((it) => node(t, it)),
+  );
+  const feed = new Client(chain, urls).blocks(chain.firstCursor);
   t.after(() => feed.return(undefined));
   await feed.next();
   finder["/v1/evidence"] = pinned("a fork by double vote");
-  nowMs += chain.genesis.slot_ms;
-  await feed.next();
-  // The bound is only so that a feed that never asks fails the test instead of hanging it.
-  for (let wait = 0; wait < 30_000 && !heard(); wait++) await sleep(10);
   await assert.rejects(feed.next(), Forked);
 });
 
@@ -212,7 +207,7 @@ test("a node's word raises the fee only for a payer who sets a limit, and only u
   const payment = { to: proof.account.address, amount: "5", nonce: "0", last_valid_slot: 9 };
   const feeAt = async (fee_now: string, maxFee?: bigint) => {
     const client = new Client(chain, [await node(t, { "/v1/status": { fee_now }, "/": proof })]);
-    return (await client.sign(Wallet.dev(0), payment, { maxFee })).transfer.fee;
+    return (await client.sign(walletOf(0), payment, { maxFee })).transfer.fee;
   };
   const fees = [await feeAt("40"), await feeAt("40", 50n), await feeAt("40", 30n), await feeAt("0", 30n)];
   assert.deepEqual(fees, ["1", "40", "30", "1"]);

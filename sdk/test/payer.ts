@@ -11,6 +11,8 @@ const client = new Client(loadChain(genesis), urls);
 const queue = await Withdrawals.open(client, Wallet.dev(Number(wallet)), journal, {
   maxFee: 64n,
   validSlots: 3,
+  // Its nodes lie and freeze, so a reason may be given that ends by itself.
+  onBlocked: () => {},
 });
 console.log("ready");
 const pay = async (order: Order) => console.log(order.id, transferId((await queue.pay(order)).transfer));

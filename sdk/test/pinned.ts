@@ -1,6 +1,7 @@
 import { readFileSync } from "node:fs";
 
-import { Chain } from "../src/index.js";
+import { hash, u32 } from "../src/encoding.js";
+import { Chain, Wallet } from "../src/index.js";
 
 export function readVectors(name: string) {
   return JSON.parse(readFileSync(new URL(`../../../docs/${name}`, import.meta.url), "utf8"));
@@ -8,6 +9,9 @@ export function readVectors(name: string) {
 
 export const vectors = readVectors("vectors.json");
 export const chain = new Chain(vectors.genesis);
+
+/** The vectors' chain is no development chain, so its wallets are made from their keys. */
+export const walletOf = (number: number) => new Wallet(hash("tessel/dev-wallet", u32, number));
 
 export function pinned(about: string) {
   return vectors.proofs.find((vector: { about: string }) => vector.about === about).proof;

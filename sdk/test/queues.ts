@@ -23,7 +23,8 @@ import { node } from "./node.js";
 
 setMaxListeners(0, signal);
 
-export const client = new Client(chain, nodes);
+export const quiet = { onTrouble: () => {} };
+export const client = new Client(chain, nodes, quiet);
 export const to = Wallet.dev(0).address;
 
 export const journalOf = (wallet: number) => join(dir, `queue-${wallet}`);
@@ -34,8 +35,9 @@ export const factsIn = (folder: string): any[] =>
   entriesOf(folder).flatMap((name) => JSON.parse(readFileSync(join(folder, name), "utf8").split("\n")[1]!));
 
 export function open(wallet: number, urls = nodes, options: Partial<WithdrawalOptions> = {}) {
-  return Withdrawals.open(new Client(chain, urls), Wallet.dev(wallet), journalOf(wallet), {
+  return Withdrawals.open(new Client(chain, urls, quiet), Wallet.dev(wallet), journalOf(wallet), {
     maxFee: 64n,
+    onBlocked: () => {},
     ...options,
   });
 }
@@ -43,7 +45,7 @@ export function open(wallet: number, urls = nodes, options: Partial<WithdrawalOp
 // The chain grows with the clock, and on a busy machine faster than its certificates can be checked. These nodes are honest.
 const trusted = new Chain(chain.genesis, { checkedId: chain.id });
 trusted.checkQuorum = () => {};
-const auditor = new Client(trusted, nodes);
+const auditor = new Client(trusted, nodes, quiet);
 const history: Transfer[] = [];
 let reading = Promise.resolve(chain.firstCursor);
 

@@ -8,9 +8,9 @@ import { join } from "node:path";
 import { type TestContext, test } from "node:test";
 
 import { Chain, Client, type Header, abridged, checkpointOf, linkOf, transferId } from "../src/index.js";
-import { Invalid, Wallet, Withdrawals, verifyFinality, verifyReceipt } from "../src/index.js";
+import { Invalid, Withdrawals, verifyFinality, verifyReceipt } from "../src/index.js";
 import { node, query } from "./node.js";
-import { pinned, vectors } from "./pinned.js";
+import { pinned, vectors, walletOf } from "./pinned.js";
 
 const BLOCKS = Number(process.env.STRETCH ?? 600);
 const PAGES = Math.ceil((BLOCKS - 1) / 256);
@@ -150,7 +150,7 @@ test("a run that is held proves no header but its own, and cannot be changed", a
 test("the queue returns whole receipts, and its journal does not hold the run for each order", async (t) => {
   const folder = mkdtempSync(join(tmpdir(), "tessel-stretch-"));
   t.after(() => rmSync(folder, { recursive: true }));
-  const [client, wallet] = [new Client(chain, [(await archive(t)).url], strict), Wallet.dev(0)];
+  const [client, wallet] = [new Client(chain, [(await archive(t)).url], strict), walletOf(0)];
   const receipt = await client.receipt(id);
   // The wallet is rich, and whatever it signs is paid at the start of the stretch.
   t.mock.method(chain, "beatNow", () => headers[0]!.beat);
@@ -164,7 +164,7 @@ test("the queue returns whole receipts, and its journal does not hold the run fo
     transfers.forEach(({ transfer }) => (nonce++, onReceipt({ ...receipt, transfer })));
 
   const queue = await Withdrawals.open(client, wallet, folder, { maxFee: 1000n });
-  const order = { id: "a", to: Wallet.dev(1).address, amount: "5" };
+  const order = { id: "a", to: walletOf(1).address, amount: "5" };
   const { finality } = await queue.pay(order, { signal: AbortSignal.timeout(timeoutMs) });
   assert.deepEqual(finality, receipt.finality);
   const entries = readdirSync(folder).filter((name) => /^\d+$/.test(name));

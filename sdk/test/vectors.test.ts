@@ -166,7 +166,7 @@ test("a typing mistake in an address is refused", () => {
   for (const [at, letter] of [...address].entries()) {
     assert.ok(!isAddress(address.slice(0, at) + (letter === "q" ? "p" : "q") + address.slice(at + 1)));
   }
-  assert.ok(!isAddress(address.toUpperCase()));
+  assert.ok(!isAddress(`TSL${address.slice(3)}`));
   assert.throws(
     () => Wallet.dev(0).sign({ ...vectors.transfers[0].transfer, to: address.slice(0, -1) }),
     Invalid,

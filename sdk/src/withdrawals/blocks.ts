@@ -1,5 +1,7 @@
 // Why a queue cannot go on, and when that is worth telling. docs/exchanges.md says what to do about each.
 
+import { warner } from "../trouble.js";
+
 export type Block =
   /** Pay into the wallet, or `cancel` these. */
   | { reason: "funds"; orders: string[] }
@@ -16,6 +18,57 @@ export type Block =
   /** The chain goes on, and does not pay this nonce. `maxFee` is too low, or the nodes pass nothing on. */
   | { reason: "untaken"; nonce: bigint };
 
+function adviceOn(block: Block): string {
+  switch (block.reason) {
+    case "funds":
+      return "the wallet cannot cover the order and its fees. Pay into it, or cancel the order";
+    case "nonce":
+      return `the journal does not know what used nonce ${block.nonce}. List an archive, or after a restore call reconcile`;
+    case "lookalike":
+      return `transfer ${block.transfer} may have paid the order. Tell skip what it paid`;
+    case "gap":
+      return `the journal is past nonce ${block.nonce}, which is unused. Call recover`;
+    case "clock":
+      return "all final blocks are old by this machine's clock. Set it, or list nodes that keep up";
+    case "stalled":
+      return "no node shows a new final block";
+    case "untaken":
+      return `the chain does not take nonce ${block.nonce}. Raise maxFee, or list other nodes`;
+  }
+}
+
+/** The queue cannot go on with an order until somebody acts. The order stays in it, and **may still be paid**. */
+export class Blocked extends Error {
+  override name = "Blocked";
+
+  constructor(readonly block: Block) {
+    super(`${adviceOn(block)}. The order stays in the queue, and may still be paid`);
+  }
+}
+
+/** For a queue that has no `onBlocked`. What can end by itself is logged, and the rest ends the calls that it holds up. */
+export class Unattended {
+  readonly #warn = warner();
+  #ofAll: Block | undefined;
+  readonly #byOrder = new Map<string, Block>();
+
+  readonly onBlocked = (block: Block): void => {
+    if ("orders" in block) for (const id of block.orders) this.#byOrder.set(id, block);
+    else if (block.reason === "nonce" || block.reason === "gap") this.#ofAll = block;
+    else this.#warn(`the withdrawal queue waits (${block.reason})`, adviceOn(block));
+  };
+
+  /** What the last round found to hold this order up. */
+  blockOf(id: string): Block | undefined {
+    return this.#byOrder.get(id) ?? this.#ofAll;
+  }
+
+  forget(): void {
+    this.#ofAll = undefined;
+    this.#byOrder.clear();
+  }
+}
+
 /** One round could be a slow node. */
 const ROUNDS_BEFORE_ALARM = 3;
 /** Doubling the fee may yet mend it. */
@@ -29,7 +82,7 @@ export class Alarm {
   latest: Block | undefined;
   readonly #rounds = new Map<string, number>();
 
-  constructor(readonly onBlocked: (block: Block) => void = () => {}) {}
+  constructor(readonly onBlocked: (block: Block) => void) {}
 
   note(block: Block): void {
     // Seals may be paid, and move the nonce, while no order is.

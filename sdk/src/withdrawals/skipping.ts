@@ -41,3 +41,27 @@ export function skipping(books: Books, receipt: Receipt, paid: Order | null | un
   const ordered: Fact[] = known ? [] : [{ kind: "ordered", order: paid }];
   return [...ordered, { kind: "paid", id: paid.id, receipt }];
 }
+
+/**
+ * The same, with the choice made. `closed` is the order that the caller's books closed with this transfer. Without one
+ * it counts for an equal order among those that are `asked` for: which of them does not matter, as each is paid once.
+ */
+export function reconciling(
+  books: Books,
+  receipt: Receipt,
+  closed: Order | undefined,
+  asked: Set<string>,
+): Fact[] {
+  const { transfer } = receipt;
+  const nonce = BigInt(transfer.nonce);
+  if (nonce < books.firstUnpaid) return [];
+  ensure(
+    nonce === books.firstUnpaid,
+    `the cursor is from after the transfer with nonce ${books.firstUnpaid}`,
+  );
+  if (closed || books.isMark(transfer) || books.factOf(receipt)) return skipping(books, receipt, closed);
+  const fits = (order: Order) => asked.has(order.id) && termsOf(order) === termsOf(transfer);
+  const open = [...books.open.values()].find(({ order }) => fits(order));
+  ensure(open, `transfer ${transferId(transfer)} paid no order that you know of: the key may be stolen`);
+  return skipping(books, receipt, open.order);
+}

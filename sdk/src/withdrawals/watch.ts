@@ -38,7 +38,7 @@ export class Watch {
     const minBeat = Math.max(chain.beatNow() - chain.genesis.blocks_per_slot, leastBeat);
     this.#isDenied = this.#hasAdvanced = false;
     const onMiss = (old?: AccountProof) => (old ? this.#note(old) : (this.#isDenied = true));
-    return this.#note(await this.#client.account(this.#address, { signal, minBeat, onMiss }));
+    return this.#note(await this.#client.account(this.#address, { signal, minBeat, onMiss, wait: true }));
   }
 
   #note({ account, finality }: AccountProof): Standing {
