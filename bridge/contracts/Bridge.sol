@@ -6,6 +6,7 @@ import {ERC20} from "@openzeppelin/contracts/token/ERC20/ERC20.sol";
 import {Transfer as Deposit, Transfers} from "./Formats.sol";
 import {LightClient} from "./LightClient.sol";
 import {Genesis} from "./Validators.sol";
+import {Roster} from "./Watchers.sol";
 
 /// Mints one token for each unit that is paid to the vault on Tessel. It has no owner, and calls no other
 /// contract: a recipient can neither refuse a payment nor re-enter it.
@@ -25,7 +26,9 @@ contract Bridge is ERC20("Bridged Tessel", "TSL"), LightClient {
     /// A bit for each sender's nonce. That also stops a deposit's rival on another branch, which an id would not.
     mapping(bytes32 senderAndWord => uint256) private paidNonces;
 
-    constructor(Genesis memory genesis, bytes32 vaultKey, uint32 delay) LightClient(genesis, delay) {
+    constructor(Genesis memory genesis, bytes32 vaultKey, uint32 delay, Roster memory first)
+        LightClient(genesis, delay, first)
+    {
         vault = vaultKey;
     }
 
@@ -46,7 +49,7 @@ contract Bridge is ERC20("Bridged Tessel", "TSL"), LightClient {
         return uint64(bytes8(keccak256(abi.encode(block.chainid, address(this), recipient))));
     }
 
-    /// Pays a transfer, in Borsh, that is leaf `index` of `count` in an accepted block. Anyone may call it.
+    /// Pays a transfer, in Borsh, that is leaf `index` of `count` in a block that is believed. Anyone may call it.
     function pay(bytes calldata borsh, uint32 index, uint32 count, bytes32[] calldata path) external {
         Deposit memory deposit = Transfers.readTagged(borsh);
         require(deposit.chain == chain, AnotherChain());

@@ -3,30 +3,40 @@ pragma solidity 0.8.39;
 
 import {Headers, Tree, Votes} from "./Formats.sol";
 import {Genesis, Seal, Validators} from "./Validators.sol";
+import {Roster, Watchers} from "./Watchers.sol";
 
-/// Which of Tessel's transfers are final. It stops for good on proof of a fork. README.md says what it assumes.
-abstract contract LightClient is Validators {
+/// Which of Tessel's transfers are final: those that both a quorum and the watchers have signed for. It stops for
+/// good on proof of a fork. README.md says what it assumes.
+abstract contract LightClient is Validators, Watchers {
     using Headers for bytes;
 
     error NoConflict();
     error Frozen();
     error NotInAnAcceptedBlock();
     error TooEarly();
+    error NotVouched();
+
+    /// What is known of the tree of a block's transfers. It is one word, so that a payment reads it once.
+    struct Standing {
+        /// When its delay ends. 0 if no accepted block has it.
+        uint64 dueFrom;
+        bool isVouched;
+    }
 
     event Accepted(uint256 indexed height, bytes32 hash);
+    event Vouched(bytes32 indexed root, uint256 count);
     event Forked();
 
-    /// How long a block must stand before it is believed: the time that watchers have to prove a fork.
+    /// How long a block must stand before it is believed, here and at each watcher: the time for a fork to come out.
     uint256 public immutable delaySeconds;
     uint256 private immutable blocksPerSlot;
     uint256 private immutable slotBytes;
 
     bool public frozen;
     mapping(uint256 height => bytes32) public hashAt;
-    /// When the tree of a block's transfers is first believed. 0 if no accepted block has it.
-    mapping(bytes32 root => mapping(uint256 count => uint256)) public believedFrom;
+    mapping(bytes32 root => mapping(uint256 count => Standing)) public standingOf;
 
-    constructor(Genesis memory genesis, uint32 delay) Validators(genesis) {
+    constructor(Genesis memory genesis, uint32 delay, Roster memory first) Validators(genesis) Watchers(first) {
         (delaySeconds, blocksPerSlot) = (delay, genesis.blocksPerSlot);
         slotBytes = genesis.slotBytes;
     }
@@ -47,8 +57,16 @@ abstract contract LightClient is Validators {
         if (hashAt[height] != 0) return halt();
         hashAt[height] = hash;
         (bytes32 root, uint256 count) = headers[0].transfers();
-        believedFrom[root][count] = block.timestamp + delaySeconds;
+        standingOf[root][count].dueFrom = uint64(block.timestamp + delaySeconds);
         emit Accepted(height, hash);
+    }
+
+    /// Takes the watchers' word that a block with these transfers has been final at their nodes for the whole delay.
+    /// They sign the delay too, so one that waits for less than the contract's counts for nothing.
+    function vouch(bytes32 root, uint256 count, bytes[] calldata signatures) external {
+        checkWatchers("block", abi.encode(chain, delaySeconds, root, count), signatures);
+        standingOf[root][count].isVouched = true;
+        emit Vouched(root, count);
     }
 
     /// S5. Takes two quorum certificates whose votes conflict.
@@ -61,12 +79,14 @@ abstract contract LightClient is Validators {
         halt();
     }
 
-    /// Reverts unless the transfer `id` is in a block that has stood its time, on a chain not known to have forked.
+    /// Reverts unless the transfer `id` is in a block that has stood its time and is vouched for.
     function checkFinal(bytes32 id, uint256 index, uint256 count, bytes32[] calldata path) internal view {
         require(!frozen, Frozen());
-        uint256 from = believedFrom[Tree.climb(id, index, count, path)][count];
+        Standing storage standing = standingOf[Tree.climb(id, index, count, path)][count];
+        (uint256 from, bool isVouched) = (standing.dueFrom, standing.isVouched);
         require(from != 0, NotInAnAcceptedBlock());
         require(block.timestamp >= from, TooEarly());
+        require(isVouched, NotVouched());
     }
 
     function halt() private {

@@ -3,14 +3,24 @@
 import { readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { Contract, ContractFactory, type ContractRunner, ZeroAddress, isError } from "ethers";
-import type { EventLog, Provider, Signer, TransactionReceipt, TransactionRequest } from "ethers";
-import { type Chain, type Evidence, type Receipt, checkpointOf, type formats } from "tessel-sdk";
+import {
+  AbiCoder,
+  Contract,
+  ContractFactory,
+  type ContractRunner,
+  Interface,
+  ZeroAddress,
+  isError,
+} from "ethers";
+import type { Provider, Signer, TransactionReceipt, TransactionRequest } from "ethers";
+import { type Chain, type Evidence, type Receipt, checkpointOf, type formats, spelled } from "tessel-sdk";
 
 import { type Entry, acceptArguments, allegedFork, entriesOf, freezeArguments } from "./calldata.js";
 import { keyOf, pagesOf, payArguments } from "./calldata.js";
 import type { Artifact } from "./compile.js";
 import { transact } from "./evm.js";
+import { type Post, type Roster, type Site, rosterOf } from "./statements.js";
+import type { Vouchers } from "./vouchers.js";
 
 /** In one transaction. With the worst certificate of 1,200, that is well under 1.5 million gas. */
 export const MAX_DESCENDANTS = 24;
@@ -27,6 +37,7 @@ export interface Terms {
   /** The Tessel address that takes deposits. */
   vault: string;
   delaySeconds: number;
+  roster: Roster;
 }
 
 /** The contract said no, and `reason` is the name of its error. */
@@ -38,15 +49,47 @@ export class Refused extends Error {
   }
 }
 
-/** The transaction that creates a bridge. Its bytes fix everything that the bridge will ever believe. */
+/** The transaction that creates a bridge. Its bytes fix all its terms but the later rosters. */
 export function creation(chain: Chain, terms: Terms, keysHash: string, { abi, bytecode } = BUILT) {
   const { blocks_per_slot, slot_bytes } = chain.epoch.parameters;
   const genesis = [`0x${chain.id}`, chain.size, blocks_per_slot, slot_bytes, keysHash];
   return new ContractFactory(abi, bytecode).getDeployTransaction(
     genesis,
-    keyOf(terms.vault),
+    keyOf(spelled(terms.vault)),
     terms.delaySeconds,
+    terms.roster,
   );
+}
+
+const rosterIn = ([watchers, threshold]: [string[], bigint]) => rosterOf([...watchers], Number(threshold));
+
+/** The first roster, if this transaction has the contract's code. */
+function foundersIn(data = ""): Roster | undefined {
+  if (!data.startsWith(BUILT.bytecode)) return undefined;
+  const { inputs } = new Interface(BUILT.abi).deploy;
+  return rosterIn(
+    AbiCoder.defaultAbiCoder()
+      .decode(inputs, `0x${data.slice(BUILT.bytecode.length)}`)
+      .at(-1),
+  );
+}
+
+/** ethers gives this name to any failure of a call or an estimate. Only one with data is surely the contract's. */
+function refusalIn(error: unknown, abi: Interface): Refused | undefined {
+  if (!isError(error, "CALL_EXCEPTION") || !error.data || error.data === "0x") return undefined;
+  return new Refused(abi.parseError(error.data)?.name ?? error.data);
+}
+
+/** Repeats a call or a trial in a named block, which a node that is behind does not have yet. */
+async function patiently<T>(attempt: () => Promise<T>): Promise<T> {
+  for (let trials = 1; ; trials++) {
+    try {
+      return await attempt();
+    } catch (error) {
+      if (!isError(error, "CALL_EXCEPTION") || trials === MAX_TRIALS) throw error;
+      await sleep(TRIAL_PAUSE_MS);
+    }
+  }
 }
 
 export class Bridge {
@@ -67,22 +110,48 @@ export class Bridge {
   /** Creates the contract, which believes nothing until `enroll` has run. */
   static async create(chain: Chain, signer: Signer, terms: Terms, entries: Entry[], artifact = BUILT) {
     const request = await creation(chain, terms, pagesOf(entries).keysHash, artifact);
-    const created = await transact(signer, request);
-    return { bridge: new Bridge(chain, created.contractAddress as string, signer), created };
+    const created = await transact(signer, request).catch((error) => {
+      throw refusalIn(error, new Interface(artifact.abi)) ?? error;
+    });
+    const bridge = new Bridge(chain, created.contractAddress as string, signer);
+    bridge.#minedIn = created.blockNumber;
+    return { bridge, created };
   }
 
   /** The bridge that transaction `hash` created. Throws unless it is this code, for this chain and these terms. */
   static async check(chain: Chain, provider: Provider, terms: Terms, hash: string): Promise<Bridge> {
-    const { data } = await creation(chain, terms, pagesOf(entriesOf(chain.genesis)).keysHash);
     const [sent, created] = [await provider.getTransaction(hash), await provider.getTransactionReceipt(hash)];
+    const first = { ...terms, roster: foundersIn(sent?.data) ?? terms.roster };
+    const { data } = await creation(chain, first, pagesOf(entriesOf(chain.genesis)).keysHash);
     if (sent?.data !== data || created?.status !== 1 || !created.contractAddress)
       throw new Error("that transaction did not create this contract for this genesis, vault and delay");
-    return new Bridge(chain, created.contractAddress, provider);
+    const bridge = new Bridge(chain, created.contractAddress, provider);
+    const { watchers, threshold } = await bridge.roster();
+    if (threshold !== terms.roster.threshold || watchers.join() !== terms.roster.watchers.join())
+      throw new Error(`that bridge has other watchers: ${threshold} of ${watchers.join()}`);
+    return bridge;
   }
 
   async checkChain(): Promise<void> {
     if ((await this.read("chain")) !== `0x${this.chain.id}`)
       throw new Error("BRIDGE is for another Tessel chain");
+    await this.roster().catch((cause) => {
+      if (!isError(cause, "CALL_EXCEPTION")) throw cause;
+      throw new Error("BRIDGE names no watchers: see the README on moving a vault over", { cause });
+    });
+  }
+
+  async site(): Promise<Site> {
+    return { evmChain: (await this.provider.getNetwork()).chainId, address: this.address };
+  }
+
+  async post(): Promise<Post> {
+    const delaySeconds = Number(await this.read<bigint>("delaySeconds"));
+    return { ...(await this.site()), chain: this.chain.id, delaySeconds };
+  }
+
+  async roster(): Promise<Roster> {
+    return rosterIn(await this.read("roster"));
   }
 
   /** Brings the pages of keys that the contract still lacks. */
@@ -91,7 +160,10 @@ export class Bridge {
     let through = 0;
     for (const page of pagesOf(entries).pages) {
       through += page[1].length;
-      if ((await this.read<bigint>("enrolled")) < through) sent.push(await this.send("enroll", ...page));
+      // A node that lacks the new contract would answer with nothing, and estimate next to no gas.
+      const at = { blockTag: this.#minedIn ?? "latest" };
+      if ((await patiently(() => this.read<bigint>("enrolled", at))) < through)
+        sent.push(await patiently(() => this.send("enroll", ...page, at)));
     }
     return sent;
   }
@@ -154,37 +226,35 @@ export class Bridge {
     return this.send("pay", ...payArguments(proof));
   }
 
+  async vouch(header: formats.Header, vouchers: Vouchers): Promise<TransactionReceipt> {
+    const signatures = await vouchers(await this.post(), await this.roster(), header);
+    return this.send("vouch", `0x${header.transfers_root}`, header.transfers, signatures);
+  }
+
+  /** Pays a deposit of an accepted block. The watchers are asked only if their word is all that it lacks. */
+  async redeem(proof: Proof, vouchers: Vouchers): Promise<TransactionReceipt> {
+    try {
+      return await this.pay(proof);
+    } catch (error) {
+      if (!(error instanceof Refused && error.reason === "NotVouched")) throw error;
+      await this.vouch(proof.finality.header, vouchers);
+      return this.pay(proof);
+    }
+  }
+
   /** Does nothing if the evidence alleges no fork, or the contract is frozen already. */
   async freeze(evidence: Evidence): Promise<void> {
     const fork = allegedFork(this.chain, evidence);
     if (fork && !(await this.read("frozen"))) await this.send("freeze", ...freezeArguments(...fork));
   }
 
-  /** Whether it is frozen in a final EVM block. A later freeze can be taken back by a reorganization. */
-  async isFrozenForGood(): Promise<boolean> {
-    if (!(await this.read("frozen"))) return false;
-    const blockTag = await this.finalBlock();
+  /** A final EVM block in which it is frozen, if there is one. A later freeze can be taken back by a reorganization. */
+  async finalFreeze(): Promise<number | undefined> {
+    if (!(await this.read("frozen"))) return undefined;
+    const blockTag = (await this.provider.getBlock("finalized").catch(() => undefined))?.number;
     if (blockTag === undefined || (await this.provider.getCode(this.address, blockTag)) === "0x")
-      return false;
-    return this.read("frozen", { blockTag });
-  }
-
-  /** The number of the EVM chain's last final block, if it names one. */
-  async finalBlock(): Promise<number | undefined> {
-    return (await this.provider.getBlock("finalized").catch(() => undefined))?.number;
-  }
-
-  /** The heights and hashes that the contract accepted in these blocks of the EVM chain. */
-  async accepted(fromBlock: number, toBlock: number): Promise<[height: number, hash: string][]> {
-    try {
-      const logs = (await this.contract.queryFilter("Accepted", fromBlock, toBlock)) as EventLog[];
-      return logs.map(({ args }) => [Number(args.height), args.hash.slice(2)]);
-    } catch (error) {
-      if (fromBlock >= toBlock) throw error;
-      // Providers refuse to return many logs at once, each in its own words, and anyone can make more.
-      const middle = Math.floor((fromBlock + toBlock) / 2);
-      return (await this.accepted(fromBlock, middle)).concat(await this.accepted(middle + 1, toBlock));
-    }
+      return undefined;
+    return (await this.read("frozen", { blockTag })) ? blockTag : undefined;
   }
 
   read<T>(name: string, ...args: unknown[]): Promise<T> {
@@ -200,7 +270,7 @@ export class Bridge {
         this.#minedIn = receipt.blockNumber;
         return receipt;
       } catch (error) {
-        const refused = this.#refusalIn(error);
+        const refused = refusalIn(error, this.contract.interface);
         if (!refused) throw error;
         await this.#confirm(refused, request);
         if (trials === MAX_TRIALS)
@@ -224,13 +294,7 @@ export class Bridge {
       await this.provider.call({ ...request, blockTag });
     } catch (error) {
       // After a reorganization there may be no such block.
-      throw this.#refusalIn(error) ?? refused;
+      throw refusalIn(error, this.contract.interface) ?? refused;
     }
-  }
-
-  #refusalIn(error: unknown): Refused | undefined {
-    // ethers gives this name to any failure of an estimate. Only one with data is surely the contract's.
-    if (!isError(error, "CALL_EXCEPTION") || !error.data || error.data === "0x") return undefined;
-    return new Refused(this.contract.interface.parseError(error.data)?.name ?? error.data);
   }
 }

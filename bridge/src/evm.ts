@@ -8,6 +8,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { FetchRequest, JsonRpcProvider, isError, keccak256 } from "ethers";
 import type { PerformActionRequest, Provider, Signer } from "ethers";
 import type { TransactionReceipt, TransactionRequest } from "ethers";
+import { httpUrl } from "tessel-sdk";
 
 import { Pace, answerTo } from "./requests.js";
 
@@ -22,6 +23,7 @@ const MINING_MS = 600_000;
 const AMPLE = 4n;
 /** After this many offers in a row that leave the node with nothing for their nonce, its error is final. */
 const MAX_REFUSALS = 3;
+const MAX_QUOTED_CHARS = 1000;
 
 type Fees = Partial<Record<"maxFeePerGas" | "maxPriorityFeePerGas" | "gasPrice", bigint>>;
 
@@ -30,16 +32,24 @@ export class Reverted extends Error {
   override name = "Reverted";
 }
 
+/** ethers' full message holds the whole request, and its short one leaves out what the EVM node said. */
+export function wordsOf(error: any): string {
+  const said: unknown = (error.error ?? error.info?.error)?.message;
+  const quoted = typeof said === "string" ? `: ${JSON.stringify(said.slice(0, MAX_QUOTED_CHARS))}` : "";
+  return (error.shortMessage ?? error.message) + quoted;
+}
+
 /** ethers names no block for an estimate of gas, and some nodes then run it on top of their pool. */
 class LatestBlockProvider extends JsonRpcProvider {
   override getRpcRequest(request: PerformActionRequest) {
     const rpc = super.getRpcRequest(request);
-    return rpc?.method === "eth_estimateGas" ? { ...rpc, args: [rpc.args[0], "latest"] } : rpc;
+    if (!rpc || request.method !== "estimateGas") return rpc;
+    return { ...rpc, args: [rpc.args[0], request.transaction.blockTag ?? "latest"] };
   }
 }
 
 export function connect(rpc: string, askAgainMs = ASK_AGAIN_MS): JsonRpcProvider {
-  const connection = new FetchRequest(rpc);
+  const connection = new FetchRequest(httpUrl(rpc, "EVM_RPC").href);
   const pace = new Pace(askAgainMs);
   connection.getUrlFunc = (request) => answerTo(request, pace, () => !provider.destroyed);
   const provider = new LatestBlockProvider(connection, undefined, {
@@ -74,7 +84,7 @@ export async function transact(
       .catch((cause) => {
         if (hashes.size === 0) throw cause;
         const offers = [...hashes].join(", ");
-        throw new Error(`${cause.shortMessage ?? cause.message}; one of these may yet be mined: ${offers}`, {
+        throw new Error(`${wordsOf(cause)}; one of these may yet be mined: ${offers}`, {
           cause,
         });
       });

@@ -1,47 +1,41 @@
-// An example relayer: follows Tessel's feed, and carries each deposit to the contract.
+// A relayer: follows Tessel's feed, and carries each deposit to the contract.
 //
 // Paying once is the contract's work, so any number of relayers may run, and be killed at any time.
 // A relayer's file only keeps it from missing a deposit, or starting again from the genesis.
 
-import { existsSync, readFileSync, renameSync, writeFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { type Block, ZeroAddress, getBytes } from "ethers";
 import { type Client, type Cursor, type Evidence, type FeedBlock, Forked } from "tessel-sdk";
-import { abridged, addressOf, isAbridged, transferId } from "tessel-sdk";
+import { type Transfer, abridged, addressOf, isAbridged, transferId } from "tessel-sdk";
 
 import { type Bridge, type Proof, Refused } from "./bridge.js";
-import { Reverted } from "./evm.js";
+import { Reverted, wordsOf } from "./evm.js";
+import { type Progress, leave, loadProgress, saveProgress } from "./progress.js";
 import { Tree } from "./tree.js";
+import { Unvouched, type Vouchers } from "./vouchers.js";
 
 const PAUSE_MS = 1000;
 /** How far the two chains' clocks may differ. */
 const SKEW_MS = 300_000;
 
-interface Progress {
-  bridge: string;
-  cursor: Cursor;
-  /** Deposits up to the cursor that are not yet paid, oldest first. */
-  waiting: Proof[];
-  /** Those whose tags the EVM node does not know, while it may only be behind. Left out if there are none. */
-  unregistered?: Proof[];
-}
-
 export interface RelayOptions {
   file: string;
   /** The relayer pays the gas, so it leaves smaller deposits to their owners. */
   leastAmount: bigint;
+  vouchers: Vouchers;
   log: (line: string) => void;
 }
 
 /** Returns only once the bridge is frozen for good. A reorganization can take a freeze back before that. */
 export async function relay(bridge: Bridge, client: Client, options: RelayOptions): Promise<void> {
   let evidence: Evidence | undefined;
-  for (; !(await bridge.isFrozenForGood()); await sleep(PAUSE_MS)) {
+  for (; (await bridge.finalFreeze()) === undefined; await sleep(PAUSE_MS)) {
     if (await bridge.read("frozen")) continue;
     evidence ??= await carry(bridge, client, options);
     // Whoever had the transaction that came first, the next round sees what it did.
-    if (evidence) await bridge.freeze(evidence).catch((trouble) => options.log(`cannot freeze: ${trouble}`));
+    if (evidence)
+      await bridge.freeze(evidence).catch((trouble) => options.log(`cannot freeze: ${wordsOf(trouble)}`));
     options.log("carrying no deposits: the chain has forked, and the freeze is not final yet");
   }
 }
@@ -53,11 +47,7 @@ export async function carry(
   options: RelayOptions,
 ): Promise<Evidence | undefined> {
   const { file, leastAmount, log } = options;
-  const vault = addressOf(getBytes(await bridge.read<string>("vault")));
-  const progress: Progress = existsSync(file)
-    ? JSON.parse(readFileSync(file, "utf8"))
-    : { bridge: bridge.address, cursor: client.chain.firstCursor, waiting: [] };
-  if (progress.bridge !== bridge.address) throw new Error(`${file} belongs to the bridge ${progress.bridge}`);
+  const [vault, progress] = [await vaultOf(bridge), loadProgress(file, bridge)];
 
   const setAside = (deposit: Proof) => {
     log(`set ${transferId(deposit.transfer)} aside: its tag is not registered, as far as EVM_RPC knows`);
@@ -68,23 +58,27 @@ export async function carry(
   try {
     for await (const { block, cursor } of client.blocks(progress.cursor)) {
       const head = progress.unregistered && (await bridge.provider.getBlock("latest"));
-      if (head) await review(bridge, client, progress, head, reviewed, log);
+      if (head) await review(bridge, client, progress, head, reviewed, options);
 
+      const isWanted = ({ tag, amount }: Transfer) => Boolean(tag) && BigInt(amount) >= leastAmount;
+      leave(
+        file,
+        block.transfers.filter((transfer) => isDeposit(transfer, vault) && !isWanted(transfer)),
+      );
       const deposits = [];
-      for (const deposit of depositsIn(block, vault, leastAmount)) {
+      for (const deposit of proofsIn(block, (transfer) => isDeposit(transfer, vault) && isWanted(transfer))) {
         if (await isRegistered(bridge, deposit)) deposits.push(deposit);
         else setAside(deposit);
       }
       if (deposits.length > 0) await bridge.accept(block.finality);
       progress.waiting.push(...deposits);
       for (let next; (next = progress.waiting[0]); progress.waiting.shift()) {
-        const outcome = await settle(bridge, client, next, log);
+        const outcome = await settle(bridge, client, next, options);
         if (outcome === "later") break;
         if (outcome === "unregistered") setAside(next);
       }
       progress.cursor = cursor;
-      writeFileSync(`${file}.new`, JSON.stringify(progress), { flush: true });
-      renameSync(`${file}.new`, file);
+      saveProgress(file, progress);
     }
   } catch (error) {
     if (error instanceof Forked) return error.evidence as Evidence;
@@ -93,12 +87,24 @@ export async function carry(
   return undefined;
 }
 
-function depositsIn(block: FeedBlock, vault: string, leastAmount: bigint): Proof[] {
+/** All that was paid to the vault after `cursor`, up to now. */
+export async function depositsSince(bridge: Bridge, client: Client, cursor: Cursor): Promise<Transfer[]> {
+  const [vault, lastBeat, deposits] = [await vaultOf(bridge), client.chain.beatNow(), [] as Transfer[]];
+  for await (const { block } of client.blocks(cursor)) {
+    deposits.push(...block.transfers.filter((transfer) => isDeposit(transfer, vault)));
+    if (block.finality.header.beat >= lastBeat) break;
+  }
+  return deposits;
+}
+
+const vaultOf = async (bridge: Bridge) => addressOf(getBytes(await bridge.read<string>("vault")));
+const isDeposit = ({ from, to }: Transfer, vault: string) => to === vault && from !== vault;
+
+function proofsIn(block: FeedBlock, isWanted: (transfer: Transfer) => boolean): Proof[] {
   const deposits: Proof[] = [];
   let tree: Tree | undefined;
   for (const [index, transfer] of block.transfers.entries()) {
-    const { from, to, tag, amount } = transfer;
-    if (to !== vault || from === vault || !tag || BigInt(amount) < leastAmount) continue;
+    if (!isWanted(transfer)) continue;
     tree ??= new Tree(block.transfers);
     deposits.push({ transfer, index, path: tree.path(index), finality: abridged(block.finality) });
   }
@@ -120,8 +126,8 @@ async function review(
   progress: Progress,
   head: Block,
   reviewed: WeakSet<Proof>,
-  log: RelayOptions["log"],
-) {
+  { file, log }: RelayOptions,
+): Promise<void> {
   const { genesis, beatMs } = bridge.chain;
   const kept = [];
   for (const deposit of progress.unregistered ?? []) {
@@ -136,7 +142,10 @@ async function review(
       await show(bridge, client, deposit);
       progress.waiting.push(deposit);
     } else if (ageMs <= SKEW_MS) kept.push(deposit);
-    else log(`left ${transferId(deposit.transfer)} to its owner: its tag is not registered`);
+    else {
+      leave(file, [deposit.transfer]);
+      log(`left ${transferId(deposit.transfer)} to its owner: its tag is not registered`);
+    }
   }
   if (kept.length > 0) progress.unregistered = kept;
   else delete progress.unregistered;
@@ -153,16 +162,20 @@ async function settle(
   bridge: Bridge,
   client: Client,
   deposit: Proof,
-  log: RelayOptions["log"],
+  { vouchers, log }: RelayOptions,
 ): Promise<"paid" | "later" | "unregistered"> {
   try {
     // The block is known already, unless the EVM chain has reorganized.
     await show(bridge, client, deposit);
-    const { hash } = await bridge.pay(deposit);
+    const { hash } = await bridge.redeem(deposit, vouchers);
     log(`paid ${deposit.transfer.amount} for ${transferId(deposit.transfer)} in ${hash}`);
     return "paid";
   } catch (error) {
-    if (error instanceof Reverted) return "later";
+    if (error instanceof Unvouched) log(`deposits wait: ${error.message}`);
+    if (error instanceof Unvouched || error instanceof Reverted) return "later";
+    // A reorganization has dropped the watchers' word, or they were replaced after they had given it.
+    if (error instanceof Refused && ["NotVouched", "NotAWatcher", "TooFewWatchers"].includes(error.reason))
+      return "later";
     if (error instanceof Refused && error.reason === "TooEarly") return "later";
     if (error instanceof Refused && error.reason === "AlreadyPaid") return "paid";
     // The EVM node is behind, or a reorganization has dropped the registration. Others wait behind this one.

@@ -10,6 +10,7 @@ import https from "node:https";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { FetchRequest, type GetUrlResponse, toUtf8String } from "ethers";
+import { proxyFor } from "tessel-sdk";
 
 const FIRST_PAUSE_MS = 50;
 const LONGEST_PAUSE_MS = 1000;
@@ -84,7 +85,7 @@ export async function answerTo(
     return await new Promise((resolve, reject) => {
       const ask = async (through?: http.Agent): Promise<Kind> => {
         const startMs = performance.now();
-        const outcome = await fetchOnce(request, through).catch((error: Error) => error);
+        const outcome = await fetchOnce(request, over.signal, through).catch((error: Error) => error);
         const kind = outcome instanceof Error ? "lost" : kindOf(outcome, call);
         if (kind === "answer") pace.answeredIn(performance.now() - startMs);
         if (++seen[kind] < TRIES[kind]) return kind;
@@ -122,13 +123,19 @@ export async function answerTo(
 }
 
 /** It follows redirects itself, since ethers would repeat nothing behind one. An agent serves only its own protocol. */
-async function fetchOnce(request: FetchRequest, agent?: http.Agent, hops = 0): Promise<GetUrlResponse> {
-  const response = await FetchRequest.createGetUrlFunc(agent && { agent })(request);
+async function fetchOnce(
+  request: FetchRequest,
+  over: AbortSignal,
+  agent?: http.Agent,
+  hops = 0,
+): Promise<GetUrlResponse> {
+  const through = proxyFor(new URL(request.url), over) ?? agent;
+  const response = await FetchRequest.createGetUrlFunc(through && { agent: through })(request);
   if (!REDIRECTS.includes(response.statusCode)) return response;
   if (hops === MAX_REDIRECTS) throw new Error("EVM_RPC redirects without end");
   const next = request.redirect(response.headers.location ?? "");
   const isAlike = new URL(next.url).protocol === new URL(request.url).protocol;
-  return fetchOnce(next, isAlike ? agent : undefined, hops + 1);
+  return fetchOnce(next, over, isAlike ? agent : undefined, hops + 1);
 }
 
 function kindOf({ statusCode, body }: GetUrlResponse, call: Call): Kind {
@@ -152,10 +159,7 @@ function kindOfError(
   if (method === "eth_sendRawTransaction" && says(REFUSED_OFFER)) return "answer";
   if (params[0] === "finalized" && says(/finalized/i)) return "answer";
   if (code === TOO_MANY_REQUESTS || says(/rate.?limit|too many requests/i)) return "limited";
-  if (method !== "eth_getLogs") return code === LIMIT_EXCEEDED ? "limited" : "doubtful";
-  // Any error may say that there are too many logs. The caller repeats a range in halves, so only one block is repeated here.
-  const { fromBlock, toBlock } = params[0] as { fromBlock?: string; toBlock?: string };
-  return fromBlock === toBlock ? "doubtful" : "answer";
+  return code === LIMIT_EXCEEDED ? "limited" : "doubtful";
 }
 
 function mayBeNull({ method, params }: Call): boolean {

@@ -8,7 +8,8 @@ import { ATTACKS } from "./attacks.js";
 import { startEvm } from "./evm.js";
 import { Scene, outcome } from "./scene.js";
 
-const evm = await startEvm();
+// The copies are not optimized, and so are too large for a real chain. The other files deploy within the limit.
+const evm = await startEvm("osaka", "--disable-code-size-limit");
 const sources = readSources();
 
 for (const [error, attacks] of Object.entries(ATTACKS)) {
@@ -52,6 +53,14 @@ const OTHERS = [
   { code: "frozen = true;", instead: "", error: "Frozen" },
   { code: "if (hashAt[height] != 0) return halt();", instead: "", error: "Frozen" },
   { code: " + delaySeconds", instead: "", error: "TooEarly" },
+  { code: ") > next.watchers.length", instead: ") >= next.watchers.length", error: "NoMajority" },
+  { code: "last = signer;", instead: "", error: "SignersOutOfOrder" },
+  { code: "] == generation", instead: "] != 0", error: "NotAWatcher" },
+  {
+    code: 'checkWatchers("watchers", abi.encode(generation, next), signatures);',
+    instead: "",
+    error: "NotAWatcher",
+  },
   { code: "paidNonces[word] |= bit;", instead: "", error: "AlreadyPaid" },
 ];
 

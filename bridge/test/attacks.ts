@@ -1,13 +1,25 @@
 // Every attack that the contract must refuse, and the error that it must refuse it with. Each is whole but for
 // its one flaw, so that it can succeed if the check is taken out.
 
-import { concat, getCreateAddress, sha256, toUtf8Bytes } from "ethers";
+import { type HDNodeWallet, concat, getCreateAddress, sha256, toUtf8Bytes } from "ethers";
 import { type Header, type Receipt, type Transfer, checkpointOf, encode, formats } from "tessel-sdk";
 
 import { type Entry, acceptArguments, entriesOf, freezeArguments, pagesOf } from "../src/calldata.js";
 import { payArguments, sealOf, signatureWords, words } from "../src/calldata.js";
+import { type Post, type Roster, blockDigest, byAddress, rosterDigest, rosterOf } from "../src/statements.js";
+import { funded } from "./evm.js";
 import { Forge, Fr, G1, G2, VAULT, at, finalize, justify, noise, possession, range } from "./forge.js";
-import { RECIPIENT, type Scene, entries, forge } from "./scene.js";
+import {
+  RECIPIENT,
+  ROSTER,
+  type Scene,
+  WATCHERS,
+  credulous,
+  entries,
+  forge,
+  signedBy,
+  termsWith,
+} from "./scene.js";
 
 const twoPages = Forge.of(66);
 
@@ -77,7 +89,75 @@ const freezingBy = (one: formats.Vote, other: formats.Vote) =>
   freezing(forge.certify(one), forge.certify(other, range(10)));
 const [ours, theirs] = [forge.certify(finalize(5)), forge.certify(finalize(5, "b"))];
 
+const [first, second, third] = WATCHERS as [HDNodeWallet, HDNodeWallet, HDNodeWallet];
+const STRANGERS = [43, 44].map(funded).sort((one, other) => byAddress(one.address, other.address));
+const USURPERS = rosterOf(STRANGERS.map(({ address }) => address));
+
+/** These sign for a block, though perhaps on other terms or for another header. */
+const vouching =
+  (signers: HDNodeWallet[], post: Partial<Post> = {}, header: Partial<Header> = {}): Attack =>
+  ({ bridge }) =>
+    bridge.vouch(genuine.header, async (own) =>
+      signedBy(signers, blockDigest({ ...own, ...post }, { ...genuine.header, ...header })),
+    );
+const founding =
+  (roster: Roster): Attack =>
+  (scene) =>
+    scene.create(forge, entries, { ...termsWith(0), roster });
+const replacing =
+  (signers: HDNodeWallet[], next: Roster, signedFor = next): Attack =>
+  async ({ bridge }) =>
+    bridge.send("replaceWatchers", next, signedBy(signers, rosterDigest(await bridge.site(), 1n, signedFor)));
+
 export const ATTACKS: Record<string, Record<string, Attack>> = {
+  NoMajority: {
+    "nobody need sign": founding({ watchers: [], threshold: 0 }),
+    "half may sign": founding({ ...USURPERS, threshold: 1 }),
+    "the watchers lower their threshold": replacing([first, second], { ...ROSTER, threshold: 1 }),
+  },
+  ThresholdOutOfReach: { "more must sign than there are": founding({ ...ROSTER, threshold: 4 }) },
+  WatchersOutOfOrder: {
+    "one watcher is named twice": founding({ watchers: [first.address, first.address], threshold: 2 }),
+  },
+  TooFewWatchers: {
+    "nobody vouches": vouching([]),
+    "one too few vouch": vouching([third]),
+    "one watcher names a new roster": replacing([first], USURPERS),
+  },
+  SignersOutOfOrder: { "one watcher signs twice": vouching([second, second]) },
+  NotAWatcher: {
+    "strangers vouch": vouching(STRANGERS),
+    "strangers name themselves": replacing(STRANGERS, USURPERS),
+    "they signed for other transfers": vouching([first, second], {}, { transfers_root: noise(0) }),
+    "they signed for another count": vouching([first, second], {}, { transfers: 1 }),
+    "they signed for another contract": vouching([first, second], { address: RECIPIENT }),
+    "they signed for another EVM chain": vouching([first, second], { evmChain: 1n }),
+    "they signed for another Tessel chain": vouching([first, second], { chain: noise(0) }),
+    "they waited for another delay": vouching([first, second], { delaySeconds: 1 }),
+    "they agreed to another roster": replacing([first, second], USURPERS, ROSTER),
+    "watchers who were replaced vouch": async (scene) => {
+      await scene.first(replacing([first, second], USURPERS)(scene));
+      await scene.first(vouching(STRANGERS)(scene));
+      return vouching([first, second])(scene);
+    },
+    "a consent is used again": async (scene) => {
+      await scene.first(replacing([first, second], ROSTER)(scene));
+      return replacing([first, second], ROSTER)(scene);
+    },
+  },
+  NotVouched: {
+    "a quorum alone signs for a block": async ({ bridge, tag }) => {
+      const receipt = forge.receipt([forge.deposit(tag)]);
+      await bridge.accept(receipt.finality);
+      return bridge.pay(receipt);
+    },
+    "the watchers signed for its parent": async (scene) => {
+      await scene.first(scene.show(genuine));
+      const finality = forge.finality([forge.header(genuine.header, scene.deposits())]);
+      await scene.first(scene.bridge.accept(finality));
+      return scene.bridge.pay(forge.receipt(scene.deposits(), 0, finality));
+    },
+  },
   NotTheNextKeys: {
     "a stranger enrolls keys of its own": async (scene) =>
       (await scene.create(forge, entries)).enroll(entriesOf(twoPages.chain.genesis).slice(20, 30)),
@@ -239,12 +319,12 @@ export const ATTACKS: Record<string, Record<string, Attack>> = {
         concat(["0x00", sha256(concat(["0x0f000000", toUtf8Bytes("tessel/transfer"), longer]))]),
       );
       const header = forge.header(undefined, [], { transfers: 1, transfers_root: leaf.slice(2) });
-      await scene.first(scene.bridge.accept(forge.finality([header])));
+      await scene.first(scene.show(forge.finality([header])));
       return scene.bridge.send("pay", longer, 0, 1, []);
     },
     "two nodes of the tree pose as a transfer": async (scene) => {
       const receipt = forge.receipt(scene.deposits());
-      await scene.first(scene.bridge.accept(receipt.finality));
+      await scene.first(scene.show(receipt.finality));
       const [, , , path] = payArguments(receipt);
       return scene.bridge.send("pay", concat(path.slice(0, 2)), 0, 3, path.slice(1));
     },
@@ -273,13 +353,18 @@ export const ATTACKS: Record<string, Record<string, Attack>> = {
     "the path has a sibling too few": altering(({ path }) => ({ path: path.slice(0, -1) })),
   },
   NotInAnAcceptedBlock: {
+    "the watchers alone sign for a block": async (scene) => {
+      const receipt = forge.receipt(scene.deposits());
+      await scene.first(scene.bridge.vouch(receipt.finality.header, credulous));
+      return scene.bridge.pay(receipt);
+    },
     "the block was never shown": (scene) => scene.bridge.pay(forge.receipt(scene.deposits())),
     "the amount is raised": altering(({ transfer }) => ({ transfer: { ...transfer, amount: "6" } })),
     "the nonce is fresh": altering(({ transfer }) => ({ transfer: { ...transfer, nonce: "99" } })),
     "the index is its neighbour's": altering(() => ({ index: 1 })),
     "the last leaf is placed in a smaller tree": async (scene) => {
       const receipt = forge.receipt(scene.deposits(), 4);
-      await scene.first(scene.bridge.accept(receipt.finality));
+      await scene.first(scene.show(receipt.finality));
       const [transfer, , , path] = payArguments(receipt);
       return scene.bridge.send("pay", transfer, 1, 2, path);
     },
@@ -301,7 +386,7 @@ export const ATTACKS: Record<string, Record<string, Attack>> = {
   Frozen: {
     "a block that was accepted before the fork": async (scene) => {
       const receipt = forge.receipt(scene.deposits());
-      await scene.first(scene.bridge.accept(receipt.finality));
+      await scene.first(scene.show(receipt.finality));
       await scene.first(freezing(ours, theirs)(scene));
       return scene.bridge.pay(receipt);
     },

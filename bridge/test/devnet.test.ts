@@ -1,26 +1,25 @@
-// The commands of README.md, with real nodes: deposits, a relayer that is killed, and a fork.
+// The commands of README.md, with real nodes: deposits, watchers, a relayer that is killed, and a fork.
 
 import assert from "node:assert/strict";
 import { type ChildProcess, execFileSync, spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
 import { cpSync, existsSync, mkdtempSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
-import { createServer } from "node:http";
-import type { AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { after, test } from "node:test";
-import { fileURLToPath } from "node:url";
+import { type TestContext, after, test } from "node:test";
+import { createInterface } from "node:readline";
 
 import { Chain, Client, type Cursor, type FeedBlock, type Receipt, Wallet, checkpointOf } from "tessel-sdk";
 
 import { Bridge } from "../src/bridge.js";
 import { acceptArguments, entriesOf } from "../src/calldata.js";
+import { vouchersAt } from "../src/vouchers.js";
+import { CLI, listen } from "./commands.js";
 import { finalizeAll, funded, startEvm } from "./evm.js";
 import { VAULT, noise, range } from "./forge.js";
 import { TESSEL, rustVerdict } from "./rust.js";
-import { HANG_MS, outcome, until } from "./scene.js";
+import { HANG_MS, ROSTER, WATCHERS, credulous, outcome, termsWith, until } from "./scene.js";
 
-const CLI = fileURLToPath(new URL("../src/cli.js", import.meta.url));
 const RECIPIENT = funded(9).address;
 const bounded = () => ({ signal: AbortSignal.timeout(HANG_MS) });
 
@@ -35,7 +34,10 @@ const running = new Set<ChildProcess>();
 function start(program: string, args: string[], env = process.env): ChildProcess {
   // A devnet that ends by itself says why.
   const errors = program === TESSEL ? "inherit" : "ignore";
-  const child = spawn(program, args, { env, stdio: ["ignore", "ignore", errors] });
+  const child = spawn(program, args, {
+    env,
+    stdio: ["ignore", args.includes("watch") ? "pipe" : "ignore", errors],
+  });
   running.add(child);
   return child;
 }
@@ -65,6 +67,8 @@ async function startDevnet() {
 let { devnet, urls, client } = await startDevnet();
 const { chain } = client;
 
+let watcherUrls: string[] = [];
+
 /** Each process that runs at once needs a wallet of its own for gas. */
 function environment(bridge: string, wallet: number) {
   const [TESSEL_GENESIS, EVM_KEY] = [path("net/genesis.json"), funded(wallet).privateKey];
@@ -74,6 +78,8 @@ function environment(bridge: string, wallet: number) {
     EVM_RPC: evm.rpc,
     EVM_KEY,
     BRIDGE: bridge,
+    EVM_CHAIN: "31337",
+    WATCHER_URLS: watcherUrls.join(" "),
     TESSEL_CHECKED_ID: bridge ? chain.id : undefined,
   };
 }
@@ -87,12 +93,42 @@ const run = (bridge: string, ...args: string[]) =>
 const keepRunning = (bridge: Bridge, wallet: number, ...args: string[]) =>
   start(process.execPath, [CLI, ...args], environment(bridge.address, wallet));
 
+/** Starts a watcher for each of these lists of nodes, with a delay of a second. Commands then ask those. */
+async function startWatchers(t: TestContext, bridge: string, lists: string[][]): Promise<ChildProcess[]> {
+  const watchers = lists.map((nodes, at) =>
+    start(process.execPath, [CLI, "watch", ...nodes, "--delay", "1", "--listen", "127.0.0.1:0"], {
+      ...environment(bridge, 0),
+      EVM_RPC: undefined,
+      EVM_KEY: undefined,
+      WATCHER_KEY: WATCHERS[at]!.privateKey,
+    }),
+  );
+  t.after(() => Promise.all(watchers.map((watcher) => stop(watcher))));
+  const urlOf = async ({ stdout }: ChildProcess) => {
+    const [line] = await once(createInterface(stdout!), "line", bounded());
+    return `http://127.0.0.1:${line.split(" ").at(-1)}`;
+  };
+  watcherUrls = await Promise.all(watchers.map(urlOf));
+  return watchers;
+}
+
+/** What the watchers say when they are asked for this block: "signed", or why not. */
+async function saidOf(bridge: Bridge, { finality }: Receipt): Promise<string> {
+  const asked = vouchersAt(chain, watcherUrls)(await bridge.post(), ROSTER, finality.header);
+  return asked.then(() => "signed", String);
+}
+
 async function deploy(delaySeconds: number): Promise<{ bridge: Bridge; tag: string }> {
   const keys = entriesOf(chain.genesis);
-  const { bridge } = await Bridge.create(chain, evm.signer, { vault: VAULT, delaySeconds }, keys);
+  const { bridge } = await Bridge.create(chain, evm.signer, termsWith(delaySeconds), keys);
   await bridge.enroll(keys);
   await bridge.send("register", RECIPIENT);
   return { bridge, tag: String(await bridge.read("tagOf", RECIPIENT)) };
+}
+
+async function passDelay(): Promise<void> {
+  await evm.provider.send("evm_increaseTime", [1]);
+  await evm.provider.send("evm_mine", []);
 }
 
 async function deposit(wallet: number, amount: number, tag: string | null): Promise<Receipt> {
@@ -112,9 +148,10 @@ async function cursorNow(): Promise<Cursor> {
   return { height: header.height, checkpoint: checkpointOf(header) };
 }
 
-test("a real receipt is paid once, and each alteration that Rust refuses is refused", async () => {
-  const terms = ["--vault", VAULT, "--delay", "0"];
-  const [, address, created] = /^BRIDGE=(\w+) BRIDGE_TX=(\w+)$/.exec(run("", "deploy", ...terms)) ?? [];
+test("a real receipt is paid once, and each alteration that Rust refuses is refused", async (t) => {
+  const terms = ["--vault", VAULT, "--delay", "1", "--watchers", ROSTER.watchers.join()];
+  const [, address, created] =
+    /^BRIDGE=(\w+) BRIDGE_TX=(\w+) EVM_CHAIN=31337$/.exec(run("", "deploy", ...terms)) ?? [];
   assert.ok(address && created);
   assert.match(run("", "check", created, ...terms), /is ready/);
   const [bridge, tag] = [new Bridge(chain, address, evm.signer), run(address, "register", RECIPIENT)];
@@ -143,6 +180,8 @@ test("a real receipt is paid once, and each alteration that Rust refuses is refu
   ];
   const redeem = async (proof: Receipt) => {
     await bridge.send("accept", ...acceptArguments(proof.finality));
+    await bridge.vouch(proof.finality.header, credulous);
+    await passDelay();
     await bridge.pay(proof);
   };
   for (const alter of alterations) {
@@ -156,13 +195,21 @@ test("a real receipt is paid once, and each alteration that Rust refuses is refu
   }
 
   writeFileSync(path("receipt.json"), JSON.stringify(receipt));
-  run(address, "redeem", path("receipt.json"));
+  await startWatchers(t, address, [urls.slice(0, 2), urls.slice(2)]);
+  await bridge.accept(receipt.finality);
+  await passDelay();
+  // On a starved machine a node may be unready at any moment.
+  const redeemed = () =>
+    spawnSync(process.execPath, [CLI, "redeem", path("receipt.json")], { env: environment(address, 1) });
+  await until(() => redeemed().status === 0);
   assert.throws(() => run(address, "redeem", path("receipt.json")), /AlreadyPaid/);
   assert.equal(run(address, "balance", RECIPIENT), "7");
 });
 
-test("a relayer that is killed while deposits wait carries each once", async () => {
-  const { bridge, tag } = await deploy(3600);
+test("a relayer that is killed while deposits wait carries each once", async (t) => {
+  const { bridge, tag } = await deploy(1);
+  // No watcher runs yet.
+  watcherUrls = ["http://127.0.0.1:2"];
   const relayer = () =>
     keepRunning(bridge, 2, "relay", ...urls, "--file", path("relay.json"), "--least", "10");
   const progress = { bridge: bridge.address, cursor: await cursorNow(), waiting: [] };
@@ -174,14 +221,16 @@ test("a relayer that is killed while deposits wait carries each once", async () 
   await stop(first, "SIGKILL");
   assert.equal(await bridge.read("totalSupply"), 0n);
 
-  await evm.provider.send("evm_increaseTime", [3600]);
-  await evm.provider.send("evm_mine", []);
+  await passDelay();
   // One of them is paid behind its back.
-  await bridge.pay(read("relay.json").waiting[1]);
+  await bridge.redeem(read("relay.json").waiting[1], credulous);
+  await startWatchers(t, bridge.address, [[urls[0]!], [urls[1]!]]);
   const second = relayer();
   await until(() => read("relay.json").waiting.length === 0);
   await stop(second);
   assert.equal(await bridge.read("balanceOf", RECIPIENT), 3210n);
+  const refunds = run(bridge.address, "refunds", "--file", path("relay.json"), ...urls);
+  assert.match(refunds, RegExp(`^id,to,amount\nrefund-\\w{64},${Wallet.dev(6).address},100000$`));
 });
 
 async function blocksUpTo(after: Cursor, height: number): Promise<FeedBlock[]> {
@@ -202,13 +251,8 @@ function restoreImages(): void {
   }
 }
 
-test("a real fork freezes the bridge: by a watcher, by a relayer, and by hand", async (t) => {
-  const [watched, relayed, byHand, watchedLater] = [
-    await deploy(3600),
-    await deploy(0),
-    await deploy(0),
-    await deploy(0),
-  ];
+test("B143, B156: nothing of a real fork is minted, and its proof freezes the bridge", async (t) => {
+  const [watched, relayed, byHand] = [await deploy(1), await deploy(0), await deploy(0)];
   const shared = await cursorNow();
   // Every validator's disk is put back, so the same keys finalize two branches. The first is shown only to a contract.
   await stop(devnet);
@@ -220,24 +264,38 @@ test("a real fork freezes the bridge: by a watcher, by a relayer, and by hand", 
   restoreImages();
   ({ devnet, urls, client } = await startDevnet());
   const rival = await deposit(11, 1, null);
+  const honest = await deposit(12, 7, watched.tag);
   const blocks = await blocksUpTo(
     shared,
-    Math.max(...[rival, hidden].map(({ finality }) => finality.header.height)) + 1,
+    Math.max(...[rival, hidden, honest].map(({ finality }) => finality.header.height)) + 1,
   );
 
-  // A liar is listed first. It confirms the hidden block, and has no evidence.
-  const liar = createServer(({ url }, response) =>
-    response.end(JSON.stringify(url === "/v1/evidence" ? { charges: [] } : hidden)),
-  );
-  await once(liar.listen(0, "127.0.0.1"), "listening");
-  t.after(() => liar.close().closeAllConnections());
-  const liarUrl = `http://127.0.0.1:${(liar.address() as AddressInfo).port}`;
-  await watched.bridge.accept(hidden.finality);
-  const watcher = keepRunning(watched.bridge, 3, "watch", liarUrl, urls[0]!);
-  await until(() => watched.bridge.read("frozen"));
-  await finalizeAll(evm);
-  await until(() => watcher.exitCode !== null);
-  assert.equal(await outcome(watched.bridge.pay(hidden)), "Frozen");
+  // The contract is shown the hidden block among true ones, and its delay passes with no watcher running.
+  const { bridge } = watched;
+  const decoys = blocks.filter(({ finality }) => finality.header.height !== hidden.finality.header.height);
+  await bridge.accept(hidden.finality);
+  for (const { finality } of decoys.slice(-8)) await bridge.accept(finality);
+  await passDelay();
+  assert.equal(await outcome(bridge.pay(hidden)), "NotVouched");
+
+  // Two watchers have an honest node each. The first is also told the hidden branch by a liar, as is the third.
+  const liar = await listen(t, ({ url }, response) => {
+    const block = hiddenBlocks.find(({ finality }) => url!.includes(`/${finality.header.height}/`));
+    const ready = { chain: chain.id, height: hidden.finality.header.height };
+    response.end(JSON.stringify(url === "/ready" ? ready : (block?.finality ?? { code: "not_found" })));
+  });
+  await startWatchers(t, bridge.address, [[liar, urls[0]!], [urls[1]!], [liar]]);
+  await until(async () => {
+    const said = await saidOf(bridge, hidden);
+    assert.notEqual(said, "signed");
+    return /1 watchers sign/.test(said) && /another block/.test(said);
+  });
+  assert.equal(await outcome(bridge.pay(hidden)), "NotVouched");
+  assert.equal(await bridge.read("totalSupply"), 0n);
+
+  const watchers = await startWatchers(t, bridge.address, [[urls[2]!], [urls[3]!]]);
+  await until(async () => (await saidOf(bridge, honest)) === "signed");
+  assert.notEqual(await saidOf(bridge, hidden), "signed");
 
   const files = Object.entries({ hidden: hiddenBlocks, shown: blocks }).flatMap(([side, own]) =>
     own.map((block, i) => {
@@ -259,13 +317,23 @@ test("a real fork freezes the bridge: by a watcher, by a relayer, and by hand", 
   assert.match(run(byHand.bridge.address, "freeze", evidence), /frozen for good/);
 
   // Now the nodes learn of it, and serve evidence of their own.
-  const others = [
-    keepRunning(relayed.bridge, 2, "relay", ...urls, "--file", path("forked.json")),
-    keepRunning(watchedLater.bridge, 4, "watch", urls[3]!),
-  ];
+  const relayer = keepRunning(
+    relayed.bridge,
+    2,
+    "relay",
+    ...urls,
+    "--file",
+    path("forked.json"),
+    "--least",
+    "1",
+  );
   execFileSync(TESSEL, ["evidence", "--node", urls[0]!, "--submit", evidence], { stdio: "ignore" });
-  for (const { bridge } of [relayed, watchedLater]) await until(() => bridge.read("frozen"));
+  await until(() => relayed.bridge.read("frozen"));
   await finalizeAll(evm);
-  await until(() => others.every(({ exitCode }) => exitCode !== null));
-  for (const { bridge } of [relayed, byHand, watchedLater]) assert.equal(await bridge.read("frozen"), true);
+  await until(() => [relayer, ...watchers].every(({ exitCode }) => exitCode !== null));
+  assert.deepEqual(
+    [relayer, ...watchers].map(({ exitCode }) => exitCode),
+    [0, 1, 1],
+  );
+  assert.equal(await byHand.bridge.read("frozen"), true);
 });

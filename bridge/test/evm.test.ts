@@ -1,9 +1,7 @@
 // Requests and transactions that an EVM node loses, or leaves in its pool.
 
 import assert from "node:assert/strict";
-import { once } from "node:events";
-import { type ServerResponse, createServer } from "node:http";
-import type { AddressInfo } from "node:net";
+import type { ServerResponse } from "node:http";
 import { text } from "node:stream/consumers";
 import { type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -11,6 +9,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Transaction, Wallet, ZeroHash, toQuantity } from "ethers";
 
 import { connect, transact } from "../src/evm.js";
+import { listen } from "./commands.js";
 import { funded, startEvm } from "./evm.js";
 import { HANG_MS, until } from "./scene.js";
 
@@ -41,15 +40,12 @@ async function lossy(
   t: TestContext,
   isLost: (method: string, response: ServerResponse, body: string) => boolean | Promise<boolean>,
 ): Promise<string> {
-  const server = createServer(async (request, response) => {
+  return listen(t, async (request, response) => {
     const body = await text(request).catch(() => undefined);
     if (!body || (await isLost(JSON.parse(body).method, response, body))) return;
     const answer = fetch(rpc, { method: "POST", headers: { "content-type": "application/json" }, body });
     response.end(await answer.then((whole) => whole.text()).catch(() => ""));
   });
-  await once(server.listen(0, "127.0.0.1"), "listening");
-  t.after(() => server.close().closeAllConnections());
-  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
 }
 
 test("B120: a request that is never answered is made again", bounded, async (t) => {
@@ -318,18 +314,4 @@ test("B157: the chain's id is not asked for again with each request", bounded, a
   methods.length = 0;
   await remote.getBalance(PAYMENT.to);
   assert.deepEqual(methods, ["eth_getBalance"]);
-});
-
-test("B157: logs that are refused are asked for again only if they are one block's", bounded, async (t) => {
-  let asked = 0;
-  const url = await lossy(t, (method, response, body) => {
-    if (method !== "eth_getLogs" || ++asked > 2) return false;
-    reply(response, body, { error: { code: -32005, message: "query returned more than 1000 results" } });
-    return true;
-  });
-  const remote = connect(url, 8 * HANG_MS);
-  t.after(() => remote.destroy());
-  await assert.rejects(remote.getLogs({ fromBlock: 0, toBlock: 1 }), /more than 1000 results/);
-  assert.equal(asked, 1);
-  assert.deepEqual(await remote.getLogs({ fromBlock: 0, toBlock: 0 }), []);
 });

@@ -37,8 +37,8 @@ export async function finalizeAll({ provider }: Evm): Promise<void> {
   await provider.send("anvil_mine", [64]);
 }
 
-export async function startEvm(hardfork = "osaka"): Promise<Evm> {
-  const args = [ANVIL, "--port", "0", "--hardfork", hardfork, "--enable-tx-gas-limit"];
+export async function startEvm(hardfork = "osaka", ...flags: string[]): Promise<Evm> {
+  const args = [ANVIL, "--port", "0", "--hardfork", hardfork, "--enable-tx-gas-limit", ...flags];
   const anvil = spawn(process.execPath, args, { stdio: ["ignore", "pipe", "inherit"] });
   const rpc = await new Promise<string>((resolve, reject) => {
     anvil.once("exit", () => reject(new Error("anvil did not start")));

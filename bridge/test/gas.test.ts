@@ -10,8 +10,9 @@ import { Bridge } from "../src/bridge.js";
 import { entriesOf, freezeArguments } from "../src/calldata.js";
 import { Tree } from "../src/tree.js";
 import { funded, startEvm } from "./evm.js";
-import { Forge, VAULT, finalize, justify, noise, range } from "./forge.js";
+import { Forge, finalize, justify, noise, range } from "./forge.js";
 import { rustVerdict } from "./rust.js";
+import { credulous, termsWith } from "./scene.js";
 
 const MAX_BLOCK_GAS = 1_500_000;
 const MAX_DEPOSIT_GAS = 100_000;
@@ -26,12 +27,7 @@ test("1,200 validators fit the limits of gas, with any bitmap", async (t) => {
   const report = (what: string, gas: number) =>
     t.diagnostic(`${gas.toLocaleString("en").padStart(12)}  ${what}`);
   const entries = entriesOf(forge.chain.genesis);
-  const { bridge, created } = await Bridge.create(
-    forge.chain,
-    signer,
-    { vault: VAULT, delaySeconds: 0 },
-    entries,
-  );
+  const { bridge, created } = await Bridge.create(forge.chain, signer, termsWith(0), entries);
   const pages = (await bridge.enroll(entries)).map(gasOf);
   report("create the contract", gasOf(created));
   report(
@@ -93,6 +89,8 @@ test("1,200 validators fit the limits of gas, with any bitmap", async (t) => {
     worst.signers,
   );
   await bridge.accept(finality);
+  const vouched = gasOf(await bridge.vouch(finality.header, credulous));
+  report("vouch for a block, with two signatures", vouched);
   const paid = [];
   for (const [index, transfer] of deposits.entries()) {
     assert.equal(tree.path(index).length, 15);
@@ -109,7 +107,7 @@ test("1,200 validators fit the limits of gas, with any bitmap", async (t) => {
     gasOf(await bridge.send("freeze", ...freezeArguments(fork[0]!, fork[1]!))),
   );
 
-  assert.ok(longest + firstEver <= MAX_BLOCK_GAS);
+  assert.ok(longest + vouched + firstEver <= MAX_BLOCK_GAS);
   assert.ok(Math.max(...further) <= MAX_DEPOSIT_GAS);
   assert.ok(rustVerdict(forge.chain.genesis, forge.receipt(transfers, 1, finality)).valid);
 });

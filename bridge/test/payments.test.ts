@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
+import type { EventLog } from "ethers";
 import { Chain, type Evidence, type Header, type Receipt, Wallet, type formats } from "tessel-sdk";
 
 import { Bridge, creation } from "../src/bridge.js";
@@ -10,14 +11,14 @@ import { acceptArguments, entriesOf, freezeArguments, keyOf, pagesOf } from "../
 import { startEvm } from "./evm.js";
 import { Forge, VAULT, finalize, justify, noise, range, vectors } from "./forge.js";
 import { rustVerdict } from "./rust.js";
-import { RECIPIENT, Scene, entries, forge, outcome } from "./scene.js";
+import { RECIPIENT, ROSTER, Scene, credulous, entries, forge, outcome, termsWith } from "./scene.js";
 
 const evm = await startEvm();
 const beforeThePrecompiles = await startEvm("cancun");
 
 async function deploy(chain: Chain, vault = VAULT): Promise<Bridge> {
   const keys = entriesOf(chain.genesis);
-  const { bridge } = await Bridge.create(chain, evm.signer, { vault, delaySeconds: 0 }, keys);
+  const { bridge } = await Bridge.create(chain, evm.signer, { ...termsWith(0), vault }, keys);
   await bridge.enroll(keys);
   return bridge;
 }
@@ -26,6 +27,7 @@ async function deploy(chain: Chain, vault = VAULT): Promise<Bridge> {
 async function believes(chain: Chain, receipt: Receipt): Promise<boolean> {
   const bridge = await deploy(chain, receipt.transfer.to);
   if ((await outcome(bridge.accept(receipt.finality))) !== "succeeded") return false;
+  await bridge.vouch(receipt.finality.header, credulous);
   const verdict = await outcome(bridge.pay(receipt));
   return verdict === (receipt.transfer.tag ? "UnknownTag" : "NotATaggedTransfer");
 }
@@ -112,6 +114,7 @@ test("every leaf of every tree up to nine is paid, in full and once", async () =
     );
     const finality = forge.finality([forge.header(undefined, transfers, { height })]);
     await bridge.accept(finality);
+    await bridge.vouch(finality.header, credulous);
     for (const [index, { from, nonce, amount }] of transfers.entries()) {
       assert.equal(await bridge.read("isPaid", keyOf(from), nonce), false);
       await bridge.pay(forge.receipt(transfers, index, finality));
@@ -141,9 +144,10 @@ test("a block that is final only through a long run is accepted in parts", async
   const receipt = forge.receipt(scene.deposits(), 0, forge.finality(headers));
   const first = (await evm.provider.getBlockNumber()) + 1;
   await scene.bridge.accept(receipt.finality);
-  const { blockNumber } = await scene.bridge.pay(receipt);
+  await scene.bridge.redeem(receipt, credulous);
+  const events = (await scene.bridge.contract.queryFilter("Accepted", first)) as EventLog[];
   assert.deepEqual(
-    (await scene.bridge.accepted(first, blockNumber)).map(([height]) => height),
+    events.map(({ args }) => Number(args.height)),
     [49, 25, 1],
   );
 });
@@ -155,7 +159,7 @@ test("a recipient is never called, so it can neither re-enter nor revert", async
   await evm.provider.send("anvil_setCode", [hostile, "0xfe"]);
   await scene.bridge.send("register", hostile);
   const receipt = forge.receipt([forge.deposit(await scene.bridge.read("tagOf", hostile))]);
-  await scene.bridge.accept(receipt.finality);
+  await scene.show(receipt.finality);
   const { hash } = await scene.bridge.pay(receipt);
   const calls: { action: { to: string } }[] = await evm.provider.send("trace_transaction", [hash]);
   assert.deepEqual(
@@ -169,7 +173,7 @@ test("showing a block again neither freezes the bridge nor puts its deposits off
   const scene = await (await Scene.set(evm)).open(forge, 3600);
   const receipt = forge.receipt(scene.deposits());
   const { header } = receipt.finality;
-  await scene.bridge.accept(receipt.finality);
+  await scene.show(receipt.finality);
   await evm.provider.send("evm_increaseTime", [3000]);
   await scene.bridge.send(
     "accept",
@@ -182,7 +186,7 @@ test("showing a block again neither freezes the bridge nor puts its deposits off
 });
 
 test("`check` passes only the bridge of this genesis, these terms and this code", async () => {
-  const terms = { vault: VAULT, delaySeconds: 60 };
+  const terms = termsWith(60);
   const check = async (request: { data: string }) => {
     const { hash } = await evm.signer.sendTransaction(request);
     await evm.provider.send("evm_mine", []);
@@ -200,6 +204,11 @@ test("`check` passes only the bridge of this genesis, these terms and this code"
     { data, to: RECIPIENT },
   ];
   for (const impostor of impostors) await assert.rejects(check(impostor), /did not create/);
+  for (const roster of [
+    { ...ROSTER, threshold: 3 },
+    { watchers: [RECIPIENT], threshold: 1 },
+  ])
+    await assert.rejects(check(await made({ ...terms, roster })), /has other watchers/);
 });
 
 test("a chain without the precompiles enrolls nobody", async () => {

@@ -6,13 +6,25 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
 
-import { type Client, type Cursor, Forked, type Header, abridged, checkpointOf } from "tessel-sdk";
+import {
+  type Client,
+  type Cursor,
+  Forked,
+  type Header,
+  abridged,
+  checkpointOf,
+  transferId,
+} from "tessel-sdk";
 
 import { MAX_DESCENDANTS } from "../src/bridge.js";
+import { freezeArguments } from "../src/calldata.js";
+import { loadProgress, unpaidIn } from "../src/progress.js";
+import { refundsAmong } from "../src/refunds.js";
 import { carry, relay } from "../src/relay.js";
+import { Unvouched } from "../src/vouchers.js";
 import { finalizeAll, funded, startEvm } from "./evm.js";
 import { finalize } from "./forge.js";
-import { forge, RECIPIENT, Scene, until } from "./scene.js";
+import { forge, RECIPIENT, Scene, credulous, until } from "./scene.js";
 
 const evm = await startEvm();
 
@@ -26,7 +38,12 @@ test("a waiting deposit whose tag is no longer registered holds up no other", as
   const oneEmptyBlock = { blocks: () => [{ block: { transfers: [] }, cursor }] } as unknown as Client;
 
   const lines: string[] = [];
-  await carry(scene.bridge, oneEmptyBlock, { file, leastAmount: 1n, log: (line) => lines.push(line) });
+  await carry(scene.bridge, oneEmptyBlock, {
+    file,
+    leastAmount: 1n,
+    vouchers: credulous,
+    log: (line) => lines.push(line),
+  });
   assert.match(lines[0] ?? "", /not registered/);
   assert.equal(await scene.bridge.read("balanceOf", RECIPIENT), 5n);
   assert.deepEqual(JSON.parse(readFileSync(file, "utf8")).waiting, []);
@@ -40,7 +57,7 @@ test("a relayer with no file starts at the genesis, and saves each block's curso
   const cursor = { height: 1, checkpoint: checkpointOf(finality.header) };
   const blocks = t.mock.fn((_: Cursor) => [{ block: { finality, transfers }, cursor }]);
   const client = { chain: forge.chain, blocks } as unknown as Client;
-  await carry(scene.bridge, client, { file, leastAmount: 1n, log: () => {} });
+  await carry(scene.bridge, client, { file, leastAmount: 1n, vouchers: credulous, log: () => {} });
   assert.deepEqual(blocks.mock.calls[0]?.arguments, [forge.chain.firstCursor]);
   assert.equal(await scene.bridge.read("balanceOf", RECIPIENT), 25n);
   assert.deepEqual(JSON.parse(readFileSync(file, "utf8")), {
@@ -78,6 +95,7 @@ test("B121: a tag that the EVM node does not know is given up only once that nod
     await carry(bridge, client as unknown as Client, {
       file,
       leastAmount: 1n,
+      vouchers: credulous,
       log: (line) => lines.push(line),
     });
     dated.mock.restore();
@@ -111,6 +129,7 @@ test("B150: a tag that is not registered is looked up three times, however many 
   await carry(bridge, client as unknown as Client, {
     file,
     leastAmount: 1n,
+    vouchers: credulous,
     log: (line) => lines.push(line),
   });
   assert.match(lines.at(-1) ?? "", /^left/);
@@ -127,7 +146,12 @@ test("B36: a waiting deposit's long proof is fetched again, and a later block of
   const waiting = [forge.receipt(deposits, 0, abridged(finality))];
   writeFileSync(file, JSON.stringify({ bridge: scene.bridge.address, cursor, waiting }));
   const client = { blocks: () => [{ block: { transfers: [] }, cursor }], whole: async () => finality };
-  await carry(scene.bridge, client as unknown as Client, { file, leastAmount: 1n, log: () => {} });
+  await carry(scene.bridge, client as unknown as Client, {
+    file,
+    leastAmount: 1n,
+    vouchers: credulous,
+    log: () => {},
+  });
   assert.equal(await scene.bridge.read("balanceOf", RECIPIENT), 5n);
 
   const send = t.mock.method(scene.bridge, "send");
@@ -144,7 +168,12 @@ test("B23: a relayer proves a fork again if its freeze is taken back, and ends o
   });
   const client = { chain: forge.chain, blocks } as unknown as Client;
   const [before, log] = [await evm.provider.send("evm_snapshot", []), t.mock.fn()];
-  const relaying = relay(bridge, client, { file: join(tmpdir(), bridge.address), leastAmount: 1n, log });
+  const relaying = relay(bridge, client, {
+    file: join(tmpdir(), bridge.address),
+    leastAmount: 1n,
+    vouchers: credulous,
+    log,
+  });
   await until(() => log.mock.callCount() > 0);
   assert.equal(await bridge.read("frozen"), true);
   await evm.provider.send("evm_revert", [before]);
@@ -152,4 +181,39 @@ test("B23: a relayer proves a fork again if its freeze is taken back, and ends o
   await finalizeAll(evm);
   await relaying;
   assert.equal(blocks.mock.callCount(), 1);
+});
+
+test("deposits wait for the watchers, and those that can never be minted are listed for a refund", async (t) => {
+  const [{ bridge, tag }, folder] = [await Scene.set(evm), mkdtempSync(join(tmpdir(), "tessel-relay-"))];
+  t.after(() => rmSync(folder, { recursive: true }));
+  const [file, cursor, lines] = [join(folder, "progress.json"), forge.chain.firstCursor, [] as string[]];
+  const changes = [{}, { tag: null }, { amount: "1" }, { amount: "2" }, { tag: String(tag ^ 1n) }, {}];
+  const all = changes.map((change, nonce) => forge.deposit(tag, { nonce: String(nonce), ...change }));
+  const header = forge.header(undefined, all.slice(0, 5));
+  const run = (vouchers: typeof credulous, ...blocks: unknown[]) => {
+    const client = { blocks: () => blocks.map((block) => ({ block, cursor })) } as unknown as Client;
+    return carry(bridge, client, { file, leastAmount: 5n, vouchers, log: (line) => lines.push(line) });
+  };
+  const absent = () => Promise.reject(new Unvouched("none signs"));
+  const refunds = async () => (await refundsAmong(bridge, unpaidIn(file, loadProgress(file, bridge)))).sort();
+  const rowsOf = (...places: number[]) =>
+    places.map((at) => `refund-${transferId(all[at]!)},${all[at]!.from},${all[at]!.amount}`).sort();
+
+  const block = { transfers: all.slice(0, 5), finality: forge.finality([header]) };
+  await run(absent, block);
+  assert.deepEqual([await bridge.read("totalSupply"), lines.at(-1)], [0n, "deposits wait: none signs"]);
+  // As after a crash, the block comes again.
+  await run(credulous, block);
+  await bridge.pay(forge.receipt(block.transfers, 3, block.finality));
+  assert.equal(await bridge.read("totalSupply"), 7n);
+  await run(absent, {
+    transfers: all.slice(5),
+    finality: forge.finality([forge.header(header, all.slice(5))]),
+  });
+
+  const [one, other] = ["a", "b"].map((branch) => forge.certify(finalize(9, branch)));
+  await bridge.send("freeze", ...freezeArguments(one!, other!));
+  assert.deepEqual(await refunds(), rowsOf(1));
+  await finalizeAll(evm);
+  assert.deepEqual(await refunds(), rowsOf(1, 2, 4, 5));
 });

@@ -1,11 +1,14 @@
 import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import type { Receipt, Transfer } from "tessel-sdk";
+import type { HDNodeWallet } from "ethers";
+import type { Receipt, Transfer, formats } from "tessel-sdk";
 
-import { Bridge, Refused } from "../src/bridge.js";
+import { Bridge, Refused, type Terms } from "../src/bridge.js";
 import { type Entry, acceptArguments, entriesOf } from "../src/calldata.js";
 import type { Artifact } from "../src/compile.js";
+import { blockDigest, byAddress, rosterOf } from "../src/statements.js";
+import type { Vouchers } from "../src/vouchers.js";
 import { type Evm, funded } from "./evm.js";
 import { Forge, VAULT, range } from "./forge.js";
 
@@ -13,6 +16,18 @@ export const RECIPIENT = funded(9).address;
 /** A quorum is 7, and the bitmap has six spare bits. */
 export const forge = Forge.of(10);
 export const entries = entriesOf(forge.chain.genesis);
+
+/** In the order of their addresses. Two must sign. */
+export const WATCHERS = [40, 41, 42].map(funded).sort((one, other) => byAddress(one.address, other.address));
+export const ROSTER = rosterOf(WATCHERS.map(({ address }) => address));
+export const termsWith = (delaySeconds: number): Terms => ({ vault: VAULT, delaySeconds, roster: ROSTER });
+
+export const signedBy = (signers: HDNodeWallet[], digest: string) =>
+  signers.map(({ signingKey }) => signingKey.sign(digest).serialized);
+
+/** Watchers that sign for anything, so that the contract's other checks can be tested. */
+export const credulous: Vouchers = async (post, _, header) =>
+  signedBy(WATCHERS.slice(0, 2), blockDigest(post, header));
 
 /** A fresh bridge for `forge`, with a registered recipient, and the means to make others. */
 export class Scene {
@@ -28,14 +43,13 @@ export class Scene {
     return new Scene(evm, artifact).open(forge);
   }
 
-  async create({ chain }: Forge, keys: Entry[], delaySeconds = 0): Promise<Bridge> {
-    return (await Bridge.create(chain, this.evm.signer, { vault: VAULT, delaySeconds }, keys, this.artifact))
-      .bridge;
+  async create({ chain }: Forge, keys: Entry[], terms = termsWith(0)): Promise<Bridge> {
+    return (await Bridge.create(chain, this.evm.signer, terms, keys, this.artifact)).bridge;
   }
 
   async open(own: Forge, delaySeconds = 0): Promise<this> {
     const keys = own === forge ? entries : entriesOf(own.chain.genesis);
-    this.bridge = await this.create(own, keys, delaySeconds);
+    this.bridge = await this.create(own, keys, termsWith(delaySeconds));
     await this.bridge.enroll(keys);
     await this.bridge.send("register", RECIPIENT);
     this.tag = await this.bridge.read("tagOf", RECIPIENT);
@@ -47,8 +61,14 @@ export class Scene {
     return range(5).map((i) => forge.deposit(this.tag, i === 0 ? changes : { nonce: String(i) }));
   }
 
+  /** Has a block accepted and vouched for. */
+  async show(finality: formats.Finality): Promise<void> {
+    await this.bridge.send("accept", ...acceptArguments(finality));
+    await this.bridge.vouch(finality.header, credulous);
+  }
+
   async redeem(receipt: Receipt): Promise<void> {
-    await this.bridge.send("accept", ...acceptArguments(receipt.finality));
+    await this.show(receipt.finality);
     await this.bridge.pay(receipt);
   }
 
