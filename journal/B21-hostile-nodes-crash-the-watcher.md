@@ -4,7 +4,7 @@
 
 **Cause.** The watcher had its own copy of the SDK's requests, with a bare `JSON.parse`, and with [B33](B33-a-dripped-answer.md)'s lost deadline.
 
-**Fix.** The copy is gone: [witness.ts](../bridge/src/witness.ts) asks through the SDK's `Nodes`. Reading on showed more that a node could do, so the watcher was rebuilt.
+**Fix.** The copy is gone: `witness.ts` asks through the SDK's `Nodes`. Reading on showed more that a node could do, so the watcher was rebuilt.
 
 - One failed question ended a node's round, so a block that an honest archive could not give hid every later one. Each question now has its own turn, and the least asked goes first.
 - A rival block was verified whole and without a pause, at a signature check for each descendant. Now only its finality is, which takes one.
