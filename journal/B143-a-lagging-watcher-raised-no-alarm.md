@@ -14,3 +14,5 @@ It still cannot freeze the bridge over a block that its provider has not shown i
 **Attacked.** In an independent tester's rerun the alarm came, and the forked deposit was minted.
 
 **Found by** an independent tester of the clients and the bridge.
+
+**Since then** the bridge [mints only what watchers have signed for](101-a-bridge-that-fails-closed.md), which closes the rest. The alarm and the expected failure are gone.

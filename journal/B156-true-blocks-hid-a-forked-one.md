@@ -20,3 +20,5 @@ Now a page covers only neighbours that are at most two apart, a summary is asked
 That the watcher is the faster is now among the README's assumptions.
 
 **Found by** an independent tester of the clients and the bridge.
+
+**Since then** the bridge [mints only what watchers have signed for](101-a-bridge-that-fails-closed.md), so there is no race, and this code is gone.

@@ -15,8 +15,8 @@ If the call passes there, the trial is repeated, for about half a minute.
 **The watcher** said that a freeze was taken back whenever such a node answered. Now it keeps the number of a block in which it saw the freeze, and asks no earlier one. The test named B171 in `bridge/test/watch.test.ts` failed before.
 If no node shows that block for about 3 s, it goes by the latest, and may raise the alarm: that cannot be told from a reorganization to a shorter chain. So a true alarm, and the next freeze, can come 3 s later.
 
-**Still open.** A node that lacks the new contract cuts `deploy` short, after it has printed `BRIDGE`, and `enroll` then finishes it. `known B171`, in `bridge/test/lag.test.ts`, shows it.
-To repeat the read is not enough: by reading the code, such a node also estimates too little gas for the first page of keys, since it sees no code there.
+**`deploy`** was mended later. A node that lacked the new contract cut it short, and to repeat the read would not have been enough: such a node also estimates too little gas for the first page of keys, since it sees no code there.
+Now both name the block of the command's last transaction, and are repeated for half a minute while a node lacks it.
 
 **Attacked.** An independent tester's relayer, 250 ms from its EVM node, fell ever further behind while a deposit waited, since each `TooEarly` was tried again. That refusal shows that the node has the accepted block, so it is now believed.
 

@@ -5,6 +5,7 @@ order in which they were first committed, and each gives its date. They describe
 
 "Findings" are the sixteen flaws that the first audits found in 3d11e99. Entries [32](32-executing-again.md) to 41 answer them.
 [changed-tests.md](changed-tests.md) is a running log of the tests whose expectations were changed, and of who checked each change.
+[The changed tests of the bridge and the SDK](changed-tests/bridge.md) have a list of their own.
 
 | | Question | Answer | Does it still hold? |
 |---|---|---|---|
@@ -93,6 +94,8 @@ order in which they were first committed, and each gives its date. They describe
 | [83](83-overloaded-hosts.md) | Why did runs on many hosts go so much worse than simulations? | Slow hosts, duplicates on slow links, and live leaders taken for absent | The last is not mended |
 | [84](84-the-keep-vote.md) | What closes promise 4's last case below a third? | One more vote in each round, and nine rounds of skips after a reboot | It costs 0.1 s on a healthy chain, and makes close reboots on slow links late |
 | [85](85-the-entry-vote.md) | Must a validator that has rebooted sit out nine rounds? | No: one, if a quorum says after each skip that it has entered the round | It replaces the skip-out |
+| [101](101-a-bridge-that-fails-closed.md) | How does a blind watcher stop a mint, and never allow one? | A majority of watchers must sign for each block, once all their nodes have had it for the delay | It replaces the watcher of entry 65, and takes a new contract |
+| [102](102-an-sdk-that-says-why.md) | When may an SDK call end without a proof? | When every node's refusal is one that lasts. It then claims nothing about the chain | A slow node's proof of a fork can still come late |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
 
@@ -247,7 +250,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B140](B140-unwritten-output-exited-0.md) | A command exited 0 although its output could not be written | Fixed |
 | [B141](B141-a-lagging-api-forgot-pending-transfers.md) | An API that fell behind the core forgot which transfers were pending | Fixed |
 | [B142](B142-an-old-refusal-ended-a-wait.md) | An old `outbid` ended a waiting look-up at once | Fixed |
-| [B143](B143-a-lagging-watcher-raised-no-alarm.md) | A watcher whose EVM node was behind raised no alarm | In part |
+| [B143](B143-a-lagging-watcher-raised-no-alarm.md) | A watcher whose EVM node was behind raised no alarm | Fixed |
 | [B144](B144-one-signal-slowed-the-queue.md) | Tens of thousands of orders on one signal all but stopped the queue | Fixed |
 | [B145](B145-a-relayer-replaced-its-own-payment.md) | A relayer replaced its own pending payment, and that deposit was never minted | Fixed |
 | [B146](B146-a-lost-answer-sent-a-transaction-twice.md) | A command whose answer was lost sent its transaction twice | Fixed |
@@ -275,8 +278,9 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B168](B168-a-restart-just-after-a-snapshot.md) | An archive that was killed just after its snapshot voted before it had its bodies | Fixed |
 | [B169](B169-raised-marks-taken-for-a-vote.md) | After `signer init`, a needed archive voted before it had its bodies | Fixed |
 | [B170](B170-thousands-of-cancels.md) | Thousands of cancels at once stopped the queue for minutes | Fixed |
-| [B171](B171-a-node-behind-the-receipt.md) | `bridge register` called a tag that it had just registered somebody else's | In part |
+| [B171](B171-a-node-behind-the-receipt.md) | `bridge register` called a tag that it had just registered somebody else's | Fixed |
 | [B172](B172-two-more-transfers-dated-by-the-clock.md) | Two more ways to sign a transfer that had expired, on a chain that is ahead | Fixed |
 | [B173](B173-a-404-for-a-kept-transfer.md) | A node said 404 for a transfer that it had refused while behind, and still held | Fixed |
 | [B174](B174-a-lost-store-and-a-restart.md) | A needed archive that had lost its store lost bodies, if it was restarted while it fetched them | Fixed |
 | [B175](B175-a-password-changed-in-silence.md) | `keys password` exited 1 without saying that it had changed the password | Fixed |
+| [B182](B182-the-sdk-hung-in-silence.md) | The guide's deposit loop hung in silence on a default follower | Fixed |

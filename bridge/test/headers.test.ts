@@ -9,8 +9,8 @@ import { Chain, type Header, checkpointOf } from "tessel-sdk";
 import { Bridge } from "../src/bridge.js";
 import { entriesOf } from "../src/calldata.js";
 import { startEvm } from "./evm.js";
-import { Forge, VAULT, noise } from "./forge.js";
-import { outcome } from "./scene.js";
+import { Forge, noise } from "./forge.js";
+import { outcome, termsWith } from "./scene.js";
 
 const vectors = JSON.parse(readFileSync(new URL("../../../docs/vectors-4.json", import.meta.url), "utf8"));
 const evm = await startEvm();
@@ -22,7 +22,7 @@ const trailing: Extension = { ...plain, role: { kind: "trailing" } };
 
 async function deploy(chain: Chain): Promise<Bridge> {
   const keys = entriesOf(chain.genesis);
-  const { bridge } = await Bridge.create(chain, evm.signer, { vault: VAULT, delaySeconds: 0 }, keys);
+  const { bridge } = await Bridge.create(chain, evm.signer, termsWith(0), keys);
   await bridge.enroll(keys);
   return bridge;
 }
