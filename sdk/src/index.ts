@@ -4,7 +4,7 @@ export { isAddress, spelled } from "./address.js";
 export { Chain } from "./chain.js";
 export { Client, type ClientOptions, type Deposit, type Progress, type Settlement } from "./client.js";
 export { Invalid } from "./encoding.js";
-export { type Verdict, verifyEvidence } from "./evidence.js";
+export type { Verdict } from "./evidence.js";
 export type {
   Account,
   AccountProof,
@@ -21,14 +21,8 @@ export type {
 export { transferId } from "./formats.js";
 export { parseJson } from "./json.js";
 export { type LoadOptions, loadChain, readText } from "./load.js";
-export {
-  type Expected,
-  verifyAccount,
-  verifyFailure,
-  verifyFeed,
-  verifyFeedBlock,
-  verifyReceipt,
-} from "./proofs.js";
+export { type Expected, verifyFeedBlock } from "./proofs.js";
+export { chainOf, verifyAccount, verifyEvidence, verifyFailure, verifyFeed, verifyReceipt } from "./saved.js";
 export { Forked, Problem, Unavailable } from "./trouble.js";
 export { Wallet, isDevelopment } from "./wallet.js";
 export { type Block, Blocked } from "./withdrawals/blocks.js";

@@ -1,4 +1,5 @@
 // Each function takes parsed JSON from anyone. It returns it with its type, or throws `Invalid`.
+// It checks against the chain in one epoch. saved.ts follows the handovers in a file.
 
 import { hexToBytes } from "@noble/hashes/utils.js";
 
@@ -7,7 +8,7 @@ import { slotClosedBy } from "./calendar.js";
 import type { Chain } from "./chain.js";
 import { Invalid, encode, ensure, outline, parse, same } from "./encoding.js";
 import { Account, AccountProof, Checkpoint, type Cursor, FailureProof, FeedBlock } from "./formats.js";
-import { FeedPage, Finality, Header, Receipt, type Transfer, Vote, transferId } from "./formats.js";
+import { Finality, Header, Receipt, type Transfer, Vote, transferId } from "./formats.js";
 import {
   checkExtends,
   checkProvable,
@@ -148,24 +149,12 @@ export function verifyFeedBlock(chain: Chain, cursor: Cursor, json: unknown): Fe
   }
 }
 
-/**
- * These are consecutive final blocks, each whole, from a file and so with no cursor. Unless the first has height 1,
- * nothing ties it to the genesis: compare `after` with a cursor of your own.
- */
-export function verifyFeed(
-  chain: Chain,
-  json: unknown,
-): { blocks: FeedBlock[]; after: Cursor; cursor: Cursor } {
-  const { blocks } = parse(FeedPage, json);
-  ensure(blocks[0], "the page holds no block");
-  const { height, parent } = blocks[0].finality.header;
-  const after = height > 1 ? cursorAt(chain, height - 1, parent) : chain.firstCursor;
-  const cursor = blocks.reduce((cursor, block) => verifyFeedBlock(chain, cursor, block).cursor, after);
-  return { blocks, after, cursor };
-}
-
 /** A cursor after which comes a block of the chain's epoch. */
-function cursorAt({ epoch: { number, origin } }: Chain, height: number, checkpoint: Checkpoint): Cursor {
+export function cursorAt(
+  { epoch: { number, origin } }: Chain,
+  height: number,
+  checkpoint: Checkpoint,
+): Cursor {
   return { height, checkpoint, ...(number > 0 && { epoch: { number, origin: origin.hash } }) };
 }
 

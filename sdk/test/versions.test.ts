@@ -7,9 +7,10 @@ import { bytesToHex } from "@noble/hashes/utils.js";
 
 import { room, slotClosedBy, slotOf } from "../src/calendar.js";
 import { inDomain } from "../src/encoding.js";
-import { Genesis, Header } from "../src/formats.js";
+import { Genesis, Header, Terms } from "../src/formats.js";
 import { Chain, Invalid, checkpointOf, parseJson, verifyAccount, verifyEvidence } from "../src/index.js";
-import { verifyFailure, verifyFeed, verifyReceipt } from "../src/index.js";
+import { chainOf, verifyFailure, verifyFeed, verifyReceipt } from "../src/index.js";
+import * as fromNodes from "../src/proofs.js";
 import { readVectors, vectors as old } from "./pinned.js";
 
 const vectors = readVectors("vectors-4.json");
@@ -72,3 +73,40 @@ for (const { about, valid, genesis, proof } of vectors.files) {
   test(`a file, ${about}: ${valid ? "valid" : "refused"}`, () =>
     judge(valid, () => verifyReceipt(genesis ? new Chain(parseJson(genesis)) : chain, parseJson(proof))));
 }
+
+const later = readVectors("vectors-handovers.json");
+const founded = new Chain(later.genesis);
+const saved = (about: string) =>
+  later.proofs.find((vector: { about: string }) => vector.about === about).proof;
+
+for (const { kind, about, valid, proof } of later.proofs) {
+  test(`after a handover, ${kind}, ${about}: ${valid ? "valid" : "refused"}`, () =>
+    judge(valid, () => verifiers[kind]!(founded, proof)));
+}
+
+test("a saved proof gives the chain in its epoch, and is returned with its handovers", () => {
+  assert.equal(bytesToHex(inDomain("tessel/terms", Terms, later.terms.terms)), later.terms.bytes);
+  const receipt = saved("after every founder has left");
+  const last = chainOf(founded, receipt);
+  assert.deepEqual(
+    [last.epoch.number, [...last.epoch.validators.keys()], last.beatMs],
+    [2, [4, 5, 8, 9], 200],
+  );
+  assert.deepEqual(verifyReceipt(last, saved("after one handover")), saved("after one handover"));
+  assert.deepEqual(verifyEvidence(founded, saved("a fork among newcomers")), {
+    culprits: [5, 8],
+    fork: true,
+  });
+  const { cursor } = verifyFeed(founded, saved("three epochs from the genesis"));
+  assert.deepEqual(cursor.epoch, { number: 2, origin: last.origin.hash });
+  for (const handovers of [[], null, {}])
+    judge(false, () =>
+      verifyReceipt(founded, { ...saved("a closing block, final through trailing ones"), handovers }),
+    );
+});
+
+test("the client takes no handovers from a node, since it would read the beats by the old calendar", () => {
+  const { sender } = saved("expired by the new calendar").reason;
+  verifyAccount(founded, sender);
+  judge(false, () => fromNodes.verifyAccount(founded, sender));
+});

@@ -3,7 +3,9 @@
 use tessel_client::{AccountStatus, Batch, BatchStatus, BlockPage, FailureRequest, FeedUpdate, Inclusion};
 use tessel_client::{NodeStatus, Outcome, Problem, TransferStatus, Update};
 use tessel_ledger::{Origin, Pool, PoolLimits};
-use tessel_protocol::{AccountProof, Address, Cursor, Evidence, FailureProof, FailureReason, FeedBlock};
+use tessel_protocol::{
+    AccountProof, Address, Cursor, Evidence, FailureProof, FailureReason, FeedBlock, fixture,
+};
 use tessel_protocol::{Receipt, SignedTransfer, Slot, Time, Transfer, TransferId, encode};
 use tessel_replica::{Request, serve};
 
@@ -48,11 +50,15 @@ pub fn request_seeds() -> Vec<Vec<u8>> {
 pub fn answer(input: &[u8]) -> bool {
     let chain = &SAMPLE.chain;
     let follow = |block: FeedBlock| block.verify(chain, &Cursor::before(chain, &block.finality.header));
-    json(input).map(|receipt: Receipt| receipt.verify(chain)).is_some()
+    json(input)
+        .map(|mut saved: Receipt| chain.following(&mut saved.handovers).map(|it| saved.verify(&it)))
+        .is_some()
         || json(input).map(|proof: AccountProof| proof.verify(chain)).is_some()
         || json(input).map(|proof: FailureProof| proof.verify(chain)).is_some()
         || json(input)
-            .map(|page: BlockPage| page.blocks.into_iter().all(|block| follow(block).is_ok()))
+            .map(|page: BlockPage| {
+                (page.verify(chain), page.blocks.into_iter().all(|block| follow(block).is_ok()))
+            })
             .is_some()
         || json::<BatchStatus>(input).is_some()
         || json::<Update>(input).is_some()
@@ -77,7 +83,11 @@ pub fn answer_seeds() -> Vec<Vec<u8>> {
         outcome: Outcome::Finalized { receipt: receipt.clone().into() },
     };
     let included = vec![Inclusion { line: 0, index: 1, path: receipt.path.clone() }];
+    let terms = fixture::terms(&SAMPLE.chain, *SAMPLE.chain.parameters(), &[0], &[9]);
+    let handovers = vec![fixture::handover(&SAMPLE.chain, block.proof.header.clone(), terms, 1)];
     vec![
+        to_json(&Receipt { handovers: handovers.clone(), ..receipt.clone() }),
+        to_json(&BlockPage { handovers, ..BlockPage::of(vec![fed.clone()]) }),
         to_json(&receipt),
         to_json(&sender),
         to_json(&FailureProof::new(&SAMPLE.chain, Transfer { amount: 0, ..receipt.transfer }, rival)),

@@ -139,7 +139,11 @@ pub fn files_seeds() -> Vec<Vec<u8>> {
     ];
     let configs =
         configs.map(|config| toml::to_string(&config).expect("a config can be written").into_bytes());
-    let others =
-        [to_json(&fixture::genesis(2)), b"a.example:1 # a\n\n[::1]:2\n".to_vec(), encode(&SAMPLE.accounts)];
+    let others = [
+        to_json(&fixture::genesis(2)),
+        to_json(&fixture::genesis_with(2, tessel_protocol::Parameters::V3)),
+        b"a.example:1 # a\n\n[::1]:2\n".to_vec(),
+        encode(&SAMPLE.accounts),
+    ];
     configs.into_iter().chain(others).collect()
 }

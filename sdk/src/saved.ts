@@ -1,0 +1,85 @@
+// Proofs as they are saved in files, which carry the handovers from the genesis to their epoch.
+//
+// The verifiers in proofs.ts and evidence.ts refuse handovers. The client uses those on what nodes send, since it
+// reads beats and validators' numbers by the chain that it was given.
+
+import { type Chain, entering } from "./chain.js";
+import { ensure, hash, outline } from "./encoding.js";
+import { nextEpoch } from "./epoch.js";
+import * as evidence from "./evidence.js";
+import { type Cursor, type FeedBlock, FeedPage, Handover, Terms } from "./formats.js";
+import { checkpointOf } from "./header.js";
+import * as proofs from "./proofs.js";
+
+/** E4. The chain in the next epoch, if this one's quorum made the handover final. */
+function verifyHandover(chain: Chain, json: unknown): Chain {
+  const { finality, terms } = outline(Handover, json);
+  const { header } = proofs.verifyFinality(chain, finality);
+  const role = header.extension?.role;
+  const isCommitted = role?.kind === "closing" && role.terms === hash("tessel/terms", Terms, terms);
+  ensure(isCommitted, "the block does not close the epoch on these terms");
+  return entering(chain, nextEpoch(chain.epoch, header, checkpointOf(header), terms));
+}
+
+/** A file's handovers, and the rest of it. A failure proof has them in the proof that is inside it. */
+function split(json: any): [handovers: unknown[], rest: unknown] {
+  const inner = json?.reason?.kind === "expired" ? "sender" : "rival";
+  if (json?.kind === "failure" && json.reason?.[inner]?.handovers !== undefined) {
+    const [handovers, rest] = split(json.reason[inner]);
+    return [handovers, { ...json, reason: { ...json.reason, [inner]: rest } }];
+  }
+  if (json?.kind === "failure" || json?.handovers === undefined) return [[], json];
+  const { handovers, ...rest } = json;
+  ensure(Array.isArray(handovers) && handovers.length > 0, "expected handovers, or no such field");
+  return [handovers, rest];
+}
+
+/** The chain in a saved proof's epoch. Only there do its beats and its validators' numbers mean anything. */
+export function chainOf(chain: Chain, json: unknown): Chain {
+  const [handovers] = split(json);
+  return handovers.reduce<Chain>(verifyHandover, handovers.length > 0 ? chain.atGenesis : chain);
+}
+
+/** The proof is returned as it was given, with its handovers. */
+function following<More extends unknown[], T>(verify: (chain: Chain, json: unknown, ...more: More) => T) {
+  return (chain: Chain, json: unknown, ...more: More): T => {
+    verify(chainOf(chain, json), split(json)[1], ...more);
+    return json as T;
+  };
+}
+
+/** `receipt.transfer` was paid. Anyone can have a true receipt for something else, so say what you expect. */
+export const verifyReceipt = following(proofs.verifyReceipt);
+/** `proof.account` stood so after `proof.finality.header`, which may be old. */
+export const verifyAccount = following(proofs.verifyAccount);
+/** `proof.transfer` was not paid, and never can be. */
+export const verifyFailure = following(proofs.verifyFailure);
+
+export function verifyEvidence(chain: Chain, json: unknown): evidence.Verdict {
+  return evidence.verifyEvidence(chainOf(chain, json), split(json)[1]);
+}
+
+/**
+ * These are consecutive final blocks, each whole, from a file and so with no cursor. Unless the first has height 1,
+ * nothing ties it to the genesis: compare `after` with a cursor of your own.
+ */
+export function verifyFeed(
+  chain: Chain,
+  json: unknown,
+): { blocks: FeedBlock[]; after: Cursor; cursor: Cursor } {
+  const [handovers, page] = split(json);
+  const { blocks } = outline(FeedPage, page);
+  ensure(blocks[0], "the page holds no block");
+  if (handovers.length > 0) chain = chain.atGenesis;
+  const chainFor = ({ finality }: FeedBlock): Chain => {
+    while (chain.epoch.number < Math.min(finality.header.extension?.epoch ?? 0, handovers.length))
+      chain = verifyHandover(chain, handovers[chain.epoch.number]);
+    return chain;
+  };
+  const { height, parent } = blocks[0].finality.header;
+  const after = height > 1 ? proofs.cursorAt(chainFor(blocks[0]), height - 1, parent) : chain.firstCursor;
+  let cursor = after;
+  for (const block of blocks) ({ cursor } = proofs.verifyFeedBlock(chainFor(block), cursor, block));
+  ensure(chain.epoch.number >= handovers.length, "the page has a handover too many");
+  return { blocks, after, cursor };
+}
