@@ -56,6 +56,8 @@ fn count_late(validators: usize, runs: &[(Before, Faulty, Links, u64)]) -> usize
         slow_ms: 1900.0,
         adversary: Behaviour::Sabotage,
         tactics: None,
+        // The seeds were found on that chain.
+        rules: 3,
     };
     let is_late = |&&(before, faulty, network, seed): &&_| {
         let row = Row { before, faulty, network };

@@ -3,7 +3,7 @@
 use clap::ValueEnum;
 use rand::{Rng, RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::SliceRandom};
 use serde::Serialize;
-use tessel_protocol::ValidatorId;
+use tessel_protocol::{Parameters, Rules, ValidatorId};
 
 use crate::scenario::{
     Action, Behaviour, Byzantine, Fault, Group, Impairment, Load, Network, Scenario, Tactics, Traffic,
@@ -75,6 +75,9 @@ pub struct Setting {
     /// What `snare` does, as the JSON of a scenario's `tactics` [default: drawn from each seed]
     #[arg(long)]
     pub tactics: Option<Tactics>,
+    /// The version of the chain's rules. Each draws other leaders for the same seed
+    #[arg(long, default_value_t = Parameters::DEFAULT.rules.0, value_parser = clap::value_parser!(u32).range(3..=4))]
+    pub rules: u32,
 }
 
 impl Row {
@@ -82,7 +85,12 @@ impl Row {
     pub fn scenario(self, setting: Setting, seed: u64) -> Scenario {
         let rng = &mut Xoshiro256PlusPlus::seed_from_u64(!seed);
         let validators = setting.validators;
-        let mut scenario = Scenario { validators, network: Network::World, ..Scenario::default() };
+        let mut scenario = Scenario {
+            validators,
+            network: Network::World,
+            rules: Rules(setting.rules),
+            ..Scenario::default()
+        };
         let mut order: Vec<_> = scenario.ids().collect();
         order.shuffle(rng);
         let tolerated = if self.faulty == Faulty::None { 0 } else { validators.saturating_sub(1) / 3 };
