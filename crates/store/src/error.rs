@@ -34,6 +34,16 @@ pub enum StoreError {
          the node will fetch its old blocks again"
     )]
     Unmounted(PathBuf),
+    #[error(
+        "the store must be migrated, which needs {needed_mb} MB of free disk until the old one can be removed, and only \
+         {free_mb} MB are free: make room or move the data folder to a larger disk, then start again; nothing was changed"
+    )]
+    NoRoom { needed_mb: u64, free_mb: u64 },
+    #[error(
+        "{0} has both a store of this release and one of an older release, in `fjall`: move `fjall` aside to go on \
+         with the first, or move all else in that folder aside to migrate the second"
+    )]
+    TwoStores(PathBuf),
     #[error("the node asked its store to {0}: this is a bug, please report it")]
     OutOfOrder(String),
 }

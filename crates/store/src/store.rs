@@ -21,7 +21,7 @@ use crate::recent::Recent;
 use crate::record::Tips;
 use crate::snapshot::Snapshots;
 use crate::write::Writer;
-use crate::{Batch, ERA_BLOCKS, StoreError};
+use crate::{Batch, ERA_BLOCKS, StoreError, migration};
 
 /// Nodes use the defaults. Tests shrink them, so that a few blocks cross every boundary.
 #[derive(Debug, Clone, Copy)]
@@ -106,16 +106,15 @@ impl Store {
     ) -> Result<Self, StoreError> {
         let folder = Folder { fs, path: path.into() };
         let lock = lock(&folder)?;
-        if folder.has("fjall")? {
-            return Err(StoreError::Version(3));
-        }
+        let fs = Arc::clone(&folder.fs);
+        let noted = guards.map(|(beside, _)| Confirmed::read(&*fs, beside, chain)).transpose()?;
+        let noted = noted.flatten().unwrap_or_default();
+        migration::run(&folder, chain, noted.frame)?;
         if folder.has(UNFINISHED)? {
             return Err(StoreError::damaged("its migration was not finished, and the old store has gone"));
         }
         let Some((beside, chain)) = guards else { return Self::recover(folder, lock, chain, 0, options) };
 
-        let fs = Arc::clone(&folder.fs);
-        let noted = Confirmed::read(&*fs, beside, chain.id())?.unwrap_or_default();
         let mut store = Self::recover(folder, lock, chain.id(), noted.frame, options)?;
         store.confirmed_height = noted.height.max(store.tips().applied.height);
         let file = EvidenceFile::at(beside);
