@@ -1,4 +1,4 @@
-//! `index FOLDER [ENTRIES] [KEPT_ENTRIES]`: fills an index with no pause, beside a file that is synced as a log is.
+//! `index FOLDER [ENTRIES [KEPT_ENTRIES]]`: fills an index with no pause, beside a file that is synced as a log is.
 //!
 //! Blocks are uneven, with 6,000 entries on average. A block counts once it is indexed, so if the index falls behind, the
 //! writer offers it again. With `KEPT_ENTRIES`, older blocks are pruned an era at a time. Every look-up is checked.
@@ -69,7 +69,9 @@ fn main() {
     let going =
         || (0..).take_while(|_| !is_done.load(SeqCst)).inspect(|_| thread::sleep(Duration::from_millis(10)));
     thread::scope(|scope| {
-        scope.spawn(|| report("look-ups meanwhile", going().filter_map(look_up).collect()));
+        scope.spawn(|| {
+            report("look-ups meanwhile that were not put off", going().filter_map(look_up).collect())
+        });
         scope.spawn(|| {
             let (log, frame) = (fs::File::create(scratch.path().join("log")).unwrap(), vec![7; 65_536]);
             let append = |turn: u32| {
@@ -107,6 +109,9 @@ fn main() {
                 most_files = most_files.max(fs::read_dir(&folder).unwrap().count());
             }
         }
+        println!("the last block was indexed after {:.0?}", began.elapsed());
+        let is_merging = || fs::read_dir(&folder).unwrap().any(|it| it.unwrap().path().extension().is_some());
+        while (0..100).inspect(|_| thread::sleep(Duration::from_millis(10))).any(|_| is_merging()) {}
         is_done.store(true, SeqCst);
         report("adds", adds);
         report("waits until the index had room", gaps);
@@ -115,7 +120,10 @@ fn main() {
     let written = figure("/proc/self/io", "wchar:") - synced_bytes;
     let sizes =
         Vec::from_iter(fs::read_dir(&folder).unwrap().filter_map(|it| Some(it.ok()?.metadata().ok()?.len())));
-    println!("{total} entries in {took:.0?}, and {:.2} bytes written for each", written as f64 / total);
+    println!(
+        "{total} entries were merged after {took:.0?}, with {:.2} bytes written for each",
+        written as f64 / total
+    );
     println!("{} files of {} MB, and at most {most_files}", sizes.len(), sizes.iter().sum::<u64>() >> 20);
     println!("{} MB of memory at most", figure("/proc/self/status", "VmHWM:") >> 10);
     report("look-ups afterwards", (0..5_000).filter_map(look_up).collect());
