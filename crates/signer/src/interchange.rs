@@ -148,14 +148,13 @@ impl Signer {
     /// The marks, for another machine. Call [`Self::hand_over`] before they leave the process.
     pub fn export(&self) -> Result<Interchange, SignerError> {
         let History { marks: Marks { source, target, proposal }, skipped, kept, .. } = self.exported()?;
+        let block = SignedBlock { slot: proposal.0.into() };
+        // A raised source mark can be above the target mark, which other tools would reject.
+        let vote = SignedAttestation { source_epoch: source, target_epoch: target.max(source) };
         let history = KeyHistory {
             pubkey: pubkey_of(self.chain(), self.id()),
-            signed_blocks: vec![SignedBlock { slot: proposal.0.into() }],
-            // A raised source mark can be above the target mark, which other tools would reject.
-            signed_attestations: vec![SignedAttestation {
-                source_epoch: source,
-                target_epoch: target.max(source),
-            }],
+            signed_blocks: Vec::from_iter((block.slot > 0).then_some(block)),
+            signed_attestations: Vec::from_iter((vote.target_epoch > 0).then_some(vote)),
             skipped_round: skipped.0.into(),
             kept_round: kept.0.into(),
         };
@@ -167,12 +166,14 @@ impl Signer {
     }
 
     /// Raises the marks over all that `history` lists for this key, and returns them. It never lowers one.
+    /// What the history forbids is not repeated either, since its first signature may never have left this machine.
     pub fn import(&mut self, history: &Interchange) -> Result<Marks, InterchangeError> {
         let history @ History { marks, .. } = history.history_of(self.chain(), self.id())?;
         if let Some(lacks) = self.record.lacks().filter(|&lacks| marks.join(lacks) != marks) {
             return Err(InterchangeError::TooOld { lacks });
         }
-        self.record.raise(history)?;
+        let own = self.record.salvaged().without_repeats_under(marks);
+        self.record.save(own.vouched_for(marks).raised_to(history))?;
         Ok(self.marks().ok_or(SignerError::NoRecord)?)
     }
 }

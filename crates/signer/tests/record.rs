@@ -258,3 +258,39 @@ fn an_import_takes_the_highest_numbers_for_this_key_and_lowers_nothing() {
     let several = json!([entry(0, 2, 12, 20), entry(1, 99, 98, 99), entry(0, 8, 14, 15)]);
     assert_eq!(import("5", root(), several).unwrap(), Marks { source: 14, target: 20, proposal: Round(8) });
 }
+
+#[test]
+fn b183_nothing_that_an_import_forbids_is_repeated() {
+    let (chain, medium) = (chain(1), MemoryMedium::default());
+    let mut elsewhere = open(&chain, 0, MemoryMedium::default()).unwrap();
+    elsewhere.raise(Marks { proposal: Round(10), ..Marks::default().after(&justify(8, 10, 1)) }).unwrap();
+    let mut signer = veteran(&chain, medium.clone());
+    let ended = quorum(&chain, justify(9, 10, 0)).verify(&chain).unwrap();
+    signer.see_certificate(&ended);
+    signer.sign_vote(justify(9, 10, 0)).unwrap();
+    signer.sign_proposal(checkpoint(10, 0)).unwrap();
+
+    signer.import(&elsewhere.export().unwrap()).unwrap();
+    drop(signer);
+    let mut signer = open(&chain, 0, medium).unwrap();
+    assert!(matches!(signer.sign_vote(justify(9, 10, 0)), Err(SignerError::UnsafeVote { .. })));
+    assert!(matches!(signer.sign_vote(finalize(5, 0)), Err(SignerError::UnsafeVote { .. })));
+    assert!(matches!(signer.sign_proposal(checkpoint(10, 0)), Err(SignerError::UnsafeProposal { .. })));
+
+    // A history that ends below a vote leaves it to be repeated.
+    signer.see_certificate(&ended);
+    signer.sign_vote(finalize(10, 0)).unwrap();
+    signer.import(&elsewhere.export().unwrap()).unwrap();
+    signer.sign_vote(finalize(10, 0)).unwrap();
+}
+
+#[test]
+fn b183_a_key_that_has_never_signed_exports_empty_lists() {
+    let chain = chain(1);
+    let mut signer = open(&chain, 0, MemoryMedium::default()).unwrap();
+    signer.found().unwrap();
+    let history = signer.export().unwrap();
+    let entry = &json!(history)["data"][0];
+    assert_eq!([&entry["signed_blocks"], &entry["signed_attestations"]], [&json!([]); 2]);
+    assert_eq!(open(&chain, 0, MemoryMedium::default()).unwrap().import(&history).unwrap(), Marks::default());
+}
