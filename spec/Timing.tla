@@ -21,6 +21,8 @@ EarlyInterval  == Scaled(500)
 RepeatInterval == Scaled(500)
 ProbeInterval  == Scaled(1000)
 AskInterval    == Scaled(1000)
+SpareInterval  == Scaled(11000)
+TripsToFinal   == 3
 GraceInterval  == Scaled(1000)
 LagTimers      == 8
 MostLagTime    == 1000
@@ -59,7 +61,7 @@ StruckTime(s)    == MostHops * (StruckHop(s) - LeastHop)
 LinksAreSlow(s)  == Hop(s) > SlowHop
 
 (* The strikes after a skip. A round that was far overdue counts for more.  *)
-IsOverdue(s) == s.now > s.entered + BeatLength + MostHops * Hop(s) + SlotLength
+IsOverdue(s) == s.now > Max(s.entered, s.listened_at) + BeatLength + MostHops * Hop(s) + SlotLength
 Struck(s)    == Min(s.strikes + (IF IsOverdue(s) THEN OverdueStrikes ELSE 1), MostStrikes)
 
 (* L13. Finality lags unless it has lately got further twice. A host that   *)

@@ -26,13 +26,13 @@ Init ==
 
 Answer(from, knows, standing) ==
     LET told == IF knows THEN Give(rules, <<"Certified", JustifyVote(Genesis, Block)>>) ELSE rules
-    IN  rules' = Give(told, <<"Answer", [from |-> from, standing |-> standing]>>)
+    IN  rules' = Give(told, <<"Answer", [from |-> from, standing |-> standing, took_ms |-> 0]>>)
 
 Record == IF disk = "empty" THEN None ELSE IF HasVoted THEN MarksOf(FinalizeVote(Block)) ELSE NoMarks
 
 Polled ==
     \E mirrored \in {None, Record} : rules' = Give(rules, <<"Poll",
-        [marks |-> Record, mirrored |-> mirrored, voted |-> <<>>, kept |-> 0,
+        [marks |-> Record, mirrored |-> mirrored, is_late_founder |-> FALSE, voted |-> <<>>, kept |-> 0,
          skipped |-> 0, synced_round |-> rules.round, justified |-> <<>>, proposed |-> None, is_executing |-> FALSE, waiting_bytes |-> 0,
          head |-> [checkpoint |-> Genesis, beat |-> 0, bytes |-> 0, is_kept |-> TRUE]]>>)
 

@@ -18,7 +18,7 @@ EXTENDS Validator
 
 CONSTANTS Peers,   \* The other honest validators. This one is 0, and the rest are Byzantine.
           Rounds,  \* The last round.
-          Disks    \* What can happen to the disk: a subset of {"empty", "old"}.
+          Disks    \* What can happen to the disk: a subset of {"empty", "old", "founded"}.
 
 VARIABLES rules,   \* Its state, as in Validator.tla.
           record,  \* The marks on its disk, or None.
@@ -66,6 +66,7 @@ Restart ==
     /\ rules' = Fresh /\ UNCHANGED <<synced, signed>>
     /\ \/ mirror' \in {mirror, None} /\ UNCHANGED <<record, disk>>
        \/ "empty" \in Disks /\ record' = None /\ mirror' = None /\ disk' = "empty"
+       \/ "founded" \in Disks /\ record' = None /\ mirror' = None /\ disk' = "founded"  \* Wiped, and set up as a late founder's.
        \/ "old" \in Disks /\ record' = NoMarks /\ mirror' = None /\ disk' = "old"
 
 Learn == rules.round <= Rounds /\ rules' = Give(rules, <<"Skipped", rules.round>>)
@@ -76,7 +77,7 @@ Nothing == [head |-> 0, round |-> 0]
 (* the highest justify certificate, and the highest skip certificate.       *)
 Answer(from, known, standing) ==
     LET shown == Give(rules, <<"Certified", JustifyVote(Genesis, Checkpoint(known.head, 0))>>)
-    IN  rules' = Give(Give(shown, <<"Skipped", known.round>>), <<"Answer", [from |-> from, standing |-> standing]>>)
+    IN  rules' = Give(Give(shown, <<"Skipped", known.round>>), <<"Answer", [from |-> from, standing |-> standing, took_ms |-> 0]>>)
 
 Answers ==
     \/ \E from \in Byzantine \ DOMAIN rules.answers : Answer(from, Nothing, <<"Stalled", 0>>)
@@ -90,7 +91,8 @@ Mirrored == IF record = None \/ mirror = None THEN None ELSE Higher(record, mirr
 GoOnAt(head) ==
     \E held \in {0, head} :
     \E s \in {Start([rules EXCEPT !.actions = <<>>, !.held = held],
-                    [marks |-> record, mirrored |-> Mirrored, voted |-> <<>>, skipped |-> 0, kept |-> 0, synced_round |-> rules.round,
+                    [marks |-> record, mirrored |-> Mirrored, is_late_founder |-> disk = "founded",
+                     voted |-> <<>>, skipped |-> 0, kept |-> 0, synced_round |-> rules.round,
                      is_executing |-> FALSE, head |-> [checkpoint |-> Checkpoint(head, 0), is_kept |-> TRUE]])} :
         /\ rules' = s /\ UNCHANGED <<synced, signed, disk>>
         /\ record' = IF MaySign(s) /\ (s.actions[1][1] = "Rejoin" \/ record = None)

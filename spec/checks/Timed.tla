@@ -66,7 +66,7 @@ LastOf(rounds, count) ==
 ViewOf(node) ==
     LET kept == Kept(node)  head == Top(kept)  final == Reported(node)  round == node.rules.round
     IN  [marks |-> node.marks, mirrored |-> IF node.floor = None THEN None ELSE Higher(node.marks, node.floor),
-         voted |-> node.voted, skipped |-> 0, kept |-> node.vouched, synced_round |-> round, is_executing |-> FALSE, waiting_bytes |-> 0,
+         is_late_founder |-> FALSE, voted |-> node.voted, skipped |-> 0, kept |-> node.vouched, synced_round |-> round, is_executing |-> FALSE, waiting_bytes |-> 0,
          head |-> [checkpoint |-> Block(head), beat |-> IF head = 0 THEN BeatsPerSlot - 1 ELSE blocks[head].beat, bytes |-> 0, is_kept |-> TRUE],
          justified |-> LastOf({other \in kept : other > final}, 4),
          proposed |-> IF round \notin node.held THEN None
@@ -92,8 +92,8 @@ Letters(from, to, message) ==
 Offer(round, parent) == [highest |-> [Blank.highest EXCEPT !.justified = parent], blocks |-> {round} \cup (IF parent + 1 < round THEN {parent} \ {0} ELSE {})] @@ Blank
 Shown(head)          == [highest |-> [Blank.highest EXCEPT !.justified = head], blocks |-> {head} \ {0}] @@ Blank
 
-Status(v, node) == With(node, [inputs |-> <<<<"Answer", [from |-> v, standing |-> Standing(node.rules)]>>>>] @@ Blank)
-Misinformed(node) == IF Standing(node.rules)[1] = "Stalled" THEN node.askers ELSE {}
+Status(v, node, took) == With(node, [inputs |-> <<<<"Answer", [from |-> v, standing |-> Standing(node.rules), took_ms |-> took]>>>>] @@ Blank)
+Misinformed(node) == IF SeesNoProgress(Standing(node.rules)) THEN node.askers ELSE {}
 
 Sent(v, name, it) ==
     CASE name = "Vote"     -> Letters(v, it.to, Signal(v, <<"Vote", [vote |-> it.vote, again |-> it.again]>>))
@@ -139,7 +139,7 @@ Feed(v, input) ==
         /\ nodes' = [nodes EXCEPT ![v] = [Noting(@, s.actions) EXCEPT !.rules = [s EXCEPT !.actions = <<>>], !.askers = @ \ told]]
         /\ blocks' = blocks @@ [round \in {action[2].round : action \in {action \in Range(s.actions) : action[1] = "Propose"}} |->
                         LET it == (CHOOSE action \in Range(s.actions) : action[1] = "Propose")[2] IN [parent |-> it.parent.round, beat |-> it.beat]]
-        /\ network' = network \o AllSent(v, s.actions) \o Letters(v, told, Status(v, nodes'[v]))
+        /\ network' = network \o AllSent(v, s.actions) \o Letters(v, told, Status(v, nodes'[v], 0))
         /\ inputs' = Tail(inputs) /\ UNCHANGED <<plan, now, old>>
 
 (* Whoever is shown a certificate for a block that it lacks asks for that.  *)
@@ -155,7 +155,7 @@ Receive(place) ==
                 \o Only(highest.skipped >= node.rules.round, <<"Skipped", highest.skipped>>)
                 \o message.inputs
         answer == IF message.asks = "status"
-                  THEN Status(v, node)
+                  THEN Status(v, node, Delay(from, v) + Delay(v, from))
                   ELSE IF message.asks = "blocks" THEN With(node, [blocks |-> Ancestry(Top(Kept(node)))] @@ Blank)
                   ELSE IF ~(Ancestry(highest.justified) \subseteq next.held) THEN [asks |-> "blocks"] @@ Blank ELSE None
     IN  /\ nodes' = [nodes EXCEPT ![v] = [next EXCEPT !.askers = IF message.asks = "status" /\ Standing(node.rules) = <<"Moving">> THEN @ \cup {from} ELSE @,

@@ -38,7 +38,7 @@ Handled(line) ==
         /\ Same("what the rules show is the spec's",
                 [round |-> s.round, hop_ms |-> Hop(s), standing |-> Standing(s), may_sign |-> MaySign(s),
                  leads_from |-> LeadsFrom(s), held |-> s.held,
-                 is_oriented |-> IsOriented(s), bar |-> s.bar, is_stalled |-> s.is_stalled,
+                 is_oriented |-> IsOriented(s), is_listening |-> s.is_listening, bar |-> s.bar, is_stalled |-> s.is_stalled,
                  absent |-> {round \in s.round .. s.round + LongestRun - 1 : IsAbsent(s, round)}],
                 line.shown)
         /\ rules' = s

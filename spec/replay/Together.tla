@@ -31,11 +31,14 @@ ForksAreAccountable == Agree \/ IsConvictable(Everyones({"accepted"}))
 (* shows. That is no part of the rules, and is not traced.                  *)
 IsRollCall(input) == input[1] = "Signal" /\ input[2].signal[1] = "Ping" /\ input[2].signal[2] < 0
 
+(* How long an answer took is the receiver's own measure.                   *)
+AsSent(input) == IF input[1] = "Answer" THEN <<"Answer", [from |-> input[2].from, standing |-> input[2].standing]>> ELSE input
+
 Holds(line) ==
     CASE line.event = "received" ->
             LET from == line.input[2].from
             IN  Require("nothing is received from a node that it did not send",
-                        from \in Traced \ {Me} /\ ~IsRollCall(line.input) => <<Me, line.input>> \in Inputs[from])
+                        from \in Traced \ {Me} /\ ~IsRollCall(line.input) => <<Me, AsSent(line.input)>> \in Inputs[from])
       [] line.event = "accepted" ->
             Require("a certificate's signers sent its vote", \A signer \in line.signers \cap Traced : line.vote \in VotesSent[signer])
       [] line.event = "accepted_skip" ->

@@ -11,8 +11,12 @@ use tessel_node::config::{CONFIG_FILE, KEY_FILE, LogFormat};
 use tessel_node::founding::{self, GENESIS_FILE, PEERS_FILE, PeerAddress};
 use tessel_node::now;
 use tessel_node::{Config, Hooks, Keys};
+use tessel_signer::Loss;
 
 use crate::printout::{Format, Printout};
+
+/// A week. After that, a set of validators with nothing on their disks has more likely lost a chain than never begun one.
+const LATEST_FOUNDING_MS: u64 = 7 * 86_400_000;
 
 /// Write the config.toml of a validator, or of a follower, which verifies and serves but does not vote.
 #[derive(clap::Args)]
@@ -64,13 +68,19 @@ impl Init {
         let config = config.write(&self.home)?;
         let mut signer = config.open_signer(&chain)?;
         // Nothing can have been signed for a chain that has not started. A store shows that a node has run here.
-        if now() < chain.genesis().start && !config.store_path().exists() {
-            signer.found()?;
+        let late_ms = now().since(chain.genesis().start);
+        match late_ms {
+            _ if config.store_path().exists() => {}
+            0 => signer.found()?,
+            ..=LATEST_FOUNDING_MS => signer.found_late()?,
+            _ => {}
         }
         if signer.marks().is_none() {
             text += "\nThe chain has started, and this validator has no signing record. It will join a live chain by \
-                     itself.\nIf you are moving it, run `tessel signer import` first. If the chain is waiting for it, \
-                     see `tessel signer init --help`.";
+                     itself.\nIf you are moving it, run `tessel signer import` first.";
+            if signer.loss() == Some(Loss::FoundedLate) {
+                text += " If nothing has been signed on the chain yet, it begins once every validator is up.";
+            }
         }
         Ok(Printout::new(text, json!({ "config": file, "validator": me, "marks": signer.marks() })))
     }

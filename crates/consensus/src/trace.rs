@@ -24,6 +24,7 @@ struct Shown {
     leads_from: Option<Round>,
     held: Round,
     is_oriented: bool,
+    is_listening: bool,
     bar: Option<Round>,
     is_stalled: bool,
     /// The coming rounds whose leaders are absent.
@@ -43,6 +44,7 @@ impl Consensus {
             leads_from: self.leads_from(),
             held: self.holding.round,
             is_oriented: self.is_oriented(),
+            is_listening: self.is_listening(),
             bar: self.bar(),
             is_stalled: self.is_stalled(),
             absent: coming.filter(|&round| self.is_absent(round)).collect(),

@@ -33,10 +33,11 @@ fn founders_who_come_late_start_a_chain_and_a_follower_serves_it() {
     let (shell, addresses) = (Shell::new(), free_addresses(3).unwrap());
     found(&shell, &addresses[..2], -5);
     shell.fails("signer init --home v0", "--accept-risk");
-    let _validators = ["v0", "v1"].map(|home| {
-        shell.ok(&format!("signer init --home {home} --accept-risk"));
-        shell.start(&format!("node --home {home}"))
-    });
+    let mut first = shell.start("node --home v0");
+    let alone = format!("http://{}", addresses[0]);
+    first.wait_until(|| shell.answers(&alone));
+    assert_eq!(shell.status(&alone).1["height"], 0);
+    let _second = shell.start("node --home v1");
     let (upstream, url) = (format!("http://{}", addresses[0]), format!("http://{}", addresses[2]));
     shell.ok(&format!("init --home follower --network net --http {} --follow {upstream}", addresses[2]));
     let mut follower = shell.start("node --config follower/config.toml");
@@ -152,7 +153,8 @@ fn an_old_record_is_raised_with_no_setup_and_an_exported_one_counts_as_none() {
     assert!(marks().is_null());
 
     let mut history = shell.read_json("history.json");
-    history["data"][0]["signed_attestations"][0]["target_epoch"] = "91".into();
+    history["data"][0]["signed_attestations"] =
+        serde_json::json!([{"source_epoch": "0", "target_epoch": "91"}]);
     shell.write("history.json", history);
     shell.ok("signer import --home v0 history.json");
     fs::write(&record, blank).unwrap();
@@ -200,7 +202,8 @@ fn init_under_an_early_clock_after_a_reboot_starts_a_blank_record() {
     found(&shell, &free_addresses(1).unwrap(), 3_600);
     shell.ok("signer export --home v0 history.json");
     let mut history = shell.read_json("history.json");
-    history["data"][0]["signed_attestations"][0]["target_epoch"] = "91".into();
+    history["data"][0]["signed_attestations"] =
+        serde_json::json!([{"source_epoch": "0", "target_epoch": "91"}]);
     shell.write("history.json", history);
     shell.ok("signer import --home v0 history.json");
     fs::remove_dir_all(shell.path("v0/data")).unwrap();
@@ -215,7 +218,8 @@ fn a_signing_record_moves_and_is_never_lowered() {
     shell.fails("signer init --home v0 --accept-risk", "has a signing record");
     shell.ok("signer export --home v0 old.json");
     let mut newer = shell.read_json("old.json");
-    newer["data"][0]["signed_attestations"][0]["target_epoch"] = "91".into();
+    newer["data"][0]["signed_attestations"] =
+        serde_json::json!([{"source_epoch": "0", "target_epoch": "91"}]);
     shell.write("newer.json", newer);
     fs::remove_dir_all(shell.path("v0/data")).unwrap();
     shell.fails("signer export --home v0 none.json", "no signing record");

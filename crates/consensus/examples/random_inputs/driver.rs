@@ -64,6 +64,7 @@ impl Driver {
         let view = View {
             marks: Some(Marks::default()),
             mirrored: None,
+            is_late_founder: false,
             voted: Vec::new(),
             skipped: Round(0),
             kept: Round(0),
@@ -93,6 +94,9 @@ impl Driver {
 
     /// Returns the trace.
     pub fn run(mut self, inputs: usize) -> String {
+        if self.chance(25) {
+            (self.view.marks, self.view.is_late_founder) = (None, true);
+        }
         self.begin();
         while self.lines.len() < inputs {
             if self.temper.is_empty() || self.chance(1) {
@@ -113,7 +117,7 @@ impl Driver {
         self.give(Input::StartOver);
         let me = self.me;
         for from in self.chain.validators().filter(|&from| from != me) {
-            self.give(Input::Answer { from, standing: Standing::Moving });
+            self.give(Input::Answer { from, standing: Standing::Moving, took_ms: 0 });
         }
         self.sync();
         self.poll();
@@ -223,6 +227,7 @@ impl Driver {
 
     fn restart(&mut self) {
         self.view.marks = self.pick(&[self.view.marks, self.view.marks, Some(Marks::default()), None]);
+        self.view.is_late_founder = self.view.marks.is_none() && self.chance(50);
         let sitting_out = Marks::floor(Round(0), self.rules.round() + self.pick(&[0, 1, 8]));
         self.view.mirrored = self.pick(&[None, self.view.marks, self.view.marks, Some(sitting_out)]);
         self.begin();

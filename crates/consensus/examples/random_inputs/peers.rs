@@ -1,5 +1,6 @@
 //! The other validators: their votes, calls, pings and answers, honest or not.
 
+use rand::RngExt;
 use rand::seq::SliceRandom;
 use tessel_consensus::{Input, Signal, Standing};
 use tessel_protocol::fixture::{finalize, justify};
@@ -152,7 +153,7 @@ impl Driver {
             self.sync();
             let (standing, me) = (Standing::Stalled(self.view.head.checkpoint.round), self.me);
             for from in self.chain.validators().filter(|&from| from != me) {
-                self.give(Input::Answer { from, standing });
+                self.give(Input::Answer { from, standing, took_ms: 0 });
             }
             self.wait();
         }
@@ -166,12 +167,14 @@ impl Driver {
             }
         };
         let (head, me) = (self.view.head.checkpoint.round, self.me);
-        let usual = self.pick(&[Standing::Moving, Standing::Stalled(head), Standing::Stalled(head)]);
+        let usual = self.pick(&[Standing::Moving, Standing::Stalled(head), Standing::Rebooted(head)]);
+        let slowest_ms = self.pick(&[50, 2_000, 5_000]);
         for from in self.everyone().into_iter().filter(|&from| from != me).take(count) {
             let stalled = [head - 1, head + 1].map(Standing::Stalled);
             let odd = self.pick(&[Standing::NoRecord, Standing::Moving, stalled[0], stalled[1]]);
             let standing = if self.chance(75) { usual } else { odd };
-            self.give(Input::Answer { from, standing });
+            let took_ms = self.rng.random_range(0..=self.chain.scaled(slowest_ms));
+            self.give(Input::Answer { from, standing, took_ms });
             if self.chance(30) {
                 self.poll();
             }

@@ -12,6 +12,7 @@ pub const FIRST: Round = Round(10);
 pub struct Node {
     pub marks: Option<Marks>,
     pub has_mirror: bool,
+    pub is_late_founder: bool,
     pub voted: Vec<Vote>,
     pub kept: Round,
     /// The justified blocks that are here.
@@ -32,6 +33,7 @@ impl Node {
         Self {
             marks: Some(Marks::default().after(&Vote::Finalize { target: checkpoint })),
             has_mirror: true,
+            is_late_founder: false,
             voted: Vec::new(),
             kept: Round(0),
             blocks: BTreeMap::from([(checkpoint.round, head)]),
@@ -73,6 +75,7 @@ impl Node {
             proposed: proposed
                 .map(|&it| Proposed { is_valid: it.is_valid && is_kept(it.parent.round), ..it }),
             mirrored: self.marks.filter(|_| self.has_mirror),
+            is_late_founder: self.is_late_founder,
             voted: self.voted.clone(),
             skipped: Round(0),
             kept: self.kept,

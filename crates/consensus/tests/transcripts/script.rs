@@ -63,6 +63,9 @@ impl Stage {
             ["it", "is", "late", "by", seconds, "for", "each", "timer"] => self.links.lag_ms = ms(seconds),
             ["it", "enters", "alone"] => self.links.enters_alone = true,
             ["it", "keeps", "alone"] => self.links.keeps_alone = true,
+            ["it", "is", "a", "late", "founder"] => {
+                (self.node.marks, self.node.is_late_founder) = (None, true)
+            }
             ["it", "has", "no", "record"] => self.node.marks = None,
             ["it", "has", "proposed", "in", round] => {
                 self.node.marks.as_mut().unwrap().proposal = Round(number(round))
@@ -182,13 +185,18 @@ impl Stage {
                 self.give(Input::Signal { from: ValidatorId(1), signal: Signal::Ping(Time(0)) })
             }
             ["validators", first, "to", last, "answer", ref words @ ..] => {
+                let (words, took_ms) = match words {
+                    [words @ .., "after", seconds] => (words, ms(seconds)),
+                    words => (words, 0),
+                };
                 let standing = match *words {
+                    ["rebooted", "at", head] => Standing::Rebooted(Round(number(head))),
                     ["moving"] => Standing::Moving,
                     ["no", "record"] => Standing::NoRecord,
                     ["stalled", "at", head] => Standing::Stalled(Round(number(head))),
                     _ => return false,
                 };
-                self.answer(number(first), number(last), standing);
+                self.answer(number(first), number(last), standing, took_ms);
             }
             ["validators", first, "to", last, how @ ("vote" | "repeat"), ref words @ ..] => {
                 let (share, again) = (SHARE, how == "repeat");
@@ -217,7 +225,7 @@ impl Stage {
             (self.node.finalized, std::mem::replace(&mut self.node.is_disk_slow, true));
         self.node.blocks.values_mut().for_each(|block| block.is_kept = false);
         self.start_after(last - (LONGEST_RUN + 1));
-        self.answer(1, 800, Standing::Moving);
+        self.answer(1, 800, Standing::Moving, 0);
         self.poll();
         self.certify(finalize(last.0, 0));
         self.poll();
@@ -225,14 +233,17 @@ impl Stage {
         self.node.is_disk_slow = is_disk_slow;
     }
 
-    fn answer(&mut self, first: u32, last: u32, standing: Standing) {
-        (first..=last).for_each(|from| self.give(Input::Answer { from: ValidatorId(from as u16), standing }));
+    fn answer(&mut self, first: u32, last: u32, standing: Standing, took_ms: u64) {
+        for from in (first..=last).map(|it| ValidatorId(it as u16)) {
+            self.give(Input::Answer { from, standing, took_ms });
+        }
     }
 
     fn look(&mut self, words: &[&str]) -> bool {
         let seen = match *words {
             ["its", "round?"] => format!("round {}", self.rules.round()),
             ["its", "hop?"] => format!("a hop takes {:?}", self.rules.hop()),
+            ["its", "bar?"] => format!("{:?}", self.rules.bar()),
             ["its", "standing?"] => format!("{:?}", self.rules.standing()),
             ["who", "leads", first, "to", last] => {
                 let leaders =

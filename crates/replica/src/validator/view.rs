@@ -1,7 +1,7 @@
 //! The chain as the rules see it.
 
 use tessel_consensus::{Head, Justified, Proposed, View};
-use tessel_signer::Signer;
+use tessel_signer::{Loss, Signer};
 
 use crate::chain::{Block, Blocks, Class, NEWEST_BLOCKS, Place};
 
@@ -40,6 +40,7 @@ pub(super) fn of(blocks: &Blocks, signer: &Signer, waiting: usize) -> View {
     View {
         marks: signer.marks(),
         mirrored: signer.mirrored(),
+        is_late_founder: signer.loss() == Some(Loss::FoundedLate),
         voted: signer.last_votes(),
         skipped: signer.skipped(),
         kept: signer.kept(),

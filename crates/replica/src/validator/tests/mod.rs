@@ -47,6 +47,7 @@ struct Starter {
     /// The nonce of the last question, and whom it went to.
     nonce: u64,
     asked: Vec<u16>,
+    pinged: Time,
     events: Vec<Event>,
     signed_elsewhere: bool,
 }
@@ -87,6 +88,7 @@ impl Starter {
             tip,
             nonce: 0,
             asked: Vec::new(),
+            pinged: Time(0),
             events: Vec::new(),
             signed_elsewhere: false,
         };
@@ -111,6 +113,9 @@ impl Starter {
         for sent in effects.sent() {
             if let (Recipients::Some(to), Message::Ask(Request::Status { nonce, .. })) = sent {
                 (self.nonce, self.asked) = (*nonce, to.iter().map(|peer| peer.0).collect());
+            }
+            if let (_, Message::Signal { signal: Signal::Ping(at), .. }) = sent {
+                self.pinged = *at;
             }
         }
         for notice in effects.notices {
@@ -164,6 +169,15 @@ impl Starter {
     fn hear(&mut self, peers: impl IntoIterator<Item = u16>, standing: Standing) {
         for peer in peers {
             self.validator.on_status(&mut self.bench.cx, ValidatorId(peer), &status(self.nonce, standing));
+            self.advance();
+        }
+    }
+
+    /// These peers answer the last ping.
+    fn pong(&mut self, peers: impl IntoIterator<Item = u16>) {
+        for peer in peers {
+            let pong = Signal::Pong { sent: self.pinged, leads_from: None };
+            self.validator.on_signal(&mut self.bench.cx, ValidatorId(peer), pong);
             self.advance();
         }
     }
