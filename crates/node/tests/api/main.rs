@@ -8,6 +8,7 @@ mod limits;
 mod live;
 mod long_proofs;
 mod outcomes;
+mod screening;
 #[path = "../stage/mod.rs"]
 mod stage;
 

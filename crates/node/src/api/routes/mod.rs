@@ -7,6 +7,7 @@ mod failures;
 mod node;
 mod page;
 mod pipeline;
+mod screening;
 mod summary;
 pub(super) mod sync;
 mod transfers;
@@ -16,7 +17,9 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 use axum::body::Body;
 use axum::extract::{MatchedPath, Request, State};
 use axum::http::HeaderValue;
-use axum::http::header::{ACCESS_CONTROL_ALLOW_ORIGIN, CACHE_CONTROL, CONTENT_TYPE};
+use axum::http::header::{
+    ACCESS_CONTROL_ALLOW_ORIGIN, ACCESS_CONTROL_EXPOSE_HEADERS, CACHE_CONTROL, CONTENT_TYPE,
+};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Router, routing::get};
@@ -95,12 +98,14 @@ pub fn router(api: Arc<Api>) -> Router {
         .routes(routes!(sync::sync))
         .split_for_parts();
     describe_problems(&mut description);
+    let parameters = Arc::new(screening::Parameters::of(&description));
     let description = Bytes::from(to_json(&description));
     router
         .merge(page::router())
         .route("/openapi.json", get(|| async { ([(CONTENT_TYPE, JSON)], description) }))
         .fallback(|| async { Rejection::UnknownRoute })
         .method_not_allowed_fallback(|| async { Rejection::Method })
+        .layer(middleware::from_fn_with_state(parameters, screening::screen))
         .layer(middleware::from_fn_with_state(Arc::clone(&api), meter))
         .with_state(api)
 }
@@ -143,6 +148,7 @@ async fn meter(State(api): Shared, Extension(caller): Called, request: Request, 
     api.metrics.count_request(route, response.status());
     // Nothing here is private or needs a cookie, so any page may read it.
     response.headers_mut().insert(ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*"));
+    response.headers_mut().insert(ACCESS_CONTROL_EXPOSE_HEADERS, HeaderValue::from_static("*"));
     response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
     response
 }

@@ -29,7 +29,7 @@ const USUAL_TRANSFER_BYTES: usize = 400;
 
 /// Submit a transfer, and wait for its receipt.
 ///
-/// Sending the same transfer again is always safe: it is paid once, and if it is already final the
+/// Sending the same signed transfer again is always safe: it is paid once, and if it is already final the
 /// answer is its receipt. The wait is 30 s unless `wait_ms` says otherwise. A node that is
 /// behind passes the transfer on, and answers once it has caught up, or with `catching_up` after a slot.
 #[utoipa::path(post, path = "/v1/transfers", tag = "transfers", params(Wait), request_body = SignedTransfer,
@@ -116,7 +116,8 @@ pub async fn transfer(
         _ => settled(&api, &caller, id).await?,
     };
     let unknown = Rejection::NotFound(
-        "this node holds no such transfer, pending or in the blocks that it keeps; sending it again is safe",
+        "this node holds no such transfer, pending or in the blocks that it keeps; it may still have been paid, or be \
+         paid later, so do not make the payment anew: ask an archive, or submit the very same signed transfer",
     );
     respond(&caller, id, answer.ok_or(unknown)?)
 }
