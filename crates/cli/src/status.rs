@@ -17,7 +17,7 @@ const LISTED_VALIDATORS: usize = 12;
 /// Show what a node says about itself, the chain, and which validators are alive.
 ///
 /// Exits 0 if all is well, 1 if the node does not answer, 3 if it is not doing its part (starting, behind,
-/// yet to see a block become final, not signing, unheard by its peers, or with a damaged store), 4 if nothing
+/// yet to see a block become final, not signing, unheard by its peers, convicted, displaced by a copy of its key, or with a damaged store), 4 if nothing
 /// has been final for five slots, and 5 if it has halted on a fork.
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -54,7 +54,10 @@ impl Arguments {
             format!("finalized  round {}, block {}", status.finalized.round, status.finalized.hash),
             format!("height     {height} of {known_height}"),
             format!("pending    {} transfers", status.pending),
-            format!("culprits   {}", status.culprits),
+            format!(
+                "culprits   {}",
+                self.names(chain, status.convicted.iter().copied()).unwrap_or("0".into())
+            ),
         ];
         lines.extend(own_votes(&status, &attendance).map(|words| format!("own votes  {words}")));
         let voting = attendance.with(Presence::Voting).count();
@@ -127,6 +130,7 @@ fn named(chain: &Chain, validator: ValidatorId) -> String {
 fn verdict(status: &NodeStatus, attendance: &Validators) -> (u8, String) {
     match status.phase {
         Phase::Halted => (5, "HALTED on a fork. Credit nothing".into()),
+        _ if let Some(trouble) = &status.seat_trouble => (3, format!("ACT NOW: {trouble}")),
         Phase::Starting | Phase::CatchingUp => (3, "NOT SERVING yet".into()),
         _ if !status.is_finalizing() => why_not_finalizing(status),
         Phase::Waiting => (3, "NOT VOTING, though the chain is finalizing".into()),

@@ -18,6 +18,7 @@ mod notices;
 mod ports;
 mod retirement;
 mod runtime;
+mod seat;
 pub mod seed;
 
 pub use config::Config;

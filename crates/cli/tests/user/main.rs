@@ -6,5 +6,6 @@ mod devnet;
 mod files;
 mod founding;
 mod offline;
+mod operator;
 mod proxy;
 mod shell;

@@ -109,6 +109,12 @@ impl Shell {
         Background::of(&mut self.command(line))
     }
 
+    /// Starts it with both its outputs going into a pipe.
+    pub fn start_into(&self, line: &str, pipe: std::io::PipeWriter) -> Background {
+        let child = self.command(line).stdout(pipe.try_clone().unwrap()).stderr(pipe).spawn().unwrap();
+        Background { child, line: line.into(), errors: NamedTempFile::new().unwrap() }
+    }
+
     pub fn answers(&self, url: &str) -> bool {
         self.status(url).0 != 1
     }
@@ -142,8 +148,16 @@ impl Background {
         Self { child, line: format!("{command:?}"), errors }
     }
 
-    pub fn stop(mut self, signal: Signal) -> ExitStatus {
+    pub fn errors(&self) -> String {
+        fs::read_to_string(self.errors.path()).unwrap()
+    }
+
+    pub fn signal(&self, signal: Signal) {
         kill(Pid::from_raw(self.child.id() as i32), signal).unwrap();
+    }
+
+    pub fn stop(mut self, signal: Signal) -> ExitStatus {
+        self.signal(signal);
         self.child.wait().unwrap()
     }
 

@@ -101,6 +101,11 @@ pub struct NodeStatus {
     pub pending: usize,
     /// How many validators this node holds evidence against.
     pub culprits: usize,
+    /// Their numbers.
+    #[serde(default)]
+    pub convicted: Vec<ValidatorId>,
+    /// What to do, if this node's own validator is convicted, or a copy of its key has its seat.
+    pub seat_trouble: Option<String>,
 }
 
 impl NodeStatus {

@@ -102,6 +102,8 @@ pub struct Validators {
     pub own_votes: Option<OwnVotes>,
     /// How many certificates `signed` is counted over: the last 64, of both kinds.
     pub certificates: u32,
+    /// Where a third or more of the peers send this validator's messages, if that is not its own address.
+    pub peers_send_to: Option<String>,
     pub validators: Vec<ValidatorStatus>,
 }
 

@@ -55,6 +55,8 @@ pub struct Entry {
     pub release: Option<Release>,
     /// Whether it answers, but does not send to the address that this validator announces.
     pub sends_elsewhere: bool,
+    /// Where it last said that it sends this validator's messages.
+    sends_to: Option<SocketAddr>,
 }
 
 impl Entry {
@@ -144,7 +146,20 @@ impl Directory {
 
     /// The address from the peers file. It counts unless the peer has announced another.
     pub fn list(&mut self, id: ValidatorId, address: SocketAddr) {
+        if id == self.me {
+            self.peers[id.index()].entry.listed = Some(address);
+        }
         self.change(id, |entry| entry.listed = Some(address));
+    }
+
+    /// Another address than its own, if a third or more of the validators send this one's messages there.
+    pub fn displaced_to(&self) -> Option<SocketAddr> {
+        let own = self.peers[self.me.index()].entry.address()?;
+        let mut others =
+            Vec::from_iter(self.peers.iter().filter_map(|it| it.entry.sends_to).filter(|&it| it != own));
+        others.sort_unstable();
+        let most = others.chunk_by(PartialEq::eq).max_by_key(|same| same.len())?;
+        (3 * most.len() >= self.chain.size()).then_some(most[0])
     }
 
     /// Takes an announcement that has been borne out, now or in an earlier run, or the word that there is none.
@@ -238,7 +253,7 @@ impl Directory {
         }
         if let Some(address) = proved {
             *peer.salt(address) = rand::random();
-            peer.unanswered = 0;
+            (peer.unanswered, peer.entry.sends_to) = (0, sends_to);
             peer.entry.sends_elsewhere = self.announcement.is_some_and(|own| Some(own.address) != sends_to);
             if !peer.entry.sends_elsewhere {
                 (peer.unsettled, peer.greet_at) = (0, now + refresh.mul_f32(rand::random_range(0.5..1.5)));

@@ -247,3 +247,18 @@ fn the_longest_greeting_fits_and_a_name_that_could_mislead_is_refused() {
         assert_eq!(Note::parse(&note.to_bytes()).is_some(), is_taken);
     }
 }
+
+#[test]
+fn b184_a_validator_whose_seat_a_copy_has_taken_learns_where_that_is() {
+    let mut network = Network::of_four();
+    assert!(network.nodes.values().all(|node| node.displaced_to().is_none()));
+    network.relocate(0, 50);
+    network.run(30);
+    network.start(0, 1, None);
+    network.run(5);
+    assert_eq!((network.nodes[&1].displaced_to(), network.nodes[&50].displaced_to()), (Some(at(50)), None));
+
+    network.nodes.remove(&50);
+    network.run(60);
+    assert_eq!((network.ports_of(0), network.nodes[&1].displaced_to()), (vec![1; 3], None));
+}

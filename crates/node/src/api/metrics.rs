@@ -115,6 +115,11 @@ fn readings(api: &Api) -> Result<Registry, Rejection> {
         ("is_validator", "1 for a validator, 0 for a follower", status.validator.is_some().into()),
         ("quorum", "How many validators must vote", status.quorum as u64),
         ("culprits", "Validators that this node holds evidence against", status.culprits as u64),
+        (
+            "seat_in_trouble",
+            "1 if this validator is convicted, or a copy of its key has its seat",
+            status.seat_trouble.is_some().into(),
+        ),
         ("accounts", "Accounts in the final state", api.node.tip().state.summary().accounts.into()),
         ("pool_transfers", "Transfers in the pool, from clients and peers", api.node.status().pool as u64),
         ("pending_transfers", "Transfers in the pool from this node's clients", status.pending as u64),

@@ -43,6 +43,7 @@ struct Shared {
     stopping: AtomicBool,
     /// A copy, so that the core thread never waits while a signature is checked.
     entries: ArcSwap<Vec<Entry>>,
+    displaced_to: Mutex<Option<SocketAddr>>,
 }
 
 impl Greeter {
@@ -77,6 +78,8 @@ impl Greeter {
             shared
                 .entries
                 .store(Arc::new(self.directory.lock().entries().map(|(_, it)| it.clone()).collect()));
+            let displaced_to = self.directory.lock().displaced_to();
+            *shared.displaced_to.lock() = displaced_to;
             if save_at <= now {
                 self.save(&mut saved);
                 save_at = now + SAVE_EVERY;
@@ -152,6 +155,10 @@ impl Greeter {
 }
 
 impl Running {
+    pub fn displaced_to(&self) -> Option<SocketAddr> {
+        *self.shared.displaced_to.lock()
+    }
+
     /// What is known of each validator, in order.
     pub fn entries(&self) -> Arc<Vec<Entry>> {
         self.shared.entries.load_full()

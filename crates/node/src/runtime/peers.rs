@@ -85,6 +85,7 @@ impl Peers {
 
     /// Adds what each validator runs, and where it has moved to.
     pub fn describe(&self, report: &mut Validators) {
+        report.peers_send_to = self.greeter.displaced_to().map(|address| address.to_string());
         for (status, entry) in report.validators.iter_mut().zip(self.greeter.entries().iter()) {
             status.moved_to = entry.announced.map(|it| it.address.to_string());
             status.release = entry.release.clone().map(|Release { name, wire }| {

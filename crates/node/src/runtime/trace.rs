@@ -5,10 +5,11 @@
 
 use std::fs::{File, OpenOptions};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use rustix::fs::OFlags;
 use tessel_protocol::Time;
 use tessel_replica::{Event, TraceLine};
 
@@ -24,7 +25,9 @@ impl Trace {
     pub fn open(path: Option<&Path>) -> Result<Self> {
         let open = |path: &Path| {
             path.parent().map_or(Ok(()), files::create_folder)?;
-            let file = OpenOptions::new().create(true).append(true).open(path);
+            // A pipe that is not read ends the trace, and does not hold up the node.
+            let unblocked = OFlags::NONBLOCK.bits().cast_signed();
+            let file = OpenOptions::new().create(true).append(true).custom_flags(unblocked).open(path);
             let file = file.with_context(|| format!("cannot open the trace {}", path.display()))?;
             if path.is_file() {
                 ensure!(
@@ -94,6 +97,17 @@ mod tests {
     use std::fs;
 
     use super::*;
+
+    #[test]
+    fn b189_a_pipe_that_is_not_read_ends_the_trace() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("pipe");
+        assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+        let _reader = OpenOptions::new().read(true).write(true).open(&path).unwrap();
+        let mut trace = Trace::open(Some(&path)).unwrap();
+        (0..100_000).for_each(|_| trace.record(|| Time(7), [&Event::DiskReplaced]));
+        assert!(trace.0.is_none());
+    }
 
     #[test]
     fn b154_a_line_that_a_kill_cut_short_at_any_byte_is_not_appended_to() {

@@ -21,6 +21,7 @@ function drawHeader(status) {
 function noticeFor(status) {
   const behind = slotsSinceFinal(status);
   if (status.phase === "halted") return "";
+  if (status.seat_trouble) return `Act now: ${status.seat_trouble}.`;
   if (status.phase === "waiting") return `This validator is not voting: ${status.detail}.`;
   if (status.phase !== "running") return `This node answers for no transfers yet: ${status.detail}.`;
   if (isStalled(status)) {

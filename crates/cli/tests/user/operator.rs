@@ -1,0 +1,72 @@
+//! What a running validator tells its operator, and what becomes of it if nobody listens.
+
+use std::io::{self, Write};
+
+use nix::fcntl::{FcntlArg, fcntl};
+use nix::sys::signal::Signal;
+use tessel_node::devnet::free_addresses;
+use tessel_node::{Keys, founding::read_chain};
+use tessel_protocol::{Certificate, Evidence, Offence, SigningKey, Statement, ValidatorId, fixture};
+
+use crate::founding::found;
+use crate::shell::{Shell, until};
+
+#[test]
+fn b189_a_validator_whose_output_nobody_reads_goes_on_and_stops_when_told() {
+    let (shell, addresses) = (Shell::new(), free_addresses(1).unwrap());
+    found(&shell, &addresses, -5);
+    let (_unread, mut pipe) = io::pipe().unwrap();
+    let room = fcntl(&pipe, FcntlArg::F_GETPIPE_SZ).unwrap();
+    pipe.write_all(&vec![b'.'; room as usize]).unwrap();
+    let (mut node, url) = (shell.start_into("node --home v0", pipe), format!("http://{}", addresses[0]));
+    node.wait_until(|| shell.answers(&url) && shell.status(&url).1["height"].as_u64() > Some(5));
+    node.signal(Signal::SIGTERM);
+    assert!(node.end().success());
+}
+
+#[test]
+fn b184_a_convicted_validator_is_told_so_and_its_peers_name_it() {
+    let (shell, addresses) = (Shell::new(), free_addresses(4).unwrap());
+    found(&shell, &addresses, -5);
+    let mut nodes = [0, 1, 2, 3].map(|number| shell.start(&format!("node --home v{number}")));
+    let [peer, culprit] = [0, 3].map(|number| format!("http://{}", addresses[number]));
+    nodes[3].wait_until(|| shell.status(&culprit).0 == 0 && shell.status(&peer).0 == 0);
+
+    let chain = read_chain(&shell.path("net/genesis.json")).unwrap();
+    let key = Keys::read(&shell.path("v3/validator.key")).unwrap().vote_key();
+    let [first, second] = [0, 1].map(|branch| {
+        let vote = fixture::finalize(1, branch);
+        let share = key.sign(&chain.message(&Statement::Vote(vote)));
+        let signature = chain.scheme().aggregate(&[&share]).unwrap();
+        Certificate { vote, signers: chain.only(ValidatorId(3)), signature }
+    });
+    let mut evidence = Evidence::new(&chain);
+    evidence.add(&Offence::votes(first, second).verify(&chain).unwrap(), &chain);
+    shell.write("offence.json", serde_json::to_string(&evidence).unwrap());
+    shell.ok(&format!("evidence --submit offence.json --node {peer}"));
+
+    until(|| nodes[3].errors().contains("this validator is convicted"));
+    assert!(shell.exits(3, &format!("status --node {culprit}")).contains("this validator is convicted"));
+    let at_peer = shell.status(&peer).1;
+    assert_eq!((at_peer["convicted"].to_string(), at_peer["seat_trouble"].is_null()), ("[3]".into(), true));
+}
+
+#[test]
+fn b184_a_validator_whose_seat_a_copy_has_taken_is_told_where_that_runs() {
+    let (shell, addresses) = (Shell::new(), free_addresses(5).unwrap());
+    found(&shell, &addresses[..4], -5);
+    let (url, elsewhere) = (|number: usize| format!("http://{}", addresses[number]), addresses[4]);
+    std::fs::create_dir(shell.path("copy")).unwrap();
+    std::fs::copy(shell.path("v3/validator.key"), shell.path("copy/validator.key")).unwrap();
+    shell.ok(&format!(
+        "init --home copy --network net --udp {elsewhere} --address {elsewhere} --http {elsewhere}"
+    ));
+    let mut nodes = ["v0", "v1", "v2", "copy"].map(|home| shell.start(&format!("node --home {home}")));
+    nodes[3].wait_until(|| shell.status(&url(4)).0 == 0);
+
+    let mut original = shell.start("node --home v3");
+    original
+        .wait_until(|| shell.status(&url(3)).1["seat_trouble"].to_string().contains(&elsewhere.to_string()));
+    until(|| original.errors().contains("its seat is taken"));
+    assert!(shell.status(&url(4)).1["seat_trouble"].is_null());
+}

@@ -1,0 +1,54 @@
+//! What an operator must be told of the validator's own seat, though the chain is well.
+
+use std::time::Duration;
+
+use tessel_client::OwnVotes;
+use tessel_protocol::ValidatorId;
+use tessel_replica::Phase;
+use tokio::time::{Instant, sleep};
+
+use crate::handle::Handle;
+
+const CHECK_EVERY: Duration = Duration::from_secs(1);
+const REMIND_EVERY: Duration = Duration::from_secs(60);
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Trouble {
+    #[error(
+        "this validator is convicted: there is proof, at /v1/evidence, that its key signed messages that conflict; \
+         find and stop every other copy of the key, and do not restore its signing record from a backup"
+    )]
+    Convicted,
+    #[error(
+        "its seat is taken: peers send this validator's messages to {0}, where a copy of its key has answered; \
+         stop that copy, and they come back here within a minute; if the copy is not yours, the key has leaked"
+    )]
+    Displaced(String),
+}
+
+/// The validators that this node holds evidence against.
+pub fn convicted(node: &Handle) -> Vec<ValidatorId> {
+    node.evidence().map(|evidence| evidence.culprits(node.chain()).iter().collect()).unwrap_or_default()
+}
+
+/// Names may lead to other addresses at other hosts, so only a validator that nobody answers counts as displaced.
+pub fn trouble(node: &Handle) -> Option<Trouble> {
+    let (status, attendance) = (node.status(), node.validators());
+    let me = status.validator?;
+    let is_unheard = status.phase == Phase::Starting || attendance.own_votes == Some(OwnVotes::Unheard);
+    let displaced = attendance.peers_send_to.clone().filter(|_| is_unheard).map(Trouble::Displaced);
+    displaced.or_else(|| convicted(node).contains(&me).then_some(Trouble::Convicted))
+}
+
+/// Logs a trouble when it begins, and again while it lasts.
+pub async fn watch(node: Handle) {
+    let mut said: Option<(Trouble, Instant)> = None;
+    loop {
+        sleep(CHECK_EVERY).await;
+        let Some(trouble) = trouble(&node) else { continue };
+        if said.as_ref().is_none_or(|(last, at)| *last != trouble || at.elapsed() >= REMIND_EVERY) {
+            tracing::error!("{trouble}");
+            said = Some((trouble, Instant::now()));
+        }
+    }
+}
