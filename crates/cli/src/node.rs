@@ -72,7 +72,7 @@ impl Init {
         match late_ms {
             _ if config.store_path().exists() => {}
             0 => signer.found()?,
-            ..=LATEST_FOUNDING_MS => signer.found_late()?,
+            1..=LATEST_FOUNDING_MS => signer.found_late()?,
             _ => {}
         }
         if signer.marks().is_none() {
