@@ -16,6 +16,8 @@ import { Tree } from "./tree.js";
 import { Unvouched, type Vouchers } from "./vouchers.js";
 
 const PAUSE_MS = 1000;
+/** Watchers that hang get one part in this many of the time, so that the relayer keeps up with the feed meanwhile. */
+const REST_FACTOR = 8;
 /** How far the two chains' clocks may differ. */
 const SKEW_MS = 300_000;
 
@@ -54,6 +56,7 @@ export async function carry(
     (progress.unregistered ??= []).push(deposit);
   };
   const reviewed = new WeakSet<Proof>();
+  let dueMs = 0;
 
   try {
     for await (const { block, cursor } of client.blocks(progress.cursor)) {
@@ -72,9 +75,11 @@ export async function carry(
       }
       if (deposits.length > 0) await bridge.accept(block.finality);
       progress.waiting.push(...deposits);
-      for (let next; (next = progress.waiting[0]); progress.waiting.shift()) {
+      for (let next; performance.now() >= dueMs && (next = progress.waiting[0]); progress.waiting.shift()) {
+        const startMs = performance.now();
         const outcome = await settle(bridge, client, next, options);
-        if (outcome === "later") break;
+        if (outcome === "unvouched") dueMs = startMs + REST_FACTOR * (performance.now() - startMs);
+        if (outcome === "later" || outcome === "unvouched") break;
         if (outcome === "unregistered") setAside(next);
       }
       progress.cursor = cursor;
@@ -163,7 +168,7 @@ async function settle(
   client: Client,
   deposit: Proof,
   { vouchers, log }: RelayOptions,
-): Promise<"paid" | "later" | "unregistered"> {
+): Promise<"paid" | "later" | "unvouched" | "unregistered"> {
   try {
     // The block is known already, unless the EVM chain has reorganized.
     await show(bridge, client, deposit);
@@ -171,8 +176,11 @@ async function settle(
     log(`paid ${deposit.transfer.amount} for ${transferId(deposit.transfer)} in ${hash}`);
     return "paid";
   } catch (error) {
-    if (error instanceof Unvouched) log(`deposits wait: ${error.message}`);
-    if (error instanceof Unvouched || error instanceof Reverted) return "later";
+    if (error instanceof Unvouched) {
+      log(`deposits wait: ${error.message}`);
+      return "unvouched";
+    }
+    if (error instanceof Reverted) return "later";
     // A reorganization has dropped the watchers' word, or they were replaced after they had given it.
     if (error instanceof Refused && ["NotVouched", "NotAWatcher", "TooFewWatchers"].includes(error.reason))
       return "later";

@@ -3,7 +3,11 @@
 
 import { hiding, secretsIn } from "tessel-sdk";
 
-const URL_VARIABLES = ["EVM_RPC", "WATCHER_URLS"];
+const PROXY_VARIABLES = ["http_proxy", "https_proxy", "all_proxy"].flatMap((name) => [
+  name,
+  name.toUpperCase(),
+]);
+const URL_VARIABLES = ["EVM_RPC", "WATCHER_URLS", ...PROXY_VARIABLES];
 const KEY_VARIABLES = ["EVM_KEY", "WATCHER_KEY"];
 /** A chain's id looks like a key, and is public, so TESSEL_CHECKED_ID is not here. No error quotes it. */
 const OTHER_VARIABLES = ["TESSEL_GENESIS", "BRIDGE", "EVM_CHAIN"];

@@ -53,6 +53,7 @@ function signatureOutsideG2(): bigint[] {
   return words(x.c0, x.c1, y.c0, y.c1);
 }
 
+const TRAILING: Header["extension"] = { epoch: 0, registry: noise(0), role: { kind: "trailing" } };
 const genuine = forge.finality([forge.header(undefined, [])]);
 const accepting =
   (finality: formats.Finality): Attack =>
@@ -275,6 +276,12 @@ export const ATTACKS: Record<string, Record<string, Attack>> = {
     "a descendant gives its parent another round": finalThrough({
       parent: { ...checkpointOf(genuine.header), round: 0 },
     }),
+  },
+  WrongRole: {
+    "a block that trails its epoch's last has deposits": accepting(
+      forge.finality([forge.header(undefined, [], { extension: TRAILING })]),
+    ),
+    "a block that closes no epoch is final through one that trails": finalThrough({ extension: TRAILING }),
   },
   NotTheNextHeight: { "a descendant skips a height": finalThrough({ height: 3 }) },
   NotTheParentsLink: {

@@ -9,9 +9,10 @@ import { join } from "node:path";
 import { type TestContext, after, test } from "node:test";
 import { createInterface } from "node:readline";
 
+import { ZeroHash } from "ethers";
 import { Chain, Client, type Cursor, type FeedBlock, type Receipt, Wallet, checkpointOf } from "tessel-sdk";
 
-import { Bridge } from "../src/bridge.js";
+import { Bridge, MAX_DESCENDANTS } from "../src/bridge.js";
 import { acceptArguments, entriesOf } from "../src/calldata.js";
 import { vouchersAt } from "../src/vouchers.js";
 import { CLI, listen } from "./commands.js";
@@ -272,9 +273,12 @@ test("B143, B156: nothing of a real fork is minted, and its proof freezes the br
 
   // The contract is shown the hidden block among true ones, and its delay passes with no watcher running.
   const { bridge } = watched;
-  const decoys = blocks.filter(({ finality }) => finality.header.height !== hidden.finality.header.height);
   await bridge.accept(hidden.finality);
-  for (const { finality } of decoys.slice(-8)) await bridge.accept(finality);
+  for (const { finality } of blocks.slice(-8)) {
+    // A second block at one height would freeze it, and a proof that goes in stages leaves several.
+    const isFree = (await bridge.read("hashAt", finality.header.height)) === ZeroHash;
+    if (isFree && finality.descendants.length <= MAX_DESCENDANTS) await bridge.accept(finality);
+  }
   await passDelay();
   assert.equal(await outcome(bridge.pay(hidden)), "NotVouched");
 

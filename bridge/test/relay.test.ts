@@ -194,13 +194,16 @@ test("deposits wait for the watchers, and those that can never be minted are lis
     const client = { blocks: () => blocks.map((block) => ({ block, cursor })) } as unknown as Client;
     return carry(bridge, client, { file, leastAmount: 5n, vouchers, log: (line) => lines.push(line) });
   };
-  const absent = () => Promise.reject(new Unvouched("none signs"));
+  let nowMs = performance.now();
+  t.mock.method(performance, "now", () => nowMs);
+  const absent = t.mock.fn(() => ((nowMs += 30_000), Promise.reject(new Unvouched("none signs"))));
   const refunds = async () => (await refundsAmong(bridge, unpaidIn(file, loadProgress(file, bridge)))).sort();
   const rowsOf = (...places: number[]) =>
     places.map((at) => `refund-${transferId(all[at]!)},${all[at]!.from},${all[at]!.amount}`).sort();
 
   const block = { transfers: all.slice(0, 5), finality: forge.finality([header]) };
-  await run(absent, block);
+  await run(absent, block, { transfers: [] });
+  assert.equal(absent.mock.callCount(), 1, "watchers that hang are asked again at the very next block");
   assert.deepEqual([await bridge.read("totalSupply"), lines.at(-1)], [0n, "deposits wait: none signs"]);
   // As after a crash, the block comes again.
   await run(credulous, block);

@@ -2,6 +2,7 @@
 
 import type { Agent } from "node:http";
 import { BlockList, isIP } from "node:net";
+import { unescape } from "node:querystring";
 
 import { HttpProxyAgent } from "http-proxy-agent";
 import { HttpsProxyAgent } from "https-proxy-agent";
@@ -33,5 +34,8 @@ export function proxyFor({ protocol, hostname }: URL, over: AbortSignal): Agent 
       .match(/[^\s,]+/g) ?? [];
   if (exempt.some((entry) => covers(entry, unbracketed(hostname)))) return undefined;
   const proxy = httpUrl(setting(name).includes("://") ? setting(name) : `http://${setting(name)}`, name);
+  // The agents decode these strictly, and would throw for a password with a bare % in it.
+  for (const part of ["username", "password"] as const)
+    proxy[part] = encodeURIComponent(unescape(proxy[part]));
   return new (protocol === "https:" ? HttpsProxyAgent : HttpProxyAgent)(proxy, { signal: over });
 }

@@ -9,6 +9,7 @@ const REPEAT_MS = 30_000;
 const ADVICE = new Map([
   ["history_unavailable", "List an archive, which keeps all blocks"],
   ["wrong_chain", "Check the genesis file and the URLs"],
+  ["unprovable", "A wallet has no failure proofs until somebody has paid it"],
   ["unknown_route", "Give each node's URL without /v1"],
   ["unauthorized", "Check the key or the password in each URL"],
   ["malformed", "If a URL has a query, its gateway must not pass that on to the node"],

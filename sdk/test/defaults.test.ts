@@ -26,6 +26,9 @@ const DEAD_NODE = "http://127.0.0.1:2";
 const refusal = (code: string) => ({ "/": { code, message: "no", retry: true } });
 const receipt = pinned("a tagged transfer");
 
+/** No turn runs out of time, however slow the machine. */
+const clientOf = (urls: string[]) => new Client(chain, urls, { timeoutMs: bounded.timeout });
+
 function chainNamed(name: string): Chain {
   const genesis = { ...vectors.genesis, name };
   return new Chain(genesis, { checkedId: hash("tessel/genesis", Genesis, genesis) });
@@ -76,7 +79,7 @@ test("B182: a call that waits says why", bounded, async (t) => {
     ...refusal("not_found"),
   });
   t.mock.method(chain, "beatNow", () => 1000);
-  const [at, { address }] = [(url: string) => new Client(chain, [url]), pinned("a new wallet").account];
+  const [at, { address }] = [(url: string) => clientOf([url]), pinned("a new wallet").account];
   const cases: [RegExp, (signal: AbortSignal) => Promise<unknown>][] = [
     [/127.0.0.1:2: .*ECONNREFUSED/, (signal) => at(DEAD_NODE).account(address, { signal })],
     [/no block after 0/, (signal) => at(stalled).blocks(chain.firstCursor, { signal }).next()],
@@ -88,7 +91,7 @@ test("B182: a call that waits says why", bounded, async (t) => {
 
 test("B182: a look-up of what no node knows ends, and no single node can end it", bounded, async (t) => {
   const [denier, proof] = [await node(t, refusal("not_found")), pinned("a new wallet")];
-  const client = new Client(chain, [denier, DEAD_NODE]);
+  const client = clientOf([denier, DEAD_NODE]);
   const unknown = { name: "Unavailable", code: "not_found" };
   await assert.rejects(client.account(proof.account.address), unknown);
   await assert.rejects(client.receipt(chain.id), {
@@ -97,13 +100,13 @@ test("B182: a look-up of what no node knows ends, and no single node can end it"
   });
 
   const honest = await node(t, { "/": proof });
-  assert.deepEqual(await new Client(chain, [denier, honest]).account(proof.account.address), proof);
+  assert.deepEqual(await clientOf([denier, honest]).account(proof.account.address), proof);
   let asked = 0;
   const slow = await node(t, {
     "/": () => (++asked > 6 ? { status: "finalized", receipt } : { status: "pending" }),
   });
   const id = transferId(receipt.transfer);
-  assert.deepEqual(await new Client(chain, [denier, slow]).receipt(id), receipt);
+  assert.deepEqual(await clientOf([denier, slow]).receipt(id), receipt);
 });
 
 test("B182: a queue that lacks the funds says so to the call that waits", bounded, async (t) => {
@@ -122,6 +125,12 @@ test("B182: a queue that lacks the funds says so to the call that waits", bounde
     assert.ok(reason instanceof Blocked && reason.block.reason === "funds", String(reason));
     assert.match(reason.message, /may still be paid/);
   }
+});
+
+test("B182: a payment from a wallet that was never paid ends once it has expired", bounded, async (t) => {
+  t.mock.method(chain, "slotNow", () => receipt.transfer.last_valid_slot + 1);
+  const url = await node(t, { "/v1/transfers": { status: "expired" }, ...refusal("unprovable") });
+  await assert.rejects(clientOf([url]).send(walletOf(0).sign(receipt.transfer)), { code: "unprovable" });
 });
 
 test("a wrong genesis is named as another chain", bounded, async (t) => {

@@ -61,10 +61,10 @@ test("a request goes through the proxy that the environment names", bounded, asy
   const proxy = await node(t, {
     "http://": ({ url, headers }: IncomingMessage) => ({ url, as: headers["proxy-authorization"] }),
   });
-  withVariables(t, { http_proxy: proxy.replace("http://", "me:word@") });
+  withVariables(t, { http_proxy: proxy.replace("http://", "me:wo%rd@") });
   assert.deepEqual(await get("http://127.0.0.1:2/a", "/v1/status"), {
     url: "http://127.0.0.1:2/a/v1/status",
-    as: `Basic ${btoa("me:word")}`,
+    as: `Basic ${btoa("me:wo%rd")}`,
   });
 });
 
