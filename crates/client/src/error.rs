@@ -1,5 +1,7 @@
 //! What can go wrong between a client and a node.
 
+use std::time::Duration;
+
 use tessel_protocol::{ChainId, Evidence, EvidenceError, GenesisError, ProofError};
 
 use crate::Problem;
@@ -9,12 +11,22 @@ const MAX_QUOTED_CHARS: usize = 1_000;
 /// None of these says anything about a transfer's fate: it may yet become final.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
-    #[error("{0:?} is not a node's URL; write it like http://127.0.0.1:8080 or https://node.example.org")]
-    Url(String),
+    /// It does not quote the URL, which may hold a key.
+    #[error(
+        "that is not a node's URL; write it like http://127.0.0.1:8080 or https://node.example.org, \
+         with any of , / ? # in a password percent-encoded"
+    )]
+    Url,
+    #[error(
+        "{0} names no HTTP proxy; write it like http://proxy.example.org:3128, or list the node in no_proxy"
+    )]
+    Proxy(&'static str),
     #[error("the node is of chain {0}, and the genesis of another; check its URL")]
     OtherChain(ChainId),
     #[error("no answer from the node ({0}); check that it is running, or try another")]
     Unreachable(String),
+    #[error("the feed has had no block for {} s: {why}", .waited.as_secs())]
+    Stalled { waited: Duration, why: String },
     #[error("the node said: {0}")]
     Node(Problem),
     #[error("the node's answer makes no sense ({0}); do not trust this node")]
@@ -42,7 +54,7 @@ pub enum Error {
 impl Error {
     /// Whether the same request to the same node can succeed later.
     pub fn is_passing(&self) -> bool {
-        matches!(self, Self::Unreachable(_) | Self::Node(Problem { retry: true, .. }))
+        matches!(self, Self::Unreachable(_) | Self::Stalled { .. } | Self::Node(Problem { retry: true, .. }))
     }
 
     pub(crate) fn nonsense(reason: impl ToString) -> Self {
@@ -52,7 +64,9 @@ impl Error {
     /// Keeps only the innermost cause, which is the one that a person can act on.
     pub(crate) fn unreachable(error: impl std::error::Error) -> Self {
         let causes = std::iter::successors(error.source(), |cause| cause.source());
-        Self::Unreachable(causes.last().map_or_else(|| error.to_string(), ToString::to_string))
+        let cause = causes.last().map_or_else(|| error.to_string(), ToString::to_string);
+        // Where the innermost is `reqwest`'s own, it ends with the whole URL.
+        Self::Unreachable(cause.split(" for url (").next().unwrap_or_default().into())
     }
 }
 

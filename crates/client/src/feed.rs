@@ -1,15 +1,16 @@
 //! Follows the chain block by block, so that a node can hide no deposit, and no fork.
 
+use std::cmp::Ordering;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use futures_util::future::{BoxFuture, FutureExt, Shared, join_all, select_all};
 use reqwest::Method;
-use tessel_protocol::{Chain, Cursor, Evidence, FeedBlock, Time};
+use tessel_protocol::{Chain, Cursor, Evidence, FeedBlock, Height, Time};
 use tokio::time::{sleep, timeout};
 
 use crate::endpoint::{Lines, success};
 use crate::pacer::{Pacer, Turn};
-use crate::{Client, Error, FeedReader, FeedUpdate, Verdict};
+use crate::{Client, Error, FeedReader, FeedUpdate, NodeStatus, Verdict};
 
 /// A node that brings no block for this long is left for the next, if there is another.
 /// A node's pace is judged as often, and a block within this of the clock has caught up with it.
@@ -20,6 +21,9 @@ const MIN_GRACE: Duration = Duration::from_secs(1);
 const SEARCH_GRACES: u32 = 5;
 /// How long the nodes have to take evidence.
 const EVIDENCE_TIME: Duration = Duration::from_secs(5);
+/// A node that is alive and has no block for this long is asked why. It is three times what a chain may take to recover.
+const STALL_SLOTS: u32 = 15;
+const MIN_STALL: Duration = Duration::from_secs(30);
 const UNREAD_TIME: Duration = Duration::from_secs(5);
 
 /// Every final block after a cursor, each verified to be whole and to follow the one before.
@@ -35,13 +39,31 @@ pub struct Feed {
     /// each link, or a node could end the questions by hanging up.
     lookout: Shared<BoxFuture<'static, Evidence>>,
     fork: Option<Evidence>,
+    stall: Duration,
 }
 
 impl Feed {
     pub(crate) fn new(nodes: Vec<Client>, cursor: Cursor) -> Self {
         let (pacer, reader) = (Pacer::new(nodes.len()), FeedReader::new(cursor));
         let lookout = look_out(nodes.clone()).boxed().shared();
-        Self { nodes, pacer, turn: Turn::default(), failures: 0, reader, link: None, lookout, fork: None }
+        let stall = MIN_STALL.max(STALL_SLOTS * nodes[0].chain().slot_duration());
+        Self {
+            nodes,
+            pacer,
+            turn: Turn::default(),
+            failures: 0,
+            reader,
+            link: None,
+            lookout,
+            fork: None,
+            stall,
+        }
+    }
+
+    /// Sets how long [`Self::next`] waits at a node that has no block before it returns [`Error::Stalled`]. The
+    /// default is 15 slots, and at least 30 s.
+    pub fn stalled_after(self, stall: Duration) -> Self {
+        Self { stall, ..self }
     }
 
     /// The last block returned. A feed made from it, at any node, carries on from here.
@@ -182,14 +204,34 @@ impl Feed {
                 Lines::new(response)
             }
         };
+        let began = Instant::now();
         loop {
             match link.next().await? {
                 FeedUpdate::Block { block } => return Ok((link, *block)),
-                FeedUpdate::Heartbeat => {}
+                FeedUpdate::Heartbeat if began.elapsed() < self.stall => {}
+                FeedUpdate::Heartbeat => {
+                    return Err(stall(node, self.cursor().height, began.elapsed()).await);
+                }
                 FeedUpdate::Closed { problem } => return Err(Error::Node(problem)),
             }
         }
     }
+}
+
+/// Why a node has no block after `height`, by its own word.
+async fn stall(node: &Client, height: Height, waited: Duration) -> Error {
+    let why = match node.endpoint().status().await {
+        Err(error) => error.to_string(),
+        Ok(status) if status.chain != node.chain().id() => return Error::OtherChain(status.chain),
+        Ok(NodeStatus { height: its, .. }) => match its.cmp(&height) {
+            Ordering::Less => format!("the node is at height {its}, behind the cursor's {height}"),
+            Ordering::Equal => {
+                format!("the node knows of none after height {height}, so it or the chain stands")
+            }
+            Ordering::Greater => format!("the node has blocks up to height {its}, and holds them back"),
+        },
+    };
+    Error::Stalled { waited, why }
 }
 
 fn grace(chain: &Chain) -> Duration {

@@ -17,6 +17,7 @@ mod endpoint;
 mod error;
 mod failover;
 mod feed;
+mod location;
 mod nodes;
 mod pacer;
 mod pipeline;

@@ -55,11 +55,7 @@ impl Nodes {
         let connect = |url| Client::new(AsRef::as_ref(url), verifier.clone());
         let clients: Vec<_> = urls.iter().map(connect).collect::<Result<_, _>>()?;
         let roster = Arc::new(Mutex::new(Roster::new(clients.len())));
-        if clients.is_empty() {
-            Err(Error::Url(String::new()))
-        } else {
-            Ok(Self { clients, roster, first_word: PATIENCE })
-        }
+        if clients.is_empty() { Err(Error::Url) } else { Ok(Self { clients, roster, first_word: PATIENCE }) }
     }
 
     pub fn clients(&self) -> &[Client] {

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
-use tessel_protocol::{Chain, Checkpoint, Descendants, FinalityProof, Header, Height, ProofError};
+use tessel_protocol::{Chain, Checkpoint, Descendants, FinalityProof, Hash, Header, Height, ProofError};
 
 use crate::{Endpoint, Error, HeaderPage};
 
@@ -24,7 +24,7 @@ type Shared = Arc<tokio::sync::Mutex<Run>>;
 #[derive(Default)]
 pub(crate) struct Runs {
     /// By the node's URL, with the checkpoint at which each ends.
-    latest: Mutex<BTreeMap<String, (Checkpoint, Shared)>>,
+    latest: Mutex<BTreeMap<Hash, (Checkpoint, Shared)>>,
 }
 
 #[derive(Default)]
@@ -61,7 +61,7 @@ impl Runs {
     fn run_to(&self, node: &Endpoint, chain: &Chain, proof: &FinalityProof) -> Result<Shared, ProofError> {
         let mut latest = self.latest.lock().unwrap_or_else(PoisonError::into_inner);
         let end = proof.certificate.vote.target();
-        if let Some((_, run)) = latest.get(node.url()).filter(|(known, _)| *known == end) {
+        if let Some((_, run)) = latest.get(&node.id()).filter(|(known, _)| *known == end) {
             return Ok(Arc::clone(run));
         }
         if !proof.certificate.vote.is_finalize() {
@@ -73,7 +73,7 @@ impl Runs {
         let joined = others.filter_map(|(_, run)| Some(run.try_lock().ok()?.joined.clone()));
         let run = Run { joined: joined.max_by_key(|it| it.len()).unwrap_or_default(), ..Run::default() };
         let run = Arc::new(tokio::sync::Mutex::new(run));
-        latest.insert(node.url().to_owned(), (end, Arc::clone(&run)));
+        latest.insert(node.id(), (end, Arc::clone(&run)));
         Ok(run)
     }
 }

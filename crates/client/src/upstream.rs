@@ -47,7 +47,7 @@ impl Upstream {
         Ok(Self { endpoint: Endpoint::new(url)?, budget: Arc::new(Semaphore::new(BUDGET_BYTES)) })
     }
 
-    pub fn url(&self) -> &str {
+    pub fn url(&self) -> String {
         self.endpoint.url()
     }
 

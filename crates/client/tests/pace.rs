@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, UNIX_EPOCH};
 
-use tessel_client::{Error, FeedUpdate, Nodes, Verifier};
+use tessel_client::{Error, FeedUpdate, Nodes, Problem, Verifier};
 use tessel_protocol::fixture::{self, Credulous};
 use tessel_protocol::{Chain, Cursor, Evidence, FeedBlock, Genesis, Time};
 
@@ -152,4 +152,33 @@ async fn a_node_that_drips_its_blocks_loses_its_turn_in_the_search_for_culprits(
         }
     }
     panic!("the search had no deadline of its own");
+}
+
+#[tokio::test]
+async fn b182_a_feed_that_cannot_go_on_says_why() {
+    let chain = quick_chain();
+    let update = |update| serde_json::to_string(&update).unwrap() + "\n";
+    let feed = |url| {
+        let nodes = Nodes::new(&[url], &Verifier::new(Arc::clone(&chain))).unwrap();
+        nodes.feed(Cursor::genesis(&chain)).stalled_after(Duration::ZERO)
+    };
+    let problem = Problem::new("history_unavailable", "ask an archive", true);
+    let pruned = node(vec![update(FeedUpdate::Closed { problem: problem.clone() })], Duration::ZERO).0;
+    assert_eq!(feed(pruned).next().await, Err(Error::Node(problem)));
+
+    // It is alive, and has no block. The reason comes from its status, which here is a refusal.
+    let (problem, heartbeat) = (Problem::new("busy", "later", true), update(FeedUpdate::Heartbeat));
+    let refusal = serde_json::to_string(&problem).unwrap();
+    let idle = serve(move |path, mut stream| match path {
+        "/v1/status" => _ = write!(stream, "HTTP/1.1 503 No\r\nconnection: close\r\n\r\n{refusal}"),
+        "/v1/evidence" => {}
+        _ => {
+            say(&stream, "");
+            while stream.write_all(heartbeat.as_bytes()).is_ok() {
+                thread::sleep(SLOT);
+            }
+        }
+    });
+    let stopped = tokio::time::timeout(Duration::from_secs(60), feed(idle).next()).await;
+    assert!(matches!(&stopped, Ok(Err(Error::Stalled { why, .. })) if why.contains("later")), "{stopped:?}");
 }

@@ -137,7 +137,7 @@ struct Reader {
 
 impl Reader {
     async fn run(self, queue: mpsc::UnboundedReceiver<SignedTransfer>) {
-        let is_proxied = self.client.endpoint().is_https();
+        let is_proxied = self.client.endpoint().is_proxied();
         let ending = if is_proxied { self.send_batches(queue).await } else { self.converse(queue).await };
         let answer = match ending {
             Ok(()) => return,

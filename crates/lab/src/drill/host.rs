@@ -133,8 +133,8 @@ impl Host {
     fn await_life(&self, fleet: &mut Fleet, log: &Log) -> Result<Time> {
         let Site { scenario, layout, logs, .. } = &*self.site;
         let honest = scenario.ids().filter(|&validator| scenario.is_honest(validator));
-        let endpoints =
-            honest.map(|validator| Endpoint::new(&format!("http://{}", layout.address(validator))));
+        let endpoints = honest
+            .map(|validator| Endpoint::from_address(&format!("http://{}", layout.address(validator)), None));
         let mut waiting = endpoints.collect::<Result<Vec<_>, _>>()?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         // Every validator checks every other's key, which takes a while when they share a machine.
