@@ -42,8 +42,9 @@ function pay(from: number, changes: Partial<Transfer>) {
 
 /** What the SDK accepts, the Rust verifier must accept too. */
 function verifyOffline(proof: unknown): void {
+  const asked = (proof as { kind?: unknown }).kind === "failure" ? ["--kind", "failure"] : [];
   writeFileSync(join(dir, "proof.json"), JSON.stringify(proof));
-  execFileSync(tessel, ["verify", join(dir, "proof.json"), "--genesis", genesis]);
+  execFileSync(tessel, ["verify", join(dir, "proof.json"), "--genesis", genesis, ...asked]);
 }
 
 /** A funded key file, and a way to run the withdrawal example from it to its end, or until it is killed. */

@@ -43,6 +43,6 @@ impl Arguments {
             "height {height}, round {}, block {}\nBefore you trust it, have other operators run this with --height {height}.",
             checkpoint.round, checkpoint.hash
         );
-        Ok(Printout::new(text, json!(*trusted)))
+        Ok(Printout::document(text, json!(*trusted)))
     }
 }

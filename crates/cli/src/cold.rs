@@ -8,20 +8,19 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
-use serde::{Serialize, de::DeserializeOwned};
+use serde::Serialize;
 use serde_json::json;
 use tessel_client::{AccountStatus, Client};
+use tessel_node::files::{SMALL, read_json};
 use tessel_node::{founding::read_chain, now, seed};
 use tessel_protocol::{Address, Chain, SignedTransfer, Transfer, Wallet};
 
 use crate::mnemonic::Words;
-use crate::printout::{self, Format, Printout};
-use crate::remote::{Prover, Remote};
-use crate::send::{Delivery, present_slot};
-use crate::{explain, wallet};
-
-/// Unless told otherwise, the signer burns at most this many times the fee for paying a new account.
-pub const MOST_FEES: u64 = 10;
+use crate::printout::{Format, Printout};
+use crate::remote::{Prover, Remote, diagnose};
+use crate::send::{Delivery, Sent, present_slot};
+use crate::wallet::Named;
+use crate::{explain, fees};
 
 /// Pay in three steps, so that the key can stay on a machine with no network.
 #[derive(Subcommand)]
@@ -70,7 +69,7 @@ pub struct Sign {
     /// What `tessel transfer build` wrote.
     unsigned: PathBuf,
     /// This machine's own copy of the genesis.
-    #[arg(long, value_name = "FILE", env = "TESSEL_GENESIS")]
+    #[arg(long, value_name = "FILE", env = "TESSEL_GENESIS", hide_env_values = true)]
     genesis: PathBuf,
     /// The payer's key file, or dev:K.
     #[arg(long, value_name = "WALLET", required_unless_present = "mnemonic", conflicts_with = "mnemonic")]
@@ -85,6 +84,10 @@ pub struct Sign {
     // See `Words::passphrase_file` for when to give one, and journal/61.
     #[arg(long, value_name = "FILE", conflicts_with = "key")]
     passphrase_file: Option<PathBuf>,
+    /// Take the passphrase with any invisible characters that it has.
+    // See `Words::passphrase_verbatim`.
+    #[arg(long, requires = "passphrase_file")]
+    passphrase_verbatim: bool,
     /// Refuse a higher fee. [default: ten times the chain's fee for paying a new account]
     #[arg(long)]
     max_fee: Option<u64>,
@@ -124,9 +127,13 @@ impl Command {
 
 impl Build {
     async fn run(self) -> Result<Printout> {
-        let from = wallet::address(&self.from).context("--from")?;
-        let to = wallet::address(&self.to).context("--to")?;
-        self.prover.ask(async |client| self.build(client, from, to).await).await
+        let (from, to) =
+            (Named::parse(&self.from).context("--from")?, Named::parse(&self.to).context("--to")?);
+        let build = async |client: &Client| {
+            let from = from.address_on(client.chain()).context("--from")?;
+            self.build(client, from, to.address_on(client.chain()).context("--to")?).await
+        };
+        self.prover.ask(build).await
     }
 
     async fn build(&self, client: &Client, from: Address, to: Address) -> Result<Printout> {
@@ -166,29 +173,38 @@ impl Build {
 
 impl Sign {
     fn run(self) -> Result<Printout> {
-        let (chain, transfer) = (read_chain(&self.genesis)?, read(&self.unsigned, "an unsigned transfer")?);
-        let (payer, Transfer { from, fee, .. }) = (self.payer()?, transfer);
+        let (chain, transfer) =
+            (read_chain(&self.genesis)?, read_json(&self.unsigned, SMALL, "an unsigned transfer")?);
+        let (payer, Transfer { from, fee, .. }) = (self.payer(&chain)?, transfer);
         check(&transfer, &chain)?;
         ensure!(payer.address() == from, "the transfer is from {from}, and this key is {}", payer.address());
-        let most = self.max_fee.unwrap_or(chain.fees().with_opening().saturating_mul(MOST_FEES));
-        ensure!(fee <= most, "the fee of {fee} is over {most}; if that is meant, give --max-fee {fee}");
+        fees::check(fee, &chain, self.max_fee)?;
         let description = describe(&transfer, &chain);
         if !self.yes {
-            write!(stderr(), "{description}\nCompare this with the order. Type yes to sign it: ")?;
+            write!(
+                stderr(),
+                "{description}\n  chain   {}\nCompare this with the order. Type yes to sign it: ",
+                explain::chain(&chain)
+            )?;
             let mut answer = String::new();
             stdin().read_line(&mut answer)?;
             ensure!(answer.trim() == "yes", "nothing was signed");
         }
         write(&self.out, &payer.sign(transfer))?;
         let text = format!("Wrote {}, which anyone can submit:\n{description}", self.out.display());
-        Ok(Printout::new(text, json!({ "id": transfer.id(), "transfer": transfer })))
+        Ok(Printout::new(text, json!({ "id": transfer.id(), "transfer": transfer })).on(&chain))
     }
 
-    fn payer(&self) -> Result<Wallet> {
+    fn payer(&self, chain: &Chain) -> Result<Wallet> {
         match (&self.key, self.mnemonic.clone(), self.index) {
-            (Some(key), ..) => wallet::open(key).context("--key"),
+            (Some(key), ..) => {
+                let key = Named::parse(key).context("--key")?;
+                key.check_on(chain).and_then(|()| key.open()).context("--key")
+            }
             (None, Some(mnemonic), Some(index)) => {
-                Words { mnemonic, passphrase_file: self.passphrase_file.clone() }.open()?.wallet(index)
+                let (passphrase_file, passphrase_verbatim) =
+                    (self.passphrase_file.clone(), self.passphrase_verbatim);
+                Words { mnemonic, passphrase_file, passphrase_verbatim }.open()?.wallet(index)
             }
             _ => bail!("give --key, or --mnemonic and --index"),
         }
@@ -197,11 +213,12 @@ impl Sign {
 
 impl Submit {
     async fn run(self, format: Format) -> Result<Printout> {
-        let signed: SignedTransfer = read(&self.signed, "a signed transfer")?;
+        let signed: SignedTransfer = read_json(&self.signed, SMALL, "a signed transfer")?;
         self.delivery.check()?;
         let nodes = self.remote.connect().await?;
         signed.verify(nodes.chain()).context("nothing was sent")?;
-        self.delivery.run(&nodes, &signed, self.delivery.deadline(), format).await
+        let sent = Sent::to(&nodes, &signed, self.delivery.deadline(), format).await;
+        diagnose(self.delivery.report(sent, nodes.chain(), "submit the same file again"), nodes.home()).await
     }
 }
 
@@ -221,11 +238,6 @@ fn describe(transfer: &Transfer, chain: &Chain) -> String {
         ms => format!("in about {} min", ms.div_ceil(60_000)),
     };
     format!("{}\n  valid   up to slot {last}, {left} by this machine's clock", explain::transfer(transfer))
-}
-
-fn read<T: DeserializeOwned + Serialize>(path: &Path, kind: &str) -> Result<T> {
-    let text = printout::read(path)?;
-    tessel_protocol::json::read(&text).with_context(|| format!("{} is not {kind}", path.display()))
 }
 
 /// Synced, and never over another file: that could be a key, or the only record of what was signed.

@@ -2,12 +2,19 @@
 
 use serde_json::{Value, json};
 use tessel_client::Outcome;
+use tessel_node::devnet::is_development;
 use tessel_protocol::{AccountProof, Certificate, Chain, Charge, Checkpoint, Conflict, Evidence, TransferId};
 use tessel_protocol::{
     FailureProof, FailureReason, FinalityProof, Offence, Receipt, Transfer, ValidatorId, Vote,
 };
 
 use crate::printout::Printout;
+
+/// The name is quoted, since whoever founded the chain chose it. Only the id tells two chains apart.
+pub fn chain(chain: &Chain) -> String {
+    let worth = if is_development(chain) { ", whose money is for testing" } else { "" };
+    format!("{:?} ({}){worth}", chain.genesis().name, chain.id())
+}
 
 fn block(finality: &FinalityProof, chain: &Chain) -> String {
     let (header, signers) = (&finality.header, finality.certificate.signers.count());
@@ -36,11 +43,11 @@ pub fn receipt(receipt: &Receipt, chain: &Chain) -> String {
     )
 }
 
-pub fn undecided(transfer: &Transfer) -> String {
-    let (id, nonce, slot) = (transfer.id(), transfer.nonce, transfer.last_valid_slot);
+pub fn undecided(transfer: &Transfer, retry: &str) -> String {
+    let (id, slot) = (transfer.id(), transfer.last_valid_slot);
     format!(
         "the transfer may still be paid, up to slot {slot}, or have been paid already; look it up with \
-         `tessel receipt {id}`, and send it again only with --nonce {nonce}"
+         `tessel receipt {id}`, or {retry}"
     )
 }
 

@@ -1,15 +1,20 @@
 //! The `tessel` program. Each command has a module, and ends in a [`Printout`].
 
+mod arguments;
+mod balances;
 mod checkpoint;
-mod claims;
 mod cold;
 mod compare;
 mod devnet;
 mod explain;
+mod fees;
 mod genesis;
+mod home;
+mod journal;
 mod keys;
 mod mnemonic;
 mod node;
+mod pins;
 mod printout;
 mod query;
 mod remote;
@@ -20,12 +25,11 @@ mod state;
 mod status;
 mod verify;
 mod wallet;
-mod wallet_lock;
 
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 use crate::printout::{Format, Printout};
 
@@ -104,7 +108,17 @@ fn block_on(command: impl Future<Output = Result<Printout>>) -> Result<Printout>
 }
 
 fn main() -> ExitCode {
-    let Arguments { command, json } = Arguments::parse();
+    let mut parser = Arguments::command();
+    let parsed = parser.try_get_matches_from_mut(std::env::args_os());
+    let parsed = parsed.and_then(|matches| Ok((Arguments::from_arg_matches(&matches)?, matches)));
+    let (Arguments { command, json }, matches) =
+        parsed.unwrap_or_else(|it| arguments::without_values(it).exit());
     let format = if json { Format::Json } else { Format::Text };
-    command.run(format).unwrap_or_else(|error| Printout::error(&error)).print(format)
+    // To `verify`, 1 means a proof that is not valid.
+    let refused = if matches!(command, Command::Verify(_)) { 2 } else { 1 };
+    match arguments::refuse_secrets(&parser, &matches) {
+        Ok(()) => command.run(format).unwrap_or_else(|error| Printout::error(&error)),
+        Err(error) => Printout::error(&error).exit_with(refused),
+    }
+    .print(format)
 }

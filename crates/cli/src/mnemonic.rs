@@ -1,12 +1,13 @@
 //! Any number of wallets from one list of words: BIP-39 gives a seed, and SLIP-10 a tree of Ed25519 keys.
 
+use std::borrow::Cow;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use bip39::Mnemonic;
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::Sha512;
-use tessel_node::seed;
+use tessel_node::{files, seed};
 use tessel_protocol::Wallet;
 
 /// Wallet `i` is at `m/44'/1414745137'/i'`. The coin type is "TSL1" in ASCII, and is not registered in SLIP-44.
@@ -25,6 +26,12 @@ pub struct Words {
     // wallets. Give one if it can be kept apart from the words. See journal/61.
     #[arg(long, value_name = "FILE")]
     pub passphrase_file: Option<PathBuf>,
+    /// Take the passphrase with any invisible characters that it has: a byte-order mark, a control character, or a
+    /// space at either end.
+    // It reaches wallets that were made with such a file, which has no figure. Off, since the passphrase as it is
+    // written on paper would not recover them. Give it only for those wallets. See journal/106.
+    #[arg(long, requires = "passphrase_file")]
+    pub passphrase_verbatim: bool,
 }
 
 /// The parent of a mnemonic's wallets. It has no `Debug`, so it cannot reach a log.
@@ -40,21 +47,46 @@ struct Node {
 pub fn create(file: &Path) -> Result<Tree> {
     let words = Mnemonic::from_entropy(&rand::random::<[u8; 32]>()).expect("256 bits make 24 words");
     seed::write_text(file, &words.to_string())?;
-    Words { mnemonic: file.into(), passphrase_file: None }.open()
+    Words { mnemonic: file.into(), passphrase_file: None, passphrase_verbatim: false }.open()
 }
 
 impl Words {
     pub fn open(&self) -> Result<Tree> {
-        let passphrase = self.passphrase_file.as_deref().map(seed::read_text).transpose()?;
-        let passphrase = passphrase.as_deref().map(|text| text.lines().next().unwrap_or_default());
-        // Deposits to the wallets of the wrong passphrase would not be found with the right one.
-        ensure!(
-            passphrase != Some(""),
-            "the passphrase file's first line is empty; leave the option out for none"
-        );
-        let seed = seed_of(&seed::read_text(&self.mnemonic)?, passphrase.unwrap_or_default())
+        let passphrase = self.passphrase_file.as_deref().map(|file| self.passphrase_in(file));
+        let passphrase = passphrase.transpose().context("--passphrase-file")?.unwrap_or_default();
+        let seed = seed_of(&seed::read_text(&self.mnemonic).context("--mnemonic")?, &passphrase)
             .map_err(|error| anyhow!("{} is not a mnemonic: {error}", self.mnemonic.display()))?;
         Ok(Tree(PATH.into_iter().fold(Node::master(&seed), Node::child)))
+    }
+
+    /// Deposits to the wallets of the wrong passphrase would not be found with the right one, so nothing is guessed.
+    fn passphrase_in(&self, file: &Path) -> Result<String> {
+        let bytes = seed::read_bytes(file)?;
+        // A file in UTF-16 has only one reading. In UTF-8, a mark or a lone CR has been taken as part of a passphrase.
+        let text = str::from_utf8(&bytes).map_or_else(|_| files::decode(&bytes), Cow::from);
+        ensure!(
+            str::from_utf8(&bytes).is_ok() || !text.contains(char::REPLACEMENT_CHARACTER),
+            "it is not in UTF-8 or UTF-16; save it as UTF-8"
+        );
+        let line = text.lines().next().unwrap_or_default();
+        ensure!(!line.is_empty(), "its first line is empty; leave the option out for no passphrase");
+        let hidden = if line.contains('\u{feff}') {
+            "a byte-order mark"
+        } else if line.contains('\r') {
+            "a carriage return with no line feed after it"
+        } else if line.contains(char::is_control) {
+            "a control character"
+        } else if line.trim() != line {
+            "a space at one end"
+        } else {
+            return Ok(line.into());
+        };
+        ensure!(
+            self.passphrase_verbatim,
+            "the passphrase has {hidden}, which cannot be seen and gives other wallets than the passphrase as typed. \
+             Save the file without it. To reach wallets that were made with this very file, give --passphrase-verbatim"
+        );
+        Ok(line.into())
     }
 }
 

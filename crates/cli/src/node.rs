@@ -53,7 +53,10 @@ impl Init {
         let (home, file) = (self.home.display(), self.home.join(CONFIG_FILE));
         let mut text = format!("Wrote {}. Start the node with: tessel node --home {home}", file.display());
         if !self.follow.is_empty() {
-            self.follow.iter().try_for_each(|url| Endpoint::new(url).map(drop))?;
+            self.follow
+                .iter()
+                .try_for_each(|url| Endpoint::from_address(url, None).map(drop))
+                .context("--follow")?;
             Config { archive: self.archive, ..Config::follower(&network, self.follow, self.http) }
                 .write(&self.home)?;
             return Ok(Printout::new(text, json!({ "config": file, "validator": null })));

@@ -1,10 +1,14 @@
 //! What a command has to say, to a person and to a program.
 
 use std::io::{ErrorKind, Write, stderr, stdout};
-use std::{fs, path::Path, process::ExitCode};
+use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use serde_json::{Value, json};
+use tessel_node::devnet::is_development;
+use tessel_protocol::Chain;
+
+use crate::explain;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Format {
@@ -16,7 +20,7 @@ impl Format {
     /// Tells a person how things are going, apart from the result.
     pub fn progress(self, text: &str) {
         if self == Self::Text {
-            _ = writeln!(stderr(), "{text}");
+            _ = writeln!(stderr(), "{}", printable(text));
         }
     }
 }
@@ -26,20 +30,40 @@ pub struct Printout {
     json: Value,
     status: u8,
     is_failure: bool,
+    is_document: bool,
     /// What must reach the user even if standard output cannot be written.
     essence: Option<String>,
     /// The exit status in that case, unless the command has failed anyway.
     unwritten_status: u8,
+    once_printed: Option<Box<dyn FnOnce() -> Result<()>>>,
 }
 
 impl Printout {
     pub fn new(text: impl Into<String>, json: Value) -> Self {
-        Self { text: text.into(), json, status: 0, is_failure: false, essence: None, unwritten_status: 1 }
+        Self {
+            text: text.into(),
+            json,
+            status: 0,
+            is_failure: false,
+            is_document: false,
+            essence: None,
+            unwritten_status: 1,
+            once_printed: None,
+        }
+    }
+
+    /// For JSON that is a file of one of Tessel's formats, to which nothing may be added.
+    pub fn document(text: impl Into<String>, json: Value) -> Self {
+        Self { is_document: true, ..Self::new(text, json) }
     }
 
     pub fn error(error: &anyhow::Error) -> Self {
         let text = format!("{error:#}");
         Self::new(format!("error: {text}"), json!({ "error": text })).with_essence(text).exit_with(1)
+    }
+
+    pub fn json(&self) -> &Value {
+        &self.json
     }
 
     pub fn exit_with(self, status: u8) -> Self {
@@ -60,14 +84,33 @@ impl Printout {
         Self { unwritten_status, ..self }
     }
 
+    /// Names the chain by whose word this is so.
+    pub fn on(mut self, chain: &Chain) -> Self {
+        self.text += &format!("\nOn the chain {}.", explain::chain(chain));
+        if let Some(fields) = self.json.as_object_mut().filter(|_| !self.is_document) {
+            fields.insert("chain".into(), json!(chain.id()));
+            fields.insert("chain_name".into(), json!(chain.genesis().name));
+            fields.insert("development".into(), is_development(chain).into());
+        }
+        self
+    }
+
+    /// Something to note only if the user has been told.
+    pub fn once_printed(self, note: impl FnOnce() -> Result<()> + 'static) -> Self {
+        Self { once_printed: Some(Box::new(note)), ..self }
+    }
+
     /// JSON is one line on standard output, whatever happened. A reader that has gone away is no error.
-    pub fn print(&self, format: Format) -> ExitCode {
+    pub fn print(self, format: Format) -> ExitCode {
         let written = match format {
             Format::Json => writeln!(stdout(), "{}", self.json),
             Format::Text if !self.is_failure => writeln!(stdout(), "{}", printable(&self.text)),
             Format::Text => writeln!(stderr(), "{}", printable(&self.text)),
         };
         let Some(error) = written.err().filter(|error| error.kind() != ErrorKind::BrokenPipe) else {
+            if let Some(Err(error)) = self.once_printed.map(|note| note()) {
+                _ = writeln!(stderr(), "warning: {error:#}; give an equal payment --again");
+            }
             return self.status.into();
         };
         let essence = self.essence.as_deref().map(|it| format!("\n{}", printable(it))).unwrap_or_default();
@@ -79,8 +122,4 @@ impl Printout {
 /// Names and messages come from other people, and must not be able to steer a terminal.
 fn printable(text: &str) -> String {
     text.replace(|c: char| c.is_control() && c != '\n', "?")
-}
-
-pub fn read(path: &Path) -> Result<Vec<u8>> {
-    fs::read(path).with_context(|| format!("cannot read {}", path.display()))
 }

@@ -7,12 +7,16 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use serde_json::json;
 use tessel_client::{Client, Nodes, Outcome};
+use tessel_node::files;
 use tessel_protocol::{Address, TransferId};
 
-use crate::printout::{Printout, read};
+use crate::explain;
+use crate::journal::Journal;
+use crate::printout::Printout;
 use crate::remote::{Prover, Remote};
 use crate::saving::{save, save_evidence};
-use crate::{explain, wallet};
+use crate::send::JOURNAL_VARIABLE;
+use crate::wallet::Named;
 
 /// Show a wallet's final balance, with its proof checked.
 #[derive(clap::Args)]
@@ -28,8 +32,8 @@ pub struct Balance {
 
 impl Balance {
     pub async fn run(self) -> Result<Printout> {
-        let address = wallet::address(&self.wallet)?;
-        self.prover.ask(async |client| self.look_up(client, address).await).await
+        let wallet = Named::parse(&self.wallet)?;
+        self.prover.ask(async |client| self.look_up(client, wallet.address_on(client.chain())?).await).await
     }
 
     async fn look_up(&self, client: &Client, address: Address) -> Result<Printout> {
@@ -84,7 +88,11 @@ impl Receipt {
             }
             Outcome::Expired => "Expired, says the node. That does not prove that it failed.".into(),
         };
-        Ok(explain::outcome(text, json!({ "id": self.id }), &outcome))
+        let printout = explain::outcome(text, json!({ "id": self.id }), &outcome);
+        let Outcome::Finalized { receipt } = outcome else { return Ok(printout) };
+        // An equal `send` is now a new payment, and no repeat of this one.
+        let journal = std::env::var_os(JOURNAL_VARIABLE).map(PathBuf::from);
+        Ok(printout.once_printed(move || Journal::learn(&receipt.transfer, journal)))
     }
 }
 
@@ -108,17 +116,19 @@ impl Evidence {
         }
         let client = self.remote.connect_to_first().await?;
         let Some(evidence) = client.evidence().await? else {
-            return Ok(Printout::new("The node holds no evidence against anyone.", json!(null)));
+            return Ok(
+                Printout::new("The node holds no evidence against anyone.", json!(null)).on(client.chain())
+            );
         };
         save_evidence(self.out.as_deref(), &evidence, client.chain())?;
-        Ok(Printout::new(explain::evidence(&evidence, client.chain()), json!(evidence)))
+        Ok(Printout::document(explain::evidence(&evidence, client.chain()), json!(evidence))
+            .on(client.chain()))
     }
 }
 
 /// To all at once, since any may drop it and say otherwise. It fails only if none takes it.
 async fn hand_in(nodes: &Nodes, path: &Path) -> Result<Printout> {
-    let evidence = tessel_protocol::json::read(&read(path)?)
-        .with_context(|| format!("{} is not evidence", path.display()))?;
+    let evidence = files::read_json(path, files::LARGE, "evidence")?;
     let answers = join_all(nodes.clients().iter().map(|client| client.hand_in(&evidence))).await;
     let (mut lines, mut json) = (Vec::new(), json!({}));
     for (url, answer) in nodes.clients().iter().map(|client| client.endpoint().url()).zip(&answers) {
@@ -132,6 +142,8 @@ async fn hand_in(nodes: &Nodes, path: &Path) -> Result<Printout> {
             }
             Err(error) => format!("{url} did NOT take it: {error}."),
         });
+        // URLs that differ only in what is not shown.
+        let url = if json.get(&url).is_some() { format!("{url} #{}", lines.len()) } else { url };
         json[url] =
             answer.as_ref().map_or_else(|error| json!({ "error": error.to_string() }), |it| json!(it));
     }

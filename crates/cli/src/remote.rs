@@ -3,11 +3,18 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures_util::future::select_ok;
-use tessel_client::{Client, Nodes, Verifier};
+use tessel_client::{Client, Endpoint, Error, Nodes, Verifier};
 use tessel_node::founding::read_chain;
+use tessel_protocol::ChainId;
+use tokio::time::timeout;
 
+use crate::printout::Printout;
+use crate::{explain, pins};
+
+/// How long a node whose proof has failed has to say which chain it is on.
+const DIAGNOSIS_TIME: Duration = Duration::from_secs(3);
 /// How long after one node the next is asked for the genesis too.
 const DISCOVERY_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -15,12 +22,16 @@ const DISCOVERY_PATIENCE: Duration = Duration::from_secs(1);
 pub struct Remote {
     /// A node's API, such as http://127.0.0.1:8080. A devnet lists its nodes in nodes.json. For several, repeat
     /// this or put commas between them. Commands that submit something use them all, and the rest the first.
-    #[arg(long = "node", value_name = "URL", env = "TESSEL_NODE", value_delimiter = ',', required = true)]
+    #[arg(long = "node", value_name = "URL", value_delimiter = ',', required = true)]
+    #[arg(env = "TESSEL_NODE", hide_env_values = true)]
     nodes: Vec<String>,
-    /// The genesis to verify against. Without it, the first node that answers is trusted to say which
-    /// chain it is on.
-    #[arg(long, value_name = "FILE", env = "TESSEL_GENESIS")]
+    /// The genesis to verify against. Without it, a node is trusted to say which chain it is on the first time
+    /// that you ask it, and must stay on that chain.
+    #[arg(long, value_name = "FILE", env = "TESSEL_GENESIS", hide_env_values = true)]
     genesis: Option<PathBuf>,
+    /// Take the nodes' genesis only if it has this id, whatever chain they were on before, and remember it.
+    #[arg(long, value_name = "ID")]
+    trust_chain: Option<ChainId>,
 }
 
 /// The node that a command asks for a proof. That may take hundreds of pages, each of which the node can draw out.
@@ -34,26 +45,71 @@ pub struct Prover {
 }
 
 impl Prover {
-    pub async fn ask<T>(&self, question: impl AsyncFnOnce(&Client) -> Result<T>) -> Result<T> {
+    pub async fn ask(&self, question: impl AsyncFnOnce(&Client) -> Result<Printout>) -> Result<Printout> {
         let (client, seconds) = (self.remote.connect_to_first().await?, self.timeout);
-        let answer = tokio::time::timeout(Duration::from_secs(seconds.into()), question(&client)).await;
-        answer.ok().with_context(|| {
+        let answer = timeout(Duration::from_secs(seconds.into()), question(&client)).await;
+        let answer = answer.ok().with_context(|| {
             format!("the node has not answered in {seconds} s: ask another, or give a longer --timeout")
-        })?
+        })?;
+        Ok(diagnose(answer, &client).await?.on(client.chain()))
+    }
+}
+
+/// Puts the likely cause in front of an error that came from `client`.
+pub async fn diagnose<T>(result: Result<T>, client: &Client) -> Result<T> {
+    let Err(error) = result else { return result };
+    if let Some(Error::Proof(_)) = error.downcast_ref()
+        && let Ok(Ok(status)) = timeout(DIAGNOSIS_TIME, client.endpoint().status()).await
+        && status.chain != client.chain().id()
+    {
+        let cause = Error::OtherChain(status.chain);
+        // Any advice that came with the error must stay.
+        return Err(if error.chain().next().is_some_and(|it| it.is::<Error>()) {
+            cause.into()
+        } else {
+            error.context(cause)
+        });
+    }
+    Err(name_proxy(error, client.endpoint()))
+}
+
+fn name_proxy(error: anyhow::Error, node: &Endpoint) -> anyhow::Error {
+    match (error.downcast_ref(), node.proxy()) {
+        (Some(Error::Unreachable(_)), Some(proxy)) => error
+            .context(format!("through the proxy {proxy}, which no_proxy can turn off for {}", node.url())),
+        _ => error,
     }
 }
 
 impl Remote {
     pub async fn connect(&self) -> Result<Nodes> {
+        let endpoints: Vec<_> =
+            self.nodes.iter().map(|url| Endpoint::new(url)).collect::<Result<_, _>>().context("--node")?;
+        let verifier = match &self.genesis {
+            Some(path) => Verifier::new(read_chain(path)?.into()),
+            None => self.discover().await.map_err(|error| name_proxy(error.into(), &endpoints[0]))?,
+        };
+        let chain = verifier.chain();
+        if let Some(trusted) = self.trust_chain {
+            ensure!(
+                trusted == chain.id(),
+                "--trust-chain names another chain than {}",
+                explain::chain(chain)
+            );
+            endpoints.iter().try_for_each(|node| pins::set(node, chain))?;
+        } else if self.genesis.is_none() {
+            pins::check(&endpoints, chain)?;
+        }
+        Ok(Nodes::new(&self.nodes, &verifier)?)
+    }
+
+    /// The chain of the first node that answers.
+    async fn discover(&self) -> Result<Verifier, Error> {
         let discover = async |(place, url): (u32, &String)| {
             tokio::time::sleep(place * DISCOVERY_PATIENCE).await;
             Client::discover(url).await
         };
-        let verifier = match &self.genesis {
-            Some(path) => Verifier::new(read_chain(path)?.into()),
-            None => select_ok((0..).zip(&self.nodes).map(discover).map(Box::pin)).await?.0.verifier().clone(),
-        };
-        Ok(Nodes::new(&self.nodes, &verifier)?)
+        Ok(select_ok((0..).zip(&self.nodes).map(discover).map(Box::pin)).await?.0.verifier().clone())
     }
 
     /// For a question about what one node knows.

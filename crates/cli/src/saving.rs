@@ -2,15 +2,15 @@
 //!
 //! By a slip that may be a key's name. So a file is only ever replaced by one of its own kind.
 
-use std::fs::{self, File};
-use std::io::{BufReader, ErrorKind};
+use std::fs;
+use std::io::ErrorKind;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Serialize, de::DeserializeOwned};
 use tessel_node::files::{self, Draft};
-use tessel_protocol::{AccountProof, Chain, Evidence, FailureProof, Receipt, TrustedCheckpoint};
+use tessel_protocol::{AccountProof, Chain, Evidence, FailureProof, Receipt, TrustedCheckpoint, json};
 use tessel_signer::Interchange;
 
 use crate::keys::Entry;
@@ -100,9 +100,11 @@ fn existing<T: Kind>(path: &Path) -> Result<Option<T>> {
     if found.len() == 0 {
         return Ok(None);
     }
-    let file = File::open(path).with_context(|| format!("cannot tell what {name} holds"))?;
+    let bytes =
+        files::read_up_to(path, files::LARGE).with_context(|| format!("cannot tell what {name} holds"))?;
+    let text = files::decode(&bytes);
     // The decoder's own error could quote a secret.
-    let old = serde_json::from_reader(BufReader::new(file)).ok();
+    let old = json::count(text.as_bytes()).and_then(|_| serde_json::from_str(&text)).ok();
     old.map(Some)
         .with_context(|| format!("{name} is not {}, and is left as it is; name another file", T::NAME))
 }

@@ -2,33 +2,53 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
+use clap::builder::PossibleValuesParser;
 use serde_json::{Value, json};
+use tessel_node::files;
 use tessel_protocol::kind::{BalanceKind, BlockKind, EvidenceKind, FailureKind, FeedKind, ReceiptKind};
 use tessel_protocol::{
-    AccountProof, BlockPage, Chain, Evidence, FailureProof, Genesis, Height, Receipt, json,
+    AccountProof, Address, BlockPage, Chain, ChainId, Evidence, FailureProof, Genesis, Height, ProofError,
+    Receipt, json,
 };
 
 use crate::compare::{self, Claims};
 use crate::explain;
-use crate::printout::{Printout, read};
+use crate::printout::Printout;
 use crate::saving::save_evidence;
+use crate::wallet::Named;
 
 /// Check a receipt, evidence, a balance proof, a failure proof or feed blocks, with no network.
 ///
 /// Several proofs are also compared. If they are from two sides of a fork, this makes the evidence, or
 /// says what else it needs.
 ///
-/// Exits 0 if every file is valid, 1 if one is not, and 2 if one or the genesis cannot be read, or the
-/// verdict cannot be written.
+/// Anyone can make a valid receipt, by paying themselves. So to check that you were paid, give --to, --amount, and
+/// --tag if you use tags.
+///
+/// Exits 0 if every file is valid and is what was asked for, 1 if one is not, and 2 if one or the genesis cannot be
+/// read, or the verdict cannot be written. A proof that nothing was paid exits 0 only with --kind failure.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The proofs, as JSON.
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
     /// The chain's genesis.json. It is all that you trust, so get it from someone you do.
-    #[arg(long, value_name = "FILE", env = "TESSEL_GENESIS")]
+    #[arg(long, value_name = "FILE", env = "TESSEL_GENESIS", hide_env_values = true)]
     genesis: PathBuf,
+    /// The kinds to accept, with commas between them. [default: receipt if --to, --amount or --tag is given, and
+    /// otherwise all but failure]
+    #[arg(long, value_delimiter = ',', value_parser = PossibleValuesParser::new(KINDS.map(|(kind, _)| kind)))]
+    kind: Vec<String>,
+    /// The payee that the transfer must have, or the account of a balance proof: an address, a key file, or dev:K.
+    #[arg(long, value_name = "ADDRESS")]
+    to: Option<String>,
+    /// The amount that the transfer must have, exactly, or the balance.
+    #[arg(long)]
+    amount: Option<u64>,
+    /// The tag that the transfer must have.
+    #[arg(long)]
+    tag: Option<u64>,
     /// Save the evidence that several proofs make, for `tessel evidence --submit`.
     #[arg(long, value_name = "FILE")]
     evidence: Option<PathBuf>,
@@ -57,39 +77,115 @@ impl Arguments {
     /// An error means that there was nothing to judge.
     fn judge(&self) -> Result<Printout> {
         let files: Vec<_> = self.files.iter().map(|path| open(path)).collect::<Result<_>>()?;
-        let genesis: Genesis = json::read(&read(&self.genesis)?)
-            .with_context(|| format!("{} is not a genesis", self.genesis.display()))?;
+        let genesis: Genesis = files::read_json(&self.genesis, files::LARGE, "a genesis")?;
         let chain = match Chain::new(genesis).context("the genesis is invalid") {
             Ok(chain) => chain,
-            Err(error) => return Ok(invalid(files[0].1, &error)),
+            Err(error) => return Ok(invalid(files[0].kind, &error)),
         };
-        let mut all = Vec::new();
-        for (path, (file, kind, check)) in self.files.iter().zip(&files) {
-            match check(file, &chain) {
-                Ok((text, mut json, _)) if files.len() == 1 => {
-                    (json["valid"], json["kind"]) = (true.into(), (*kind).into());
-                    return Ok(Printout::new(format!("Valid. {text}"), json));
+        let to =
+            self.to.as_deref().map(|to| Named::parse(to)?.address_on(&chain)).transpose().context("--to")?;
+        let (mut all, mut unwanted, mut only) = (Vec::new(), None, None);
+        for (path, file) in self.files.iter().zip(&files) {
+            let named = |error: anyhow::Error| {
+                invalid(
+                    file.kind,
+                    &if files.len() == 1 { error } else { error.context(path.display().to_string()) },
+                )
+            };
+            let (text, mut json, claims) = match file.check(&chain) {
+                Ok(proved) => proved,
+                Err(error) => return Ok(named(error).on(&chain)),
+            };
+            unwanted = unwanted.or_else(|| self.check_wanted(file.kind, &json, to).err().map(named));
+            (json["valid"], json["kind"]) = (true.into(), file.kind.into());
+            only = (files.len() == 1).then(|| Printout::new(format!("Valid. {text}"), json));
+            all.push((path.as_path(), claims));
+        }
+        let verdict = match only {
+            Some(verdict) => verdict,
+            None => {
+                let (verdict, evidence) = compare::compare(&all, &chain);
+                evidence
+                    .map_or(Ok(()), |evidence| save_evidence(self.evidence.as_deref(), &evidence, &chain))?;
+                // A fork is the greater news, but must not pass for a payment either.
+                if verdict.json()["fork"] == true {
+                    return Ok(verdict
+                        .on(&chain)
+                        .answer_with((unwanted.is_some() || self.has_terms()).into()));
                 }
-                Ok((.., claims)) => all.push((path.as_path(), claims)),
-                Err(error) if files.len() == 1 => return Ok(invalid(kind, &error)),
-                Err(error) => return Ok(invalid(kind, &error.context(path.display().to_string()))),
+                verdict
+            }
+        };
+        Ok(unwanted.unwrap_or(verdict).on(&chain))
+    }
+
+    fn has_terms(&self) -> bool {
+        self.to.is_some() || self.amount.is_some() || self.tag.is_some()
+    }
+
+    /// `proved` is what a valid proof of this kind shows.
+    fn check_wanted(&self, kind: &str, proved: &Value, to: Option<Address>) -> Result<()> {
+        let is_listed = self.kind.iter().any(|it| it == kind);
+        ensure!(
+            is_listed || kind != FailureKind::NAME,
+            "this is no receipt, but a proof that a transfer was NOT paid; to check it as that, give --kind failure"
+        );
+        ensure!(
+            is_listed || (self.kind.is_empty() && (kind == ReceiptKind::NAME || !self.has_terms())),
+            "this is a proof of the kind `{kind}`, which was not asked for"
+        );
+        let (transfer, account) = (&proved["transfer"], &proved["account"]);
+        let [payee, amount] = match kind {
+            BalanceKind::NAME => [&account["address"], &account["balance"]],
+            _ => [&transfer["to"], &transfer["amount"]],
+        };
+        for (name, asked, found) in [
+            ("address", to.map(|it| it.to_string()), payee),
+            ("amount", self.amount.map(|it| it.to_string()), amount),
+            ("tag", self.tag.map(|it| it.to_string()), &transfer["tag"]),
+        ] {
+            let found = found.as_str().unwrap_or("missing");
+            if let Some(asked) = asked.filter(|asked| asked != found) {
+                bail!("the proof's {name} is {found}, and {asked} was asked for");
             }
         }
-        let (printout, evidence) = compare::compare(&all, &chain);
-        evidence.map_or(Ok(()), |evidence| save_evidence(self.evidence.as_deref(), &evidence, &chain))?;
-        Ok(printout)
+        Ok(())
     }
 }
 
-/// A file's bytes, its kind, and its check.
-fn open(path: &Path) -> Result<(Vec<u8>, &'static str, Check)> {
-    let (file, name) = (read(path)?, path.display());
-    json::check_density(&file).with_context(|| format!("{name} is no proof"))?;
-    let fields: Value = serde_json::from_slice(&file).with_context(|| format!("{name} is not JSON"))?;
+/// A file, and what it says of itself.
+struct Proof {
+    text: String,
+    kind: &'static str,
+    check: Check,
+    /// Balance proofs and empty blocks name none.
+    chain: Option<ChainId>,
+}
+
+impl Proof {
+    fn check(&self, chain: &Chain) -> Result<Proved> {
+        (self.check)(self.text.as_bytes(), chain).map_err(|error| match (self.chain, error.downcast_ref()) {
+            (Some(named), _) if named != chain.id() => {
+                anyhow::anyhow!("the {} is for another chain, {named}, than this genesis", self.kind)
+            }
+            (None, Some(ProofError::Certificate(_) | ProofError::BrokenChain)) => {
+                error.context("it is forged, or for another chain than this genesis")
+            }
+            _ => error,
+        })
+    }
+}
+
+fn open(path: &Path) -> Result<Proof> {
+    let (text, name) = (files::read_object(path, files::LARGE, "a proof")?, path.display());
+    json::check_density(text.as_bytes()).with_context(|| format!("{name} is no proof"))?;
+    let fields: Value = serde_json::from_str(&text).with_context(|| format!("{name} is not JSON"))?;
     let said = fields.get("kind").with_context(|| format!("{name} is no proof, since it has no `kind`"))?;
     let unknown: Check = |_, _| bail!("its `kind` is none of {}", KINDS.map(|(kind, _)| kind).join(", "));
     let (kind, check) = KINDS.into_iter().find(|(kind, _)| said == kind).unwrap_or(("unknown", unknown));
-    Ok((file, kind, check))
+    let named =
+        ["/chain", "/transfer/chain", "/transfers/0/chain"].into_iter().find_map(|it| fields.pointer(it));
+    Ok(Proof { text, kind, check, chain: named.and_then(|it| it.as_str()?.parse().ok()) })
 }
 
 fn invalid(kind: &str, error: &anyhow::Error) -> Printout {

@@ -3,12 +3,12 @@
 use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
 use serde_json::json;
 use tessel_node::files::{self, Draft};
-use tessel_node::seed;
-use tessel_protocol::{Address, Wallet};
+use tessel_node::{devnet, seed};
+use tessel_protocol::{Address, Chain, Wallet};
 
 use crate::mnemonic::{self, Tree, WALLETS};
 use crate::printout::Printout;
@@ -51,7 +51,7 @@ impl Command {
                 seed::write(&file, &secret)?;
                 Wallet::from_seed(&secret).address()
             }
-            Self::Address { wallet } => address(&wallet)?,
+            Self::Address { wallet } => Named::parse(&wallet)?.address()?,
             Self::Mnemonic { file } => mnemonic::create(&file)?.wallet(0)?.address(),
             Self::Addresses { words, first, count, out } => return list(&words.open()?, first, count, &out),
             Self::Derive { words, index, file } => {
@@ -82,21 +82,61 @@ fn list(tree: &Tree, first: u32, count: u32, out: &Path) -> Result<Printout> {
     Ok(Printout::new(format!("Wrote {count} addresses to {}.", out.display()), json!({ "addresses": count })))
 }
 
-fn looks_like_address(name: &str) -> bool {
-    name.to_lowercase().starts_with("tsl1") && !Path::new(name).exists()
+/// A wallet as a person names it. No error quotes the name, which by a slip may be a secret.
+pub enum Named {
+    Development(u32),
+    Address(Address),
+    File(PathBuf),
 }
 
-/// The wallet named by `dev:K` or by a key file.
-pub fn open(name: &str) -> Result<Wallet> {
-    if let Some(number) = name.strip_prefix("dev:") {
-        return Ok(Wallet::dev(number.parse().with_context(|| format!("{name} is not like dev:0"))?));
+impl Named {
+    pub fn parse(name: &str) -> Result<Self> {
+        if let Some(number) = name.strip_prefix("dev:") {
+            Ok(Self::Development(number.parse().context("that is not like dev:0")?))
+        } else if Path::new(name).exists() {
+            Ok(Self::File(name.into()))
+        } else {
+            let name = name.trim();
+            ensure!(
+                name.to_lowercase().starts_with("tsl1"),
+                "that is no file, and is neither like dev:0 nor like tsl1..."
+            );
+            Ok(Self::Address(Address::entered(name)?))
+        }
     }
-    ensure!(!looks_like_address(name), "an address cannot sign; give its key file");
-    ensure!(Path::new(name).exists(), "{name:?} is no file, and is neither like dev:0 nor like tsl1...");
-    Ok(Wallet::from_seed(&seed::read(name.as_ref())?))
-}
 
-/// The same, for where an address is enough.
-pub fn address(name: &str) -> Result<Address> {
-    if looks_like_address(name) { Ok(name.parse()?) } else { Ok(open(name)?.address()) }
+    pub fn open(&self) -> Result<Wallet> {
+        match self {
+            Self::Development(number) => Ok(Wallet::dev(*number)),
+            Self::Address(_) => bail!("an address cannot sign; give its key file"),
+            Self::File(path) => Ok(Wallet::from_seed(&seed::read(path)?)),
+        }
+    }
+
+    pub fn address(&self) -> Result<Address> {
+        if let Self::Address(address) = self { Ok(*address) } else { Ok(self.open()?.address()) }
+    }
+
+    pub fn file(&self) -> Option<&Path> {
+        if let Self::File(path) = self { Some(path) } else { None }
+    }
+
+    /// The address, if this wallet may be used on the chain.
+    pub fn address_on(&self, chain: &Chain) -> Result<Address> {
+        self.check_on(chain).and_then(|()| self.address())
+    }
+
+    pub fn check_on(&self, chain: &Chain) -> Result<()> {
+        self.check_use(devnet::is_development(chain))
+    }
+
+    pub fn check_use(&self, is_development_chain: bool) -> Result<()> {
+        match self {
+            Self::Development(number) if !is_development_chain => bail!(
+                "anyone can derive the key of dev:{number}, so it works only on a development chain, whose name is {:?}",
+                devnet::NAME
+            ),
+            _ => Ok(()),
+        }
+    }
 }

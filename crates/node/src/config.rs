@@ -19,13 +19,16 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use tessel_client::Endpoint;
 use tessel_network::directory::Announcement;
-use tessel_protocol::{Chain, ChainId, TrustedCheckpoint, ValidatorId, Verified, encode, json};
+use tessel_protocol::{Chain, ChainId, TrustedCheckpoint, ValidatorId, Verified, encode};
 use tessel_signer::{FileMedium, Medium, Memory, Seals, SharedMemory, Signer};
 use tessel_store::Store;
 
 use crate::founding::{self, ACCOUNTS_FILE, GENESIS_FILE, PEERS_FILE};
 use crate::{Keys, Retirement, api, files};
+
+mod syntax;
 
 pub const CONFIG_FILE: &str = "config.toml";
 pub const KEY_FILE: &str = "validator.key";
@@ -169,7 +172,7 @@ impl Config {
     }
 
     pub fn parse(text: &str) -> Result<Self> {
-        let config: Self = toml::from_str(text)?;
+        let config: Self = syntax::read(text)?;
         let one_role = config.validator.is_some() != config.follower.is_some();
         ensure!(one_role, "give either a [validator] or a [follower] section");
         ensure!(
@@ -208,7 +211,10 @@ impl Config {
     pub fn write(&self, home: &Path) -> Result<Self> {
         let text = toml::to_string(self)?;
         Self::parse(&text)?;
-        files::create(&home.join(CONFIG_FILE), text.as_bytes(), files::PUBLIC)?;
+        let mut upstreams = self.follower.iter().flat_map(|follower| &follower.upstreams);
+        let holds_key = upstreams.any(|url| Endpoint::new(url).is_ok_and(|it| it.may_hold_key()));
+        let mode = if holds_key { files::PRIVATE } else { files::PUBLIC };
+        files::create(&home.join(CONFIG_FILE), text.as_bytes(), mode)?;
         Self::read(home)
     }
 
@@ -281,7 +287,11 @@ impl Config {
 
     pub fn trusted_checkpoint(&self, chain: &Chain) -> Result<Option<Verified<TrustedCheckpoint>>> {
         let Some(path) = &self.checkpoint else { return Ok(None) };
-        let read = || anyhow::Ok(json::read::<TrustedCheckpoint>(&files::read(path)?)?.verify(chain)?);
+        let read = || {
+            anyhow::Ok(
+                files::read_json::<TrustedCheckpoint>(path, files::SMALL, "a checkpoint")?.verify(chain)?,
+            )
+        };
         read().map(Some).with_context(|| {
             format!("{} is no checkpoint of this chain: make one with `tessel checkpoint`", path.display())
         })

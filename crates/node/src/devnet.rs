@@ -21,6 +21,8 @@ use crate::founding::{self, Founding};
 pub use crate::ports::{free_addresses, keep_addresses};
 use crate::{Config, Keys};
 
+/// The name by which a genesis says that its money is worth nothing.
+pub const NAME: &str = "devnet";
 /// What each development wallet starts with.
 pub const FIRST_BALANCE: u64 = 1_000_000_000;
 
@@ -49,6 +51,11 @@ pub struct Devnet {
     pub accounts: Vec<Account>,
 }
 
+/// Whether development wallets, whose keys anyone can derive, may be used on this chain.
+pub fn is_development(chain: &Chain) -> bool {
+    chain.genesis().name == NAME
+}
+
 /// The funded wallets, derived on every core.
 pub fn accounts(wallets: u32) -> Vec<Account> {
     let account =
@@ -75,7 +82,7 @@ impl Devnet {
         let entry = |number| plan.keys(ValidatorId(number)).entry(format!("validator-{number}"));
         let validators = (0..plan.validators).into_par_iter().map(entry).collect();
         let founding = Founding {
-            name: "devnet".into(),
+            name: NAME.into(),
             start: plan.start,
             slot_ms: plan.slot_ms,
             parameters: plan.parameters,

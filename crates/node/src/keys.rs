@@ -2,7 +2,7 @@
 
 use std::{env, path::Path};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use tessel_network::NetworkSecret;
 use tessel_protocol::{Chain, Hash, ValidatorEntry, ValidatorId, bls};
 
@@ -37,12 +37,22 @@ impl Keys {
 
     /// Refuses a file that anyone but its owner can open.
     pub fn read(path: &Path) -> Result<Self> {
+        // This path is a home's or a config's, and no secret, so it may be named.
+        path.metadata().with_context(|| format!("cannot read {}", path.display()))?;
         let (text, name) = (seed::read_text(path)?, path.display());
         if !text.trim_start().starts_with('{') {
             return seed::read(path).map(Self::from_seed);
         }
         let password = given_password()?;
-        let open = || serde_json::from_str::<Keystore>(&text)?.open(&password);
+        let open = || {
+            // The parser's own error could quote the secret.
+            let keystore = serde_json::from_str::<Keystore>(&text)
+                .map_err(|error| anyhow!("it goes wrong in line {}", error.line()))?;
+            match keystore.open(&password)? {
+                None if !password.is_empty() => keystore.open(&password.after_byte_order_mark()),
+                key => Ok(key),
+            }
+        };
         match open()
             .with_context(|| format!("{name} is not a keystore; if it was one, restore it from a backup"))?
         {
@@ -59,7 +69,7 @@ impl Keys {
     /// Creates the file, for its owner alone. It never replaces one.
     pub fn write(&self, path: &Path) -> Result<()> {
         match &self.0 {
-            Root::VoteKey(key) => seed::write_text(path, &sealed(key, &given_password()?)?),
+            Root::VoteKey(key) => seed::write_text(path, &sealed(key, &for_sealing(given_password()?)?)?),
             Root::Seed(seed) => seed::write(path, seed),
         }
     }
@@ -67,13 +77,13 @@ impl Keys {
     /// Puts the keystore under the password in another file. A crash leaves it under one or the other.
     pub fn change_password(path: &Path, password_file: &Path) -> Result<()> {
         // Above all the keystore itself, whose text would be gone as soon as it had become the password.
-        let text = files::read_text(password_file)?;
+        let text = password_text(password_file)?;
         ensure!(
             text.trim().lines().count() <= 1 && serde_json::from_str::<Keystore>(&text).is_err(),
             "nothing was changed: {} is no password; name a file whose only line is the new password",
             password_file.display()
         );
-        let password = password_in(&text, password_file)?;
+        let password = for_sealing(password_in(&text, password_file)?)?;
         let Root::VoteKey(key) = Self::read(path)?.0 else {
             bail!("{} holds a seed and not a keystore, so it cannot have a password", path.display())
         };
@@ -126,9 +136,28 @@ fn given_password() -> Result<Password> {
     file.map_or(Ok(Password::default()), |file| read_password(file.as_ref()).context(PASSWORD_FILE_VARIABLE))
 }
 
-/// Its permissions are not checked, since those of a credential from systemd are not the operator's to set.
 fn read_password(file: &Path) -> Result<Password> {
-    password_in(&files::read_text(file)?, file)
+    password_in(&password_text(file)?, file)
+}
+
+/// Its permissions are not checked, since those of a credential from systemd are not the operator's to set.
+fn password_text(file: &Path) -> Result<String> {
+    let text = files::decode(&seed::bytes_of(file)?).into_owned();
+    ensure!(
+        !text.contains(char::REPLACEMENT_CHARACTER),
+        "{} is not in UTF-8 or UTF-16; save it as UTF-8",
+        file.display()
+    );
+    Ok(text)
+}
+
+/// A space that nobody can see would not be typed again.
+fn for_sealing(password: Password) -> Result<Password> {
+    ensure!(
+        !password.has_outer_space(),
+        "the password starts or ends with a space; take that out of its file"
+    );
+    Ok(password)
 }
 
 fn password_in(text: &str, file: &Path) -> Result<Password> {

@@ -78,6 +78,15 @@ impl Password {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
+
+    pub fn has_outer_space(&self) -> bool {
+        self.0.trim() != self.0
+    }
+
+    /// Keystores exist that were sealed with the mark of their password's file as a part of the password.
+    pub fn after_byte_order_mark(&self) -> Self {
+        Self(format!("\u{feff}{}", self.0))
+    }
 }
 
 impl Keystore {

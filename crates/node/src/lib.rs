@@ -19,6 +19,7 @@ mod ports;
 mod retirement;
 mod runtime;
 mod seat;
+pub mod secrets;
 pub mod seed;
 
 pub use config::Config;

@@ -2,13 +2,13 @@
 
 use std::{os::unix::fs::PermissionsExt, path::Path};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 
 use crate::files;
 
 /// Refuses a file that anyone but its owner can open.
 pub fn read(path: &Path) -> Result<[u8; 32]> {
-    let (text, name) = (files::read_text(path)?, path.display());
+    let (text, name) = (text_of(path)?, path.display());
     let mut seed = [0; 32];
     // The decoder's own error would quote the secret.
     let decoded = hex::decode_to_slice(text.trim(), &mut seed).is_ok();
@@ -23,8 +23,24 @@ pub fn write(path: &Path, seed: &[u8; 32]) -> Result<()> {
 
 /// The same as [`read`], for a secret in another form.
 pub fn read_text(path: &Path) -> Result<String> {
-    let text = files::read_text(path)?;
+    let text = text_of(path)?;
     check_private(path).map(|()| text)
+}
+
+/// The same as [`read_text`], for a secret in which every byte may count.
+pub fn read_bytes(path: &Path) -> Result<Vec<u8>> {
+    let bytes = bytes_of(path)?;
+    check_private(path).map(|()| bytes)
+}
+
+fn text_of(path: &Path) -> Result<String> {
+    Ok(files::decode(&bytes_of(path)?).into())
+}
+
+/// A path that leads to no file is not quoted, since it may be the secret itself.
+pub(crate) fn bytes_of(path: &Path) -> Result<Vec<u8>> {
+    path.metadata().context("cannot find the file; give its name, and not the secret that it holds")?;
+    files::read_up_to(path, files::SMALL)
 }
 
 pub fn write_text(path: &Path, line: &str) -> Result<()> {

@@ -80,7 +80,7 @@ fn a_damaged_file_is_named() {
         move |config: &mut Config| fs::write(&config.validator.as_ref().unwrap().peers, text).unwrap()
     };
     assert!(refusal(peers("a:1\nb:1\n")).contains("2 addresses for 3 validators"));
-    assert!(refusal(peers("a:1\nb\nc:1\n")).contains("`b` is not of the form host:port"));
+    assert!(refusal(peers("a:1\nb\nc:1\n")).contains("line 2: the address is not of the form host:port"));
 }
 
 /// B63. Only a proof that is wrong can show whether the proofs were checked.

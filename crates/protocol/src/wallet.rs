@@ -41,6 +41,12 @@ hex_bytes!(
 pub struct Address(pub [u8; 32]);
 
 impl Address {
+    /// Reads an address that a person has typed or scanned. That may be all in capitals, as in a QR code.
+    pub fn entered(text: &str) -> Result<Self, ParseError> {
+        let is_in_capitals = !text.bytes().any(|byte| byte.is_ascii_lowercase());
+        if is_in_capitals { text.to_ascii_lowercase().parse() } else { text.parse() }
+    }
+
     /// Whether this is a key of low order, for which anyone can make a signature that [`Self::verify`]
     /// accepts. Such an address never gets an account, so it neither pays nor is paid.
     pub fn is_weak(&self) -> bool {

@@ -80,7 +80,11 @@ fn wallets_pay_and_what_cannot_be_paid_is_explained() {
     shell.fails(&format!("{send} --amount 1 --fee 0"), "fee_too_low");
     shell.fails(&format!("{send} --amount 1 --nonce 0 --json"), "nonce_used");
     shell.fails(&format!("{send} --amount 1 --nonce 5 --valid-for 2 --failure f.json"), "NOT paid");
-    assert!(shell.ok("verify f.json --genesis net/genesis.json").contains("passed with its nonce unused"));
+    assert!(
+        shell
+            .ok("verify f.json --genesis net/genesis.json --kind failure")
+            .contains("passed with its nonce unused")
+    );
     shell.fails(&format!("{send} --amount 1 --nonce 5 --timeout 1"), "may still be paid");
     shell.fails(&format!("{send} --amount 1 --receipt nowhere/r.json"), "is no folder");
     assert_eq!(shell.json(&format!("balance alice.key {node}"))["balance"], "58");
@@ -153,7 +157,7 @@ fn commands_that_are_given_one_nonce_never_sign_one_transfer() {
     let (devnet, nodes) = start(&shell, "--validators 1 --wallets 1 --slot-ms 1000");
     // Nothing is paid from an empty wallet, so an honest node repeats the nonce as a liar would.
     shell.ok("wallet new empty.key");
-    let send = format!("send --node {} --from empty.key --to dev:0 --amount 5 --json", nodes[0]);
+    let send = format!("send --node {} --from empty.key --to dev:0 --amount 5 --again --json", nodes[0]);
     shell.write_secret("copy.key", shell.read("empty.key"));
     let (of_copy, mut ids) = (send.replace("empty.key", "copy.key"), HashSet::new());
     let (first, later) =
@@ -187,7 +191,8 @@ fn a_command_that_cannot_write_every_note_heeds_the_others_or_refuses() {
     shell.write("stuck.key.signed", "");
     signs_another(&format!("{} --nonce 0", send.replace("empty.key", "stuck.key")));
 
-    let folder = shell.path("home/.local/state/tessel").read_dir().unwrap().next().unwrap().unwrap().path();
+    let mut folders = shell.path("home/.local/state/tessel").read_dir().unwrap().map(|it| it.unwrap().path());
+    let folder = folders.find(|it| !it.ends_with("nodes")).unwrap();
     std::fs::remove_file(folder.join("lock")).unwrap();
     std::fs::create_dir(folder.join("lock")).unwrap();
     shell.fails(&send, "let it write there, or give each payment a --nonce");

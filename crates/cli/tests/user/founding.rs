@@ -42,8 +42,9 @@ fn founders_who_come_late_start_a_chain_and_a_follower_serves_it() {
     shell.ok(&format!("init --home follower --network net --http {} --follow {upstream}", addresses[2]));
     let mut follower = shell.start("node --config follower/config.toml");
     follower.wait_until(|| shell.answers(&url));
+    let payee = Wallet::dev(0).address();
     shell.ok(&format!(
-        "send --node {url} --genesis net/genesis.json --from treasury.key --to dev:0 --amount 489"
+        "send --node {url} --genesis net/genesis.json --from treasury.key --to {payee} --amount 489"
     ));
     shell.fails("signer export --home v0 history.json", "another process holds the signing record");
     assert!(follower.stop(Signal::SIGTERM).success());
@@ -237,7 +238,7 @@ fn a_genesis_is_not_made_from_bad_entries_or_balances() {
     rogue["validator"]["proof_of_possession"] =
         shell.read_json("v0/entry.json")["validator"]["proof_of_possession"].take();
     shell.write("rogue.json", rogue);
-    let genesis = "genesis --name test --balances balances.csv --out other v0/entry.json";
+    let genesis = "genesis --name devnet --balances balances.csv --out other v0/entry.json";
     shell.fails(&format!("{genesis} rogue.json"), "validator 1 has an invalid key");
     shell.fails(&format!("{genesis} v0/entry.json"), "validator 1 repeats a key");
     shell.fails(&format!("{genesis} net/peers.txt"), "is not a validator's entry");
@@ -327,7 +328,7 @@ fn a_key_under_a_password_votes_only_with_it() {
     let (mut node, url) =
         (shell.start("TESSEL_KEY_PASSWORD_FILE=right node --home v0"), format!("http://{}", addresses[0]));
     node.wait_until(|| shell.answers(&url));
-    shell.ok(&format!("send --node {url} --from treasury.key --to dev:0 --amount 1"));
+    shell.ok(&format!("send --node {url} --from treasury.key --to {} --amount 1", Wallet::dev(0).address()));
 
     shell.ok("TESSEL_KEY_PASSWORD_FILE=right keys new --home v1 --name v1 --address host:1");
     shell.fails("keys entry --home v1 --name v1 --address host:1", "has a password");

@@ -1,11 +1,16 @@
 //! The `tessel` program as a new user meets it: real processes, in an empty folder.
 
+mod chains;
 mod clocks;
 mod cold;
 mod devnet;
 mod files;
 mod founding;
+mod gateway;
 mod offline;
+mod once;
 mod operator;
 mod proxy;
+mod saved;
+mod secrets;
 mod shell;

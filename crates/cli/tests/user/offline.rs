@@ -8,7 +8,7 @@ fn vectors() -> Value {
 }
 
 /// A shell with the genesis of the published vectors, and their proofs.
-fn with_vectors() -> (Shell, Vec<Value>) {
+pub fn with_vectors() -> (Shell, Vec<Value>) {
     let (shell, vectors) = (Shell::new(), vectors());
     shell.write("genesis.json", &vectors["genesis"]);
     (shell, vectors["proofs"].as_array().unwrap().clone())
@@ -19,8 +19,9 @@ fn every_published_proof_is_judged_as_marked() {
     let (shell, proofs) = with_vectors();
     for vector in proofs {
         shell.write("proof.json", &vector["proof"]);
-        let printed = shell
-            .exits(i32::from(vector["valid"] == false), "verify proof.json --genesis genesis.json --json");
+        let asked = if vector["kind"] == "failure" { "--kind failure" } else { "" };
+        let line = format!("verify proof.json --genesis genesis.json --json {asked}");
+        let printed = shell.exits(i32::from(vector["valid"] == false), &line);
         let verdict: Value = serde_json::from_str(&printed).unwrap();
         assert_eq!((&verdict["valid"], &verdict["kind"]), (&vector["valid"], &vector["kind"]));
     }
@@ -139,4 +140,53 @@ fn two_sides_of_a_fork_make_evidence_or_say_what_to_fetch() {
     }
     shell.write("forged", shell.read("theirs-2").replace(r#""signers":"07""#, r#""signers":"0e""#));
     shell.fails("verify ours-2 forged --genesis genesis.json", "NOT valid: forged");
+}
+
+fn valid_proof<'a>(proofs: &'a [Value], kind: &str) -> &'a Value {
+    &proofs.iter().find(|vector| vector["kind"] == kind && vector["valid"] == true).unwrap()["proof"]
+}
+
+#[test]
+fn b176_a_proof_passes_only_for_what_was_asked() {
+    let (shell, proofs) = with_vectors();
+    for kind in ["receipt", "failure", "balance", "evidence"] {
+        shell.write(kind, valid_proof(&proofs, kind));
+    }
+    let verify = |status, rest: &str| shell.exits(status, &format!("verify --genesis genesis.json {rest}"));
+    let terms = |kind: &str| {
+        let transfer = &shell.read_json(kind)["transfer"];
+        let options =
+            ["to", "amount", "tag"].map(|name| Some(format!("--{name} {}", transfer[name].as_str()?)));
+        Vec::from_iter(options.into_iter().flatten()).join(" ")
+    };
+    let (paid, unpaid) = (terms("receipt"), terms("failure"));
+    for asked in ["", "--kind receipt", &unpaid, "failure"] {
+        assert!(verify(1, &format!("failure {asked}")).contains("NOT paid"));
+        let verdict: Value = serde_json::from_str(&verify(1, &format!("failure {asked} --json"))).unwrap();
+        assert_eq!((&verdict["valid"], &verdict["transfer"]), (&false.into(), &Value::Null));
+    }
+    verify(1, "receipt failure");
+    verify(0, &format!("failure --kind failure {unpaid}"));
+    verify(0, &format!("receipt {paid}"));
+    verify(0, "receipt evidence --kind receipt,evidence");
+    verify(1, "receipt --kind failure");
+    for other in [format!("--to {}", Address([7; 32])), "--amount 123456".into(), "--tag 123456".into()] {
+        assert!(verify(1, &format!("receipt {other}")).contains("was asked for"));
+    }
+
+    // That an account holds a sum does not show that it was paid one.
+    let account = &shell.read_json("balance")["account"];
+    let held = format!(
+        "--to {} --amount {}",
+        account["address"].as_str().unwrap(),
+        account["balance"].as_str().unwrap()
+    );
+    verify(1, &format!("balance {held}"));
+    verify(0, &format!("balance {held} --kind balance"));
+    verify(1, &format!("evidence {paid}"));
+
+    shell.write("genesis.json", serde_json::json!(fixture::chain(7).genesis()));
+    for kind in ["receipt", "failure", "balance", "evidence"] {
+        assert!(verify(1, kind).contains("another chain"), "{kind}");
+    }
 }

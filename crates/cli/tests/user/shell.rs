@@ -1,8 +1,9 @@
 //! Running `tessel` in a folder of its own.
 
+use std::ffi::OsStr;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, ExitStatus, Stdio};
+use std::process::{Child, Command, ExitStatus, Output, Stdio};
 use std::time::{Duration, Instant};
 use std::{fmt::Display, fs, thread};
 
@@ -65,6 +66,15 @@ impl Shell {
         command.args(words.skip(variables.clone().count())).current_dir(&self.0).env_clear();
         command.env("HOME", self.path("home")).envs(variables);
         command
+    }
+
+    /// For arguments and variables that have spaces in them.
+    pub fn output<'a>(
+        &self,
+        arguments: impl IntoIterator<Item = impl AsRef<OsStr>>,
+        variables: impl IntoIterator<Item = (&'a str, &'a str)>,
+    ) -> Output {
+        self.command("").args(arguments).envs(variables).output().unwrap()
     }
 
     /// Requires this exit status, and returns what was printed: the output, or if there is none the errors.

@@ -1,12 +1,22 @@
 //! Balances and nonces, as of the latest final block.
 
 use axum::{Extension, Json, extract::State, response::Response};
+use serde::{Deserialize, Deserializer, de::Error};
 use tessel_client::AccountStatus;
 use tessel_protocol::{Account, AccountProof, Address};
 
 use super::{Called, Shared, with_proof};
 use crate::api::Rejection;
 use crate::api::extract::Path;
+
+/// An address in a path, where a person may have put it.
+pub struct Entered(Address);
+
+impl<'de> Deserialize<'de> for Entered {
+    fn deserialize<D: Deserializer<'de>>(path: D) -> Result<Self, D::Error> {
+        Address::entered(&String::deserialize(path)?).map(Self).map_err(D::Error::custom)
+    }
+}
 
 /// An account's final balance, and the nonce of its next transfer.
 ///
@@ -15,7 +25,7 @@ use crate::api::extract::Path;
     responses((status = OK, body = AccountStatus, description = "The account, after the block named.")))]
 pub async fn account(
     State(api): Shared,
-    Path(address): Path<Address>,
+    Path(Entered(address)): Path<Entered>,
 ) -> Result<Json<AccountStatus>, Rejection> {
     api.check_serving()?;
     let tip = api.node.tip();
@@ -32,7 +42,7 @@ pub async fn account(
 pub async fn account_proof(
     State(api): Shared,
     Extension(caller): Called,
-    Path(address): Path<Address>,
+    Path(Entered(address)): Path<Entered>,
 ) -> Result<Response, Rejection> {
     api.check_serving()?;
     let proof = api.prove(&caller, move |api, tip| api.history.account(tip, &address)).await?;

@@ -1,0 +1,79 @@
+//! Reading the command line so that no secret in it reaches any output.
+//!
+//! A key or a mnemonic is easily pasted where its file's name belongs, and every message about a file names it. So such
+//! a value is refused here, before any command sees it. The parser's own errors come earlier still, and quote no value.
+
+use std::ffi::OsStr;
+
+use anyhow::{Result, bail};
+use clap::error::{ContextKind, ContextValue, ErrorKind};
+use clap::{ArgMatches, Command};
+use tessel_node::config::{MIRROR_VARIABLE, SEAL_VARIABLE};
+use tessel_node::{PASSWORD_FILE_VARIABLE, secrets::Secret};
+
+/// The options that take what looks like a secret. No message quotes these.
+const URLS: [&str; 2] = ["nodes", "follow"];
+const HASHES: [&str; 2] = ["id", "trust_chain"];
+
+/// The error, without what was typed. The name of an unknown option is kept.
+pub fn without_values(mut error: clap::Error) -> clap::Error {
+    let is_option = |text: &str| {
+        text.len() < 24
+            && text
+                .strip_prefix("--")
+                .is_some_and(|it| it.chars().all(|c| c == '-' || c.is_ascii_lowercase()))
+    };
+    let typed = match error.kind() {
+        ErrorKind::UnknownArgument => ContextKind::InvalidArg,
+        ErrorKind::InvalidSubcommand => ContextKind::InvalidSubcommand,
+        _ => ContextKind::InvalidValue,
+    };
+    if let Some(ContextValue::String(text)) = error.get(typed)
+        && !text.is_empty()
+        && !is_option(text)
+    {
+        error.insert(typed, ContextValue::String("...".into()));
+        error.remove(ContextKind::Suggested);
+    }
+    error
+}
+
+pub fn refuse_secrets(command: &Command, matches: &ArgMatches) -> Result<()> {
+    if let Some((name, matches)) = matches.subcommand() {
+        return command.find_subcommand(name).map_or(Ok(()), |command| refuse_secrets(command, matches));
+    }
+    let values = |id: &str| {
+        let raw = matches.try_get_raw(id).ok().flatten().into_iter().flatten();
+        Vec::from_iter(raw.map(OsStr::to_string_lossy))
+    };
+    for argument in command.get_arguments() {
+        let id = argument.get_id().as_str();
+        let name = argument.get_long().map_or("an argument".into(), |long| format!("--{long}"));
+        // A mnemonic without quotes arrives as many values.
+        for value in values(id).iter().map(|it| it.to_string()).chain([values(id).join(" ")]) {
+            match Secret::of(&value) {
+                Some(Secret::Url) if URLS.contains(&id) => {}
+                Some(Secret::Key) if HASHES.iter().any(|hash| values(hash).iter().any(|it| *it == value)) => {
+                }
+                // A file that is named for a transfer's id.
+                Some(Secret::Key) if std::path::Path::new(&value).exists() => {}
+                secret => refuse(&name, secret)?,
+            }
+        }
+    }
+    for name in [PASSWORD_FILE_VARIABLE, MIRROR_VARIABLE, SEAL_VARIABLE] {
+        refuse(name, std::env::var(name).ok().and_then(|value| Secret::of(&value)))?;
+    }
+    Ok(())
+}
+
+fn refuse(name: &str, secret: Option<Secret>) -> Result<()> {
+    match secret {
+        None => Ok(()),
+        Some(Secret::Url) => bail!("{name} takes no URL"),
+        Some(secret) => bail!(
+            "{name} looks like {secret}, and nothing was done. Secrets are read only from files, so give a file's \
+             name, and take this command out of your shell's history"
+        ),
+    }
+}

@@ -1,0 +1,114 @@
+//! A chain's first balances, from a file as a person or a spreadsheet has saved it.
+//!
+//! A row is never passed over if it might have been meant as an account.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use csv::{ReaderBuilder, StringRecord, Trim};
+use tessel_node::files;
+use tessel_protocol::Account;
+
+use crate::wallet::Named;
+
+/// Spreadsheets choose by their language. None can be part of an address or a balance, so at most one reads a file.
+const DELIMITERS: [u8; 3] = *b",;\t";
+const LONGEST_LINE: usize = 4_096;
+
+/// Which cells hold what. A header may put them in any order, among others.
+#[derive(Clone, Copy)]
+struct Columns {
+    address: usize,
+    balance: usize,
+    all: usize,
+}
+
+struct Table {
+    columns: Columns,
+    accounts: Vec<Account>,
+    is_development: bool,
+}
+
+pub fn read(path: &Path, is_development: bool) -> Result<Vec<Account>> {
+    let (bytes, name) = (files::read_up_to(path, files::HUGE)?, path.display());
+    let mut text = String::new();
+    for (number, line) in (1..).zip(files::decode(&bytes).lines()) {
+        ensure!(line.len() <= LONGEST_LINE, "{name}, line {number}: it has over {LONGEST_LINE} bytes");
+        text.extend([without_comment(line), "\n"]);
+    }
+    drop(bytes);
+    let mut errors = Vec::new();
+    for delimiter in DELIMITERS {
+        let mut table = Table {
+            columns: Columns { address: 0, balance: 1, all: 2 },
+            accounts: Vec::new(),
+            is_development,
+        };
+        let mut reader = ReaderBuilder::new();
+        let reader = reader.delimiter(delimiter).has_headers(false).flexible(true).trim(Trim::All);
+        let refusal = reader.from_reader(text.as_bytes()).into_records().find_map(|row| {
+            let row = row.expect("text in memory is UTF-8, and rows may have any length");
+            let error = table.add(&row).err()?;
+            Some((row.position().map_or(0, |it| it.byte() as usize), row.len() > 1, error))
+        });
+        match refusal {
+            None if errors.is_empty() || !table.accounts.is_empty() => return Ok(table.accounts),
+            None => {}
+            Some(refusal) => errors.push(refusal),
+        }
+    }
+    // The file's own delimiter is one that splits the bad row, and got furthest. A comma comes last, as it may be a decimal one.
+    let (at, _, error) =
+        errors.into_iter().max_by_key(|&(at, splits, _)| (splits, at)).expect("the first has failed");
+    // A row's position is before any empty lines above it.
+    let line = 1 + text[..text.len() - text[at..].trim_start_matches('\n').len()].matches('\n').count();
+    Err(error.context(format!("{name}, line {line}")))
+}
+
+/// A `#` within quotes starts none.
+fn without_comment(line: &str) -> &str {
+    let mut starts = line.match_indices('#').map(|(at, _)| &line[..at]);
+    starts.find(|before| before.matches('"').count() % 2 == 0).unwrap_or(line)
+}
+
+impl Table {
+    fn add(&mut self, row: &StringRecord) -> Result<()> {
+        let Columns { address, balance, all } = self.columns;
+        let [owner, balance] = [address, balance].map(|column| row.get(column).unwrap_or_default());
+        if row.iter().all(|cell| cell.chars().all(|it| it.is_whitespace() || it == '\u{feff}')) {
+            return Ok(());
+        }
+        if self.accounts.is_empty() && balance.parse::<u64>().is_err() && !row.iter().any(may_name_a_wallet) {
+            self.columns = Columns::named_in(row).unwrap_or(self.columns);
+            return Ok(());
+        }
+        ensure!(!balance.is_empty(), "expected ADDRESS,BALANCE");
+        let owner = Named::parse(owner)?;
+        owner.check_use(self.is_development)?;
+        let Some(balance) = balance.parse().ok().filter(|_| row.iter().skip(all).all(str::is_empty)) else {
+            bail!(
+                "the balance is not a whole number below 2^64, or more follows it; write it in plain digits, with no \
+                 separator, decimals or exponent"
+            )
+        };
+        self.accounts.push(Account { address: owner.address().context("the address")?, balance, nonce: 0 });
+        Ok(())
+    }
+}
+
+impl Columns {
+    fn named_in(header: &StringRecord) -> Option<Self> {
+        let find = |name: &str| header.iter().position(|cell| cell.eq_ignore_ascii_case(name));
+        let all = header.iter().enumerate().filter(|(_, cell)| !cell.is_empty()).last()?.0 + 1;
+        Some(Self { address: find("address")?, balance: find("balance").or_else(|| find("amount"))?, all })
+    }
+}
+
+/// Even with a typing mistake.
+fn may_name_a_wallet(cell: &str) -> bool {
+    let words = cell.split(|it: char| it.is_whitespace() || ",;\"".contains(it));
+    words.into_iter().any(|word| {
+        let lower = word.to_lowercase();
+        lower.contains("tsl1") || lower.starts_with("dev:") || word.len() > 50 || word.ends_with(".key")
+    }) || Path::new(cell).is_file()
+}

@@ -1,0 +1,17 @@
+//! The most that a command burns, so that a slip of the finger does not empty a wallet.
+
+use anyhow::{Result, ensure};
+use tessel_protocol::Chain;
+
+/// Unless told otherwise, this many times the fee for paying a new account.
+const MOST_FEES: u64 = 10;
+
+pub fn ceiling(chain: &Chain, max_fee: Option<u64>) -> u64 {
+    max_fee.unwrap_or(chain.fees().with_opening().saturating_mul(MOST_FEES))
+}
+
+pub fn check(fee: u64, chain: &Chain, max_fee: Option<u64>) -> Result<()> {
+    let most = ceiling(chain, max_fee);
+    ensure!(fee <= most, "the fee of {fee} is over {most}; if that is meant, give --max-fee {fee}");
+    Ok(())
+}

@@ -1,0 +1,39 @@
+//! Lets one `tessel send` at a time choose a wallet's next nonce, or work on one `--id`.
+//!
+//! Commands that read the same nonce would compete for it, and only one of them would be paid.
+
+use std::fs::{File, OpenOptions, TryLockError};
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Locks among the processes of this machine. They end when this is dropped, or the process is killed.
+#[derive(Default)]
+pub struct Locks(Vec<File>);
+
+impl Locks {
+    /// Waits for each file in turn, and makes those that are missing.
+    pub async fn take(&mut self, paths: impl IntoIterator<Item = PathBuf>, deadline: Instant) -> Result<()> {
+        for path in paths {
+            let lock =
+                File::open(&path).or_else(|_| OpenOptions::new().append(true).create(true).open(&path));
+            let lock = lock.with_context(|| format!("cannot lock {}", path.display()))?;
+            while let Err(error) = lock.try_lock() {
+                match error {
+                    TryLockError::WouldBlock if Instant::now() < deadline => {
+                        tokio::time::sleep(POLL_INTERVAL).await
+                    }
+                    TryLockError::WouldBlock => {
+                        bail!("another `tessel send` is still paying from this wallet; try again after it")
+                    }
+                    TryLockError::Error(error) => bail!("cannot lock {}: {error}", path.display()),
+                }
+            }
+            self.0.push(lock);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,96 @@
+//! Sending one signed transfer, and saying what came of it.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use serde_json::json;
+use tessel_client::{Nodes, Outcome, Settlement};
+use tessel_protocol::{Chain, FailureProof, Receipt, SignedTransfer, Transfer};
+
+use crate::explain;
+use crate::printout::{Format, Printout};
+use crate::saving::{self, save};
+
+#[derive(clap::Args)]
+pub struct Delivery {
+    /// How long to wait for the receipt.
+    #[arg(long, default_value_t = 120, value_name = "SECONDS")]
+    timeout: u32,
+    /// Save the receipt, for `tessel verify`.
+    #[arg(long, value_name = "FILE")]
+    receipt: Option<PathBuf>,
+    /// If the transfer fails for good, save the proof of that.
+    #[arg(long, value_name = "FILE")]
+    failure: Option<PathBuf>,
+}
+
+/// What the nodes made of a transfer.
+pub struct Sent {
+    pub transfer: Transfer,
+    pub answer: Result<Settlement, tessel_client::Error>,
+    pub waited: Duration,
+}
+
+impl Sent {
+    pub async fn to(nodes: &Nodes, signed: &SignedTransfer, deadline: Instant, format: Format) -> Self {
+        let (transfer, began) = (signed.transfer, Instant::now());
+        let (id, nonce) = (transfer.id(), transfer.nonce);
+        format.progress(&format!("Sending transfer {id} with nonce {nonce}, and waiting for finality..."));
+        Self { transfer, answer: nodes.send(signed, deadline).await, waited: began.elapsed() }
+    }
+}
+
+impl Delivery {
+    /// Finds a mistake before the transfer is paid, and not after.
+    pub fn check(&self) -> Result<()> {
+        saving::check::<Receipt>(self.receipt.as_deref()).context("nothing was sent: --receipt")?;
+        saving::check::<FailureProof>(self.failure.as_deref()).context("nothing was sent: --failure")
+    }
+
+    pub fn deadline(&self) -> Instant {
+        Instant::now() + Duration::from_secs(self.timeout.into())
+    }
+
+    /// `retry` says how this command's user can try again without paying twice.
+    pub fn report(&self, sent: Sent, chain: &Chain, retry: &str) -> Result<Printout> {
+        let Sent { transfer, answer, waited } = sent;
+        let mut json =
+            json!({ "id": transfer.id(), "transfer": transfer, "wait_ms": waited.as_millis() as u64 });
+        let advice = explain::undecided(&transfer, retry);
+        let Settlement { outcome, failure } = answer.with_context(|| advice.clone())?;
+        if let Some(proof) = failure {
+            save(self.failure.as_deref(), &proof).with_context(|| explain::failure(&proof, chain))?;
+            json["failure"] = json!(proof);
+            let text = explain::failure(&proof, chain) + &explain::after_failure(&proof);
+            return Ok(explain::outcome(text, json, &outcome).on(chain));
+        }
+        let unproved = match outcome.clone() {
+            Outcome::Finalized { receipt } => return self.paid(*receipt, chain, Some(waited)),
+            Outcome::Pending => "Not final in time".into(),
+            Outcome::Refused(problem) => format!("Refused, says the node: {problem}"),
+            Outcome::Expired => "Expired, says the node".into(),
+        };
+        let text = format!("{unproved}.\nNothing is proved: {advice}.");
+        json["undecided"] = advice.into();
+        Ok(explain::outcome(text, json, &outcome).on(chain))
+    }
+
+    /// There is no wait if an earlier command signed the transfer.
+    pub fn paid(&self, receipt: Receipt, chain: &Chain, waited: Option<Duration>) -> Result<Printout> {
+        let transfer = receipt.transfer;
+        save(self.receipt.as_deref(), &receipt).with_context(|| explain::paid(transfer.id()))?;
+        let when = waited
+            .map_or("An earlier run signed this payment, and no second was made.".into(), |it| {
+                format!("Final after {:.1} s.", it.as_secs_f64())
+            });
+        let json = json!({
+            "id": transfer.id(),
+            "transfer": transfer,
+            "wait_ms": waited.unwrap_or_default().as_millis() as u64,
+            "earlier": waited.is_none(),
+        });
+        let text = format!("{when} {}", explain::receipt(&receipt, chain));
+        Ok(explain::outcome(text, json, &Outcome::Finalized { receipt: receipt.into() }).on(chain))
+    }
+}

@@ -1,0 +1,135 @@
+//! Paying, and waiting for the receipt.
+
+mod delivery;
+mod payment;
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use clap::builder::NonEmptyStringValueParser;
+use tessel_node::now;
+use tessel_protocol::{Chain, Hash, Slot};
+
+use crate::fees;
+use crate::journal::{Journal, Owner, Places, Terms};
+use crate::printout::{Format, Printout};
+use crate::remote::Remote;
+use crate::wallet::Named;
+pub use delivery::{Delivery, Sent};
+use payment::Payment;
+
+pub const JOURNAL_VARIABLE: &str = "TESSEL_JOURNAL";
+
+/// Pay someone, wait until the transfer is final, and verify its receipt.
+///
+/// Exits 0 only with a verified receipt. Unless it is proved to have failed, the transfer may still be paid,
+/// even if the node refused it.
+///
+/// In a script, give each payment an --id. It is then paid once, however often the command is run. Without one,
+/// a command that repeats an undecided payment settles that, and makes no second unless you give --again.
+///
+/// Both rest on a journal, in KEY_FILE.signed and in ~/.local/state/tessel. Commands that share neither, as on
+/// two machines, know nothing of each other: give them one --journal, or each payment a --nonce of its own.
+///
+/// Give several nodes, and it also calls the next as soon as one is down, silent, or slow to get it paid.
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    remote: Remote,
+    /// The payer: a key file, or dev:K for development wallet K.
+    #[arg(long, value_name = "WALLET")]
+    from: String,
+    /// The payee: an address, a key file, or dev:K.
+    #[arg(long, value_name = "WALLET")]
+    to: String,
+    /// What the payee gets.
+    #[arg(long)]
+    amount: u64,
+    /// What is burned on top of that: exactly this, whatever the node says. [default: the chain's least
+    /// fee, plus its opening fee unless the node proves that the payee has an account; or what the
+    /// node says would get in, if blocks are full]
+    #[arg(long)]
+    fee: Option<u64>,
+    /// The most to burn, even with --fee. [default: ten times the fee for paying a new account]
+    #[arg(long)]
+    max_fee: Option<u64>,
+    /// A number for the payee, such as the one by which an exchange knows your account.
+    #[arg(long)]
+    tag: Option<u64>,
+    /// Your name for this payment, such as an order's number. The wallet pays once for it.
+    #[arg(long, value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
+    id: Option<String>,
+    /// Pay although an equal payment, whose end no command saw, has been or may be paid.
+    // It gains a second payment that is meant, which has no figure. Off, since a repeated command would pay twice. Give
+    // it once you have looked the first one up. See journal/104.
+    #[arg(long)]
+    again: bool,
+    /// Keep the journal in this folder alone, as for a key that is on a read-only disk.
+    #[arg(long, value_name = "DIR", env = JOURNAL_VARIABLE, hide_env_values = true)]
+    journal: Option<PathBuf>,
+    /// [default: the payer's next]
+    #[arg(long)]
+    nonce: Option<u64>,
+    /// For how many slots the transfer stays valid.
+    #[arg(long, default_value_t = 150, value_name = "SLOTS")]
+    valid_for: u32,
+    #[command(flatten)]
+    delivery: Delivery,
+}
+
+impl Arguments {
+    pub async fn run(self, format: Format) -> Result<Printout> {
+        let (from, payee) =
+            (Named::parse(&self.from).context("--from")?, Named::parse(&self.to).context("--to")?);
+        let (payer, to) = (from.open().context("--from")?, payee.address().context("--to")?);
+        ensure!(
+            !to.is_weak(),
+            "--to: {to} is a key of low order, for which anyone can sign; check the address"
+        );
+        self.delivery.check()?;
+        let nodes = self.remote.connect().await?;
+        let (chain, deadline) = (nodes.chain(), self.delivery.deadline());
+        let terms = Terms { to, amount: self.amount, tag: self.tag };
+        let owner = match (&self.id, self.nonce) {
+            (Some(id), _) => Owner::Id(Hash::of("tessel/payment-id", id)),
+            (None, Some(_)) => Owner::Nonce,
+            (None, None) => Owner::Plain,
+        };
+        let prepare = async {
+            [&from, &payee].into_iter().try_for_each(|wallet| wallet.check_on(chain))?;
+            self.fee.map_or(Ok(()), |fee| fees::check(fee, chain, self.max_fee))?;
+            let places = Places { chain: chain.id(), wallet: payer.address() };
+            let mut journal = Journal::open(&places, from.file(), self.journal.as_deref(), &owner)?;
+            if self.nonce.is_none() {
+                journal.take_turn(lock_of(&from, &places), deadline).await?;
+            }
+            if let Owner::Id(id) = owner {
+                journal.take_id(id, terms, deadline).await?;
+            }
+            anyhow::Ok(journal)
+        };
+        let journal = prepare.await.context("nothing was sent")?;
+        let payment = Payment {
+            arguments: &self,
+            payer,
+            terms,
+            owner,
+            journal,
+            nodes: nodes.clone(),
+            deadline,
+            format,
+        };
+        crate::remote::diagnose(payment.make().await, nodes.home()).await
+    }
+}
+
+/// A key file is its own lock. A development wallet has no file, so it gets an empty one.
+fn lock_of(wallet: &Named, places: &Places) -> PathBuf {
+    let empty = || places.within(&std::env::temp_dir()).with_extension("lock");
+    wallet.file().map_or_else(empty, PathBuf::from)
+}
+
+/// The slot from which a new transfer's life is counted. The chain may be ahead of the clock, as a proof then shows.
+pub fn present_slot(chain: &Chain, proved: Option<Slot>) -> Slot {
+    chain.slot_at(now()).max(proved.unwrap_or_default())
+}

@@ -1,0 +1,85 @@
+//! Something between a command and a node: a provider's gateway, a company's proxy, or a link that fails.
+
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread;
+
+/// What becomes of the transfers that are submitted.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Transfers {
+    #[default]
+    Passed,
+    Lost,
+    /// The node gets them, and the client never hears of it.
+    Unanswered,
+}
+
+#[derive(Default)]
+pub struct State {
+    pub node: String,
+    pub transfers: Transfers,
+    /// Each request's head, as it came.
+    pub heads: Vec<String>,
+}
+
+pub struct Gateway {
+    pub url: String,
+    state: Arc<Mutex<State>>,
+}
+
+impl Gateway {
+    /// Whatever comes before `/v1/` in a request's target is left out, and so is a query's `token`.
+    pub fn to(node: &str) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let state = Arc::new(Mutex::new(State { node: node.into(), ..State::default() }));
+        let shared = Arc::clone(&state);
+        thread::spawn(move || {
+            for client in listener.incoming().flatten() {
+                let state = Arc::clone(&shared);
+                thread::spawn(move || relay(client, &state));
+            }
+        });
+        Self { url, state }
+    }
+
+    pub fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap()
+    }
+}
+
+fn relay(mut client: TcpStream, state: &Mutex<State>) -> io::Result<()> {
+    let mut reader = BufReader::new(client.try_clone()?);
+    let head =
+        Vec::from_iter(reader.by_ref().lines().map_while(Result::ok).take_while(|line| !line.is_empty()));
+    let length =
+        head.iter().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok()).unwrap_or(0);
+    let mut body = vec![0; length];
+    reader.read_exact(&mut body)?;
+    let Some((method, target)) = head.first().and_then(|line| line.split_once(' ')) else { return Ok(()) };
+    let target = target.trim_end_matches(" HTTP/1.1");
+    let (path, query) = target.split_once('?').unwrap_or((target, ""));
+    let path = &path[path.find("/v1/").unwrap_or(0)..];
+    let query = Vec::from_iter(query.split('&').filter(|it| !it.starts_with("token="))).join("&");
+    let (node, transfers) = {
+        let mut state = state.lock().unwrap();
+        state.heads.push(head.join("\n"));
+        (state.node.clone(), if path == "/v1/transfers" { state.transfers } else { Transfers::Passed })
+    };
+    if transfers == Transfers::Lost {
+        return Ok(());
+    }
+    let mut node = TcpStream::connect(node.trim_start_matches("http://"))?;
+    let fields = format!(
+        "host: node\r\nconnection: close\r\ncontent-type: application/json\r\ncontent-length: {length}"
+    );
+    node.write_all(
+        &[format!("{method} {path}?{query} HTTP/1.1\r\n{fields}\r\n\r\n").as_bytes(), &body].concat(),
+    )?;
+    match transfers {
+        Transfers::Unanswered => io::copy(&mut node, &mut io::sink()),
+        _ => io::copy(&mut node, &mut client),
+    }
+    .map(drop)
+}
