@@ -5,6 +5,7 @@ order in which they were first committed, and each gives its date. They describe
 
 "Findings" are the sixteen flaws that the first audits found in 3d11e99. Entries [32](32-executing-again.md) to 41 answer them.
 [changed-tests.md](changed-tests.md) is a running log of the tests whose expectations were changed, and of who checked each change.
+The command line's changed tests are in [changed-tests/cli.md](changed-tests/cli.md).
 [The changed tests of the bridge and the SDK](changed-tests/bridge.md) have a list of their own.
 
 | | Question | Answer | Does it still hold? |
@@ -96,6 +97,9 @@ order in which they were first committed, and each gives its date. They describe
 | [85](85-the-entry-vote.md) | Must a validator that has rebooted sit out nine rounds? | No: one, if a quorum says after each skip that it has entered the round | It replaces the skip-out |
 | [101](101-a-bridge-that-fails-closed.md) | How does a blind watcher stop a mint, and never allow one? | A majority of watchers must sign for each block, once all their nodes have had it for the delay | It replaces the watcher of entry 65, and takes a new contract |
 | [102](102-an-sdk-that-says-why.md) | When may an SDK call end without a proof? | When every node's refusal is one that lasts. It then claims nothing about the chain | A slow node's proof of a fork can still come late |
+| [104](104-paying-once.md) | How does `tessel send` pay once? | A journal of files that never change, beside the key and in the home | Yes |
+| [105](105-which-chain.md) | How does a command know which chain it is on? | It pins each URL's first, and a development chain is named `devnet` | Yes |
+| [106](106-what-people-hand-a-command.md) | How are files, URLs and slips read? | By one decoder, and a secret is refused before any command runs | Yes |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
 
@@ -283,4 +287,10 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B173](B173-a-404-for-a-kept-transfer.md) | A node said 404 for a transfer that it had refused while behind, and still held | Fixed |
 | [B174](B174-a-lost-store-and-a-restart.md) | A needed archive that had lost its store lost bodies, if it was restarted while it fetched them | Fixed |
 | [B175](B175-a-password-changed-in-silence.md) | `keys password` exited 1 without saying that it had changed the password | Fixed |
+| [B176](B176-a-failure-passed-for-a-receipt.md) | `tessel verify` exited 0 for a proof that nothing was paid | Fixed |
+| [B177](B177-a-mark-in-a-passphrase.md) | A byte-order mark changed a passphrase, and so the wallets | Fixed |
+| [B178](B178-a-repeated-send-paid-twice.md) | `tessel send`, run again after a timeout, paid twice | Fixed |
+| [B179](B179-any-chains-word.md) | Without `--genesis`, any chain's word was shown as proved | Fixed |
+| [B180](B180-money-lost-with-no-question.md) | Money was lost with no question: `dev:K` on a real chain, any fee, a genesis that cannot work | Fixed |
+| [B181](B181-secrets-in-errors.md) | Errors printed keys, mnemonics and passwords | Fixed |
 | [B182](B182-the-sdk-hung-in-silence.md) | The guide's deposit loop hung in silence on a default follower | Fixed |
