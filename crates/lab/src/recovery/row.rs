@@ -85,10 +85,14 @@ impl Row {
     pub fn scenario(self, setting: Setting, seed: u64) -> Scenario {
         let rng = &mut Xoshiro256PlusPlus::seed_from_u64(!seed);
         let validators = setting.validators;
+        let Parameters { rules, blocks_per_slot, slot_bytes, .. } =
+            if Rules(setting.rules) == Rules::V3 { Parameters::V3 } else { Parameters::DEFAULT };
         let mut scenario = Scenario {
             validators,
             network: Network::World,
-            rules: Rules(setting.rules),
+            rules,
+            blocks_per_slot,
+            slot_bytes,
             ..Scenario::default()
         };
         let mut order: Vec<_> = scenario.ids().collect();
