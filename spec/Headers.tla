@@ -7,7 +7,7 @@ EXTENDS Timing
 IsWellFormedHeader(header) ==
     /\ header.parent.round < header.round
     /\ header.proposer \in Validators
-    /\ header.bytes <= SlotBytes - HeaderBytes
+    /\ header.bytes <= BlockBytes - HeaderBytes
     /\ IF header.carries = None THEN header.parent = Genesis /\ header.height = 1
        ELSE header.carries.kind = "justify" /\ header.carries.target = header.parent
 

@@ -42,11 +42,12 @@ BeatAt(clock) == (Since(clock, Epoch) * BeatsPerSlot) \div SlotLength
 TimeOf(beat)  == Epoch + DivCeil(beat * SlotLength, BeatsPerSlot)
 EveOf(beat)   == Max(0, beat - (beat % BeatsPerSlot) - 1)
 
-SlotBytes   == 2000000
+SlotBytes   == 2000000    \* A replay puts the chain's own in its place.
+BlockBytes  == 2000000
 HeaderBytes == 2000
 InlineBytes == 512
-UsualBytes  == Max(1000000, SlotBytes \div BeatsPerSlot)
-Room(parent, beat) == Max(0, (beat - Max(parent, EveOf(beat))) * (SlotBytes \div BeatsPerSlot) - HeaderBytes)
+UsualBytes  == Max(1000000, Min(BlockBytes, SlotBytes \div BeatsPerSlot))
+Room(parent, beat) == Max(0, Min(BlockBytes, (beat - Max(parent, EveOf(beat))) * (SlotBytes \div BeatsPerSlot)) - HeaderBytes)
 
 (* The timers' time, s.now, goes on as the clock does, but never back.      *)
 When(s, clock) == clock + Since(s.now, s.clock)
@@ -92,7 +93,7 @@ NextBeat(s, view) ==
     LET byClock == When(s, TimeOf(view.head.beat + 1))
     IN  IF view.head.checkpoint = Genesis THEN byClock ELSE Min(byClock, s.entered + BeatLength + EarlyInterval)
 
-MostBytes(s) == IF ~LinksAreSlow(s) THEN UsualBytes ELSE IF FollowsSkip(s) /\ ~IsWary(s) THEN InlineBytes ELSE SlotBytes - HeaderBytes
+MostBytes(s) == IF ~LinksAreSlow(s) THEN UsualBytes ELSE IF FollowsSkip(s) /\ ~IsWary(s) THEN InlineBytes ELSE BlockBytes - HeaderBytes
 
 RoomAt(s, parent, beat) == Min(Room(parent, beat), MostBytes(s))
 

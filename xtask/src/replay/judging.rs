@@ -122,12 +122,13 @@ impl Judge {
             Self::Together => ("Together", "INIT First NEXT Next"),
         };
         let config = format!(
-            "{behaviour} VIEW View CONSTANTS N = {} Epoch = {} SlotLength = {} BeatsPerSlot = {} \
+            "{behaviour} VIEW View CONSTANTS N = {} Epoch = {} SlotLength = {} BeatsPerSlot = {} SlotBytes = {} \
              None = None Dropped = {{}} Leader <- DrawnLeader Sample <- DrawnSample",
             genesis.validators.len(),
             speller.time(genesis.start.0),
             genesis.slot_ms,
             genesis.blocks_per_slot,
+            genesis.slot_bytes.unwrap_or(tessel_protocol::Parameters::V3.slot_bytes),
         );
         let model = Model { module: name, config: &config, generated: Some(("Traces", &module)), workers: 1 };
         let output = checker.run(&model)?;
