@@ -1,11 +1,11 @@
 //! Whether valid proofs are from two sides of a fork, and the evidence if their certificates make it.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::path::Path;
 
 use serde_json::json;
 use tessel_protocol::{Certificate, Chain, Checkpoint, Evidence, FailureProof, FailureReason, FeedBlock};
-use tessel_protocol::{FinalityProof, Height, Receipt, Transfer};
+use tessel_protocol::{FinalityProof, Handover, Header, Height, Receipt, Transfer};
 
 use crate::explain;
 use crate::printout::Printout;
@@ -13,8 +13,11 @@ use crate::printout::Printout;
 /// What a valid proof says is final, and the certificates in it, of which not all have been checked.
 #[derive(Default)]
 pub struct Claims {
-    certificates: Vec<Certificate>,
-    /// Oldest first. The last is directly finalized.
+    /// Each with the number of its epoch.
+    certificates: Vec<(u32, Certificate)>,
+    /// From the genesis on.
+    handovers: Vec<Handover>,
+    /// Oldest first. The last is directly finalized, unless it closes its epoch.
     blocks: Vec<(Height, Checkpoint)>,
     paid: Vec<Transfer>,
     unpaid: Option<Transfer>,
@@ -23,8 +26,9 @@ pub struct Claims {
 impl Claims {
     pub fn of_finality(proof: &FinalityProof) -> Self {
         let parent = (proof.header.height - 1, proof.header.parent);
-        let blocks = proof.headers().map(|header| (header.height, header.checkpoint()));
-        let certificates = proof.certificates().cloned().collect();
+        // The next epoch uses the heights and rounds of trailing blocks again.
+        let blocks = proof.headers().filter(|it| !it.is_trailing()).map(|it| (it.height, it.checkpoint()));
+        let certificates = in_epoch_of(&proof.header, proof.certificates());
         Self { certificates, blocks: [parent].into_iter().chain(blocks).collect(), ..Self::default() }
     }
 
@@ -43,7 +47,7 @@ impl Claims {
     pub fn of_feed(blocks: &[FeedBlock]) -> Self {
         let mut all = Self::default();
         for block in blocks {
-            all.certificates.extend(block.certificates().cloned());
+            all.certificates.extend(in_epoch_of(&block.finality.header, block.certificates()));
             all.blocks.extend(Self::of_finality(&block.finality).blocks);
             all.paid.extend(&block.transfers);
         }
@@ -54,7 +58,19 @@ impl Claims {
 
     pub fn of_evidence(evidence: &Evidence) -> Self {
         let certificates = evidence.charges.iter().flat_map(|charge| charge.offence.certificates());
-        Self { certificates: certificates.cloned().collect(), ..Self::default() }
+        let epoch = evidence.epoch.map_or(0, |epoch| epoch.number);
+        Self { certificates: certificates.map(|it| (epoch, it.clone())).collect(), ..Self::default() }
+    }
+
+    /// With what its handovers claim.
+    pub fn after(mut self, handovers: Vec<Handover>) -> Self {
+        for earlier in handovers.iter().map(|handover| Self::of_finality(&handover.finality)) {
+            self.certificates.extend(earlier.certificates);
+            self.blocks.extend(earlier.blocks);
+        }
+        self.blocks.sort();
+        self.blocks.dedup();
+        Self { handovers, ..self }
     }
 
     /// Why no one chain has both, if that shows.
@@ -80,14 +96,39 @@ impl Claims {
     }
 }
 
+fn in_epoch_of<'a>(
+    header: &Header,
+    certificates: impl Iterator<Item = &'a Certificate>,
+) -> Vec<(u32, Certificate)> {
+    certificates.map(|it| (header.epoch(), it.clone())).collect()
+}
+
+/// Evidence from the first epoch in which these make any, and the chain in that. Only votes under one origin conflict (E1).
+fn evidence_in(proofs: &[(&Path, Claims)], chain: &Chain) -> Option<(Evidence, Chain)> {
+    let mut epochs = BTreeMap::new();
+    for (_, Claims { certificates, handovers, .. }) in proofs {
+        for (number, certificate) in certificates {
+            let earlier = &handovers[..*number as usize];
+            let origin = earlier.last().map(|handover| handover.begins().origin);
+            epochs.entry((number, origin)).or_insert((earlier, Vec::new())).1.push(certificate);
+        }
+    }
+    let conflict =
+        |all: &[&Certificate]| all.iter().any(|a| all.iter().any(|b| a.vote.conflict(&b.vote).is_some()));
+    epochs.into_values().filter(|(_, all)| conflict(all)).find_map(|(handovers, all)| {
+        let chain = chain.through(handovers).ok()?;
+        let evidence = Evidence::between(&all, all.iter().copied(), &chain)?;
+        Some((Evidence { handovers: handovers.to_vec(), ..evidence }, chain))
+    })
+}
+
 /// Every proof is valid.
 pub fn compare(proofs: &[(&Path, Claims)], chain: &Chain) -> (Printout, Option<Evidence>) {
-    let certificates: Vec<_> = proofs.iter().flat_map(|(_, claims)| &claims.certificates).collect();
-    if let Some(evidence) = Evidence::between(&certificates, certificates.iter().copied(), chain) {
+    if let Some((evidence, chain)) = evidence_in(proofs, chain) {
         let text = format!(
             "All are valid, and together they make evidence. Save it with --evidence FILE, and hand it to \
              any honest node with `tessel evidence --submit FILE`.\n\n{}",
-            explain::evidence(&evidence, chain)
+            explain::evidence(&evidence, &chain)
         );
         let json = json!({ "valid": true, "fork": true, "evidence": evidence });
         return (Printout::new(text, json), Some(evidence));

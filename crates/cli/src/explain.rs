@@ -3,7 +3,9 @@
 use serde_json::{Value, json};
 use tessel_client::Outcome;
 use tessel_node::devnet::is_development;
-use tessel_protocol::{AccountProof, Certificate, Chain, Charge, Checkpoint, Conflict, Evidence, TransferId};
+use tessel_protocol::{
+    AccountProof, Certificate, Chain, Charge, Checkpoint, Conflict, EpochId, Evidence, TransferId,
+};
 use tessel_protocol::{
     FailureProof, FailureReason, FinalityProof, Offence, Receipt, Transfer, ValidatorId, Vote,
 };
@@ -40,6 +42,15 @@ pub fn receipt(receipt: &Receipt, chain: &Chain) -> String {
         "This transfer was paid:\n{}\n  block   {}",
         transfer(&receipt.transfer),
         block(&receipt.finality, chain)
+    )
+}
+
+/// What a proof assumes if it was reached through handovers.
+pub fn later_epoch(EpochId { number, origin }: EpochId) -> String {
+    format!(
+        "\n\nThis is in epoch {number}, whose validators follow from the genesis and the handovers in the file. That \
+         assumes that no quorum of an earlier epoch has colluded, even after it left.\nTo be sure, have a source that \
+         you trust confirm the origin of epoch {number}: {origin}"
     )
 }
 
@@ -120,8 +131,12 @@ pub fn evidence(evidence: &Evidence, chain: &Chain) -> String {
     };
     let charges = (1..).zip(&evidence.charges).map(|(number, one)| format!("\n\n{number}. {}", charge(one)));
     let charges: String = charges.collect();
+    // Only a founder's number can be looked up in the genesis.
+    let name = |number| Some(format!("\n  #{number} {:?}", chain.members().get(number)?.name));
+    let names: String =
+        evidence.culprits(chain).iter().filter(|_| chain.epoch().number > 0).filter_map(name).collect();
     format!(
-        "This evidence convicts {culprits} of the {size} validators, by their own signatures.\n{meaning}{charges}"
+        "This evidence convicts {culprits} of the {size} validators, by their own signatures.{names}\n{meaning}{charges}"
     )
 }
 

@@ -58,7 +58,8 @@ pub fn save_evidence(path: Option<&Path>, evidence: &Evidence, chain: &Chain) ->
     let Some(path) = path else { return Ok(()) };
     if let Some(old) = existing::<Evidence>(path)? {
         let culprits = evidence.culprits(chain);
-        let is_covered = old.verify(chain).is_ok_and(|named| named.iter().all(|it| culprits.contains(it)))
+        let is_covered = old.epoch == evidence.epoch
+            && old.verify(chain).is_ok_and(|named| named.iter().all(|it| culprits.contains(it)))
             && (evidence.proves_fork(chain) || !old.proves_fork(chain));
         ensure!(
             is_covered,

@@ -1,5 +1,6 @@
 //! Checking a proof offline, with nothing but the genesis.
 
+use std::mem::take;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -8,8 +9,8 @@ use serde_json::{Value, json};
 use tessel_node::files;
 use tessel_protocol::kind::{BalanceKind, BlockKind, EvidenceKind, FailureKind, FeedKind, ReceiptKind};
 use tessel_protocol::{
-    AccountProof, Address, BlockPage, Chain, ChainId, Evidence, FailureProof, Genesis, Height, ProofError,
-    Receipt, json,
+    AccountProof, Address, BlockPage, Chain, ChainId, Evidence, FailureProof, Genesis, Handover, Height,
+    ProofError, Receipt, json,
 };
 
 use crate::compare::{self, Claims};
@@ -194,41 +195,58 @@ fn invalid(kind: &str, error: &anyhow::Error) -> Printout {
 }
 
 fn receipt(file: &[u8], chain: &Chain) -> Result<Proved> {
-    let receipt: Receipt = json::read(file)?;
+    let mut receipt: Receipt = json::read(file)?;
+    let handovers = take(&mut receipt.handovers);
+    let chain = &chain.through(&handovers)?;
     receipt.verify(chain)?;
     let (transfer, header) = (receipt.transfer, &receipt.finality.header);
     let json =
         json!({ "id": transfer.id(), "transfer": transfer, "round": header.round, "height": header.height });
-    Ok((explain::receipt(&receipt, chain), json, Claims::of_receipt(&receipt)))
+    Ok(after(handovers, (explain::receipt(&receipt, chain), json, Claims::of_receipt(&receipt))))
 }
 
 fn evidence(file: &[u8], chain: &Chain) -> Result<Proved> {
-    let evidence: Evidence = json::read(file)?;
+    let mut evidence: Evidence = json::read(file)?;
+    let handovers = take(&mut evidence.handovers);
+    let chain = &chain.through(&handovers)?;
     let culprits: Vec<_> = evidence.verify(chain)?.iter().collect();
-    Ok((
-        explain::evidence(&evidence, chain),
-        json!({ "culprits": culprits, "fork": evidence.proves_fork(chain) }),
-        Claims::of_evidence(&evidence),
+    Ok(after(
+        handovers,
+        (
+            explain::evidence(&evidence, chain),
+            json!({ "culprits": culprits, "fork": evidence.proves_fork(chain) }),
+            Claims::of_evidence(&evidence),
+        ),
     ))
 }
 
 fn account(file: &[u8], chain: &Chain) -> Result<Proved> {
-    let proof: AccountProof = json::read(file)?;
+    let mut proof: AccountProof = json::read(file)?;
+    let handovers = take(&mut proof.handovers);
+    let chain = &chain.through(&handovers)?;
     proof.verify(chain)?;
-    Ok((
-        explain::account(&proof, chain),
-        json!({ "account": proof.account, "round": proof.finality.header.round }),
-        Claims::of_finality(&proof.finality),
+    Ok(after(
+        handovers,
+        (
+            explain::account(&proof, chain),
+            json!({ "account": proof.account, "round": proof.finality.header.round }),
+            Claims::of_finality(&proof.finality),
+        ),
     ))
 }
 
 fn failure(file: &[u8], chain: &Chain) -> Result<Proved> {
-    let proof: FailureProof = json::read(file)?;
+    let mut proof: FailureProof = json::read(file)?;
+    let handovers = take(proof.reason.handovers_mut());
+    let chain = &chain.through(&handovers)?;
     proof.verify(chain)?;
-    Ok((
-        explain::failure(&proof, chain),
-        json!({ "id": proof.id, "transfer": proof.transfer }),
-        Claims::of_failure(&proof),
+    Ok(after(
+        handovers,
+        (
+            explain::failure(&proof, chain),
+            json!({ "id": proof.id, "transfer": proof.transfer }),
+            Claims::of_failure(&proof),
+        ),
     ))
 }
 
@@ -243,5 +261,15 @@ fn feed(page: &BlockPage, chain: &Chain) -> Result<Proved> {
     let text = format!(
         "The blocks of heights {from} to {to} are final, and hold these {transfers} transfers only.\n{earlier}"
     );
-    Ok((text, json!({ "after": start, "cursor": end, "transfers": transfers }), Claims::of_feed(blocks)))
+    let json = json!({ "after": start, "cursor": end, "transfers": transfers });
+    Ok(after(page.handovers.clone(), (text, json, Claims::of_feed(blocks))))
+}
+
+/// Adds what a proof owes to the handovers that it carries, which have been verified.
+fn after(handovers: Vec<Handover>, (mut text, mut json, claims): Proved) -> Proved {
+    if let Some(epoch) = handovers.last().map(Handover::begins) {
+        text += &explain::later_epoch(epoch);
+        json["epoch"] = json!(epoch);
+    }
+    (text, json, claims.after(handovers))
 }

@@ -5,7 +5,9 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::genesis::{check_keys, check_names, is_proper};
-use crate::{Beat, Chain, Epoch, FinalityProof, Hash, Members, ParameterError, Parameters, ProofError};
+use crate::{
+    Beat, Chain, Epoch, EpochId, FinalityProof, Hash, Members, ParameterError, Parameters, ProofError,
+};
 use crate::{MAX_VALIDATORS, Role, Rules, ValidatorEntry, ValidatorId};
 
 /// What a closing block commits to about the next epoch.
@@ -59,6 +61,13 @@ pub enum TermsError {
     Numbers,
     #[error("its terms leave no validator, or seat one whose name or keys a genesis could not have")]
     Validators,
+}
+
+impl Handover {
+    /// The epoch that it claims to begin.
+    pub fn begins(&self) -> EpochId {
+        EpochId { number: self.terms.epoch, origin: self.finality.header.checkpoint().hash }
+    }
 }
 
 impl Terms {

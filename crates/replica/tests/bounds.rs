@@ -3,7 +3,7 @@
 use tessel_ledger::Page;
 use tessel_network::{MAX_SHORT_MESSAGE_BYTES, shards::Coded};
 use tessel_protocol::fixture::{self, finalize};
-use tessel_protocol::{Account, Height, MAX_BODY_BYTES, Rules};
+use tessel_protocol::{Account, Extension, Height, INLINE_BODY_BYTES, MAX_BODY_BYTES, Proposal, Rules};
 use tessel_protocol::{Address, BodyRef, Certificate, Hash, Header, Round, Signature};
 use tessel_protocol::{SignedTransfer, Signers, Slot, Transfer, WalletSignature, encode};
 use tessel_replica::{JustifiedBlock, Leg, MAX_PIECES, Message, Piece, Request, Source, Trail};
@@ -72,18 +72,34 @@ fn an_answer_is_bounded() {
     holds_at_most(MAX_PIECES, |count| Message::Pieces(vec![Piece::Pruned(ROUND); count]));
 }
 
+/// Among 1,200 validators, with its parent's certificate and the bitmap of those who were heard.
+fn full_header() -> Header {
+    let signers = Signers::none(1_200);
+    let extension = Some(Extension { heard: Some(signers.clone()), ..Extension::plain(0) }.into());
+    let parent_certificate = Some(Certificate { signers, vote: fixture::justify(1, 2, 0), ..certificate() });
+    Header { extension, parent_certificate, body: BODY, ..header() }
+}
+
+#[test]
+fn a_proposal_with_an_inline_body_fits_one_datagram() {
+    let proposal = Proposal { header: full_header(), signature: Signature([0; 96]) }.into();
+    let message = Message::Proposal { proposal, body: Some(vec![0; INLINE_BODY_BYTES].into()) };
+    assert!(encode(&message).len() <= MAX_SHORT_MESSAGE_BYTES);
+}
+
 /// Of 1,200 validators and 400,000 accounts.
 #[test]
 fn each_piece_of_history_fits_one_datagram() {
-    let certificate =
-        Certificate { signers: Signers::none(1_200), vote: fixture::justify(1, 2, 0), ..certificate() };
-    let header = Header { parent_certificate: Some(certificate.clone()), body: BODY, ..header() };
+    let header = full_header();
+    let certificate = header.parent_certificate.clone().unwrap();
     let block =
         JustifiedBlock { header, justified: certificate.clone(), finalized: Some(certificate), body: None };
     let account = Account { address: Address([1; 32]), balance: 0, nonce: 0 };
     let page = Page { index: 0, accounts: vec![account; 16], path: vec![Hash::ZERO; 15] };
-    let shards = [1_236, 50_000, MAX_BODY_BYTES]
-        .map(|bytes| Piece::Shard(Coded::new(Rules::V4, &vec![7; bytes]).shard(0).unwrap()));
+    let shard = |rules, bytes| Piece::Shard(Coded::new(rules, &vec![7; bytes]).shard(0).unwrap());
+    let shards = [1_216, 1_236, 50_000, MAX_BODY_BYTES]
+        .into_iter()
+        .flat_map(|bytes| [Rules::V3, Rules::V4].map(|rules| shard(rules, bytes)));
     for piece in [
         Piece::Block(block.into()),
         Piece::Page { height: Height(0), block: fixture::finalize(1, 0).target(), page },

@@ -51,7 +51,8 @@ fn a_receipt_verifies_offline_and_stays_true_when_the_chain_resumes() {
 #[test]
 fn a_chain_of_one_block_in_a_slot_pays_and_keeps_that_setting() {
     let shell = Shell::new();
-    let (devnet, nodes) = start(&shell, "--validators 4 --wallets 2 --slot-ms 500 --blocks-per-slot 1");
+    let (devnet, nodes) =
+        start(&shell, "--validators 4 --wallets 2 --slot-ms 500 --blocks-per-slot 1 --slot-bytes 50000");
     shell.ok(&format!("send --node {} --from dev:0 --to dev:1 --amount 5 --receipt r.json", nodes[0]));
     shell.ok("verify r.json --genesis net/genesis.json");
     let status = shell.status(&nodes[0]).1;
@@ -59,6 +60,7 @@ fn a_chain_of_one_block_in_a_slot_pays_and_keeps_that_setting() {
     assert!(status["height"].as_u64().unwrap() <= status["final_slot"].as_u64().unwrap());
     assert!(devnet.stop(Signal::SIGINT).success());
     shell.fails("devnet --dir net --blocks-per-slot 4", "500 ms slots of 1 block");
+    shell.fails("devnet --dir net --slot-bytes 60000", "50000 bytes");
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod chains;
 mod clocks;
 mod cold;
 mod devnet;
+mod epochs;
 mod files;
 mod founding;
 mod gateway;

@@ -4,7 +4,7 @@ use futures_util::future::join_all;
 use tessel_client::{Client, Pipeline, Verifier};
 use tessel_node::devnet::{Devnet, Plan};
 use tessel_node::{Config, Hooks, Node};
-use tessel_protocol::{Chain, Cursor, Receipt, SignedTransfer, Slot, Transfer, Wallet};
+use tessel_protocol::{Chain, Cursor, Parameters, Receipt, SignedTransfer, Slot, Transfer, Wallet};
 
 use crate::*;
 
@@ -52,7 +52,7 @@ async fn a_day(clients: &[Client]) {
         }
         assert!(deposits.iter().eq(transfers.iter().map(|signed| &signed.transfer)));
 
-        pay(pipeline, transfers[0]).await;
+        assert_eq!(pay(pipeline, transfers[0]).await.version, chain.genesis().version);
         let recipient = passing(async || client.account_proof(deposits[0].to).await).await.unwrap();
         assert_eq!(recipient.account.balance, 1_500);
         let double_spend = withdrawal(chain, 0, 6).transfer;
@@ -62,15 +62,18 @@ async fn a_day(clients: &[Client]) {
 
 #[test]
 fn validators_and_a_follower_give_the_same_verified_answers() {
+    serve_a_day(tessel_protocol::fixture::PARAMETERS);
+}
+
+#[test]
+fn so_they_do_on_a_chain_of_version_3() {
+    serve_a_day(Parameters::V3);
+}
+
+fn serve_a_day(parameters: Parameters) {
     let folder = tempfile::tempdir().unwrap();
-    let plan = Plan {
-        seed: 2,
-        validators: 4,
-        wallets: 10,
-        start: tessel_node::now(),
-        slot_ms: 600,
-        parameters: tessel_protocol::fixture::PARAMETERS,
-    };
+    let plan =
+        Plan { seed: 2, validators: 4, wallets: 10, start: tessel_node::now(), slot_ms: 600, parameters };
     let devnet = Devnet::derive(plan).unwrap();
     let start = |config| Node::start(config, Hooks::default()).unwrap();
     let mut nodes: Vec<_> = devnet.write_local(folder.path()).unwrap().into_iter().map(start).collect();

@@ -1,0 +1,79 @@
+//! `tessel verify` on files of version 4, and on those that carry handovers.
+
+use serde_json::{Value, json};
+use tessel_protocol::{BlockPage, Chain, Handover, Header, fixture};
+
+use crate::shell::Shell;
+
+fn with_genesis_of(vectors: &str) -> (Shell, Vec<Value>) {
+    let (shell, vectors) = (Shell::new(), serde_json::from_str::<Value>(vectors).unwrap());
+    shell.write("genesis.json", &vectors["genesis"]);
+    (shell, vectors["proofs"].as_array().unwrap().clone())
+}
+
+const HANDOVERS: &str = include_str!("../../../../docs/vectors-handovers.json");
+
+#[test]
+fn every_published_proof_is_judged_as_marked() {
+    for (shell, proofs) in [include_str!("../../../../docs/vectors-4.json"), HANDOVERS].map(with_genesis_of) {
+        for vector in proofs {
+            shell.write("proof.json", &vector["proof"]);
+            let line = format!(
+                "verify proof.json --genesis genesis.json --json --kind {}",
+                vector["kind"].as_str().unwrap()
+            );
+            let verdict = shell.exits(i32::from(vector["valid"] == false), &line);
+            assert_eq!(serde_json::from_str::<Value>(&verdict).unwrap()["valid"], vector["valid"]);
+        }
+    }
+}
+
+#[test]
+fn a_verdict_after_a_handover_says_what_it_assumed_and_whom_it_convicts() {
+    let (shell, proofs) = with_genesis_of(HANDOVERS);
+    let verify = |about: &str| {
+        shell.write("proof.json", &proofs.iter().find(|vector| vector["about"] == about).unwrap()["proof"]);
+        shell.ok("verify proof.json --genesis genesis.json")
+    };
+    assert!(!verify("a closing block, final through trailing ones").contains("assumes"));
+    assert!(verify("a fork among newcomers").contains("#5 \"validator 5\"\n  #8 \"validator 8\""));
+    let said = verify("after every founder has left");
+    let origin = shell.read_json("proof.json")["finality"]["header"]["parent"]["hash"].take();
+    assert!(
+        said.contains("no quorum of an earlier epoch") && said.contains(origin.as_str().unwrap()),
+        "{said}"
+    );
+    let epoch = shell.json("verify proof.json --genesis genesis.json")["epoch"].take();
+    assert_eq!(epoch, json!({ "number": 2, "origin": origin }));
+}
+
+#[test]
+fn a_fork_across_a_handover_makes_evidence_in_the_last_epoch_that_its_sides_share() {
+    let (shell, founded) = (Shell::new(), fixture::chain(4));
+    shell.write("genesis.json", json!(founded.genesis()));
+    let close = |chain: &Chain, round, left: &[u16], seated: &[u16], trailing| {
+        let terms = fixture::terms(chain, *chain.parameters(), left, seated);
+        fixture::handover(chain, fixture::header(chain, None, round), terms, trailing)
+    };
+    let save = |name, chain: &Chain, headers: &[Header], handovers: &[Handover]| {
+        let blocks = vec![fixture::feed_block(chain, headers)];
+        shell.write(name, json!(BlockPage { handovers: handovers.to_vec(), ..BlockPage::of(blocks) }));
+    };
+    let first = close(&founded, 1, &[0], &[4], 2);
+    let shared = founded.after(&first).unwrap();
+    for (side, leaver) in [("ours", 1), ("theirs", 2)] {
+        let handovers = [first.clone(), close(&shared, 2, &[leaver], &[5], 0)];
+        let last = founded.through(&handovers).unwrap();
+        save(side, &last, &fixture::branch(&last, [3]), &handovers);
+    }
+    let verify = |files: &str| shell.json(&format!("verify {files} --genesis genesis.json --evidence made"));
+
+    // Its trailing blocks have the rounds and heights of later epochs' blocks, which is no fork.
+    save("closing", &founded, &Vec::from_iter(first.finality.headers().cloned()), &[]);
+    assert_eq!(verify("closing ours")["fork"], false);
+
+    assert_eq!(verify("ours theirs")["evidence"], shell.read_json("made"));
+    let verdict = shell.json("verify made --genesis genesis.json");
+    assert_eq!(verdict["epoch"], json!(shared.epoch().id()));
+    assert_eq!((&verdict["fork"], &verdict["culprits"]), (&json!(true), &json!([1, 2, 3])));
+}
