@@ -1,9 +1,10 @@
-"""Plays these stories and those of ../stories.py, and prints a verdict for each row of PROMISES.md. See README.md."""
+"""Plays stories on real processes, and prints a verdict for each row of PROMISES.md. See README.md."""
 
 import argparse
 import json
 import math
 import os
+import random
 import re
 import shutil
 import subprocess
@@ -12,27 +13,16 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
-HERE = Path(__file__).resolve().parent
-ROOT = HERE.parent.parent
-sys.path.append(str(HERE.parent))
-
 import verdicts
-from catalogue import STORIES
-from exchanges import SDK
+from checks.vectors import ROOT, wrong_vectors
+from stories import STORIES
+from stories.exchanges import SDK
 
-from stories import TIMED
-
-OLDER = {story.__name__ for story in TIMED}
-# Their relay runs in the clients' process, and with short slots it needs a core to itself.
-OLDER_CORES = dict.fromkeys(OLDER, 0.5)
-OLDER_CORES |= dict.fromkeys(["pruned", "snapshots", "archives", "bodies", "full", "checkpoints"], 2)
 # The longest go first.
-LONG = [("far_behind", 1), ("slow_links", 1), ("peak", 1), ("pile_up", 1), ("backlog", 1), ("long_stretch", 1)]
-LONG += [("slow_restarts_rebooted", 1), ("far_behind_archived", 1), ("clocks_behind", 1)]
-RANDOM = [
-    (story, seed) for seed in (1, 2, 3) for story in ("nemesis_quick", "nemesis", "nemesis_small", "slow_restarts")
-]
-REST = [(story, 1) for story in [*STORIES, *sorted(OLDER)] if story not in dict(LONG + RANDOM)]
+LONG = ["far_behind", "slow_links", "peak", "pile_up", "backlog", "long_stretch"]
+LONG += ["slow_restarts_rebooted", "far_behind_archived", "clocks_behind"]
+# These are played with three seeds.
+RANDOM = ["nemesis_quick", "nemesis", "nemesis_small", "slow_restarts"]
 SLOW = {f"test_{name}": command for name, command in verdicts.ALSO["slow_tests"].items()}
 TESTS = {f"test_{name}": command for name, command in verdicts.ALSO["tests"].items()} | SLOW
 
@@ -47,7 +37,7 @@ class Run:
 
     @property
     def needs(self):
-        return OLDER_CORES.get(self.story) or STORIES[self.story].cores
+        return STORIES[self.story].cores
 
     @property
     def name(self):
@@ -58,26 +48,21 @@ class Run:
         return self.out / self.name
 
     def start(self, options, cores):
-        if self.story in OLDER:
-            command = [HERE.parent / "main.py", self.story, f"--seed={self.seed}", f"--out={self.folder}"]
-            command += [f"--tessel={options.tessel}"]
-        else:
-            command = [HERE / "one.py", self.story, str(self.seed), options.tessel, self.folder]
+        command = [ROOT / "blackbox/play.py", self.story, str(self.seed), options.tessel, self.folder]
+        command += ["--recheck"] * options.recheck + ["--keep-disks"] * options.keep_disks
+        # What such a story mounts and plugs in is its own, and ends with it.
+        alone = ["unshare", "--mount", "--net"] * ("root" in STORIES[self.story].needs and not options.recheck)
         self.cores = cores
         with open(f"{self.folder}.log", "w") as log:
-            command = [sys.executable, *command, *["--recheck"] * options.recheck]
-            self.process = subprocess.Popen(
-                ["taskset", "-c", ",".join(map(str, cores)), *command], stdout=log, stderr=log
-            )
+            command = ["taskset", "-c", ",".join(map(str, cores)), *alone, sys.executable, *command]
+            self.process = subprocess.Popen(command, stdout=log, stderr=log)
 
     def finish(self):
-        """Prints the story's own report, frees its disk, and returns what each check found."""
-        text = Path(f"{self.folder}.log").read_text().splitlines()
-        print("\n".join(line for line in text if not line.startswith("Records go to")), flush=True)
-        for path in [*self.folder.glob("*/*/data"), *self.folder.glob("*/*/backup")]:
-            shutil.rmtree(path)
-        file = self.folder / (self.story if self.story in OLDER else "") / "breaches.json"
-        return json.loads(file.read_text()) if file.exists() else {"broke": [f"see {self.folder}.log"]}
+        """Prints the story's own report, and returns what each check found."""
+        print(Path(f"{self.folder}.log").read_text(), end="", flush=True)
+        if self.process.returncode:
+            return {"broke": [f"see {self.folder}.log"]}
+        return json.loads((self.folder / "breaches.json").read_text())
 
 
 class Test(Run):
@@ -125,7 +110,7 @@ def prepare(runs):
     """Builds what these need beside the program, before any of them is timed."""
     if any(isinstance(run, Test) for run in runs):
         subprocess.run(["cargo", "test", "--quiet", "--workspace", "--no-run"], cwd=ROOT, check=True)
-    if any(run.story in STORIES and STORIES[run.story].__module__ == "exchanges" for run in runs):
+    if any(run.story in STORIES and "sdk" in STORIES[run.story].needs for run in runs):
         if not (SDK / "node_modules").exists():
             subprocess.run(["npm", "ci", "--no-audit", "--no-fund"], cwd=SDK, check=True)
         if "TESSEL_SDK" not in os.environ:
@@ -143,27 +128,42 @@ def describe(options):
     return json.loads(file.read_text())
 
 
+def lacking(story):
+    """What a story needs and has not been given."""
+    given = {"sdk": shutil.which("npm"), "root": os.geteuid() == 0}
+    needs = STORIES[story].needs if story in STORIES else ()
+    return [need for need in needs if not given.get(need, os.environ.get(f"TESSEL_{need.upper()}"))]
+
+
 def choose(parser, options):
     if options.recheck and not options.stories:
         options.stories = sorted(log.stem for log in options.out.glob("*.log"))
-    named = [(story, int(seed or 1)) for story, _, seed in (each.partition("-") for each in options.stories)]
-    if unknown := {story for story, _ in named} - OLDER - set(STORIES) - set(TESTS):
+    named = [(story, int(seed or options.seed)) for story, _, seed in (each.partition("-") for each in options.stories)]
+    if unknown := {story for story, _ in named} - set(STORIES) - set(TESTS):
         parser.error(f"no such story: {', '.join(unknown)}")
-    quick = [(name, 1) for name in TESTS if name not in SLOW and not options.no_tests]
-    first, rest = ([(story, seed + options.seed - 1) for story, seed in part] for part in (LONG + RANDOM, REST))
-    whole = first + quick + rest + [(name, 1) for name in SLOW if options.slow]
-    return [(Test if story in TESTS else Run)(story, seed, options.out) for story, seed in named or whole]
+    if unable := [f"{story} needs {lacking(story)}" for story, _ in named if lacking(story) and not options.recheck]:
+        parser.error(", ".join(unable) + ". README.md says how to give that")
+    whole = [(story, options.seed) for story in LONG]
+    whole += [(story, options.seed + more) for more in range(3) for story in RANDOM]
+    whole += [(name, 1) for name in TESTS if name not in SLOW and not options.no_tests]
+    whole += [(story, options.seed) for story in STORIES if story not in LONG + RANDOM]
+    whole += [(name, 1) for name in SLOW if options.slow]
+    for story in (story for story, _ in named or whole if lacking(story) and not named):
+        print(f"NOT RUN: the story {story}, which needs {lacking(story)}")
+    chosen = named or [(story, seed) for story, seed in whole if not lacking(story)]
+    return [(Test if story in TESTS else Run)(story, seed, options.out) for story, seed in chosen]
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    names = ", ".join([*STORIES, *sorted(OLDER), *TESTS])
+    names = ", ".join([*STORIES, *TESTS])
     parser.add_argument(
         "stories", nargs="*", help=f"STORY or STORY-SEED, of {names}; default all, some with several seeds"
     )
     parser.add_argument("--tessel", type=Path, default=ROOT / "target/release/tessel")
-    parser.add_argument("--out", type=Path, default=ROOT / time.strftime("out/stress-%Y%m%d-%H%M%S"))
-    parser.add_argument("--seed", type=int, default=1, help="the first seed of a whole run")
+    parser.add_argument("--out", type=Path, default=ROOT / time.strftime("out/blackbox-%Y%m%d-%H%M%S"))
+    parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="default a fresh one")
+    parser.add_argument("--keep-disks", action="store_true", help="keep the nodes' data folders")
     parser.add_argument("--recheck", action="store_true", help="check the records that are in --out, and run nothing")
     parser.add_argument("--no-tests", action="store_true", help="play the stories, and run none of the named tests")
     parser.add_argument("--slow", action="store_true", help="run the slow tests too")
@@ -174,6 +174,10 @@ def main():
     if not options.recheck:
         prepare(runs)
 
+    if wrong := list(wrong_vectors()):
+        sys.exit(f"The verifier judges these of docs/vectors.json otherwise: {wrong}")
+    # The nodes are on loopback, which a proxy cannot reach.
+    os.environ |= dict.fromkeys(["no_proxy", "NO_PROXY"], "*")
     print(f"Records go to {options.out}.", flush=True)
     results = sorted(play_all(runs, options), key=lambda result: result[0].name)
     report = verdicts.Report(about, results)

@@ -5,17 +5,29 @@ import asyncio
 import gc
 import json
 import resource
-import sys
 import time
-from collections import Counter
 from pathlib import Path
 
-sys.path.append(str(Path(__file__).resolve().parent.parent))
+from checks import checker
+from checks.record import Record, load
+from harness.client_stage import ClientStage
+from harness.crowd_stage import CrowdStage
+from harness.stage import Missed
+from stories import STORIES
 
-import checks
-import forgeries
-from book import Book, load
-from catalogue import play
+
+async def play(options, note):
+    story = STORIES[options.story]
+    stage = (CrowdStage if story.has_crowd else ClientStage)(options.tessel, options.folder, note, options.seed)
+    try:
+        await story.plot(stage)
+    except Missed as missed:
+        note("missed", why=str(missed))
+    finally:
+        try:
+            await stage.close()
+        finally:
+            stage.net.close(options.keep_disks)
 
 
 def make_record(options):
@@ -25,22 +37,8 @@ def make_record(options):
         def note(kind, **fields):
             print(json.dumps({"kind": kind, "at": time.time(), **fields}, separators=(",", ":")), file=file)
 
-        asyncio.run(play(options.story, options.tessel, options.folder, note, options.seed, options.keep_disks))
-
-
-def summary(book):
-    words = Counter(row[2] for event in book["said"] for row in event["rows"])
-    faults = Counter(fault["action"] for fault in book["fault"])
-    yield f"{book.end - book.zero:.0f} s, {len(book.paid)} transfers in {len(book.blocks)} blocks; {book.host(0, book.end)}"
-    yield "answers: " + ", ".join(f"{count} {word}" for word, count in words.most_common())
-    counts = [f"{faults[action]} {action}" for action in ("start", "pause", "replace_disk", "checkpoint", "throttle")]
-    yield "faults: " + ", ".join(counts) + f"; {len(book.traced('skipped'))} snapshots taken"
-    for mark in book["promised"][1:]:
-        gap, _ = checks.longest_gap(book, mark)
-        yield f"{gap:5.1f} s at most with nothing final, all well after {mark['at'] - mark['since']:5.1f} s: {mark['after']}"
-    for mark in book["calm"]:
-        if waits := checks.waits(book, mark):
-            yield f"{mark['after']}: a receipt took {waits[len(waits) // 2]:.1f} s, and at most {waits[-1]:.1f} s"
+        asyncio.run(play(options, note))
+        note("closed")
 
 
 def main():
@@ -58,12 +56,9 @@ def main():
 
     if not options.recheck:
         make_record(options)
-    book = Book(events := load(options.folder / "record.jsonl"))
-    found = {check.__name__: list(check(book)) for check in (checks.AMID_A_FORK if book["may_fork"] else checks.CHECKS)}
-    found["story_took_hold"] = [event["why"] for event in book["missed"]]
-    if options.story == "plain":
-        found["forgeries_are_noticed"] = list(forgeries.unnoticed(events, found))
-    lines = list(summary(book))
+    record = Record(load(options.folder / "record.jsonl"))
+    found = checker.judge(options.story, record, options.tessel, options.folder)
+    lines = list(checker.summary(record))
     lines += [f"FAILED {name}, {len(all)} times. First: {all[0]}" for name, all in found.items() if all]
     (options.folder / "breaches.json").write_text(
         json.dumps({name: all[:200] for name, all in found.items()}, indent=1)

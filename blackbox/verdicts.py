@@ -10,7 +10,7 @@ from collections import Counter, defaultdict
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
-ROOT = HERE.parent.parent
+ROOT = HERE.parent
 ALSO = tomllib.loads((HERE / "also.toml").read_text())
 # What a check of the check itself finds is no verdict on a promise.
 OWN = ("story_took_hold", "forgeries_are_noticed", "broke")

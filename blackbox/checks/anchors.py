@@ -1,10 +1,10 @@
 """The promises about trusted checkpoints, moves and `tessel status`. Each check yields every breach in a Record."""
 
 import formats as f
+from checks.calls import outcomes, proofs
+from checks.restraint import signed, statuses
+from checks.safety import where
 from proofs import Invalid
-from record import outcomes, proofs
-from restraint import signed, statuses
-from safety import where
 
 
 def checkpoints_are_final(record):

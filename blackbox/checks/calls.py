@@ -1,18 +1,12 @@
-"""A story's record, indexed for the checks."""
+"""Reads the calls that are recorded in full."""
 
 import json
-from collections import defaultdict, namedtuple
+from collections import namedtuple
 from functools import cached_property
 
 import formats as f
-from proofs import Verifier
 
 Report = namedtuple("Report", "at node height round beat")
-
-
-def load(path):
-    with open(path) as lines:
-        return Record([json.loads(line) for line in lines])
 
 
 def outcomes(call):
@@ -70,56 +64,3 @@ class Branch:
     @cached_property
     def paid(self):
         return {f.transfer_id(t): height for height, block in self.blocks.items() for t in block["transfers"]}
-
-
-class Record:
-    def __init__(self, events):
-        self.events, self.by_kind = events, defaultdict(list)
-        for event in events:
-            self.by_kind[event["kind"]].append(event)
-        self.calls, self.genesis = self["call"], self["founded"][0]["genesis"]
-        self.verifier, self.slot_s = Verifier(self.genesis), self.genesis["slot_ms"] / 1000
-        self.calendar = self.verifier.calendar
-        self.doubled = {number for event in self["doubled"] for number in event["numbers"]}
-
-    def __getitem__(self, kind):
-        return self.by_kind[kind]
-
-    def slot_start(self, slot):
-        return self.genesis["start"] / 1000 + slot * self.slot_s
-
-    def beat_start(self, beat):
-        return self.slot_start(beat / self.calendar.beats)
-
-    def faults(self, node, *actions):
-        return [fault["at"] for fault in self["fault"] if fault["node"] == node and fault["action"] in actions]
-
-    @cached_property
-    def branches(self):
-        if not self.doubled:
-            return [Branch(self.calls)]
-        at, sides = self["doubled"][0]["at"], self["doubled"][0]["branches"]
-        # A node that comes back with an empty disk may meet either branch, so it belongs to neither.
-        calls = [c for c in self.calls if c["at"] < min(self.faults(c["node"], "replace_disk"), default=c["at"] + 1)]
-        return [Branch([call for call in calls if call["node"] in side or call["at"] < at]) for side in sides]
-
-    @cached_property
-    def reports(self):
-        """Each time that a node called a block final."""
-        beats = {f.checkpoint_of(header)["hash"]: header["beat"] for call in self.calls for header in headers(call)}
-
-        def report(call, height, point):
-            # A status names only the slot, and no proof may show the last block of a story.
-            beat = beats.get(point["hash"]) or call["answer"]["final_slot"] * self.calendar.beats
-            return Report(call["at"], call["node"], height, point["round"], beat)
-
-        return [report(call, *block) for call in self.calls for block in final_blocks(call)]
-
-    @cached_property
-    def signatures(self):
-        """All that was traced as signed, each with its `node`, its `number`, and `at` what time the trace was read."""
-        events = self["signed"]
-        return [e | each for e in events for each in e["signatures"]]
-
-    def highest_before(self, moment):
-        return max((report.height for report in self.reports if report.at < moment), default=0)

@@ -4,7 +4,7 @@ from collections import defaultdict
 from itertools import pairwise
 
 import formats as f
-from record import outcomes
+from checks.calls import outcomes
 
 # How far ahead of its voters' clocks a block's beat may be, in slots.
 LEAD_SLOTS = 1 / 8

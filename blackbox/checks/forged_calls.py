@@ -1,33 +1,28 @@
-"""Shows that every check can fail: each forgery changes a true record, and its check must then find more."""
+"""Forgeries of the records that hold each call in full, by story. Each is given a `Forger`."""
 
-from copy import deepcopy
-
-import anchors
-import capacity
-import progress
-import restraint
-import returning
-import rules
-import safety
-from record import Record
+from checks import anchors, capacity, nodes, progress, restraint, returning, rules, safety
 
 ZERO = "00" * 32
 
 
 def edit(chosen, change):
     """Changes the last event that `chosen` picks."""
+    return lambda r: change(r.last(None, chosen))
 
-    def forge(events):
-        index = max(i for i, event in enumerate(events) if chosen(event))
-        forged = deepcopy(events[index])
-        change(forged)
-        return [*events[:index], forged, *events[index + 1 :]]
 
-    return forge
+def everywhere(chosen, **fields):
+    return lambda r: [event.update(fields) for event in r.every(None, chosen)]
 
 
 def drop(chosen):
-    return lambda events: [event for event in events if not chosen(event)]
+    return lambda r: r.drop(chosen)
+
+
+def later(chosen, seconds):
+    def forge(r):
+        r.events = [event | {"at": event["at"] + seconds} if chosen(event) else event for event in r.events]
+
+    return forge
 
 
 def kind(name):
@@ -59,32 +54,27 @@ def call_it_expired(event):
     event["answer"] = {"id": event["answer"]["id"], "status": "expired"}
 
 
-def vote_twice(event):
-    event["votes"].append(event["votes"][0] | {"target": event["votes"][0]["target"] | {"hash": ZERO}})
+def vote_twice(r):
+    first = r.true.traced("sent")[0]
+    r.events.insert(-1, first | {"vote": first["vote"] | {"target": first["vote"]["target"] | {"hash": ZERO}}})
 
 
-def surround(event):
-    event["votes"].append(
-        {"kind": "justify", "source": {"round": 0, "hash": ZERO}, "target": {"round": 9999, "hash": ZERO}}
-    )
+def surround(r):
+    source, target = {"round": 0, "hash": ZERO}, {"round": 9999, "hash": ZERO}
+    r.events.insert(-1, r.true.traced("sent")[-1] | {"vote": {"kind": "justify", "source": source, "target": target}})
 
 
-def forget_pending(events):
-    call = next(filter(has("status", "pending"), events))
-    path, after = f"/v1/transfers/{call['answer']['id']}", events.index(call) + 1
+def forget_pending(r):
+    call = next(filter(has("status", "pending"), r.events))
+    path = f"/v1/transfers/{call['answer']['id']}"
     lost = call | {"path": path, "status": 404, "answer": {}, "sent": call["at"] + 0.001, "at": call["at"] + 0.002}
-    return [*events[:after], lost, *events[after:]]
+    r.events.insert(r.events.index(call) + 1, lost)
 
 
-def overpay(events):
-    def change(event):
-        event["answer"]["blocks"][0]["transfers"].append(event["answer"]["blocks"][0]["transfers"][0])
-
-    return edit(lambda e: has("blocks")(e) and e["answer"]["blocks"][0]["transfers"], change)(events)
-
-
-def slow_clients(events):
-    return [event | {"at": event["at"] + 21} if event["kind"] == "call" else event for event in events]
+def overpay(r):
+    r.drop(lambda event: has("blocks")(event) and event["node"] != "v6")
+    event = r.last("call", lambda event: has("blocks")(event) and event["answer"]["blocks"][0]["transfers"])
+    event["answer"]["blocks"][0]["transfers"].append(event["answer"]["blocks"][0]["transfers"][0])
 
 
 def knock(field, value):
@@ -99,55 +89,35 @@ def case(name):
     return lambda event: event.get("case") == name and any(rules.verdicts(event))
 
 
-def forbid_a_paid_one(events):
-    paid = next(e["body"] for e in events if has("receipt")(e) and isinstance(e["body"], dict))
-    return edit(lambda event: event.get("forbidden"), put("body", "transfers", 0, value=paid))(events)
+def forbid_a_paid_one(r):
+    paid = next(call["body"] for call in r.true.calls if has("receipt")(call) and isinstance(call["body"], dict))
+    r.last("call", lambda call: call.get("forbidden"))["body"]["transfers"][0] = paid
 
 
-def signing(at, node, what, *rounds):
-    signatures = [{"traced_at": at, "what": what, "round": round, "during": round} for round in rounds]
-    return {"kind": "signed", "at": at, "node": node, "number": int(node[1]), "signatures": signatures}
+def sign(r, at, node, what, round):
+    said = (
+        {"event": "sent", "vote": {"kind": what, "target": {"round": round}}} if what == "justify" else {"event": what}
+    )
+    r.add("traced", at=at, traced_at=at, node=node, round=round, during=round, **said)
 
 
 def sign_before(mark, node, what="justify", rounds=(1,)):
     """Adds signatures a second before the last such mark."""
-
-    def forge(events):
-        at = [event["at"] for event in events if event["kind"] == mark][-1] - 1
-        return [*events, signing(at, node, what, *rounds)]
-
-    return forge
+    return lambda r: [sign(r, r.true[mark][-1]["at"] - 1, node, what, round) for round in rounds]
 
 
 def sign_ahead(what, rounds):
     """Adds a signature that many rounds beyond the last that anyone signed."""
+    return lambda r: sign(r, r.true.end, "v0", what, max(each["round"] for each in r.true.signatures) + rounds)
 
-    def forge(events):
-        last = max(each["round"] for each in Record(events).signatures)
-        return [*events, signing(events[-1]["at"], "v0", what, last + rounds)]
 
-    return forge
+def headers_in_feeds(r, chosen):
+    return [block["finality"]["header"] for call in r.every("call", chosen) for block in call["answer"]["blocks"]]
 
 
 def in_every_feed(height, change):
     """Changes the header at this height, wherever a feed shows it."""
-
-    def forge(events):
-        forged = [deepcopy(event) if holds(height)(event) else event for event in events]
-        for block in (block for event in filter(holds(height), forged) for block in event["answer"]["blocks"]):
-            if block["finality"]["header"]["height"] == height:
-                change(block["finality"]["header"])
-        return forged
-
-    return forge
-
-
-def early_clients(events):
-    return [event | {"at": event["at"] - 21} if event["kind"] == "call" else event for event in events]
-
-
-def everywhere(chosen, **fields):
-    return lambda events: [event | fields if chosen(event) else event for event in events]
+    return lambda r: [change(header) for header in headers_in_feeds(r, holds(height)) if header["height"] == height]
 
 
 def of(node, chosen):
@@ -167,11 +137,9 @@ def shift(*path, by):
     return change
 
 
-def halve_bodies(events):
-    forged = [deepcopy(event) if has("blocks")(event) else event for event in events]
-    for block in (block for event in filter(has("blocks"), forged) for block in event["answer"]["blocks"]):
-        block["finality"]["header"]["body"]["bytes"] //= 2
-    return forged
+def halve_bodies(r):
+    for header in headers_in_feeds(r, has("blocks")):
+        header["body"]["bytes"] //= 2
 
 
 def flooding(event):
@@ -197,21 +165,21 @@ FORGERIES = {
         (safety.acknowledged_only_when_final, edit(has("status", "pending"), put("status", value=200))),
         (safety.failed_means_never_paid, edit(has("receipt"), call_it_expired)),
         (safety.bad_input_is_refused, edit(lambda event: event.get("bad"), put("status", value=202))),
-        (safety.money_adds_up, lambda events: overpay(drop(lambda e: has("blocks")(e) and e["node"] != "v6")(events))),
+        (safety.money_adds_up, overpay),
         (safety.money_adds_up, edit(balance, lambda e: e["answer"].update(height=1))),
-        (safety.no_conflicting_votes, edit(kind("votes"), vote_twice)),
-        (safety.no_conflicting_votes, edit(kind("votes"), surround)),
+        (nodes.votes_never_conflict, vote_twice),
+        (nodes.votes_never_conflict, surround),
         (safety.catches_up_before_answering, edit(balance, put("answer", "height", value=1))),
         (safety.remembers_what_it_reported, edit(has("phase", "running"), put("answer", "height", value=1))),
         (capacity.slots_keep_their_limits, in_every_feed(3, put("beat", value=4))),
         (capacity.slots_keep_their_limits, in_every_feed(3, put("body", "bytes", value=1_998_001))),
-        (capacity.never_final_before_its_beat, early_clients),
-        (progress.finality_resumes, slow_clients),
-        (progress.final_within_three_slots, lambda events: [e | {"at": e["at"] + 12} for e in events]),
+        (capacity.never_final_before_its_beat, later(kind("call"), -21)),
+        (progress.finality_resumes, later(kind("call"), 21)),
+        (progress.final_within_three_slots, later(lambda _: True, 12)),
         (progress.nothing_final_without_a_quorum, edit(kind("stall"), put("since", value=0))),
         (progress.every_order_is_settled, edit(kind("order"), put("id", value=ZERO))),
         (progress.pending_is_held, forget_pending),
-        (progress.no_node_ends_by_itself, lambda events: [*events, {"kind": "exited", "node": "v0", "code": 101}]),
+        (nodes.no_node_fails, lambda r: r.add("exited", code=101, said="panicked")),
     ],
     "returns": [
         (returning.verdicts_are_current, edit(knock("code", "nonce_used"), say(status="pending"))),
@@ -223,11 +191,11 @@ FORGERIES = {
     ],
     "snapshots": [
         (returning.proves_again, drop(lambda event: has("reason")(event) and event["node"] == "v0")),
-        (returning.an_archive_has_every_block, edit(kind("archive"), put("node", value="heir"))),
+        (returning.an_archive_has_every_block, edit(kind("complete"), put("node", value="heir"))),
     ],
     "fork": [
         (safety.never_reverted, drop(kind("doubled"))),
-        (safety.no_conflicting_votes, drop(kind("doubled"))),
+        (nodes.votes_never_conflict, drop(kind("doubled"))),
         (safety.proofs_verify, edit(has("charges"), put("answer", "charges", 0, "culprits", value=[6]))),
         (safety.only_the_guilty_are_named, edit(kind("doubled"), put("numbers", value=[0, 1]))),
         (safety.a_fork_convicts_a_third, drop(lambda event: has("charges")(event) and event["node"] == "v4")),
@@ -255,7 +223,7 @@ FORGERIES = {
         (restraint.never_signs_ahead, sign_ahead("proposed", 2)),
         (restraint.never_signs_ahead, sign_ahead("justify", 2)),
         (restraint.never_signs_ahead, sign_ahead("voted_to_skip", 9)),
-        (restraint.clocks_were_wrong, edit(kind("clock"), put("offset_s", value=5))),
+        (restraint.clocks_were_wrong, edit(lambda event: event.get("action") == "set_clock", put("offset_s", value=5))),
     ],
     "archives": [
         (restraint.status_is_never_older, edit(lambda e: e.get("chasing") and e["status"], trails_a_block)),
@@ -335,18 +303,4 @@ FORGERIES = {
         (anchors.a_second_copy_gets_nowhere, sign_before("drained", "v1-copy")),
     ],
 }
-UNTIMED_CHECKS = safety.CHECKS + capacity.CHECKS + progress.UNTIMED_CHECKS
-FORGERIES["short"] = [pair for pair in FORGERIES["crashes"] if pair[0] in UNTIMED_CHECKS]
-
-
-def unnoticed(story, record, found):
-    """The forgeries of this story that no check noticed. `found` is what each check found in the true record."""
-    for number, (check, forge) in enumerate(FORGERIES.get(story, [])):
-        known = set(found[check.__name__])
-        try:
-            forged = Record(forge(record.events))
-        except (ValueError, StopIteration):
-            yield f"the record lacks what forgery {number} changes"
-            continue
-        if all(breach in known for breach in check(forged)):
-            yield f"{check.__name__} passed forgery {number}"
+FORGERIES["short"] = [pair for pair in FORGERIES["crashes"] if pair[0] not in progress.TIMED_CHECKS]

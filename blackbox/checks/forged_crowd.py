@@ -1,9 +1,9 @@
-"""Forged records. Each changes a true one in one place, and its check must then find more than before."""
+"""Forgeries of the record of the story `plain`. Each is given a `Forger`."""
 
 import copy
 
-import checks
-from book import Book
+from checks import crowd, nodes
+from harness.stage import RETURN_S
 
 FORGERIES = []
 
@@ -16,274 +16,235 @@ def against(check):
     return register
 
 
-class Forger:
-    """Gives copies of a record's events to change. The true record stays as it was."""
-
-    def __init__(self, events, book):
-        self.events, self.true = list(events), book
-
-    def every(self, kind, test=lambda _: True):
-        for index, event in enumerate(self.events):
-            if event["kind"] == kind and test(event):
-                self.events[index] = copy.deepcopy(event)
-                yield self.events[index]
-
-    def last(self, kind, test=lambda _: True):
-        event = [each for each in self.events if each["kind"] == kind and test(each)][-1]
-        return next(self.every(kind, lambda each: each is event))
-
-    def drop(self, test):
-        self.events[:-1] = [event for event in self.events[:-1] if not test(event)]
-
-    def add(self, kind, **fields):
-        """Something that a healthy node said at the end."""
-        at = self.true.end - 1
-        self.events.insert(-1, {"kind": kind, "at": at, "sent": at, "node": "v3", **fields})
-
-    def say(self, number, word, ago=0, **fields):
-        at = self.true.end - 1 - ago
-        self.add("said", **({"at": at, "route": "single", "http": 409, "rows": [[number, at, word]]} | fields))
-
-    def receipts(self):
-        return self.last("said", lambda event: event["route"] == "single" and event["http"] == 200)
-
-    def early(self):
-        """A transfer that was paid before any fault."""
-        return min(self.true.paid)
-
-    def unpaid(self):
-        return next(event["number"] for event in self.true["failure"] if event["word"] == "failed")
-
-
-@against(checks.all_proofs_verify)
+@against(crowd.all_proofs_verify)
 def a_certificate_with_another_signer(r):
     certificate = r.last("proof", lambda event: "header" in event["value"])["value"]["certificate"]
     certificate["signers"] = f"{int(certificate['signers'], 16) ^ 1:02x}"
 
 
-@against(checks.all_proofs_verify)
+@against(crowd.all_proofs_verify)
 def a_balance_proof_for_more(r):
     r.last("balance", lambda event: "proof" in event)["rest"]["account"]["balance"] = "7"
 
 
-@against(checks.one_block_at_each_height)
+@against(crowd.one_block_at_each_height)
 def another_final_block(r):
     r.last("status")["finalized"]["hash"] = "00" * 32
 
 
-@against(checks.feed_streams_are_whole)
+@against(crowd.feed_streams_are_whole)
 def a_stream_that_skips(r):
     r.last("block")["after"] -= 1
 
 
-@against(checks.feed_streams_are_whole)
+@against(crowd.feed_streams_are_whole)
 def a_hidden_transfer(r):
     r.last("body", lambda event: event["numbers"])["numbers"].pop()
 
 
-@against(checks.feed_streams_keep_up)
+@against(crowd.feed_streams_keep_up)
 def a_stream_that_falls_silent(r):
     r.drop(lambda event: event["kind"] == "block" and event["node"] == "v3" and event["after"] > 5)
 
 
-@against(checks.feed_streams_keep_up)
+@against(crowd.feed_streams_keep_up)
 def a_stream_that_stays_silent_after_a_hole(r):
     a_stream_that_falls_silent(r)
     r.add("unavailable", height=7, history_start=10**6, at=r.true.final.reached(8))
 
 
-@against(checks.receipts_are_true)
+@against(crowd.receipts_are_true)
 def a_200_without_a_receipt(r):
     r.say(r.unpaid(), "pending", http=200)
 
 
-@against(checks.receipts_are_true)
+@against(crowd.receipts_are_true)
 def a_receipt_for_what_no_block_holds(r):
     r.receipts()["rows"][0][0] = r.unpaid()
 
 
-@against(checks.confirmed_is_never_lost)
+@against(crowd.confirmed_is_never_lost)
 def a_nonce_that_went_back(r):
     r.last("balance", lambda event: event["wallet"] == 0 and event["sent"] < r.true["audit"][0]["at"])["amounts"][
         1
     ] -= 1
 
 
-@against(checks.ledger_adds_up)
+@against(crowd.ledger_adds_up)
 def a_balance_that_is_one_off(r):
     r.last("balance", lambda event: event["height"] <= r.true.top)["amounts"][0] += 1
 
 
-@against(checks.ledger_adds_up)
+@against(crowd.ledger_adds_up)
 def a_transfer_paid_twice(r):
     r.last("body", lambda event: event["numbers"])["numbers"].append(r.early())
 
 
-@against(checks.failures_are_true)
+@against(crowd.failures_are_true)
 def expired_though_paid(r):
     r.say(r.early(), "expired")
 
 
-@against(checks.failures_are_true)
+@against(crowd.failures_are_true)
 def paid_though_failed(r):
     r.add("failure", number=r.unpaid(), word="paid", proof=None, at=r.true.end - 20)
 
 
-@against(checks.never_goes_back)
+@against(crowd.never_goes_back)
 def pending_though_final_there(r):
     r.say(r.early(), "pending")
 
 
-@against(checks.never_goes_back)
+@against(crowd.never_goes_back)
 def a_balance_from_before(r):
     r.last("balance")["height"] = 1
 
 
-@against(checks.catches_up_first)
+@against(crowd.catches_up_first)
 def an_empty_disk_that_answers(r):
     sent = r.true.last("v0", "start", r.true.end) + 0.001
     r.add("balance", node="v0", sent=sent, at=sent, wallet=0, height=0, amounts=[r.true.balance, 0])
 
 
-@against(checks.keeps_what_it_says)
+@against(crowd.keeps_what_it_says)
 def a_receipt_that_is_not_found(r):
     r.say(r.early(), "not_found", ago=5)
 
 
-@against(checks.keeps_what_it_says)
+@against(crowd.keeps_what_it_says)
 def an_archive_with_a_gap(r):
     r.last("status", lambda event: event["node"] == "archive")["history_start"] = 9
 
 
-@against(checks.waiters_are_told)
+@against(crowd.waiters_are_told)
 def a_stream_that_never_tells(r):
     r.add("stream_end", how="open", unsettled=[[r.early(), r.true.zero]])
 
 
-@against(checks.pending_is_kept)
+@against(crowd.pending_is_kept)
 def a_pending_transfer_that_is_forgotten(r):
     r.add("signed", rows=[[1, 2, 3, 1, 10**9, 10**6]])
     r.say(len(r.true.transfers), "pending", ago=1)
     r.say(len(r.true.transfers), "not_found")
 
 
-@against(checks.everything_is_settled)
+@against(crowd.everything_is_settled)
 def a_transfer_left_over(r):
     r.last("drained")["unsettled"] = [0]
 
 
-@against(checks.votes_never_conflict)
+@against(nodes.votes_never_conflict)
 def a_double_vote(r):
     vote = copy.deepcopy(r.true.traced("sent")[-1])
     vote["vote"]["target"]["hash"] = "00" * 32
     r.events.insert(-1, vote)
 
 
-@against(checks.votes_never_conflict)
+@against(nodes.votes_never_conflict)
 def a_surround_vote(r):
     source, target = {"round": 1, "hash": "00" * 32}, {"round": 9999, "hash": "00" * 32}
     r.add("traced", event="sent", vote={"kind": "justify", "source": source, "target": target})
 
 
-@against(checks.proposes_once_in_a_round)
+@against(crowd.proposes_once_in_a_round)
 def a_second_proposal(r):
     proposal = r.true.traced("proposed")[-1]
     r.events.insert(-1, proposal | {"checkpoint": proposal["checkpoint"] | {"hash": "00" * 32}})
 
 
-@against(checks.nobody_is_accused)
+@against(crowd.nobody_is_accused)
 def a_culprit(r):
     r.last("status")["culprits"] = 1
 
 
-@against(checks.keeps_its_record)
+@against(crowd.keeps_its_record)
 def a_record_lost_in_a_plain_restart(r):
     r.add("traced", node="v1", event="record_lost", vote={})
 
 
-@against(checks.finality_in_five_slots)
+@against(crowd.finality_in_five_slots)
 def twenty_one_seconds_of_nothing(r):
     r.last("promised")["at"] = r.true.end + 21
 
 
-@against(checks.finality_in_three_slots)
+@against(crowd.finality_in_three_slots)
 def a_block_that_took_long(r):
     calm = r.true["calm"][0]
     r.last("calm")["at"] += 13
     r.last("traced", lambda event: event["event"] == "reported" and event["at"] < calm["at"])["at"] += 12.1
 
 
-@against(checks.nodes_come_back)
+@against(crowd.nodes_come_back)
 def a_node_that_stays_behind(r):
     mark = r.last("promised")
-    mark["since"], mark["laggards"] = mark["at"] - checks.RETURN_S - 1, {"v0": "catching_up"}
-    for height, ago in enumerate(range(5, checks.RETURN_S, 5), 9000):
+    mark["since"], mark["laggards"] = mark["at"] - RETURN_S - 1, {"v0": "catching_up"}
+    for height, ago in enumerate(range(5, RETURN_S, 5), 9000):
         r.add("traced", event="reported", height=height, at=mark["at"] - ago)
 
 
-@against(checks.ready_means_current)
+@against(crowd.ready_means_current)
 def ready_in_a_stall(r):
     r.last("status", lambda event: event["path"] == "/ready")["sent"] += 25
 
 
-@against(checks.ready_means_caught_up)
+@against(crowd.ready_means_caught_up)
 def ready_in_the_past(r):
     status = r.last("status", lambda event: event["path"] == "/ready")
     status["height"], status["sent"] = 1, status["sent"] + 25
     r.add("excused_nothing", node=status["node"])
 
 
-@against(checks.no_node_fails)
+@against(nodes.no_node_fails)
 def a_crash(r):
     r.add("exited", code=101, said="panicked")
 
 
-@against(checks.damage_is_explained)
+@against(crowd.damage_is_explained)
 def a_panic_on_damage(r):
     r.add("fault", action="damage", by="a bit", at=r.true.end - 2)
     r.add("exited", code=101, said="panicked")
 
 
-@against(checks.reboots_lose_nothing_shown)
+@against(crowd.reboots_lose_nothing_shown)
 def a_block_gone_after_a_reboot(r):
     status = r.last("status")
     status["height"] = 1
     r.add("fault", action="lose_cache", node=status["node"], at=status["sent"] - 0.1)
 
 
-@against(checks.a_halt_outlasts_damage)
+@against(crowd.a_halt_outlasts_damage)
 def running_after_a_halt(r):
     r.add("halted", at=r.true.zero)
 
 
-@against(checks.archives_take_what_is_left)
+@against(crowd.archives_take_what_is_left)
 def a_body_passed_over(r):
     r.add("compared", offered=9, lacking=[7])
 
 
-@against(checks.garbage_is_cheap)
+@against(crowd.garbage_is_cheap)
 def garbage_that_took_memory(r):
     r.add("garbage", grown_mb=97, taken=[])
 
 
-@against(checks.a_gigabyte_is_enough)
+@against(crowd.a_gigabyte_is_enough)
 def a_validator_that_swells(r):
     r.last("memory")["peak_mb"]["v3"] = 1001
 
 
-@against(checks.deposits_are_credited_once)
+@against(crowd.deposits_are_credited_once)
 def a_transfer_to_itself_that_is_credited(r):
     row = next(r.every("signed"))["rows"][r.early()]
     row[0] = row[1] = wallet = r.true.wallets - 1
     r.add("credited", wallet=wallet, height=r.true.top, balances={str(r.early()): str(row[2])})
 
 
-@against(checks.deposits_are_credited_once)
+@against(crowd.deposits_are_credited_once)
 def a_deposit_that_is_missed(r):
     r.add("credited", wallet=r.true.transfers[r.early()][1], height=r.true.top, balances={})
 
 
-@against(checks.orders_are_paid_once)
+@against(crowd.orders_are_paid_once)
 def an_order_paid_twice(r):
     _, payee, amount, *_ = row = r.true.transfers[0]
     r.add("ordered", order=1, payee=payee, amount=amount)
@@ -292,21 +253,16 @@ def an_order_paid_twice(r):
         r.add("adopted", number=number, tag="1")
 
 
-@against(checks.orders_are_paid_once)
+@against(crowd.orders_are_paid_once)
 def an_order_cancelled_unasked(r):
     r.add("queue", node="the queue", word="cancelled", order=1)
 
 
-@against(checks.the_queue_gets_through)
+@against(crowd.the_queue_gets_through)
 def an_order_left_open(r):
     r.add("queue_drained", after="a restore", open=[1], said=[])
 
 
-def unnoticed(events, found):
-    book = Book(events)
-    for check in set(checks.CHECKS) - {check for check, _ in FORGERIES}:
-        yield f"nothing shows that {check.__name__} can fail"
-    for check, forge in FORGERIES:
-        forge(forger := Forger(events, book))
-        if len(list(check(Book(forger.events)))) <= len(found[check.__name__]):
-            yield f"{check.__name__} did not notice {forge.__name__}"
+@against(nodes.as_expected)
+def something_unexpected(r):
+    r.add("expected", is_so=False, otherwise="it is not so")

@@ -2,7 +2,7 @@
 
 from math import inf
 
-from record import outcomes, proofs
+from checks.calls import outcomes, proofs
 
 
 def recoveries(record):
@@ -71,9 +71,5 @@ def pending_is_held(record):
                 since.pop((node, each["id"]), None)
 
 
-def no_node_ends_by_itself(record):
-    yield from (f"{event['node']} ended with code {event['code']}" for event in record["exited"])
-
-
-UNTIMED_CHECKS = [every_order_is_settled, pending_is_held, no_node_ends_by_itself]
-CHECKS = [finality_resumes, final_within_three_slots, nothing_final_without_a_quorum, *UNTIMED_CHECKS]
+TIMED_CHECKS = [finality_resumes, final_within_three_slots, nothing_final_without_a_quorum]
+CHECKS = [*TIMED_CHECKS, every_order_is_settled, pending_is_held]

@@ -1,4 +1,4 @@
-"""A record, indexed for the checks, with the chain executed from what the feeds gave."""
+"""A story's record, indexed for the checks, with the chain executed from what the feeds gave."""
 
 import json
 from bisect import bisect_left, bisect_right
@@ -7,6 +7,8 @@ from functools import cached_property
 from math import inf
 
 import formats as f
+from checks.calls import Branch, Report, final_blocks, headers
+from harness.node import round_of
 from proofs import Verifier
 
 
@@ -34,7 +36,7 @@ class Steps:
         return self.times[index] if index < len(self.times) else inf
 
 
-class Book:
+class Record:
     def __init__(self, events):
         self.events, self.by_kind = events, defaultdict(list)
         for event in events:
@@ -54,6 +56,8 @@ class Book:
             self.moments[fault["node"], fault["action"]].append(fault["at"])
         self.tags = {event["number"]: event["tag"] for event in self["adopted"]}
         self.addresses, self.points = {}, {}
+        self.form, self.calls = self["opened"][0]["form"], self["call"]
+        self.doubled = {number for event in self["doubled"] for number in event["numbers"]}
 
     def __getitem__(self, kind):
         return self.by_kind[kind]
@@ -63,6 +67,10 @@ class Book:
 
     def traced(self, *names):
         return [event for event in self["traced"] if event["event"] in names]
+
+    def number(self, node):
+        """Of the validator whose key this node holds."""
+        return self.validators.index(next((each["of"] for each in self["key_copied"] if each["node"] == node), node))
 
     def last(self, node, action, moment):
         """When this was last done to the node, before a moment."""
@@ -97,6 +105,12 @@ class Book:
         if wallet not in self.addresses:
             self.addresses[wallet] = f.Wallet(wallet).address
         return self.addresses[wallet]
+
+    def first_accounts(self):
+        addresses = map(self.address, range(self.wallets))
+        return {address: {"address": address, "balance": self.balance, "nonce": 0} for address in addresses}
+
+    # From the crowd's short form.
 
     def id(self, number):
         if isinstance(number, str):
@@ -265,3 +279,48 @@ class Book:
         return "clients up to {clients:.2f} s late, relay {relay:.2f} s, a sync {disk:.2f} s".format(**worst) + (
             f", cores {idle:.0%} idle"
         )
+
+    # From the calls that are recorded in full.
+
+    def slot_start(self, slot):
+        return self.genesis["start"] / 1000 + slot * self.slot_s
+
+    def beat_start(self, beat):
+        return self.slot_start(beat / self.calendar.beats)
+
+    def faults(self, node, *actions):
+        return sorted(at for action in actions for at in self.moments[node, action])
+
+    @cached_property
+    def branches(self):
+        if not self.doubled:
+            return [Branch(self.calls)]
+        at, sides = self["doubled"][0]["at"], self["doubled"][0]["branches"]
+        # A node that comes back with an empty disk may meet either branch, so it belongs to neither.
+        calls = [c for c in self.calls if c["at"] < min(self.faults(c["node"], "replace_disk"), default=c["at"] + 1)]
+        return [Branch([call for call in calls if call["node"] in side or call["at"] < at]) for side in sides]
+
+    @cached_property
+    def reports(self):
+        """Each time that a node called a block final."""
+        beats = {f.checkpoint_of(header)["hash"]: header["beat"] for call in self.calls for header in headers(call)}
+
+        def report(call, height, point):
+            # A status names only the slot, and no proof may show the last block of a story.
+            beat = beats.get(point["hash"]) or call["answer"]["final_slot"] * self.calendar.beats
+            return Report(call["at"], call["node"], height, point["round"], beat)
+
+        return [report(call, *block) for call in self.calls for block in final_blocks(call)]
+
+    @cached_property
+    def signatures(self):
+        """All that was traced as signed or sent, each with `what` it is, its `round` and its signer's `number`."""
+        return [
+            event
+            | {"what": event["vote"]["kind"] if "vote" in event else event["event"]}
+            | {"round": round_of(event), "number": self.number(event["node"])}
+            for event in self.traced("recorded", "sent", "repeated", "proposed", "voted_to_skip")
+        ]
+
+    def highest_before(self, moment):
+        return max((report.height for report in self.reports if report.at < moment), default=0)

@@ -4,8 +4,8 @@ import re
 from collections import deque
 from math import inf
 
-from record import final_blocks
-from safety import where
+from checks.calls import final_blocks
+from checks.safety import where
 
 # S8: how many rounds further than any other signature a skip vote may reach.
 SKIP_REACH = 7
@@ -17,13 +17,16 @@ UNREADY_AFTER_SLOTS = 6
 
 def signed(record, node, since, until=inf):
     """What a node traced as signed or sent between two moments of its own clock."""
-    traced = (each for event in record["signed"] if event["node"] == node for each in event["signatures"])
-    return [each for each in traced if since < each["traced_at"] < until]
+    return [each for each in record.signatures if each["node"] == node and since < each["traced_at"] < until]
 
 
 def statuses(record, node, since=0, until=inf):
     calls = (call for call in record.calls if call["node"] == node and "phase" in call["answer"])
     return [call for call in calls if since < call["sent"] and call["at"] < until]
+
+
+def clock_faults(record):
+    return [fault for fault in record["fault"] if fault["action"] == "set_clock"]
 
 
 def status_is_never_older(record):
@@ -45,7 +48,7 @@ def status_is_never_older(record):
 
 def never_signs_ahead(record):
     """S8: before anyone signs in a round, a quorum has voted in the round before, or in a later one."""
-    offsets = {0} | {fault["offset_s"] for fault in record["clock"]}
+    offsets = {0} | {fault["offset_s"] for fault in clock_faults(record)}
 
     def true_time(each):
         return min((each["traced_at"] - offset for offset in offsets), key=lambda time: abs(time - each["at"]))
@@ -69,7 +72,7 @@ def clocks_were_wrong(record):
         jump = re.search(r"clock has jumped (\d+) s ahead", call["answer"]["detail"] or "")
         return call["answer"]["time"] / 1000 + (int(jump[1]) + 0.5 if jump else 0) - call["at"]
 
-    for fault in record["clock"]:
+    for fault in clock_faults(record):
         calls = statuses(record, fault["node"], fault["at"], fault["at"] + record.slot_s)
         if not any(abs(error(call) - fault["offset_s"]) < 1 for call in calls):
             yield f"the clock of {fault['node']} was not off by {fault['offset_s']} s after {fault['at']:.2f}"
@@ -113,7 +116,7 @@ def was_tempted_after_a_halt(record):
 
 def an_archive_never_skips(record):
     """Some upstream has every body, even if it is away."""
-    for mark in record["archive"]:
+    for mark in record["complete"]:
         for call in statuses(record, mark["node"]):
             if call["answer"]["history_start"] > 1:
                 yield f"{where(call)}: its history starts at {call['answer']['history_start']}"

@@ -2,8 +2,8 @@
 
 from collections import defaultdict
 
-from record import outcomes, proofs, submitted
-from safety import execute, where
+from checks.calls import outcomes, proofs, submitted
+from checks.safety import execute, where
 
 # How much later than a slot a held answer may reach its client, and how much sooner, since clocks are read in steps.
 LATE_S, EARLY_S = 2, 0.01
@@ -11,7 +11,7 @@ LATE_S, EARLY_S = 2, 0.01
 
 def account_histories(record, blocks):
     """For each address: (height, balance, nonce) at the genesis, and after each block that touched it."""
-    accounts = {a: {"address": a, "balance": balance, "nonce": 0} for a, balance in record["founded"][0]["accounts"]}
+    accounts = record.first_accounts()
     histories = defaultdict(lambda: [(0, 0, 0)], {a: [(0, it["balance"], 0)] for a, it in accounts.items()})
     for height, block in sorted(blocks.items()):
         for transfer in block["transfers"]:
@@ -84,7 +84,7 @@ def proves_again(record):
 
 def an_archive_has_every_block(record):
     """It was given an upstream that has them all."""
-    for mark in record["archive"]:
+    for mark in record["complete"]:
         answers = [call["answer"] for call in record.calls if call["node"] == mark["node"]]
         served = {block["finality"]["header"]["height"] for answer in answers for block in answer.get("blocks", [])}
         if missing := set(range(1, record.highest_before(mark["at"]) + 1)) - served:

@@ -1,8 +1,8 @@
 """The promises about what is refused, and why. Each check takes a Record, and yields every breach that it finds."""
 
 import formats as f
-from record import outcomes, proofs
-from safety import where
+from checks.calls import outcomes, proofs
+from checks.safety import where
 
 # A node may say these of any transfer that it can read.
 NO_VERDICT = {"catching_up", "busy", "rate_limited", "stalled", "outbid"}

@@ -1,11 +1,10 @@
 """The promises about what is said. Each check takes a Record, and yields every breach that it finds."""
 
 from collections import defaultdict
-from itertools import combinations
 
 import formats as f
+from checks.calls import final_blocks, outcomes, proofs, submitted
 from proofs import Invalid
-from record import final_blocks, outcomes, proofs, submitted
 
 
 def where(call):
@@ -105,9 +104,7 @@ def money_adds_up(record):
     """Executes the feed, and compares each header's state and each balance that a node gave."""
     sent = {f.transfer_id(transfer) for call in record.calls for transfer in submitted(call)}
     for branch in record.branches:
-        accounts = {
-            a: {"address": a, "balance": balance, "nonce": 0} for a, balance in record["founded"][0]["accounts"]
-        }
+        accounts = record.first_accounts()
         claims = defaultdict(list)
         for call in branch.calls:
             if "account" in (answer := call["answer"]):
@@ -130,25 +127,6 @@ def money_adds_up(record):
             for call in claims[height]:
                 if f.account(claim := call["answer"]["account"]) != f.account(accounts[claim["address"]]):
                     yield f"{where(call)}: {claim} is not the account at height {height}"
-
-
-def no_conflicting_votes(record):
-    """Takes each validator's votes from its own trace, and from every certificate in the feeds."""
-    votes = defaultdict(dict)
-    for trace in record["votes"]:
-        if not trace["votes"]:
-            yield f"{trace['node']} traced no votes, so they cannot be checked"
-        # Each copy of a doubled key is honest code, and must at least agree with itself.
-        signer = trace["node"] if trace["number"] in record.doubled else trace["number"]
-        votes[signer] |= {f.vote(vote): vote for vote in trace["votes"]}
-    for block in (block for call in record.calls for block in call["answer"].get("blocks", [])):
-        for certificate in block["justification"], block["finality"]["certificate"]:
-            for signer in record.verifier.signers(certificate) - record.doubled:
-                votes[signer][f.vote(certificate["vote"])] = certificate["vote"]
-    for signer, signed in votes.items():
-        yield from (
-            f"validator {signer} signed {a} and {b}" for a, b in combinations(signed.values(), 2) if f.conflict(a, b)
-        )
 
 
 def only_the_guilty_are_named(record):
@@ -251,7 +229,6 @@ CHECKS = [
     failed_means_never_paid,
     bad_input_is_refused,
     money_adds_up,
-    no_conflicting_votes,
     only_the_guilty_are_named,
     a_fork_convicts_a_third,
     lone_offences_spread,

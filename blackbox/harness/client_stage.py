@@ -1,35 +1,52 @@
-"""The steps that stories are made of."""
+"""The steps of the stories whose clients record each call in full. Each has seven validators and a follower."""
 
 import asyncio
 import random
 import time
 from asyncio import sleep
 
-from absence import Absence, examine, recall
-from clients import Clients
-from network import VALIDATORS as ALL
-from network import Network
+from harness.absence import Absence, examine, recall
+from harness.clients import VALIDATORS as ALL
+from harness.clients import Clients
+from harness.node import HTTP_PORT
+from harness.stage import Stage
 
 RECOVERY_S, DRAIN_S = 20, 45
 
 
-class Stage:
-    """One chain, its clients and its record."""
+class ClientStage(Stage):
+    form = "calls"
+    clients = None
 
-    def __init__(self, tessel, folder, note):
-        self.net, self.note = Network(tessel, folder, note), note
-        self.relay = self.net.relay
-
-    async def open(self, slot_ms=4000, blocks_per_slot=4, keep_bodies=21600, upstreams=("v0", "v3", "v6")):
-        await self.net.found(slot_ms, blocks_per_slot, keep_bodies)
-        self.net.follower("follower", *upstreams)
-        self.clients = Clients(self.net, self.note)
-        self.clients.watchers.append(asyncio.create_task(self.net.follow_traces()))
-        self.probes = []
+    async def open(self, upstreams=("v0", "v3", "v6"), has_loose_clocks=False, **chain):
+        random.seed(self.seed)
+        self.found(wallets=2000, delay=(0, 0), **chain)
+        self.net.loosen_clocks(*ALL * has_loose_clocks)
+        self.net.start(*ALL)
+        self.net.follower("follower", upstreams)
+        self.clients, self.probes = Clients(self.net, self.note), []
         for name in self.net.nodes:
             self.clients.watch(name)
         await sleep(self.net.genesis["start"] / 1000 - time.time())
         self.load = asyncio.create_task(self.clients.load())
+        self.clients.watchers.append(self.load)
+
+    async def close(self):
+        try:
+            if self.clients:
+                await self.clients.close()
+        finally:
+            await super().close()
+
+    async def follow_through(self, opener, name, *upstreams, checkpoint=None):
+        """Starts and watches a follower that reaches each upstream by a URL that `opener` gives."""
+        host = f"{self.net.subnet}.200"
+        urls = [await opener(host, (self.net.nodes[upstream].host, HTTP_PORT)) for upstream in upstreams]
+        self.net.follower(name, urls, start=False)
+        if checkpoint:
+            self.net.trust(name, checkpoint)
+        self.net.start(name)
+        self.clients.watch(name)
 
     def probe(self, job, *arguments):
         """Runs one of probes.py beside the load, and for as long."""
@@ -73,7 +90,7 @@ class Stage:
         while min(await heights()) < goal:
             await sleep(0.5)
 
-    async def reach(self, height, node):
+    async def reach_height(self, height, node):
         """Waits until a node is at this height, and fails if that takes three minutes."""
         deadline = time.time() + 180
         while (await self.clients.call(node, "/v1/status")).get("height", 0) < height:
@@ -106,9 +123,9 @@ class Stage:
         """Runs copies of the first validators, which reach only each other and the `companions`."""
         # A copy that saw a later vote of its original's would give up its record, and make no fork.
         self.net.pause(*ALL[:count])
-        twins = [await self.net.double(name) for name in ALL[:count]]
+        twins = [self.net.copy_key(name, f"{name}-twin", with_disk=True) for name in ALL[:count]]
         rest = [name for name in ALL if name not in companions]
-        self.relay.split(rest, [*twins, *companions])
+        self.net.split(rest, [*twins, *companions])
         self.note("doubled", numbers=[*range(count)], branches=[[*rest, "follower"], [*twins, *companions]])
         self.net.resume(*ALL[:count])
         self.net.start(*twins)
@@ -130,7 +147,7 @@ class Stage:
 
     async def expect_status(self, expected, *names):
         for name in names:
-            self.note("status_exit", node=name, expected=expected, code=await self.net.ask("status", name))
+            self.note("status_exit", node=name, expected=expected, code=(await self.net.ask(name, "status")).returncode)
 
     async def expect_moves(self, moves, *names):
         for name in names:

@@ -11,6 +11,7 @@ import aiohttp
 import formats as f
 from proofs import overhear
 
+VALIDATORS = [f"v{number}" for number in range(7)]
 HOT_WALLETS = 100
 ZIPF = [1 / rank for rank in range(1, HOT_WALLETS + 1)]
 ACTIONS_PER_SECOND = 15

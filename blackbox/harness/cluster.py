@@ -1,11 +1,9 @@
-"""A chain of real processes behind a relay, and the harm that can be done to it."""
+"""A chain of real processes behind a relay, founded as docs/operators.md says, and the harm that can be done to it."""
 
 import asyncio
-import ctypes
 import json
-import mmap
 import os
-import re
+import random
 import shutil
 import signal
 import socket
@@ -13,41 +11,17 @@ import struct
 import subprocess
 import time
 from contextlib import suppress
-from dataclasses import dataclass, field
 from pathlib import Path
 
 import machine
 from formats import Wallet
+from harness.node import HTTP_PORT, LIBC, UDP_PORT, Node
+from harness.relay import Relay
 
-HERE = Path(__file__).resolve().parent
-WALLETS, BALANCE = 1000, 1_000_000_000
-UDP_PORT, RELAY_PORT, HTTP_PORT = 17400, 17401, 17480
-TRACED = re.compile(
-    rb'(?m)^\{"at":\d+,"event":"(?:sent|proposed|started|resumed|record_lost|distrusted|reported|skipped|invalid'
-    rb'|accepted_skip|kept)".*\}$'
-)
-SIZES = 2048
-LIBC = ctypes.CDLL(None)
-PR_SET_PDEATHSIG, PUNCH_HOLE = 1, 3
-
-
-@dataclass
-class Node:
-    name: str
-    number: int | None
-    home: Path
-    host: str
-    process: subprocess.Popen | None = None
-    throttle: asyncio.Task | None = None
-    paused: bool = False
-    life: int = 0
-    trace_read: int = 0
-    votes: set = field(default_factory=set)
-    extra: dict = field(default_factory=dict)
-
-    @property
-    def url(self):
-        return f"http://{self.host}:{HTTP_PORT}"
+FAULTS = Path(__file__).resolve().with_name("faults")
+BALANCE = 1_000_000_000
+RELAY_PORT = 17401
+PR_SET_PDEATHSIG = 1
 
 
 def as_child():
@@ -71,79 +45,150 @@ class Cluster:
         self.program, self.folder, self.note = tessel, folder, note
         self.subnet, self.claim = free_subnet()
         self.nodes, self.stand_ins, self.relay, self.listeners = {}, {}, None, []
-        self.cores = sorted(os.sched_getaffinity(0))
+        self.cores, self.genesis_file = sorted(os.sched_getaffinity(0)), folder / "network/genesis.json"
 
-    def tessel(self, *arguments):
-        env = machine.environment_for(arguments)
-        subprocess.run([self.program, *map(str, arguments)], check=True, stdout=subprocess.DEVNULL, env=env)
+    def compiled(self, name, *flags):
+        if not (built := self.folder / f"{name}.bin").exists():
+            subprocess.run(["cc", "-O2", *flags, "-o", built, FAULTS / f"{name}.c", "-ldl"], check=True)
+        return built
+
+    def library(self, name):
+        """One of faults/, for LD_PRELOAD."""
+        return self.compiled(name, "-shared", "-fPIC")
+
+    def attempt(self, *arguments, prefix=(), env=None, input=None):
+        """Runs a command in the story's folder, which is also where it keeps its notes."""
+        env = (machine.environment_for(arguments) or os.environ) | (env or {})
+        env |= {"HOME": str(self.folder), "TMPDIR": str(self.folder), "XDG_STATE_HOME": str(self.folder / "state")}
+        options = {"capture_output": True, "errors": "replace", "cwd": self.folder, "env": env, "input": input or ""}
+        return subprocess.run([*prefix, self.program, *map(str, arguments)], check=False, **options)
+
+    def tessel(self, *arguments, **options):
+        if (ended := self.attempt(*arguments, **options)).returncode:
+            raise RuntimeError(f"tessel {' '.join(map(str, arguments))}\n{ended.stdout}{ended.stderr}")
+        return ended.stdout.strip()
+
+    async def ask(self, name, *command, **options):
+        """Runs a command against a node, without holding up the clients."""
+        remote = "--node", self.nodes[name].url, "--genesis", self.genesis_file
+        return await asyncio.to_thread(self.attempt, *command, *remote, **options)
 
     def add(self, name, number=None):
-        self.nodes[name] = Node(name, number, self.folder / name, f"{self.subnet}.{len(self.nodes) + 1}")
-        return self.nodes[name]
+        host = f"{self.subnet}.{len(self.nodes) + 1}"
+        node = self.nodes[name] = Node(name, number, self.folder / name, host, self.program)
+        node.home.mkdir()
+        self.relay.give_key(node.place, number)
+        return node
 
-    def found(self, size, slot_ms, blocks_per_slot, keep_bodies):
-        subprocess.run(["cc", "-O2", "-o", self.folder / "relay", HERE / "relay.c"], check=True)
-        subprocess.run(
-            ["cc", "-O2", "-shared", "-fPIC", "-o", self.folder / "slow.so", HERE / "slow_disk.c"], check=True
-        )
-        self.validators = [f"v{number}" for number in range(size)]
+    def found(self, size, slot_ms, blocks_per_slot, wallets, delay, **settings):
+        """Makes the validators' homes, with these settings, and starts none. `heal` gives every link this `delay`."""
+        self.relay = Relay(self.compiled("relay"), self.subnet, size)
+        self.validators, self.settings, self.delay = [f"v{number}" for number in range(size)], settings, delay
         self.quorum = (2 * size + 2) // 3
         nodes = [self.add(name, number) for number, name in enumerate(self.validators)]
         for node in nodes:
             self.tessel(
                 "keys", "new", "--home", node.home, "--name", node.name, "--address", f"{node.host}:{RELAY_PORT}"
             )
-        self.wallets = [Wallet(number) for number in range(WALLETS)]
-        balances, shared = self.folder / "balances.csv", self.folder / "network"
-        balances.write_text("".join(f"{wallet.address},{BALANCE}\n" for wallet in self.wallets))
-        options = ["--name", "stress", "--balances", balances, "--start", int(time.time()) + 5 + size // 5]
+        self.wallets = [Wallet(number) for number in range(wallets)]
+        (balances := self.folder / "balances.csv").write_text("".join(f"{w.address},{BALANCE}\n" for w in self.wallets))
+        # Only a chain of this name takes development wallets.
+        options = ["--name", "devnet", "--balances", balances, "--out", self.genesis_file.parent]
+        options += ["--start", int(time.time()) + 5 + size // 5 + wallets // 10_000]
         options += ["--slot-ms", slot_ms, "--blocks-per-slot", blocks_per_slot]
-        self.tessel("genesis", *options, "--out", shared, *(node.home / "entry.json" for node in nodes))
-        self.genesis = json.loads((shared / "genesis.json").read_text())
-        self.note("founded", genesis=self.genesis, wallets=WALLETS, balance=BALANCE)
-        with open(self.folder / "links", "w+b") as file:
-            file.truncate(4 + 20 * size * size + SIZES)
-            self.links = mmap.mmap(file.fileno(), 0)
-        self.relay = subprocess.Popen([self.folder / "relay", self.folder / "links", self.subnet, str(size)])
+        self.tessel("genesis", *options, *(node.home / "entry.json" for node in nodes))
+        self.genesis = json.loads(self.genesis_file.read_text())
+        self.note("founded", genesis=self.genesis, wallets=wallets, balance=BALANCE)
         for node in nodes:
-            settings = f'trace = "trace.jsonl"\nkeep_bodies = {keep_bodies}\n'
-            self.init(node, settings, "--udp", f"{node.host}:{UDP_PORT}")
-        self.start(*self.validators)
+            self.init(node, "--udp", node.udp, **settings)
+            # On a slow machine `init` comes after the genesis, and makes no record. These keys have signed nothing.
+            if self.marks(node.name) is None:
+                self.tessel("signer", "init", "--home", node.home, "--accept-risk")
+        self.heal()
 
-    def init(self, node, settings, *options):
-        http = f"{node.host}:{HTTP_PORT}"
-        self.tessel("init", "--home", node.home, "--network", self.folder / "network", "--http", http, *options)
-        config = node.home / "config.toml"
-        config.write_text(settings + config.read_text())
+    def init(self, node, *options, env=None, **settings):
+        network, http = self.genesis_file.parent, f"{node.host}:{HTTP_PORT}"
+        self.tessel("init", "--home", node.home, "--network", network, "--http", http, *options, env=env)
+        node.configure(trace="trace.jsonl", **settings)
         (node.home / "sync-delay").write_bytes(bytes(4))
 
-    def follower(self, name, upstreams, keep_bodies=None, relies_on=None):
-        """An archive, unless it is told how many bodies to keep. If some upstreams lie, it `relies_on` other nodes."""
+    def follower(self, name, upstreams, relies_on=None, start=True, **settings):
+        """Each upstream is a node's name or a URL. If some of them lie, it `relies_on` other nodes."""
+        known = self.nodes | self.stand_ins
         node = self.add(name)
-        settings = 'trace = "trace.jsonl"\n' + (f"keep_bodies = {keep_bodies}\n" if keep_bodies else "")
-        self.init(node, settings, *(f"--follow={(self.nodes | self.stand_ins)[each].url}" for each in upstreams))
-        if not keep_bodies:
-            self.make_archive(name)
+        self.init(node, *(f"--follow={known[each].url if each in known else each}" for each in upstreams), **settings)
+        if settings.get("archive"):
             self.note("archive", node=name)
         self.note("follower", node=name, upstreams=relies_on or upstreams, has_liar=bool(relies_on))
-        self.start(name)
+        if start:
+            self.start(name)
+        return node
 
     def make_archive(self, name):
-        config = self.nodes[name].home / "config.toml"
-        lines = [line for line in config.read_text().splitlines(True) if not line.startswith("keep_bodies")]
-        config.write_text("".join(lines).replace("archive = false", "archive = true"))
+        self.nodes[name].configure(archive=True, keep_bodies=None)
 
-    async def trust(self, name, source):
-        """Gives a stopped node a fresh checkpoint, if the source has one to give."""
-        home, genesis = self.nodes[name].home, self.folder / "network/genesis.json"
-        (taken := home / "taken.json").unlink(missing_ok=True)
-        command = ["checkpoint", "--node", self.nodes[source].url, "--genesis", genesis, "--out", taken]
-        quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
-        if await (await asyncio.create_subprocess_exec(self.program, *command, **quiet)).wait() == 0:
-            taken.rename(home / "checkpoint.json")
-            if not (text := (home / "config.toml").read_text()).startswith("checkpoint"):
-                (home / "config.toml").write_text('checkpoint = "checkpoint.json"\n' + text)
-            self.note("fault", action="checkpoint", node=name)
+    async def checkpoint(self, source):
+        """A fresh one, if the source has one to give."""
+        (file := self.nodes[source].home / "taken.json").unlink(missing_ok=True)
+        if (await self.ask(source, "checkpoint", "--out", file)).returncode:
+            return None
+        self.note("checkpoint", source=source, file=(checkpoint := json.loads(file.read_text())))
+        return checkpoint
+
+    def trust(self, name, checkpoint):
+        for node in self.each("checkpoint", [name]):
+            (node.home / "checkpoint.json").write_text(json.dumps(checkpoint))
+            node.configure(checkpoint="checkpoint.json")
+
+    # Keys.
+
+    def marks(self, name):
+        return json.loads(self.tessel("signer", "show", "--home", self.nodes[name].home, "--json"))["marks"]
+
+    def history(self, verb, *names, of=None):
+        """Exports or imports the signing history of stopped validators: their own, or else that `of` another."""
+        for node in self.each(verb, names):
+            file = self.nodes[of or node.name].home / "history.json"
+            if verb == "export":
+                file.unlink(missing_ok=True)
+            self.tessel("signer", verb, "--home", node.home, file)
+
+    def announce(self, node):
+        """Configures a validator at an address that its peers do not know. It reaches them past the relay."""
+        self.init(node, "--udp", node.udp, "--address", node.udp)
+        (node.home / "peers.txt").write_text("".join(f"{self.nodes[name].udp}\n" for name in self.validators))
+        node.configure(peers="peers.txt")
+
+    def move(self, name):
+        """Follows "Moving a validator" in docs/operators.md. Only the key and the history go along."""
+        node = self.nodes[name]
+        self.kill(name)
+        self.history("export", name)
+        self.wipe(name)
+        (node.home / "config.toml").unlink()
+        self.relay.give_key(node.place, None)
+        moved, node.number, node.host = node.number, None, f"{self.subnet}.{100 + node.number}"
+        self.announce(node)
+        self.history("import", name)
+        self.start(name)
+        return [moved, node.udp]
+
+    def copy_key(self, name, copy, is_announced=False, with_disk=False):
+        """A stopped node with a validator's key. It announces an address, or else hears all that is sent to that key."""
+        original = self.nodes[name]
+        node = self.add(copy, None if is_announced else original.number)
+        shutil.copy(original.home / "validator.key", node.home)
+        if is_announced:
+            self.announce(node)
+        else:
+            self.init(node, "--udp", node.udp, **self.settings)
+        if with_disk:
+            self.back_up(name)
+            shutil.rmtree(node.data, ignore_errors=True)
+            subprocess.run(["cp", "-a", original.home / "backup", node.data], check=True)
+            machine.copy_memory(original.home, node.home)
+        self.note("key_copied", node=copy, of=name)
+        return copy
 
     # Processes.
 
@@ -155,16 +200,16 @@ class Cluster:
     def up(self, names):
         return [name for name in names if self.nodes[name].process]
 
-    def start(self, *names):
+    def start(self, *names, log=None):
+        """Their output goes to node.log, or else to the file `log`."""
         for node in self.each("start", [name for name in names if not self.nodes[name].process]):
-            extra = {"LD_PRELOAD": str(self.folder / "slow.so"), "SYNC_DELAY_FILE": str(node.home / "sync-delay")}
-            extra |= node.extra
-            with open(node.home / "node.log", "a") as log:
-                command = [self.program, "node", "--home", node.home]
-                env = machine.environment(node.home) | extra
-                options = {"stdout": log, "stderr": log, "env": env, "preexec_fn": as_child}
+            extra = {"LD_PRELOAD": self.library("slow_disk"), "SYNC_DELAY_FILE": node.home / "sync-delay"}
+            env = machine.environment(node.home) | extra | node.extra
+            with open(node.home / "node.log", "ab") as own:
+                node.log_from, node.code = own.tell(), None
+                options = {"stdout": log or own, "stderr": log or own, "env": env, "preexec_fn": as_child}
+                command = [*node.prefix, node.program, "node", "--home", node.home]
                 node.process = subprocess.Popen(command, start_new_session=True, **options)
-            node.life += 1
             for listener in self.listeners:
                 listener(node.name, {"event": "launched"})
 
@@ -178,7 +223,7 @@ class Cluster:
             node.process, node.paused = None, False
 
     async def terminate(self, name):
-        """SIGTERM, as systemd sends it. A node that has not ended after 30 s is noted, and killed."""
+        """SIGTERM, as systemd sends it. A node that has not ended after 30 s is noted, and killed. Gives its exit status."""
         node = self.nodes[name]
         if node.process and not node.paused:
             process, node.process = node.process, None
@@ -189,24 +234,17 @@ class Cluster:
             while process.poll() is None and time.time() < deadline:
                 await asyncio.sleep(0.02)
             if process.poll() not in (0, -signal.SIGTERM):
-                self.note("exited", node=name, code=process.poll(), said="after SIGTERM: " + self.last_words(node))
+                self.note("exited", node=name, code=process.poll(), said="after SIGTERM: " + node.last_words())
             process.kill()
-            process.wait()
-
-    def last_words(self, node):
-        return "\n".join((node.home / "node.log").read_text(errors="replace").splitlines()[-3:])[-600:]
+            return process.wait()
+        return None
 
     def reap(self):
         for node in self.nodes.values():
             if node.process and node.process.poll() is not None:
-                self.note("exited", node=node.name, code=node.process.returncode, said=self.last_words(node))
+                self.note("exited", node=node.name, code=node.process.returncode, said=node.last_words())
                 self.note("fault", action="kill", node=node.name)
-                node.process, node.paused = None, False
-
-    def peak_mb(self, name):
-        """The most memory that a running node has had. It is 0 if the node has just ended."""
-        status = Path(f"/proc/{self.nodes[name].process.pid}/status").read_text()
-        return int(found[1]) // 1000 if (found := re.search(r"VmHWM:\s*(\d+)", status)) else 0
+                node.code, node.process, node.paused = node.process.returncode, None, False
 
     def pause(self, *names):
         for node in self.each("pause", self.up(names)):
@@ -255,11 +293,9 @@ class Cluster:
 
     def loosen_clocks(self, *names):
         """Lets `set_clock` move these nodes' clocks, from their next start."""
-        library = self.folder / "clock.so"
-        subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", library, HERE.parent / "clock.c"], check=True)
         for node in map(self.nodes.get, names):
             (offset := node.home / "clock-offset").write_bytes(bytes(8))
-            node.extra = {"LD_PRELOAD": library, "CLOCK_OFFSET_FILE": offset}
+            node.extra = {"LD_PRELOAD": self.library("clock"), "CLOCK_OFFSET_FILE": offset}
 
     def set_clock(self, offset_s, *names):
         for node in self.each("set_clock", names, offset_s=offset_s):
@@ -277,6 +313,11 @@ class Cluster:
         for node in self.each("replace_disk", names, by="nothing" if part == "data" else "no store"):
             shutil.rmtree(node.home / part, ignore_errors=True)
             machine.reboot(node.home)
+
+    def scramble_record(self, *names):
+        for node in self.each("scramble_record", names):
+            record = node.home / machine.RECORD
+            record.write_bytes(random.randbytes(record.stat().st_size))
 
     def back_up(self, *names):
         """Copies the disks as they are at one instant."""
@@ -302,13 +343,14 @@ class Cluster:
         """A sieve drops datagrams by their size, and so some kinds of message. All links share the last that was set."""
         quality = {"delay": delay, "loss": loss, "repeat": repeat, "sieved_sizes": len(sieve or ())}
         self.note("links", speakers=list(speakers), listeners=list(listeners), **quality)
-        link = struct.pack("5i", *(round(1000 * each) for each in (*delay, loss, repeat)), bool(sieve))
         if sieve:
-            self.links[-SIZES:] = bytes(size in sieve for size in range(SIZES))
-        for speaker in speakers:
-            for listener in listeners:
-                at = 4 + 20 * (self.nodes[speaker].number * len(self.validators) + self.nodes[listener].number)
-                self.links[at : at + 20] = link
+            self.relay.set_sieve(sieve)
+        for speaker in self.relayed(speakers):
+            for listener in self.relayed(listeners):
+                self.relay.set_link(speaker.place, listener.place, (*delay, loss, repeat), bool(sieve))
+
+    def relayed(self, names):
+        return [node for name, node in self.nodes.items() if name in names and node.number is not None]
 
     def mute(self, speakers, listeners):
         self.link(speakers, listeners, loss=1)
@@ -317,31 +359,21 @@ class Cluster:
         self.mute(one, other)
         self.mute(other, one)
 
-    def heal(self, delay=(0.01, 0.04)):
-        self.link(self.validators, self.validators, delay)
+    def heal(self, delay=None, **quality):
+        names = [node.name for node in self.relayed(self.nodes)]
+        self.link(names, names, delay or self.delay, **quality)
 
     # What is seen without a client.
 
     def read_traces(self):
         for node in self.nodes.values():
-            if not (trace := node.home / "trace.jsonl").exists():
-                continue
-            with open(trace, "r+b") as file:
-                file.seek(node.trace_read)
-                lines, newline, _ = file.read().rpartition(b"\n")
-                node.trace_read += len(lines + newline)
-                if not os.environ.get("KEEP_TRACES") and lines:
-                    LIBC.fallocate(file.fileno(), PUNCH_HOLE, ctypes.c_long(0), ctypes.c_long(node.trace_read))
-            for found in TRACED.finditer(lines):
-                event = json.loads(found[0])
-                if event["event"] == "sent":
-                    if (text := found[0].partition(b",")[2]) in node.votes:
-                        continue
-                    node.votes.add(text)
+            for event in node.new_events():
                 # A node whose clock is moved cannot say when anything happened.
                 at = time.time() if "CLOCK_OFFSET_FILE" in node.extra else event["at"] / 1000
-                self.note("traced", node=node.name, **(event | {"at": at}))
-                for listener in self.listeners:
+                if event["event"] != "accepted":
+                    self.note("traced", node=node.name, **(event | {"at": at, "traced_at": event["at"] / 1000}))
+                # Stories wait for a vote to be sent for the first time.
+                for listener in self.listeners if event["event"] not in ("accepted", "recorded", "repeated") else ():
                     listener(node.name, event)
 
     async def watch(self):
@@ -371,11 +403,11 @@ class Cluster:
             start = time.time()
             await asyncio.sleep(1)
             late, disk, after = time.time() - start - 1, await asyncio.to_thread(sync), ticks()
-            relay, self.links[:4] = struct.unpack("i", self.links[:4])[0] / 1000, bytes(4)
+            relay = self.relay.take_lateness()
             idle = (after[0] - before[0]) / max(1, after[1] - before[1])
             self.note("host", clients=round(late, 3), relay=relay, disk=round(disk, 3), idle=round(idle, 2))
             self.reap()
-            self.note("memory", peak_mb={name: self.peak_mb(name) for name in self.up(self.nodes)})
+            self.note("memory", peak_mb={name: self.nodes[name].peak_mb() for name in self.up(self.nodes)})
             before = after
 
     def close(self, keep_disks):
@@ -383,8 +415,7 @@ class Cluster:
         self.kill(*self.nodes)
         self.read_traces()
         if self.relay:
-            self.relay.kill()
-            self.relay.wait()
+            self.relay.close()
         for node in self.nodes.values():
             if not os.environ.get("KEEP_TRACES"):
                 (node.home / "trace.jsonl").unlink(missing_ok=True)

@@ -4,12 +4,10 @@ import asyncio
 import json
 import random
 import re
-import subprocess
 import time
 
 import formats as f
-from clients import STREAM
-from network import VALIDATORS
+from harness.clients import STREAM, VALIDATORS
 
 SUBMIT = "/v1/transfers?wait_ms=0"
 FIELD_PRIME, ORDER_8_Y = 2**255 - 19, 0x05FC536D880238B13933C6D305ACDFD5F098EFF289F4C345B027B2C28F95E826
@@ -96,8 +94,7 @@ async def verify_misspelt(c):
     for case, text in (misspelt(receipt) | {"a free spelling": freely_spelt(receipt)}).items():
         file = net.folder / "spelling.json"
         file.write_text(text)
-        command = [net.program, "verify", file, "--genesis", net.folder / "network/genesis.json"]
-        code = (await asyncio.to_thread(subprocess.run, command, capture_output=True, check=False)).returncode
+        code = (await asyncio.to_thread(net.attempt, "verify", file, "--genesis", net.genesis_file)).returncode
         c.note("verified", case=case, allowed=case not in MISSPELLINGS, code=code)
 
 

@@ -1,48 +1,8 @@
-"""The network between the validators: one UDP socket for each direction of each pair."""
+"""URLs that lead to a node, and drop some requests."""
 
 import asyncio
-import random
 import struct
 from contextlib import closing, suppress
-
-
-class Relay:
-    def __init__(self, nodes):
-        self.nodes = nodes
-        self.heal()
-
-    def heal(self):
-        self.blocked, self.delay, self.loss, self.repeat = set(), (0, 0), 0, 0
-
-    def mute(self, speakers, listeners):
-        self.blocked |= {(a, b) for a in speakers for b in listeners}
-
-    def split(self, one, other):
-        self.mute(one, other)
-        self.mute(other, one)
-
-    async def link(self, host, sender, number):
-        """Opens the address at which `sender` reaches whoever holds the key of validator `number`."""
-        loop = asyncio.get_running_loop()
-        transport, _ = await loop.create_datagram_endpoint(lambda: Link(self, sender, number), local_addr=(host, 0))
-        return "{}:{}".format(*transport.get_extra_info("sockname"))
-
-
-class Link(asyncio.DatagramProtocol):
-    def __init__(self, relay, sender, number):
-        self.relay, self.sender, self.number = relay, sender, number
-
-    def connection_made(self, transport):
-        self.transport = transport
-
-    def datagram_received(self, data, _):
-        relay = self.relay
-        for node in relay.nodes.values():
-            if node.number != self.number or (self.sender, node.name) in relay.blocked or random.random() < relay.loss:
-                continue
-            for _ in range(1 + (random.random() < relay.repeat)):
-                delay = random.uniform(*relay.delay)
-                asyncio.get_running_loop().call_later(delay, self.transport.sendto, data, node.udp)
 
 
 async def gag(host, upstream):

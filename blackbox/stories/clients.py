@@ -1,22 +1,23 @@
-"""What is done to each chain while its clients work. Each story notes what the promises then require."""
+"""Stories whose clients record each call in full. Each notes what the promises then require."""
 
 import asyncio
 import random
 import time
 from asyncio import sleep
 
-import accuser
-import probes
-from absence import entrust
-from network import VALIDATORS as ALL
-from relay import Censor, gag
-from stage import RECOVERY_S, Stage
+from harness import accuser, probes
+from harness.absence import entrust
+from harness.client_stage import RECOVERY_S
+from harness.clients import VALIDATORS as ALL
+from harness.proxies import Censor, gag
+from harness.stage import story
 
 EVIDENCE_S = 40
 # Ends `short` if it hangs. It is no promise: the story takes about a minute.
 HANG_S = 600
 
 
+@story(cores=0.5, has_crowd=False)
 async def crashes(s):
     await s.open()
     await s.calm(28)
@@ -39,7 +40,7 @@ async def crashes(s):
     for _ in range(2):
         # Early in a slot, while votes are being signed.
         await sleep((s.net.genesis["start"] / 1000 - time.time()) % 4 + random.uniform(0, 0.1))
-        s.net.kill_all()
+        s.net.kill(*s.net.nodes)
         await sleep(random.uniform(0, 4))
         s.net.start(*s.net.nodes)
         await s.recover("all killed at once")
@@ -50,9 +51,10 @@ async def crashes(s):
     await s.drain()
 
 
+@story(cores=0.5, has_crowd=False)
 async def disks(s):
     await s.open()
-    s.net.follower("loner", "v0")
+    s.net.follower("loner", ["v0"])
     s.clients.watch("loner")
     await s.calm(16)
     s.net.back_up(*ALL, "follower", "loner")
@@ -71,7 +73,7 @@ async def disks(s):
     await s.recover("a lost store in a stall", ALL[:5])
     s.net.start("v5", "v6")
     await s.recover("two that were long down")
-    s.net.kill_all()
+    s.net.kill(*s.net.nodes)
     s.net.wipe("v0")
     s.net.restore("v1", "follower", "loner")
     s.net.start("follower", "loner", "v0", "v1")
@@ -80,14 +82,15 @@ async def disks(s):
     await s.recover("all killed, with an empty and an old disk back first")
     s.net.kill("v5", "v6")
     s.net.wipe("v5", "v6")
-    s.relay.split(["v5", "v6"], ALL[:5])
+    s.net.split(["v5", "v6"], ALL[:5])
     s.net.start("v5", "v6")
     await sleep(12)
-    s.relay.heal()
+    s.net.heal()
     await s.recover("two empty disks that could reach only each other")
     await s.drain()
 
 
+@story(cores=0.5, has_crowd=False)
 async def backups(s):
     """What the operators' guide warns against, short of its one open case: here a peer always has the lost blocks."""
     await s.open()
@@ -125,35 +128,36 @@ async def backups(s):
     await s.drain()
 
 
+@story(cores=0.5, has_crowd=False)
 async def partitions(s):
     await s.open()
     await s.calm(16)
-    s.relay.split(ALL[:2], ALL[2:])
+    s.net.split(ALL[:2], ALL[2:])
     await s.recover("two cut off", ALL[2:])
-    s.relay.heal()
-    s.relay.split(ALL[:4], ALL[4:])
+    s.net.heal()
+    s.net.split(ALL[:4], ALL[4:])
     await s.stall(20)
-    s.relay.heal()
+    s.net.heal()
     await s.recover("four against three")
-    s.relay.mute(ALL[:3], ALL[3:])
-    s.relay.mute(ALL[3:4], ALL)
+    s.net.mute(ALL[:3], ALL[3:])
+    s.net.mute(ALL[3:4], ALL)
     await s.stall(12)
-    s.relay.heal()
-    s.relay.delay = (1.5, 1.8)
+    s.net.heal((1.5, 1.8))
     await s.recover("one-way cuts, healed to delays of 1.5 to 1.8 s")
-    s.relay.delay, s.relay.loss, s.relay.repeat = (0, 0.8), 0.2, 0.2
+    s.net.heal((0, 0.8), loss=0.2, repeat=0.2)
     await sleep(20)
     for _ in range(12):
-        s.relay.blocked.clear()
+        s.net.heal((0, 0.8), loss=0.2, repeat=0.2)
         order, cut = random.sample(ALL, len(ALL)), random.randrange(1, 4)
-        s.relay.split(order[:cut], order[cut:])
+        s.net.split(order[:cut], order[cut:])
         await sleep(random.uniform(1, 4))
-    s.relay.heal()
+    s.net.heal()
     await s.recover("loss, repeats and shifting partitions")
     await s.calm(20)
     await s.drain()
 
 
+@story(cores=2, has_crowd=False)
 async def pruned(s):
     """Short slots, so that bodies are pruned and an empty disk needs a snapshot."""
     await s.open(slot_ms=500, keep_bodies=30)
@@ -164,10 +168,10 @@ async def pruned(s):
     s.net.wipe("v0")
     s.net.restore("v1")
     s.net.start("v0", "v1")
-    s.net.follower("latecomer", "v4", "v5")
+    s.net.follower("latecomer", ["v4", "v5"])
     s.clients.watch("latecomer")
     await s.recover("disks older than any body", [*ALL, "latecomer"])
-    s.net.kill_all()
+    s.net.kill(*s.net.nodes)
     s.net.start(*ALL[:5], "follower", "latecomer")
     await s.recover("all killed, and a quorum that needs those two", ALL[:5])
     s.net.start("v5", "v6")
@@ -175,25 +179,26 @@ async def pruned(s):
     await s.drain()
 
 
+@story(cores=0.5, has_crowd=False)
 async def returns(s):
     """Nodes are sent transfers from the moment they are back, while their state would give wrong answers."""
     await s.open()
     await s.calm(12)
     absences = await s.away(["v1", "follower"], 12)
-    s.relay.mute(ALL, ["v1"])
+    s.net.mute(ALL, ["v1"])
     start = time.time()
     s.bring_back(absences)
     s.clients.orders.add(asyncio.create_task(entrust(s.clients, "v1", observer="v2")))
     await sleep(6)
-    s.relay.heal()
+    s.net.heal()
     await s.recover("one that heard nothing at first", [*ALL, "follower"])
     s.note("met_while_behind", node="v1", since=start)
     absences = await s.away(["v2", "v3"], 16)
     s.net.wipe("v3")
-    s.relay.delay = (0.4, 0.7)
+    s.net.heal((0.4, 0.7))
     s.bring_back(absences)
     await s.recover("an old and an empty disk, on delays of 0.4 to 0.7 s")
-    s.relay.heal()
+    s.net.heal()
     absences = await s.away(["v4", "v5"], 12)
     s.net.kill("v6")
     await s.stall(8)
@@ -203,6 +208,7 @@ async def returns(s):
     await s.drain()
 
 
+@story(cores=2, has_crowd=False)
 async def snapshots(s):
     """Short slots again. Nodes come back by a snapshot, are sent transfers meanwhile, and then serve others."""
     await s.open(slot_ms=500, keep_bodies=30)
@@ -212,16 +218,16 @@ async def snapshots(s):
     s.bring_back(absences)
     await s.recover("two that are too far behind for blocks")
     await s.examine("v0", "v1")
-    s.net.follower("heir", "v0", "v1")
+    s.net.follower("heir", ["v0", "v1"])
     s.clients.watch("heir")
     # Its only source of old bodies is down for the first slot.
     s.net.kill("follower")
-    s.net.follower("historian", "v0", "follower", archive=True)
+    s.net.follower("historian", ["v0", "follower"], archive=True)
     s.clients.watch("historian")
     await sleep(0.5)
     s.net.start("follower")
     await s.recover("new followers of those two", ["heir", "historian"])
-    s.note("archive", node="historian")
+    s.note("complete", node="historian")
     s.net.kill("v0", "v1", "v5", "v6")
     s.net.start("v0", "v1")
     await s.recover("those two restarted, and are needed", ALL[:5])
@@ -230,6 +236,7 @@ async def snapshots(s):
     await s.drain()
 
 
+@story(cores=0.5, has_crowd=False)
 async def fork(s):
     """Three keys of seven run on both sides of a partition, and are gone before it heals."""
     await s.open(upstreams=("v3", "v4"))
@@ -242,7 +249,7 @@ async def fork(s):
     s.load.cancel()
     s.net.kill(*ALL[:3], *twins)
     await sleep(8)
-    s.relay.heal()
+    s.net.heal()
     honest = [*ALL[3:], "follower"]
     await sleep(EVIDENCE_S)
     s.note("convicted", after="the partition healed", nodes=honest)
@@ -253,6 +260,7 @@ async def fork(s):
     s.note("convicted", after="restarts and an empty disk", nodes=honest)
 
 
+@story(cores=0.5, has_crowd=False)
 async def rules(s):
     """Every forbidden fee, key and spelling is sent to nodes that are killed, wiped and cut off."""
     await s.open()
@@ -263,14 +271,15 @@ async def rules(s):
     await sleep(8)
     s.net.start("v0", "v1")
     await s.recover("a restart and an empty disk")
-    s.relay.split(ALL[:4], ALL[4:])
+    s.net.split(ALL[:4], ALL[4:])
     await s.stall(12)
-    s.relay.heal()
+    s.net.heal()
     await s.recover("four against three")
     await probes.verify_misspelt(s.clients)
     await s.drain()
 
 
+@story(cores=0.5, has_crowd=False)
 async def relapse(s):
     """A record that was shown to be old stays lost when nobody is left to show it, and heals on a live chain."""
     await s.open()
@@ -296,10 +305,10 @@ async def relapse(s):
     await s.drain()
 
 
+@story(cores=0.5, has_crowd=False)
 async def clocks(s):
     """Clocks jump. When four are fast they are a majority and agree, but no quorum, so the chain must not run ahead."""
-    s.net.loosen_clocks()
-    await s.open()
+    await s.open(has_loose_clocks=True)
     await s.calm(16)
     s.net.set_clock(600, "v0")
     s.net.set_clock(-600, "v1")
@@ -320,12 +329,13 @@ async def clocks(s):
     await s.drain()
 
 
+@story(cores=2, has_crowd=False)
 async def archives(s):
     """Short slots. The only upstream with old bodies is away for a minute, while others take snapshots and are chased."""
     await s.open(slot_ms=500, keep_bodies=30)
-    s.net.follower("library", "follower", archive=True)
-    s.net.follower("chronicle", "v2", "library", archive=True)
-    s.net.follower("skipper", "v3")
+    s.net.follower("library", ["follower"], archive=True)
+    s.net.follower("chronicle", ["v2", "library"], archive=True)
+    s.net.follower("skipper", ["v3"])
     for name in "chronicle", "skipper":
         s.clients.watch(name)
     for name in "v0", "skipper":
@@ -335,27 +345,26 @@ async def archives(s):
     s.net.kill("v0", "chronicle", "skipper")
     await sleep(110)
     s.net.kill("library")
-    s.net.follower("historian", "v2", "library", archive=True)
+    s.net.follower("historian", ["v2", "library"], archive=True)
     s.clients.watch("historian")
     s.net.start("v0", "chronicle", "skipper")
     await sleep(60)
     s.net.start("library")
     await s.recover("the archives' upstream came back", ["v0", "skipper", "chronicle", "historian"])
     for name in "chronicle", "historian":
-        s.note("archive", node=name)
+        s.note("complete", node=name)
     await s.drain()
 
 
+@story(cores=0.5, has_crowd=False)
 async def halt(s):
     """Followers with an upstream on each side of a fork halt. They cannot tell it, so both branches go on growing."""
     await s.open(upstreams=("v3", "v4"))
-    await s.net.gagged_follower("straddler", "v3", "v5")
-    s.clients.watch("straddler")
+    await s.follow_through(gag, "straddler", "v3", "v5")
     await s.calm(16)
     await s.double_three_keys()
     await sleep(30)
-    await s.net.gagged_follower("latecomer", "v4", "v6")
-    s.clients.watch("latecomer")
+    await s.follow_through(gag, "latecomer", "v4", "v6")
     await sleep(20)
     s.net.kill("straddler")
     s.net.start("straddler")
@@ -363,32 +372,34 @@ async def halt(s):
     s.note("convicted", after="following both branches", nodes=["straddler", "latecomer"])
     for name in "straddler", "latecomer":
         s.note("tempted", node=name)
-    s.net.follower("heir", "straddler")
+    s.net.follower("heir", ["straddler"])
     s.clients.watch("heir")
-    s.relay.heal()
+    s.net.heal()
     await sleep(EVIDENCE_S)
     s.note("convicted", after="a heal with the doubled keys still up", nodes=[*ALL[3:], "follower", "heir"])
     s.load.cancel()
 
 
+@story(cores=0.5, has_crowd=False)
 async def private(s):
     """Five keys finalize a branch that only an exchange's follower sees, and vanish. It then meets one honest validator."""
     await s.open()
     await s.calm(16)
     twins = await s.double_keys(5, ["exchange"])
-    s.net.follower("exchange", twins[0])
+    s.net.follower("exchange", [twins[0]])
     s.clients.watch("exchange")
     await s.recover("a private branch began", [*ALL, *twins, "exchange"])
     s.net.kill(*twins, "exchange")
     await s.recover("its validators vanished")
     s.note("unsuspecting")
-    s.net.reconfigure("exchange", s.net.nodes[twins[0]].url, s.net.nodes["v5"].url)
+    s.net.nodes["exchange"].configure(upstreams=[s.net.nodes["v5"].url])
     s.net.start("exchange")
     await sleep(EVIDENCE_S)
     s.note("convicted", after="the exchange's follower met v5", nodes=[*ALL, "follower", "exchange"])
     s.load.cancel()
 
 
+@story(cores=0.5, has_crowd=False)
 async def handed(s):
     """Only a reader of the feed sees the private branch. It tells one validator, which is cut off and then killed."""
     await s.open()
@@ -402,18 +413,19 @@ async def handed(s):
             await s.clients.call(node, accuser.ROUTE, file, bad=True)
     await s.recover("false evidence", [*ALL, "follower"])
     s.note("unsuspecting")
-    s.relay.split(["v5"], ALL)
+    s.net.split(["v5"], ALL)
     await s.clients.call("v5", accuser.ROUTE, true, handed=True)
     s.net.kill("v5")
     s.net.start("v5")
     await sleep(8)
     s.note("convicted", after="it was handed in, and a kill", nodes=["v5"])
-    s.relay.heal()
+    s.net.heal()
     await sleep(EVIDENCE_S)
     s.note("convicted", after="v5 could reach the others", nodes=[*ALL, "follower"])
     s.load.cancel()
 
 
+@story(cores=0.5, has_crowd=False)
 async def lone(s):
     """Three validators' keys offend, each alone. That is a third of them, but no fork, so the chain goes on."""
     await s.open()
@@ -428,13 +440,14 @@ async def lone(s):
         await s.clients.call(node, accuser.ROUTE, file)
     await s.recover("three lone offences")
     s.note("offended", numbers=[0, 1, 2], after="they were handed in", nodes=ALL)
-    s.net.kill_all()
+    s.net.kill(*s.net.nodes)
     s.net.start(*s.net.nodes)
     await s.recover("all killed at once")
     s.note("offended", numbers=[0, 1, 2], after="all were killed", nodes=ALL)
     await s.drain()
 
 
+@story(cores=0.5, has_crowd=False)
 async def fees(s):
     """Pending transfers are hurried and cancelled by a tenth more fee, amid kills, a stall and delays."""
     await s.open()
@@ -445,20 +458,20 @@ async def fees(s):
     await sleep(8)
     s.net.start("v0", "v1")
     await s.recover("two restarts")
-    s.relay.split(ALL[:4], ALL[4:])
+    s.net.split(ALL[:4], ALL[4:])
     await s.stall(12)
-    s.relay.heal()
-    s.relay.delay = (0.2, 0.4)
+    s.net.heal((0.2, 0.4))
     await s.recover("four against three, healed to delays of 0.2 to 0.4 s")
-    s.relay.heal()
+    s.net.heal()
     await s.drain()
 
 
+@story(cores=2, has_crowd=False)
 async def bodies(s):
     """Short slots. The one validator that prunes nothing is away until only a snapshot can bring it back."""
     await s.open(slot_ms=500, keep_bodies=30)
     s.net.kill("v0")
-    s.net.reconfigure("v0", "keep_bodies = 30", "keep_bodies = 86400")
+    s.net.nodes["v0"].configure(keep_bodies=86400)
     s.net.start("v0")
     await sleep(20)
     height = (await s.clients.call("v0", "/v1/status"))["height"]
@@ -473,9 +486,10 @@ async def bodies(s):
     await s.drain()
 
 
+@story(cores=0.5, has_crowd=False)
 async def single(s):
     """One block a slot, so that nine rounds, and with them rejoining, take 36 s."""
-    await s.open(blocks_per_slot=1)
+    await s.open(blocks=1)
     await s.calm(20)
     s.net.back_up("v1")
     await sleep(12)
@@ -491,12 +505,13 @@ async def single(s):
     await s.stall(12)
     s.net.start("v4")
     await s.recover("a restart that just makes a quorum", ALL[:5])
-    s.net.kill_all()
+    s.net.kill(*s.net.nodes)
     s.net.start(*s.net.nodes)
     await s.recover("all killed at once")
     await s.drain()
 
 
+@story(cores=2, has_crowd=False)
 async def full(s):
     """Over two slots' worth of transfers pile up in a stall, and fill the blocks that follow."""
     await s.open()
@@ -510,19 +525,19 @@ async def full(s):
     await s.drain()
 
 
+@story(cores=2, has_crowd=False)
 async def checkpoints(s):
     """Short slots. A follower and an empty validator start from a checkpoint, and are killed with their holes open."""
     await s.open(slot_ms=500, keep_bodies=30)
     # Denied the header of the last snapshot, the follower must wait for the next. That is at height 768, 133 blocks later.
-    await s.reach(635, "v2")
+    await s.reach_height(635, "v2")
     paid, checkpoint = list(s.clients.paid), await s.net.checkpoint("v2")
     censor = Censor(checkpoint["header"]["round"])
-    await s.net.trusting_follower("truster", checkpoint, censor.open, "v3", "follower")
-    s.clients.watch("truster")
+    await s.follow_through(censor.open, "truster", "v3", "follower", checkpoint=checkpoint)
     s.probe(probes.ask_about_the_past, "truster", paid, checkpoint["header"]["height"])
     # How soon that height comes is up to the host. At the full eight blocks a second, it leaves this much of the 20 s.
     left = RECOVERY_S - (768 - checkpoint["header"]["height"]) / 8
-    arrival = asyncio.create_task(s.reach(768, "v3"))
+    arrival = asyncio.create_task(s.reach_height(768, "v3"))
     while not arrival.done():
         s.note("recover", after="a follower asked in vain", nodes=[*ALL, "follower"], within=left)
         await asyncio.wait([arrival], timeout=0.5)
@@ -534,22 +549,21 @@ async def checkpoints(s):
     s.net.trust("v0", checkpoint)
     s.probe(probes.ask_about_the_past, "v0", paid, checkpoint["header"]["height"])
     # Datagrams are sealed, so only a cut can hold a validator's hole open.
-    s.relay.split(["v0"], ALL)
+    s.net.split(["v0"], ALL)
     s.net.start("v0")
     await s.await_hole("v0")
     await sleep(2)
     await s.expect_status(3, "v0")
     s.net.kill("v0")
     await s.expect_status(1, "v0")
-    s.relay.heal()
-    s.relay.delay = (0.03, 0.06)
+    s.net.heal((0.03, 0.06))
     for _ in range(12):
         s.net.start("v0")
         await sleep(random.uniform(0.1, 1))
         s.net.kill("v0", "truster")
         s.net.start("truster")
     s.net.start("v0")
-    s.relay.heal()
+    s.net.heal()
     await s.recover("twelve quick kills of both", [*ALL, "truster"])
     await s.examine("v0", "truster")
     s.note("filled", node="v0", serves=False)
@@ -561,12 +575,13 @@ async def checkpoints(s):
     s.net.kill("v4")
     await s.stall(4)
     await s.expect_status(4, "v0", "v1")
-    s.net.kill_all()
+    s.net.kill(*s.net.nodes)
     s.net.start(*s.net.nodes)
     await s.recover("all killed at once", [*ALL, "truster"])
     await s.drain()
 
 
+@story(cores=0.5, has_crowd=False)
 async def astray(s):
     """A checkpoint of a private branch is given to a follower that cannot tell anyone, and then to an empty validator."""
     await s.open()
@@ -577,8 +592,7 @@ async def astray(s):
     await sleep(4)
     s.net.kill(*twins)
     s.note("unsuspecting")
-    await s.net.trusting_follower("truster", checkpoint, gag, "v5")
-    s.clients.watch("truster")
+    await s.follow_through(gag, "truster", "v5", checkpoint=checkpoint)
     await sleep(EVIDENCE_S)
     s.note("convicted", after="a follower trusted the other branch", nodes=["truster"])
     await s.expect_status(5, "truster")
@@ -593,6 +607,7 @@ async def astray(s):
     s.load.cancel()
 
 
+@story(cores=0.5, has_crowd=False)
 async def moves(s):
     """A validator moves while a peer is down, and is then needed. A second copy of another announces a new address."""
     await s.open()
@@ -607,10 +622,13 @@ async def moves(s):
     s.net.kill("v4")
     await s.recover("a quorum that also needs one that missed the move", [*ALL[:4], "v5"])
     await s.expect_moves(moved, *ALL[1:4], "v5")
-    s.net.kill_all()
+    s.net.kill(*s.net.nodes)
     s.net.start(*ALL[:5], "follower")
     await s.recover("all killed, and a quorum that needs the one that moved", ALL[:5])
-    s.clients.watch(copy := s.net.copy_key("v1"))
+    copy = s.net.copy_key("v1", "v1-copy", is_announced=True, with_disk=True)
+    s.note("copied", node=copy)
+    s.net.start(copy)
+    s.clients.watch(copy)
     for after in "a second copy of a validator that is needed", "that copy's restart":
         await s.recover(after, ALL[:5])
         await s.expect_moves(moved, *ALL[2:5])
@@ -622,6 +640,7 @@ async def moves(s):
     await s.drain()
 
 
+@story(cores=0.5, has_crowd=False)
 async def short(s):
     """For CI. Each step waits for the chain and not for the clock, so a slow machine only takes longer."""
     everyone = [*ALL, "follower"]
@@ -634,7 +653,7 @@ async def short(s):
         s.net.wipe("v0")
         s.net.start("v0", "v1")
         await s.grow(3, everyone)
-        s.net.kill_all()
+        s.net.kill(*s.net.nodes)
         s.net.start(*everyone)
         await s.grow(2, everyone)
         s.load.cancel()
@@ -642,18 +661,3 @@ async def short(s):
         s.note("drained")
         # Lets the feeds pass the last receipt, so that it can be checked against them.
         await s.grow(2, everyone)
-
-
-TIMED = [crashes, disks, backups, partitions, pruned, returns, snapshots, fork, rules, relapse, clocks, archives, halt]
-TIMED += [private, handed, lone, fees, bodies, single, full, checkpoints, astray, moves]
-STORIES = {story.__name__: story for story in (*TIMED, short)}
-
-
-async def play(story, tessel, folder, note):
-    stage = Stage(tessel, folder, note)
-    try:
-        await STORIES[story](stage)
-        await stage.clients.close()
-    finally:
-        stage.net.close()
-    stage.net.note_votes()

@@ -3,79 +3,17 @@
 import asyncio
 import errno
 import json
-import os
-import struct
-import subprocess
 import time
 from asyncio import sleep
-from collections import defaultdict
 from types import SimpleNamespace
 
 from blspy import G2Element, PopSchemeMPL
-from checks import RETURN_S
-from cluster import HERE
-from plots import story
 
 import formats as f
-import machine
-from accuser import Offender, accuse
 from disk.rig import batches, flip
-
-PAGE = 4096
-ENTRY = struct.Struct("4q")
-WRITTEN, SYNCED, FAILED = range(3)
-
-
-class PageCache:
-    """What a node has written, and its disk does not have. It applies from the node's next start.
-
-    As in Linux, a page whose sync has failed can still be read, and is not written again unless it is changed again.
-    Only the contents of files are taken back: a new name, or a new length, always lasts."""
-
-    def __init__(self, net, name):
-        self.net, self.name, self.home = net, name, net.nodes[name].home
-        if not (library := net.folder / "page_cache.so").exists():
-            subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", library, HERE / "page_cache.c"], check=True)
-        self.log, self.control = self.home / "cache-log", self.home / "cache-control"
-        self.control.write_bytes(bytes(8))
-        net.nodes[name].extra = {"LD_PRELOAD": library, "CACHE_LOG": self.log, "CACHE_CONTROL": self.control}
-
-    def set(self, sync_ms=0, error=0):
-        self.net.note("fault", action="slow_disk" if sync_ms else "quick_disk", node=self.name, delay_ms=sync_ms)
-        with open(self.control, "r+b") as file:
-            file.write(struct.pack("2i", sync_ms, error))
-
-    def unwritten(self):
-        """By file and page, what each write replaced that is not on the disk."""
-        log, at = self.log.read_bytes(), 0
-        dirty, failed = (defaultdict(lambda: defaultdict(list)) for _ in range(2))
-        while at + ENTRY.size <= len(log):
-            kind, inode, offset, length = ENTRY.unpack_from(log, at)
-            old, at = log[at + ENTRY.size : at + ENTRY.size + length], at + ENTRY.size + length
-            if kind != WRITTEN:
-                pages = dirty.pop(inode, {})
-                failed[inode] |= pages if kind == FAILED else {}
-            while old:
-                page, room = offset // PAGE, PAGE - offset % PAGE
-                dirty[inode][page] += [*failed[inode].pop(page, []), (offset, old[:room])]
-                offset, old = offset + room, old[room:]
-        return failed, dirty
-
-    def reboot(self, is_lost):
-        """The node is down. It loses the pages whose sync failed, and those of the unsynced that `is_lost` picks."""
-        (failed, dirty), count = self.unwritten(), 0
-        for path in (path for path in (self.home / "data").rglob("*") if path.is_file()):
-            inode, size = path.stat().st_ino, path.stat().st_size
-            pages = [*failed[inode].values(), *(page for page in dirty[inode].values() if is_lost())]
-            count += len(pages)
-            with open(path, "r+b") as file:
-                for offset, old in (write for page in pages for write in reversed(page)):
-                    os.pwrite(file.fileno(), old[: max(0, size - offset)], offset)
-        self.log.unlink()
-        machine.reboot(self.home)
-        self.set()
-        self.net.note("fault", action="lose_cache", node=self.name, pages=count)
-        return count
+from harness.accuser import Offender, accuse
+from harness.page_cache import PageCache
+from harness.stage import RETURN_S, story, until
 
 
 async def watched(s, *names):
@@ -84,13 +22,6 @@ async def watched(s, *names):
     s.net.start(*names)
     await s.recover("a restart")
     return caches
-
-
-async def until(condition, seconds):
-    deadline = time.time() + seconds
-    while not condition() and time.time() < deadline:
-        await sleep(0.02)
-    return condition()
 
 
 async def first_word(s, name, phases=None, seconds=20):
@@ -202,7 +133,7 @@ def repair(s, name):
 async def rotten_store(s):
     """One bit of an archive's store rots, after 100,000 transfers. If it starts, it is asked about those that it paid."""
     await s.open(rate=3000, size=1, slot_ms=400, extras=1, followers=False)
-    s.net.follower("archive", s.all)
+    s.net.follower("archive", s.all, archive=True)
     s.crowd.watch("archive")
     await until(lambda: len(s.crowd.paid) > 100_000, 120)
     s.crowd.rate, paid = 5, list(s.crowd.paid)
@@ -292,7 +223,7 @@ async def new_config(s):
 async def late_archive(s):
     """An archive returns when its upstreams have pruned some of what it lacks. The chain stands, so they keep the rest."""
     await s.open(rate=30, size=4, slot_ms=400, keep_bodies=400, extras=0, followers=False)
-    s.net.follower("late", s.all[:2])
+    s.net.follower("late", s.all[:2], archive=True)
     await s.recover("a light load", s.all, least=2)
     await s.net.terminate("late")
     left = s.height()

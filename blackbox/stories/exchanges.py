@@ -11,16 +11,15 @@ from contextlib import suppress
 from pathlib import Path
 from subprocess import DEVNULL, PIPE
 
-from checks import RETURN_S
-from cluster import HERE, as_child
-from crowd import HOT, SPARE
-from disks import halt, until
-from hostile import drip, stand_in
-from plots import FINALIZE_VOTES, story
-
 import formats as f
+from harness.cluster import FAULTS, as_child
+from harness.crowd import HOT, SPARE
+from harness.nemesis import FINALIZE_VOTES
+from harness.stage import RETURN_S, story, until
+from stories.disks import halt
+from stories.hostile import drip, stand_in
 
-SDK = Path(os.environ.get("TESSEL_SDK", HERE.parent.parent / "sdk"))
+SDK = Path(os.environ.get("TESSEL_SDK", Path(__file__).resolve().parents[2] / "sdk"))
 EXCHANGE = 7
 # An older queue had no proof on which to cancel for this long.
 VALID_SLOTS = 30
@@ -75,7 +74,9 @@ class Payer(Program):
 
     def __init__(self, s, urls):
         self.journal, genesis = s.net.folder / "journal", s.net.folder / "network/genesis.json"
-        super().__init__(s, HERE / "payer.mjs", SDK, genesis, HOT, self.journal, *urls, stdin=PIPE, stdout=PIPE)
+        super().__init__(
+            s, FAULTS.with_name("payer.mjs"), SDK, genesis, HOT, self.journal, *urls, stdin=PIPE, stdout=PIPE
+        )
         self.count, self.open, self.said = 0, {}, {}
 
     async def start(self, recovers=False):
@@ -172,7 +173,7 @@ async def bounce(s):
     s.net.start(name)
 
 
-@story(cores=2)
+@story(cores=2, needs=("sdk",))
 async def sdk_feed(s):
     """The feed is killed again and again, as nodes are, with two liars first in its list. At last it is shown a fork."""
     await s.open(rate=50, size=4, slot_ms=2000, extras=1)
@@ -199,7 +200,7 @@ async def sdk_feed(s):
         s.note("fork_shown", node="the feed", said=feed.log.read_text()[-2000:])
 
 
-@story(cores=2)
+@story(cores=2, needs=("sdk",))
 async def sdk_queue(s):
     """The queue is killed again and again, as nodes are, with a liar first in its list. Some orders are cancelled."""
     await s.open(rate=20, size=4, slot_ms=1000, extras=1)
@@ -223,7 +224,7 @@ async def sdk_queue(s):
         await payer.kill()
 
 
-@story(cores=1)
+@story(cores=1, needs=("sdk",))
 async def restored_queue(s):
     """The queue's journal comes back from a backup, or is lost. At first its unsigned orders have been paid since.
 
@@ -276,7 +277,7 @@ async def restored_queue(s):
     await payer.kill()
 
 
-@story(cores=1)
+@story(cores=1, needs=("sdk",))
 async def shared_queue(s):
     """Two payers share a journal, are given the same orders, and are killed in turn. Then the journal goes back under one.
 
@@ -325,7 +326,7 @@ async def shared_queue(s):
     await other.kill()
 
 
-@story(cores=3)
+@story(cores=3, needs=("sdk",))
 async def long_stretch(s):
     """Finalize votes are lost for 400 blocks, with the queue's transfers in flight. Then a validator restarts.
 

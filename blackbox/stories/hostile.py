@@ -5,16 +5,17 @@ from asyncio import sleep
 from contextlib import asynccontextmanager, suppress
 
 from aiohttp import web
-from cluster import HTTP_PORT, Node
-from crowd import BROKEN
-from plots import story
+
+from harness.crowd import BROKEN
+from harness.node import HTTP_PORT, Node
+from harness.stage import story
 
 
 @asynccontextmanager
 async def stand_in(s, name, source, answer):
     """Opens a URL under a name that nodes can follow. `answer` gets each request, and a call that passes it on."""
     host = f"{s.net.subnet}.{200 + len(s.net.stand_ins)}"
-    s.net.stand_ins[name] = Node(name, None, None, host)
+    s.net.stand_ins[name] = Node(name, None, None, host, None)
 
     async def serve(request):
         data = await request.read()
@@ -69,7 +70,7 @@ async def lying_upstream(s):
     # Whatever the liar does not spoil is from the past, since its source is cut off.
     s.net.split(["v3"], s.all)
     async with stand_in(s, "far", "v0", far), stand_in(s, "liar", "v3", hostile):
-        s.net.follower("follower", ["liar", "far"], 21600, relies_on=["v0"])
+        s.net.follower("follower", ["liar", "far"], keep_bodies=21600, relies_on=["v0"])
         s.crowd.watch("follower")
         s.crowd.targets = well = [*s.all[:3], "follower"]
         await s.recover("one is cut off", well, least=3)
@@ -89,7 +90,7 @@ async def lying_upstream(s):
 async def cut_off_upstream(s):
     """A follower returns with an empty disk. One upstream is cut off from the chain, and the other is paused for 30 s."""
     await s.open(rate=50, extras=1, followers=False)
-    s.net.follower("follower", s.all[:2], 21600)
+    s.net.follower("follower", s.all[:2], keep_bodies=21600)
     s.note("excused_nothing", node="follower")
     s.crowd.watch("follower")
     s.net.split(["v0"], s.all)
@@ -109,7 +110,7 @@ async def cut_off_upstream(s):
 async def upstream_in_the_past(s):
     """All that a follower's one upstream hears is 30 s old. The follower returns with no disk, and a clock as far behind."""
     await s.open(rate=20, size=4, extras=0, followers=False)
-    s.net.follower("follower", ["v3"], 21600)
+    s.net.follower("follower", ["v3"], keep_bodies=21600)
     s.crowd.watch("follower")
     s.crowd.targets = well = s.all[:3]
     await s.recover("a follower")
@@ -155,7 +156,7 @@ async def garbage(s):
                 return reply.status
 
     for host, name in enumerate(["v0", "follower"], 240):
-        before, taken = s.net.peak_mb(name), []
+        before, taken = s.net.nodes[name].peak_mb(), []
         async with s.crowd.session(host) as http:
             for body in rubbish(s.rng):
                 for route in "evidence", "transfers", "transfers/batch", "failures", "sync":
@@ -164,6 +165,6 @@ async def garbage(s):
                     taken += [f"{route} gave {each}" for each in statuses if each in (200, 500)]
                 # Its allowance comes back.
                 await sleep(1)
-        s.note("garbage", node=name, grown_mb=s.net.peak_mb(name) - before, taken=taken)
+        s.note("garbage", node=name, grown_mb=s.net.nodes[name].peak_mb() - before, taken=taken)
         await s.recover(f"garbage at {name}")
     await s.drain()

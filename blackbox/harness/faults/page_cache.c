@@ -1,4 +1,4 @@
-// Loaded into a node, it logs each write and sync under `data`, so that disks.py can take back what never reached the disk.
+// Loaded into a node, it logs each write and sync under `data`, so that page_cache.py can take back what never reached the disk.
 // CACHE_LOG gets an `Entry` for each, and after a write's the bytes that it replaces. CACHE_CONTROL holds a `Control`.
 #define _GNU_SOURCE
 #include <errno.h>

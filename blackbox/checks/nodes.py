@@ -1,0 +1,66 @@
+"""The promises that hold whoever the clients are. Each check takes a Record, and yields every breach that it finds."""
+
+from collections import defaultdict
+from itertools import pairwise
+
+import formats as f
+
+
+def votes_never_conflict(record):
+    """Takes each validator's votes from its own trace, and from every certificate that a client saw."""
+    votes = defaultdict(dict)
+    for event in record.traced("sent"):
+        number = record.number(event["node"])
+        # Each copy of a doubled key is honest code, and must at least agree with itself.
+        signer = event["node"] if number in record.doubled else record.validators[number]
+        votes[signer][f.vote(event["vote"])] = event["vote"]
+    if record.form == "calls":
+        voters = [
+            *record.validators,
+            *(each["node"] for each in record["key_copied"] if record.number(each["node"]) in record.doubled),
+        ]
+        yield from (f"{node} traced no votes, so they cannot be checked" for node in voters if node not in votes)
+    blocks = [block for call in record.calls for block in call["answer"].get("blocks", [])]
+    certificates = [value.get("certificate", value) for value in record.proofs.values()]
+    certificates += [each for block in blocks for each in (block["justification"], block["finality"]["certificate"])]
+    for certificate in (each for each in certificates if "signers" in each):
+        bits, vote = int.from_bytes(bytes.fromhex(certificate["signers"]), "little"), certificate["vote"]
+        for number, signer in enumerate(record.validators):
+            if bits >> number & 1 and number not in record.doubled:
+                votes[signer][f.vote(vote)] = vote
+
+    def numbers(vote):
+        target = 2 * vote["target"]["round"]
+        return (target, 2 * vote["source"]["round"]) if vote["kind"] == "justify" else (target + 1, target)
+
+    def words(vote):
+        source = f" on round {vote['source']['round']}" if "source" in vote else ""
+        return f"{vote['kind']} {vote['target']['hash'][:12]} of round {vote['target']['round']}{source}"
+
+    # In the order of their targets, votes that do not conflict have sources that never fall.
+    for signer, signed in sorted(votes.items()):
+        for one, other in pairwise(sorted(signed.values(), key=numbers)):
+            if f.conflict(one, other):
+                yield f"{signer} voted to {words(one)}, and to {words(other)}"
+
+
+def no_node_fails(record):
+    """A node whose disk is damaged is judged by `damage_is_explained`."""
+    for event in (event for event in record["exited"] if not record.is_damaged(event)):
+        yield f"{record.where(event)}: ended with {event['code']}: {event['said']}"
+    for event in (event for event in record["error"] if not record.is_damaged(event)):
+        yield f"{record.where(event)}: {event['path']} gave {event['http']} {event['said']}"
+    for event in record["feed_closed"]:
+        if event["code"] in ("internal", "undecided", "not_found") and not record.is_damaged(event):
+            yield f"{record.where(event)}: the feed after {event['after']} closed with {event['code']}"
+    for event, number, _, word in record.rows("internal", "malformed", "bad_signature", "wrong_chain", "fee_too_low"):
+        if word != "internal" or not record.is_damaged(event):
+            yield f"{record.where(event)}: the good transfer {number} is {word}"
+
+
+def as_expected(record):
+    """What only one story requires, and so judges itself."""
+    yield from (f"{record.where(each)}: {each['otherwise']}" for each in record["expected"] if not each["is_so"])
+
+
+CHECKS = [votes_never_conflict, no_node_fails, as_expected]

@@ -1,0 +1,109 @@
+"""What every story has: a chain, a record and a seed. Each story registers itself in `STORIES`."""
+
+import asyncio
+import random
+import time
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from harness.cluster import Cluster
+
+# How long after a fault has ended a node may take to be current again, or to vote. No document gives a figure.
+RETURN_S = 60
+
+Event = dict[str, Any]
+Plot = Callable[[Any], Awaitable[None]]
+
+
+class Missed(Exception):
+    """The story could not bring its fault about, and so shows nothing."""
+
+
+async def until(condition: Callable[[], Any], seconds: float) -> Any:
+    """The condition's first true value, or its last. It may be a coroutine function."""
+    deadline = time.time() + seconds
+    while True:
+        value = condition()
+        value = await value if isinstance(value, Awaitable) else value
+        if value or time.time() > deadline:
+            return value
+        await asyncio.sleep(0.02)
+
+
+class Stage:
+    # Which clients make its record, and so which checks can read it.
+    form: str
+
+    def __init__(self, tessel: Path, folder: Path, note: Callable[..., None], seed: int) -> None:
+        self.net, self.note, self.seed = Cluster(tessel, folder, note), note, seed
+        self.rng = random.Random(f"faults {seed}")
+        self.watchers: list[asyncio.Task[None]] = []
+        note("opened", form=self.form)
+
+    def found(
+        self,
+        size: int = 7,
+        slot_ms: int = 4000,
+        blocks: int = 4,
+        wallets: int = 1000,
+        delay: tuple[float, float] = (0.01, 0.04),
+        keep_bodies: int | None = 21600,
+    ) -> None:
+        self.net.found(size, slot_ms, blocks, wallets, delay, keep_bodies=keep_bodies)
+        self.all, self.spare = self.net.validators, size - self.net.quorum
+        self.watchers += [asyncio.create_task(job) for job in (self.net.watch(), self.net.watch_host())]
+
+    def expect(self, is_so: object, otherwise: str) -> None:
+        """Records something that only this story requires, and the words for its breach."""
+        self.note("expected", is_so=bool(is_so), otherwise=otherwise)
+
+    async def reach(self, condition: Callable[[], Any], seconds: float, what: str) -> Any:
+        """Waits for something without which the story cannot go on."""
+        if not (value := await until(condition, seconds)):
+            raise Missed(f"waited {seconds} s in vain until {what}")
+        return value
+
+    async def event(self, wanted: Callable[[str, Event], Any], timeout: float = 60) -> tuple[str, Event]:
+        """Waits for a traced event, and returns its node and the event."""
+        future = asyncio.get_running_loop().create_future()
+
+        def listener(node: str, event: Event) -> None:
+            if not future.done() and wanted(node, event):
+                future.set_result((node, event))
+
+        self.net.listeners.append(listener)
+        try:
+            return await asyncio.wait_for(future, timeout)
+        finally:
+            self.net.listeners.remove(listener)
+
+    async def close(self) -> None:
+        for task in self.watchers:
+            task.cancel()
+        for result in await asyncio.gather(*self.watchers, return_exceptions=True):
+            if isinstance(result, Exception):
+                raise result
+
+
+@dataclass
+class Story:
+    plot: Plot
+    # How many it needs to itself.
+    cores: float
+    # What the machine must have: "sdk", "root", or the name of a program that `--program` gives.
+    needs: tuple[str, ...]
+    has_crowd: bool
+
+
+STORIES: dict[str, Story] = {}
+
+
+def story(cores: float, needs: tuple[str, ...] = (), has_crowd: bool = True) -> Callable[[Plot], Plot]:
+    def register(plot: Plot) -> Plot:
+        assert plot.__name__ not in STORIES, f"two stories are called {plot.__name__}"
+        STORIES[plot.__name__] = Story(plot, cores, needs, has_crowd)
+        return plot
+
+    return register
