@@ -5,6 +5,7 @@ import asyncio
 import gc
 import json
 import resource
+import subprocess
 import time
 from pathlib import Path
 
@@ -18,6 +19,9 @@ from stories import STORIES
 
 async def play(options, note):
     story = STORIES[options.story]
+    if "root" in story.needs:
+        # It has a network of its own.
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     stage = (CrowdStage if story.has_crowd else ClientStage)(options.tessel, options.folder, note, options.seed)
     try:
         await story.plot(stage)

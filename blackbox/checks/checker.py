@@ -33,7 +33,8 @@ def offline_refusals(tessel: Path, folder: Path, record: Record) -> Iterator[str
 
 def judge(story: str, record: Record, tessel: Path, folder: Path) -> dict[str, list[str]]:
     """What each check found, by its name."""
-    found = {check.__name__: list(check(record)) for check in checks_of(story, record)}
+    waived = {name for event in record["waived"] for name in event["checks"]}
+    found = {check.__name__: list(check(record)) for check in checks_of(story, record) if check.__name__ not in waived}
     found["story_took_hold"] = [event["why"] for event in record["missed"]]
     if record.calls:
         found["tessel_verify_agrees"] = list(offline_refusals(tessel, folder, record))

@@ -47,7 +47,7 @@ class Record:
         self.calendar, self.zero, self.end = self.verifier.calendar, self.genesis["start"] / 1000, events[-1]["at"]
         self.validators = [validator["name"] for validator in self.genesis["validators"]]
         self.upstreams = {event["node"]: event["upstreams"] for event in self["follower"]}
-        self.nodes = [*self.validators, *self.upstreams]
+        self.nodes = [*self.validators, *self.upstreams, *(event["node"] for event in self["key_copied"])]
         self.proofs = {event["key"]: event["value"] for event in self["proof"]}
         self.bodies = {event["key"]: event["numbers"] for event in self["body"]}
         self.transfers = [row for event in self["signed"] for row in event["rows"]]

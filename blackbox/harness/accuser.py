@@ -4,7 +4,7 @@ import json
 from hashlib import pbkdf2_hmac
 from itertools import product
 
-from blspy import PopSchemeMPL, PrivateKey
+from blspy import G2Element, PopSchemeMPL, PrivateKey
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 import formats as f
@@ -21,10 +21,13 @@ async def certificates(clients, node):
     return links + [each for block in blocks for each in (block["justification"], block["finality"]["certificate"])]
 
 
+def evidence(genesis, charges):
+    return {"kind": "evidence", "version": 3, "chain": f.chain_id(genesis).hex(), "charges": charges}
+
+
 def charge(clients, culprits, kind, first, second):
     offence = {"kind": kind, "first": first, "second": second}
-    charges = [{"culprits": culprits, "offence": offence}]
-    return {"kind": "evidence", "version": 3, "chain": clients.chain, "charges": charges}
+    return evidence(clients.network.genesis, [{"culprits": culprits, "offence": offence}])
 
 
 def accuse(clients, first, second):
@@ -103,3 +106,16 @@ async def lone_offences(clients):
         surrounder.votes(finalize(5), justify(5, 7)),
     ]
     return true, false
+
+
+def forged_fork(clients):
+    """Two finalize certificates for one round, by the keys of all validators."""
+    names = clients.network.validators
+    offenders, signers = [Offender(clients, name) for name in names], f.uint(1, 2 ** len(names) - 1).hex()
+
+    def certificate(byte):
+        vote = {"kind": "finalize", "target": {"round": 4, "hash": byte * 32}}
+        shares = [G2Element.from_bytes(bytes.fromhex(each.sign(b"\0" + f.vote(vote)))) for each in offenders]
+        return {"vote": vote, "signers": signers, "signature": bytes(PopSchemeMPL.aggregate(shares)).hex()}
+
+    return accuse(clients, certificate("11"), certificate("22"))

@@ -20,14 +20,14 @@ FOR_EVER = 1_000_000
 STREAM = "/v1/transfers/stream"
 
 
-def as_batch(text, signed):
+def as_batch(text, signed, version):
     """Puts a stream's updates together, as docs/api.md says to, into the answer that a batch would have had."""
     said = [{"id": f.transfer_id(each["transfer"]), "status": "unknown"} for each in signed]
     for update in map(overhear, text.splitlines()):
         if update["event"] in ("refused", "expired"):
             said[update["line"]] |= {"status": update["event"]} | update.get("problem", {})
         for each in update.get("included", []):
-            receipt = {"kind": "receipt", "version": 3, "transfer": signed[each["line"]]["transfer"]}
+            receipt = {"kind": "receipt", "version": version, "transfer": signed[each["line"]]["transfer"]}
             receipt |= {"finality": update["finality"], "index": each["index"], "path": each["path"]}
             said[each["line"]] |= {"status": "finalized", "receipt": receipt}
     return {"transfers": said}
@@ -63,7 +63,11 @@ class Clients:
         except (TimeoutError, aiohttp.ClientError):
             status, text = 0, "{}"
         try:
-            answer = as_batch(text, body["transfers"]) if (path, status) == (STREAM, 200) else overhear(text)
+            answer = (
+                as_batch(text, body["transfers"], self.network.genesis["version"])
+                if (path, status) == (STREAM, 200)
+                else overhear(text)
+            )
         except ValueError:
             answer = {"not_json": text}
         try:

@@ -43,7 +43,7 @@ def free_subnet():
 class Cluster:
     def __init__(self, tessel, folder, note):
         self.program, self.folder, self.note = tessel, folder, note
-        self.subnet, self.claim = free_subnet()
+        (self.subnet, self.claim), self.is_relayed = free_subnet(), True
         self.nodes, self.stand_ins, self.relay, self.listeners = {}, {}, None, []
         self.cores, self.genesis_file = sorted(os.sched_getaffinity(0)), folder / "network/genesis.json"
 
@@ -80,21 +80,21 @@ class Cluster:
         self.relay.give_key(node.place, number)
         return node
 
-    def found(self, size, slot_ms, blocks_per_slot, wallets, delay, **settings):
+    def found(self, size, slot_ms, blocks_per_slot, wallets, idle_wallets, delay, **settings):
         """Makes the validators' homes, with these settings, and starts none. `heal` gives every link this `delay`."""
-        self.relay = Relay(self.compiled("relay"), self.subnet, size)
+        self.relay = Relay(self.compiled("relay"), self.subnet, size * self.is_relayed)
         self.validators, self.settings, self.delay = [f"v{number}" for number in range(size)], settings, delay
         self.quorum = (2 * size + 2) // 3
         nodes = [self.add(name, number) for number, name in enumerate(self.validators)]
         for node in nodes:
-            self.tessel(
-                "keys", "new", "--home", node.home, "--name", node.name, "--address", f"{node.host}:{RELAY_PORT}"
-            )
+            address = f"{node.host}:{RELAY_PORT}" if self.is_relayed else node.udp
+            self.tessel("keys", "new", "--home", node.home, "--name", node.name, "--address", address)
         self.wallets = [Wallet(number) for number in range(wallets)]
-        (balances := self.folder / "balances.csv").write_text("".join(f"{w.address},{BALANCE}\n" for w in self.wallets))
+        owners = [wallet.address for wallet in self.wallets] + [f"dev:{wallets + k}" for k in range(idle_wallets)]
+        (balances := self.folder / "balances.csv").write_text("".join(f"{owner},{BALANCE}\n" for owner in owners))
         # Only a chain of this name takes development wallets.
         options = ["--name", "devnet", "--balances", balances, "--out", self.genesis_file.parent]
-        options += ["--start", int(time.time()) + 5 + size // 5 + wallets // 10_000]
+        options += ["--start", int(time.time()) + 5 + size // 5 + idle_wallets // 10_000]
         options += ["--slot-ms", slot_ms, "--blocks-per-slot", blocks_per_slot]
         self.tessel("genesis", *options, *(node.home / "entry.json" for node in nodes))
         self.genesis = json.loads(self.genesis_file.read_text())
@@ -242,7 +242,8 @@ class Cluster:
     def reap(self):
         for node in self.nodes.values():
             if node.process and node.process.poll() is not None:
-                self.note("exited", node=node.name, code=node.process.returncode, said=node.last_words())
+                if not node.may_end:
+                    self.note("exited", node=node.name, code=node.process.returncode, said=node.last_words())
                 self.note("fault", action="kill", node=node.name)
                 node.code, node.process, node.paused = node.process.returncode, None, False
 

@@ -1,13 +1,16 @@
 """The steps of the stories whose clients are a crowd."""
 
 import asyncio
+import json
 import random
 import time
 from asyncio import sleep
+from types import SimpleNamespace
 
 import formats as f
+from harness.accuser import forged_fork
 from harness.crowd import Crowd
-from harness.stage import RETURN_S, Stage
+from harness.stage import RETURN_S, Stage, until
 
 
 class CrowdStage(Stage):
@@ -47,6 +50,15 @@ class CrowdStage(Stage):
     def height(self):
         return max((status.get("height", 0) for status in self.crowd.status.values()), default=0)
 
+    def grown(self, blocks):
+        """A condition that holds once the chain has so many more than now."""
+        goal = self.height() + blocks
+        return lambda: self.height() >= goal
+
+    async def get(self, name, path):
+        """An answer that the record does not keep, or {} if none came."""
+        return (await self.crowd.call(name, path))[1]
+
     def justified(self):
         return max(status.get("justified", {}).get("round", 0) for status in self.crowd.status.values())
 
@@ -76,6 +88,47 @@ class CrowdStage(Stage):
         since = time.time()
         await self.recover(after, least=seconds)
         self.note("calm", since=since, after=after)
+
+    async def first_word(self, name, phases=None, seconds=20):
+        """Starts a node, and says whether it gives a status before it ends: one of these phases, if any are named."""
+        since, node = time.time(), self.net.nodes[name]
+        self.net.start(name)
+
+        def has_spoken():
+            status = self.crowd.status[name]
+            return status.get("sent", 0) > since and (not phases or status["phase"] in phases)
+
+        await until(lambda: not node.process or has_spoken(), seconds)
+        return has_spoken()
+
+    async def await_vote(self, name):
+        """Waits until a node signs, and then until a certificate of a later round holds its vote."""
+        await self.first_word(name, ["running"], RETURN_S)
+        status = await self.get(name, "/v1/status")
+
+        async def has_voted():
+            rows = (await self.get(name, "/v1/validators")).get("validators")
+            return rows and (rows[status["validator"]]["signed_round"] or 0) >= status["round"]
+
+        self.expect(status and await until(has_voted, RETURN_S), f"no certificate has a vote of {name}")
+
+    async def expect_every_slot(self, name, first):
+        """From the block at this height on, each slot has a final block."""
+        status, beats = await self.get(name, "/v1/status"), self.net.genesis["blocks_per_slot"]
+        blocks = [await self.get(name, f"/v1/blocks/{at}/summary") for at in range(first, status["height"] + 1)]
+        slots = {block["header"]["beat"] // beats for block in blocks}
+        missed = [slot for slot in range(min(slots), status["slot"]) if slot not in slots]
+        self.expect(not missed, f"the slots {missed} have no final block")
+
+    async def halt(self, name):
+        """Kills the validators, and shows a follower a fork of theirs. So it holds the only copy of the evidence."""
+        self.crowd.rate = self.crowd.extras = 0
+        self.net.kill(*self.all)
+        self.note("told", node=name)
+        fork = forged_fork(SimpleNamespace(network=self.net, chain=self.crowd.chain))
+        _, answer = await self.crowd.call(name, "/v1/evidence", json.dumps(fork))
+        self.require(answer.get("halted"), f"{name} did not halt: {answer}")
+        self.note("halted", node=name)
 
     async def audit(self, confirmed_by):
         """Asks the nodes for nonces, which must be past all that had a receipt by then."""

@@ -32,6 +32,8 @@ class Node:
     extra: dict[str, Any] = field(default_factory=dict)
     prefix: list[str] = field(default_factory=list)
     process: subprocess.Popen[bytes] | None = None
+    # Whether its story judges how it ends, in place of the checks.
+    may_end: bool = False
     # The exit status of its last life, if that ended by itself.
     code: int | None = None
     throttle: asyncio.Task[None] | None = None

@@ -49,9 +49,16 @@ class Stage:
         blocks: int = 4,
         wallets: int = 1000,
         delay: tuple[float, float] = (0.01, 0.04),
+        idle_wallets: int = 0,
         keep_bodies: int | None = 21600,
+        era_blocks: int | None = None,
     ) -> None:
-        self.net.found(size, slot_ms, blocks, wallets, delay, keep_bodies=keep_bodies)
+        """No client uses the `idle_wallets`, which only make the state large."""
+        self.net.found(
+            size, slot_ms, blocks, wallets, idle_wallets, delay, keep_bodies=keep_bodies, era_blocks=era_blocks
+        )
+        if idle_wallets:
+            self.waive("ledger_adds_up", why="it would hash every account for every block")
         self.all, self.spare = self.net.validators, size - self.net.quorum
         self.watchers += [asyncio.create_task(job) for job in (self.net.watch(), self.net.watch_host())]
 
@@ -59,10 +66,21 @@ class Stage:
         """Records something that only this story requires, and the words for its breach."""
         self.note("expected", is_so=bool(is_so), otherwise=otherwise)
 
+    def waive(self, *checks: str, why: str) -> None:
+        """Leaves out checks that take for granted what this story makes untrue."""
+        self.note("waived", checks=checks, why=why)
+
+    def remark(self, text: object) -> None:
+        self.note("remark", text=str(text))
+
+    def require(self, is_so: object, otherwise: str) -> None:
+        """Ends a story whose fault has not taken hold."""
+        if not is_so:
+            raise Missed(otherwise)
+
     async def reach(self, condition: Callable[[], Any], seconds: float, what: str) -> Any:
         """Waits for something without which the story cannot go on."""
-        if not (value := await until(condition, seconds)):
-            raise Missed(f"waited {seconds} s in vain until {what}")
+        self.require(value := await until(condition, seconds), f"waited {seconds} s in vain until {what}")
         return value
 
     async def event(self, wanted: Callable[[str, Event], Any], timeout: float = 60) -> tuple[str, Event]:
@@ -92,7 +110,7 @@ class Story:
     plot: Plot
     # How many it needs to itself.
     cores: float
-    # What the machine must have: "sdk", "root", or the name of a program that `--program` gives.
+    # What the machine must have: "sdk", "root", or a release that the environment names.
     needs: tuple[str, ...]
     has_crowd: bool
 

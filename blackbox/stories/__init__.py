@@ -1,6 +1,11 @@
-"""The catalogue. Each file registers its own stories."""
+"""The catalogue. Each file of this folder registers its own stories."""
+
+from importlib import import_module
+from pkgutil import iter_modules
 
 from harness.stage import STORIES
-from stories import clients, disks, exchanges, hostile, outages
 
-__all__ = ["STORIES", "clients", "disks", "exchanges", "hostile", "outages"]
+__all__ = ["STORIES"]
+
+for module in iter_modules(__path__):
+    import_module(f"stories.{module.name}")

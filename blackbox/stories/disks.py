@@ -1,19 +1,11 @@
-"""Stories of disks that fail, tear and rot, and of archives that are mishandled."""
+"""Stories of disks that fail to sync, and of power cuts."""
 
-import asyncio
 import errno
-import json
-import time
 from asyncio import sleep
-from types import SimpleNamespace
+from itertools import count
 
-from blspy import G2Element, PopSchemeMPL
-
-import formats as f
-from disk.rig import batches, flip
-from harness.accuser import Offender, accuse
 from harness.page_cache import PageCache
-from harness.stage import RETURN_S, story, until
+from harness.stage import story, until
 
 
 async def watched(s, *names):
@@ -22,18 +14,6 @@ async def watched(s, *names):
     s.net.start(*names)
     await s.recover("a restart")
     return caches
-
-
-async def first_word(s, name, phases=None, seconds=20):
-    """Starts a node, and waits until it has ended or has given a status, of one of these phases if any are named."""
-    since, node = time.time(), s.net.nodes[name]
-    s.net.start(name)
-
-    def has_spoken():
-        status = s.crowd.status[name]
-        return status.get("sent", 0) > since and (not phases or status["phase"] in phases)
-
-    await until(lambda: not node.process or has_spoken(), seconds)
 
 
 @story(cores=1)
@@ -55,7 +35,7 @@ async def failed_sync(s):
         await s.net.terminate(name)
         caches[name].reboot(lambda: False)
         s.net.pause(*(others := [other for other in s.all if other != name]))
-        await first_word(s, name)
+        await s.first_word(name)
         s.net.resume(*others)
         await s.recover(f"{name} is rebooted")
     await s.drain()
@@ -109,138 +89,23 @@ async def lost_block(s):
         await s.drain()
 
 
-def rot(s, name, aim=None):
-    """Flips one bit of a stopped node's data: where `aim` says, given the journal's batches, or else anywhere."""
-    data = s.net.nodes[name].home / "data"
-    if aim:
-        file = max(data.rglob("*.jnl"), key=lambda journal: int(journal.stem))
-        offset, bit = aim(list(batches(file)))
-    else:
-        lengths = {file: len(file.read_bytes().rstrip(b"\0")) for file in sorted(data.rglob("*")) if file.is_file()}
-        file = s.rng.choice([file for file, length in lengths.items() if length])
-        offset, bit = s.rng.randrange(lengths[file]), s.rng.randrange(8)
-    flip(file, offset + bit // 8, 1 << bit % 8)
-    s.note("fault", action="damage", node=name, by=f"bit {bit} at {offset} of {file.relative_to(data)}")
-
-
-def repair(s, name):
-    s.net.kill(name)
-    s.note("fault", action="repair", node=name)
-    s.net.restore(name)
-
-
-@story(cores=3)
-async def rotten_store(s):
-    """One bit of an archive's store rots, after 100,000 transfers. If it starts, it is asked about those that it paid."""
-    await s.open(rate=3000, size=1, slot_ms=400, extras=1, followers=False)
-    s.net.follower("archive", s.all, archive=True)
-    s.crowd.watch("archive")
-    await until(lambda: len(s.crowd.paid) > 100_000, 120)
-    s.crowd.rate, paid = 5, list(s.crowd.paid)
-    # After a snapshot, a start executes none of those blocks again, and so does not miss them.
-    snapshot = (s.height() + 20) // 256 * 256 + 256
-    await until(lambda: s.crowd.status["archive"]["height"] > snapshot + 10, 60)
-    await s.net.terminate("archive")
-    s.net.back_up("archive")
-
-    def lower_a_number(found):
-        """Of a batch that indexes many transfers."""
-        start, number, _ = s.rng.choice([batch for batch in found if len(batch[2]) > 100][-20:])
-        return start + 5, number.bit_length() - 1
-
-    for aim in [lower_a_number] * 4 + [None] * 16:
-        rot(s, "archive", aim)
-        await first_word(s, "archive", ["running"])
-        for first in range(0, len(asked := paid[:-20_000:500] + paid[-20_000::100]), 20):
-            await asyncio.gather(*(s.crowd.submit("archive", number, 0) for number in asked[first : first + 20]))
-        repair(s, "archive")
-    s.net.start("archive")
-    await s.drain()
-
-
-def forged_fork(s):
-    """Two finalize certificates for one round, by the keys of all validators."""
-    clients = SimpleNamespace(network=s.net, chain=s.crowd.chain)
-    offenders, signers = [Offender(clients, name) for name in s.all], f.uint(1, 2 ** len(s.all) - 1).hex()
-
-    def certificate(byte):
-        vote = {"kind": "finalize", "target": {"round": 4, "hash": byte * 32}}
-        shares = [G2Element.from_bytes(bytes.fromhex(each.sign(b"\0" + f.vote(vote)))) for each in offenders]
-        return {"vote": vote, "signers": signers, "signature": bytes(PopSchemeMPL.aggregate(shares)).hex()}
-
-    return accuse(clients, certificate("11"), certificate("22"))
-
-
-async def halt(s, name):
-    """Kills the validators, and shows a follower a fork of theirs. So it holds the only copy of the evidence."""
-    s.crowd.rate = s.crowd.extras = 0
-    s.net.kill(*s.all)
-    s.note("told", node=name)
-    _, answer = await s.crowd.call(name, "/v1/evidence", json.dumps(forged_fork(s)))
-    if answer.get("halted"):
-        s.note("halted", node=name)
-    else:
-        s.note("missed", why=f"{name} did not halt: {answer}")
+def only_the_third():
+    pages = count(1)
+    return lambda: next(pages) == 3
 
 
 @story(cores=1)
-async def rotten_halt(s):
-    """One bit rots at a follower that has halted, and holds the only copy of the evidence."""
-    await s.open(rate=30, size=4, slot_ms=1000, extras=0)
-    await s.recover("a light load", least=6)
-    await halt(s, "follower")
-    await s.net.terminate("follower")
-    s.net.back_up("follower")
-    a_tag = lambda found: (s.rng.choice(found)[0], s.rng.randrange(8))
-    the_last_tag = lambda found: (found[-1][0], 7)
-    for aim in [the_last_tag] + [a_tag] * 9 + [None] * 50:
-        rot(s, "follower", aim)
-        await first_word(s, "follower")
-        repair(s, "follower")
-
-
-@story(cores=2)
-async def new_config(s):
-    """An archive is started with the settings that a new `init` writes, and later with its own again."""
-    await s.open(rate=30, size=4, slot_ms=400, extras=1)
-    await until(lambda: s.crowd.status["archive"]["height"] > 300, 120)
-    await s.net.terminate("archive")
-    own = (config := s.net.nodes["archive"].home / "config.toml").read_text()
-    # So few bodies stand in for the day that `init` allows.
-    config.write_text("keep_bodies = 30\n" + own.replace("archive = true", "archive = false"))
-    s.note("fault", action="damage", node="archive", by="a new config")
-    await first_word(s, "archive")
-    await until(lambda: not s.net.nodes["archive"].process or s.crowd.status["archive"]["height"] > 560, 60)
-    s.net.kill("archive")
-    s.note("fault", action="repair", node="archive")
-    config.write_text(own)
-    s.net.start("archive")
-    await s.recover("its own config")
-    await s.drain()
-
-
-@story(cores=2)
-async def late_archive(s):
-    """An archive returns when its upstreams have pruned some of what it lacks. The chain stands, so they keep the rest."""
-    await s.open(rate=30, size=4, slot_ms=400, keep_bodies=400, extras=0, followers=False)
-    s.net.follower("late", s.all[:2], archive=True)
-    await s.recover("a light load", s.all, least=2)
-    await s.net.terminate("late")
-    left = s.height()
-    await until(lambda: min(s.crowd.status[name]["history_start"] for name in s.all) > left + 20, 180)
-    s.crowd.rate = 0
-    s.net.kill(*s.all[2:])
-    await sleep(1)
-    s.net.start("late")
-
-    async def served(name, heights):
-        return [height for height in heights if (await s.crowd.call(name, f"/v1/blocks/{height}"))[0] == 200]
-
-    offered, since = await served("v0", range(1, s.crowd.status["v0"]["height"] + 1)), time.time()
-    if not offered or offered[0] <= left + 1:
-        s.note("missed", why="the upstream had pruned nothing that the archive lacked")
-    lacking = set(offered)
-    while lacking and time.time() < since + RETURN_S:
-        await sleep(2)
-        lacking -= set(await served("late", sorted(lacking)))
-    s.note("compared", node="late", offered=len(offered), lacking=await served("v0", sorted(lacking)))
+async def torn_write(s):
+    """All lose power in the middle of a sync. Of a block that was never confirmed, one page does not reach the disk."""
+    await s.open(rate=1000, size=4, extras=0, followers=False)
+    caches = await watched(s, *s.all)
+    await s.recover("full blocks", blocks=4)
+    for cache in caches.values():
+        cache.set(sync_ms=60_000)
+    await sleep(3)
+    s.net.kill(*s.all)
+    lost = [cache.reboot(only_the_third()) for cache in caches.values()]
+    s.require(any(lost), "no write was torn")
+    s.net.start(*s.all)
+    if await s.recover("a power cut that tears each one's last write"):
+        await s.drain()

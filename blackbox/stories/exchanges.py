@@ -16,7 +16,6 @@ from harness.cluster import FAULTS, as_child
 from harness.crowd import HOT, SPARE
 from harness.nemesis import FINALIZE_VOTES
 from harness.stage import RETURN_S, story, until
-from stories.disks import halt
 from stories.hostile import drip, stand_in
 
 SDK = Path(os.environ.get("TESSEL_SDK", Path(__file__).resolve().parents[2] / "sdk"))
@@ -26,14 +25,17 @@ VALID_SLOTS = 30
 
 
 class Program:
-    def __init__(self, s, *command, **pipes):
-        self.s, self.command, self.pipes, self.process = s, command, pipes, None
+    """In its command, {sdk} stands for the SDK's folder."""
+
+    def __init__(self, s, sdk, *command, **pipes):
+        self.s, self.sdk, self.command, self.pipes, self.process = s, sdk, command, pipes, None
         self.log = s.net.folder / f"{Path(command[0]).stem}.log"
 
     async def start(self):
         with self.log.open("a") as log:
             options = {"stdout": DEVNULL, "stderr": log, "preexec_fn": as_child} | self.pipes
-            self.process = await asyncio.create_subprocess_exec("node", *map(str, self.command), **options)
+            command = [str(word).replace("{sdk}", str(self.sdk)) for word in self.command]
+            self.process = await asyncio.create_subprocess_exec("node", *command, **options)
 
     async def kill(self):
         with suppress(ProcessLookupError):
@@ -44,10 +46,10 @@ class Program:
 class Depositor(Program):
     """The SDK's example, which credits each deposit to its tag."""
 
-    def __init__(self, s, urls):
+    def __init__(self, s, urls, sdk=SDK):
         self.books, address = s.net.folder / "books.json", s.net.wallets[EXCHANGE].address
         genesis = s.net.folder / "network/genesis.json"
-        super().__init__(s, SDK / "dist/examples/deposits.js", genesis, address, self.books, *urls)
+        super().__init__(s, sdk, "{sdk}/dist/examples/deposits.js", genesis, address, self.books, *urls)
 
     def read(self):
         books = json.loads(self.books.read_text()) if self.books.exists() else {}
@@ -72,10 +74,10 @@ class Depositor(Program):
 class Payer(Program):
     """The queue, and the exchange's own books around it, which are never lost. It follows docs/exchanges.md."""
 
-    def __init__(self, s, urls):
+    def __init__(self, s, urls, sdk=SDK):
         self.journal, genesis = s.net.folder / "journal", s.net.folder / "network/genesis.json"
         super().__init__(
-            s, FAULTS.with_name("payer.mjs"), SDK, genesis, HOT, self.journal, *urls, stdin=PIPE, stdout=PIPE
+            s, sdk, FAULTS.with_name("payer.mjs"), "{sdk}", genesis, HOT, self.journal, *urls, stdin=PIPE, stdout=PIPE
         )
         self.count, self.open, self.said = 0, {}, {}
 
@@ -191,7 +193,7 @@ async def sdk_feed(s):
         await s.drain()
         await feed.catch_up()
         await feed.kill()
-        await halt(s, "follower")
+        await s.halt("follower")
         feed = Depositor(s, [s.net.nodes["follower"].url, dripper])
         feed.log.unlink()
         await feed.start()
@@ -324,6 +326,21 @@ async def shared_queue(s):
     await other.drain("the journal has gone back")
     await s.drain()
     await other.kill()
+
+
+@story(cores=0.5, needs=("sdk",))
+async def queue_on_slow_links(s):
+    """The queue pays its orders on links of 1.9 s, with one of four down."""
+    await s.open(rate=1, size=4, extras=0, followers=False)
+    s.net.heal((1.9, 1.9))
+    s.net.kill("v3")
+    await s.recover("one down on slow links", most=120)
+    await (payer := Payer(s, urls(s)[:3])).start()
+    payer.order(5)
+    await until(lambda: not payer.open, 180)
+    await payer.drain("links of 1.9 s")
+    await s.drain()
+    await payer.kill()
 
 
 @story(cores=3, needs=("sdk",))

@@ -1,6 +1,5 @@
-"""Stories of upstreams that lie or are cut off, and of clients that send garbage."""
+"""Stories of upstreams that lie or are cut off."""
 
-import asyncio
 from asyncio import sleep
 from contextlib import asynccontextmanager, suppress
 
@@ -21,7 +20,7 @@ async def stand_in(s, name, source, answer):
         data = await request.read()
 
         async def truth():
-            url = s.net.nodes[source].url + request.path_qs
+            url = s.net.nodes[source].url + request.url.path_qs
             async with s.crowd.quiet.request(request.method, url, data=data or None) as reply:
                 return web.Response(status=reply.status, body=await reply.read(), content_type=reply.content_type)
 
@@ -129,42 +128,4 @@ async def upstream_in_the_past(s):
         s.note("missed", why="the upstream did not go through the old blocks")
     s.net.kill("follower")
     s.net.heal()
-    await s.drain()
-
-
-def rubbish(rng):
-    """Bodies of up to 4 MiB, each of a shape that grows in a parser."""
-    room = (4 << 20) - 200
-    for unit in b"[" * 120 + b"]" * 120 + b",", b"[],", b"0,", b'{"a":{}},', b'"",':
-        filling = unit * (room // len(unit))
-        yield b'{"charges":[{"offence":{"x":[' + filling + b"0]}}]}"
-        yield b'{"transfers":[' + filling + b"0]}"
-    yield b'{"charges":[{"offence":{' + b"".join(b'"%x":0,' % key for key in range(room // 11)) + b'"":0}}]}'
-    yield b"[" * room
-    yield rng.randbytes(room)
-
-
-@story(cores=1)
-async def garbage(s):
-    """Anyone hands in garbage as evidence, and sends it to every other route that takes a body, two at a time."""
-    await s.open(rate=100, size=4)
-    await s.recover("a light load", least=4)
-
-    async def send(http, url, body):
-        with suppress(*BROKEN):
-            async with asyncio.timeout(20), http.post(url, data=body) as reply:
-                return reply.status
-
-    for host, name in enumerate(["v0", "follower"], 240):
-        before, taken = s.net.nodes[name].peak_mb(), []
-        async with s.crowd.session(host) as http:
-            for body in rubbish(s.rng):
-                for route in "evidence", "transfers", "transfers/batch", "failures", "sync":
-                    url = f"{s.net.nodes[name].url}/v1/{route}"
-                    statuses = await asyncio.gather(send(http, url, body), send(http, url, body))
-                    taken += [f"{route} gave {each}" for each in statuses if each in (200, 500)]
-                # Its allowance comes back.
-                await sleep(1)
-        s.note("garbage", node=name, grown_mb=s.net.nodes[name].peak_mb() - before, taken=taken)
-        await s.recover(f"garbage at {name}")
     await s.drain()

@@ -455,6 +455,42 @@ async def old_disks(s, form="no_reboot"):
 
 
 @story(cores=0.5)
+async def slow_witnesses(s, delay=1.9, late_s=0, reboots=False):
+    """Three of seven come back as exact images beside two that were down. The two that know better are on slow links."""
+    await s.open(rate=50, extras=0, followers=False)
+    wise, old, away = s.all[:2], s.all[2:5], s.all[5:]
+    s.net.kill(*away)
+    s.net.back_up(*old)
+    await s.recover("two down", least=10 + s.rng.random())
+    s.net.kill(*old, *wise * reboots)
+    confirmed_by = time.time()
+    s.note("may_fork")
+    for ends in (wise, s.all), (s.all, wise):
+        s.net.link(*ends, (delay, delay))
+    await sleep(3 + s.rng.random())
+    s.net.restore(*old)
+    for name in away + wise * reboots:
+        machine.reboot(s.net.nodes[name].home)
+    s.net.start(*old, *away)
+    await sleep(late_s)
+    s.net.start(*wise)
+    await s.recover("old disks", least=12, most=12, promised=False)
+    await s.audit(confirmed_by)
+
+
+@story(cores=0.5)
+async def slow_witnesses_rebooted(s):
+    """The same, and those two reboot with the rest."""
+    await slow_witnesses(s, reboots=True)
+
+
+@story(cores=0.5)
+async def late_witnesses(s):
+    """The same on quick links, and those two start three seconds after the rest."""
+    await slow_witnesses(s, delay=0.01, late_s=3, reboots=True)
+
+
+@story(cores=0.5)
 async def old_disk_copied(s):
     """As `old_disk`, after a reboot, into new files."""
     await old_disk(s, "files")

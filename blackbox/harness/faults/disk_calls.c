@@ -6,8 +6,6 @@
 //   FAULT_DO=enospc    from that call on, writes and creations fail with ENOSPC; the first write is cut short
 //   FAULT_DO=eio       that one call fails with EIO
 //   FAULT_DO=unread    the same, but only calls that read, open or look at a file are counted
-//   FAULT_DO=tear      a power cut during the first fdatasync that covers three whole pages or more:
-//                      all of the write reaches the disk but one page in its middle
 //   FAULT_DO=stall     each call takes FAULT_SECONDS longer, and succeeds; and any fdatasync takes 2 ms, as on a network disk
 #define _GNU_SOURCE
 #include <dirent.h>
@@ -24,8 +22,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#define PAGE 4096
-static long calls, unsynced;
+static long calls;
 static int full;
 
 static int is(const char *action) { return getenv("FAULT_DO") && !strcmp(getenv("FAULT_DO"), action); }
@@ -50,7 +47,7 @@ static void say(const char *what, const char *path) {
 
 // Whether this call fails. It may not return at all.
 static int fails(const char *what, const char *path, int needs_space) {
-  if (!is_watched(path) || is("tear") || is("unread")) return 0;
+  if (!is_watched(path) || is("unread")) return 0;
   if (getenv("FAULT_OP") && !full && strcmp(getenv("FAULT_OP"), what)) return 0;
   if (is("stall")) return say(what, path), sleep(atoi(getenv("FAULT_SECONDS"))), 0;
   if (__sync_add_and_fetch(&calls, 1) == atol(getenv("FAULT_AT"))) {
@@ -95,28 +92,22 @@ ssize_t write(int fd, const void *bytes, size_t length) {
     if (!(full == 1 && length > 1)) return -1;
     full = 2, length /= 2;
   }
-  if (is("tear") && is_watched(path)) unsynced += length;
   return syscall(SYS_write, fd, bytes, length);
 }
 
 ssize_t pwrite64(int fd, const void *bytes, size_t length, off64_t offset) {
   char path[512];
-  return fails("pwrite", path_of(fd, path), 0) ? -1 : syscall(SYS_pwrite64, fd, bytes, length, offset);
+  struct stat about;
+  if (fails("pwrite", path_of(fd, path), !fstat(fd, &about) && offset + length > about.st_size)) {
+    if (!(full == 1 && length > 1)) return -1;
+    full = 2, length /= 2;
+  }
+  return syscall(SYS_pwrite64, fd, bytes, length, offset);
 }
 
 static int sync_by(long call, int fd) {
   char path[512];
   if (fails("sync", path_of(fd, path), 0)) return -1;
-  if (is("tear") && is_watched(path)) {
-    long pending = __sync_lock_test_and_set(&unsynced, 0);
-    if (pending >= 4 * PAGE) {
-      static const char zeros[PAGE];
-      long middle = (lseek(fd, 0, SEEK_CUR) - pending / 2) / PAGE * PAGE;
-      syscall(SYS_pwrite64, syscall(SYS_openat, AT_FDCWD, path, O_WRONLY), zeros, PAGE, middle);
-      usleep(500000);  // The sync is under way, and the other threads still relay the block.
-      say("sync", path), kill(getpid(), SIGKILL), pause();
-    }
-  }
   return syscall(call, fd);
 }
 
