@@ -166,8 +166,13 @@ def main():
     parser.add_argument("--keep-disks", action="store_true", help="keep the nodes' data folders")
     parser.add_argument("--recheck", action="store_true", help="check the records that are in --out, and run nothing")
     parser.add_argument("--no-tests", action="store_true", help="play the stories, and run none of the named tests")
+    parser.add_argument("--list", action="store_true", help="print each story's cores and what it does")
     parser.add_argument("--slow", action="store_true", help="run the slow tests too")
     options = parser.parse_args()
+    if options.list:
+        for name, story in STORIES.items():
+            print(f"{name:26}{story.cores:<5}{(story.plot.__doc__ or '').partition(chr(10))[0]}")
+        return False
     options.tessel, options.out = options.tessel.resolve(), options.out.resolve()
     options.out.mkdir(parents=True, exist_ok=True)
     is_whole, runs, about = not options.stories, choose(parser, options), describe(options)

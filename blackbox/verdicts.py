@@ -26,7 +26,7 @@ def promises():
 
 def kind(run):
     """A story that has several forms counts for the same promises in each."""
-    return re.sub(r"_(copied|imaged|rebooted|archived)$", "", run.story)
+    return re.sub(r"_(copied|imaged|rebooted|restarted|archived|stopped|stalled)$", "", run.story)
 
 
 def fixed_bugs():

@@ -5,7 +5,7 @@ import copy
 from checks import crowd, nodes
 from harness.stage import RETURN_S
 
-FORGERIES = []
+FORGERIES: list[tuple] = []
 
 
 def against(check):

@@ -19,6 +19,7 @@ HANG_S = 600
 
 @story(cores=0.5, has_crowd=False)
 async def crashes(s):
+    """Kills and pauses, with and without a quorum left; twenty quick kills; all killed at once, twice."""
     await s.open()
     await s.calm(28)
     s.net.kill("v0")
@@ -53,6 +54,7 @@ async def crashes(s):
 
 @story(cores=0.5, has_crowd=False)
 async def disks(s):
+    """Empty and old disks, a lost store in a stall, and such nodes coming back before any other."""
     await s.open()
     s.net.follower("loner", ["v0"])
     s.clients.watch("loner")
@@ -130,6 +132,7 @@ async def backups(s):
 
 @story(cores=0.5, has_crowd=False)
 async def partitions(s):
+    """Cuts, one-way cuts, delays of up to 1.8 s, loss, repeats and reordering."""
     await s.open()
     await s.calm(16)
     s.net.split(ALL[:2], ALL[2:])

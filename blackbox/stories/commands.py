@@ -196,4 +196,6 @@ async def outbound_proxy(s):
         command = "balance", "dev:1", "--json", "--node", f"http://{s.net.subnet}.199:{HTTP_PORT}", "--timeout", 10
         env = {"http_proxy": proxy, "no_proxy": "", "NO_PROXY": ""}
         ended = await asyncio.to_thread(s.net.attempt, *command, "--genesis", s.net.genesis_file, env=env)
-    s.expect(ended.returncode == 0 and json.loads(ended.stdout), f"it did not get through: {ended.stderr}")
+    s.expect(
+        ended.returncode == 0 and json.loads(ended.stdout), f"it did not get through: {ended.stdout}{ended.stderr}"
+    )

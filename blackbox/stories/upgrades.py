@@ -24,9 +24,12 @@ async def restart(s, name, program):
 @story(cores=2, needs=("reader", "writer"))
 async def new_wire(s):
     """Validators are upgraded one by one under load: to a release that reads the next wire, and to one that writes it."""
+    present, programs = s.net.program, [release("reader"), release("writer")]
+    if "TESSEL_PREVIOUS" in os.environ:
+        s.net.program, programs = release("previous"), [present, *programs]
     await s.open(rate=500, extras=0, followers=False)
     first = s.height()
-    for program in map(release, ("reader", "writer")):
+    for program in programs:
         for name in s.all:
             await restart(s, name, program)
             await s.await_vote(name)
@@ -36,7 +39,7 @@ async def new_wire(s):
     await s.expect_every_slot("v4", first)
 
     # One that has missed both steps cannot take part, and both sides must say why.
-    await restart(s, "v1", s.net.program)
+    await restart(s, "v1", present)
     for name, others in ("v0", [1]), ("v1", [0, 2, 3, 4, 5, 6]):
 
         async def names_them(name=name, others=others):

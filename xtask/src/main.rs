@@ -99,7 +99,7 @@ enum Task {
         /// Run only these rows.
         rows: Vec<String>,
     },
-    /// Upgrade, move and double the validators of a chain under load, as an operator would. About ten minutes.
+    /// Upgrade chains under load: one by one through a change of the wire, and from what earlier releases stored.
     Operate(operate::Options),
     /// See each alert fire and stay quiet, and run the dashboard's queries, on real nodes. Needs Prometheus.
     Monitoring {

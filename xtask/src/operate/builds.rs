@@ -22,10 +22,9 @@ impl Builds {
         Self { scratch: scratch.into(), source: scratch.join("source") }
     }
 
-    /// `tessel` and `tessel-lab`.
-    pub fn present(&self) -> Result<(PathBuf, PathBuf)> {
+    pub fn present(&self) -> Result<PathBuf> {
         copy_source(&self.source)?;
-        Ok((self.build("tessel", "present")?, self.build("tessel-lab", "lab")?))
+        self.build("present")
     }
 
     pub fn of_commit(&self, commit: &str) -> Result<PathBuf> {
@@ -37,7 +36,16 @@ impl Builds {
         fs::create_dir(&self.source)?;
         // With the time of now, or Cargo would take the files for unchanged.
         shell::run(Command::new("tar").current_dir(&self.source).arg("-xmf").arg(archive))?;
-        self.build("tessel", "earlier")
+        self.build("earlier")
+    }
+
+    /// Builds the SDK of the commit that was built last.
+    pub fn sdk(&self) -> Result<PathBuf> {
+        let sdk = self.source.join("sdk");
+        for words in [["ci", "--no-audit"], ["run", "build"]] {
+            shell::run(Command::new("npm").current_dir(&sdk).args(words))?;
+        }
+        Ok(sdk)
     }
 
     /// The release that reads the next wire, or the one after it, which writes it.
@@ -46,10 +54,10 @@ impl Builds {
         for edit in edits(writes) {
             fs::write(self.source.join(&edit.file), edit.apply(&self.source)?)?;
         }
-        self.build("tessel", if writes { "writer" } else { "reader" })
+        self.build(if writes { "writer" } else { "reader" })
     }
 
-    fn build(&self, program: &str, name: &str) -> Result<PathBuf> {
+    fn build(&self, name: &str) -> Result<PathBuf> {
         println!("        building the {name} program");
         let (target, copy, mut cargo) =
             (self.scratch.join("target"), self.scratch.join(name), shell::cargo());
@@ -58,11 +66,11 @@ impl Builds {
             "--quiet",
             "--workspace",
             "--bin",
-            program,
+            "tessel",
             "--target-dir",
         ]);
         shell::run(cargo.arg(&target))?;
-        fs::copy(target.join("debug").join(program), &copy)?;
+        fs::copy(target.join("debug/tessel"), &copy)?;
         Ok(copy)
     }
 }
