@@ -26,7 +26,7 @@ def offline_refusals(tessel: Path, folder: Path, record: Record) -> Iterator[str
     last = {kind: proof for call in record.calls for kind, proof in calls.proofs(call) if kind != "block"}
     for kind, proof in last.items():
         (file := folder / f"{kind}.json").write_text(json.dumps(proof))
-        command = [str(tessel), "verify", str(file), f"--genesis={folder}/network/genesis.json"]
+        command = [str(tessel), "verify", str(file), f"--kind={kind}", f"--genesis={folder}/network/genesis.json"]
         if subprocess.run(command, capture_output=True, check=False).returncode:
             yield f"tessel verify refuses {file}"
 
