@@ -100,8 +100,8 @@ class Calendar:
         return beat // self.beats
 
     def closed_slot(self, beat):
-        """The last slot that has no later beat."""
-        return self.slot(beat + 1) - 1
+        """The last slot that has no later beat. The genesis has closed slot 0."""
+        return max(0, self.slot(beat + 1) - 1)
 
     def room(self, parent_beat, beat):
         """The most bytes in a body."""

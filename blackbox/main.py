@@ -180,7 +180,7 @@ def main():
         prepare(runs)
 
     if wrong := list(wrong_vectors()):
-        sys.exit(f"The verifier judges these of docs/vectors.json otherwise: {wrong}")
+        sys.exit(f"The verifier judges these vectors otherwise: {wrong}")
     # The nodes are on loopback, which a proxy cannot reach.
     os.environ |= dict.fromkeys(["no_proxy", "NO_PROXY"], "*")
     print(f"Records go to {options.out}.", flush=True)

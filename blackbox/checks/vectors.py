@@ -1,4 +1,4 @@
-"""Holds the verifier itself to docs/vectors.json."""
+"""Holds the verifier itself to the vectors in docs/."""
 
 import json
 from pathlib import Path
@@ -19,7 +19,11 @@ def is_valid(check, *arguments):
 
 
 def wrong_vectors():
-    vectors = json.loads((ROOT / "docs/vectors.json").read_text())
+    for name in "vectors.json", "vectors-4.json":
+        yield from wrong_in(json.loads((ROOT / "docs" / name).read_text()))
+
+
+def wrong_in(vectors):
     verifier = Verifier(vectors["genesis"])
     for vector in vectors["proofs"]:
         if is_valid(getattr(verifier, vector["kind"]), vector["proof"]) != vector["valid"]:
@@ -31,7 +35,7 @@ def wrong_vectors():
     yield from (file["about"] for file in vectors["files"] if is_valid(check_file, file) != file["valid"])
     yield from misspellings.unrefused(vectors)
     for row in vectors["calendar"]:
-        calendar, beat = Calendar(row["blocks_per_slot"]), row["beat"]
+        calendar, beat = Calendar(row["blocks_per_slot"], row.get("slot_bytes")), row["beat"]
         ours = calendar.slot(beat), calendar.closed_slot(beat), calendar.room(row["parent_beat"], beat)
         if ours != (row["slot"], row["closes_slot"], row["room"]):
             yield f"the calendar at {row}"

@@ -22,7 +22,9 @@ async def certificates(clients, node):
 
 
 def evidence(genesis, charges):
-    return {"kind": "evidence", "version": 3, "chain": f.chain_id(genesis).hex(), "charges": charges}
+    chain = f.chain_id(genesis).hex()
+    epoch = {"epoch": {"number": 0, "origin": chain}} if genesis["version"] > 3 else {}
+    return {"kind": "evidence", "version": genesis["version"], "chain": chain, **epoch, "charges": charges}
 
 
 def charge(clients, culprits, kind, first, second):
