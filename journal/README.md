@@ -100,6 +100,8 @@ The command line's changed tests are in [changed-tests/cli.md](changed-tests/cli
 | [104](104-paying-once.md) | How does `tessel send` pay once? | A journal of files that never change, beside the key and in the home | Yes |
 | [105](105-which-chain.md) | How does a command know which chain it is on? | It pins each URL's first, and a development chain is named `devnet` | Yes |
 | [106](106-what-people-hand-a-command.md) | How are files, URLs and slips read? | By one decoder, and a secret is refused before any command runs | Yes |
+| [107](107-a-quicker-ci.md) | Why did CI take half an hour on 32 cores? | It mostly waited. Steps now run side by side, in lanes, from one build | The large models moved to `cargo xtask slow` |
+| [108](108-one-rig.md) | Can five harnesses around real nodes be one? | Yes, with a table of where each check went | Two kinds of client remain, each with its checks |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
 

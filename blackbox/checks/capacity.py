@@ -26,7 +26,9 @@ def slots_keep_their_limits(record):
             last = header["beat"]
             slots[record.calendar.slot(last)].append(header["body"]["bytes"] + f.HEADER_BYTES)
         for slot, sizes in slots.items():
-            if len(sizes) > record.genesis["blocks_per_slot"] or sum(sizes) > record.genesis.get("slot_bytes", f.SLOT_BYTES):
+            if len(sizes) > record.genesis["blocks_per_slot"] or sum(sizes) > record.genesis.get(
+                "slot_bytes", f.SLOT_BYTES
+            ):
                 yield f"slot {slot} has {len(sizes)} blocks, of {sum(sizes)} bytes"
 
 

@@ -86,31 +86,3 @@ async def late_archive(s):
     if not offered or offered[0] <= left + 1:
         s.note("missed", why="the upstream had pruned nothing that the archive lacked")
     await compare(s, "late", "v0", offered)
-
-
-@story(cores=2)
-async def kept_history(s):
-    """No node is an archive. Validators prune what they may, and lose their disks one after another, under load.
-
-    At the end every one of them must give every block."""
-    await s.open(rate=200, size=4, slot_ms=400, extras=1, followers=False, keep_bodies=30, era_blocks=32)
-    has_pruned = lambda: any(status["history_start"] > 1 for status in s.crowd.status.values())
-    await s.reach(lambda: s.height() > 800 and has_pruned(), 300, "the chain is long, and has been pruned")
-
-    async def lacks_nothing(name):
-        async with s.crowd.quiet.get(s.net.nodes[name].url + "/metrics") as reply:
-            return "\nLACKING 0\n" in await reply.text()
-
-    for name in s.rng.sample(s.all, len(s.all)):
-        s.net.kill(name)
-        s.net.wipe(name)
-        s.net.start(name)
-        s.expect(await s.recover(f"{name} has lost its disk", least=2), f"{name} does not vote again")
-        s.expect(await until(lambda name=name: lacks_nothing(name), RETURN_S), f"{name} does not fetch its eras again")
-    await s.drain()
-    # Whatever fewer than a third lose, the others have.
-    s.net.kill(s.rng.choice(s.all))
-    heights = range(1, s.height() - 10)
-    for name in s.net.up(s.all):
-        s.note("compared", node=name, offered=len(heights), lacking=(lacking := await unfetched(s, name, heights)))
-        s.expect(not lacking, f"{name} does not give {len(lacking)} blocks, from height {lacking[:1]}")
