@@ -28,7 +28,7 @@ So about ten promises still have a check for each form, such as `receipts_are_tr
 | `disk/any_call` | `any_call`, and `any_cut` with root | |
 | `disk/archive_behind_a_gap` | `archive_behind_a_gap` | The upstream that prunes is a follower, since validators now keep history |
 | `disk/archive_skips` | `late_archive` | It already made the same check |
-| `disk/failed_read` | `failed_read` | Every read of the store, and not only of its journal |
+| `disk/failed_read` | `failed_read` | Reads of any file of the store, and not only of its journal. A start now makes thousands, so after the first hundred they are drawn |
 | `disk/failed_sync` | `thin_volume` | |
 | `disk/halt_is_forgotten` | `rotten_halt` | That gained the start with no store |
 | `disk/kill_before_flush` | `kill_in_a_snapshot` | |

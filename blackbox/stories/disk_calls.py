@@ -2,7 +2,6 @@
 
 from asyncio import sleep
 from collections import Counter
-from itertools import count
 
 from harness.stage import story, until
 
@@ -69,13 +68,16 @@ async def any_call(s):
 
 @story(cores=1)
 async def failed_read(s):
-    """One read of its store fails as a follower starts, each in turn. The next start must have all that it had shown."""
+    """One read of its store fails as a follower starts. The next start must have all that it had shown.
+
+    That is each of the first hundred in turn, and ever fewer of the thousands that follow."""
     node = await with_a_follower(s, 1000)
     await sleep(10)
     await s.drain()
     s.net.kill(*s.all)
     await sleep(2)
-    for at in count(1):
+    at = 0
+    while at := at + s.rng.randint(1, 1 if at < 100 else at // 10):
         s.net.kill("follower")
         start_faulty(s, "follower", do="unread", path="/data/store", at=at)
         await s.first_word("follower", seconds=60)
@@ -84,7 +86,7 @@ async def failed_read(s):
             break
         s.expect(await s.first_word("follower", seconds=60), f"read {at} failed, and then: {node.last_words()}")
     s.require(at > 1, "no read failed")
-    s.remark(f"{at} starts")
+    s.remark(f"a start makes under {at} reads")
 
 
 @story(cores=2)
