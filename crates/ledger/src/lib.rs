@@ -25,6 +25,6 @@ pub use draft::{Draft, Executed};
 pub use pool::{Forward, Origin, Pool, PoolLimits};
 pub use refusal::{InvalidBlock, Refusal};
 pub use replay::Replay;
-pub use rewind::{Rewind, take_back};
+pub use rewind::take_back;
 pub use state::{State, StateError};
 pub use transfers::Transfers;

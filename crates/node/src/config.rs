@@ -52,11 +52,11 @@ pub struct Config {
     pub keep_hours: Option<u16>,
     /// A number of blocks in place of that, for tests.
     pub keep_bodies: Option<u32>,
-    /// Keeps every body, and catches up by blocks for as long as any peer has them.
-    // It gains receipts and feed pages of any age. Off, since at 3,000 transfers a second it fills 8.5 TB a
-    // year for 70 GB, and since a chain that needs an archive waits while it executes all that it missed.
-    // Turn it on where old transfers must be proved, and on at least one node of each network. See
-    // journal/B09 and B52.
+    /// Shorter eras, for tests. Every node of a chain needs the same, or it prunes nothing.
+    pub era_blocks: Option<std::num::NonZeroU32>,
+    /// Keeps every body, and fetches any that it lacks.
+    // It gains a search for any transfer by its id alone, and one more copy of every era. Off, since at 3,000
+    // transfers a second it fills 8.5 TB a year. Turn it on where old transfers must be found. See journal/95.
     #[serde(default)]
     pub archive: bool,
     /// Lets a store that was an archive's be pruned. Without this it stays one, whatever `archive` says.
@@ -151,6 +151,7 @@ impl Config {
             http,
             keep_hours: None,
             keep_bodies: None,
+            era_blocks: None,
             archive: false,
             prune_archive: false,
             checkpoint: None,

@@ -115,24 +115,6 @@ fn a_node_that_is_level_and_below_what_it_once_reported_says_why_it_does_not_ans
     assert_eq!(node.handle().status().phase, Phase::CatchingUp);
 }
 
-/// B174. An older release did not note when it passed over bodies.
-#[test]
-fn an_archive_takes_a_gap_that_its_store_has_not_dated_for_a_new_one() {
-    let folder = tempfile::tempdir().unwrap();
-    let config = Config { archive: true, ..found(folder.path(), 2).remove(0) };
-    let chain = tessel_node::founding::read_chain(&config.genesis).unwrap();
-    let state = tessel_node::founding::read_accounts(&config.accounts, &chain).unwrap();
-    let header =
-        Arc::new(Header { height: Height(9), state: state.summary(), ..fixture::header(&chain, None, 9) });
-    let (open, mut batch) =
-        (|| Store::open_guarded(&config.store_path(), &config.data, &chain).unwrap(), Batch::default());
-    batch.trust(Arc::clone(&header));
-    batch.skip_to(header, state);
-    open().write(batch).unwrap();
-    drop(start(&config));
-    assert!(open().passed_in().unwrap().0 > 0);
-}
-
 /// B40. It is a quorum by itself.
 #[test]
 fn a_validator_goes_by_the_time_from_before_its_clock_jumped_ahead_even_after_a_restart() {

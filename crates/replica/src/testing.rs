@@ -98,7 +98,7 @@ impl Bench {
 
     fn open(mut cx: Context, store: Store, genesis_state: State) -> Self {
         let state = store.load_state(&cx.chain, || Ok(genesis_state.clone())).unwrap();
-        let mut blocks = Blocks::open(&cx, store, state, None, false).unwrap();
+        let mut blocks = Blocks::open(&cx, store, state, false).unwrap();
         blocks.resume(&mut cx).unwrap();
         Self { cx, blocks, genesis_state }
     }

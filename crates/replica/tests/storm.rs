@@ -174,6 +174,7 @@ fn run(seed: u64, is_long: bool, [is_late, has_gaps]: [bool; 2], seen: &mut BTre
         0 => most,
         _ => (least + rng.random_range(0..8)).min(most),
     });
+    let limits = Limits { era_blocks: if is_long { 256 } else { 1 + seed as u32 % 12 }, ..limits };
     let length = if is_long { rng.random_range(1_100..2_600) } else { rng.random_range(2..120) };
     let mut blocks = draw_blocks(&chain, &genesis, length, rng);
     let keep_bodies = [None, Some(2), Some(20), Some(86_400)][rng.random_range(0..4)];
@@ -309,7 +310,6 @@ fn run(seed: u64, is_long: bool, [is_late, has_gaps]: [bool; 2], seen: &mut BTre
                     }
                     Output::Skipped { header, state } => {
                         assert!(header.height.0 > reported && header.height.0 <= last_final, "{case}");
-                        assert!(keep_bodies.is_some() || is_late, "an archive passed over bodies: {case}");
                         reported = header.height.0;
                         assert_eq!(state.summary(), blocks[reported as usize - 1].header.state, "{case}");
                         *seen.entry("snapshots").or_default() += 1;
@@ -365,7 +365,7 @@ fn run(seed: u64, is_long: bool, [is_late, has_gaps]: [bool; 2], seen: &mut BTre
             peers.iter().all(|it| it.history_start().unwrap() >= store.history_start().unwrap())
                 && !(has_gaps && blocks[..last_final as usize].iter().any(is_missed))
         };
-        if !stormy && status.height.0 == last_final && (!is_late || has_all_on_offer()) {
+        if !stormy && status.height.0 == last_final && (keep_bodies.is_some() || has_all_on_offer()) {
             let cannot_know =
                 blocks.len() == length as usize && status.wait.is_none() && heard.bears_out(&status);
             if status.phase == Phase::Running {

@@ -123,7 +123,6 @@ pub(crate) struct Tips {
     pub applied: Tip,
     /// The height of the last snapshot that a batch asked for, whether or not it was saved.
     pub snapshot_due: Height,
-    pub passed_in: Round,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

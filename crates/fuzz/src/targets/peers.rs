@@ -79,7 +79,8 @@ fn piece(piece: Piece) {
             let is_all = page.verify(&summary) && Page::count(&summary) == 1;
             assert!(State::from_chunks(&summary, [page]).is_ok() || !is_all);
         }
-        Piece::Best(_) | Piece::Pruned(_) | Piece::Held { .. } | Piece::Nonces { .. } => {}
+        Piece::Holding(holding) => _ = holding.heights(),
+        Piece::Best(_) | Piece::Pruned(_) | Piece::Record(_) => {}
     }
 }
 
@@ -92,8 +93,8 @@ pub fn requests() -> [Request; 7] {
         Request::Offence { charge: 1 },
         pieces(Source::Bodies, header.round.0),
         pieces(Source::Shards { block: header.checkpoint(), body: header.body }, 0),
-        pieces(Source::Held, header.round.0),
-        pieces(Source::Nonces { round: header.round }, 0),
+        Request::Holding { start: Height(1), end: Height(9) },
+        pieces(Source::Record { height: header.height, block: header.checkpoint() }, 0),
     ]
 }
 

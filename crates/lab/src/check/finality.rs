@@ -123,9 +123,13 @@ pub(super) fn precedes(block: &Block, later: &Block) -> bool {
 
 /// The last time that the scenario made a validator forget what it had reported.
 pub(super) fn disk_replaced(run: &Run, validator: ValidatorId) -> Time {
-    let replaces = |action: &Action| {
+    disks_replaced(run, validator).last().unwrap_or(Time(0))
+}
+
+pub(super) fn disks_replaced(run: &Run, validator: ValidatorId) -> impl Iterator<Item = Time> {
+    let replaces = move |action: &Action| {
         matches!(action, Action::Wipe { .. } | Action::RestoreDisk { .. }) && action.names(validator)
     };
-    let last = run.scenario.faults.iter().rfind(|fault| replaces(&fault.action));
-    last.map_or(Time(0), |fault| run.record.start + fault.at_ms())
+    let faults = run.scenario.faults.iter().filter(move |fault| replaces(&fault.action));
+    faults.map(|fault| run.record.start + fault.at_ms())
 }

@@ -1,17 +1,18 @@
-//! No final block is lost: S6 and S7 put its body on honest disks, and only pruning takes it off.
+//! No final block is lost: S6 and S7 put its body on honest disks, and pruning leaves it with its keepers.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tessel_protocol::{Height, ValidatorId, Vote};
-use tessel_replica::Settings;
+use tessel_protocol::{Chain, Height, ValidatorId, Vote};
+use tessel_replica::{Era, Settings};
 
-use super::{Findings, History, Promise, Run, finality::disk_replaced};
+use super::{Findings, History, Promise, Run, finality::disk_replaced, keepers};
 use crate::record::{Bodies, Entry, Fact};
 
-pub(super) fn check(run: &Run, history: &History, findings: &mut Findings) {
+pub(super) fn check(run: &Run, chain: &Chain, history: &History, findings: &mut Findings) {
+    keepers::check(run, chain, findings);
     let mut entries: BTreeMap<ValidatorId, Vec<&Entry>> = BTreeMap::new();
     run.honest_entries().for_each(|entry| entries.entry(entry.validator).or_default().push(entry));
-    let (mut stores, mut lifelong) = (Vec::new(), 0);
+    let (mut stores, mut lifelong) = (Vec::new(), BTreeSet::new());
     for (who, entries) in entries {
         let Some(bodies) = entries.iter().find_map(|entry| held(entry)) else {
             if run.is_recorded(who) {
@@ -27,18 +28,19 @@ pub(super) fn check(run: &Run, history: &History, findings: &mut Findings) {
         if let Some(height) = reported_again(facts.clone()) {
             findings.violate(Promise::BlocksKept, || format!("validator {who} went back to height {height}"));
         }
-        let lost = lost_by_one(run, history, facts, bodies);
+        let lost = lost_by_one(run, chain, history, who, facts, bodies);
         if let Some(lost) = describe(&lost) {
             findings
                 .violate(Promise::BlocksKept, || format!("validator {who} had, and no longer holds, {lost}"));
         }
         stores.push(bodies);
-        lifelong += usize::from(replaced < run.record.start);
+        lifelong.extend((replaced < run.record.start).then_some(who));
     }
     // Every quorum that voted to finalize a block had stored it. So only if the others make one can it be gone.
-    let is_excused = run.scenario.validators - lifelong >= run.scenario.quorum();
+    let is_excused = run.scenario.validators - lifelong.len() >= run.scenario.quorum();
     let losses = [
-        describe(&lost_by_all(run, history, &stores)).map(|lost| format!("no honest store holds {lost}")),
+        describe(&lost_by_all(run, chain, history, &stores, &lifelong))
+            .map(|lost| format!("no honest store holds {lost}")),
         never_seen(run, history, &stores)
             .map(|height| format!("no honest store was seen to hold height {height}")),
     ];
@@ -73,7 +75,9 @@ fn reported_again<'a>(facts: impl Iterator<Item = &'a Fact>) -> Option<Height> {
 /// The final blocks that a node reported or voted to finalize, other than by a snapshot, and has dropped too soon.
 fn lost_by_one<'a>(
     run: &Run,
+    chain: &Chain,
     history: &History,
+    who: ValidatorId,
     facts: impl Iterator<Item = &'a Fact>,
     bodies: &Bodies,
 ) -> Vec<Height> {
@@ -94,17 +98,30 @@ fn lost_by_one<'a>(
         };
         had.extend(block.filter(|it| !skipped.contains(&it.height)).map(|it| (it.height, it.checkpoint)));
     }
-    let owed = had.range(oldest_kept(run, tip)..);
+    let owed = had
+        .iter()
+        .filter(|&(&height, _)| height >= oldest_kept(run, tip) || keepers::keeps(run, chain, who, height));
     owed.filter(|&(&height, &block)| !bodies.has(height, Some(block))).map(|(&height, _)| height).collect()
 }
 
-/// The heights that nobody may have pruned yet, and whose final block is in none of `stores`.
-fn lost_by_all(run: &Run, history: &History, stores: &[&Bodies]) -> Vec<Height> {
+/// The heights whose final block is in none of `stores`. An old one is excused if most of its keepers lied or lost their disks.
+fn lost_by_all(
+    run: &Run,
+    chain: &Chain,
+    history: &History,
+    stores: &[&Bodies],
+    lifelong: &BTreeSet<ValidatorId>,
+) -> Vec<Height> {
     let tip = history.blocks.last().map_or(Height(0), |(block, _)| block.height);
     let reported = history.blocks.iter().map(|(block, _)| (block.height, block.checkpoint));
     let reported: BTreeMap<_, _> = reported.collect();
     let is_held = |height| stores.iter().any(|bodies| bodies.has(height, reported.get(&height).copied()));
-    (oldest_kept(run, tip).0..=tip.0).map(Height).filter(|&height| !is_held(height)).collect()
+    let is_owed = |height: Height| {
+        let keepers = Era::of(&run.scenario.shared_limits(), height).keepers(chain);
+        height >= oldest_kept(run, tip)
+            || 2 * keepers.iter().filter(|it| lifelong.contains(it)).count() >= keepers.len()
+    };
+    (1..=tip.0).map(Height).filter(|&height| !is_held(height) && is_owed(height)).collect()
 }
 
 /// The height at which executing the chain again stopped for want of a body, if that is too old to be

@@ -84,6 +84,7 @@ impl Site {
         config.data = self.disk(instance);
         config.trace = self.trace(instance.validator);
         config.keep_bodies = self.scenario.keep_bodies;
+        config.era_blocks = self.scenario.shared_limits().era_blocks.try_into().ok();
         config
     }
 

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 
 use tessel_protocol::{Checkpoint, Header, TrustedCheckpoint, ValidatorId, Verified};
+use tessel_replica::Era;
+use tessel_store::{Batch, Heights, Step};
 
 use super::{Place, Simulation};
 use crate::check::execute;
@@ -41,6 +43,28 @@ impl Simulation<'_> {
             read().inspect_err(|error| self.note(me, Fact::Unreadable(format!("{error:#}")))).ok()?;
         unshelved.into_iter().for_each(|block| _ = self.shelf.keep(block));
         Some(bodies)
+    }
+
+    /// Looks at the keepers' own disks, so that the checker need not take any node's word.
+    pub(super) fn note_pruning(&mut self, at: Place, batch: &Batch) {
+        for step in batch.steps() {
+            let Step::Prune(heights) = step else { continue };
+            let Some((me, own)) = self.held_at(at as usize) else { continue };
+            let dropped = &own & &Heights::from([heights.clone()]);
+            let mut holders = Era::of(&self.plan.shared_limits(), heights.start).keepers(&self.chain);
+            holders.retain(|keeper| {
+                self.held_at(keeper.index()).is_some_and(|(_, held)| &held & &dropped == dropped)
+            });
+            self.note(me, Fact::Pruned { heights: heights.clone(), holders });
+            self.tally.reach("prunes an era");
+        }
+    }
+
+    fn held_at(&self, place: usize) -> Option<(ValidatorId, Heights)> {
+        let node = self.nodes[place].as_deref()?;
+        let running = node.process.as_ref().map(|process| process.store.clone());
+        let store = running.or_else(|| node.disk.store(&self.chain).ok())?;
+        Some((node.instance.validator, store.held().ok()?))
     }
 
     /// The last final block of the first other honest validator that has one.

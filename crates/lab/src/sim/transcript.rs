@@ -57,6 +57,8 @@ impl Transcript {
             Output::Reported(block) => format!("reported {:?}", block.proof.header.checkpoint()),
             Output::Skipped { header, .. } => format!("skipped {:?}", header.checkpoint()),
             Output::Lacking(lack) => format!("{lack:?}"),
+            Output::Damaged(heights) => format!("damaged {heights:?}"),
+            Output::Errand { ticket, .. } => format!("errand {ticket}"),
             Output::Failed(failed) => format!("failed {failed:?}"),
             Output::Evidence(evidence) => format!("evidence {}", evidence.charges.len()),
             Output::SignedElsewhere(vote) => format!("signed elsewhere {vote:?}"),

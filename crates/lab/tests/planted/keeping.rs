@@ -3,12 +3,13 @@
 use std::ops::Range;
 
 use tessel_lab::record::Bodies;
+use tessel_replica::Era;
 
 use super::*;
 
 impl Case {
     /// Takes the final block of a height out of these validators' stores.
-    fn lose(&mut self, validators: Range<u16>, height: u32) {
+    pub fn lose(&mut self, validators: Range<u16>, height: u32) {
         for bodies in self.stores(validators) {
             let held = std::mem::take(&mut bodies.finals).into_iter().flat_map(|run| run.start.0..run.end.0);
             held.filter(|&held| held != height).for_each(|held| bodies.add_final(Height(held)));
@@ -38,11 +39,43 @@ fn a_block_that_no_honest_store_holds() {
     case.lose(3..4, 3);
     case.breaks(Promise::BlocksKept, "no honest store holds 1 final blocks of heights 3 to 3");
 
-    let tip = case.reports().map(|(.., block)| block.height.0).max().unwrap();
-    case.scenario.keep_bodies = Some(tip - 2);
-    case.breaks(Promise::BlocksKept, "no honest store holds");
-    case.scenario.keep_bodies = Some(tip - 3);
+    case.scenario.keep_bodies = Some(2);
+    case.breaks(Promise::BlocksKept, "no honest store holds 1 final blocks of heights 3 to 3");
+}
+
+/// On a chain that keeps two bodies: the second era's keepers, and the one validator that is none of them.
+fn second_era() -> (Case, Vec<ValidatorId>, ValidatorId) {
+    let mut case = Case::good();
+    case.scenario.keep_bodies = Some(2);
+    let keepers = Era::of(&case.scenario.shared_limits(), Height(3)).keepers(&case.chain);
+    let other = case.chain.validators().find(|it| !keepers.contains(it)).unwrap();
+    (case, keepers, other)
+}
+
+#[test]
+fn an_era_that_is_pruned_before_most_of_its_keepers_have_it_or_by_one_of_them() {
+    let (_, keepers, other) = second_era();
+    let pruned = |validator, holders: &[ValidatorId]| {
+        let (mut case, ..) = second_era();
+        let fact = Fact::Pruned { heights: Height(3)..Height(5), holders: holders.to_vec() };
+        case.record.entries.push(Entry { at: case.record.end, validator, fact });
+        case
+    };
+    assert!(pruned(other, &keepers[1..]).keeps(Promise::BlocksKept));
+    pruned(other, &[keepers[0], other]).breaks(Promise::BlocksKept, "when 1 of their 3 keepers had them");
+    pruned(keepers[0], &keepers).breaks(Promise::BlocksKept, "pruned heights 3 to 4, which it keeps");
+    let mut archive = pruned(other, &keepers);
+    archive.scenario.archives = serde_json::from_value(json!([other.0])).unwrap();
+    archive.breaks(Promise::BlocksKept, "pruned heights 3 to 4, which it keeps");
+}
+
+#[test]
+fn an_old_block_that_one_of_its_keepers_has_dropped() {
+    let (mut case, keepers, other) = second_era();
+    case.lose(other.0..other.0 + 1, 3);
     assert!(case.keeps(Promise::BlocksKept));
+    case.lose(keepers[0].0..keepers[0].0 + 1, 3);
+    case.breaks(Promise::BlocksKept, "had, and no longer holds, 1 final blocks of heights 3");
 }
 
 #[test]

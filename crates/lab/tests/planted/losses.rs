@@ -56,6 +56,7 @@ fn a_node_that_reports_a_height_again() {
 fn a_block_that_was_in_no_store_even_before_it_could_be_pruned() {
     let mut case = Case::simulate(json!({"validators": 4, "duration_s": 600, "keep_bodies": 2}), vec![]);
     case.record.executions.retain(|execution| execution.block.height < Height(3));
+    case.lose(0..4, 3);
     case.breaks(Promise::BlocksKept, "no honest store was seen to hold height 3");
 }
 

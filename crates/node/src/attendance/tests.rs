@@ -46,6 +46,7 @@ impl Watcher {
             pending: 0,
             fee_now: 0,
             met: None,
+            history: Default::default(),
             trails: Arc::default(),
         };
         Self { attendance: Attendance::new(chain, now), status, now, pings: 0 }

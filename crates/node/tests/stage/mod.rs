@@ -165,6 +165,7 @@ impl Core {
             pending: 0,
             fee_now: chain.fees().least,
             met: None,
+            history: Default::default(),
             trails: Arc::default(),
         };
         Self {

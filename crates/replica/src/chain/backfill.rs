@@ -4,10 +4,9 @@
 //! do, so a fork in the hole is found as soon as the hole is filled that far.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use tessel_ledger::Transfers;
 use tessel_protocol::{Header, Height, Round, TrustedCheckpoint, Verified};
 
 use super::disk::Synced;
@@ -15,6 +14,7 @@ use super::{Blocks, Tip};
 use crate::context::Context;
 use crate::event::Event;
 use crate::interface::Step;
+use crate::work::OldBlock;
 
 /// The final headers that are missing, from the genesis on.
 pub(super) struct Hole {
@@ -47,13 +47,14 @@ impl Blocks {
         Ok(())
     }
 
-    /// Stores final blocks that a snapshot passed over. Like the blocks that it covers, they are never reported.
-    pub fn add_recovered(&mut self, blocks: Vec<(Arc<Header>, Bytes, Arc<Transfers>)>) {
-        if !blocks.is_empty() {
-            self.recovered_writes += 1;
-            let batch = self.disk.batch_then(Synced::Recovered);
-            blocks.into_iter().for_each(|(header, body, transfers)| batch.recover(header, body, transfers));
-        }
+    /// Stores a final block that is below the root. It is never reported.
+    pub fn add_recovered(&mut self, OldBlock { header, body, transfers }: &OldBlock) {
+        let batch = self.disk.batch_then(Synced::Recovered(header.height));
+        batch.recover(Arc::clone(header), body.clone(), Arc::clone(transfers));
+    }
+
+    pub fn prune(&mut self, heights: Range<Height>) {
+        self.disk.batch().prune(heights);
     }
 
     /// The round of the newest final header that is missing.

@@ -273,7 +273,7 @@ impl Asking {
         let took = named.map(|it| cx.now.distance_to(it.at));
         let asked = all.iter_mut().rfind(|it| it.room > 0 && piece.answers(&it.request))?;
         asked.room -= 1;
-        if !matches!(piece, Piece::Best(_) | Piece::Pruned(_) | Piece::Held { .. }) {
+        if !matches!(piece, Piece::Best(_) | Piece::Pruned(_)) {
             let help = self.helpers.entry(peer).or_default();
             help.at = cx.now;
             took.into_iter().for_each(|took| help.note_round_trip(cx, took));

@@ -11,7 +11,7 @@ use crate::limits::Limits;
 use crate::message::{JustifiedBlock, MAX_PIECES, Message, Piece, Request, Source};
 use crate::notice::Notice;
 use crate::peers::Peers;
-use crate::testing::{Bench, Ledger, body_of};
+use crate::testing::{Bench, Ledger};
 use crate::work::{FetchedBlocks, Outcome};
 
 /// A validator that has the final headers of some blocks, and none of their bodies. It asks for one at a time.
@@ -40,7 +40,7 @@ impl Behind {
 
     /// Far behind, with 99 peers.
     fn among_many() -> Self {
-        let mut node = Self::new(10, Policy::validator(false));
+        let mut node = Self::new(10, Policy::VALIDATOR);
         node.bench.cx.peers = Peers::new(100, Some(ValidatorId(0)));
         node
     }
@@ -176,7 +176,7 @@ fn one_try_brings_a_withheld_body_of_2_mb_and_no_peer_is_asked_for_more_than_16_
 fn fetch_a_withheld_body(parameters: Parameters, most_peers: usize) {
     let mut node = Behind {
         bench: Bench::on(&Ledger::with(parameters)),
-        catch_up: CatchUp::new(Policy::validator(false), 200),
+        catch_up: CatchUp::new(Policy::VALIDATOR, 200),
         headers: Vec::new(),
     };
     node.bench.cx.peers = Peers::new(1_200, Some(ValidatorId(0)));
@@ -271,25 +271,10 @@ fn a_chain_that_stands_still_makes_a_validator_take_the_last_state_if_the_bodies
         node.hear_of(11, accounts);
         node.aim(8_000)
     };
-    assert_eq!(aim(Policy::validator(false), 100, 1), Some(11));
-    assert_eq!(aim(Policy::validator(false), 1_000, 1), None, "one round trip brings the bodies");
-    assert_eq!(aim(Policy::validator(false), 100, 100_000), None, "the state is more work");
-    assert_eq!(aim(Policy::validator(true), 100, 1), None, "an archive keeps every body");
-    assert_eq!(aim(Policy::follower(false), 100, 1), None, "nobody waits for a follower");
-}
-
-/// To take the state, vote, and then go back for the bodies lost some of them (B114). The other validator shows that the state is less work.
-#[test]
-fn known_b52_an_archive_that_the_chain_waits_for_executes_every_block_that_it_missed() {
-    let aims = [false, true].map(|is_archive| {
-        let mut node = Behind::new(10, Policy::validator(is_archive));
-        (0..60).find_map(|_| node.aim(4_000))
-    });
-    assert_eq!(aims[0], Some(10));
-    assert_eq!(
-        aims[1], None,
-        "B52 is mended: make this an ordinary test, and take it out of the README's known issues"
-    );
+    assert_eq!(aim(Policy::VALIDATOR, 100, 1), Some(11));
+    assert_eq!(aim(Policy::VALIDATOR, 1_000, 1), None, "one round trip brings the bodies");
+    assert_eq!(aim(Policy::VALIDATOR, 100, 100_000), None, "the state is more work");
+    assert_eq!(aim(Policy::FOLLOWER, 100, 1), None, "nobody waits for a follower");
 }
 
 /// B52. It may come to be needed at any time while it catches up.
@@ -438,7 +423,7 @@ fn a_state_at_which_the_chain_stood_still_is_served_and_fetched_for_a_while_afte
 
 #[test]
 fn among_a_thousand_peers_the_one_that_has_helped_is_asked_first_until_it_has_enough_to_do() {
-    let mut node = Behind::new(40, Policy::validator(false));
+    let mut node = Behind::new(40, Policy::VALIDATOR);
     node.bench.cx.peers = Peers::new(10_000, Some(ValidatorId(0)));
     let (helper, indices) = node.asked_for_pieces(0).swap_remove(0);
     node.receive(helper, shards(&Ledger::payment(1), &indices));
@@ -472,13 +457,13 @@ fn a_certified_block_that_is_missing_is_asked_for_at_once() {
 
 #[test]
 fn a_validator_gives_up_on_a_body_two_slots_after_one_denial_or_at_once_after_a_thirds() {
-    let mut node = Behind::new(10, Policy::validator(false));
+    let mut node = Behind::new(10, Policy::VALIDATOR);
     node.deny(1, 2);
     assert!(!node.gives_up_after(1_000), "only the next body can be denied");
     node.deny(1, 1);
     assert!(!node.gives_up_after(1) && node.gives_up_after(1));
 
-    let mut node = Behind::new(10, Policy::validator(false));
+    let mut node = Behind::new(10, Policy::VALIDATOR);
     (1..=2).for_each(|peer| node.deny(peer, 1));
     assert!(node.gives_up_after(0));
 }
@@ -486,37 +471,19 @@ fn a_validator_gives_up_on_a_body_two_slots_after_one_denial_or_at_once_after_a_
 /// B135. No state has been saved since its root, and none will be until it votes.
 #[test]
 fn a_validator_that_gives_up_on_a_body_in_a_stall_takes_the_last_state_however_near_that_is() {
-    for is_archive in [false, true] {
-        let mut node = Behind::new(3, Policy::validator(is_archive));
-        node.bench.cx.limits = Limits::default();
-        let wanted = |node: &Behind| node.catch_up.snapshot_wanted(&node.bench.cx, &node.bench.blocks);
-        assert!(!node.gives_up_after(2) && wanted(&node).is_none());
-        (1..=2).for_each(|peer| node.deny(peer, 1));
-        assert!(node.gives_up_after(2));
-        assert_eq!(wanted(&node), Some(Height(3)));
-    }
-}
-
-/// From the second round of audits.
-#[test]
-fn an_archives_patience_does_not_run_on_the_word_of_fewer_than_a_third() {
-    let mut node = Behind::new(10, Policy::validator(true));
-    node.deny(1, 1);
-    assert!(!node.gives_up_after(1_000));
-    node.deny(2, 1);
-    // The chain moves meanwhile.
-    for (slots, gives_up) in [(1, false), (148, false), (1, true)] {
-        node.hear_of(node.bench.cx.slot().0 + slots, 1);
-        assert_eq!(node.gives_up_after(slots.into()), gives_up);
-    }
+    let mut node = Behind::new(3, Policy::VALIDATOR);
+    node.bench.cx.limits = Limits::default();
+    let wanted = |node: &Behind| node.catch_up.snapshot_wanted(&node.bench.cx, &node.bench.blocks);
+    assert!(!node.gives_up_after(2) && wanted(&node).is_none());
+    (1..=2).for_each(|peer| node.deny(peer, 1));
+    assert!(node.gives_up_after(2));
+    assert_eq!(wanted(&node), Some(Height(3)));
 }
 
 /// B67. The next body may be a lost block's, and the chain may need this vote for its sibling's descendants.
 #[test]
 fn only_a_follower_asks_for_a_late_body_alone() {
-    for (policy, bodies) in
-        [(Policy::validator(false), 3), (Policy::validator(true), 3), (Policy::follower(true), 1)]
-    {
+    for (policy, bodies) in [(Policy::VALIDATOR, 3), (Policy::FOLLOWER, 1)] {
         let mut node = Behind::new(3, policy);
         node.bench.cx.limits = Limits::default();
         (0..100).for_each(|_| drop(node.fetch(100)));
@@ -532,24 +499,28 @@ fn only_a_follower_asks_for_a_late_body_alone() {
 
 #[test]
 fn a_jump_of_the_clock_uses_up_no_patience() {
-    let mut node = Behind::new(10, Policy::validator(true));
+    let mut node = Behind::new(10, Policy::VALIDATOR);
     (1..=2).for_each(|peer| node.deny(peer, 1));
     node.catch_up.on_clock_jump();
     assert!(!node.gives_up_after(1_000));
 }
 
 #[test]
-fn a_follower_gives_up_on_a_body_only_when_every_upstream_has_denied_it() {
-    let mut node = Behind::new(10, Policy::follower(false));
+fn a_follower_gives_up_on_a_body_when_every_upstream_has_denied_it_or_30_slots_after_one_has() {
+    let mut node = Behind::new(10, Policy::FOLLOWER);
+    node.deny(1, 1);
+    assert!(!node.gives_up_after(29) && node.gives_up_after(1));
+
+    let mut node = Behind::new(10, Policy::FOLLOWER);
     (1..=2).for_each(|peer| node.deny(peer, 1));
-    assert!(!node.gives_up_after(1_000));
+    assert!(!node.gives_up_after(29));
     node.deny(3, 1);
     assert!(node.gives_up_after(0));
 }
 
 #[test]
 fn a_node_is_fresh_only_once_it_is_oriented_and_level() {
-    let (level, behind) = (Bench::new(), Behind::new(9, Policy::validator(false)).bench);
+    let (level, behind) = (Bench::new(), Behind::new(9, Policy::VALIDATOR).bench);
     let mut freshness = Freshness::default();
     let mut shortfall = |bench: &Bench, doubt| {
         freshness.review(&bench.blocks, doubt);
@@ -669,7 +640,7 @@ fn on_slow_links_a_node_that_lacks_much_asks_for_it_evenly_and_three_times_in_a_
 #[test]
 fn slow_answers_slow_the_tries_down_but_only_to_the_promised_round_trip() {
     let [quick, slow, promised, dragged] = [100, 3_800, 4_000, 12_000].map(|after_ms| {
-        let mut node = Behind::new(40, Policy::validator(false));
+        let mut node = Behind::new(40, Policy::VALIDATOR);
         (node.bench.cx.peers, node.bench.cx.limits) =
             (Peers::new(100, Some(ValidatorId(0))), Limits::default());
         let asked = node.asked_for_pieces(0);
@@ -707,7 +678,7 @@ fn on_slow_links_a_state_is_asked_for_at_the_pace_of_one_peer() {
 #[test]
 fn among_many_helpers_one_that_signed_is_asked_however_busy_it_is() {
     let [few, many] = [7, 8].map(|helpers| {
-        let mut node = Behind::new(40, Policy::validator(false));
+        let mut node = Behind::new(40, Policy::VALIDATOR);
         node.bench.cx.peers = Peers::new(10_000, Some(ValidatorId(0)));
         let (_, request) = node.fetch(0).into_iter().rfind(|it| is_for_shards(&it.1)).unwrap();
         let Request::Pieces { indices, .. } = &request else { unreachable!() };
@@ -756,63 +727,4 @@ fn a_state_that_is_whole_gives_way_to_a_later_one_only_if_that_is_far_ahead() {
         node.aim(24_000).unwrap()
     }));
     assert_eq!(aims, [vec![10; 16], vec![27]].concat());
-}
-
-/// It may have lost its store and kept its record. Then its last vote is later than all that it lacks.
-#[test]
-fn b174_an_archive_knows_after_a_restart_that_it_has_not_voted_since_it_passed_over_bodies() {
-    let Behind { mut bench, headers, .. } = Behind::new(3, Policy::validator(true));
-    let mut ledger = Ledger::new();
-    (1..=3).for_each(|round| _ = ledger.grow(round, &[Ledger::payment(1)]));
-    bench.skip(7);
-    bench.blocks.skip_to(&mut bench.cx, headers[2].clone().into(), ledger.state(3).clone());
-    bench.sync();
-    let catch_up = CatchUp::new(Policy::validator(true), 200);
-    let mut node = Behind { bench: bench.restart(), catch_up, headers };
-    node.fetch(0);
-    assert_eq!([8, 9].map(|voted| node.catch_up.is_refilling(Round(voted))), [true, false]);
-}
-
-/// Peer 1 gives the newest body and falls silent. The others lack the one before.
-#[test]
-fn known_b163_an_archive_waits_long_for_a_peer_that_gave_in_a_stall_and_not_for_one_whose_death_began_it() {
-    for is_stalled in [false, true] {
-        let mut node = Behind::new(2, Policy::validator(true));
-        let mut ledger = Ledger::new();
-        (1..=2).for_each(|round| _ = ledger.grow(round, &[Ledger::payment(1)]));
-        node.bench.blocks.skip_to(
-            &mut node.bench.cx,
-            node.headers[1].clone().into(),
-            ledger.state(2).clone(),
-        );
-        node.bench.sync();
-        node.catch_up.on_skipped();
-        node.bench.at(if is_stalled { 10 } else { 2 }, 0);
-        let answer = |node: &mut Behind, peer, round: usize, piece: Piece| {
-            let source = Source::Shards {
-                block: node.headers[round - 1].checkpoint(),
-                body: node.headers[round - 1].body,
-            };
-            let request = Request::Pieces { source, indices: vec![0] };
-            node.catch_up.asking.ask(&mut node.bench.cx, ValidatorId(peer), request);
-            node.catch_up
-                .on_piece(&mut node.bench.cx, &node.bench.blocks, ValidatorId(peer), &piece)
-                .unwrap();
-        };
-        node.fetch(0);
-        let body = body_of(&[Ledger::payment(1)]);
-        answer(&mut node, 1, 2, shards(&body, &[0]).remove(0));
-        let transfers =
-            ledger.finish(1, node.headers[1].beat, &[Ledger::payment(1)]).executed().transfers.clone();
-        node.bench.blocks.add_recovered(vec![(
-            node.headers[1].clone().into(),
-            body.bytes().clone(),
-            transfers,
-        )]);
-        node.bench.sync();
-        node.fetch(0);
-        [2, 3].into_iter().for_each(|peer| answer(&mut node, peer, 1, Piece::Pruned(Round(1))));
-        node.fetch(6_000);
-        assert_eq!(node.catch_up.may_refill_from(&node.bench.cx, ValidatorId(2), true, Round(0)), is_stalled);
-    }
 }

@@ -9,7 +9,7 @@ use tessel_protocol::{Time, ValidatorId};
 use tessel_replica::{
     Description, FinalBlock, Input, Machine, Message, Output, Recipients, Replica, Request,
 };
-use tessel_replica::{Job, Lack, Role, Settings, Setup};
+use tessel_replica::{Errand, Found, Job, Lack, Role, Settings, Setup};
 use tessel_store::{MemoryFs, Store, StoreError, fs::Call};
 
 use crate::history::{Block, History, challenge_for};
@@ -75,6 +75,8 @@ pub struct Follower<'a> {
     pub held: Option<Job>,
     pub reported: Vec<Arc<FinalBlock>>,
     pub lacks: Vec<Lack>,
+    pub damaged: Vec<u32>,
+    pub found: BTreeMap<u64, Found>,
     /// Those whose own requests it has answered.
     pub served: Vec<ValidatorId>,
 }
@@ -109,6 +111,8 @@ impl<'a> Follower<'a> {
             held: None,
             reported: Vec::new(),
             lacks: Vec::new(),
+            damaged: Vec::new(),
+            found: BTreeMap::new(),
             served: Vec::new(),
         }
     }
@@ -162,6 +166,20 @@ impl<'a> Follower<'a> {
         }
     }
 
+    /// Runs until an errand has its answer.
+    pub fn seek(
+        &mut self,
+        errand: Errand,
+        mut upstream: impl FnMut(u16, &Request) -> Option<Message>,
+    ) -> Found {
+        let due = self.now + 9 * self.history.chain.slot_ms();
+        self.schedule(self.now, Input::Errand { ticket: 0, errand });
+        while self.found.is_empty() && self.now < due {
+            self.run(10, &mut upstream);
+        }
+        self.found.remove(&0).expect("an errand is answered in time")
+    }
+
     fn step(
         &mut self,
         input: Input,
@@ -185,6 +203,8 @@ impl<'a> Follower<'a> {
                 }
                 Output::Reported(block) => self.reported.push(block),
                 Output::Lacking(lack) => self.lacks.push(lack),
+                Output::Damaged(heights) => self.damaged.extend(heights.start().0..=heights.end().0),
+                Output::Errand { ticket, found } => assert!(self.found.insert(ticket, found).is_none()),
                 Output::Send { to: Recipients::One(peer), message } => match &*message {
                     Message::Ask(request) if !self.call(peer, request) => {}
                     Message::Ask(request) => {

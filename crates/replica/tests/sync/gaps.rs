@@ -31,7 +31,9 @@ fn finalize_certificates_that_an_upstream_left_out_are_fetched_from_another() {
 #[test]
 fn certificates_that_nobody_has_are_asked_for_ever_more_rarely_and_a_short_run_never() {
     for (run, expected) in [(16, [0, 0]), (17, [6, 1])] {
-        let history = History::new(small(), 40, |height| !(10..10 + run).contains(&height));
+        let history = History::new(Limits { snapshot_gap_blocks: 40, ..small() }, 40, |height| {
+            !(10..10 + run).contains(&height)
+        });
         let (upstream, mut archive) = (history.store(), Follower::new(&history, 1, ARCHIVE));
         let asked = expected.map(|_| {
             let mut asked = 0;

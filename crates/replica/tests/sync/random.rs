@@ -76,7 +76,7 @@ fn run(seed: u64) {
     let rng = &mut SmallRng::seed_from_u64(seed);
     let history = draw_history(rng);
     let (length, keep_bodies) = (history.blocks.len() as u32, if rng.random() { ARCHIVE } else { PRUNING });
-    // The first is honest. Beside one that prunes, a follower may wait for ever for the word of one that is absent.
+    // The first is honest.
     let first = if rng.random() { Archive } else { Pruning };
     let others = if first == Archive { &[Pruning, Denying, Fickle, Absent][..] } else { &[Pruning, Denying] };
     let mut conducts = vec![first];
@@ -108,7 +108,8 @@ fn run(seed: u64) {
         follower.run(history.chain.slot_ms(), |peer, request| {
             upstreams[usize::from(peer)].answer(&history, request, rng)
         });
-        if !stormy && follower.height() == length {
+        let is_owed_more = first == Archive && keep_bodies == ARCHIVE && !follower.holes().is_empty();
+        if !stormy && follower.height() == length && !is_owed_more {
             break;
         }
     }

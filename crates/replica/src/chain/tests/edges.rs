@@ -175,17 +175,3 @@ fn a_restart_brings_back_the_blocks_that_are_certified_or_recent_and_says_what_w
     let skipped = |event| if let Event::Synced(durable) = event { durable.skipped } else { None };
     assert_eq!(bench.effects().events().into_iter().find_map(skipped), Some(Round(24 + PATIENCE_ROUNDS)));
 }
-
-#[test]
-fn each_reported_block_prunes_all_but_the_last_few_bodies() {
-    let mut bench = Bench::new();
-    bench.blocks.keep_bodies = Some(2);
-    report(&mut bench, 4);
-    bench.blocks.settle(&mut bench.cx);
-    let batch = bench.start_write().unwrap();
-    let below = batch
-        .steps()
-        .iter()
-        .filter_map(|step| if let Step::Prune(it) = step { Some(it.end.0) } else { None });
-    assert_eq!(Vec::from_iter(below), [2, 3]);
-}

@@ -26,7 +26,7 @@ fn start(chain: &Arc<Chain>, stored: Batch) -> (Validator, Context) {
     let mut cx = context(chain);
     let store = Store::new(Arc::new(MemoryFs::default()), chain.id()).unwrap();
     store.write(stored).unwrap();
-    let blocks = Blocks::open(&cx, store, state(), None, false).unwrap();
+    let blocks = Blocks::open(&cx, store, state(), false).unwrap();
     let (key, medium) = (Box::new(fixture::key(0)), Box::<MemoryMedium>::default());
     let mut signer = Signer::open(Arc::clone(chain), ME, key, medium).unwrap();
     signer.raise(Marks::floor(Round(10), Round(10))).unwrap();

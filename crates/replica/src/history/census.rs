@@ -1,0 +1,178 @@
+//! What peers say that they hold of one era.
+//!
+//! Keepers are asked first. While bodies are wanted, each later slot brings a few others in, drawn at random. What a peer
+//! says cannot be checked, so one that fails to give what it has offered is struck off until the next census.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tessel_protocol::{Height, Time, ValidatorId};
+use tessel_store::Heights;
+
+use super::stock::{covers, one, within};
+use crate::context::Context;
+use crate::era::Era;
+use crate::message::{Holding, Request};
+
+/// For how many slots peers are asked. A follower waits for its upstreams' own census too.
+const ASKING_SLOTS: u32 = 3;
+const FOLLOWER_ASKING_SLOTS: u32 = 8;
+const DRAWN_PEERS: usize = 32;
+/// Older answers permit no pruning.
+const FRESH_SLOTS: u32 = 8;
+/// An honest peer may find a body damaged, and an upstream may have been lied to. So a few denials in a row are forgiven.
+const MOST_DENIALS: u8 = 3;
+
+pub(super) struct Census {
+    era: Era,
+    /// For a follower, its upstreams.
+    keepers: Vec<ValidatorId>,
+    asked: BTreeSet<ValidatorId>,
+    /// `None` for one that is struck off.
+    answers: BTreeMap<ValidatorId, Option<Answer>>,
+    /// Offers are taken up from here on, and then from the start, so that the same false ones are not always first.
+    first_taken: Height,
+    opened_at: Time,
+    /// How many slots this node has seen begin since then.
+    pub age: u32,
+    pub has_brought_any: bool,
+    pub is_for_errands: bool,
+}
+
+struct Answer {
+    held: Heights,
+    is_kept: bool,
+    denials: u8,
+}
+
+impl Census {
+    /// It asks the keepers, and these `others`.
+    pub fn open(cx: &mut Context, era: Era, others: impl IntoIterator<Item = ValidatorId>) -> Self {
+        let keepers = if cx.peers.me().is_some() { era.keepers(&cx.chain) } else { cx.peers.all().collect() };
+        let asked =
+            keepers.iter().copied().chain(others).filter(|&peer| Some(peer) != cx.peers.me()).collect();
+        let first_taken = era.start() + cx.random_below(cx.limits.era_blocks as usize) as u32;
+        let census = Self {
+            era,
+            keepers,
+            asked,
+            answers: BTreeMap::new(),
+            first_taken,
+            opened_at: cx.now,
+            age: 0,
+            has_brought_any: false,
+            is_for_errands: false,
+        };
+        census.ask(cx);
+        census
+    }
+
+    /// A slot has begun.
+    pub fn enter(&mut self, cx: &mut Context, wants_bodies: bool) {
+        self.age += 1;
+        if self.age < asking_slots(cx) {
+            self.asked.extend(cx.some_peers(if wants_bodies { DRAWN_PEERS } else { 0 }));
+            self.ask(cx);
+        }
+    }
+
+    fn ask(&self, cx: &mut Context) {
+        let heights = self.era.heights();
+        for &peer in self.asked.iter().filter(|peer| !self.answers.contains_key(peer)) {
+            cx.ask(peer, Request::Holding { start: heights.start, end: heights.end });
+        }
+    }
+
+    /// Says whether the answer was awaited.
+    pub fn on_answer(&mut self, from: ValidatorId, holding: &Holding) -> bool {
+        let is_awaited = holding.start == self.era.start()
+            && self.asked.contains(&from)
+            && !self.answers.contains_key(&from);
+        if is_awaited {
+            let held = within(&holding.heights(), self.era.heights());
+            self.answers.insert(from, Some(Answer { held, is_kept: holding.is_kept, denials: 0 }));
+        }
+        is_awaited
+    }
+
+    pub fn on_given(&mut self, peer: ValidatorId) {
+        self.has_brought_any = true;
+        if let Some(Some(answer)) = self.answers.get_mut(&peer) {
+            answer.denials = 0;
+        }
+    }
+
+    pub fn on_failure(&mut self, peer: ValidatorId, height: Height, is_denial: bool) {
+        if let Some(place) = self.answers.get_mut(&peer) {
+            place.take_if(|answer| {
+                answer.held.remove(one(height));
+                answer.denials += 1;
+                !is_denial || answer.denials == MOST_DENIALS
+            });
+        }
+    }
+
+    pub fn is_keeper(&self, peer: ValidatorId) -> bool {
+        self.keepers.contains(&peer)
+    }
+
+    /// No more answers are to be expected, from anybody.
+    pub fn is_over(&self, cx: &Context) -> bool {
+        self.age > asking_slots(cx) || self.answers.len() >= cx.peers.others()
+    }
+
+    /// The same of those who have been asked so far.
+    pub fn is_answered(&self, cx: &Context) -> bool {
+        self.is_over(cx) || self.answers.len() == self.asked.len()
+    }
+
+    /// How many have not answered, or not given what they offered.
+    pub fn unheard(&self) -> usize {
+        self.asked.len() - self.standing().count()
+    }
+
+    fn standing(&self) -> impl Iterator<Item = (ValidatorId, &Answer)> {
+        self.answers.iter().filter_map(|(peer, answer)| Some((*peer, answer.as_ref()?)))
+    }
+
+    /// For each peer that offers any, one of the `wanted` heights that `is_free`.
+    pub fn offers(
+        &self,
+        cx: &Context,
+        wanted: &Heights,
+        is_free: impl Fn(&Height) -> bool,
+    ) -> impl Iterator<Item = (ValidatorId, Height)> {
+        self.standing().filter(|(peer, _)| cx.peers.trusts(*peer)).filter_map(move |(peer, answer)| {
+            let from = |first: Height| {
+                let runs = answer.held.intersection(wanted);
+                runs.flat_map(move |run| run.start.max(first).0..run.end.0).map(Height).find(&is_free)
+            };
+            Some((peer, from(self.first_taken).or_else(|| from(Height(0)))?))
+        })
+    }
+
+    /// All that anybody offers.
+    pub fn offered(&self) -> Heights {
+        self.standing().flat_map(|(_, answer)| answer.held.iter().cloned()).collect()
+    }
+
+    /// How many peers have the whole era, and keep it for good.
+    pub fn copies(&self) -> usize {
+        self.standing()
+            .filter(|(_, answer)| answer.is_kept && covers(&answer.held, self.era.heights()))
+            .count()
+    }
+
+    /// Whether most of the keepers have all of these heights. Each must say that it keeps them, so that nodes which
+    /// disagree on the keepers cannot each prune on the other's word.
+    pub fn confirms(&self, cx: &Context, heights: &Heights) -> bool {
+        let has_all =
+            |answer: &Answer| answer.is_kept && heights.iter().all(|run| covers(&answer.held, run.clone()));
+        let confirming = self.standing().filter(|&(peer, answer)| self.is_keeper(peer) && has_all(answer));
+        cx.now.distance_to(self.opened_at) <= FRESH_SLOTS * cx.chain.slot_duration()
+            && 2 * confirming.count() > self.keepers.len()
+    }
+}
+
+fn asking_slots(cx: &Context) -> u32 {
+    if cx.peers.me().is_some() { ASKING_SLOTS } else { FOLLOWER_ASKING_SLOTS }
+}

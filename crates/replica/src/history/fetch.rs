@@ -1,0 +1,123 @@
+//! One block's record, from one peer, so that a false one shows who lied.
+//!
+//! The next request leaves when the last page of the one before has come. So a thin link sets the pace by itself.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tessel_protocol::{Header, Time, ValidatorId};
+
+use crate::context::Context;
+use crate::message::{MAX_PIECES, RecordPage, Request, Source};
+
+/// The longest spelling of a nonce.
+const MOST_NONCE_BYTES: usize = 10;
+const SILENT_SLOTS: u32 = 3;
+/// An upstream may have to fetch the block itself.
+const FOLLOWER_SILENT_SLOTS: u32 = 12;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Progress {
+    UnderWay,
+    Whole,
+    Denied,
+    /// The peer is silent or too slow, or has sent what cannot be the record.
+    Failed,
+}
+
+pub(super) struct Fetch {
+    pub peer: ValidatorId,
+    source: Source,
+    page_bytes: usize,
+    /// As many as the header allows, until the peer has said how many there are.
+    pages: Vec<Option<Bytes>>,
+    /// The last page of the last request.
+    awaited: usize,
+    began_at: Time,
+    heard_at: Time,
+    asked_at: Time,
+    /// How long a silence leads to another request. It doubles each time, since the round trip may be long.
+    patience: Duration,
+}
+
+impl Fetch {
+    pub fn start(cx: &mut Context, peer: ValidatorId, header: &Header) -> Self {
+        let (page_bytes, patience) = match cx.peers.me() {
+            Some(_) => (RecordPage::DATAGRAM_BYTES, cx.chain.slot_duration() / 4),
+            None => (RecordPage::STREAM_BYTES, cx.chain.slot_duration()),
+        };
+        let most_bytes = header.body.size() + header.transfers as usize * MOST_NONCE_BYTES;
+        let most_pages = most_bytes.min(RecordPage::STREAM_BYTES).div_ceil(page_bytes).max(1);
+        let mut fetch = Self {
+            peer,
+            source: Source::Record { height: header.height, block: header.checkpoint() },
+            page_bytes,
+            pages: vec![None; most_pages],
+            awaited: 0,
+            began_at: cx.now,
+            heard_at: cx.now,
+            asked_at: cx.now,
+            patience,
+        };
+        fetch.ask(cx);
+        fetch
+    }
+
+    fn ask(&mut self, cx: &mut Context) {
+        let lacking = (0..).zip(&self.pages).filter(|(_, page)| page.is_none());
+        let indices = Vec::from_iter(lacking.map(|(index, _)| index).take(MAX_PIECES));
+        (self.awaited, self.asked_at) = (indices.last().map_or(0, |&last| last as usize), cx.now);
+        cx.ask(self.peer, Request::Pieces { source: self.source, indices });
+    }
+
+    pub fn on_page(&mut self, cx: &mut Context, page: &RecordPage) -> Progress {
+        let (index, count) = (page.index as usize, page.count as usize);
+        if count == 0 {
+            return Progress::Denied;
+        }
+        if index >= count || count > self.pages.len() || page.bytes.len() > self.page_bytes {
+            return Progress::Failed;
+        }
+        self.pages.truncate(count);
+        let is_new = self.pages[index].replace(page.bytes.clone()).is_none();
+        if self.pages.iter().all(Option::is_some) {
+            return Progress::Whole;
+        }
+        if is_new {
+            self.heard_at = cx.now;
+            if index == self.awaited.min(count - 1) {
+                self.ask(cx);
+            }
+        }
+        Progress::UnderWay
+    }
+
+    /// A peer that drips pages has a slot for each request, which is the longest round trip that the promises allow.
+    pub fn review(&mut self, cx: &mut Context) -> Progress {
+        let slot = cx.chain.slot_duration();
+        let silence = if cx.peers.me().is_some() { SILENT_SLOTS } else { FOLLOWER_SILENT_SLOTS } * slot;
+        if cx.now.distance_to(self.heard_at) >= silence
+            || cx.now.distance_to(self.began_at) >= 2 * silence + self.requests() * slot
+            || !cx.peers.trusts(self.peer)
+        {
+            return Progress::Failed;
+        }
+        if cx.now.distance_to(self.asked_at.max(self.heard_at)) >= self.patience {
+            self.patience = (2 * self.patience).min(silence / 3);
+            self.ask(cx);
+        }
+        Progress::UnderWay
+    }
+
+    fn requests(&self) -> u32 {
+        self.pages.len().div_ceil(MAX_PIECES) as u32
+    }
+
+    pub fn time_per_request(&self, cx: &Context) -> Duration {
+        cx.now.distance_to(self.began_at) / self.requests()
+    }
+
+    pub fn into_pages(self) -> Vec<Bytes> {
+        self.pages.into_iter().flatten().collect()
+    }
+}

@@ -1,0 +1,249 @@
+//! Keeping old bodies: fetching those that this node should hold, and pruning the others once their keepers have them.
+//!
+//! Invariant: a validator never prunes an era that it keeps, nor any other before most of its keepers have said that they
+//! have it. Nothing fetched is stored before it is checked against its header. No vote waits for any of this.
+//!
+//! It is one loop over eras. In each slot, `visits` looks for eras that have a body missing or are old enough to prune, and
+//! opens a `census` of each, which asks peers what they hold of it. Whenever there is room, a missing body is given to a
+//! `fetch` from the best of the `suppliers` that offer it. `errands` do the same for clients and followers. An era whose
+//! census brought nothing is left alone for ever longer, so what nobody has delays no other.
+
+mod census;
+mod errands;
+mod fetch;
+mod stock;
+mod suppliers;
+mod visits;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tessel_protocol::{Header, Height, Slot, ValidatorId};
+use tessel_store::Heights;
+
+use self::census::Census;
+use self::errands::Pending;
+use self::fetch::{Fetch, Progress};
+use self::stock::Stock;
+use self::suppliers::Suppliers;
+use self::visits::Rest;
+use crate::chain::Blocks;
+use crate::context::Context;
+use crate::era::Era;
+use crate::interface::{Fault, HistoryStatus, Recipients, Settings, Step};
+use crate::message::{Holding, Message, Piece, RecordPage};
+use crate::notice::Notice;
+use crate::peers::Answer;
+use crate::work::{Inspected, Inspection, Origin, Task};
+
+/// Each has one request under way at most, so no more than 360 kB are on their way to a validator, however thin its link.
+const MOST_JOBS: usize = 16;
+/// Half of what a follower's link takes.
+const MOST_FOLLOWER_JOBS: usize = 8;
+/// No job begins while the others have bodies of this size. One write may have to take them all, and votes wait for the disk.
+const MOST_JOB_BYTES: usize = 4_000_000;
+
+pub struct History {
+    stock: Stock,
+    censuses: BTreeMap<Era, Census>,
+    rests: BTreeMap<Era, Rest>,
+    suppliers: Suppliers,
+    jobs: BTreeMap<Height, Job>,
+    errands: Vec<Pending>,
+    /// The slot of the last visit to the eras.
+    turn: Option<Slot>,
+    /// The last block that was read back to find rot, and the last era whose copies were counted.
+    rechecked: Option<Height>,
+    counted: Option<Era>,
+    status: Arc<HistoryStatus>,
+}
+
+/// One block on its way.
+struct Job {
+    header: Arc<Header>,
+    /// `None` while a worker or the disk has it.
+    fetch: Option<Fetch>,
+}
+
+impl History {
+    pub fn new(cx: &Context, settings: &Settings) -> Self {
+        let (censuses, rests, suppliers, jobs, errands, status) = Default::default();
+        let stock = Stock::new(cx, settings);
+        Self {
+            stock,
+            censuses,
+            rests,
+            suppliers,
+            jobs,
+            errands,
+            turn: None,
+            rechecked: None,
+            counted: None,
+            status,
+        }
+    }
+
+    pub fn status(&self) -> Arc<HistoryStatus> {
+        Arc::clone(&self.status)
+    }
+
+    /// It has no deadline of its own, and relies on a few reviews in each slot.
+    pub fn review(&mut self, cx: &mut Context, blocks: &Blocks) -> Step {
+        if self.turn.replace(cx.turn()) != Some(cx.turn()) {
+            self.visit_eras(cx, blocks)?;
+        }
+        let jobs = self.jobs.iter_mut().filter_map(|(height, job)| Some((*height, job.fetch.as_mut()?)));
+        for (height, progress) in Vec::from_iter(jobs.map(|(height, fetch)| (height, fetch.review(cx)))) {
+            self.on_progress(cx, blocks, height, progress);
+        }
+        self.run_errands(cx, blocks)?;
+        // The link and the workers are for catching up first.
+        if blocks.anchor().height() <= blocks.root().height() + cx.limits.near_blocks {
+            while self.has_room(cx) && self.fetch_next(cx, blocks)? {}
+        }
+        Ok(())
+    }
+
+    fn has_room(&self, cx: &Context) -> bool {
+        let bytes: usize = self.jobs.values().map(|job| job.header.body.size()).sum();
+        self.jobs.len() < most_jobs(cx) && bytes < MOST_JOB_BYTES
+    }
+
+    /// Starts on a missing body of the era that has the fewest jobs, so that a slow era takes only its share.
+    fn fetch_next(&mut self, cx: &mut Context, blocks: &Blocks) -> Result<bool, Fault> {
+        let mut eras =
+            Vec::from_iter(self.censuses.keys().rev().copied().filter(|&era| self.stock.lacks(era)));
+        eras.sort_by_key(|era| self.jobs.range(era.heights()).count());
+        for era in eras {
+            if let Some((peer, height)) = self.best_offer(cx, era, &self.stock.lacking_in(era)) {
+                return self.start_fetch(cx, blocks, peer, height);
+            }
+        }
+        Ok(false)
+    }
+
+    /// One of these heights that has no job, and whom to ask for it.
+    fn best_offer(&self, cx: &Context, era: Era, wanted: &Heights) -> Option<(ValidatorId, Height)> {
+        let census = self.censuses.get(&era)?;
+        let offers = census.offers(cx, wanted, |height| !self.jobs.contains_key(height));
+        let busy = Vec::from_iter(self.jobs.values().filter_map(|job| Some(job.fetch.as_ref()?.peer)));
+        let costed = offers.filter_map(|(peer, height)| {
+            Some((self.suppliers.cost(cx, peer, census.is_keeper(peer), &busy)?, (peer, height)))
+        });
+        costed.min().map(|(_, offer)| offer)
+    }
+
+    fn start_fetch(
+        &mut self,
+        cx: &mut Context,
+        blocks: &Blocks,
+        peer: ValidatorId,
+        height: Height,
+    ) -> Result<bool, Fault> {
+        let Some(header) = blocks.store().final_header(height)? else { return Ok(false) };
+        let fetch = Some(Fetch::start(cx, peer, &header));
+        self.jobs.insert(height, Job { header: header.into(), fetch });
+        Ok(true)
+    }
+
+    /// Has a worker check the store's own copy, which is fetched again if it turns out to be damaged.
+    fn recheck(&mut self, cx: &mut Context, blocks: &Blocks, height: Height) -> Step {
+        if !self.jobs.contains_key(&height)
+            && let Some(header) = blocks.store().final_header(height)?.map(Arc::new)
+        {
+            inspect(cx, blocks, &header, Origin::Store(blocks.store().clone()));
+            self.jobs.insert(height, Job { header, fetch: None });
+        }
+        Ok(())
+    }
+
+    /// Tells a validator what this node has synced of some heights, and whether it keeps them for good.
+    pub fn on_request(&mut self, cx: &mut Context, from: ValidatorId, start: Height, end: Height) {
+        if start < end && cx.peers.may_answer(from, Answer::Holding) {
+            let holding = Holding::of(self.stock.held(), start..end, self.stock.keeps(start..end));
+            cx.send(Recipients::One(from), Message::Pieces(vec![Piece::Holding(holding)]));
+        }
+    }
+
+    pub fn on_holding(&mut self, cx: &mut Context, from: ValidatorId, holding: &Holding) {
+        let era = Era::of(&cx.limits, holding.start);
+        let is_news = self.censuses.get_mut(&era).is_some_and(|census| census.on_answer(from, holding));
+        if is_news && self.wants_any(cx, era) {
+            cx.notify(Notice::Changed);
+        }
+    }
+
+    fn wants_any(&self, cx: &Context, era: Era) -> bool {
+        self.stock.lacks(era) || self.errands.iter().any(|errand| errand.era(cx) == era)
+    }
+
+    pub fn on_page(&mut self, cx: &mut Context, blocks: &Blocks, from: ValidatorId, page: &RecordPage) {
+        let fetch = self.jobs.get_mut(&page.height).and_then(|job| job.fetch.as_mut());
+        if let Some(progress) = fetch.filter(|fetch| fetch.peer == from).map(|fetch| fetch.on_page(cx, page))
+        {
+            self.on_progress(cx, blocks, page.height, progress);
+        }
+    }
+
+    fn on_progress(&mut self, cx: &mut Context, blocks: &Blocks, height: Height, progress: Progress) {
+        let Some(job) = self.jobs.get_mut(&height).filter(|_| progress != Progress::UnderWay) else { return };
+        let Some(fetch) = job.fetch.take() else { return };
+        let peer = fetch.peer;
+        if progress == Progress::Whole {
+            self.suppliers.on_given(peer, fetch.time_per_request(cx));
+            return inspect(cx, blocks, &job.header, Origin::Peer(peer, fetch.into_pages()));
+        }
+        self.jobs.remove(&height);
+        self.on_failure(cx, peer, height, progress == Progress::Denied);
+    }
+
+    fn on_failure(&mut self, cx: &mut Context, peer: ValidatorId, height: Height, is_denial: bool) {
+        self.suppliers.on_failed(peer);
+        if let Some(census) = self.censuses.get_mut(&Era::of(&cx.limits, height)) {
+            census.on_failure(peer, height, is_denial);
+        }
+        cx.notify(Notice::Changed);
+    }
+
+    pub fn on_inspected(&mut self, cx: &mut Context, Inspected { height, from, block }: Inspected) {
+        let era = Era::of(&cx.limits, height);
+        match (block.map(Arc::new), from) {
+            (Some(block), _) => {
+                if let Some((peer, census)) = from.zip(self.censuses.get_mut(&era)) {
+                    census.on_given(peer);
+                    if !census.is_keeper(peer) {
+                        self.suppliers.remember(peer);
+                    }
+                }
+                self.end_errands_for(cx, &block);
+                if from.is_some() && self.stock.wants(height) {
+                    return cx.notify(Notice::Recovered(block));
+                }
+            }
+            (None, Some(liar)) => {
+                cx.distrust(liar);
+                self.on_failure(cx, liar, height, false);
+            }
+            (None, None) => self.stock.on_unreadable(cx, height),
+        }
+        self.jobs.remove(&height);
+    }
+
+    /// A block that it recovered is synced.
+    pub fn on_stored(&mut self, height: Height) {
+        self.jobs.remove(&height);
+        self.stock.on_stored(height);
+    }
+}
+
+fn most_jobs(cx: &Context) -> usize {
+    if cx.peers.me().is_some() { MOST_JOBS } else { MOST_FOLLOWER_JOBS }
+}
+
+fn inspect(cx: &mut Context, blocks: &Blocks, header: &Arc<Header>, origin: Origin) {
+    cx.work(Task::Inspect(Inspection {
+        header: Arc::clone(header),
+        origin,
+        later: blocks.root_state().clone(),
+    }));
+}

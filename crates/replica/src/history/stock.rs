@@ -1,0 +1,161 @@
+//! Which bodies this node holds, which it should, and which it need hold no longer.
+
+use std::ops::Range;
+
+use tessel_protocol::{Height, Round};
+use tessel_store::{Heights, Store, StoreError};
+
+use crate::chain::Blocks;
+use crate::context::Context;
+use crate::era::Era;
+use crate::interface::{Output, Settings};
+
+/// How many eras' lots are drawn in one slot, so that a start does no work that grows with the chain's age.
+const DRAWS_PER_SLOT: usize = 256;
+
+#[derive(Default)]
+pub(super) struct Stock {
+    /// How many of the newest bodies stay in any case. An archive has no such number.
+    window: Option<u32>,
+    /// The operator has given up the eras before this height.
+    floor: Height,
+    /// The eras that it keeps for good, among those that begin before `drawn`.
+    kept: Heights,
+    drawn: Height,
+    /// What the store has, less what has been found damaged.
+    held: Heights,
+    damaged: Heights,
+    /// The write that prunes these may not be done.
+    pruning: Heights,
+    /// What it should hold and does not, as far as it has the headers.
+    lacking: Heights,
+    /// What it holds of the eras that it may prune, once their keepers have them.
+    spare: Heights,
+}
+
+impl Stock {
+    pub fn new(cx: &Context, settings: &Settings) -> Self {
+        let (window, floor) = (settings.keep_bodies, Era::of(&cx.limits, settings.forget_below).start());
+        let mut stock = Self { window, floor, drawn: floor, ..Self::default() };
+        if window.is_none() {
+            stock.drawn = Height(u32::MAX);
+            stock.kept.extend(Some(floor..stock.drawn).filter(|all| !all.is_empty()));
+        }
+        stock
+    }
+
+    /// Reads the store again. Returns the heights that were not lacking before, and now are.
+    pub fn refresh(&mut self, cx: &mut Context, blocks: &Blocks) -> Result<Heights, StoreError> {
+        let (store, end) = (blocks.store(), blocks.reported().height() + 1);
+        for era in Era::covering(&cx.limits, self.drawn..end).take(DRAWS_PER_SLOT) {
+            if cx.peers.me().is_some_and(|me| era.is_kept_by(&cx.chain, me)) {
+                self.kept.insert(era.heights());
+            }
+            self.drawn = era.heights().end;
+        }
+        let stored = store.held()?;
+        self.pruning = &self.pruning & &stored;
+        let stored = without(&stored, &self.pruning);
+        // The store leaves out what any reader has found damaged.
+        without(&self.held, &stored).into_iter().for_each(|run| self.on_damaged(cx, run));
+        self.held = without(&stored, &self.damaged);
+
+        // After a trusted checkpoint, the headers before it come little by little.
+        let first = store.first_final_after(Round(0))?.map_or(end, |header| header.height);
+        let lacking = without(&within(&(&self.kept | &self.damaged), first..end), &self.held);
+        let new = without(&lacking, &self.lacking);
+        self.lacking = lacking;
+
+        // The bodies after a snapshot are what makes it of use.
+        let replayed = store.snapshot_heights()?.first().map_or(Height(1), |oldest| *oldest + 1);
+        let young = self.window.map_or(Height(1), |window| end - window).min(self.drawn).max(self.floor);
+        let old = Height(1)..Era::of(&cx.limits, young.min(replayed)).start();
+        self.spare = without(&within(&stored, old), &self.kept);
+        Ok(new)
+    }
+
+    pub fn held(&self) -> &Heights {
+        &self.held
+    }
+
+    pub fn lacking(&self) -> &Heights {
+        &self.lacking
+    }
+
+    pub fn spare(&self) -> &Heights {
+        &self.spare
+    }
+
+    pub fn wants(&self, height: Height) -> bool {
+        self.lacking.contains(&height) || self.damaged.contains(&height)
+    }
+
+    pub fn lacks(&self, era: Era) -> bool {
+        self.lacking.overlaps(&era.heights())
+    }
+
+    pub fn lacking_in(&self, era: Era) -> Heights {
+        within(&self.lacking, era.heights())
+    }
+
+    pub fn keeps(&self, heights: Range<Height>) -> bool {
+        covers(&self.kept, heights)
+    }
+
+    pub fn floor(&self) -> Height {
+        self.floor
+    }
+
+    /// Whether a body is held, though it may have come since the last refresh.
+    pub fn look_up(&mut self, store: &Store, height: Height) -> Result<bool, StoreError> {
+        let is_known = [&self.held, &self.damaged, &self.pruning].iter().any(|it| it.contains(&height));
+        if !is_known && height >= store.history_start()? {
+            self.held.insert(one(height));
+        }
+        Ok(self.held.contains(&height))
+    }
+
+    /// That is damage, unless the body was pruned meanwhile.
+    pub fn on_unreadable(&mut self, cx: &mut Context, height: Height) {
+        if self.held.contains(&height) {
+            self.on_damaged(cx, one(height));
+        }
+    }
+
+    fn on_damaged(&mut self, cx: &mut Context, heights: Range<Height>) {
+        self.held.remove(heights.clone());
+        self.damaged.insert(heights.clone());
+        cx.output(Output::Damaged(heights.start..=heights.end - 1));
+    }
+
+    pub fn on_stored(&mut self, height: Height) {
+        self.held.insert(one(height));
+        self.damaged.remove(one(height));
+        self.lacking.remove(one(height));
+        self.pruning.remove(one(height));
+    }
+
+    pub fn on_pruned(&mut self, era: Era) {
+        self.pruning.insert(era.heights());
+        for heights in [&mut self.held, &mut self.damaged, &mut self.lacking, &mut self.spare] {
+            heights.remove(era.heights());
+        }
+    }
+}
+
+pub(super) fn one(height: Height) -> Range<Height> {
+    height..height + 1
+}
+
+pub(super) fn covers(set: &Heights, heights: Range<Height>) -> bool {
+    heights.is_empty() || set.get(&heights.start).is_some_and(|run| run.end >= heights.end)
+}
+
+pub(super) fn within(set: &Heights, heights: Range<Height>) -> Heights {
+    let runs = set.overlapping(&heights).map(|run| run.start.max(heights.start)..run.end.min(heights.end));
+    runs.filter(|run| !run.is_empty()).collect()
+}
+
+pub(super) fn without(set: &Heights, taken: &Heights) -> Heights {
+    set.iter().flat_map(|run| taken.gaps(run)).collect()
+}

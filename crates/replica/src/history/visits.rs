@@ -1,0 +1,154 @@
+//! What is done once in a slot: closing censuses, pruning, opening others, and the slow search for loss.
+
+use std::sync::Arc;
+
+use tessel_protocol::Height;
+use tessel_store::Heights;
+
+use super::History;
+use super::census::Census;
+use super::stock::{covers, within};
+use crate::chain::Blocks;
+use crate::context::Context;
+use crate::era::Era;
+use crate::interface::{Lack, Output, Step};
+use crate::notice::Notice;
+
+/// How many eras it fetches at once, and how many it prunes.
+const MOST_ERAS: usize = 16;
+/// How many of each kind get another try in one slot, after one that brought nothing.
+const RETRIES_PER_SLOT: usize = 2;
+const LONGEST_REST_SLOTS: u32 = 150;
+/// After this long, answers are out of date, and other eras may be waiting.
+const CENSUS_SLOTS: u32 = 64;
+/// One era's copies are counted in so many slots.
+const COUNTING_SLOTS: u32 = 4;
+
+/// An era that still has a body missing or to spare, after a census.
+pub(super) struct Rest {
+    /// It doubles with each census in a row that brings nothing.
+    slots: u32,
+    waited: u32,
+    /// What has been logged as missing, and with how many peers unheard.
+    told: Option<(Heights, usize)>,
+}
+
+impl History {
+    pub(super) fn visit_eras(&mut self, cx: &mut Context, blocks: &Blocks) -> Step {
+        for run in self.stock.refresh(cx, blocks)? {
+            Era::covering(&cx.limits, run).for_each(|era| _ = self.rests.remove(&era));
+        }
+        self.rests.values_mut().for_each(|rest| rest.waited = rest.waited.saturating_add(1));
+        let present = Era::of(&cx.limits, blocks.reported().height() + 1);
+        for (era, census) in std::mem::take(&mut self.censuses) {
+            self.go_on_with(cx, blocks, era, census, present);
+        }
+        for era in self.due(cx, self.stock.lacking()) {
+            self.open_census(cx, era);
+        }
+        // A halted node's bodies are what a new chain is founded on.
+        for era in self.due(cx, self.stock.spare()).into_iter().filter(|_| !blocks.is_halted()) {
+            // Nobody counts on a follower's copy.
+            if cx.peers.me().is_none() || era.start() < self.stock.floor() {
+                self.prune(cx, era);
+            } else {
+                self.open_census(cx, era);
+            }
+        }
+        self.count_next(cx, present);
+        self.recheck_next(cx, blocks, present)?;
+        let status = Arc::make_mut(&mut self.status);
+        (status.held, status.lacking) = (self.stock.held().clone(), self.stock.lacking().clone());
+        Ok(())
+    }
+
+    pub(super) fn open_census(&mut self, cx: &mut Context, era: Era) {
+        let wants_any = self.wants_any(cx, era);
+        let others = self.suppliers.remembered().filter(|_| wants_any);
+        self.censuses.entry(era).or_insert_with(|| Census::open(cx, era, others));
+    }
+
+    /// The eras to take up next, of those that have any of these heights. The newest of the untried go first.
+    fn due(&self, cx: &Context, heights: &Heights) -> Vec<Era> {
+        let mut eras = Vec::from_iter(heights.iter().flat_map(|run| Era::covering(&cx.limits, run.clone())));
+        eras.dedup();
+        let open = eras.extract_if(.., |era| self.censuses.contains_key(era)).count();
+        let mut rested: Vec<_> = eras.extract_if(.., |era| self.rests.contains_key(era)).collect();
+        rested.retain(|era| self.rests[era].waited >= self.rests[era].slots);
+        rested.sort_by_key(|era| self.rests[era].waited - self.rests[era].slots);
+        let retried = rested.into_iter().rev().take(RETRIES_PER_SLOT);
+        eras.into_iter().rev().chain(retried).take(MOST_ERAS.saturating_sub(open)).collect()
+    }
+
+    /// Prunes the era if that is now allowed, and keeps the census open if it may yet bring anything.
+    fn go_on_with(&mut self, cx: &mut Context, blocks: &Blocks, era: Era, mut census: Census, present: Era) {
+        let spare = within(self.stock.spare(), era.heights());
+        if !spare.is_empty() && !blocks.is_halted() && census.confirms(cx, &spare) {
+            self.prune(cx, era);
+        }
+        let (lacking, wants_any) = (self.stock.lacking_in(era), self.wants_any(cx, era));
+        let is_fetching = self.jobs.range(era.heights()).next().is_some()
+            || census.offers(cx, &lacking, |_| true).any(|(peer, _)| !self.suppliers.has_failed(peer));
+        let is_asking = if wants_any { !census.is_over(cx) } else { !census.is_answered(cx) };
+        if census.age < CENSUS_SLOTS && (is_asking || is_fetching || self.serves_errands(cx, era, &census)) {
+            census.enter(cx, wants_any);
+            self.censuses.insert(era, census);
+            return;
+        }
+        if era < present && cx.peers.me().is_some() && era.start() >= self.stock.floor() {
+            let is_whole_here = covers(self.stock.held(), era.heights()) && self.stock.keeps(era.heights());
+            let copies = census.copies() + usize::from(is_whole_here);
+            Arc::make_mut(&mut self.status).copies.insert(era.start(), copies as u16);
+        }
+        let earlier = self.rests.remove(&era);
+        if !lacking.is_empty() || self.stock.spare().overlaps(&era.heights()) {
+            self.rest(cx, era, &census, earlier);
+        }
+    }
+
+    fn rest(&mut self, cx: &mut Context, era: Era, census: &Census, earlier: Option<Rest>) {
+        let mut rest = earlier.unwrap_or(Rest { slots: 0, waited: 0, told: None });
+        rest.waited = 0;
+        rest.slots = if census.has_brought_any { 0 } else { (2 * rest.slots).clamp(1, LONGEST_REST_SLOTS) };
+        let (lacking, unheard) = (self.stock.lacking_in(era), census.unheard());
+        let is_news = rest.told.as_ref().is_none_or(|(told, before)| *told != lacking || *before > unheard);
+        if is_news && !census.has_brought_any {
+            for run in lacking.iter() {
+                cx.output(Output::Lacking(Lack { heights: run.start..=run.end - 1, unheard }));
+            }
+            rest.told = Some((lacking, unheard));
+        }
+        self.rests.insert(era, rest);
+    }
+
+    fn prune(&mut self, cx: &mut Context, era: Era) {
+        self.stock.on_pruned(era);
+        cx.notify(Notice::Spare(era.heights()));
+    }
+
+    /// Goes round the eras that are complete, from one drawn at random.
+    fn count_next(&mut self, cx: &mut Context, present: Era) {
+        let (limits, first) = (cx.limits, Era::of(&cx.limits, self.stock.floor()));
+        if first < present && cx.peers.me().is_some() && cx.turn().0.is_multiple_of(COUNTING_SLOTS) {
+            let next =
+                self.counted.map(Era::next).unwrap_or_else(|| Era::of(&limits, any_before(cx, present)));
+            let era = *self.counted.insert(if (first..present).contains(&next) { next } else { first });
+            self.open_census(cx, era);
+        }
+    }
+
+    /// Reads back one block of a complete era, which comes to five eras a day. It begins at random, since nodes restart.
+    fn recheck_next(&mut self, cx: &mut Context, blocks: &Blocks, present: Era) -> Step {
+        let first = self.stock.held().first().map(|run| run.start).filter(|&first| first < present.start());
+        let Some(first) = first else { return Ok(()) };
+        let from = self.rechecked.map_or_else(|| any_before(cx, present), |last| last + 1);
+        let next =
+            self.stock.held().overlapping(from..Height(u32::MAX)).next().map(|run| run.start.max(from));
+        let next = *self.rechecked.insert(next.filter(|&next| next < present.start()).unwrap_or(first));
+        if self.jobs.len() > super::most_jobs(cx) { Ok(()) } else { self.recheck(cx, blocks, next) }
+    }
+}
+
+fn any_before(cx: &mut Context, era: Era) -> Height {
+    Height(cx.random_below(era.start().0 as usize) as u32)
+}

@@ -1,0 +1,428 @@
+//! An archive ends with every body that it can get, and any node gets one for a client or a follower.
+
+use std::cell::Cell;
+use std::sync::atomic::Ordering::Relaxed;
+
+use tessel_protocol::{Height, Slot};
+use tessel_replica::{
+    Era, Errand, Found, Holding, Input, Limits, Machine, Message, Phase, Piece, RecordPage, Request, Source,
+};
+use tessel_store::{Batch, Heights, Store};
+
+use crate::follower::{ARCHIVE, Follower, PRUNING};
+use crate::history::{Block, History};
+use crate::{MINUTE_MS, small};
+
+/// An archive that has followed the chain up to this height, and was then away until its end.
+fn away_since(history: &History, upstreams: u16, height: u32) -> Follower<'_> {
+    let mut archive =
+        Follower::starting_at(history.chain.start_of(Slot(height - 1)), history, upstreams, ARCHIVE);
+    archive.draw_for(height);
+    let store = store_up_to(history, height - 1);
+    archive.run(history.chain.slot_ms(), |_, request| history.answer(&store, request));
+    history.publish(&store, Slot(height));
+    archive.run(MINUTE_MS, |_, request| history.answer(&store, request));
+    assert_eq!((archive.height(), archive.replica.status().phase), (height, Phase::Running));
+    archive
+}
+
+fn store_up_to(history: &History, height: u32) -> Store {
+    let store = History { blocks: Vec::new(), ..history.clone() }.store();
+    history.publish(&store, Slot(height));
+    store
+}
+
+fn pruned_up_to(history: &History, height: u32, first_body: u32) -> Store {
+    let (store, mut batch) = (store_up_to(history, height), Batch::default());
+    batch.prune(Height(1)..Height(first_body));
+    store.write(batch).unwrap();
+    store
+}
+
+/// It lacks these bodies alone, and finds the transfer of each of the others by its id.
+#[track_caller]
+fn assert_lacks(archive: &Follower, history: &History, lost: impl IntoIterator<Item = u32>) {
+    let (lost, state) = (Vec::from_iter(lost), &history.blocks.last().unwrap().executed.state);
+    assert_eq!((archive.height() as usize, archive.holes()), (history.blocks.len(), lost.clone()));
+    assert_eq!(archive.store.history_start().unwrap().0, lost.last().map_or(1, |last| last + 1));
+    for block in history.blocks.iter().filter(|block| !lost.contains(&block.header.height.0)) {
+        let (height, ids) = (block.header.height, block.executed.transfers.ids());
+        assert_eq!(archive.store.locate(&ids[0]).unwrap(), [height]);
+        assert_eq!(archive.store.transfers(height, state).unwrap().unwrap().ids(), ids);
+    }
+}
+
+/// The heights that it has logged as missing, with so many peers unheard.
+fn logged(archive: &Follower, unheard: usize) -> Vec<u32> {
+    let lacks = archive.lacks.iter().filter(|lack| lack.unheard == unheard);
+    let heights: Heights = lacks.map(|lack| *lack.heights.start()..*lack.heights.end() + 1).collect();
+    heights.iter().flat_map(|run| run.start.0..run.end.0).collect()
+}
+
+fn record_asked(request: &Request) -> Option<u32> {
+    if let Request::Pieces { source: Source::Record { height, .. }, .. } = request {
+        Some(height.0)
+    } else {
+        None
+    }
+}
+
+fn with_page(mut answer: Message, change: impl FnOnce(&mut RecordPage)) -> Message {
+    if let Message::Pieces(pieces) = &mut answer
+        && let [Piece::Record(page)] = &mut pieces[..]
+    {
+        change(page);
+    }
+    answer
+}
+
+/// What a liar says to a request for what it holds.
+fn offer_of_all(request: &Request) -> Option<Message> {
+    let &Request::Holding { start, end } = request else { return None };
+    Some(Message::Pieces(vec![Piece::Holding(Holding { start, is_kept: true, runs: vec![(start, end)] })]))
+}
+
+#[test]
+fn it_fetches_what_any_upstream_still_has_names_the_rest_and_takes_that_when_it_turns_up() {
+    let history = History::new(small(), 100, |_| true);
+    let (mut archive, upstreams) = (away_since(&history, 2, 10), [70, 31].map(|it| history.store_from(it)));
+    let answer = |peer, request: &_| history.answer(&upstreams[usize::from(peer)], request);
+    archive.run(MINUTE_MS, answer);
+    assert_eq!(archive.replica.status().phase, Phase::Running);
+    assert_lacks(&archive, &history, 11..=30);
+    assert_eq!(logged(&archive, 0), Vec::from_iter(11..=30));
+    assert_eq!(archive.replica.status().history.lacking, Heights::from([Height(11)..Height(31)]));
+
+    archive.run(20 * MINUTE_MS, answer);
+    let (mut asked, lacks) = (0, archive.lacks.len());
+    archive.run(30 * MINUTE_MS, |peer, request| {
+        asked += u32::from(matches!(request, Request::Holding { .. }) || record_asked(request).is_some());
+        answer(peer, request)
+    });
+    assert!(asked <= 20 && archive.lacks.len() == lacks, "it asked {asked} times for what both had denied");
+
+    archive.restart();
+    archive.run(11 * MINUTE_MS, |peer, request| history.answer(&upstreams[0], request).filter(|_| peer == 0));
+    assert_eq!(logged(&archive, 1), Vec::from_iter(11..=30));
+    let whole = history.store();
+    archive.run(11 * MINUTE_MS, |peer, request| {
+        history.answer([&upstreams[0], &whole][usize::from(peer)], request)
+    });
+    assert_lacks(&archive, &history, []);
+}
+
+#[test]
+fn neither_a_power_cut_at_any_write_nor_false_bodies_cost_it_one() {
+    let history = History::new(small(), 60, |_| true);
+    let upstream = history.store_from(21);
+    for writes in 0..40 {
+        let mut archive = away_since(&history, 2, 10);
+        archive.round_trips_ms = vec![5, 100];
+        archive.disk.writes_left.store(writes, Relaxed);
+        archive.run(3 * MINUTE_MS, |peer, request| {
+            let answer = history.answer(&upstream, request)?;
+            let falsify = |page: &mut RecordPage| page.bytes = vec![7; page.bytes.len()].into();
+            Some(if peer == 0 { with_page(answer, falsify) } else { answer })
+        });
+        assert_lacks(&archive, &history, 11..=20);
+    }
+}
+
+#[test]
+fn it_goes_back_though_its_disk_is_always_a_block_behind_the_chain() {
+    let history = History::new(small(), 200, |_| true);
+    let upstream = pruned_up_to(&history, 40, 21);
+    let mut archive = Follower::starting_at(history.chain.start_of(Slot(40)), &history, 1, ARCHIVE);
+    archive.sync_ms = 3 * history.chain.slot_ms() / 2;
+    for slot in 40..200 {
+        history.publish(&upstream, Slot(slot));
+        archive.run(history.chain.slot_ms(), |_, request| history.answer(&upstream, request));
+    }
+    assert_eq!(archive.store.history_start().unwrap(), Height(21));
+}
+
+/// B137. Its only upstream prunes, and has passed over nearly all itself. That one's upstream stands for the keepers.
+#[test]
+fn it_gets_every_body_through_an_upstream_that_fetches_on_its_behalf_and_stores_none() {
+    let history = History::new(small(), 200, |_| true);
+    for lost in [0..0, 35..60] {
+        let keepers = store_with(&history, (1..=200).filter(|height| !lost.contains(height)));
+        let mut upstream = Follower::new(&history, 1, Some(2));
+        upstream.run(MINUTE_MS, |_, request| history.answer(&keepers, request));
+        let (mut archive, holes) = (away_since(&history, 1, 10), upstream.holes());
+        assert!(holes.len() >= 190);
+        archive.run(2 * MINUTE_MS, |_, request| {
+            match Errand::for_request(&upstream.store, request).unwrap() {
+                Some(errand) => {
+                    upstream.seek(errand, |_, request| history.answer(&keepers, request)).answer(request)
+                }
+                None => history.answer(&upstream.store, request),
+            }
+        });
+        assert_lacks(&archive, &history, lost);
+        assert_eq!(upstream.holes(), holes);
+    }
+}
+
+#[test]
+fn a_client_gets_an_old_block_or_hears_that_nobody_has_it_or_that_the_node_is_busy() {
+    let history = History::new(small(), 100, |_| true);
+    let (mut node, upstream) = (Follower::new(&history, 1, PRUNING), history.store_from(20));
+    let answer = |_, request: &_| history.answer(&upstream, request);
+    node.run(MINUTE_MS, answer);
+    for height in [0, 19, 20, 50, 100, 101] {
+        let ids = match node.seek(Errand::Block(Height(height)), answer) {
+            Found::Block(block) => Some(block.transfers.ids().to_vec()),
+            Found::Nothing => None,
+            other => panic!("{other:?}"),
+        };
+        let truth = (20..=100)
+            .contains(&height)
+            .then(|| history.blocks[height as usize - 1].executed.transfers.ids());
+        assert_eq!(ids.as_deref(), truth, "height {height}");
+    }
+    assert!(matches!(node.seek(Errand::Block(Height(70)), |_, request| offer_of_all(request)), Found::Busy));
+
+    node.run(MINUTE_MS, answer);
+    let mut asked = 0;
+    for ticket in 0..5_000 {
+        node.schedule(node.now, Input::Errand { ticket, errand: Errand::Block(Height(ticket as u32 % 96)) });
+    }
+    node.run(9 * history.chain.slot_ms(), |peer, request| {
+        asked += u32::from(matches!(request, Request::Holding { .. }) || record_asked(request).is_some());
+        answer(peer, request)
+    });
+    let blocks = node.found.values().filter(|found| matches!(found, Found::Block(_))).count();
+    assert!(node.found.len() == 5_000 && blocks >= 76 && asked <= 96, "{blocks} blocks for {asked} requests");
+}
+
+/// The store holds other bytes than were meant for it, as if they had rotted under a checksum that missed it.
+#[test]
+fn a_rotten_body_is_found_by_the_slow_check_or_by_a_client_and_is_mended() {
+    let history = History::new(small(), 100, |_| true);
+    let upstream = history.store();
+    let answer = |_, request: &_| history.answer(&upstream, request);
+    let mut archive = away_since(&history, 1, 100);
+    let rot = |archive: &Follower, height: usize| {
+        let (Block { header, body, executed, .. }, mut batch) =
+            (&history.blocks[height - 1], Batch::default());
+        // The last byte is of a signature, which only the body's name covers.
+        let rotten = [&body[..body.len() - 1], &[0x55]].concat();
+        batch.recover(header.clone(), rotten.into(), executed.transfers.clone());
+        archive.store.write(batch).unwrap();
+    };
+    rot(&archive, 40);
+    assert!(
+        matches!(archive.seek(Errand::Block(Height(40)), answer), Found::Block(it) if it.body == history.blocks[39].body)
+    );
+    [1, 77, 96].into_iter().for_each(|height| rot(&archive, height));
+    archive.run(100 * history.chain.slot_ms(), answer);
+    archive.damaged.sort();
+    assert_eq!(archive.damaged, [1, 40, 77, 96]);
+    for Block { header, body, .. } in &history.blocks {
+        assert_eq!(archive.store.body(&header.checkpoint()).unwrap().as_ref(), Some(body));
+    }
+}
+
+#[test]
+fn only_the_operators_word_takes_whole_eras_from_an_archive_and_it_does_not_fetch_them_again() {
+    let history = History::new(small(), 100, |_| true);
+    let (mut archive, upstream) = (Follower::new(&history, 1, ARCHIVE), history.store());
+    history.publish(&archive.store, Slot(100));
+    for (forget_below, lost) in [(45, 40), (u32::MAX, 88), (0, 0)] {
+        archive.settings.forget_below = Height(forget_below);
+        archive.restart();
+        archive.run(MINUTE_MS, |_, request| history.answer(&upstream, request));
+        assert_lacks(&archive, &history, 1..=lost);
+    }
+}
+
+#[test]
+fn a_second_snapshot_on_its_way_back_costs_it_no_body() {
+    let history = History::new(small(), 200, |_| true);
+    let (early, late, whole) = (pruned_up_to(&history, 100, 31), history.store_from(131), history.store());
+    for (reached, sync_ms) in (31..100).step_by(7).flat_map(|height| [(height, 1), (height, 300)]) {
+        let mut archive = away_since(&history, 1, 10);
+        archive.sync_ms = sync_ms;
+        let end = archive.now + 5 * MINUTE_MS;
+        while archive.now < end && !(2..=reached).contains(&archive.store.history_start().unwrap().0) {
+            archive.run(1, |_, request| history.answer(&early, request));
+        }
+        archive.run(3 * MINUTE_MS, |_, request| history.answer(&late, request));
+        assert_eq!(archive.store.history_start().unwrap(), Height(131));
+        assert_eq!(archive.replica.status().phase, Phase::Running);
+        archive.run(15 * MINUTE_MS, |_, request| history.answer(&whole, request));
+        assert_lacks(&archive, &history, []);
+    }
+}
+
+/// B67. A link takes few requests at once, and those for hundreds of pruned bodies never end. The one denial that counts
+/// must get through, though its body has been asked for most often.
+#[test]
+fn it_takes_a_snapshot_though_more_bodies_are_pruned_than_its_link_takes_requests() {
+    let history = History::new(Limits::default(), 800, |_| true);
+    let upstream = history.store_from(500);
+    for round_trip_ms in [5, 50] {
+        let mut archive = away_since(&history, 1, 10);
+        (archive.most_calls, archive.round_trips_ms) = (16, vec![round_trip_ms]);
+        archive.restart();
+        // The answers for the next body are lost until all the later ones are wanted too.
+        let next = Request::Pieces { source: Source::Bodies, indices: vec![11] };
+        archive.run(20_000, |_, request| history.answer(&upstream, request).filter(|_| *request != next));
+        archive.run(MINUTE_MS, |_, request| history.answer(&upstream, request));
+        assert_lacks(&archive, &history, 11..upstream.history_start().unwrap().0);
+    }
+}
+
+/// The store of a node that has the bodies of these heights, and those after its older snapshot.
+fn store_with(history: &History, heights: impl IntoIterator<Item = u32>) -> Store {
+    let (store, mut batch) = (history.store(), Batch::default());
+    batch.prune(Height(1)..Height(u32::MAX));
+    for block in heights.into_iter().map(|height| &history.blocks[height as usize - 1]) {
+        batch.recover(block.header.clone(), block.body.clone(), block.executed.transfers.clone());
+    }
+    store.write(batch).unwrap();
+    store
+}
+
+/// B10. The other archive was away too, but not for as long.
+#[test]
+fn it_fetches_the_bodies_before_one_that_nobody_has() {
+    let history = History::new(small(), 100, |_| true);
+    let (mut archive, pruned) = (away_since(&history, 2, 10), history.store_from(31));
+    archive.run(MINUTE_MS, |_, request| history.answer(&pruned, request));
+    let mut other = away_since(&history, 1, 20);
+    other.run(MINUTE_MS, |_, request| history.answer(&pruned, request));
+    assert_lacks(&other, &history, 21..=30);
+
+    archive.run(20 * MINUTE_MS, |peer, request| {
+        history.answer([&pruned, &other.store][usize::from(peer)], request)
+    });
+    assert_lacks(&archive, &history, 21..=30);
+    assert_eq!(logged(&archive, 0), Vec::from_iter(11..=30));
+}
+
+#[test]
+fn it_fills_every_gap_from_several_peers_through_a_power_cut_and_names_each_that_is_left() {
+    let history = History::new(small(), 100, |_| true);
+    let upstreams =
+        [store_with(&history, (20..=25).chain(50..=60)), store_with(&history, (24..=30).chain([70]))];
+    let gaps = [71..=88, 61..=69, 31..=49, 11..=19];
+    let lost = || gaps.iter().rev().cloned().flatten();
+    for writes in (0..60).step_by(3).chain([u32::MAX]) {
+        let mut archive = away_since(&history, 2, 10);
+        archive.disk.writes_left.store(writes, Relaxed);
+        let answer = |peer, request: &_| history.answer(&upstreams[usize::from(peer)], request);
+        archive.run(MINUTE_MS, answer);
+        assert_eq!(logged(&archive, 0), Vec::from_iter(lost()));
+        assert_lacks(&archive, &history, lost());
+
+        // A gap that is not the newest is filled too, once a peer has it.
+        let upstream = store_with(&history, 11..=49);
+        archive.run(2 * MINUTE_MS, |_, request| history.answer(&upstream, request));
+        assert_lacks(&archive, &history, (61..=69).chain(71..=88));
+    }
+}
+
+#[test]
+fn it_finds_a_gap_of_its_own_behind_a_long_run_of_bodies() {
+    let history = History::new(small(), 1_200, |_| true);
+    let mut archive = away_since(&history, 1, 10);
+    for (held, lost) in [(21..=1_150, Some(11..=20)), (11..=20, None)] {
+        let upstream = store_with(&history, held);
+        archive.run(5 * MINUTE_MS, |_, request| history.answer(&upstream, request));
+        assert_lacks(&archive, &history, lost.into_iter().flatten().chain(1_151..=1_192));
+    }
+}
+
+/// Upstream 0 is the quicker, and offers every body.
+#[test]
+fn a_peer_that_offers_bodies_and_withholds_or_falsifies_them_costs_it_none_and_few_requests() {
+    let history = History::new(small(), 100, |_| true);
+    let (whole, honest) = (history.store(), store_with(&history, 20..=70));
+    for lie in 0..7 {
+        let (mut archive, asked) = (away_since(&history, 2, 10), Cell::new(0));
+        archive.round_trips_ms = vec![5, 100];
+        let answer = |peer, request: &Request| {
+            if peer == 1 || record_asked(request).is_none() {
+                return offer_of_all(request)
+                    .filter(|_| peer == 0)
+                    .or_else(|| history.answer(&honest, request));
+            }
+            asked.set(asked.get() + 1);
+            let answer = history.answer(&whole, request).filter(|_| lie > 0)?;
+            Some(with_page(answer, |page| match lie {
+                1 => page.count = 0,
+                2 => page.count = u32::MAX,
+                3 => page.index = 1,
+                4 => page.bytes = page.bytes.slice(1..),
+                5 => page.bytes = [&page.bytes[..page.bytes.len() - 1], &[0x7f]].concat().into(),
+                _ => page.height = page.height + 1_000,
+            }))
+        };
+        archive.run(4 * MINUTE_MS, answer);
+        assert_lacks(&archive, &history, (11..=19).chain(71..=88));
+        archive.run(30 * MINUTE_MS, answer);
+        asked.set(0);
+        archive.run(60 * MINUTE_MS, answer);
+        assert!(asked.get() < 500, "lie {lie} drew {} requests in 900 slots", asked.get());
+    }
+}
+
+/// B10. Upstream 1 has every body too, and gives each just before it would be given up on.
+#[test]
+fn a_peer_that_drips_bodies_delays_only_the_first_few() {
+    let history = History::new(small(), 400, |_| true);
+    let (mut archive, upstream, mut dripped) =
+        (away_since(&history, 2, 10), store_with(&history, 12..=380), 0);
+    archive.round_trips_ms = vec![100, 11 * history.chain.slot_ms()];
+    let offers = Era::covering(&small(), Height(1)..Height(400)).map(|era| era.heights());
+    let offers = Vec::from_iter(
+        offers.flat_map(|it| offer_of_all(&Request::Holding { start: it.start, end: it.end })),
+    );
+    for _ in 0..40 {
+        // Its offers are prompt.
+        offers.iter().for_each(|offer| archive.tell(1, offer.clone()));
+        archive.run(history.chain.slot_ms(), |peer, request| {
+            dripped += u32::from(peer == 1 && record_asked(request).is_some());
+            history.answer(&upstream, request).filter(|_| peer == 0 || record_asked(request).is_some())
+        });
+    }
+    assert_lacks(&archive, &history, [11].into_iter().chain(381..=392));
+    assert!(dripped > 0);
+}
+
+/// Most eras are lost, and an upstream that offers them all gives nothing. The oldest, which it asks about last, is not lost.
+#[test]
+fn eras_that_nobody_has_do_not_keep_it_from_one_that_somebody_has() {
+    let history = History::new(small(), 800, |_| true);
+    let (mut archive, upstream) = (away_since(&history, 2, 2), store_with(&history, 1..=8));
+    archive.run(3 * MINUTE_MS, |peer, request| match peer {
+        0 => history.answer(&upstream, request),
+        _ => offer_of_all(request),
+    });
+    assert_lacks(&archive, &history, 9..=792);
+}
+
+/// B106. The node has executed twenty blocks that were not final, and a snapshot then passes over them and many more.
+#[test]
+fn bodies_that_it_had_stored_and_then_passed_over_are_indexed_though_a_gap_lies_above_them() {
+    let history = History::new(small(), 100, |height| height > 20);
+    let stretch = History { blocks: history.blocks[..20].to_vec(), ..history.clone() }.store();
+    let upstream = history.store_from(31);
+    for writes in (0..30).step_by(3).chain([u32::MAX]) {
+        let mut node = Follower::new(&history, 1, PRUNING);
+        node.run(MINUTE_MS, |_, request| history.answer(&stretch, request));
+        // As if the snapshot had come sooner than a worker could execute them again.
+        let (mut batch, Block { header, executed, .. }) = (Batch::default(), &history.blocks[87]);
+        history.blocks[..88].iter().for_each(|block| batch.anchor(block.header.clone()));
+        batch.skip_to(header.clone(), executed.state.clone());
+        node.store.write(batch).unwrap();
+
+        node.settings.keep_bodies = ARCHIVE;
+        node.restart();
+        node.disk.writes_left.store(writes.saturating_add(30), Relaxed);
+        node.run(2 * MINUTE_MS, |_, request| history.answer(&upstream, request));
+        assert_lacks(&node, &history, 21..=30);
+    }
+}
