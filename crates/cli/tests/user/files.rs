@@ -106,7 +106,7 @@ fn an_archives_store_is_pruned_only_when_its_operator_says_so() {
     fs::rename(shell.path("old/data/store"), shell.path("new/data/store")).unwrap();
     let configure =
         |line: &str| shell.write("new/config.toml", format!("{line}\n{}", shell.read("new/config.toml")));
-    configure("keep_bodies = 1");
+    configure("keep_bodies = 1\nera_blocks = 8");
     assert_eq!(run("new").0, json!(1));
 
     configure("prune_archive = true");
