@@ -73,19 +73,17 @@ fn a_node_that_held_the_transfer_owes_the_receipt_unless_it_skipped_the_block_an
     held(false, 0).breaks(Promise::NotLost, "lost row 0");
 }
 
-/// Validator 0 is cut off just after it has passed a transfer on, and comes back by a snapshot. Its clients wait for it alone,
-/// and its requests for old bodies are lost.
+/// Validator 0 is cut off just after it has passed a transfer on, and comes back by a snapshot. Its clients wait for it alone.
 #[test]
-fn the_excuse_covers_what_real_nodes_do() {
+fn real_nodes_need_no_excuse_since_keepers_have_the_block() {
     let cut = json!({"at_s": 20.3, "do": "partition", "sides": [[0], [1, 2, 3]]});
     let case = Case::simulate(
         json!({"validators": 4, "network": "world", "duration_s": 100, "drain_s": 100, "keep_bodies": 1,
             "limits": {"snapshot_interval_blocks": 2, "snapshot_gap_blocks": 1, "near_blocks": 1},
-            "second_node": "never", "faults": [{"at_s": 0, "do": "mute", "validators": [0], "kinds": ["ask_bodies"]}, cut, {"at_s": 100, "do": "heal"}]}),
+            "second_node": "never", "faults": [cut, {"at_s": 100, "do": "heal"}]}),
         (0..19).map(|from| row(5_000 * from, from, 5, Kind::Ok)).collect(),
     );
     let verdict = check(&case.scenario, &case.chain, &FUNDS.wallets, &case.record);
-    assert!(
-        verdict.fates.iter().any(|fate| fate.receipt.is_none() && fate.refused() == Some(Reason::NoHistory))
-    );
+    assert!(case.record.entries.iter().any(|it| it.validator.0 == 0 && matches!(it.fact, Fact::Skipped(_))));
+    assert!(verdict.fates.iter().all(|fate| fate.receipt.is_some()));
 }

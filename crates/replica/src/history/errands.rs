@@ -5,9 +5,9 @@ use std::sync::Arc;
 use tessel_protocol::{Height, Time};
 use tessel_store::Heights;
 
+use super::History;
 use super::census::Census;
 use super::stock::{covers, one, within};
-use super::{History, most_jobs};
 use crate::chain::Blocks;
 use crate::context::Context;
 use crate::era::Era;
@@ -80,7 +80,7 @@ impl History {
         Ok(())
     }
 
-    /// Starts a job for the block if it can, and says so if none will bring it. Errands have half of the jobs at most.
+    /// Starts a job for the block if it can, and says so if none will bring it.
     fn seek_block(
         &mut self,
         cx: &mut Context,
@@ -88,24 +88,19 @@ impl History {
         era: Era,
         height: Height,
     ) -> Result<Option<Found>, Fault> {
-        let is_for_errand =
-            |height: &&Height| self.errands.iter().any(|it| it.errand == Errand::Block(**height));
-        let is_borrowed = |height: &&Height| is_for_errand(height) || !self.stock.lacking().contains(height);
-        if self.jobs.contains_key(&height)
-            || 2 * self.jobs.keys().filter(is_borrowed).count() >= most_jobs(cx)
-        {
+        if self.jobs.contains_key(&height) || !self.has_room(cx, true) {
             return Ok(None);
         }
         if height > blocks.reported().height() || blocks.store().final_header(height)?.is_none() {
             return Ok(Some(Found::Nothing));
         }
         if self.stock.look_up(blocks.store(), height)? {
-            return self.recheck(cx, blocks, height).map(|()| None);
+            return self.recheck(cx, blocks, height, true).map(|()| None);
         }
         let Some(census) = self.census_for_errand(cx, era) else { return Ok(None) };
         let is_lost = census.is_over(cx) && !census.offered().contains(&height);
         if let Some((peer, _)) = self.best_offer(cx, era, &Heights::from([one(height)])) {
-            self.start_fetch(cx, blocks, peer, height)?;
+            self.start_fetch(cx, blocks, peer, height, true)?;
         }
         Ok(is_lost.then_some(Found::Nothing))
     }

@@ -1,6 +1,6 @@
 //! One block's record, from one peer, so that a false one shows who lied.
 //!
-//! The next request leaves when the last page of the one before has come. So a thin link sets the pace by itself.
+//! The next request leaves when the last page of the one before has come.
 
 use std::time::Duration;
 
@@ -107,6 +107,11 @@ impl Fetch {
             self.ask(cx);
         }
         Progress::UnderWay
+    }
+
+    /// A request that is older takes no place in the window, or a slow peer could hold that.
+    pub fn has_just_asked(&self, cx: &Context) -> bool {
+        cx.now.distance_to(self.asked_at) < cx.chain.slot_duration() / 4
     }
 
     fn requests(&self) -> u32 {

@@ -5,7 +5,7 @@
 //!
 //! It is one loop over eras. In each slot, `visits` looks for eras that have a body missing or are old enough to prune, and
 //! opens a `census` of each, which asks peers what they hold of it. Whenever there is room, a missing body is given to a
-//! `fetch` from the best of the `suppliers` that offer it. `errands` do the same for clients and followers. An era whose
+//! `fetch` from the best of the `suppliers` that offer it, within a `window`. `errands` do the same for clients and followers. An era whose
 //! census brought nothing is left alone for ever longer, so what nobody has delays no other.
 
 mod census;
@@ -14,6 +14,7 @@ mod fetch;
 mod stock;
 mod suppliers;
 mod visits;
+mod window;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -27,6 +28,7 @@ use self::fetch::{Fetch, Progress};
 use self::stock::Stock;
 use self::suppliers::Suppliers;
 use self::visits::Rest;
+use self::window::Window;
 use crate::chain::Blocks;
 use crate::context::Context;
 use crate::era::Era;
@@ -36,7 +38,7 @@ use crate::notice::Notice;
 use crate::peers::Answer;
 use crate::work::{Inspected, Inspection, Origin, Task};
 
-/// Each has one request under way at most, so no more than 360 kB are on their way to a validator, however thin its link.
+/// Each has one request under way at most, so no more than 360 kB of what it should hold are on their way to a validator.
 const MOST_JOBS: usize = 16;
 /// Half of what a follower's link takes.
 const MOST_FOLLOWER_JOBS: usize = 8;
@@ -48,6 +50,7 @@ pub struct History {
     censuses: BTreeMap<Era, Census>,
     rests: BTreeMap<Era, Rest>,
     suppliers: Suppliers,
+    window: Window,
     jobs: BTreeMap<Height, Job>,
     errands: Vec<Pending>,
     /// The slot of the last visit to the eras.
@@ -63,17 +66,19 @@ struct Job {
     header: Arc<Header>,
     /// `None` while a worker or the disk has it.
     fetch: Option<Fetch>,
+    is_errand: bool,
 }
 
 impl History {
     pub fn new(cx: &Context, settings: &Settings) -> Self {
-        let (censuses, rests, suppliers, jobs, errands, status) = Default::default();
+        let (censuses, rests, suppliers, window, jobs, errands, status) = Default::default();
         let stock = Stock::new(cx, settings);
         Self {
             stock,
             censuses,
             rests,
             suppliers,
+            window,
             jobs,
             errands,
             turn: None,
@@ -99,14 +104,21 @@ impl History {
         self.run_errands(cx, blocks)?;
         // The link and the workers are for catching up first.
         if blocks.anchor().height() <= blocks.root().height() + cx.limits.near_blocks {
-            while self.has_room(cx) && self.fetch_next(cx, blocks)? {}
+            while self.has_room(cx, false) && self.fetch_next(cx, blocks)? {}
         }
         Ok(())
     }
 
-    fn has_room(&self, cx: &Context) -> bool {
-        let bytes: usize = self.jobs.values().map(|job| job.header.body.size()).sum();
-        self.jobs.len() < most_jobs(cx) && bytes < MOST_JOB_BYTES
+    /// Errands have room of their own, half as much, so that clients cannot keep this node from its own eras.
+    fn has_room(&self, cx: &Context, is_errand: bool) -> bool {
+        let (jobs, share) =
+            (self.jobs.values().filter(|job| job.is_errand == is_errand), 1 + usize::from(is_errand));
+        let bytes: usize = jobs.clone().map(|job| job.header.body.size()).sum();
+        let asking =
+            jobs.clone().filter(|job| job.fetch.as_ref().is_some_and(|it| it.has_just_asked(cx))).count();
+        // A follower's stream finds its own pace.
+        let is_link_free = cx.peers.me().is_none() || asking < self.window.requests() / share;
+        jobs.count() < most_jobs(cx) / share && bytes < MOST_JOB_BYTES && is_link_free
     }
 
     /// Starts on a missing body of the era that has the fewest jobs, so that a slow era takes only its share.
@@ -116,7 +128,7 @@ impl History {
         eras.sort_by_key(|era| self.jobs.range(era.heights()).count());
         for era in eras {
             if let Some((peer, height)) = self.best_offer(cx, era, &self.stock.lacking_in(era)) {
-                return self.start_fetch(cx, blocks, peer, height);
+                return self.start_fetch(cx, blocks, peer, height, false);
             }
         }
         Ok(false)
@@ -139,20 +151,21 @@ impl History {
         blocks: &Blocks,
         peer: ValidatorId,
         height: Height,
+        is_errand: bool,
     ) -> Result<bool, Fault> {
         let Some(header) = blocks.store().final_header(height)? else { return Ok(false) };
         let fetch = Some(Fetch::start(cx, peer, &header));
-        self.jobs.insert(height, Job { header: header.into(), fetch });
+        self.jobs.insert(height, Job { header: header.into(), fetch, is_errand });
         Ok(true)
     }
 
     /// Has a worker check the store's own copy, which is fetched again if it turns out to be damaged.
-    fn recheck(&mut self, cx: &mut Context, blocks: &Blocks, height: Height) -> Step {
+    fn recheck(&mut self, cx: &mut Context, blocks: &Blocks, height: Height, is_errand: bool) -> Step {
         if !self.jobs.contains_key(&height)
             && let Some(header) = blocks.store().final_header(height)?.map(Arc::new)
         {
             inspect(cx, blocks, &header, Origin::Store(blocks.store().clone()));
-            self.jobs.insert(height, Job { header, fetch: None });
+            self.jobs.insert(height, Job { header, fetch: None, is_errand });
         }
         Ok(())
     }
@@ -190,7 +203,7 @@ impl History {
         let Some(fetch) = job.fetch.take() else { return };
         let peer = fetch.peer;
         if progress == Progress::Whole {
-            self.suppliers.on_given(peer, fetch.time_per_request(cx));
+            self.window.on_job(self.suppliers.on_given(cx, peer, fetch.time_per_request(cx)));
             return inspect(cx, blocks, &job.header, Origin::Peer(peer, fetch.into_pages()));
         }
         self.jobs.remove(&height);

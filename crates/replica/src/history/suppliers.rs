@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use tessel_protocol::ValidatorId;
+use tessel_protocol::{Interval, ValidatorId};
 
 use super::most_jobs;
 use crate::context::Context;
@@ -14,11 +14,14 @@ use crate::context::Context;
 /// Those whose last job failed have one job in so many, until they have given a body again.
 const FAILED_SHARE: usize = 4;
 const REMEMBERED_PEERS: usize = 8;
+/// An answer that takes this much longer than its peer's quickest has waited in a queue.
+const QUEUE_INTERVAL: Interval = Interval::from_millis(200);
 
 #[derive(Default)]
 pub(super) struct Suppliers {
     /// How long each took over a request of its last job. `None` if that failed.
     paces: BTreeMap<ValidatorId, Option<Duration>>,
+    quickest: BTreeMap<ValidatorId, Duration>,
     /// The last to give a body that they are not keepers of. Among 1,200, a draw would seldom find an archive again.
     remembered: VecDeque<ValidatorId>,
 }
@@ -51,8 +54,13 @@ impl Suppliers {
         self.paces.get(&peer) == Some(&None)
     }
 
-    pub fn on_given(&mut self, peer: ValidatorId, pace: Duration) {
+    /// Says whether that was about as quick as the peer has ever been.
+    pub fn on_given(&mut self, cx: &Context, peer: ValidatorId, pace: Duration) -> bool {
         self.paces.insert(peer, Some(pace));
+        let quickest = self.quickest.entry(peer).or_insert(pace);
+        // It creeps up, since a path may become longer for good.
+        *quickest = pace.min(*quickest + cx.chain.slot_duration() / 4_000);
+        pace <= *quickest + cx.chain.duration_of(QUEUE_INTERVAL)
     }
 
     pub fn on_failed(&mut self, peer: ValidatorId) {

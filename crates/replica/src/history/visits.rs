@@ -145,7 +145,7 @@ impl History {
         let next =
             self.stock.held().overlapping(from..Height(u32::MAX)).next().map(|run| run.start.max(from));
         let next = *self.rechecked.insert(next.filter(|&next| next < present.start()).unwrap_or(first));
-        if self.jobs.len() > super::most_jobs(cx) { Ok(()) } else { self.recheck(cx, blocks, next) }
+        if self.jobs.len() > super::MOST_JOBS { Ok(()) } else { self.recheck(cx, blocks, next, false) }
     }
 }
 
