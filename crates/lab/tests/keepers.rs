@@ -186,10 +186,13 @@ fn a_needed_archive_votes_at_once_and_loses_no_body_by_that() {
 #[test]
 fn an_archive_that_restarts_just_after_its_snapshot_goes_on_with_its_bodies() {
     let mut faults = vec![fault(10, "kill", &[3]), fault(110, "restart", &[3])];
-    let first = simulate(&with_faults(thin_archive(240, 80, 100), faults.clone()), 1);
+    // After a stall under this load, the transfers that are forwarded to it overflow its link by themselves.
+    let mut scenario = thin_archive(240, 80, 100);
+    scenario["phases"] = json!([{"name": "quiet", "at_s": 110, "per_second": 1}]);
+    let first = simulate(&with_faults(scenario.clone(), faults.clone()), 1);
     let at_s = first.first_s(3, 110.0, |fact| matches!(fact, Fact::Skipped(_))) + 0.05;
     faults.extend([fault(at_s, "kill", &[0, 3]), fault(at_s + 15.0, "restart", &[3])]);
-    simulate(&with_faults(thin_archive(240, 80, 100), faults), 1).assert_whole(3, 1);
+    simulate(&with_faults(scenario, faults), 1).assert_whole(3, 1);
 }
 
 /// B163. One of those that give it bodies dies for good, or it is restarted itself just then, and the chain needs it.
