@@ -50,7 +50,9 @@ class Node:
         places = ["--home", home, "--network", home.parent / "network", "--http", self.url.removeprefix("http://")]
         tessel("init", *places, *options, machine=self.machine)
         config = home / "config.toml"
-        config.write_text(settings + config.read_text().replace(str(home.parent), "..").replace("archive = false\n", ""))
+        config.write_text(
+            settings + config.read_text().replace(str(home.parent), "..").replace("archive = false\n", "")
+        )
 
     def start(self) -> "Node":
         command = [PROGRAM, "node", "--home", self.home]
@@ -104,7 +106,9 @@ def running() -> None:
                 return
             places = ["--node", archive.url, "--genesis", genesis, "--timeout", 10]
             command = [PROGRAM, "send", "--json", *map(str, places + options + ["--tag", turn] * (turn % 2))]
-            sent = subprocess.run([*command, "--receipt", receipt], capture_output=True, env=environment("user"))
+            sent = subprocess.run(
+                [*command, "--receipt", receipt], check=False, capture_output=True, env=environment("user")
+            )
             if sent.returncode == 0:
                 ids.append(json.loads(sent.stdout)["id"])
             receipt.unlink(missing_ok=True)
