@@ -18,9 +18,9 @@ They finalized other blocks. Payments with receipts were gone, and every node ha
 **Cost.** One write to memory for each signature, and version 5 of the record. A third that is restored into new files after a reboot stalls the chain until operators act.
 With no reboot, a lock whose certificate is on no disk any more bars its validator until the others justify a later block.
 
-**What is left cannot be mended:** a third of exact images, after a reboot. Two quorums can share just those validators. One finalizes a block, and the shared ones go back.
+**What is left** is a third of exact images after a reboot, while everyone who knows better is out of reach. This page once said that nothing could be done even while they are in reach, and [that was wrong](86-listening-after-a-reboot.md). Two quorums can share just those validators. One finalizes a block, and the shared ones go back.
 All that the other quorum then has and hears is as after a power cut before that block, from which it must go on. It finalizes another, and receipts are lost.
-`known_b01_a_third_of_exact_images_after_a_reboot_fork_the_chain` shows it. A file that is overwritten in place is such an image.
+`known_b01_a_third_of_exact_images_fork_the_chain_if_nobody_who_knows_better_is_heard_in_time` shows it. A file that is overwritten in place is such an image.
 
 **What was not done.** The inode's generation is not read, since that takes unsafe code. A container has a mirror that outlasts it only if the host mounts one.
 A mirror for each data folder was not enough: a restore into a folder that was used earlier would find a stale one. So a record is raised to all of the key's mirrors.

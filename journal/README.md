@@ -6,7 +6,7 @@ order in which they were first committed, and each gives its date. They describe
 "Findings" are the sixteen flaws that the first audits found in 3d11e99. Entries [32](32-executing-again.md) to 41 answer them.
 [changed-tests.md](changed-tests.md) is a running log of the tests whose expectations were changed, and of who checked each change.
 The command line's changed tests are in [changed-tests/cli.md](changed-tests/cli.md).
-[The changed tests of the bridge and the SDK](changed-tests/bridge.md) have a list of their own.
+[The changed tests of the bridge and the SDK](changed-tests/bridge.md) have a list of their own, and so have [those of starting](changed-tests/starting.md).
 
 | | Question | Answer | Does it still hold? |
 |---|---|---|---|
@@ -95,6 +95,7 @@ The command line's changed tests are in [changed-tests/cli.md](changed-tests/cli
 | [83](83-overloaded-hosts.md) | Why did runs on many hosts go so much worse than simulations? | Slow hosts, duplicates on slow links, and live leaders taken for absent | The last is not mended |
 | [84](84-the-keep-vote.md) | What closes promise 4's last case below a third? | One more vote in each round, and nine rounds of skips after a reboot | It costs 0.1 s on a healthy chain, and makes close reboots on slow links late |
 | [85](85-the-entry-vote.md) | Must a validator that has rebooted sit out nine rounds? | No: one, if a quorum says after each skip that it has entered the round | It replaces the skip-out |
+| [86](86-listening-after-a-reboot.md) | Can a third of old images be stopped while someone who knows better is up? | Yes: listen for a slot, or for 11 s if a third have rebooted | It uses up what promise 5 had to spare after a power cut of all |
 | [101](101-a-bridge-that-fails-closed.md) | How does a blind watcher stop a mint, and never allow one? | A majority of watchers must sign for each block, once all their nodes have had it for the delay | It replaces the watcher of entry 65, and takes a new contract |
 | [102](102-an-sdk-that-says-why.md) | When may an SDK call end without a proof? | When every node's refusal is one that lasts. It then claims nothing about the chain | A slow node's proof of a fork can still come late |
 | [104](104-paying-once.md) | How does `tessel send` pay once? | A journal of files that never change, beside the key and in the home | Yes |
@@ -296,3 +297,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B180](B180-money-lost-with-no-question.md) | Money was lost with no question: `dev:K` on a real chain, any fee, a genesis that cannot work | Fixed |
 | [B181](B181-secrets-in-errors.md) | Errors printed keys, mnemonics and passwords | Fixed |
 | [B182](B182-the-sdk-hung-in-silence.md) | The guide's deposit loop hung in silence on a default follower | Fixed |
+| [B183](B183-repeats-after-an-import.md) | After an import, the signer repeated a vote that the history forbade | Fixed |
+| [B184](B184-what-an-operator-was-not-told.md) | Risky advice on a healthy chain, and no word of a conviction or a lost seat | Fixed |
+| [B189](B189-a-log-that-nobody-read.md) | A log that nobody read froze a validator | Fixed |
+| [B193](B193-late-founders.md) | A chain whose founders ran `init` late never started | Fixed |
