@@ -218,6 +218,7 @@ class Verifier:
         require(a != b and (a["round"], a["proposer"]) == (b["round"], b["proposer"]), "no conflict")
         for proposal in first, second:
             self.well_formed(proposal["header"])
+            require(f.version_of(proposal["header"]) == self.version, "a proposal of another version")
             statement = b"\1" + f.checkpoint(f.checkpoint_of(proposal["header"]))
             self.statement([a["proposer"]], statement, proposal["signature"])
         return {a["proposer"]}, False

@@ -3,7 +3,7 @@
 import type { Chain } from "./chain.js";
 import { ensure, parse, same } from "./encoding.js";
 import { type Certificate, Evidence, Header, type Proposal, Vote } from "./formats.js";
-import { checkWellFormed, checkpointOf } from "./header.js";
+import { checkVersion, checkWellFormed, checkpointOf } from "./header.js";
 
 export interface Verdict {
   /** The validators convicted, ascending. */
@@ -56,6 +56,7 @@ function judgeProposals(chain: Chain, first: Proposal, second: Proposal): Verdic
     "the proposals do not conflict",
   );
   for (const { header, signature } of [first, second]) {
+    checkVersion(headOf(chain), header);
     checkWellFormed(chain, header);
     chain.checkSignature([header.proposer], { kind: "proposal", block: checkpointOf(header) }, signature);
   }

@@ -185,3 +185,16 @@ fn b36_what_was_checked_of_one_proof_lets_no_false_one_pass() {
         }
     }
 }
+
+#[test]
+fn after_a_closing_block_the_old_validators_add_nothing_to_the_feed() {
+    let chain = fixture::credulous_chain(4);
+    let terms = fixture::terms(&chain, *chain.parameters(), &[], &[]);
+    let closing = fixture::handover(&chain, fixture::header(&chain, None, 1), terms, 0).finality.header;
+    let child = fixture::header(&chain, Some(&closing), 2);
+    let mut reader = reader_after(&chain, &[fixture::feed_block(&chain, &[closing])]);
+    assert_eq!(
+        reader.offer(&chain, Some(&fixture::feed_block(&chain, &[child]))),
+        Err(ProofError::BrokenChain)
+    );
+}

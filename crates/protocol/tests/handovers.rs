@@ -305,7 +305,7 @@ impl Story {
     }
 
     fn evidence(&self) -> Vec<Case> {
-        let Self { chains: [_, second, third], handovers, .. } = self;
+        let Self { chains: [founded, second, third], handovers, .. } = self;
         let fork = |other: &Chain, handovers: &[Handover]| {
             let first = certificate(third, justify(3, 4, 0), [4, 5, 8]);
             let signature = fixture::signature(other, &Statement::Vote(justify(3, 4, 1)), &[5, 8, 9]);
@@ -313,7 +313,15 @@ impl Story {
             Evidence { handovers: handovers.to_vec(), ..Evidence::of(Offence::votes(first, second), third) }
         };
         let misnamed = Evidence { epoch: Some(second.epoch().id()), ..fork(third, handovers) };
+        let [first, second_closing] =
+            [0, 1].map(|transfers| fixture::proposal(founded, Header { transfers, ..self.closing() }).into());
+        let closings = Evidence::of(Offence::Proposals { first, second: second_closing }, founded);
         vec![
+            (
+                "two proposals to close epoch 0",
+                (founded.rules() == Rules::V3).then_some("a proposal"),
+                json!(closings),
+            ),
             ("a fork among newcomers", None, json!(fork(third, handovers))),
             ("votes under two origins", Some("signature"), json!(fork(second, handovers))),
             ("a fork with no handovers", Some("another epoch"), json!(fork(third, &[]))),
