@@ -27,7 +27,7 @@ so everything below can land first, and be tested with made-up handovers.
 
 1. **Which rules close an epoch.** Rules 4 promise `epoch_slots` 0, and every verifier enforces that. Timed epochs are so rules 5. `Genesis::parameters`, the SDK's `firstEpoch` and the black box's `GENESIS` take only 4 in a genesis,
    and must take 5 if chains are to be founded with it. Terms may name any rules from 4 on, so **a node must stop at a handover to rules that it lacks.** Nothing checks that yet.
-2. **How rules 3 and 4 close.** By a closing block whose body holds signals from five sixths. That needs the first operation, and a new `Statement` variant, which may be appended. In an epoch of rules 3, that block has a header of version 4 and shards of version 3.
+2. **How rules 3 and 4 close.** By a closing block whose body holds signals from five sixths. That needs the first operation, and a new `Statement` variant, which may be appended. In an epoch of rules 3, that block has a header of version 4 and shards of version 3. `Proposal::verify` refuses such a header today: it must come to take it, while `Offence::verify` goes on refusing it ([111](111-verifying-handovers.md)).
 3. **One replica or two.** The simplest sound way is to build a new replica's voting parts on the new `Chain`, as a start does, and to carry the pool, the timers and the peers over. `Arc<Chain>` is held in `Consensus`, `Context`, `Job`, `Assembler`,
    `Mending`, `Signer`, `Directory`, the node's handle, attendance, log, peers and upstreams, and the client's `Verifier`. A job that is under way holds the old one, so its outcome must name its epoch.
 

@@ -1,0 +1,19 @@
+# Tests changed with version 4 of the formats
+
+These await a second reader. A new genesis has another id, and so draws other leaders ([entry 110](../110-version-4.md)). Each test in the first table failed on version 4, and now runs on the very chain that it ran on before, with the same seeds and limits.
+
+| Test | On version 4 |
+|---|---|
+| `lab/audits`, `validators_that_hold_junk_still_fetch_a_justified_block`, by the scenario `audit-starve` | On two seeds the colluders sent under 80 MB of junk, which the test requires of its attack. The checks of missed slots and promises come first, and held |
+| `lab/links`, the tests that read `shared-links` | **The slowest block took 1,540 ms, where 1,500 is the limit.** Drops and missed slots were within theirs. Three other seeds show no loss in the wait: see the entry |
+| `lab/lateness`, the tests that call `count_late` | None of the five recorded seeds of B54 was late |
+| `replica/cluster`, all of `lost_locks` | In four, the validator was not alone in having the certificate, so the story did not begin |
+| `consensus/transcripts` | They name the leaders |
+
+| Old | New | Why |
+|---|---|---|
+| `one_try_brings_a_withheld_body_of_2_mb...` asks under 400 peers | The same on version 3, and under 430 on version 4 | That body needs 2,230 shards in place of 2,039 |
+| `protocol/calendar`: no slot is over 2,000,000 bytes, with 1 to 4 blocks | No slot is over its own bytes, and no block over 2,000,000, with 1 to 40 | They are parameters. The old values are still drawn |
+| `protocol/genesis`: 5 blocks in a slot are refused | So they are in version 3, and 41 in version 4 | |
+
+The Rust client's bound on lists and objects rose from 90,000 to 100,000. Its two tests are unchanged.
