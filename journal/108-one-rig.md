@@ -26,7 +26,7 @@ So about ten promises still have a check for each form, such as `receipts_are_tr
 | `doctor.py`, `forgeries.py` | `checks/forger.py`, with the same forgeries | |
 | `disk/any_bit` | `any_bit` | It knows no engine's files. One follower takes all 200 flips |
 | `disk/any_call` | `any_call`, and `any_cut` with root | |
-| `disk/archive_behind_a_gap` | `archive_behind_a_gap` | The upstream that prunes is a follower, since validators now keep history |
+| `disk/archive_behind_a_gap` | `archive_behind_a_gap` | The gap is made by `tessel history forget`, since validators now keep history |
 | `disk/archive_skips` | `late_archive` | It already made the same check |
 | `disk/failed_read` | `failed_read` | Reads of any file of the store, and not only of its journal. A start now makes thousands, so after the first hundred they are drawn |
 | `disk/failed_sync` | `thin_volume` | |

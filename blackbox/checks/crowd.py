@@ -211,12 +211,10 @@ def catches_up_first(record):
 
 
 def keeps_what_it_says(record):
-    """A node gives the blocks from its `history_start` on, and their receipts. An archive's history starts at 1."""
-    starts, archives = defaultdict(list), {event["node"] for event in record["archive"]}
+    """A node gives the blocks from its `history_start` on, and their receipts."""
+    starts = defaultdict(list)
     for event in record["status"]:
         starts[event["node"]].append((event["sent"], event["history_start"]))
-        if event["node"] in archives and event["history_start"] > 1:
-            yield f"{record.where(event)}: an archive whose history starts at {event['history_start']}"
 
     def holds(node, height, sent, at):
         later = starts[node][bisect_right(starts[node], (at, inf)) :][:1]
@@ -407,7 +405,7 @@ def a_halt_outlasts_damage(record):
 def archives_take_what_is_left(record):
     for event in record["compared"]:
         if lacking := event["lacking"]:
-            yield f"{record.where(event)}: lacks {len(lacking)} of the {event['offered']} bodies that its upstream serves"
+            yield f"{record.where(event)}: lacks {len(lacking)} of the {event['offered']} bodies that others in its reach hold"
 
 
 def garbage_is_cheap(record):

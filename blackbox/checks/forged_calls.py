@@ -227,7 +227,7 @@ FORGERIES = {
     ],
     "archives": [
         (restraint.status_is_never_older, edit(lambda e: e.get("chasing") and e["status"], trails_a_block)),
-        (restraint.an_archive_never_skips, edit(of("historian", has("phase")), shift("answer", "history_start", by=1))),
+        (nodes.archives_lose_nothing, edit(of("historian", has("phase")), shift("answer", "history_start", by=1))),
     ],
     "halt": [
         (restraint.nothing_after_a_halt, edit(of("straddler", has("phase")), shift("answer", "height", by=1))),

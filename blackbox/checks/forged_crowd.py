@@ -111,7 +111,12 @@ def a_receipt_that_is_not_found(r):
     r.say(r.early(), "not_found", ago=5)
 
 
-@against(crowd.keeps_what_it_says)
+@against(nodes.archives_lose_nothing)
+def an_archive_that_prunes_and_fetches_again(r):
+    r.last("status", lambda event: event["node"] == "archive" and event["at"] < r.true.end - 3)["history_start"] = 9
+
+
+@against(nodes.archives_lose_nothing)
 def an_archive_with_a_gap(r):
     r.last("status", lambda event: event["node"] == "archive")["history_start"] = 9
 

@@ -58,9 +58,24 @@ def no_node_fails(record):
             yield f"{record.where(event)}: the good transfer {number} is {word}"
 
 
+def archives_lose_nothing(record):
+    """An archive may pass over blocks that it has missed, to vote at once. It never gives up one that it has had, and
+    by the end of the story it has them all."""
+    statuses = [*record["status"], *(call | call["answer"] for call in record.calls if "phase" in call["answer"])]
+    for node in {event["node"] for event in record["archive"]}:
+        own = [each for each in statuses if each["node"] == node and not record.is_damaged(each)]
+        for before, after in pairwise(own):
+            is_same_disk = record.last(node, "replace_disk", after["at"]) < before["sent"]
+            is_later = before["at"] < after["sent"]
+            if is_same_disk and is_later and before["history_start"] < after["history_start"] <= before["height"] + 1:
+                yield f"{record.where(after)}: an archive has given up the blocks before {after['history_start']}"
+        if own and own[-1]["history_start"] > 1:
+            yield f"{record.where(own[-1])}: at the end, an archive's history starts at {own[-1]['history_start']}"
+
+
 def as_expected(record):
     """What only one story requires, and so judges itself."""
     yield from (f"{record.where(each)}: {each['otherwise']}" for each in record["expected"] if not each["is_so"])
 
 
-CHECKS = [votes_never_conflict, no_node_fails, as_expected]
+CHECKS = [votes_never_conflict, no_node_fails, archives_lose_nothing, as_expected]

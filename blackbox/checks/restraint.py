@@ -114,14 +114,6 @@ def was_tempted_after_a_halt(record):
             yield f"{mark['node']} did not halt while the branches grew"
 
 
-def an_archive_never_skips(record):
-    """Some upstream has every body, even if it is away."""
-    for mark in record["complete"]:
-        for call in statuses(record, mark["node"]):
-            if call["answer"]["history_start"] > 1:
-                yield f"{where(call)}: its history starts at {call['answer']['history_start']}"
-
-
 def ready_only_while_finalizing(record):
     asked = [call for call in record.calls if call["path"] == "/ready"]
     for mark in record["stall"]:
@@ -140,6 +132,5 @@ CHECKS = [
     an_old_record_counts_as_lost,
     nothing_after_a_halt,
     was_tempted_after_a_halt,
-    an_archive_never_skips,
     ready_only_while_finalizing,
 ]

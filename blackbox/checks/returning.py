@@ -92,7 +92,7 @@ def an_archive_has_every_block(record):
 
 
 def bodies_outlive_a_snapshot(record):
-    """A node still serves the blocks and receipts that it had. That it lacks a later one shows that it took a snapshot."""
+    """A node still serves the blocks and receipts that it had. Its trace shows that it took a snapshot."""
     for mark in record["recalled"]:
         node = mark["node"]
         calls = [c for c in record.calls if c["node"] == node and mark["since"] < c["sent"] < mark["at"]]
@@ -103,7 +103,7 @@ def bodies_outlive_a_snapshot(record):
         for call in calls:
             if call.get("recalled") and "receipt" not in call["answer"]:
                 yield f"{where(call)}: {call['answer']}, though it has the block"
-        if blocks[max(blocks)].get("code") != "history_unavailable":
+        if not any(event["node"] == node for event in record.traced("skipped")):
             yield f"{node} passed over no block, so a snapshot was not tested"
 
 

@@ -5,8 +5,6 @@ import asyncio
 from formats import transfer_id
 
 ROUNDS, ROUND_S = 12, 0.7
-# A node was killed before it had the block this far above its last status.
-SURELY_MISSED = 50
 
 
 class Absence:
@@ -67,4 +65,3 @@ async def recall(clients, node, height):
         block = await clients.call(node, f"/v1/blocks/{each}")
         for transfer in block.get("transfers", [])[:1]:
             await clients.call(node, f"/v1/transfers/{transfer_id(transfer)}?wait_ms=0", recalled=True)
-    await clients.call(node, f"/v1/blocks/{height + SURELY_MISSED}")

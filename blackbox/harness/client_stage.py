@@ -134,7 +134,7 @@ class ClientStage(Stage):
         return twins
 
     async def recall(self, name, height):
-        """Asks a node for every block up to a height, for their receipts, and for a block from its absence."""
+        """Asks a node for every block up to a height, and for their receipts."""
         start = time.time()
         await recall(self.clients, name, height)
         self.note("recalled", node=name, height=height, since=start)

@@ -44,6 +44,9 @@ class Cluster:
     def __init__(self, tessel, folder, note):
         self.program, self.folder, self.note = tessel, folder, note
         (self.subnet, self.claim), self.is_relayed = free_subnet(), True
+        # Every node of a chain needs the same.
+        self.era_blocks = None
+        self.archives = []
         self.nodes, self.stand_ins, self.relay, self.listeners = {}, {}, None, []
         self.cores, self.genesis_file = sorted(os.sched_getaffinity(0)), folder / "network/genesis.json"
 
@@ -109,7 +112,7 @@ class Cluster:
     def init(self, node, *options, env=None, **settings):
         network, http = self.genesis_file.parent, f"{node.host}:{HTTP_PORT}"
         self.tessel("init", "--home", node.home, "--network", network, "--http", http, *options, env=env)
-        node.configure(trace="trace.jsonl", **settings)
+        node.configure(trace="trace.jsonl", era_blocks=self.era_blocks, **settings)
         (node.home / "sync-delay").write_bytes(bytes(4))
 
     def follower(self, name, upstreams, relies_on=None, start=True, **settings):
@@ -118,7 +121,7 @@ class Cluster:
         node = self.add(name)
         self.init(node, *(f"--follow={known[each].url if each in known else each}" for each in upstreams), **settings)
         if settings.get("archive"):
-            self.note("archive", node=name)
+            self.make_archive(name)
         self.note("follower", node=name, upstreams=relies_on or upstreams, has_liar=bool(relies_on))
         if start:
             self.start(name)
@@ -126,6 +129,8 @@ class Cluster:
 
     def make_archive(self, name):
         self.nodes[name].configure(archive=True, keep_bodies=None)
+        self.archives.append(name)
+        self.note("archive", node=name)
 
     async def checkpoint(self, source):
         """A fresh one, if the source has one to give."""

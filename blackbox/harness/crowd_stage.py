@@ -9,7 +9,7 @@ from types import SimpleNamespace
 
 import formats as f
 from harness.accuser import forged_fork
-from harness.crowd import Crowd
+from harness.crowd import BROKEN, Crowd
 from harness.stage import RETURN_S, Stage, until
 
 
@@ -58,6 +58,15 @@ class CrowdStage(Stage):
     async def get(self, name, path):
         """An answer that the record does not keep, or {} if none came."""
         return (await self.crowd.call(name, path))[1]
+
+    async def metric(self, name, metric):
+        """None if the node does not give it."""
+        try:
+            async with self.crowd.quiet.get(self.net.nodes[name].url + "/metrics") as reply:
+                lines = (await reply.text()).splitlines()
+        except BROKEN:
+            return None
+        return next((float(line.split()[-1]) for line in lines if line.startswith(metric)), None)
 
     def justified(self):
         return max(status.get("justified", {}).get("round", 0) for status in self.crowd.status.values())
@@ -146,3 +155,9 @@ class CrowdStage(Stage):
         confirmed_by = time.time()
         if await self.recover("the load"):
             await self.audit(confirmed_by)
+        await self.await_archives()
+
+    async def await_archives(self):
+        """They fetch what they have passed over in the background."""
+        statuses, archives = self.crowd.status, self.net.up(self.net.archives)
+        await until(lambda: all(statuses[name].get("history_start", 1) == 1 for name in archives), RETURN_S)

@@ -12,6 +12,7 @@ from harness.cluster import Cluster
 
 # How long after a fault has ended a node may take to be current again, or to vote. No document gives a figure.
 RETURN_S = 60
+SHORT_ERA = 16
 
 Event = dict[str, Any]
 Plot = Callable[[Any], Awaitable[None]]
@@ -53,10 +54,12 @@ class Stage:
         keep_bodies: int | None = 21600,
         era_blocks: int | None = None,
     ) -> None:
-        """No client uses the `idle_wallets`, which only make the state large."""
-        self.net.found(
-            size, slot_ms, blocks, wallets, idle_wallets, delay, keep_bodies=keep_bodies, era_blocks=era_blocks
-        )
+        """No client uses the `idle_wallets`, which only make the state large.
+
+        Nodes prune whole eras. So where they keep few bodies, eras are short, unless `era_blocks` is 0."""
+        is_pruned = keep_bodies is not None and keep_bodies < 1000
+        self.net.era_blocks = (SHORT_ERA if is_pruned and era_blocks is None else era_blocks) or None
+        self.net.found(size, slot_ms, blocks, wallets, idle_wallets, delay, keep_bodies=keep_bodies)
         if idle_wallets:
             self.waive("ledger_adds_up", why="it would hash every account for every block")
         self.all, self.spare = self.net.validators, size - self.net.quorum

@@ -18,15 +18,6 @@ async def fall_behind(s, transfers, **chain):
     await s.drain()
 
 
-async def received(s, name):
-    try:
-        async with s.crowd.quiet.get(s.net.nodes[name].url + "/metrics") as reply:
-            lines = (await reply.text()).splitlines()
-    except OSError:
-        return 0
-    return sum(float(line.split()[-1]) for line in lines if line.startswith("tessel_udp_received_datagrams_total"))
-
-
 @story(cores=3)
 async def spent_ration(s):
     """With 400,000 accounts, a needed validator is 200,000 transfers behind. As it fetches, it hears nothing for 12 s.
@@ -38,7 +29,7 @@ async def spent_ration(s):
     s.net.start("v1")
 
     async def is_fetching():
-        return await received(s, "v1") > 3000
+        return (await s.metric("v1", "tessel_udp_received_datagrams_total") or 0) > 3000
 
     await s.reach(is_fetching, 30, "it fetches")
     s.net.mute(["v0", "v2"], ["v1"])
@@ -60,6 +51,7 @@ async def slow_return(s, is_archive=False):
     used = sum(map(int, stat.rpartition(") ")[2].split()[11:13])) / 100
     s.remark(words := f"it caught up after {took:.1f} s, and used {used:.1f} s of a core")
     s.expect(took <= max(20, 2 * used), words)
+    await s.await_archives()
 
 
 @story(cores=3)

@@ -29,7 +29,7 @@ def faults_met(node):
 
 
 async def with_a_follower(s, rate, slot_ms=400, start=True, **settings):
-    await s.open(rate=rate, size=1, slot_ms=slot_ms, extras=0, followers=False)
+    await s.open(rate=rate, size=1, slot_ms=slot_ms, extras=0, followers=False, era_blocks=64)
     s.crowd.targets = s.all
     node = s.net.follower("follower", s.all, start=start, **settings)
     s.crowd.watch("follower")
@@ -110,7 +110,6 @@ async def busy_disk(s):
 
     Afterwards it must go on putting its memory on the disk."""
     node = await with_a_follower(s, 4000, slot_ms=50, start=False, archive=True)
-    s.net.nodes["v0"].configure(archive=True, keep_bodies=None)
     await s.reach(lambda: s.height() > 4000, 400, "the chain is long")
     start_faulty(
         s, "follower", do="stall", op="create", path="/store/", seconds=10, armed=(armed := node.home / "armed")

@@ -10,13 +10,13 @@ async def served(s, name, heights):
     return [height for height in heights if (await s.crowd.call(name, f"/v1/blocks/{height}"))[0] == 200]
 
 
-async def compare(s, name, source, offered):
-    """Gives a node a while to fetch these bodies, and notes those that it lacks and its source still serves."""
+async def compare(s, name, offered):
+    """Gives a node a while to get these bodies, which others in its reach hold, and notes those that it does not give."""
     lacking, since = set(offered), time.time()
     while lacking and time.time() < since + RETURN_S:
         await sleep(2)
         lacking -= set(await served(s, name, sorted(lacking)))
-    s.note("compared", node=name, offered=len(offered), lacking=await served(s, source, sorted(lacking)))
+    s.note("compared", node=name, offered=len(offered), lacking=sorted(lacking))
 
 
 @story(cores=2)
@@ -24,27 +24,29 @@ async def archive_behind_a_gap(s):
     """Two archives come back too late, and one had left later. Then the one that left first follows the other.
 
     It must end up with each body that the other has, and log the range that neither has."""
-    await s.open(rate=100, size=1, slot_ms=100, extras=0, followers=False, keep_bodies=100)
-    s.waive("keeps_what_it_says", why="these archives cannot have every block")
+    await s.open(rate=100, size=1, slot_ms=100, extras=0, followers=False, era_blocks=16)
+    s.waive("archives_lose_nothing", why="these archives cannot have every block")
     s.crowd.targets, status = s.all, s.crowd.status
-    s.net.follower("source", s.all, **s.net.settings)
     for name in "first", "second":
-        s.net.follower(name, ["source"], archive=True)
-    for name in "source", "first", "second":
+        s.net.follower(name, s.all, archive=True)
         s.crowd.watch(name)
     for name, height in ("first", 100), ("second", 400):
         await s.reach(lambda name=name, height=height: status[name].get("height", 0) > height, 60, "there are blocks")
         await s.net.terminate(name)
     left = s.height()
-    await s.reach(lambda: status["source"]["history_start"] > left + 100, 120, "the source has pruned")
+    await s.reach(s.grown(800), 120, "the chain has gone on")
+    await s.net.terminate("v0")
+    s.net.tessel("history", "forget", "--home", s.net.nodes["v0"].home, "--below", left + 120, "--yes")
+    s.net.start("v0")
+    await s.reach(lambda: status["v0"]["history_start"] > left + 100, 120, "the validator has given those blocks up")
     s.net.start("first", "second")
     await s.recover("two archives return")
     await s.net.terminate("first")
     (node := s.net.nodes["first"]).configure(upstreams=[s.net.nodes["second"].url])
     s.net.start("first")
     await s.recover("one follows the other")
-    await compare(s, "first", "second", await served(s, "second", range(1, left)))
-    names_it = await until(lambda: any("lacks the bodies" in line for line in node.log()), 20)
+    await compare(s, "first", await served(s, "second", range(1, left)))
+    names_it = await until(lambda: any("lacks, the bodies" in line for line in node.log()), 20)
     s.expect(names_it, "it names no gap")
 
 
@@ -70,19 +72,41 @@ async def new_config(s):
 
 @story(cores=2)
 async def late_archive(s):
-    """An archive returns when its upstreams have pruned some of what it lacks. The chain stands, so they keep the rest."""
+    """An archive returns when its two upstreams have pruned some of what it lacks. The chain stands, with the rest down."""
     await s.open(rate=30, size=4, slot_ms=400, keep_bodies=400, extras=0, followers=False)
     s.net.follower("late", s.all[:2], archive=True)
     await s.recover("a light load", s.all, least=2)
     await s.net.terminate("late")
-    left = s.height()
-    await until(lambda: min(s.crowd.status[name]["history_start"] for name in s.all) > left + 20, 180)
+    left, status = s.height(), s.crowd.status
+    await s.reach(lambda: min(status[name]["history_start"] for name in s.all[:2]) > left + 20, 180, "they have pruned")
     s.crowd.rate = 0
     s.net.kill(*s.all[2:])
     await sleep(1)
     s.net.start("late")
+    # Each era has three keepers, so one of these two holds it.
+    await compare(s, "late", range(1, min(status[name]["height"] for name in s.all[:2]) + 1))
 
-    offered = await served(s, "v0", range(1, s.crowd.status["v0"]["height"] + 1))
-    if not offered or offered[0] <= left + 1:
-        s.note("missed", why="the upstream had pruned nothing that the archive lacked")
-    await compare(s, "late", "v0", offered)
+
+@story(cores=2)
+async def kept_history(s):
+    """No node is an archive. Validators prune what they may, and then lose their disks one after another, under load.
+
+    With one of them down at the end, each of the others must give every block."""
+    await s.open(rate=200, size=4, slot_ms=400, extras=0, followers=False, keep_bodies=30)
+    has_pruned = lambda: all(status["history_start"] > 1 for status in s.crowd.status.values())
+    await s.reach(lambda: s.height() > 800 and has_pruned(), 300, "the chain is long, and has been pruned")
+
+    async def is_whole(name):
+        # The count is made once a slot.
+        return await sleep(2, True) and await s.metric(name, "tessel_lacking_blocks") == 0
+
+    for name in s.rng.sample(s.all, len(s.all)):
+        s.net.kill(name)
+        s.net.wipe(name)
+        s.net.start(name)
+        s.expect(await s.recover(f"{name} has lost its disk"), f"{name} does not vote again")
+        s.expect(await until(lambda name=name: is_whole(name), RETURN_S), f"{name} does not fetch its eras again")
+    await s.drain()
+    s.net.kill(s.rng.choice(s.all))
+    for name in s.net.up(s.all):
+        await compare(s, name, range(1, s.crowd.status[name]["height"] + 1))

@@ -313,7 +313,6 @@ async def far_behind_archived(s):
     await s.open(rate=3000, size=4, extras=1, followers=False)
     s.net.kill("v3")
     s.net.make_archive("v3")
-    s.note("archive", node="v3")
     await s.recover("an archive is down", least=300)
     s.crowd.rate = 10
     await sleep(3)

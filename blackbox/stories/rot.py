@@ -107,7 +107,7 @@ async def any_bit(s, flips=200):
 
     In every other flip it has halted on a fork too. It must say what is wrong, or else have its height, its evidence,
     and a receipt from each block that it is asked about."""
-    await s.open(rate=3000, size=1, slot_ms=400, extras=0, followers=False)
+    await s.open(rate=3000, size=1, slot_ms=400, extras=0, followers=False, era_blocks=256)
     node = s.net.follower("follower", s.all, keep_bodies=100)
     s.crowd.watch("follower")
     s.waive("damage_is_explained", "no_node_fails", "keeps_what_it_says", why="each flip is judged here")

@@ -63,9 +63,8 @@ async def upgrade(s, how="killed"):
     That is archives, pruned stores, a snapshot, a checkpoint, a key with a password, receipts, a queue and a cursor."""
     net, present, earlier_sdk = s.net, s.net.program, Path(os.environ.get("TESSEL_EARLIER_SDK", SDK))
     net.program = release("earlier")
-    s.found(size=4, slot_ms=800, keep_bodies=60, era_blocks=None)
+    s.found(size=4, slot_ms=800, keep_bodies=60, era_blocks=0)
     net.make_archive("v0")
-    s.note("archive", node="v0")
     (password := net.folder / "password").write_text("correct horse\n")
     password.chmod(0o600)
     net.tessel("keys", "password", "--home", net.nodes["v1"].home, password)
@@ -153,7 +152,7 @@ async def upgrade_halted(s):
     """A chain forks under an earlier release. With this one its nodes stay halted, and it can be founded anew."""
     net, present = s.net, s.net.program
     net.program = release("earlier")
-    await s.open(rate=20, slot_ms=1000, extras=0, followers=False, era_blocks=None)
+    await s.open(rate=20, slot_ms=1000, extras=0, followers=False)
     s.note("may_fork")
     s.waive("one_block_at_each_height", "votes_never_conflict", "nobody_is_accused", "catches_up_first", why="it forks")
     wise, old, away = s.all[:2], s.all[2:5], s.all[5:]

@@ -84,7 +84,6 @@ async def full_disk(s):
     node.data.mkdir()
     run("mount", "-t", "tmpfs", "-o", "size=400m,mode=700", "tmpfs", node.data)
     s.net.make_archive("v0")
-    s.note("archive", node="v0")
     s.net.start(*s.all)
     await s.begin(rate=1000, extras=1)
     s.net.kill("v3")

@@ -1,0 +1,16 @@
+# Changed tests of the black-box check
+
+[108](../108-one-rig.md) says where each script went, and what changed on the way. These are the expectations that changed. None has had a second reader yet.
+
+| Old | New | Why it is as strict |
+|---|---|---|
+| `keeps_what_it_says` and `an_archive_never_skips`: no status of an archive has a `history_start` above 1 | `archives_lose_nothing`: `history_start` never rises over a block that the archive has had, and is 1 at the end of the story. A drain waits up to 60 s for that | An archive now takes a state first, and fetches its bodies afterwards. What a user needs is that none is lost. It is weaker in one way, by design: for a while an archive may lack blocks that it missed. A new forgery prunes and fetches again |
+| `bodies_outlive_a_snapshot` knew that a snapshot was taken, since a later block was `history_unavailable` | It knows from the `skipped` event in the node's trace | A node now fetches such a block. What the node must still serve is unchanged |
+| `late_archive`: the archive gets every body that its upstream still serves | It gets every body of the chain | Two of four validators hold every era between them |
+| `archive_behind_a_gap` made its gap by pruning | By `tessel history forget` | Validators no longer prune what nobody else has |
+| Stories with few `keep_bodies` pruned block by block | They also set eras of 16 blocks | With eras of 4,096 they would prune nothing |
+| `failed_read` failed each read of the journal in turn | Each of the first hundred reads of any file, and then about one in twenty | A start made under 1,488 reads in one run, and each life takes half a second |
+| `rotten_store` and `rotten_halt` aimed at the old engine's sequence numbers and tags | They aim at the file that was written last, and at its last 200 bytes | That engine is gone. The numbers of flips are the same |
+| A node that ended by itself was noticed when it was next killed | Within 50 ms, in every story | |
+| `cargo xtask test --large` in CI | `cargo xtask slow` | The same checks, less often |
+| The journal's entries had to be numbered in turn | Their numbers must differ | Names no longer sort by number past 99. The index must still list each |
