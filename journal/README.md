@@ -7,7 +7,6 @@ order in which they were first committed, and each gives its date. They describe
 [changed-tests.md](changed-tests.md) is a running log of the tests whose expectations were changed, and of who checked each change.
 The command line's changed tests are in [changed-tests/cli.md](changed-tests/cli.md).
 [The changed tests of the bridge and the SDK](changed-tests/bridge.md) have a list of their own, and so have [those of starting](changed-tests/starting.md).
-[The changed tests of the bridge and the SDK](changed-tests/bridge.md) have a list of their own.
 The tests that changed with version 4 of the formats are in [changed-tests/formats.md](changed-tests/formats.md).
 So do [those of the black-box check](changed-tests/black-box.md).
 
@@ -305,6 +304,6 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B182](B182-the-sdk-hung-in-silence.md) | The guide's deposit loop hung in silence on a default follower | Fixed |
 | [B183](B183-repeats-after-an-import.md) | After an import, the signer repeated a vote that the history forbade | Fixed |
 | [B184](B184-what-an-operator-was-not-told.md) | Risky advice on a healthy chain, and no word of a conviction or a lost seat | Fixed |
+| [B185](B185-parity-that-nobody-promised.md) | A block's hash rested on parity bytes that the erasure code's library does not promise to keep | Fixed |
 | [B189](B189-a-log-that-nobody-read.md) | A log that nobody read froze a validator | Fixed |
 | [B193](B193-late-founders.md) | A chain whose founders ran `init` late never started | Fixed |
-| [B185](B185-parity-that-nobody-promised.md) | A block's hash rested on parity bytes that the erasure code's library does not promise to keep | Fixed |
