@@ -24,7 +24,8 @@ struct Columns {
 }
 
 struct Table {
-    columns: Columns,
+    /// Without a header, the address and the balance are a row's only cells that are not empty.
+    columns: Option<Columns>,
     accounts: Vec<Account>,
     is_development: bool,
 }
@@ -39,11 +40,7 @@ pub fn read(path: &Path, is_development: bool) -> Result<Vec<Account>> {
     drop(bytes);
     let mut errors = Vec::new();
     for delimiter in DELIMITERS {
-        let mut table = Table {
-            columns: Columns { address: 0, balance: 1, all: 2 },
-            accounts: Vec::new(),
-            is_development,
-        };
+        let mut table = Table { columns: None, accounts: Vec::new(), is_development };
         let mut reader = ReaderBuilder::new();
         let reader = reader.delimiter(delimiter).has_headers(false).flexible(true).trim(Trim::All);
         let refusal = reader.from_reader(text.as_bytes()).into_records().find_map(|row| {
@@ -73,19 +70,26 @@ fn without_comment(line: &str) -> &str {
 
 impl Table {
     fn add(&mut self, row: &StringRecord) -> Result<()> {
-        let Columns { address, balance, all } = self.columns;
-        let [owner, balance] = [address, balance].map(|column| row.get(column).unwrap_or_default());
+        let cells = Vec::from_iter(row.iter().filter(|cell| self.columns.is_some() || !cell.is_empty()));
+        let Columns { address, balance, all } =
+            self.columns.unwrap_or(Columns { address: 0, balance: 1, all: 2 });
+        let [owner, balance] =
+            [address, balance].map(|column| cells.get(column).copied().unwrap_or_default());
+        // Three zeros may be a thousand, and an exponent hides what a spreadsheet has rounded off.
+        let digits = balance.strip_suffix(".0").or(balance.strip_suffix(".00")).unwrap_or(balance);
         if row.iter().all(|cell| cell.chars().all(|it| it.is_whitespace() || it == '\u{feff}')) {
             return Ok(());
         }
-        if self.accounts.is_empty() && balance.parse::<u64>().is_err() && !row.iter().any(may_name_a_wallet) {
-            self.columns = Columns::named_in(row).unwrap_or(self.columns);
+        if self.accounts.is_empty() && digits.parse::<u64>().is_err() && !row.iter().any(may_name_a_wallet) {
+            self.columns = Columns::named_in(row).or(self.columns);
             return Ok(());
         }
         ensure!(!balance.is_empty(), "expected ADDRESS,BALANCE");
-        let owner = Named::parse(owner)?;
+        let owner =
+            Named::parse(owner).context("below any header, each row must be an account, and none a total")?;
         owner.check_use(self.is_development)?;
-        let Some(balance) = balance.parse().ok().filter(|_| row.iter().skip(all).all(str::is_empty)) else {
+        let Some(balance) = digits.parse().ok().filter(|_| cells.iter().skip(all).all(|it| it.is_empty()))
+        else {
             bail!(
                 "the balance is not a whole number below 2^64, or more follows it; write it in plain digits, with no \
                  separator, decimals or exponent"

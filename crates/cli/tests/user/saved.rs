@@ -168,6 +168,7 @@ fn balances_are_read_as_spreadsheets_save_them() {
         "\"Founders, round #1\",\nExported,2027-01-08\n,\nWallet,Units\n$A,1000\n,\n$B,20\n,\n",
         "\"$A\",\"1000\"\n\"$B\",\"20\"\n",
         "sep=;\nAddress;Balance\n$A;1000\n;\n$B;20\n",
+        ",$A,,1000.0\n,$B,,20.00\n",
         "$A\t1000\n$B\t20\n",
         " $CAPITALS , 1000 , # Alice's, \"the first\n$B,20,,\n",
         "Name,Balance,Address\n\"Doe, J.\",1000,$A\nBob,20,$B\n",
@@ -188,11 +189,12 @@ fn b180_no_chain_is_founded_that_cannot_work_or_that_lacks_a_row() {
         ("$A,1000\n\n\n$B,\"2,000\"", "line 4: the balance"),
         ("a;b\n$A;1000\n$B;20,50", "line 3: the balance"),
         ("$A;1000,50", "line 1: the balance"),
+        ("$A,1.000", "line 1: the balance"),
         ("$A;1E+06\n$B;20", "line 1: the balance"),
         ("$TYPO,1 000\n$B,20", "line 1"),
         ("alice,1000\n$B,20", "line 1"),
         ("\"title\n$A,1000\n\",\n$B,20", "line 1"),
-        ("$A,1000\n$B,20\nTotal,1020", "line 3"),
+        ("$A,1000\n$B,20\nTotal,1020", "line 3: below any header"),
         ("$A,1000\n$B;20", "line 2"),
     ] {
         let refusal = founder.found(1, Founder::balances(text), founder.start);
