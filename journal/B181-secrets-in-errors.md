@@ -6,6 +6,6 @@
 
 **Fix.** See [106](106-what-people-hand-a-command.md).
 
-**Test.** `secrets::`, which gives every kind of secret to every option and variable of every command.
+**Test.** `secrets::`, which gives every kind of secret to every option and variable of every command. With bc055182 it finds 2,299 outputs that leak.
 
 **Cost.** A new file cannot be named by 64 hex digits alone.

@@ -35,12 +35,7 @@ impl Gateway {
         let url = format!("http://{}", listener.local_addr().unwrap());
         let state = Arc::new(Mutex::new(State { node: node.into(), ..State::default() }));
         let shared = Arc::clone(&state);
-        thread::spawn(move || {
-            for client in listener.incoming().flatten() {
-                let state = Arc::clone(&shared);
-                thread::spawn(move || relay(client, &state));
-            }
-        });
+        thread::spawn(move || listener.incoming().flatten().for_each(|client| _ = relay(client, &shared)));
         Self { url, state }
     }
 
@@ -49,6 +44,7 @@ impl Gateway {
     }
 }
 
+/// Requests are taken in one at a time, so once one is answered, all earlier ones have met their fate.
 fn relay(mut client: TcpStream, state: &Mutex<State>) -> io::Result<()> {
     let mut reader = BufReader::new(client.try_clone()?);
     let head =
@@ -77,9 +73,9 @@ fn relay(mut client: TcpStream, state: &Mutex<State>) -> io::Result<()> {
     node.write_all(
         &[format!("{method} {path}?{query} HTTP/1.1\r\n{fields}\r\n\r\n").as_bytes(), &body].concat(),
     )?;
-    match transfers {
+    thread::spawn(move || match transfers {
         Transfers::Unanswered => io::copy(&mut node, &mut io::sink()),
         _ => io::copy(&mut node, &mut client),
-    }
-    .map(drop)
+    });
+    Ok(())
 }

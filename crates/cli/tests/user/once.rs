@@ -46,6 +46,8 @@ impl Scene {
             .wait_until(|| self.gateway.state().heads.iter().any(|it| it.starts_with("POST /v1/transfers")));
         until(|| transfers == Transfers::Lost || self.payments() > before);
         command.stop(Signal::SIGKILL);
+        // Its last requests may not have been taken in yet.
+        assert!(self.shell.answers(&self.gateway.url));
         self.gateway.state().transfers = Transfers::Passed;
     }
 
@@ -215,6 +217,8 @@ fn ids_are_paid_once_through_kills_at_any_moment() {
 fn notes_are_removed_once_they_are_old_and_an_ids_receipt_stays() {
     let scene = Scene::new();
     let (shell, kept) = (&scene.shell, scene.send("--id kept --valid-for 10"));
+    // On a slow machine it may expire, and is then signed anew.
+    until(|| shell.output(kept.split_whitespace(), []).status.success());
     let id = shell.json(&kept)["id"].take();
     let claim = format!("/tmp/tessel-signed-{}", id.as_str().unwrap());
     assert!(Path::new(&claim).exists());
