@@ -9,3 +9,6 @@
 **Test.** Those named B182, in `sdk/test/defaults.test.ts`.
 
 **Found by** a tester who followed the documents as a new user.
+
+**The Rust client** already returned a node's refusal at once. But a feed with one node took heartbeats for ever, as from a node that is behind the cursor or on another chain. After 15 slots it now returns `Error::Stalled`,
+with the reason from the node's status. `b182_…` in the client's `pace` hung without that.
