@@ -100,6 +100,7 @@ So do [those of the black-box check](changed-tests/black-box.md).
 | [86](86-listening-after-a-reboot.md) | Can a third of old images be stopped while someone who knows better is up? | Yes: listen for a slot, or for 11 s if a third have rebooted | It uses up what promise 5 had to spare after a power cut of all |
 | [101](101-a-bridge-that-fails-closed.md) | How does a blind watcher stop a mint, and never allow one? | A majority of watchers must sign for each block, once all their nodes have had it for the delay | It replaces the watcher of entry 65, and takes a new contract |
 | [102](102-an-sdk-that-says-why.md) | When may an SDK call end without a proof? | When every node's refusal is one that lasts. It then claims nothing about the chain | A slow node's proof of a fork can still come late |
+| [103](103-the-typescript-suites.md) | Can the SDK's and the bridge's tests be quicker? | The bridge's take half as long with cores to spare | The SDK's hardly gained, and neither uses less processor to speak of |
 | [104](104-paying-once.md) | How does `tessel send` pay once? | A journal of files that never change, beside the key and in the home | Yes |
 | [105](105-which-chain.md) | How does a command know which chain it is on? | It pins each URL's first, and a development chain is named `devnet` | Yes |
 | [106](106-what-people-hand-a-command.md) | How are files, URLs and slips read? | By one decoder, and a secret is refused before any command runs | Yes |

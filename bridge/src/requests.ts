@@ -22,7 +22,7 @@ const TOO_MANY_REQUESTS = 429;
 const REDIRECTS = [301, 302, 307, 308];
 const MAX_REDIRECTS = 5;
 /** How gateways refuse a method or its parameters. A 404 or a 408 is what they say while their node is away. */
-const REFUSALS = [400, 403, 405, 413, 422];
+const REFUSALS = [400, 401, 403, 405, 413, 422];
 /** The codes of EIP-1474. */
 const [REVERTED, NO_SUCH_METHOD, INVALID_PARAMS, LIMIT_EXCEEDED] = [3, -32601, -32602, -32005];
 const REFUSED_OFFER = /insufficient funds|nonce too low|underpriced|already (known|imported)/i;
