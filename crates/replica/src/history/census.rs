@@ -125,6 +125,11 @@ impl Census {
         self.is_over(cx) || self.answers.len() == self.asked.len()
     }
 
+    /// Whether what nobody offers can be taken for lost: some keeper has answered, and nobody has been struck off.
+    pub fn is_telling(&self) -> bool {
+        self.answers.values().all(Option::is_some) && self.answers.keys().any(|&peer| self.is_keeper(peer))
+    }
+
     /// How many have not answered, or not given what they offered.
     pub fn unheard(&self) -> usize {
         self.asked.len() - self.standing().count()

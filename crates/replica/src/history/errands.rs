@@ -98,11 +98,13 @@ impl History {
             return self.recheck(cx, blocks, height, true).map(|()| None);
         }
         let Some(census) = self.census_for_errand(cx, era) else { return Ok(None) };
-        let is_lost = census.is_over(cx) && !census.offered().contains(&height);
+        if census.is_over(cx) && !census.offered().contains(&height) {
+            return Ok(Some(if census.is_telling() { Found::Nothing } else { Found::Busy }));
+        }
         if let Some((peer, _)) = self.best_offer(cx, era, &Heights::from([one(height)])) {
             self.start_fetch(cx, blocks, peer, height, true)?;
         }
-        Ok(is_lost.then_some(Found::Nothing))
+        Ok(None)
     }
 
     fn census_for_errand(&mut self, cx: &mut Context, era: Era) -> Option<&Census> {

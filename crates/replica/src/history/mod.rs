@@ -5,8 +5,8 @@
 //!
 //! It is one loop over eras. In each slot, `visits` looks for eras that have a body missing or are old enough to prune, and
 //! opens a `census` of each, which asks peers what they hold of it. Whenever there is room, a missing body is given to a
-//! `fetch` from the best of the `suppliers` that offer it, within a `window`. `errands` do the same for clients and followers. An era whose
-//! census brought nothing is left alone for ever longer, so what nobody has delays no other.
+//! `fetch` from the best of the `suppliers` that offer it, within a `window`. `errands` do the same for clients and
+//! followers. An era whose census brought nothing is left alone for ever longer, so what nobody has delays no other.
 
 mod census;
 mod errands;
@@ -121,17 +121,15 @@ impl History {
         jobs.count() < most_jobs(cx) / share && bytes < MOST_JOB_BYTES && is_link_free
     }
 
-    /// Starts on a missing body of the era that has the fewest jobs, so that a slow era takes only its share.
+    /// Starts on a missing body, from a peer that has not failed if it can. Eras take turns, so a slow one has only its share.
     fn fetch_next(&mut self, cx: &mut Context, blocks: &Blocks) -> Result<bool, Fault> {
-        let mut eras =
-            Vec::from_iter(self.censuses.keys().rev().copied().filter(|&era| self.stock.lacks(era)));
-        eras.sort_by_key(|era| self.jobs.range(era.heights()).count());
-        for era in eras {
-            if let Some((peer, height)) = self.best_offer(cx, era, &self.stock.lacking_in(era)) {
-                return self.start_fetch(cx, blocks, peer, height, false);
-            }
-        }
-        Ok(false)
+        let eras = self.censuses.keys().rev().copied().filter(|&era| self.stock.lacks(era));
+        let offers =
+            eras.filter_map(|era| Some((era, self.best_offer(cx, era, &self.stock.lacking_in(era))?)));
+        let next = offers.min_by_key(|&(era, (peer, _))| {
+            (self.suppliers.has_failed(peer), self.jobs.range(era.heights()).count())
+        });
+        next.map_or(Ok(false), |(_, (peer, height))| self.start_fetch(cx, blocks, peer, height, false))
     }
 
     /// One of these heights that has no job, and whom to ask for it.
@@ -211,7 +209,7 @@ impl History {
     }
 
     fn on_failure(&mut self, cx: &mut Context, peer: ValidatorId, height: Height, is_denial: bool) {
-        self.suppliers.on_failed(peer);
+        self.suppliers.on_failed(cx, peer);
         if let Some(census) = self.censuses.get_mut(&Era::of(&cx.limits, height)) {
             census.on_failure(peer, height, is_denial);
         }
@@ -222,6 +220,10 @@ impl History {
         let era = Era::of(&cx.limits, height);
         match (block.map(Arc::new), from) {
             (Some(block), _) => {
+                // Its other offers were passed over meanwhile.
+                if from.is_some_and(|peer| self.suppliers.on_checked(peer)) {
+                    self.rests.values_mut().for_each(Rest::end);
+                }
                 if let Some((peer, census)) = from.zip(self.censuses.get_mut(&era)) {
                     census.on_given(peer);
                     if !census.is_keeper(peer) {

@@ -1,27 +1,31 @@
 //! Whom to ask for a body, of those who offer it.
 //!
-//! The quickest is chosen, allowing for what it is giving already. So one that drips gets few jobs, and those that have
-//! failed share a few between them, however many they are and whatever they offer.
+//! The quickest is chosen, allowing for what it is giving already, so one that drips gets few jobs. One that has failed
+//! goes last, with one job at a time, after a pause that doubles up to as many slots as there are peers. So all liars
+//! together waste about one job, and an honest peer that was away always gets its turn.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use tessel_protocol::{Interval, ValidatorId};
+use tessel_protocol::{Interval, Time, ValidatorId};
 
-use super::most_jobs;
 use crate::context::Context;
 
-/// Those whose last job failed have one job in so many, until they have given a body again.
-const FAILED_SHARE: usize = 4;
 const REMEMBERED_PEERS: usize = 8;
 /// An answer that takes this much longer than its peer's quickest has waited in a queue.
 const QUEUE_INTERVAL: Interval = Interval::from_millis(200);
 
 #[derive(Default)]
+struct Conduct {
+    /// How long it took over a request of its last job that ended well, and of its quickest.
+    paces: Option<(Duration, Duration)>,
+    /// If it has failed since, when, and the pause that it was given.
+    failure: Option<(Time, Duration)>,
+}
+
+#[derive(Default)]
 pub(super) struct Suppliers {
-    /// How long each took over a request of its last job. `None` if that failed.
-    paces: BTreeMap<ValidatorId, Option<Duration>>,
-    quickest: BTreeMap<ValidatorId, Duration>,
+    conducts: BTreeMap<ValidatorId, Conduct>,
     /// The last to give a body that they are not keepers of. Among 1,200, a draw would seldom find an archive again.
     remembered: VecDeque<ValidatorId>,
 }
@@ -35,36 +39,45 @@ impl Suppliers {
         is_keeper: bool,
         busy: &[ValidatorId],
     ) -> Option<Duration> {
-        let slot = cx.chain.slot_duration();
-        let pace = match self.paces.get(&peer) {
-            Some(Some(pace)) => (*pace).max(slot / 1_000),
-            Some(None)
-                if busy.iter().filter(|it| self.has_failed(**it)).count() < most_jobs(cx) / FAILED_SHARE =>
-            {
-                slot
+        let (slot, jobs) = (cx.chain.slot_duration(), busy.iter().filter(|it| **it == peer).count() as u32);
+        let pace = match self.conducts.get(&peer) {
+            Some(&Conduct { failure: Some((at, pause)), .. }) => {
+                return (jobs == 0 && cx.now.distance_to(at) >= pause).then_some(Duration::MAX);
             }
-            Some(None) => return None,
-            None => slot / 200,
+            Some(&Conduct { paces: Some((last, _)), .. }) => last.max(slot / 1_000),
+            _ => slot / 200,
         };
-        let jobs = busy.iter().filter(|it| **it == peer).count() as u32;
         Some(pace * (jobs + 1) * if is_keeper { 1 } else { 2 })
     }
 
     pub fn has_failed(&self, peer: ValidatorId) -> bool {
-        self.paces.get(&peer) == Some(&None)
+        self.conducts.get(&peer).is_some_and(|conduct| conduct.failure.is_some())
     }
 
     /// Says whether that was about as quick as the peer has ever been.
     pub fn on_given(&mut self, cx: &Context, peer: ValidatorId, pace: Duration) -> bool {
-        self.paces.insert(peer, Some(pace));
-        let quickest = self.quickest.entry(peer).or_insert(pace);
-        // It creeps up, since a path may become longer for good.
-        *quickest = pace.min(*quickest + cx.chain.slot_duration() / 4_000);
-        pace <= *quickest + cx.chain.duration_of(QUEUE_INTERVAL)
+        let conduct = self.conducts.entry(peer).or_default();
+        // The quickest creeps up, since a path may become longer for good.
+        let quickest =
+            conduct.paces.map_or(pace, |(_, quickest)| pace.min(quickest + cx.chain.slot_duration() / 4_000));
+        conduct.paces = Some((pace, quickest));
+        pace <= quickest + cx.chain.duration_of(QUEUE_INTERVAL)
     }
 
-    pub fn on_failed(&mut self, peer: ValidatorId) {
-        self.paces.insert(peer, None);
+    /// What it gave was true. Says whether it had failed before.
+    pub fn on_checked(&mut self, peer: ValidatorId) -> bool {
+        self.conducts.entry(peer).or_default().failure.take().is_some()
+    }
+
+    /// Jobs that fail together count once.
+    pub fn on_failed(&mut self, cx: &Context, peer: ValidatorId) {
+        let (slot, failure) = (cx.chain.slot_duration(), &mut self.conducts.entry(peer).or_default().failure);
+        let pause = match *failure {
+            Some((at, pause)) if cx.now.distance_to(at) < pause => return,
+            Some((_, pause)) => (2 * pause).min(slot * cx.peers.others() as u32),
+            None => slot / 2,
+        };
+        *failure = Some((cx.now, pause));
     }
 
     pub fn remember(&mut self, peer: ValidatorId) {

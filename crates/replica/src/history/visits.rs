@@ -33,6 +33,12 @@ pub(super) struct Rest {
     told: Option<(Heights, usize)>,
 }
 
+impl Rest {
+    pub fn end(&mut self) {
+        self.waited = self.waited.max(self.slots);
+    }
+}
+
 impl History {
     pub(super) fn visit_eras(&mut self, cx: &mut Context, blocks: &Blocks) -> Step {
         for run in self.stock.refresh(cx, blocks)? {

@@ -23,7 +23,7 @@ pub enum Found {
     Holding(Holding),
     /// No peer that answered has it.
     Nothing,
-    /// There were too many errands, or this one ran out of time.
+    /// There were too many errands, this one ran out of time, or the peers that may have it are out of reach.
     Busy,
 }
 

@@ -392,16 +392,33 @@ fn a_peer_that_drips_bodies_delays_only_the_first_few() {
     assert!(dripped > 0);
 }
 
-/// Most eras are lost, and an upstream that offers them all gives nothing. The oldest, which it asks about last, is not lost.
+/// Most eras are lost, and an upstream that offers them all gives nothing. One of the oldest, which it asks about last, is not.
 #[test]
 fn eras_that_nobody_has_do_not_keep_it_from_one_that_somebody_has() {
     let history = History::new(small(), 800, |_| true);
-    let (mut archive, upstream) = (away_since(&history, 2, 2), store_with(&history, 1..=8));
+    let (mut archive, upstream) = (away_since(&history, 2, 2), store_with(&history, 9..=16));
     archive.run(3 * MINUTE_MS, |peer, request| match peer {
         0 => history.answer(&upstream, request),
         _ => offer_of_all(request),
     });
-    assert_lacks(&archive, &history, 9..=792);
+    assert_lacks(&archive, &history, (3..=8).chain(17..=792));
+}
+
+/// Upstream 0 has the one era that is not lost, and at first gives nothing. The others offer all the newer ones, and give nothing.
+#[test]
+fn liars_that_fail_all_the_time_do_not_keep_out_an_honest_peer_that_has_failed() {
+    let history = History::new(small(), 400, |_| true);
+    let (mut archive, upstream) = (away_since(&history, 8, 2), store_with(&history, 17..=24));
+    for (minutes, gives) in [(3, false), (12, true)] {
+        archive.run(minutes * MINUTE_MS, |peer, request| match (peer, request) {
+            (0, _) => history.answer(&upstream, request).filter(|_| gives || record_asked(request).is_none()),
+            (_, Request::Holding { start: Height(25..), .. }) => offer_of_all(request),
+            _ => history
+                .answer(&upstream, request)
+                .filter(|_| record_asked(request).is_none() && offer_of_all(request).is_none()),
+        });
+    }
+    assert_lacks(&archive, &history, (3..=16).chain(25..=392));
 }
 
 /// B106. The node has executed twenty blocks that were not final, and a snapshot then passes over them and many more.

@@ -1,0 +1,96 @@
+//! Validators fetch old blocks of many pages from each other, for themselves and for clients.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use tessel_protocol::{Height, ValidatorId};
+use tessel_replica::{Era, Errand, Found, Input, Limits, Message, Piece, Settings};
+use tessel_store::Batch;
+
+use crate::harness::{Cluster, MINUTE_MS};
+
+/// Four validators that have pruned a block of 30 kB, but for its keepers. Returns its height, and the one that has.
+fn pruned() -> (Cluster, Height, usize) {
+    let limits = Limits { era_blocks: 4, snapshot_interval_blocks: 4, ..Limits::default() };
+    let mut cluster = Cluster::healthy(4);
+    for me in 0..4 {
+        cluster.cut_power(me);
+        cluster.nodes[me].settings = Settings { keep_bodies: Some(4), limits, ..Settings::default() };
+        cluster.start(me);
+    }
+    cluster.run(10_000);
+    cluster.pay(0, 800);
+    cluster.run(40_000);
+    let headers = cluster.store(0).final_headers(Height(1)..=cluster.status(0).height).unwrap();
+    let header = headers.iter().max_by_key(|header| header.body.size()).unwrap();
+    assert!(header.body.size() > 30_000);
+    let era = Era::of(&limits, header.height);
+    let holds = |me: usize| cluster.store(me).held().unwrap().contains(&header.height);
+    assert!((0..4).all(|me| holds(me) == era.is_kept_by(&cluster.chain, ValidatorId(me as u16))));
+    let other = (0..4).find(|&me| !holds(me)).unwrap();
+    (cluster, header.height, other)
+}
+
+fn seek(cluster: &mut Cluster, me: usize, height: Height) -> Found {
+    cluster.take(me, Input::Errand { ticket: 0, errand: Errand::Block(height) });
+    assert!(cluster.run_until(36_000, |it| !it.nodes[me].found.is_empty()));
+    cluster.nodes[me].found.remove(0)
+}
+
+fn is_page(message: &Message) -> bool {
+    matches!(message, Message::Pieces(pieces) if matches!(pieces[..], [Piece::Record(_)]))
+}
+
+#[test]
+fn a_client_gets_a_pruned_block_from_the_one_keeper_that_gives_it_though_a_third_of_its_pages_are_lost() {
+    let (mut cluster, height, other) = pruned();
+    let (giver, pages) = ((0..4).rfind(|&it| it != other).unwrap(), Cell::new(0));
+    cluster.link = Box::new(move |from, _, message| {
+        !is_page(message) || (from == giver && pages.replace(pages.get() + 1) % 3 > 0)
+    });
+    let Found::Block(block) = seek(&mut cluster, other, height) else { panic!("it found nothing") };
+    assert_eq!(cluster.store(giver).body(&block.header.checkpoint()).unwrap().as_ref(), Some(&block.body));
+    assert_eq!(block.header.height, height);
+    assert!(!cluster.store(other).held().unwrap().contains(&height));
+}
+
+#[test]
+fn a_client_is_not_told_that_nobody_has_a_block_whose_keepers_are_only_out_of_reach() {
+    let (mut cluster, height, other) = pruned();
+    cluster.link = Box::new(move |_, to, _| to != other);
+    assert!(matches!(seek(&mut cluster, other, height), Found::Busy));
+}
+
+/// As on a chain that pruned before it had keepers.
+#[test]
+fn keepers_that_all_lack_an_era_take_it_from_an_archive_and_each_page_is_sent_once() {
+    let (mut cluster, height, archive) = pruned();
+    cluster.cut_power(archive);
+    cluster.nodes[archive].settings.keep_bodies = None;
+    cluster.start(archive);
+    assert!(cluster.run_until(MINUTE_MS, |it| it.store(archive).history_start().unwrap() == Height(1)));
+
+    let (keepers, pages) = (Vec::from_iter((0..4).filter(|&it| it != archive)), Rc::new(Cell::new(0)));
+    let counted = Rc::clone(&pages);
+    cluster.link = Box::new(move |_, _, message| {
+        counted.set(counted.get() + usize::from(is_page(message)));
+        true
+    });
+    for &keeper in &keepers {
+        let mut batch = Batch::default();
+        batch.prune(height..height + 1);
+        cluster.store(keeper).write(batch).unwrap();
+    }
+    let have_it = |it: &Cluster| keepers.iter().all(|&me| it.store(me).held().unwrap().contains(&height));
+    assert!(cluster.run_until(MINUTE_MS, have_it));
+    let block = cluster.store(archive).final_header(height).unwrap().unwrap().body.size();
+    assert!(pages.get() <= 3 * (block / 1_344 + 2), "{} pages for {block} bytes", pages.get());
+}
+
+#[test]
+fn a_validator_counts_the_copies_of_each_era_and_sees_them_fall() {
+    let (mut cluster, _, _) = pruned();
+    assert_eq!(cluster.status(0).history.fewest_copies(), Some(3));
+    cluster.cut_power(1);
+    assert!(cluster.run_until(2 * MINUTE_MS, |it| it.status(0).history.fewest_copies() == Some(2)));
+}
