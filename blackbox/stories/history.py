@@ -110,3 +110,40 @@ async def kept_history(s):
     s.net.kill(s.rng.choice(s.all))
     for name in s.net.up(s.all):
         await compare(s, name, range(1, s.crowd.status[name]["height"] + 1))
+
+
+@story(cores=4)
+async def long_absence(s):
+    """Archives are away for ten times what other nodes keep, and meanwhile the validators lose their disks in turn.
+
+    First a follower is away while they lose a third at a time. Then a validator is away too, and all the others lose theirs again."""
+    window = 40
+    s.found(size=7, slot_ms=600, keep_bodies=window)
+    s.net.make_archive("v6")
+    s.net.start(*s.all)
+    s.net.follower("archive", ["v0", "v1"], archive=True)
+    await s.begin(rate=200, extras=0)
+    status = s.crowd.status
+    await s.reach(s.grown(window), 60, "there are blocks")
+    for away, turns in ("archive", [s.all[:2], s.all[2:4], s.all[4:6], s.all[6:]]), ("v6", [[it] for it in s.all[:6]]):
+        s.net.kill(away)
+        is_long_ago = s.grown(10 * window)
+        for wiped in turns:
+            await s.reach(s.grown(2 * window), 60, "the others have had time to prune")
+            s.net.kill(*wiped)
+            s.net.wipe(*wiped)
+            s.net.start(*wiped)
+            await s.recover(f"{wiped} lost their disks")
+        await s.reach(is_long_ago, 120, "the archive has missed ten windows")
+    # The follower goes first, so that it cannot have its blocks from the other archive.
+    for name in "archive", "v6":
+        since, height = time.time(), s.height()
+        s.net.start(name)
+
+        def is_whole(it=name, since=since, height=height):
+            return status[it]["sent"] > since and status[it]["height"] >= height and status[it]["history_start"] == 1
+
+        s.expect(await until(is_whole, RETURN_S), f"the history of {name} starts at {status[name]['history_start']}")
+        s.remark(f"{name} had all {height} blocks after {time.time() - since:.1f} s")
+        await compare(s, name, range(1, height + 1))
+    await s.drain()

@@ -235,3 +235,20 @@ fn an_archive_gets_bodies_whose_only_holders_are_away_while_a_quorum_goes_on() {
         simulate(&with_faults(scenario, wipes.chain(absences).chain(pause)), 1).assert_whole(6, 4);
     });
 }
+
+/// The chain needs it while it fetches 2 MB over a link of 1 Mbit/s, whose queue takes 64 kB.
+#[test]
+fn fetching_history_over_a_thin_link_does_not_slow_the_chain() {
+    (1..=3).into_par_iter().for_each(|seed| {
+        let mut scenario = thin_archive(150, 40, 400);
+        scenario["phases"] = json!([{"name": "quiet", "at_s": 80, "per_second": 1}]);
+        let faults = [fault(10, "kill", &[3]), fault(100, "kill", &[0]), fault(100, "restart", &[3])];
+        let outcome = simulate(&with_faults(scenario, faults), seed);
+        let resumed_s = outcome.resumed_s(1, 101.0);
+        let finals =
+            outcome.facts(1).filter(|(at_s, fact)| *at_s >= resumed_s && final_height(fact).is_some());
+        let blocks = finals.take_while(|&(at_s, _)| at_s < resumed_s + 15.0).count();
+        assert!(resumed_s < 110.0 && blocks >= 14, "seed {seed}: {blocks} blocks from {resumed_s} s");
+        outcome.assert_whole(3, 1);
+    });
+}
