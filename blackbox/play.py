@@ -4,6 +4,7 @@ import argparse
 import asyncio
 import gc
 import json
+import logging
 import resource
 import subprocess
 import time
@@ -56,6 +57,8 @@ def main():
     options = parser.parse_args()
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    # aiohttp logs a traceback for each stream that it was writing to a node that is killed.
+    logging.getLogger("asyncio").addFilter(lambda entry: "write_bytes()" not in entry.getMessage())
     gc.set_threshold(200_000, 50, 1000)
 
     if not options.recheck:

@@ -28,7 +28,7 @@ pub enum Found {
 }
 
 impl Errand {
-    /// The errand that a follower's request calls for, unless [`serve`](super::serve) can answer it as well.
+    /// The errand that a follower's request calls for, unless [`serve`](super::serve()) can answer it as well.
     pub fn for_request(store: &Store, request: &Request) -> Result<Option<Self>, StoreError> {
         Ok(match *request {
             Request::Holding { start, end } if start < end => {
