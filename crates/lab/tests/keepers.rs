@@ -259,8 +259,11 @@ fn an_era_whose_keepers_have_lost_it_and_cannot_fetch_it_stays_with_the_others()
     let scenario: Scenario = serde_json::from_str(include_str!("../../../spec/replay/pruning.json")).unwrap();
     let outcome = simulate(&scenario, 1);
     let is_lost = |(era, keepers): &&(Era, Vec<ValidatorId>)| {
-        era.heights().end < Height(60) && (4..7).all(|wiped| keepers.contains(&ValidatorId(wiped)))
+        (4..7).all(|wiped| keepers.contains(&ValidatorId(wiped)) && !outcome.holds(wiped, *era))
     };
     let lost = Vec::from_iter(outcome.keepers.iter().filter(is_lost));
-    assert!(!lost.is_empty() && lost.iter().all(|(era, _)| (0..4).all(|other| outcome.holds(other, *era))));
+    assert!(!lost.is_empty());
+    for (era, _) in lost {
+        assert!((0..4).all(|other| outcome.holds(other, *era)), "{era:?}");
+    }
 }
