@@ -1,21 +1,22 @@
-//! What a store costs at peak load: 12,000 transfers a block among 400,000 wallets.
+//! What a store costs at peak load: 3,000 transfers a block among 400,000 wallets.
 //!
-//! `cargo bench -p tessel-store -- [BLOCKS [BODIES_KEPT]]`. Blocks come as fast as they can be
-//! built, not every 4 s, so compaction and snapshots get in their way far more than on a real chain.
+//! `cargo bench -p tessel-store --bench peak -- [BLOCKS [BODIES_KEPT]]`. Blocks come as fast as they can be
+//! built, so folds, snapshots and the index get in their way far more than on a real chain.
 
 #[path = "../tests/common/mod.rs"]
 mod common;
 
-use std::{fs, os::unix::fs::MetadataExt, path::Path, time::Instant};
+use std::{fs, io::Write, os::unix::fs::MetadataExt, path::Path, time::Instant};
 
 use common::{World, write};
-use tessel_protocol::{Hash, TransferId};
-use tessel_store::Store;
+use tessel_protocol::{Hash, Height, TransferId};
+use tessel_store::{ERA_BLOCKS, Store};
 
 /// As often as a node saves its state.
-const SNAPSHOT_INTERVAL: u32 = 64;
+const SNAPSHOT_INTERVAL: u32 = 256;
 
-const BLOCKS_PER_LINE: u32 = 256;
+const BLOCKS_PER_LINE: u32 = 2_048;
+const TRANSFERS: u32 = 3_000;
 
 /// A number from a file of /proc, after its label.
 fn counter(file: &str, label: &str) -> f64 {
@@ -53,44 +54,52 @@ fn timed(times: &mut Vec<f64>, work: impl FnOnce()) {
 fn spread(times: &mut Vec<f64>) -> String {
     let mut times = std::mem::take(times);
     times.sort_by(f64::total_cmp);
-    let [p50, p99, max] = [50, 99, 100].map(|percent| times[(times.len() - 1) * percent / 100]);
-    format!("{p50:.2}/{p99:.1}/{max:.0}")
+    let [p50, p99, p999, max] = [500, 990, 999, 1_000].map(|share| times[(times.len() - 1) * share / 1_000]);
+    format!("{p50:.2}/{p99:.1}/{p999:.1}/{max:.0}")
 }
 
 fn main() {
     let numbers: Vec<u32> = std::env::args().filter_map(|word| word.parse().ok()).collect();
-    let (blocks, keep) = (*numbers.first().unwrap_or(&1_024), *numbers.get(1).unwrap_or(&u32::MAX));
+    let (blocks, keep) = (*numbers.first().unwrap_or(&8_192), *numbers.get(1).unwrap_or(&u32::MAX));
     let (world, folder) = (World::new(400_000), tempfile::tempdir().unwrap());
     let (before, start) = (resident_mb(), Instant::now());
     let store = Store::open_guarded(&folder.path().join("store"), folder.path(), &world.chain).unwrap();
     let (memory, disk) = (resident_mb() - before, disk_mb(folder.path()));
     println!("empty: {memory:.1} MB in memory, {disk:.2} MB on disk, created in {:.0?}", start.elapsed());
-    println!(
-        "times are p50/p99/max in ms; CPU and bytes written are for each block; memory includes the ledger's"
-    );
+    println!("times are p50/p99/p99.9/max in ms; CPU is for each block; memory includes the ledger's");
 
-    let [mut stores, mut applies, mut misses]: [Vec<f64>; 3] = Default::default();
+    let [mut writes, mut bare, mut misses]: [Vec<f64>; 3] = Default::default();
+    // The disk's own time, since others may be using it. Its few bytes count among those written.
+    let mut probe = fs::File::create(folder.path().join("probe")).unwrap();
     let (mut own_cpu, mut last) = (0.0, (0.0, 0.0));
-    for block in world.blocks(12_000).take(blocks as usize) {
+    for block in world.blocks(TRANSFERS).take(blocks as usize) {
         let (height, cpu_before) = (block.header.height, cpu_ms().0);
-        timed(&mut stores, || write(&store, |batch| block.store(batch)).unwrap());
+        timed(&mut writes, || write(&store, |batch| block.store(batch)).unwrap());
+        let justified = world.certificate(block.header.link());
+        timed(&mut writes, || write(&store, |batch| batch.certificate(justified)).unwrap());
         let mut batch = Default::default();
         world.finalize(&block, &mut batch);
         if height.0.is_multiple_of(SNAPSHOT_INTERVAL) {
             batch.snapshot(height, block.state.clone());
         }
-        batch.prune(tessel_protocol::Height(1)..height - keep);
-        timed(&mut applies, || store.write(batch).unwrap());
+        if height.0.is_multiple_of(ERA_BLOCKS / 4) {
+            batch.prune(Height(1)..height - keep);
+        }
+        timed(&mut writes, || store.write(batch).unwrap());
+        timed(&mut bare, || probe.write_all(&[0]).and_then(|()| probe.sync_data()).unwrap());
         timed(&mut misses, || drop(store.locate(&TransferId(Hash::of("absent", &height).0))));
         own_cpu += cpu_ms().0 - cpu_before;
         if height.0.is_multiple_of(BLOCKS_PER_LINE) {
-            let now = (own_cpu + cpu_ms().1 - cpu_ms().0, counter("/proc/self/io", "write_bytes:") / 1e6);
+            let now = (
+                own_cpu + cpu_ms().1 - cpu_ms().0,
+                counter("/proc/self/io", "write_bytes:") / f64::from(TRANSFERS),
+            );
             let [cpu, written] = [now.0 - last.0, now.1 - last.1].map(|sum| sum / f64::from(BLOCKS_PER_LINE));
-            let [stores, applies, misses] = [&mut stores, &mut applies, &mut misses].map(spread);
+            let [writes, bare, misses] = [&mut writes, &mut bare, &mut misses].map(spread);
             let (memory, disk) = (resident_mb(), disk_mb(folder.path()));
             println!(
-                "height {height}: store {stores}, apply {applies}, search {misses}, CPU {cpu:.0} ms, \
-                 {written:.1} MB written, {memory:.0} MB in memory, {disk:.0} MB on disk"
+                "height {height}: write {writes}, bare sync {bare}, search {misses}, CPU {cpu:.0} ms, \
+                 {written:.0} bytes written for each transfer, {memory:.0} MB in memory, {disk:.0} MB on disk"
             );
             last = now;
         }

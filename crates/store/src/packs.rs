@@ -5,11 +5,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use tessel_protocol::{Height, encode};
+use tessel_protocol::{Certificate, Chain, Height, encode};
 
 use crate::StoreError;
 use crate::files::{Extent, Folder, Reader, compress};
@@ -86,6 +86,8 @@ pub(crate) fn pages_between(pack: u64, first: Key, last: Key) -> Range<usize> {
 
 pub(crate) struct Packs {
     folder: Folder,
+    /// Tools that open a store do not give it, and their folds keep both copies of a certificate.
+    pub chain: OnceLock<Chain>,
     cache: Mutex<Cache>,
 }
 
@@ -105,7 +107,7 @@ fn recall<K: PartialEq, V: Clone>(cache: &mut VecDeque<(K, V)>, key: &K) -> Opti
 
 impl Packs {
     pub fn new(folder: Folder) -> Self {
-        Self { folder, cache: Mutex::default() }
+        Self { folder, chain: OnceLock::new(), cache: Mutex::default() }
     }
 
     pub fn open(&self, number: u64) -> Result<Arc<Pack>, StoreError> {
@@ -160,6 +162,7 @@ impl Packs {
                     page.extend(new);
                     if change.is_thin {
                         thin(&mut page);
+                        self.chain.get().inspect(|chain| prefer_carried(&mut page, chain));
                     }
                     let mut heights = page.values().filter_map(Item::header).map(|header| header.height);
                     let (headers, first_height) =
@@ -206,4 +209,18 @@ fn thin(page: &mut Page) {
     {
         page.remove(&pair[0]);
     }
+}
+
+/// A node's own justify certificate often has other signers than the one that the next header carries. Either proves
+/// the vote, and only a second copy of the carried one compresses to nothing. A quorum that forks could finalize a header
+/// with a false one, so that is checked first.
+fn prefer_carried(page: &mut Page, chain: &Chain) {
+    let differs = |carried: &&Certificate| {
+        let own = page.get(&Key::of_vote(&carried.vote)).and_then(Item::certificate);
+        own.is_some_and(|own| own.vote == carried.vote && **own != **carried)
+    };
+    let carried = page.values().filter_map(|item| item.header()?.parent_certificate.as_ref());
+    let others = Vec::from_iter(carried.filter(differs).cloned());
+    let verified = if others.is_empty() { None } else { Certificate::verify_all(others, chain) };
+    page.extend(verified.iter().flatten().map(|it| (Key::of_vote(&it.vote), Item::Certificate(it.shared()))));
 }

@@ -117,6 +117,7 @@ impl Store {
 
         let mut store = Self::recover(folder, lock, chain.id(), noted.frame, options)?;
         store.confirmed_height = noted.height.max(store.tips().applied.height);
+        store.shared.packs.chain.get_or_init(|| chain.clone());
         let file = EvidenceFile::at(beside);
         let evidence = file.join(&*fs, store.evidence()?, chain)?;
         let mut writer = store.shared.writer.lock();

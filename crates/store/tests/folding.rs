@@ -80,6 +80,28 @@ fn old_packs_keep_every_header_and_justify_certificate_and_a_short_proof_of_each
     }
 }
 
+/// Promise 2. The second header's copy is sound, and the fourth's has the signature of another vote.
+#[test]
+fn an_old_certificate_gives_way_to_the_copy_in_a_header_only_if_that_is_sound() {
+    let (chain, disk) = (fixture::chain(4), Arc::new(MemoryFs::default()));
+    let guards = Some((Path::new(""), &*chain));
+    let open = || Store::open_on(disk.clone(), "store".as_ref(), chain.id(), guards, Options::SMALL).unwrap();
+    let mut headers = fixture::branch(&chain, [1, 2, 41, 42]);
+    let other = fixture::quorum(&chain, fixture::finalize(1, 0)).signature;
+    headers[3].parent_certificate.as_mut().unwrap().signature = other;
+    headers.push(fixture::header(&chain, headers.last(), 20_000));
+    let own = [0, 2].map(|it| fixture::certificate(&chain, headers[it].link(), 0..4));
+    write(&open(), |batch| {
+        own.iter().for_each(|it| batch.certificate(it.clone().verify(&chain).unwrap()));
+        headers.iter().for_each(|header| batch.anchor(header.clone().into()));
+    })
+    .unwrap();
+    write(&open(), |_| ()).unwrap();
+    let kept = own.each_ref().map(|it| open().certificate_for(it.vote).unwrap());
+    assert_ne!(headers[1].parent_certificate.as_ref(), Some(&own[0]));
+    assert_eq!(kept, [headers[1].parent_certificate.clone(), Some(own[1].clone())]);
+}
+
 #[test]
 fn headers_that_are_filled_in_behind_a_checkpoint_join_the_packs() {
     let (world, disk) = (World::new(1), Arc::new(MemoryFs::default()));

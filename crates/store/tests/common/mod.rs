@@ -31,10 +31,14 @@ pub struct World {
 
 impl World {
     pub fn new(wallets: u32) -> Self {
+        Self::among(1, wallets)
+    }
+
+    pub fn among(validators: u16, wallets: u32) -> Self {
         let account =
             |i| Account { address: Address(Hash::of("wallet", &i).0), balance: 1_000_000_000, nonce: 0 };
         let state = State::new((0..wallets).map(account).collect(), 0).unwrap();
-        let genesis = Genesis { state: state.summary(), ..fixture::genesis(1) };
+        let genesis = Genesis { state: state.summary(), ..fixture::genesis(validators) };
         Self { chain: Chain::with_scheme(genesis, Box::new(fixture::Credulous)).unwrap(), genesis: state }
     }
 
