@@ -6,9 +6,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::RwLockReadGuard;
-use tessel_protocol::{Header, Height};
+use tessel_protocol::{Header, Height, Vote};
 
-use crate::packs::{Pack, pack_of, page_of, pages_between};
+use crate::packs::{Pack, THINNED_ROUNDS, pack_of, page_of, pages_between};
 use crate::recent::Recent;
 use crate::record::{Item, Key, Kind};
 use crate::{Store, StoreError};
@@ -78,6 +78,18 @@ impl Store {
         }
         found.extend(newer);
         Ok(order.of(found.into_values()).take(limit).collect())
+    }
+
+    /// Whether a fold would drop this vote's certificate. Any peer can send those again, and each would cost the writing of a pack.
+    pub(crate) fn would_thin(&self, vote: &Vote) -> Result<bool, StoreError> {
+        let key = Key::of_vote(vote);
+        if !vote.is_finalize() || pack_of(key) >= self.recent().manifest.thinned {
+            return Ok(false);
+        }
+        let last = Key { position: key.position | (THINNED_ROUNDS - 1), ..key };
+        let later = self.scan((key, last), &[Kind::Finalize], Order::Descending, 1)?.pop();
+        let Some(later) = later.as_ref().and_then(Item::certificate) else { return Ok(false) };
+        Ok(self.header(&vote.target())?.is_some() && self.header(&later.vote.target())?.is_some())
     }
 
     pub(crate) fn header_at(&self, height: Height) -> Result<Option<Arc<Header>>, StoreError> {

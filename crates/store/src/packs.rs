@@ -21,7 +21,7 @@ const PAGES: usize = 128;
 const PAGE_ROUNDS: u64 = 32;
 /// An old pack keeps the last finalize certificate in each run of this many rounds. Receipts need no more, and
 /// a proof of a fork needs none.
-const THINNED_ROUNDS: u64 = 16;
+pub(crate) const THINNED_ROUNDS: u64 = 16;
 const TABLE_BYTES: usize = 8 + PAGES * 28 + CHECKSUM_BYTES;
 const CACHED_PACKS: usize = 24;
 const CACHED_PAGES: usize = 16;

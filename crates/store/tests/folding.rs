@@ -80,6 +80,27 @@ fn old_packs_keep_every_header_and_justify_certificate_and_a_short_proof_of_each
     }
 }
 
+/// Any peer can send them. A rival's is kept, since it may be half of a proof.
+#[test]
+fn certificates_that_were_thinned_out_cost_no_pack_when_they_come_again() {
+    let (world, disk) = (World::new(1), Arc::new(MemoryFs::default()));
+    let headers = headers(&world, (1..=15).chain([20_000]));
+    let fold = || write(&open(&world, &disk, Options::SMALL), |_| ()).unwrap();
+    anchor(&open(&world, &disk, Options::SMALL), &headers);
+    fold();
+    let written = count(&disk, |call, path| {
+        usize::from(call == Call::Name && path.starts_with("store/headers/000000000000"))
+    });
+    for (vote, is_kept) in
+        [(Vote::Finalize { target: headers[3].checkpoint() }, false), (fixture::finalize(5, 1), true)]
+    {
+        write(&open(&world, &disk, Options::SMALL), |batch| certify(batch, vote)).unwrap();
+        fold();
+        let found = open(&world, &disk, Options::SMALL).certificate_for(vote).unwrap();
+        assert_eq!((found.is_some(), written.load(Relaxed) > 0), (is_kept, is_kept));
+    }
+}
+
 /// Promise 2. The second header's copy is sound, and the fourth's has the signature of another vote.
 #[test]
 fn an_old_certificate_gives_way_to_the_copy_in_a_header_only_if_that_is_sound() {
