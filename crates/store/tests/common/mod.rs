@@ -13,6 +13,7 @@ use tessel_protocol::{Account, Address, Certificate, Chain, Genesis, Hash, Heade
 use tessel_protocol::{
     BodyRef, SignedTransfer, Slot, Time, Transfer, Verified, Vote, WalletSignature, fixture,
 };
+use tessel_protocol::{Height, Signature, Signers};
 use tessel_store::fs::{Call, Fs};
 use tessel_store::{Batch, MemoryFs, Store, StoreError};
 
@@ -72,7 +73,11 @@ impl World {
             transfers,
             transfers_root: executed.transfers.root(),
             state: executed.state.summary(),
-            ..fixture::header(&self.chain, parent.map(|parent| &*parent.header), round)
+            height: parent.map_or(Height(1), |parent| parent.header.height + 1),
+            parent: parent.map_or(self.chain.origin(), |parent| parent.header.checkpoint()),
+            parent_certificate: parent
+                .map(|parent| Certificate::clone(&self.certificate(parent.header.link()))),
+            ..fixture::header(&self.chain, None, round)
         };
         Block { header: header.into(), body, transfers: executed.transfers, state: executed.state }
     }
@@ -83,8 +88,10 @@ impl World {
         (1..).map(move |height| parent.insert(self.block(parent.as_ref(), 2 * height, transfers)).clone())
     }
 
+    /// The chain believes any signature, so none is made.
     pub fn certificate(&self, vote: Vote) -> Verified<Certificate> {
-        fixture::quorum(&self.chain, vote).verify(&self.chain).unwrap()
+        let signers = Signers::of(self.chain.size(), self.chain.validators());
+        Certificate { vote, signers, signature: Signature([7; 96]) }.verify(&self.chain).unwrap()
     }
 
     /// The steps that make a stored block final.
@@ -103,7 +110,7 @@ impl World {
             if block.header.height.0.is_multiple_of(4) {
                 batch.snapshot(block.header.height, block.state.clone());
             }
-            batch.prune(tessel_protocol::Height(1)..block.header.height - keep);
+            batch.prune(Height(1)..block.header.height - keep);
         })
     }
 
