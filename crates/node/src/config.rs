@@ -309,6 +309,13 @@ impl Config {
             .with_context(|| format!("cannot open {}", path.display()))
     }
 
+    /// The same for the node itself, which can fetch again what damage has cost.
+    pub fn open_store_to_run(&self, chain: &Chain) -> Result<Store> {
+        let path = self.store_path();
+        Store::open_healing(&path, &self.data, chain)
+            .with_context(|| format!("cannot open {}", path.display()))
+    }
+
     pub fn addresses_path(&self) -> PathBuf {
         self.data.join("addresses")
     }

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use tessel_ledger::{State, Transfers};
 use tessel_protocol::{Checkpoint, Header, Height, Round};
 
+use crate::manifest::Manifest;
 use crate::record::{Key, Kind, Place};
 use crate::{Heights, Store, StoreError};
 
@@ -21,6 +22,7 @@ impl Store {
         let recent = self.recent();
         let mut held = recent.manifest.held.clone();
         recent.lost.iter().for_each(|lost| held.remove(lost.clone()));
+        held.remove(recent.manifest.tips.applied.height + 1..Height(u32::MAX));
         Ok(held)
     }
 
@@ -82,7 +84,10 @@ impl Store {
             return Ok(Some((*place, false)));
         }
         let header = self.header(block)?;
-        if !header.is_some_and(|header| self.recent().manifest.held.contains(&header.height)) {
+        let is_held = |manifest: &Manifest, height| {
+            height <= manifest.tips.applied.height && manifest.held.contains(&height)
+        };
+        if !header.is_some_and(|header| is_held(&self.recent().manifest, header.height)) {
             return Ok(None);
         }
         Ok(self.item(Key::new(block.round, Kind::Body))?.and_then(|item| Some((*item.place()?, true))))
@@ -98,11 +103,22 @@ impl Store {
             // A fold may have moved it meanwhile, or a write pruned or replaced it.
             let now = self.place(block)?;
             if now == found {
+                if !is_final && self.shared.options.heals && matches!(error, StoreError::Damaged(_)) {
+                    self.drop_damaged(block)?;
+                }
                 return if is_final { Ok(self.lose(place, &error)) } else { Err(error) };
             }
             found = now;
         }
         Ok(None)
+    }
+
+    /// Whether a body is here, and matches its checksum.
+    pub(crate) fn is_sound(&self, block: &Checkpoint) -> Result<bool, StoreError> {
+        match self.place(block)?.map(|(place, _)| self.read_part(&place, Part::Body)) {
+            None | Some(Err(StoreError::Damaged(_))) => Ok(false),
+            Some(read) => read.map(|_| true),
+        }
     }
 
     fn read_part(&self, place: &Place, part: Part) -> Result<Bytes, StoreError> {

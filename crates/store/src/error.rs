@@ -9,7 +9,8 @@ pub enum StoreError {
     #[error("the store cannot be read or written ({0}): check the disk and its free space, then start again")]
     Io(io::Error),
     #[error(
-        "the store is damaged ({0}): stop whatever restarts the node, move the folder `store` aside, leave the signing \
+        "the store is damaged ({0}): start the node again, which mends most damage; if it then says the same, \
+         stop whatever restarts the node, move the folder `store` aside, leave the signing \
          record, the evidence and all else beside it, and start again to fetch the chain from peers; an archive first \
          needs the newest copy of its store in that place"
     )]

@@ -19,6 +19,8 @@ pub(crate) const LOG: &str = "log";
 pub(crate) const PACKS: &str = "headers";
 pub(crate) const ERAS: &str = "eras";
 pub(crate) const SNAPSHOTS: &str = "snapshots";
+/// Segments that a node has set aside.
+pub(crate) const DAMAGED: &str = "damaged";
 pub(crate) const INDEX: &str = "index";
 /// It is there while a migration fills the store.
 pub(crate) const UNFINISHED: &str = "unfinished";
@@ -105,6 +107,9 @@ impl Reader {
     }
 
     pub fn read(&self, offset: u64, length: usize) -> Result<Bytes, StoreError> {
+        if length == 0 {
+            return Ok(Bytes::new());
+        }
         match timed(|| self.file.read(offset, length)) {
             Err(error) if error.kind() == ErrorKind::UnexpectedEof => Err(self.broken(offset)),
             bytes => Ok(bytes?),
@@ -116,13 +121,12 @@ impl Reader {
         (xxh3_64(&bytes) == extent.checksum).then_some(bytes).ok_or_else(|| self.broken(extent.offset))
     }
 
-    /// A value that went through [`compress`].
-    pub fn expanded<T: BorshDeserialize>(&self, extent: Extent) -> Result<T, StoreError> {
-        let bytes = self.checked(extent)?;
+    /// A value that went through [`compress`], from bytes that were checked.
+    pub fn expand<T: BorshDeserialize>(&self, bytes: &[u8]) -> Result<T, StoreError> {
         let plain = bytes.split_first_chunk().and_then(|(length, compressed)| {
             zstd::bulk::decompress(compressed, u32::from_le_bytes(*length) as usize).ok()
         });
-        self.decode(&plain.ok_or_else(|| self.broken(extent.offset))?)
+        self.decode(&plain.ok_or_else(|| StoreError::Newer(self.path.clone()))?)
     }
 
     /// Bytes that match their checksum and do not decode were written by a later release.

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::files::{ERAS, Folder};
-use crate::fs::Draft;
+use crate::fs::{Draft, if_found};
 use crate::manifest::Manifest;
 use crate::packs::{Change, pack_of};
 use crate::recent::{Moves, Recent};
@@ -42,7 +42,9 @@ impl Store {
         folded.relocate(segment, &moves);
         self.write_packs(&mut folded)?;
         let manifest = &mut folded.manifest;
-        let eras = manifest.eras.iter().cloned().flatten().filter(|&era| manifest.needs(era));
+        let folders = folder.inner(ERAS).numbers()?;
+        let eras = manifest.eras.iter().cloned().flatten();
+        let eras = eras.filter(|era| folders.binary_search(era).is_ok() || manifest.needs(*era));
         manifest.eras = eras.map(|era| era..era + 1).collect();
         manifest.segment = next;
         manifest.write(folder, self.chain)?;
@@ -66,7 +68,10 @@ impl Store {
             let (path, bytes) =
                 (folder.numbered(segment), places.iter().map(|it| it.body.size()).sum::<u64>());
             fs.create_folder(&folder.path)?;
-            fs.remove(&path)?;
+            // It is from a fold that was interrupted, or else from another store, and may be the last copy of something.
+            if let Some(other) = if_found(fs.open(&path))? {
+                fs.rename(&path, &path.with_extension(format!("was-{}", other.size()?)))?;
+            }
             let mut moved = |from: &Place, offset| {
                 moves.insert((from.offset, from.body.height), Place { is_in_era: true, offset, ..*from })
             };
@@ -120,7 +125,8 @@ impl Store {
     fn remove_pruned_eras(&self) -> Result<(), StoreError> {
         let eras = self.shared.folder.inner(ERAS);
         for era in eras.numbers()? {
-            if !self.recent().manifest.needs(era) {
+            let is_pruned = |manifest: &Manifest| manifest.eras.contains(&era) && !manifest.needs(era);
+            if is_pruned(&self.recent().manifest) {
                 eras.fs.remove_folder(&eras.numbered(era))?;
             }
         }

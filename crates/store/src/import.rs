@@ -50,12 +50,16 @@ impl Import {
             return Err(StoreError::OutOfOrder("import into a store that has data".into()));
         }
         let Folder { fs, path } = folder;
+        let was_begun = folder.has(UNFINISHED)?;
         fs.create(&path.join(UNFINISHED))?.sync()?;
         fs.sync_folder(path)?;
         fs.remove(&path.join(MANIFEST))?;
-        // The folder of eras may be a link to another disk, so only what is in it goes.
+        // The folder of eras may be a link to another disk, so only what an earlier try put in it goes.
         let eras = folder.inner(ERAS);
-        eras.numbers()?.into_iter().try_for_each(|era| fs.remove_folder(&eras.numbered(era)))?;
+        eras.numbers()?
+            .into_iter()
+            .filter(|_| was_begun)
+            .try_for_each(|era| fs.remove_folder(&eras.numbered(era)))?;
         [LOG, PACKS, SNAPSHOTS, INDEX].iter().try_for_each(|name| fs.remove_folder(&path.join(name)))?;
         let options = Options { is_threaded: false, ..Options::default() };
         let store = Store::recover(folder.clone(), Box::new(()), chain, 0, options)?;

@@ -122,6 +122,23 @@ impl Log {
         Ok(Frame { records, segment: segment.number, bodies_offset })
     }
 
+    /// Reads every frame from a segment on, given the number of the last that is known to have been synced.
+    pub fn read_from(
+        &self,
+        first: u64,
+        confirmed: u64,
+        mut take: impl FnMut(Frame),
+    ) -> Result<(), StoreError> {
+        let mut segments = self.folder.numbers()?;
+        segments.retain(|&segment| segment >= first);
+        // A fold starts only once the next segment is there.
+        if segments.first() != Some(&first) && (first > 1 || !segments.is_empty()) {
+            return Err(StoreError::damaged(format!("{} is missing", self.folder.numbered(first).display())));
+        }
+        segments.windows(2).try_for_each(|pair| self.replay(pair[0], pair[1], &mut take))?;
+        segments.last().map_or(Ok(()), |&last| self.recover(last, confirmed, take))
+    }
+
     /// Reads a segment that another follows. It reads no body, and ignores a torn frame that the next segment replaced.
     pub fn replay(&self, segment: u64, next: u64, mut take: impl FnMut(Frame)) -> Result<(), StoreError> {
         let reader = self.folder.open(self.folder.numbered(segment))?;
@@ -142,14 +159,8 @@ impl Log {
         Ok(())
     }
 
-    /// Reads the last segment, given the number of the last write that is known to have been synced.
-    /// Returns the number of the next.
-    pub fn recover(
-        &self,
-        segment: u64,
-        confirmed: u64,
-        mut take: impl FnMut(Frame),
-    ) -> Result<u64, StoreError> {
+    /// Reads the last segment.
+    fn recover(&self, segment: u64, confirmed: u64, mut take: impl FnMut(Frame)) -> Result<(), StoreError> {
         let reader = self.folder.open(self.folder.numbered(segment))?;
         let (size, mut number, mut last) = (reader.file.size()?, segment, 0..0);
         while last.end < size {
@@ -173,8 +184,7 @@ impl Log {
         // After a failed sync, Linux goes on showing the pages and never writes them. No write follows one that
         // failed, so only the last can be such.
         reader.file.write(last.start, &[reader.read(last.start, (last.end - last.start) as usize)?])?;
-        reader.file.sync()?;
-        Ok(number)
+        Ok(reader.file.sync()?)
     }
 
     /// The frame at an offset, and its end.

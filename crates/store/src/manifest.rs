@@ -7,12 +7,13 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rangemap::RangeSet;
-use tessel_protocol::{ChainId, Checkpoint, Evidence, Hash, Header, Height, Round, SkipCertificate, encode};
+use tessel_protocol::{ChainId, Checkpoint, Evidence, Hash, Header, Height, Round, SkipCertificate};
 
 use crate::files::{Folder, LOG, MANIFEST, PACKS};
-use crate::fs::{Draft, seal, unseal};
+use crate::fs::Draft;
 use crate::record::{Place, Tip, Tips};
 use crate::snapshot::Shelf;
+use crate::twice::{half, read_copies};
 use crate::{Heights, StoreError};
 
 /// Versions 1 to 3 were kept in a database, and are read by the migration.
@@ -26,7 +27,7 @@ pub(crate) struct Manifest {
     /// The first segment that is not folded.
     pub segment: u64,
     pub tips: Tips,
-    /// The applied heights whose bodies were written, and not pruned since.
+    /// The final heights whose bodies were written, and not pruned since. After [healing](crate::heal) some are above the applied tip.
     #[borsh(serialize_with = "write_ranges", deserialize_with = "read_ranges")]
     pub held: Heights,
     /// The blocks after the applied tip whose bodies are here.
@@ -35,7 +36,7 @@ pub(crate) struct Manifest {
     pub packs: RangeSet<u64>,
     /// The packs below this one have only some of their finalize certificates.
     pub thinned: u64,
-    /// The eras that have a folder.
+    /// The eras that this store has given a folder. It removes no other.
     #[borsh(serialize_with = "write_ranges", deserialize_with = "read_ranges")]
     pub eras: RangeSet<u64>,
     pub shelf: Shelf,
@@ -66,21 +67,16 @@ impl Manifest {
     pub fn read(folder: &Folder, chain: ChainId) -> Result<Option<Self>, StoreError> {
         let path = folder.path.join(MANIFEST);
         let is_empty = |name| folder.inner(name).numbers().map(|numbers| numbers.is_empty());
-        if !folder.has(MANIFEST)? && is_empty(LOG)? && is_empty(PACKS)? {
-            return Ok(None);
-        }
-        let reader = folder.open(path)?;
-        let sealed = reader.read(0, reader.file.size()? as usize)?;
-        let mut content = unseal(&sealed).ok_or_else(|| reader.broken(0))?;
-        match <(u32, ChainId)>::deserialize(&mut content)? {
-            (VERSION, id) if id == chain => reader.decode(content).map(Some),
-            (VERSION, id) => Err(StoreError::WrongChain(id)),
-            (version, _) => Err(StoreError::Version(version)),
+        let damaged = |how| StoreError::damaged(format!("{} is {how}", path.display()));
+        match read_copies(&*folder.fs, &path, VERSION, chain)? {
+            None if is_empty(LOG)? && is_empty(PACKS)? => Ok(None),
+            None => Err(damaged("missing")),
+            Some(mut copies) => copies.pop().map(Some).ok_or_else(|| damaged("broken")),
         }
     }
 
     pub fn write(&self, folder: &Folder, chain: ChainId) -> io::Result<()> {
-        Draft::replace(&*folder.fs, &folder.path.join(MANIFEST), seal(encode(&(VERSION, chain, self))))
+        Draft::replace(&*folder.fs, &folder.path.join(MANIFEST), half(VERSION, chain, self).repeat(2).into())
             .map(drop)
     }
 

@@ -54,6 +54,7 @@ impl Recent {
                     manifest.held.remove(heights.clone());
                     self.lost.remove(heights.clone());
                 }
+                Record::Dropped(block) => drop(manifest.stored.remove(block)),
                 Record::Shelf(shelf) => manifest.shelf = shelf.clone(),
                 Record::Skipped(skipped) => manifest.skipped = Some(skipped.clone()),
                 Record::Evidence(evidence) => manifest.evidence = Some(evidence.clone()),

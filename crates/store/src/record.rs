@@ -29,6 +29,8 @@ pub(crate) enum Record {
     Shelf(Shelf),
     Skipped(Arc<SkipCertificate>),
     Evidence(Arc<Evidence>),
+    /// A stored block's body was damaged.
+    Dropped(Checkpoint),
 }
 
 /// Items are kept in this order. That of certificates is the order of their target numbers (S5).

@@ -21,13 +21,16 @@ use crate::recent::Recent;
 use crate::record::Tips;
 use crate::snapshot::Snapshots;
 use crate::write::Writer;
-use crate::{Batch, ERA_BLOCKS, StoreError, migration};
+use crate::{Batch, ERA_BLOCKS, StoreError, heal, migration};
 
 /// Nodes use the defaults. Tests shrink them, so that a few blocks cross every boundary.
 #[derive(Debug, Clone, Copy)]
 pub struct Options {
     /// Without threads, all the work is done by the caller, as a simulation needs.
     pub is_threaded: bool,
+    /// Whether the store [goes back](crate::heal) to before damage that it cannot mend. Only a running node asks for that,
+    /// since only it can fetch the rest again. A tool must not answer from less than the store had: see journal/89.
+    pub heals: bool,
     /// How many heights share a folder of bodies. A store keeps the number that it was created with.
     pub era_blocks: u32,
     /// It seeds the checksums of a new store's log. No peer may know it.
@@ -42,6 +45,7 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             is_threaded: true,
+            heals: false,
             salt: RandomState::new().hash_one(0),
             era_blocks: ERA_BLOCKS,
             segment_bytes: 128 << 20,
@@ -87,8 +91,17 @@ pub(crate) struct Shared {
 impl Store {
     /// Opens a node's store, or creates it, with its [`guards`](crate::guards) in the folder `beside`.
     pub fn open_guarded(path: &Path, beside: &Path, chain: &Chain) -> Result<Self, StoreError> {
+        Self::open_beside(path, beside, chain, Options::default())
+    }
+
+    /// The same for a node that is about to run, which [heals](Options::heals).
+    pub fn open_healing(path: &Path, beside: &Path, chain: &Chain) -> Result<Self, StoreError> {
+        Self::open_beside(path, beside, chain, Options { heals: true, ..Options::default() })
+    }
+
+    fn open_beside(path: &Path, beside: &Path, chain: &Chain, options: Options) -> Result<Self, StoreError> {
         let (path, beside) = (std::path::absolute(path)?, std::path::absolute(beside)?);
-        Self::open_on(Arc::new(OsFs), &path, chain.id(), Some((&beside, chain)), Options::default())
+        Self::open_on(Arc::new(OsFs), &path, chain.id(), Some((&beside, chain)), options)
     }
 
     /// Opens the store in a folder, or creates it there. This is for tools: it has no guards.
@@ -148,18 +161,15 @@ impl Store {
         }
         let manifest = found.map_or_else(|| create(&folder, chain, options), Ok)?;
         let log = Log { folder: folder.inner(LOG), salt: manifest.salt };
-        let (mut segments, mut next) = (log.folder.numbers()?, manifest.segment);
-        segments.retain(|&segment| segment >= next);
-        // A fold starts only once the next segment is there.
-        if segments.first() != Some(&next) && (next > 1 || !segments.is_empty()) {
-            return Err(StoreError::damaged(format!("{} is missing", log.folder.numbered(next).display())));
-        }
-        let mut recent = Recent::new(manifest);
-        for pair in segments.windows(2) {
-            log.replay(pair[0], pair[1], |frame| recent.take(&frame))?;
-        }
-        if let Some(&last) = segments.last() {
-            next = log.recover(last, confirmed, |frame| recent.take(&frame))?;
+        let (first, mut recent) = (manifest.segment, Recent::new(manifest));
+        let mut next = first;
+        let read = log.read_from(first, confirmed, |frame| {
+            recent.take(&frame);
+            next += 1;
+        });
+        match read {
+            Err(StoreError::Damaged(cause)) if options.heals => heal::set_aside(&folder, &log, next, &cause)?,
+            read => read?,
         }
         recent.lose_eras_but(&folder.inner(ERAS).numbers()?);
 
@@ -236,6 +246,7 @@ impl Options {
     /// Each few blocks fill a segment, and a folder of bodies.
     pub const SMALL: Self = Self {
         is_threaded: false,
+        heals: false,
         salt: 0,
         era_blocks: 4,
         segment_bytes: 100_000,

@@ -12,9 +12,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
 use std::thread;
 
-use common::{Block, World, flip, write};
+use common::{Block, World, files_in, flip, write};
 use tessel_protocol::{Evidence, Hash, Height, Offence, Round, SkipCertificate, Verified, Vote, fixture};
-use tessel_store::fs::{Call, Fs};
+use tessel_store::fs::Call;
 use tessel_store::{Batch, MemoryFs, Options, Store, StoreError};
 
 const EIO: i32 = 5;
@@ -22,6 +22,8 @@ const ENOSPC: i32 = 28;
 const ESHUTDOWN: i32 = 108;
 const STORE: &str = "data/store";
 const BLOCKS: u32 = 48;
+/// As a node opens its store.
+const HEALING: Options = Options { heals: true, ..Options::SMALL };
 
 /// What a store must hold after some batch.
 #[derive(Default, Clone)]
@@ -139,7 +141,11 @@ impl Script {
     }
 
     fn open(&self, disk: &Arc<MemoryFs>, is_threaded: bool) -> Result<Store, StoreError> {
-        let (chain, options) = (&self.world.chain, Options { is_threaded, ..Options::SMALL });
+        self.open_with(disk, Options { is_threaded, ..Options::SMALL })
+    }
+
+    fn open_with(&self, disk: &Arc<MemoryFs>, options: Options) -> Result<Store, StoreError> {
+        let chain = &self.world.chain;
         Store::open_on(disk.clone(), STORE.as_ref(), chain.id(), Some(("data".as_ref(), chain)), options)
     }
 
@@ -242,28 +248,30 @@ fn arm(disk: &MemoryFs, fault: Fault, at: u64) {
 #[test]
 fn faults_at_any_call_lose_nothing_that_was_confirmed_and_need_no_operator() {
     let script = &*SCRIPT;
-    let outcomes = campaign(32, |seed| {
+    let outcomes = campaign(128, |seed| {
         let (mut disk, mut confirmed, mut faults) = (Arc::new(MemoryFs::default()), 0, Vec::new());
         for life in 0.. {
             let fault = [Fault::PowerCut, Fault::Kill, Fault::FullDisk, Fault::FailedCall]
                 [draw(seed, ("fault", life), 4) as usize];
             let most_calls = [60, 600, 600][draw(seed, ("span", life), 3) as usize];
             arm(&disk, fault, draw(seed, ("call", life), most_calls));
-            let outcome = script.open(&disk, seed % 2 == 1).and_then(|store| {
-                script.world.load(&store)?;
-                confirmed = progress(&store);
-                thread::scope(|scope| {
-                    let writer = scope.spawn(|| {
-                        script.batches[confirmed..]
-                            .iter()
-                            .try_for_each(|batch| store.write(batch.clone()).map(|()| confirmed += 1))
-                    });
-                    while seed % 2 == 1 && !writer.is_finished() {
-                        read_something(script, &store, seed);
-                    }
-                    writer.join().unwrap()
-                })
-            });
+            let outcome = script
+                .open_with(&disk, Options { is_threaded: seed % 2 == 1, ..HEALING })
+                .and_then(|store| {
+                    script.world.load(&store)?;
+                    confirmed = progress(&store);
+                    thread::scope(|scope| {
+                        let writer = scope.spawn(|| {
+                            script.batches[confirmed..]
+                                .iter()
+                                .try_for_each(|batch| store.write(batch.clone()).map(|()| confirmed += 1))
+                        });
+                        while seed % 2 == 1 && !writer.is_finished() {
+                            read_something(script, &store, seed);
+                        }
+                        writer.join().unwrap()
+                    })
+                });
             faults.extend(outcome.is_err().then(|| format!("{fault:?}")));
             disk = Arc::new(if fault == Fault::PowerCut {
                 disk.after_power_cut(draw(seed, ("cut", life), u64::MAX))
@@ -284,7 +292,7 @@ fn faults_at_any_call_lose_nothing_that_was_confirmed_and_need_no_operator() {
         }
         faults
     });
-    assert!(outcomes.len() == 4 && outcomes.values().all(|&count| count >= 75), "{outcomes:?}");
+    assert!(outcomes.len() == 4 && outcomes.values().all(|&count| count >= 200), "{outcomes:?}");
 }
 
 /// A read may fail while the disk does, but it is never wrong.
@@ -296,9 +304,10 @@ fn read_something(script: &Script, store: &Store, seed: u64) {
     thread::sleep(std::time::Duration::from_micros(200));
 }
 
-/// Each seed flips one bit, in a file drawn evenly, of the disk as it was after some batch.
+/// Each seed flips one bit, in a file drawn evenly, of the disk as it was after some batch. A tool must
+/// find the store whole but for one body, or say that it is damaged, and then a node must heal it.
 #[test]
-fn a_flipped_bit_is_harmless_or_named_or_mended_and_never_believed() {
+fn a_flipped_bit_is_never_believed_and_needs_no_operator() {
     let (script, disk) = (&*SCRIPT, Arc::new(MemoryFs::default()));
     let store = script.open(&disk, false).unwrap();
     let disks = Vec::from_iter(script.batches.iter().map(|batch| {
@@ -315,12 +324,12 @@ fn a_flipped_bit_is_harmless_or_named_or_mended_and_never_believed() {
         vec![format!("{}: {}", kind.display(), outcome_of_rot(script, &disk, written, path))]
     });
     let expected = [
-        "log: named",
-        "manifest: named",
-        "headers: named",
+        "log: healed",
+        "snapshots: healed",
+        "eras: healed",
         "eras: mended",
-        "snapshots: whole",
-        "evidence: whole",
+        "headers: whole",
+        "manifest: whole",
     ];
     assert!(expected.iter().all(|outcome| outcomes.contains_key(*outcome)), "{outcomes:?}");
 }
@@ -342,13 +351,40 @@ fn outcome_of_rot(script: &Script, disk: &Arc<MemoryFs>, written: usize, path: &
     };
     mend().unwrap_or_else(|error: StoreError| {
         assert!(matches!(error, StoreError::Damaged(_)), "{path:?}: {error}");
-        // The operator does as the error says.
-        disk.remove_folder(STORE.as_ref()).unwrap();
-        let (store, expected) = (script.open(disk, false).unwrap(), &script.expected[written]);
-        assert_eq!(
-            (store.evidence().unwrap(), store.confirmed_height().0),
-            (expected.evidence.clone(), expected.applied)
-        );
-        "named"
+        heal(script, disk, written);
+        "healed"
     })
+}
+
+/// A node starts on the store, says that it has gone back, and gets the rest from its peers. No operator helps.
+fn heal(script: &Script, disk: &Arc<MemoryFs>, written: usize) {
+    let (eras, expected) = (files_in(disk, "data/store/eras"), &script.expected[written]);
+    let store = script.open_with(disk, HEALING).unwrap();
+    let state = script.world.load(&store).unwrap();
+    assert_eq!(
+        (store.evidence().unwrap(), store.confirmed_height().0),
+        (expected.evidence.clone(), expected.applied)
+    );
+    let applied = store.applied().unwrap().map_or(0, |it| it.height.0 as usize);
+    let tip = script.blocks[..applied].last();
+    assert_eq!(state.summary(), tip.map_or(&script.world.genesis, |tip| &tip.state).summary());
+    assert!(store.held().unwrap().iter().all(|run| run.end.0 as usize <= applied + 1));
+    assert!(eras.iter().all(|file| disk.files().contains(file)), "it has given up old bodies");
+    // It stops once at each block that is not final and has rotted.
+    for header in store.stored_after(Round(0)).unwrap() {
+        store.body(&header.checkpoint()).ok();
+    }
+
+    let store = script.open_with(disk, HEALING).unwrap();
+    for block in &script.blocks[applied..] {
+        write(&store, |batch| {
+            block.store(batch);
+            script.world.finalize(block, batch);
+        })
+        .unwrap();
+    }
+    assert_eq!(
+        script.world.audit(&script.open(disk, false).unwrap(), &script.blocks).unwrap(),
+        BLOCKS as usize
+    );
 }

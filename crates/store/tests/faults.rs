@@ -42,7 +42,11 @@ fn a_crash_between_any_two_calls_leaves_a_store_that_goes_on_and_leaks_no_chunk(
         assert_eq!(world.audit(&store, &blocks).unwrap(), 20);
         let has_chunks = |block: &&Block| store.snapshot_chunk(block.header.height, 0).unwrap().is_some();
         assert_eq!(blocks.iter().filter(has_chunks).count(), 2);
-        assert!(frame.files().iter().all(|(path, _)| path.extension().is_none()), "{:?}", frame.files());
+        assert!(
+            frame.files().iter().all(|(path, _)| path.extension().is_none_or(|it| it != "draft")),
+            "{:?}",
+            frame.files()
+        );
         assert!(
             files_in(&frame, "store/log").len() == 1
                 && files_in(&frame, "store/eras/000000000002").is_empty()

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, RwLock};
 use std::{fs, io, thread};
 
-use common::{Block, World, bytes_in, count, files_in, files_under, find, flip, write};
+use common::{Block, World, bytes_in, content, count, files_in, files_under, find, flip, write};
 use tessel_protocol::{Certificate, Header, Height, Round, Signature, Signers, Verified, Vote, fixture};
 use tessel_store::fs::{Call, Fs, OsFs};
 use tessel_store::{Batch, MemoryFs, Options, Store, StoreError};
@@ -153,6 +153,49 @@ fn a_damaged_pack_costs_only_its_own_headers_and_never_reads_as_empty() {
                 [store.final_header(header.height).err(), store.certificate_for(header.link()).err()];
             assert_eq!(errors.map(|it| matches!(it, Some(StoreError::Damaged(_)))), [place / 64 == pack; 2]);
         }
+    }
+}
+
+#[test]
+fn a_bad_sector_anywhere_in_a_pack_is_mended_from_the_rest() {
+    const SECTOR_BYTES: usize = 512;
+    let (world, disk, pack) =
+        (World::new(1), Arc::new(MemoryFs::default()), Path::new("store/headers/000000000000"));
+    let headers = headers(&world, 1..=300);
+    anchor(&open(&world, &disk, Options::SMALL), &headers);
+    write(&open(&world, &disk, Options::SMALL), |_| ()).unwrap();
+    let (whole, mut mended) = (content(&disk, pack), 0);
+    for start in (0..whole.len()).step_by(SECTOR_BYTES) {
+        disk.edit(pack, |bytes| {
+            bytes.clone_from(&whole);
+            bytes.iter_mut().skip(start).take(SECTOR_BYTES).for_each(|byte| *byte = !*byte);
+        });
+        let all = open(&world, &disk, Options::SMALL).final_headers(Height(1)..=Height(300)).unwrap();
+        assert!(all.iter().eq(headers.iter().map(|header| &**header)));
+        mended += usize::from(content(&disk, pack) == whole);
+    }
+    // Nothing reads the parities, or the second table.
+    assert!(2 * mended > whole.len() / SECTOR_BYTES, "{mended}");
+}
+
+/// The eras are on a disk of their own, and the store beside them is new, or is an old copy.
+#[test]
+fn a_store_neither_removes_nor_overwrites_bodies_that_another_has_filed() {
+    let (world, disk) = (World::new(100), Arc::new(MemoryFs::default()));
+    let (store, blocks) = (open(&world, &disk, Options::SMALL), Vec::from_iter(world.blocks(20).take(21)));
+    blocks[..6].iter().for_each(|block| world.commit(&store, block, 99).unwrap());
+    let old = MemoryFs::clone(&disk);
+    blocks[6..].iter().for_each(|block| world.commit(&store, block, 99).unwrap());
+    for other in [MemoryFs::default(), old].map(Arc::new) {
+        for (path, _) in files_in(&disk, "store/eras") {
+            other.edit(&path, |bytes| *bytes = content(&disk, &path));
+        }
+        let applied =
+            open(&world, &other, Options::SMALL).applied().unwrap().map_or(0, |it| it.height.0 as usize);
+        for block in &blocks[applied..applied + 2] {
+            world.commit(&open(&world, &other, Options::SMALL), block, 99).unwrap();
+        }
+        blocks[..20].iter().for_each(|block| _ = find(&other, &block.body));
     }
 }
 

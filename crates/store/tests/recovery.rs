@@ -19,6 +19,7 @@ const EVIDENCE: &str = "data/evidence";
 const STORE: &str = "data/store";
 const HEAD_BYTES: usize = 36;
 const EIO: i32 = 5;
+const HEALING: Options = Options { heals: true, ..Options::SMALL };
 
 /// A node's data folder, with a few blocks in its store.
 struct Data {
@@ -201,10 +202,16 @@ fn so_does_one_before_the_last_write_when_the_note_has_gone() {
 
 /// B8.
 #[test]
-fn a_wrong_bit_in_the_manifest_has_the_store_refused_and_untouched() {
+fn a_wrong_bit_in_the_manifest_is_harmless_and_one_in_each_copy_has_the_store_refused_and_untouched() {
     let (data, manifest) = (Data::with(2), Path::new("data/store/manifest"));
     data.commit(2..5);
-    data.assert_refused(manifest, 0..8 * content(&data.disk, manifest).len());
+    for bit in (0..8 * 8_192).step_by(101) {
+        flip(&data.disk, manifest, bit);
+        assert_eq!(data.heights(), (5, Height(5)));
+        flip(&data.disk, manifest, bit);
+    }
+    flip(&data.disk, manifest, 8 * 4_096 + 900);
+    data.assert_refused(manifest, 0..8 * 600);
     data.disk.remove(manifest).unwrap();
     assert!(matches!(data.open(), Err(StoreError::Damaged(_))));
 }
@@ -254,14 +261,18 @@ fn a_log_that_ends_in_any_write_gives_a_store_that_starts() {
 /// B86 and B105.
 #[test]
 fn a_read_that_fails_at_a_start_costs_none_of_the_writes() {
-    let is_read = |call, path: &Path| matches!(call, Call::Open | Call::Read(_)) && path.starts_with(STORE);
+    // The manifest does without either of its halves.
+    let is_read = |call, path: &Path| match call {
+        Call::Read(_) => path.starts_with(STORE) && !path.ends_with("manifest"),
+        _ => call == Call::Open && path.starts_with(STORE),
+    };
     let data = Data::with(2);
     data.commit(2..3);
     let reads = count(&data.disk, move |call, path| is_read(call, path).into());
     data.open().unwrap();
     for number in 0..reads.load(Relaxed) {
         data.fail(number, is_read);
-        let error = data.open().err();
+        let error = data.open_with(HEALING).err();
         assert!(matches!(error, Some(StoreError::Io(_))), "read {number} gave {error:?}");
         assert_eq!(data.heights(), (3, Height(3)));
     }
@@ -322,6 +333,27 @@ fn rot_in_the_body_of_the_last_confirmed_write_is_damage_when_it_is_read() {
     flip(&data.disk, &path, 8 * at);
     let read = data.open().unwrap().body(&data.blocks[3].header.checkpoint());
     assert!(matches!(read, Err(StoreError::Damaged(_))), "{read:?}");
+
+    // A node stops once, and then fetches the block.
+    data.open_with(HEALING).unwrap().body(&data.blocks[3].header.checkpoint()).unwrap_err();
+    assert_eq!(data.open().unwrap().stored_after(data.blocks[2].header.round).unwrap(), []);
+    data.commit(3..5);
+    assert_eq!(data.heights(), (5, Height(5)));
+}
+
+#[test]
+fn a_node_does_not_go_back_for_a_snapshot_or_a_body_that_only_failed_to_be_read() {
+    let data = Data::with(6);
+    for folder in ["data/store/snapshots", "data/store/log"] {
+        let store = data.open_with(HEALING).unwrap();
+        data.disk.set_hook(move |call, path| match call {
+            Call::Read(_) if path.starts_with(folder) => Err(io::Error::from_raw_os_error(EIO)),
+            _ => Ok(()),
+        });
+        assert!(matches!(data.world.load(&store), Err(StoreError::Io(_))));
+        data.disk.set_hook(|_, _| Ok(()));
+        assert_eq!(data.heights(), (6, Height(6)));
+    }
 }
 
 /// B7.

@@ -102,7 +102,10 @@ impl Stack {
         let mut patches = Vec::new();
         for layer in self.0.iter().rev() {
             if let Ok(row) = layer.rows.binary_search_by_key(&chunk, |row| row.chunk)
-                && patches.push_mut(layer.reader.expanded::<Patch>(layer.rows[row].patch)?).kept == 0
+                && patches
+                    .push_mut(layer.reader.expand::<Patch>(&layer.reader.checked(layer.rows[row].patch)?)?)
+                    .kept
+                    == 0
             {
                 break;
             }

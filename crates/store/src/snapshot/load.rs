@@ -16,10 +16,29 @@ impl Store {
         chain: &Chain,
         genesis: impl FnOnce() -> Result<State, StoreError>,
     ) -> Result<State, StoreError> {
-        let (mut start, mut state) = match self.load_newest()? {
-            Some(snapshot) => snapshot,
-            None => (Height(0), genesis()?),
+        let heals = self.shared.options.heals;
+        let (start, state) = match self.load_newest() {
+            Ok(Some(snapshot)) => snapshot,
+            Ok(None) => (Height(0), genesis()?),
+            Err(StoreError::Damaged(cause)) if heals => {
+                let state = genesis()?;
+                self.go_back(chain, Height(0), &cause)?;
+                (Height(0), state)
+            }
+            Err(error) => return Err(error),
         };
+        let state = match self.replay_to_tip(chain, state.clone(), start) {
+            Err(StoreError::Damaged(cause)) if heals => {
+                self.go_back(chain, start, &cause)?;
+                self.replay_to_tip(chain, state, start)?
+            }
+            state => state?,
+        };
+        self.resume_index(&state)?;
+        Ok(state)
+    }
+
+    fn replay_to_tip(&self, chain: &Chain, mut state: State, mut start: Height) -> Result<State, StoreError> {
         let (applied, due) = (self.tips().applied.height, self.tips().snapshot_due);
         if start > applied {
             return Err(damaged("snapshot", start, "is ahead of the last applied block"));
@@ -28,9 +47,7 @@ impl Store {
             (state, start) = (self.replay(chain, state, start, due)?, due);
             self.start_saving(Purpose::Snapshot, due, state.clone())?;
         }
-        let state = self.replay(chain, state, start, applied)?;
-        self.resume_index(&state)?;
-        Ok(state)
+        self.replay(chain, state, start, applied)
     }
 
     fn load_newest(&self) -> Result<Option<(Height, State)>, StoreError> {
@@ -38,7 +55,9 @@ impl Store {
         let (_turn, mut damage) = (self.shared.snapshots.turn.lock(), None);
         for saved in self.shelf().snapshots.iter().rev() {
             match self.load(saved, &*self.applied_header(saved.height)?) {
-                Err(error) if error.is_damage() => self.shared.snapshots.suspect(damage.get_or_insert(error)),
+                Err(error @ StoreError::Damaged(_)) => {
+                    self.shared.snapshots.suspect(damage.get_or_insert(error))
+                }
                 state => return Ok(Some((saved.height, state?))),
             }
         }

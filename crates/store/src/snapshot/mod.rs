@@ -58,6 +58,12 @@ impl Shelf {
         self.snapshots.iter().map(|snapshot| snapshot.height).collect()
     }
 
+    /// Without the snapshots after a height, and without footholds.
+    pub fn up_to(&self, height: Height) -> Self {
+        let snapshots = self.snapshots.iter().filter(|it| it.height <= height).cloned().collect();
+        Self { snapshots, footholds: Vec::new(), next_layer: self.next_layer }
+    }
+
     fn has_layer(&self, number: u64) -> bool {
         self.snapshots.iter().chain(&self.footholds).flat_map(|it| &it.layers).any(|it| it.number == number)
     }

@@ -1,74 +1,30 @@
 //! Packs: the final headers, the certificates and the places of bodies, in a file for each 4,096 rounds.
 //!
-//! A pack is a table and then compressed pages. A header carries its parent's justify certificate, and both
-//! repeat hashes, so a page takes little more than its headers' own signatures and roots.
+//! A pack has compressed pages. A header carries its parent's justify certificate, and both repeat hashes, so a page
+//! takes little more than its headers' own signatures and roots.
 
-use std::collections::{BTreeMap, VecDeque};
+mod file;
+
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use tessel_protocol::{Certificate, Chain, Height, encode};
+use tessel_protocol::{Certificate, Chain, Height};
 
+use self::file::{PAGES, Page, Row};
 use crate::StoreError;
-use crate::files::{Extent, Folder, Reader, compress};
-use crate::fs::{CHECKSUM_BYTES, Draft, seal, unseal};
+use crate::files::{Extent, Folder};
 use crate::record::{Item, Key, Kind};
+pub(crate) use file::Pack;
 
 pub(crate) const PACK_ROUNDS: u64 = PAGES as u64 * PAGE_ROUNDS;
-const PAGES: usize = 128;
 const PAGE_ROUNDS: u64 = 32;
 /// An old pack keeps the last finalize certificate in each run of this many rounds. Receipts need no more, and
 /// a proof of a fork needs none.
 pub(crate) const THINNED_ROUNDS: u64 = 16;
-const TABLE_BYTES: usize = 8 + PAGES * 28 + CHECKSUM_BYTES;
 const CACHED_PACKS: usize = 24;
 const CACHED_PAGES: usize = 16;
-
-pub(crate) type Page = BTreeMap<Key, Item>;
-
-#[derive(BorshSerialize, BorshDeserialize)]
-struct Table {
-    number: u64,
-    rows: [Row; PAGES],
-}
-
-#[derive(Default, Clone, Copy, BorshSerialize, BorshDeserialize)]
-struct Row {
-    /// Empty if the page is.
-    page: Extent,
-    first_height: Height,
-    headers: u32,
-}
-
-impl Row {
-    fn heights(&self) -> Option<Range<Height>> {
-        (self.headers > 0).then(|| self.first_height..self.first_height + self.headers)
-    }
-}
-
-pub(crate) struct Pack {
-    reader: Reader,
-    table: Table,
-}
-
-impl Pack {
-    /// Those of its final headers.
-    pub fn heights(&self) -> Option<Range<Height>> {
-        let mut pages = self.table.rows.iter().filter_map(Row::heights);
-        pages.next().map(|first| first.start..pages.next_back().unwrap_or(first).end)
-    }
-
-    pub fn page_with(&self, height: Height) -> Option<usize> {
-        self.table.rows.iter().position(|row| row.heights().is_some_and(|it| it.contains(&height)))
-    }
-
-    fn read(&self, page: usize) -> Result<Page, StoreError> {
-        let extent = self.table.rows[page].page;
-        if extent.length == 0 { Ok(Page::new()) } else { self.reader.expanded(extent) }
-    }
-}
 
 pub(crate) fn pack_of(key: Key) -> u64 {
     key.position / PACK_ROUNDS
@@ -117,10 +73,7 @@ impl Packs {
         }
         let writes = cache.writes;
         drop(cache);
-        let reader = self.folder.open(self.folder.numbered(number))?;
-        let table = unseal(&reader.read(0, TABLE_BYTES)?).and_then(|it| borsh::from_slice::<Table>(it).ok());
-        let table = table.filter(|table| table.number == number).ok_or_else(|| reader.broken(0))?;
-        let (pack, mut cache) = (Arc::new(Pack { reader, table }), self.cache.lock());
+        let (pack, mut cache) = (Arc::new(Pack::open(&self.folder, number)?), self.cache.lock());
         if cache.writes == writes {
             cache.packs.push_front((number, Arc::clone(&pack)));
             cache.packs.truncate(CACHED_PACKS);
@@ -135,7 +88,7 @@ impl Packs {
     }
 
     pub fn page(&self, pack: &Pack, page: usize) -> Result<Arc<Page>, StoreError> {
-        let name = (pack.table.number, pack.table.rows[page].page);
+        let name = pack.name_of(page);
         if let Some(page) = recall(&mut self.cache.lock().pages, &name) {
             return Ok(page);
         }
@@ -148,37 +101,28 @@ impl Packs {
     /// Writes a pack anew, with these items added. Doing so twice gives the same.
     pub fn write(&self, number: u64, change: Change) -> Result<(), StoreError> {
         let old = change.exists.then(|| self.open(number)).transpose()?;
-        let (mut table, mut pieces) = (Table { number, rows: [Row::default(); PAGES] }, Vec::new());
-        let (mut offset, mut items) = (TABLE_BYTES as u64, change.items.into_iter().peekable());
-        for (index, row) in table.rows.iter_mut().enumerate() {
+        let mut items = change.items.into_iter().peekable();
+        let page = |index| {
             let new = Vec::from_iter(std::iter::from_fn(|| items.next_if(|(key, _)| page_of(*key) == index)));
-            let piece = match &old {
-                Some(old) if new.is_empty() && !change.thins_all => {
-                    *row = old.table.rows[index];
-                    old.reader.read(row.page.offset, row.page.length as usize)?
+            let mut page = match old
+                .as_ref()
+                .map(|old| (old, (change.thins_all || !new.is_empty()).then(|| old.read(index))))
+            {
+                None => Page::new(),
+                Some((old, None)) => return old.unchanged(index),
+                Some((old, Some(Err(StoreError::Damaged(_))))) if new.is_empty() => {
+                    return old.unchanged(index);
                 }
-                _ => {
-                    let mut page = old.as_ref().map_or(Ok(Page::new()), |old| old.read(index))?;
-                    page.extend(new);
-                    if change.is_thin {
-                        thin(&mut page);
-                        self.chain.get().inspect(|chain| prefer_carried(&mut page, chain));
-                    }
-                    let mut heights = page.values().filter_map(Item::header).map(|header| header.height);
-                    let (headers, first_height) =
-                        (heights.clone().count() as u32, heights.next().unwrap_or_default());
-                    let piece = if page.is_empty() { Default::default() } else { compress(&page)? };
-                    *row = Row { page: Extent::of(&piece, offset), first_height, headers };
-                    piece
-                }
+                Some((_, Some(page))) => page?,
             };
-            row.page.offset = offset;
-            offset += piece.len() as u64;
-            pieces.push(piece);
-        }
-        let mut draft = Draft::new(&*self.folder.fs, &self.folder.numbered(number))?;
-        [seal(encode(&table))].into_iter().chain(pieces).try_for_each(|piece| draft.push(piece))?;
-        draft.finish()?;
+            page.extend(new);
+            if change.is_thin {
+                thin(&mut page);
+                self.chain.get().inspect(|chain| prefer_carried(&mut page, chain));
+            }
+            Row::of(&page)
+        };
+        Pack::write(&self.folder, number, (0..PAGES).map(page).collect::<Result<_, _>>()?)?;
         let mut cache = self.cache.lock();
         cache.writes += 1;
         cache.packs.retain(|(cached, _)| *cached != number);

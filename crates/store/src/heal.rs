@@ -1,0 +1,67 @@
+//! Going back to the last point at which a store is sound, where damage would otherwise keep a node from starting.
+//!
+//! The store is then like an old copy, which is safe: `confirmed` still says how far it had come, and the evidence has its
+//! own file. The node catches up from peers. Packs and eras stay as they are. A read that fails is never a reason to
+//! go back, since the next may work.
+
+use tessel_protocol::{Chain, Checkpoint, Height};
+
+use crate::files::{DAMAGED, Folder};
+use crate::log::Log;
+use crate::record::{Record, Tip, Tips};
+use crate::{ERA_BLOCKS, Store, StoreError};
+
+/// Beyond this many blocks, a peer's snapshot is the quicker way to a state.
+const MOST_REPLAYED_BLOCKS: u32 = 16 * ERA_BLOCKS;
+
+/// Takes out of the log the segments that follow frame `next`, which is broken, and keeps them and the broken one.
+pub(crate) fn set_aside(store: &Folder, log: &Log, next: u64, cause: &str) -> Result<(), StoreError> {
+    let (log, aside) = (&log.folder, store.inner(DAMAGED));
+    log.fs.create_folder(&aside.path)?;
+    // From the last, so that what a crash leaves is still a log that is broken at that frame.
+    for segment in log.numbers()?.into_iter().rev() {
+        if segment < next {
+            // The log still needs its first part. It is kept only for a closer look, so a failure does no harm.
+            log.fs.link(&log.numbered(segment), &aside.numbered(segment)).ok();
+            break;
+        }
+        log.fs.rename(&log.numbered(segment), &aside.numbered(segment))?;
+    }
+    [&aside, log].iter().try_for_each(|folder| folder.fs.sync_folder(&folder.path))?;
+    let kept_in = aside.path.display();
+    tracing::warn!(cause, %kept_in, "the store's log is damaged, so it goes back to the write before; check the disk");
+    Ok(())
+}
+
+impl Store {
+    /// Lowers the applied tip to the last block that sound bodies lead to from the state at `start`, and drops later snapshots.
+    pub(crate) fn go_back(&self, chain: &Chain, start: Height, cause: &str) -> Result<(), StoreError> {
+        let (_turn, tips) = (self.shared.snapshots.turn.lock(), self.tips());
+        let header_of = |height| self.header_at(height);
+        let mut applied =
+            header_of(start)?.map_or(Tip { height: start, block: chain.origin() }, |it| Tip::of(&it));
+        while applied.height < tips.applied.height.min(start + MOST_REPLAYED_BLOCKS)
+            && let Some(next) = header_of(applied.height + 1)?.map(|header| Tip::of(&header))
+            && self.is_sound(&next.block)?
+        {
+            applied = next;
+        }
+        let snapshot_due = if tips.snapshot_due <= applied.height { tips.snapshot_due } else { start };
+        let shelf = self.recent().manifest.shelf.up_to(start);
+        let records = vec![Record::Tips(Tips { applied, snapshot_due, ..tips }), Record::Shelf(shelf)];
+        self.append(&mut self.shared.writer.lock(), records, Vec::new(), || ())?;
+        let (from, to) = (tips.applied.height.0, applied.height.0);
+        tracing::warn!(
+            cause,
+            from,
+            to,
+            "the store cannot give its last state, so it goes back; check the disk"
+        );
+        Ok(())
+    }
+
+    /// Forgets a block that is not final, and whose body is wrong, so that the node fetches it after its next start.
+    pub(crate) fn drop_damaged(&self, block: &Checkpoint) -> Result<(), StoreError> {
+        self.append(&mut self.shared.writer.lock(), vec![Record::Dropped(*block)], Vec::new(), || ())
+    }
+}
