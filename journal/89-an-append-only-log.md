@@ -28,22 +28,38 @@ FIGURES
 ## Faults
 
 `tests/campaigns.rs` runs the production code, with its guards, on a disk in memory. That disk drops, keeps or tears by sector whatever was not synced, forgets unsynced names, and after a failed sync shows pages that it will never save.
-A script of 107 batches has abandoned blocks, a skip, pruning, recovery, footholds and a fork. Beside it is a plain account of what must be held after each.
+A script of 108 batches has abandoned blocks, a skip, pruning, recovery, footholds and a fork. Beside it is a plain account of what must be held after each.
 
-- **Failed calls.** With 300 seeds there were 3,609 power cuts, 3,559 kills, 3,696 full disks and 3,434 single EIOs, each at a random call, those of starts, folds and snapshots included. Half of the seeds had the real threads, and a reader.
-  After each, the store opened with no operator, had every confirmed batch and at most one more, and gave no wrong answer. That took 199 s on the busy machine, so CI runs 32 seeds.
+- **Failed calls.** FAULTS, each at a random call, those of starts, folds and snapshots included. Half of the seeds had the real threads, and a reader.
+  After each, the store opened with no operator, had every confirmed batch and at most one more, and gave no wrong answer.
 - **5,000 flipped bits,** each in a file drawn evenly. None was believed, none passed for a torn write, and no fork was forgotten. The script is too short for the index to write a file, so that has its own tests.
 
-| File | Whole | Mended by fetching one body | Refused, with the cause |
-|---|---|---|---|
-| `confirmed`, `evidence` | 484 | | |
-| Eras | 4 | 1,515 | 11 |
-| The log | 2 | 13 | 410 |
-| The manifest | | | 410 |
-| Packs | | | 742 |
-| Snapshots | 693 | | 716 |
+| File | Whole | One body fetched again | Gone back, and caught up | Needed an operator in the first version |
+|---|---|---|---|---|
+| `confirmed`, `evidence` | 490 | | | 0 |
+| Eras | 5 | 1,512 | 11 | 11 |
+| The log | 4 | 10 | 414 | 410 |
+| The manifest | 412 | | | 410 |
+| Packs | 735 | | | 742 |
+| Snapshots | 692 | | 715 | 716 |
 
-MUTANTS
+**The first version only named the damage,** as the old store did: 2,289 of 5,000 flips meant moving the whole store aside. That is worse now that a keeper's eras would go with it, and packs are the files that have years to rot.
 
-**Not solved.** A wrong bit in a pack, the manifest, or a layer that both snapshots share still means moving the whole store aside, and a keeper then fetches its eras again. Fetching one page of headers from peers would need a request of its own.
-The campaigns run in memory. On real files there are the kill test, the test of damage to each file, and `power_cut.sh`, which needs root and was not run again.
+| Damage | Options | Chosen |
+|---|---|---|
+| A pack | Fetch the page from peers, which needs a new request, and cannot bring back this node's own certificates of abandoned blocks or the places of its bodies. Or parity | Two XOR pages and a second table, for 2% more room |
+| The manifest | Rebuild it from packs and eras. Or write it twice | Twice, with the guards' code |
+| A frame, a snapshot, or a body that a start needs | A new store, as an operator made before. Or go back to the last sound point | Go back. The result is an old copy, which the signer and `confirmed` already make safe, and it loses less than a new store |
+
+Only a node goes back. `tessel signer init` takes its floor from the store's certificates, and must not take it from fewer. A failed read never causes it, since on the only holder of the last blocks that would make a passing fault permanent.
+
+The test of a real validator failed once, as the node stopped just after it had gone back. The rot had reached into the body of a block that was final only by the frames that were set aside.
+One more restart would have healed it, but now a start checks the newest 16 bodies that are not final.
+
+**A second reader found a loss.** Folds removed every era that the manifest did not need. With a new or restored store beside a link to a full disk of eras, that was all of them. Now a store removes only folders that it made, and renames a file that is in its way.
+
+**The tests were tested** by taking out one line at a time. They caught the missing sync of a frame, of a segment's name, of a draft and of an era's link; the rewriting of the last frame; each of the two ways to tell rot; and the check of the last frame's bodies.
+They missed a reader that does not look again after a fold has moved its body, since that race is too narrow for threads to meet. `nor_a_body_that_a_fold_moves_...` now runs the fold inside the reader's open.
+
+**Not solved.** A pack that is deleted, or has two bad pages under one parity, still needs an operator. So does a node that has lost its state and has no `accounts.bin`.
+The campaigns run in memory. On real files there are the kill test, the test of damage to each file, a validator that heals among its peers, and `power_cut.sh`, which needs root and was not run again.

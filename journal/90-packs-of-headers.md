@@ -24,7 +24,7 @@ The rewriting costs up to 4 MB for each segment, which is about 2 bytes a transf
 **An attack, found by reading.** Once a finalize certificate is thinned out, the replica no longer knows it, and takes it for news. A validator could send one from each old pack, and a fold would rewrite 2 MB for each 330 bytes.
 Now the writer drops a certificate that a fold would drop. One that fills a real gap still costs a rewrite, once.
 
-**A start** on a store with the 38,496 packs and eras of a year at five blocks a second: START. Each pack and era there has one block, since a year's would take 72 GB. A start lists the eras, and reads the two ends of the packs.
+**A start** on a store with the 38,496 packs and eras of a year at five blocks a second: 37, 35 and 37 ms, with the files in the page cache, and then 0.2 ms for the proof of an old block. Each pack and era there has one block, since a year's would take 72 GB. A start lists the eras, and reads the two ends of the packs.
 `a_start_reads_no_more_of_an_old_chain_than_of_a_young_one` counts the bytes.
 
 **The cost.** A receipt for a block that is over 4,096 to 8,192 rounds old has up to 15 more headers. The API no longer knows who signed most old blocks' finalize certificates.

@@ -24,7 +24,7 @@ So do [those of the black-box check](changed-tests/black-box.md).
 | [10](10-sealed-datagrams.md) | How are datagrams sealed with no handshake? | Static keys, a nonce from chance and the clock, and one replay window for each peer | Yes. [36](36-one-spelling.md) tightened which keys are accepted |
 | [11](11-shard-layout.md) | Into how many shards is a part cut, and who relays them? | Four standard deviations to spare, and a shuffle that is read one place at a time | Yes, unless links are shared: see [29](29-pacing.md) |
 | [12](12-api.md) | How do 12,000 clients wait, and can they delay votes? | On a stream of receipts, with limits that charge each client for its work | Yes, with the corrections in its last section |
-| [13](13-storage-engine.md) | Which engine stores the blocks and the index of transfers? | fjall, with a twelfth of the writes of a B-tree | Yes. A snapshot lost to a power cut was mishandled until [35](35-getting-unstuck.md), and each was a whole state until [71](71-room-to-grow.md) |
+| [13](13-storage-engine.md) | Which engine stores the blocks and the index of transfers? | fjall, with a twelfth of the writes of a B-tree | No: [89](89-an-append-only-log.md) replaces it |
 | [14](14-independent-check.md) | Do the promises hold for someone who knows only the documents? | Yes, after the faults that it lists were mended | As far as it tests. Its only attack by validators is a doubled key, and it passed with all sixteen findings present. It has five more stories since |
 | [15](15-judging-from-outside.md) | How is a drill on hundreds of hosts run and judged? | With no controller, and by replaying the receipts | No controller, yes. Receipts were not enough: see [32](32-executing-again.md) |
 | [16](16-overload.md) | What happens when processors are short? | A collapse, until proposers kept blocks to what they can check in time | Yes. [31](31-checking-by-turn.md) found another cause of backlog |
@@ -98,6 +98,9 @@ So do [those of the black-box check](changed-tests/black-box.md).
 | [84](84-the-keep-vote.md) | What closes promise 4's last case below a third? | One more vote in each round, and nine rounds of skips after a reboot | It costs 0.1 s on a healthy chain, and makes close reboots on slow links late |
 | [85](85-the-entry-vote.md) | Must a validator that has rebooted sit out nine rounds? | No: one, if a quorum says after each skip that it has entered the round | It replaces the skip-out |
 | [86](86-listening-after-a-reboot.md) | Can a third of old images be stopped while someone who knows better is up? | Yes: listen for a slot, or for 11 s if a third have rebooted | It uses up what promise 5 had to spare after a power cut of all |
+| [89](89-an-append-only-log.md) | What stores blocks, if not a database? | A log whose full segments are linked into eras, and which mends itself or goes back | Yes |
+| [90](90-packs-of-headers.md) | How small can the headers be that every node keeps? | Compressed pages by round, with few finalize certificates | Yes |
+| [91](91-snapshots-in-layers.md) | How are snapshots kept as files, and would logging blocks' changes mend B37? | In layers that merge. No: it would spare 3% | Yes |
 | [101](101-a-bridge-that-fails-closed.md) | How does a blind watcher stop a mint, and never allow one? | A majority of watchers must sign for each block, once all their nodes have had it for the delay | It replaces the watcher of entry 65, and takes a new contract |
 | [102](102-an-sdk-that-says-why.md) | When may an SDK call end without a proof? | When every node's refusal is one that lasts. It then claims nothing about the chain | A slow node's proof of a fork can still come late |
 | [103](103-the-typescript-suites.md) | Can the SDK's and the bridge's tests be quicker? | The bridge's take half as long with cores to spare | The SDK's hardly gained, and neither uses less processor to speak of |

@@ -5,7 +5,7 @@ A test that is not listed kept its assertions. Those of `recovery.rs` now run on
 
 | Old | New | Why |
 |---|---|---|
-| `recovery.rs`: a wrong bit in a batch's frame; in a list of tables; in a table's footer | A wrong bit in the head or the records of any confirmed write; in the manifest. `campaigns.rs` flips bits in every file | Stricter: no bit is excused, and the error must name the file |
+| `recovery.rs`: a wrong bit in a batch's frame; in a list of tables; in a table's footer | A wrong bit in the head or the records of any confirmed write; in both copies of the manifest. These open the store as a tool does. A node goes back instead, which `campaigns.rs` and the node's `a_validator_whose_store_is_damaged_...` check. `campaigns.rs` flips bits in every file | Stricter: no bit is excused, and the error must name the file |
 | `a_read_of_a_journal_that_fails_at_a_start_...`, at four bytes | `a_read_that_fails_at_a_start_...`, at every open and read | The same outcome is asked |
 | `what_is_confirmed_after_a_failed_sync_...`, which zeroed the pages not written again | The same name. The sync really fails, and then the power | The disk in memory loses such pages by itself |
 | `a_store_that_has_gone_back_...` copied an old store over the new | It removes the new one first. `an_old_copy_put_over_a_store_...` has the mixture | The new files have other names, so a copy no longer replaces them. The mixture must give all that was confirmed, or an error |

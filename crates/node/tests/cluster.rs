@@ -94,6 +94,43 @@ fn a_node_whose_store_has_gone_back_does_not_answer_from_it() {
     pay(&start(&config), 1);
 }
 
+/// First a write in the middle of its log has rotted, and then every snapshot has.
+#[test]
+fn a_validator_whose_store_is_damaged_goes_back_and_catches_up_with_no_operator() {
+    let folder = tempfile::tempdir().unwrap();
+    let configs = found(folder.path(), 4);
+    let mut nodes = Vec::from_iter(configs.iter().map(start));
+    let (config, chain) = (&configs[3], nodes[0].handle().chain().clone());
+    for (nonce, name) in [(0, "log"), (2, "snapshots")] {
+        let height = pay(&nodes[3], nonce).finality.header.height;
+        nodes.pop().unwrap().stop().unwrap();
+        let load = |store: &Store| {
+            let first = tessel_node::founding::read_accounts(&config.accounts, &chain).unwrap();
+            store.load_state(&chain, || Ok(first))
+        };
+        let (store, mut batch) = (config.open_store(&chain).unwrap(), Batch::default());
+        if name == "snapshots" {
+            batch.snapshot(store.applied().unwrap().unwrap().height, load(&store).unwrap());
+            store.write(batch).unwrap();
+        }
+        drop(store);
+        for file in std::fs::read_dir(config.store_path().join(name)).unwrap().map(|it| it.unwrap().path()) {
+            let mut bytes = std::fs::read(&file).unwrap();
+            let middle = bytes.len() / 2;
+            bytes[middle..].iter_mut().take(1_000).for_each(|byte| *byte = !*byte);
+            std::fs::write(file, bytes).unwrap();
+        }
+        assert!(
+            config.open_store(&chain).and_then(|store| Ok(load(&store)?)).is_err(),
+            "a tool must refuse it"
+        );
+
+        nodes.push(start(config));
+        pay(&nodes[3], nonce + 1);
+        assert!(nodes[3].handle().store().finality_proof(height).unwrap().is_some());
+    }
+}
+
 /// B7. Here the chain moves, so nothing but the height that it once reported keeps the node from answering.
 #[test]
 fn a_node_that_is_level_and_below_what_it_once_reported_says_why_it_does_not_answer() {

@@ -13,6 +13,8 @@ use crate::{ERA_BLOCKS, Store, StoreError};
 
 /// Beyond this many blocks, a peer's snapshot is the quicker way to a state.
 const MOST_REPLAYED_BLOCKS: u32 = 16 * ERA_BLOCKS;
+/// Of those that are not final. A start reads about as many of them anyway, and a long stall may leave hours of them.
+const CHECKED_BLOCKS: usize = 16;
 
 /// Takes out of the log the segments that follow frame `next`, which is broken, and keeps them and the broken one.
 pub(crate) fn set_aside(store: &Folder, log: &Log, next: u64, cause: &str) -> Result<(), StoreError> {
@@ -60,8 +62,20 @@ impl Store {
         Ok(())
     }
 
-    /// Forgets a block that is not final, and whose body is wrong, so that the node fetches it after its next start.
+    /// Finds the damage that would stop a node just after its start.
+    pub(crate) fn drop_damaged_newest(&self) -> Result<(), StoreError> {
+        let newest = Vec::from_iter(self.recent().manifest.stored.keys().rev().take(CHECKED_BLOCKS).copied());
+        newest
+            .iter()
+            .try_for_each(|block| if self.is_sound(block)? { Ok(()) } else { self.drop_damaged(block) })
+    }
+
+    /// Forgets a block that is not final, and whose body is wrong, so that the node fetches it after a start.
     pub(crate) fn drop_damaged(&self, block: &Checkpoint) -> Result<(), StoreError> {
+        tracing::warn!(
+            round = block.round.0,
+            "a block that is not final is damaged, and will be fetched again"
+        );
         self.append(&mut self.shared.writer.lock(), vec![Record::Dropped(*block)], Vec::new(), || ())
     }
 }

@@ -370,9 +370,8 @@ fn heal(script: &Script, disk: &Arc<MemoryFs>, written: usize) {
     assert_eq!(state.summary(), tip.map_or(&script.world.genesis, |tip| &tip.state).summary());
     assert!(store.held().unwrap().iter().all(|run| run.end.0 as usize <= applied + 1));
     assert!(eras.iter().all(|file| disk.files().contains(file)), "it has given up old bodies");
-    // It stops once at each block that is not final and has rotted.
     for header in store.stored_after(Round(0)).unwrap() {
-        store.body(&header.checkpoint()).ok();
+        store.body(&header.checkpoint()).unwrap().unwrap();
     }
 
     let store = script.open_with(disk, HEALING).unwrap();

@@ -4,7 +4,7 @@ mod common;
 
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, RwLock};
+use std::sync::{Arc, Mutex, RwLock};
 use std::{fs, io, thread};
 
 use common::{Block, World, bytes_in, content, count, files_in, files_under, find, flip, write};
@@ -232,6 +232,22 @@ fn a_reader_does_not_take_a_write_or_a_fold_under_way_for_damage() {
             assert!(next == Height(1) || store.final_header(behind).unwrap().is_some());
         }
     });
+}
+
+#[test]
+fn nor_a_body_that_a_fold_moves_just_as_its_file_is_opened() {
+    let (world, disk) = (World::new(100), Arc::new(MemoryFs::default()));
+    let (store, blocks) = (open(&world, &disk, Options::SMALL), Vec::from_iter(world.blocks(1).take(5)));
+    blocks[..4].iter().for_each(|block| world.commit(&store, block, 99).unwrap());
+    let meanwhile = Mutex::new(Some((store.clone(), blocks[4].clone())));
+    disk.set_hook(move |_, _| {
+        let taken = meanwhile.lock().unwrap().take();
+        taken.inspect(|(store, block)| write(store, |batch| block.store(batch)).unwrap());
+        Ok(())
+    });
+    assert_eq!(files_in(&disk, "store/eras"), []);
+    assert_eq!(store.body(&blocks[3].header.checkpoint()).unwrap().as_ref(), Some(&blocks[3].body));
+    assert_eq!(files_in(&disk, "store/eras").len(), 1);
 }
 
 #[test]

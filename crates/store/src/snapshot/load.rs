@@ -34,6 +34,9 @@ impl Store {
             }
             state => state?,
         };
+        if heals {
+            self.drop_damaged_newest()?;
+        }
         self.resume_index(&state)?;
         Ok(state)
     }
