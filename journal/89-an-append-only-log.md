@@ -56,6 +56,12 @@ Only a node goes back. `tessel signer init` takes its floor from the store's cer
 The test of a real validator failed once, as the node stopped just after it had gone back. The rot had reached into the body of a block that was final only by the frames that were set aside.
 One more restart would have healed it, but now a start checks the newest 16 bodies that are not final.
 
+**Fresh seeds, and the threads' other orders, then found four bugs.** That new check read a body without looking again after a fold had moved it, and so dropped a sound block. All reads now go through one function that does.
+And a start built on a manifest whose name an earlier process had failed to sync. Real folders were synced there only by accident.
+After a skip's sync had failed, a snapshot that was waiting wrote its layer under the number that the skip's frame named. That showed twice in 60 runs of the campaign.
+And an era that was pruned, and of which only empty bodies came back, had no folder, so each start took it for lost. Each has a test of its own now.
+A story on real processes found that one failed read of a body at a start was called damage. It is now an error of the disk, and the next start goes on.
+
 **A second reader found a loss.** Folds removed every era that the manifest did not need. With a new or restored store beside a link to a full disk of eras, that was all of them. Now a store removes only folders that it made, and renames a file that is in its way.
 
 **The tests were tested** by taking out one line at a time. They caught the missing sync of a frame, of a segment's name, of a draft and of an era's link; the rewriting of the last frame; each of the two ways to tell rot; and the check of the last frame's bodies.

@@ -15,6 +15,12 @@ enum Part {
     Nonces,
 }
 
+struct Found {
+    place: Place,
+    is_final: bool,
+    read: Result<Bytes, StoreError>,
+}
+
 impl Store {
     /// The applied heights whose bodies are here. One that turns out to be damaged leaves, until it is
     /// [recovered](crate::Batch::recover).
@@ -93,32 +99,42 @@ impl Store {
         Ok(self.item(Key::new(block.round, Kind::Body))?.and_then(|item| Some((*item.place()?, true))))
     }
 
-    fn part(&self, block: &Checkpoint, part: Part) -> Result<Option<Bytes>, StoreError> {
-        let mut found = self.place(block)?;
-        while let Some((place, is_final)) = found {
-            let error = match self.read_part(&place, part) {
-                Err(error) if error.is_damage() => error,
-                read => return read.map(Some),
-            };
-            // A fold may have moved it meanwhile, or a write pruned or replaced it.
-            let now = self.place(block)?;
-            if now == found {
-                if !is_final && self.shared.options.heals && matches!(error, StoreError::Damaged(_)) {
-                    self.drop_damaged(block)?;
-                }
-                return if is_final { Ok(self.lose(place, &error)) } else { Err(error) };
-            }
-            found = now;
-        }
-        Ok(None)
+    /// The same as [`Self::body`], but any damage is an error, and the block stays.
+    pub(crate) fn body_or_error(&self, block: &Checkpoint) -> Result<Option<Bytes>, StoreError> {
+        self.find_and_read(block, Part::Body)?.map(|found| found.read).transpose()
     }
 
     /// Whether a body is here, and matches its checksum.
     pub(crate) fn is_sound(&self, block: &Checkpoint) -> Result<bool, StoreError> {
-        match self.place(block)?.map(|(place, _)| self.read_part(&place, Part::Body)) {
+        match self.find_and_read(block, Part::Body)?.map(|found| found.read) {
             None | Some(Err(StoreError::Damaged(_))) => Ok(false),
             Some(read) => read.map(|_| true),
         }
+    }
+
+    fn part(&self, block: &Checkpoint, part: Part) -> Result<Option<Bytes>, StoreError> {
+        let Some(Found { place, is_final, read }) = self.find_and_read(block, part)? else { return Ok(None) };
+        match read {
+            Err(error) if is_final && error.is_damage() => Ok(self.lose(place, &error)),
+            Err(error @ StoreError::Damaged(_)) if self.shared.options.heals => {
+                self.drop_damaged(block).and(Err(error))
+            }
+            read => read.map(Some),
+        }
+    }
+
+    fn find_and_read(&self, block: &Checkpoint, part: Part) -> Result<Option<Found>, StoreError> {
+        let mut found = self.place(block)?;
+        while let Some((place, is_final)) = found {
+            let read = self.read_part(&place, part);
+            // A fold may have moved it meanwhile, or a write pruned or replaced it.
+            let now = if read.is_ok() { found } else { self.place(block)? };
+            if now == found {
+                return Ok(Some(Found { place, is_final, read }));
+            }
+            found = now;
+        }
+        Ok(None)
     }
 
     fn read_part(&self, place: &Place, part: Part) -> Result<Bytes, StoreError> {

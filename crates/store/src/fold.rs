@@ -55,10 +55,10 @@ impl Store {
         Ok(())
     }
 
-    /// Gives each era a file with its bodies from the segment.
+    /// Gives each era a file with its bodies from the segment, even if they are empty: a start takes an era with no folder for lost.
     fn file_bodies(&self, folded: &mut Recent, segment: u64) -> Result<Moves, StoreError> {
         let (mut by_era, mut moves) = (BTreeMap::<u64, Vec<Place>>::new(), Moves::new());
-        for place in Vec::from_iter(folded.places_in(segment).map(|it| *it).filter(|it| it.body.size() > 0)) {
+        for place in Vec::from_iter(folded.places_in(segment).map(|it| *it)) {
             by_era.entry(folded.manifest.era_of(place.body.height)).or_default().push(place);
         }
         let log = &self.shared.log.folder;

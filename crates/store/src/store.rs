@@ -159,6 +159,8 @@ impl Store {
             folder.fs.create_folder(&inner)?;
             if_found(folder.fs.sync_folder(&inner))?.ok_or(StoreError::Unmounted(inner))?;
         }
+        // A process may have been killed between the manifest's renaming and that sync.
+        folder.fs.sync_folder(&folder.path)?;
         let manifest = found.map_or_else(|| create(&folder, chain, options), Ok)?;
         let log = Log { folder: folder.inner(LOG), salt: manifest.salt };
         let (first, mut recent) = (manifest.segment, Recent::new(manifest));

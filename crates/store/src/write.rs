@@ -34,6 +34,10 @@ pub(crate) struct Writer {
 }
 
 impl Writer {
+    pub fn check(&self) -> io::Result<()> {
+        if self.has_failed { Err(io::Error::other("an earlier write failed")) } else { Ok(()) }
+    }
+
     pub fn before(next: u64) -> Self {
         Self {
             next,
@@ -71,6 +75,7 @@ impl Store {
         }
         let turn = skipped.map(|_| self.shared.snapshots.turn.lock());
         let mut writer = self.shared.writer.lock();
+        writer.check()?;
         let mut transaction = Transaction::new(self);
         batch.0.iter().try_for_each(|step| transaction.take(step))?;
         if let Some(((_, file), evidence)) = writer.guards.as_ref().zip(evidence) {
@@ -118,9 +123,8 @@ impl Store {
         bodies: Vec<Bytes>,
         synced: impl FnOnce(),
     ) -> Result<(), StoreError> {
-        if std::mem::replace(&mut writer.has_failed, true) {
-            return Err(io::Error::other("an earlier write failed").into());
-        }
+        writer.check()?;
+        writer.has_failed = true;
         let (log, options) = (&self.shared.log, &self.shared.options);
         let blocks =
             records.iter().filter_map(|it| if let Record::Block(.., body) = it { Some(body) } else { None });

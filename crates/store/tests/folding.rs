@@ -383,6 +383,20 @@ fn an_old_body_that_is_damaged_or_gone_is_not_held_until_it_is_recovered() {
     }
 }
 
+#[test]
+fn an_era_of_which_only_empty_bodies_came_back_is_not_taken_for_lost() {
+    let (world, disk, mut blocks) = (World::new(100), Arc::new(MemoryFs::default()), Vec::new());
+    (1..=12).for_each(|height| blocks.push(world.block(blocks.last(), height, height % 2)));
+    let store = open(&world, &disk, Options::SMALL);
+    blocks.iter().for_each(|block| world.commit(&store, block, 99).unwrap());
+    let (store, Block { header, body, transfers, .. }) =
+        (open(&world, &disk, Options::SMALL), blocks[1].clone());
+    write(&store, |batch| batch.prune(Height(1)..Height(5))).unwrap();
+    write(&store, |batch| batch.recover(header, body, transfers)).unwrap();
+    write(&open(&world, &disk, Options::SMALL), |_| ()).unwrap();
+    assert!(open(&world, &disk, Options::SMALL).held().unwrap().contains(&Height(2)));
+}
+
 /// B87. Some tools copy no empty folders.
 #[test]
 fn eras_can_be_moved_behind_a_link_and_a_start_says_when_that_leads_nowhere() {

@@ -344,15 +344,47 @@ fn rot_in_the_body_of_the_last_confirmed_write_is_damage_when_it_is_read() {
 #[test]
 fn a_node_does_not_go_back_for_a_snapshot_or_a_body_that_only_failed_to_be_read() {
     let data = Data::with(6);
-    for folder in ["data/store/snapshots", "data/store/log"] {
+    for (folder, is_once) in
+        [("data/store/snapshots", false), ("data/store/log", false), ("data/store/log", true)]
+    {
         let store = data.open_with(HEALING).unwrap();
         data.disk.set_hook(move |call, path| match call {
             Call::Read(_) if path.starts_with(folder) => Err(io::Error::from_raw_os_error(EIO)),
             _ => Ok(()),
         });
+        if is_once {
+            data.fail(0, move |call, path| call == Call::Open && path.starts_with(folder));
+        }
         assert!(matches!(data.world.load(&store), Err(StoreError::Io(_))));
         data.disk.set_hook(|_, _| Ok(()));
         assert_eq!(data.heights(), (6, Height(6)));
+    }
+}
+
+#[test]
+fn nor_does_it_drop_a_block_that_a_fold_moves_just_as_a_start_checks_it() {
+    let data = Data::with(0);
+    write(&data.open().unwrap(), |batch| data.blocks[0].store(batch)).unwrap();
+    let store = data.open_with(HEALING).unwrap();
+    let meanwhile = Mutex::new(Some(store.clone()));
+    data.disk.set_hook(move |_, _| {
+        let taken = meanwhile.lock().unwrap().take();
+        taken.map_or(Ok(()), |store| write(&store, |_| ()).map_err(io::Error::other))
+    });
+    data.world.load(&store).unwrap();
+    assert_eq!(files_in(&data.disk, "data/store/eras").len(), 1);
+    assert!(store.has_body(&data.blocks[0].header.checkpoint()).unwrap());
+}
+
+#[test]
+fn a_new_store_whose_first_start_failed_at_any_sync_survives_a_power_cut_after_its_second() {
+    for (sync, seed) in (0..8).flat_map(|sync| (0..8).map(move |seed| (sync, seed))) {
+        let mut data = Data { disk: Arc::default(), ..Data::with(0) };
+        data.fail(sync, |call, _| call == Call::Sync);
+        data.open().err().unwrap();
+        data.commit(0..1);
+        data.disk = data.disk.after_power_cut(seed).into();
+        assert_eq!(data.heights(), (1, Height(1)));
     }
 }
 

@@ -147,6 +147,27 @@ fn a_wrong_layer_or_body_is_not_believed() {
     }
 }
 
+/// An older snapshot was still waiting for its turn.
+#[test]
+fn a_skip_whose_sync_failed_keeps_its_state() {
+    let (world, disk) = (World::new(600), Arc::new(MemoryFs::default()));
+    let (history, store) =
+        (history(&world, 3, |_| (50, 0)), Store::new(disk.clone(), world.chain.id()).unwrap());
+    save(&store, &history[..1]);
+    disk.set_hook(|call, path| match call == Call::Sync && path.starts_with("store/log") {
+        true => Err(std::io::Error::other("no sync")),
+        false => Ok(()),
+    });
+    write(&store, |batch| {
+        history.iter().for_each(|(header, _)| batch.anchor(header.clone()));
+        batch.skip_to(history[2].0.clone(), history[2].1.clone());
+    })
+    .unwrap_err();
+    store.save_snapshot(Height(2), history[1].1.clone()).unwrap_err();
+    let store = Store::new(Arc::new(MemoryFs::clone(&disk)), world.chain.id()).unwrap();
+    assert_eq!(world.load(&store).unwrap().summary(), history[2].1.summary());
+}
+
 #[test]
 fn a_chunk_that_has_rotted_is_not_served_and_the_next_snapshot_is_whole() {
     let (world, disk) = (World::new(600), Arc::new(MemoryFs::default()));

@@ -107,7 +107,7 @@ impl Store {
         let mut accounts: Vec<_> = tip.accounts().take(expected.accounts as usize).collect();
         for later in (height.0..applied.0).map(|parent| Height(parent + 1)) {
             let (header, damaged) = (self.applied_header(later)?, |how| damaged("body", later, how));
-            let body = self.body(&header.checkpoint())?.ok_or_else(|| damaged("is missing"))?;
+            let body = self.body_or_error(&header.checkpoint())?.ok_or_else(|| damaged("is missing"))?;
             take_back(&mut accounts, chain.slot_of(header.beat), &body).map_err(|_| damaged("is invalid"))?;
         }
         let state = State::new(accounts, expected.burned).ok().filter(|state| state.summary() == expected);
@@ -134,7 +134,7 @@ impl Store {
         for header in run {
             let header = last.insert(header?);
             let damaged = |how: &str| damaged("body", header.height, how);
-            let body = self.body(&header.checkpoint())?.ok_or_else(|| damaged("is missing"))?;
+            let body = self.body_or_error(&header.checkpoint())?.ok_or_else(|| damaged("is missing"))?;
             let executed = replay.push(chain.slot_of(header.beat), &body);
             executed.map_err(|error| damaged(&format!("is invalid: {error}")))?;
         }

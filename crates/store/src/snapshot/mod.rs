@@ -182,6 +182,8 @@ impl Store {
 
     pub(crate) fn save(&self, purpose: Purpose, height: Height, state: &State) -> Result<(), StoreError> {
         let _turn = self.shared.snapshots.turn.lock();
+        // A frame that failed may yet count, and name the layer that this would replace.
+        self.shared.writer.lock().check()?;
         let Some(record) = self.stage(purpose, height, state)? else { return Ok(()) };
         self.append(&mut self.shared.writer.lock(), vec![record], Vec::new(), || ())?;
         self.remove_spent_layers()
