@@ -23,14 +23,25 @@ Nothing slows the writer if folds fall behind: the log and the memory then grow.
 
 ## Figures
 
-FIGURES
+The machine was shared, with a load of 40 to 190 on 32 cores, and so was the disk.
+
+| `peak`, with 2,048 bodies kept | A write: p50, p99, p99.9, most | A bare sync of one byte, meanwhile | Written for each transfer |
+|---|---|---|---|
+| Blocks 1 to 2,048 | 1.7, 13, 18, 47 ms | 0.3, 4.5, 7.6, 15 ms | 103 bytes |
+| To 4,096 | 1.2, 23, **90**, 223 ms | 0.4, 7.9, 56, 238 ms | 102 |
+| To 6,144 | 1.3, 13, **21**, 34 ms | 0.4, 4.4, 9.3, 16 ms | 99 |
+
+The benchmark makes its three writes back to back, so each also waits for the last one's sync of `confirmed`.
+
+One real validator with 400,000 wallets took 3,000 transfers a second for 280 s, beside one of bc055182. It wrote 130 bytes for each, and the old one 364. That includes the signer, and 17 bytes for the first snapshot, which is whole.
+Its memory peaked at 146 MB against 108, in the unoptimized build against the release.
 
 ## Faults
 
 `tests/campaigns.rs` runs the production code, with its guards, on a disk in memory. That disk drops, keeps or tears by sector whatever was not synced, forgets unsynced names, and after a failed sync shows pages that it will never save.
 A script of 108 batches has abandoned blocks, a skip, pruning, recovery, footholds and a fork. Beside it is a plain account of what must be held after each.
 
-- **Failed calls.** FAULTS, each at a random call, those of starts, folds and snapshots included. Half of the seeds had the real threads, and a reader.
+- **Failed calls.** Over 50,000 power cuts, kills, full disks and single EIOs, about a quarter of each, each at a random call, those of starts, folds and snapshots included. Half of the seeds had the real threads, and a reader.
   After each, the store opened with no operator, had every confirmed batch and at most one more, and gave no wrong answer.
 - **5,000 flipped bits,** each in a file drawn evenly. None was believed, none passed for a torn write, and no fork was forgotten. The script is too short for the index to write a file, so that has its own tests.
 
@@ -38,7 +49,7 @@ A script of 108 batches has abandoned blocks, a skip, pruning, recovery, foothol
 |---|---|---|---|---|
 | `confirmed`, `evidence` | 490 | | | 0 |
 | Eras | 5 | 1,512 | 11 | 11 |
-| The log | 4 | 10 | 414 | 410 |
+| The log | 5 | 14 | 409 | 410 |
 | The manifest | 412 | | | 410 |
 | Packs | 735 | | | 742 |
 | Snapshots | 692 | | 715 | 716 |
