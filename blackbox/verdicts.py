@@ -1,6 +1,6 @@
 """Turns what the checks found into a verdict for each promise.
 
-Run as a program, with a run's folder, it adds that run to docs/results/promises.md."""
+Run as a program, with a run's folder, it publishes that run in the manual and the journal."""
 
 import json
 import re
@@ -98,28 +98,33 @@ def tally(rows):
 
 
 def cell(row):
-    stories = sorted({name.removesuffix("-1") for name, *_ in row["breaches"]})
+    stories = sorted({name for name, *_ in row["breaches"]})
     verdict = "**Broken:** " + ", ".join(f"`{name}`" for name in stories) if stories else row["verdict"].capitalize()
     return verdict + (f". Open: {', '.join(row['open_bugs'])}" if row["open_bugs"] else "")
 
 
 def publish(out):
-    """Adds a row to the page's table of runs, and a column to its table of verdicts."""
-    run, page = json.loads((out / "verdicts.json").read_text()), ROOT / "docs/results/promises.md"
-    lines, cells = page.read_text().splitlines(), {row["number"]: cell(row) for row in run["promises"]}
-    last = max(index for index, line in enumerate(lines) if re.match(r"\| \d+ \|", line))
-    number, head = int(lines[last].split("|")[1]) + 1, lines.index(next(it for it in lines if "| Promise |" in it))
-    lines[head] += f" Run {number}: {run['commit']} |"
-    lines[head + 1] += "---|"
-    for index in range(head + 2, head + 2 + len(cells)):
-        lines[index] += f" {cells[lines[index].split('|')[1].strip()]} |"
+    """Adds a row to the journal's table of runs, and replaces the manual's verdicts."""
+    run = json.loads((out / "verdicts.json").read_text())
     played = [name for name in run["runs"] if not name.startswith("test_")]
-    usual = min((name.partition("-")[2] for name in played), key=int)
-    seeds = ", ".join([usual, *(f"`{name}`" for name in played if not name.endswith(f"-{usual}"))])
     what = f"{len(played)} stories and {len(run['runs']) - len(played)} named tests, on {run['cores']} cores"
     others = "".join(f". {': '.join(line.split(': ')[:2]).capitalize()}" for line in run["others"])
+
+    lines = (journal := ROOT / "journal/109-the-promises-run-by-run.md").read_text().splitlines()
+    last = max(index for index, line in enumerate(lines) if re.match(r"\| \d+ \|", line))
+    usual = Counter(name.partition("-")[2] for name in played).most_common(1)[0][0]
+    seeds = ", ".join([usual, *(f"`{name}`" for name in played if not name.endswith(f"-{usual}"))])
+    number = int(lines[last].split("|")[1]) + 1
     lines.insert(last + 1, f"| {number} | {run['commit']} | {what} | {seeds} | {tally(run['promises'])}{others} |")
-    page.write_text("\n".join(lines) + "\n")
+    journal.write_text("\n".join(lines) + "\n")
+
+    by_verdict = defaultdict(list)
+    for row in run["promises"]:
+        by_verdict[cell(row)].append(row["number"])
+    rows = [f"| {verdict} | {', '.join(numbers)} |\n" for verdict, numbers in sorted(by_verdict.items())]
+    head = (page := ROOT / "docs/results/promises.md").read_text().partition("Commit ")[0]
+    head += f"Commit {run['commit']}, {run['date']}: {what}. {tally(run['promises']).capitalize()}{others}.\n\n"
+    page.write_text(head + "| Verdict | Promises |\n|---|---|\n" + "".join(rows))
 
 
 if __name__ == "__main__":

@@ -109,6 +109,7 @@ So do [those of the black-box check](changed-tests/black-box.md).
 | [106](106-what-people-hand-a-command.md) | How are files, URLs and slips read? | By one decoder, and a secret is refused before any command runs | Yes |
 | [107](107-a-quicker-ci.md) | Why did CI take half an hour on 32 cores? | It mostly waited. Steps now run side by side, in lanes, from one build | The large models moved to `cargo xtask slow` |
 | [108](108-one-rig.md) | Can five harnesses around real nodes be one? | Yes, with a table of where each check went | Two kinds of client remain, each with its checks |
+| [109](109-the-promises-run-by-run.md) | What did each whole run of the black-box check find? | Every run, the failed ones too | The manual has only the last |
 | [110](110-version-4.md) | What must the signed formats hold, if they change only once? | An extension to the header and parameters in the genesis. Verifiers take every value, and validators one | Yes |
 | [111](111-verifying-handovers.md) | How does a receipt verify after its validators have changed? | It carries its handovers, which only the reader of a file follows | Yes. Retired keys are still trusted |
 | [112](112-what-nodes-still-need-for-epochs.md) | What do nodes still need to make a handover? | A list for each part, and three things to decide first | None of it is built |

@@ -11,6 +11,24 @@ from checks.record import Record
 
 Check = Callable[[Record], Iterator[str]]
 
+# To find nothing, these checks must have had something to look at: the events of a kind that only some stories have.
+CHECKED_BY_EVENT = {
+    "bidding": "a_tenth_more_wins",
+    "checkpoint": "checkpoints_are_final",
+    "complete": "an_archive_has_every_block",
+    "convicted": "a_fork_convicts_a_third halted_stays_halted nothing_after_a_halt",
+    "copied": "peers_follow_only_a_move a_second_copy_gets_nowhere",
+    "examined": "proves_again",
+    "filled": "holes_close a_hole_hides_no_payment",
+    "flooded": "a_flood_fills_blocks_and_is_paid",
+    "forgetful": "an_old_record_counts_as_lost",
+    "offended": "lone_offences_spread",
+    "recalled": "bodies_outlive_a_snapshot",
+    "status_exit": "status_exits_as_documented",
+    "unsuspecting": "halts_only_once_told",
+    "verified": "proofs_have_one_spelling refusals_give_their_reason forbidden_is_never_paid",
+}
+
 
 def checks_of(story: str, record: Record) -> list[Check]:
     if record.form == "crowd":
@@ -40,7 +58,8 @@ def judge(story: str, record: Record, tessel: Path, folder: Path) -> dict[str, l
         found["tessel_verify_agrees"] = list(offline_refusals(tessel, folder, record))
     if story in forger.FORGERIES:
         found["forgeries_are_noticed"] = list(forger.unnoticed(story, record, found))
-    return found
+    idle = {name for kind, names in CHECKED_BY_EVENT.items() if not record[kind] for name in names.split()}
+    return {name: breaches for name, breaches in found.items() if breaches or name not in idle}
 
 
 def summary(record: Record) -> Iterator[str]:

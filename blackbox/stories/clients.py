@@ -521,6 +521,7 @@ async def full(s):
     await s.calm(16)
     s.net.kill(*ALL[4:])
     await probes.flood(s.clients, ALL[:4], 60)
+    s.note("flooded")
     await s.stall(8)
     s.net.start(*ALL[4:])
     await s.recover("a stall with 60,000 transfers waiting")
