@@ -12,7 +12,7 @@ Restarts at a random proposal or vote were late in 2 of 42.
 **Fix.** A resumer repeats its record's last votes if they are unanswered. A leader that will not lead sends its skip vote to everyone, and whoever has no block from it then skips at once.
 [The hurry](84-the-keep-vote.md) saves hops besides. A reboot can still be late: that is [B79](B79-a-quick-reboot-on-slow-links.md).
 
-**Still late, and mended.** In [run 5](../docs/results/promises.md) of the promises, `resumed_leader` took 24.3, 24.3, 17.1 and 20.1 s. A trace showed two causes, which the simulator then had too.
+**Still late, and mended.** In [run 5](109-the-promises-run-by-run.md) of the promises, `resumed_leader` took 24.3, 24.3, 17.1 and 20.1 s. A trace showed two causes, which the simulator then had too.
 The resumer's floor barred it from finalizing the block that it had just voted for, so the chain waited for a skip and another block. And a certificate that had come late by chance had made the leaders wary for 16 rounds, which adds three hops after a skip.
 Now it finalizes that block, and only a block that passes over a certificate makes anyone wary. Twelve such restarts among wary validators then took 11.6 s at most, where ten had been late.
 The cost is a little cover: if a mirror has missed a run [unnoticed](B01-a-third-of-old-disks.md), that finalize vote is no longer barred.

@@ -13,6 +13,6 @@ In the simulator 4 of 200 runs with several restarts were late, by up to 0.7 s, 
 
 **Tried.** No justify vote in a hurry after one's own skip vote mends the first plan. But it made 8 of 200 simulated recoveries late, for 2. A resumer that does not vote to skip a round that it has voted in made 1 of 300 late, for none.
 
-**On real nodes,** [run 7](../docs/results/promises.md#run-7-traced) had 3 of 14 such reboots late, with up to 22.0 s. In one of them the ten rounds after the resumption were skipped in two steps, which took 8.3 s.
+**On real nodes,** [run 7](109-the-promises-run-by-run.md#run-7-traced) had 3 of 14 such reboots late, with up to 22.0 s. In one of them the ten rounds after the resumption were skipped in two steps, which took 8.3 s.
 
 **Found by** the model `Timed`.

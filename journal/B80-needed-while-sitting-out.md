@@ -1,6 +1,6 @@
 # B80. Validators that came to be needed while they sat out stopped finality for up to 57 s
 
-**How it showed.** In three of the six stories of [run 4](../docs/results/promises.md#run-4-traced) that begin by killing two of seven on links of 1.9 s: 24.0, 26.6 and 56.6 s with nothing final. Two late openings of run 5 were traced to it too.
+**How it showed.** In three of the six stories of [run 4](109-the-promises-run-by-run.md#run-4-traced) that begin by killing two of seven on links of 1.9 s: 24.0, 26.6 and 56.6 s with nothing final. Two late openings of run 5 were traced to it too.
 
 **Cause.** Validators with no mirror, at a chain's start or after a power cut, sat out nine rounds from the highest that they had heard of. One that resumed a second after the others had heard of their skips,
 and so sat out nine rounds more while they made blocks. If others then stopped, it was needed, and each round lasted its whole timer.

@@ -1473,7 +1473,7 @@ By a second reader who made none of these changes, from the differences, and wit
 
 ## After the ninth run of the promises
 
-Both stories failed in [runs 8 and 9](../docs/results/promises.md#run-8-traced). Their faults, loads and seeds are the same, and each then held once, with seed 9101.
+Both stories failed in [runs 8 and 9](109-the-promises-run-by-run.md#run-8-traced). Their faults, loads and seeds are the same, and each then held once, with seed 9101.
 
 | Change | Why | A second reader's verdict |
 |---|---|---|
