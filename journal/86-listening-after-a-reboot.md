@@ -17,7 +17,7 @@ quorum of answers, 0.04 s in. One answer from a *witness* stops the images, sinc
 | **A time from the question that the quorum answered, less its round trips** | Safe | Safe | Below |
 
 A question's nonce is now a random number plus the milliseconds since the start, so each answer says how long it took with no new field. The one new word on the wire is `Rebooted`, a kind of `Stalled`.
-The quorum's *longest* round trip counts, so a liar can only shorten the wait. That is the right side to fail on: liars and images under a third are safe with no wait at all.
+The *longest* round trip counts, so a liar can only shorten the wait. That is the right side to fail on: liars and images under a third are safe with no wait at all.
 
 A starter with a mirror listens too if a third say that they have rebooted. Otherwise those who were only restarted took the images' word, and gave old balances.
 
@@ -59,5 +59,13 @@ Nothing is lost if everyone answers, or after a plain restart. One validator tha
 **A new chain does not listen.** With no certificate, and a clock before the end of the first slot, nobody can know better. Without that, one absent founder would cost every new chain 11 s.
 It reads a clock, so images from before the first vote under a clock that is set before the genesis get no protection from listening.
 
-**What is left.** No witness is heard within the time; or a liar claims a long round trip, beside enough images to make a third; or the only witnesses are followers, whom validators do not ask.
+**Attacked.** A tester who had not read this page tried 300 random stories of images among 4 to 16 validators, and 600 fresh seeds of `explore --images`. Three faults came of it, each mended with a transcript.
+
+| What was done | What happened | Now |
+|---|---|---|
+| The images boot a minute behind, and their clocks are put right half a second later | Conflicting votes in 10 of 10 seeds, with both witnesses up. The timers took the step for time that had passed | The rules are told of the step, and leave it out |
+| After a power cut of all, the quick peers answer and then die, so the chain needs those on links of 1.7 s | Late in 23 of 24 runs, against 5 at bc055182. Only the first quorum's round trips had counted | All answers count |
+| A peer is frozen for 3 s, and answers its oldest question first | That looked like a slow link, and cut the wait to 4 s | Each peer's quickest answer counts |
+
+**What is left.** No witness is heard within the time; or a peer on a slow link, or a liar, cuts the time to one slot; or the only witnesses are followers, whom validators do not ask.
 The models leave timers to the adversary, so they show that listening harms no proof, and `Timed.tla` that it fits five slots. That it stops the fork is shown only by the simulator and the runs above.

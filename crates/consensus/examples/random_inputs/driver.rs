@@ -216,7 +216,12 @@ impl Driver {
     fn set_clock(&mut self) {
         let by = self.pick(&[1, 400, 3_000, 20_000]);
         let by = self.chain.scaled(by);
-        self.clock = if self.chance(60) { self.clock - by } else { self.clock + by };
+        if self.chance(60) {
+            self.clock = self.clock - by;
+        } else {
+            self.clock = self.clock + by;
+            self.give(Input::SetAhead { by_ms: by });
+        }
     }
 
     fn begin(&mut self) {

@@ -105,6 +105,10 @@ impl Stage {
             ["the", "clock", "is", "set", way @ ("back" | "ahead"), seconds] => {
                 self.skew_ms += if way == "back" { -1 } else { 1 } * ms(seconds) as i64;
             }
+            ["it", "is", "told", "that", "the", "clock", "is", "set", "ahead", seconds] => {
+                self.skew_ms += ms(seconds) as i64;
+                self.give(Input::SetAhead { by_ms: ms(seconds) });
+            }
             ["the", "disk", "is", state @ ("slow" | "synced")] => self.node.is_disk_slow = state == "slow",
             ["execution", state @ ("starts" | "ends")] => self.node.is_executing = state == "starts",
             ["the", "record", "is", "found", "to", "be", "old"] => {

@@ -17,6 +17,11 @@ impl Questions {
         Self { first: cx.rng.random(), began: cx.now, latest_ms: 0 }
     }
 
+    /// A step of the clock is no time that has passed.
+    pub fn on_clock_set(&mut self, by_ms: i64) {
+        self.began = Time(self.began.0.saturating_add_signed(by_ms));
+    }
+
     pub fn nonce_at(&mut self, now: Time) -> u64 {
         let asked_ms = now.since(self.began);
         self.latest_ms = self.latest_ms.max(asked_ms);
