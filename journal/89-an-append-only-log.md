@@ -14,7 +14,7 @@ About 400 lines parsed that engine's private files to find out what it would do 
 | What does the fold work from? | A copy of the maps in memory, taken by the writer. Or the manifest and the segment, read again | The files. With copies, a second fold that was queued held places in a segment that the first had removed. Reading again costs 2 MB, takes nothing from the writer, and is the code that a start runs |
 | What becomes of a torn end? | Cut it off, as before. Or begin a new segment, whose name says where the last one ends | A new segment. No start destroys anything, and `torn-write` is gone |
 | How is rot told from a torn end? | By `confirmed` alone, since a body can imitate a frame (B12). Or also by a later frame, if heads have a secret seed | Both. Before, rot in the write after the noted one passed for torn, whatever followed it |
-| Is a body that cannot be read written off? | In the log. Or only in memory | In memory. A disk may fail for a minute, and the body may be the last copy. The price is that after a restart a rotten body counts as held until it is read again. A missing era is noticed at the start |
+| Is a body that cannot be read written off? | Only in memory, since a disk may fail for a minute and the body may be the last copy. Or in the log | It was in memory at first. But then a lost era counted as whole after a restart, once one refetched body had made its folder anew, and the node told others that they could prune it. Now the loss is logged, the place is kept, and each start looks again |
 | How are the eras moved? | A setting, and code that moves files when it changes. Or a symbolic link | The link. A dangling one stops the start, so an unmounted disk is not taken for an empty one |
 
 **A write that votes wait for** takes the writer's lock, one append, one sync, and an unsynced page of `confirmed`. Other threads take that lock only for the small frame that makes a snapshot count.

@@ -8,7 +8,7 @@ order in which they were first committed, and each gives its date. They describe
 The command line's changed tests are in [changed-tests/cli.md](changed-tests/cli.md).
 [The changed tests of the bridge and the SDK](changed-tests/bridge.md) have a list of their own, and so have [those of starting](changed-tests/starting.md).
 The tests that changed with version 4 of the formats are in [changed-tests/formats.md](changed-tests/formats.md).
-So do [those of the black-box check](changed-tests/black-box.md).
+So do [those of the black-box check](changed-tests/black-box.md), and [those of the store](changed-tests/store.md).
 
 | | Question | Answer | Does it still hold? |
 |---|---|---|---|

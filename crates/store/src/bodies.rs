@@ -4,6 +4,7 @@ use bytes::Bytes;
 use tessel_ledger::{State, Transfers};
 use tessel_protocol::{Checkpoint, Header, Height, Round};
 
+use crate::files::Reader;
 use crate::manifest::Manifest;
 use crate::record::{Key, Kind, Place};
 use crate::{Heights, Store, StoreError};
@@ -26,8 +27,7 @@ impl Store {
     /// [recovered](crate::Batch::recover).
     pub fn held(&self) -> Result<Heights, StoreError> {
         let recent = self.recent();
-        let mut held = recent.manifest.held.clone();
-        recent.lost.iter().for_each(|lost| held.remove(lost.clone()));
+        let mut held = recent.sound();
         held.remove(recent.manifest.tips.applied.height + 1..Height(u32::MAX));
         Ok(held)
     }
@@ -50,7 +50,7 @@ impl Store {
 
     pub fn has_body(&self, block: &Checkpoint) -> Result<bool, StoreError> {
         let Some((place, is_final)) = self.place(block)? else { return Ok(false) };
-        Ok(!is_final || !self.recent().lost.contains(&place.body.height))
+        Ok(!is_final || !self.recent().manifest.lost.contains(&place.body.height))
     }
 
     /// The headers of later rounds whose bodies are here, in order of round. A long stall leaves many,
@@ -85,7 +85,7 @@ impl Store {
     }
 
     /// Where a body is, and whether the applied tip has passed it.
-    fn place(&self, block: &Checkpoint) -> Result<Option<(Place, bool)>, StoreError> {
+    pub(crate) fn place(&self, block: &Checkpoint) -> Result<Option<(Place, bool)>, StoreError> {
         if let Some((_, place)) = self.recent().manifest.stored.get(block) {
             return Ok(Some((*place, false)));
         }
@@ -115,7 +115,7 @@ impl Store {
     fn part(&self, block: &Checkpoint, part: Part) -> Result<Option<Bytes>, StoreError> {
         let Some(Found { place, is_final, read }) = self.find_and_read(block, part)? else { return Ok(None) };
         match read {
-            Err(error) if is_final && error.is_damage() => Ok(self.lose(place, &error)),
+            Err(error) if is_final && error.is_damage() => self.lose(&place, &error).map(|()| None),
             Err(error @ StoreError::Damaged(_)) if self.shared.options.heals => {
                 self.drop_damaged(block).and(Err(error))
             }
@@ -142,22 +142,12 @@ impl Store {
         if extent.length == 0 {
             return Ok(Bytes::new());
         }
-        let era = self.recent().manifest.era_of(place.body.height);
-        let folder = if place.is_in_era { self.era_folder(era) } else { self.shared.log.folder.clone() };
-        folder.open(folder.numbered(place.segment))?.checked(extent)
+        self.file_of(place)?.checked(extent)
     }
 
-    fn lose(&self, place: Place, error: &StoreError) -> Option<Bytes> {
-        let (height, mut recent) = (place.body.height, self.shared.recent.write());
-        if !recent.lost.contains(&height) {
-            recent.lost.insert(height..height + 1);
-            drop(recent);
-            tracing::warn!(
-                height = height.0,
-                cause = error.cause(),
-                "a final block is damaged, and will be fetched again"
-            );
-        }
-        None
+    pub(crate) fn file_of(&self, place: &Place) -> Result<Reader, StoreError> {
+        let era = self.recent().manifest.era_of(place.body.height);
+        let folder = if place.is_in_era { self.era_folder(era) } else { self.shared.log.folder.clone() };
+        folder.open(folder.numbered(place.segment))
     }
 }

@@ -30,6 +30,9 @@ pub(crate) struct Manifest {
     /// The final heights whose bodies were written, and not pruned since. After [healing](crate::heal) some are above the applied tip.
     #[borsh(serialize_with = "write_ranges", deserialize_with = "read_ranges")]
     pub held: Heights,
+    /// Those of them that were [found damaged](crate::losses).
+    #[borsh(serialize_with = "write_ranges", deserialize_with = "read_ranges")]
+    pub lost: Heights,
     /// The blocks after the applied tip whose bodies are here.
     pub stored: BTreeMap<Checkpoint, (Arc<Header>, Place)>,
     #[borsh(serialize_with = "write_ranges", deserialize_with = "read_ranges")]
@@ -53,6 +56,7 @@ impl Manifest {
             segment: 1,
             tips: Tips { oldest: tip, anchored: tip, applied: tip, snapshot_due: Height(0) },
             held: Heights::new(),
+            lost: Heights::new(),
             stored: BTreeMap::new(),
             packs: RangeSet::new(),
             thinned: 0,

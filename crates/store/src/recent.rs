@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, HashMap};
 
 use tessel_protocol::Height;
 
-use crate::Heights;
 use crate::log::Frame;
 use crate::manifest::Manifest;
 use crate::record::{Item, Key, Place, Record};
@@ -15,9 +14,8 @@ pub(crate) struct Recent {
     pub items: BTreeMap<Key, (Item, u64)>,
     /// The final headers among those.
     pub heights: BTreeMap<Height, Key>,
-    /// Held heights whose bodies could not be read. This is not written down, since a disk may fail only for
-    /// a while, and the body may be the last copy.
-    pub lost: Heights,
+    /// Whether the lost heights have changed since a frame last had them.
+    pub has_new_losses: bool,
 }
 
 /// The new place of each body that a fold has moved, by its offset in the segment and its height.
@@ -25,7 +23,7 @@ pub(crate) type Moves = HashMap<(u64, Height), Place>;
 
 impl Recent {
     pub fn new(manifest: Manifest) -> Self {
-        Self { manifest, items: BTreeMap::new(), heights: BTreeMap::new(), lost: Heights::new() }
+        Self { manifest, items: BTreeMap::new(), heights: BTreeMap::new(), has_new_losses: false }
     }
 
     pub fn take(&mut self, frame: &Frame) {
@@ -52,9 +50,12 @@ impl Recent {
                 Record::Pruned(heights) if heights.is_empty() => {}
                 Record::Pruned(heights) => {
                     manifest.held.remove(heights.clone());
-                    self.lost.remove(heights.clone());
+                    manifest.lost.remove(heights.clone());
                 }
                 Record::Dropped(block) => drop(manifest.stored.remove(block)),
+                Record::Lost(runs) => {
+                    manifest.lost = runs.iter().filter(|it| !it.is_empty()).cloned().collect()
+                }
                 Record::Shelf(shelf) => manifest.shelf = shelf.clone(),
                 Record::Skipped(skipped) => manifest.skipped = Some(skipped.clone()),
                 Record::Evidence(evidence) => manifest.evidence = Some(evidence.clone()),
@@ -71,18 +72,8 @@ impl Recent {
         let Some(place) = place else { return };
         let height = place.body.height;
         self.manifest.held.insert(height..height + 1);
-        self.lost.remove(height..height + 1);
+        self.manifest.lost.remove(height..height + 1);
         self.put(key, Item::Body(place), segment);
-    }
-
-    /// Notes the eras whose folders are not among these, as after the loss of their disk.
-    pub fn lose_eras_but(&mut self, found: &[u64]) {
-        let Self { manifest, lost, .. } = self;
-        let gone = manifest.eras.iter().cloned().flatten().filter(|era| found.binary_search(era).is_err());
-        lost.extend(gone.map(|era| manifest.heights_of(era)).filter(|heights| !heights.is_empty()));
-        for place in self.items.values().filter_map(|(item, _)| item.place()).filter(|it| !it.is_in_era) {
-            self.lost.remove(place.body.height..place.body.height + 1);
-        }
     }
 
     /// The bodies in a segment that may still be read.

@@ -31,6 +31,8 @@ pub(crate) enum Record {
     Evidence(Arc<Evidence>),
     /// A stored block's body was damaged.
     Dropped(Checkpoint),
+    /// All the heights whose bodies are now known to be damaged.
+    Lost(Vec<Range<Height>>),
 }
 
 /// Items are kept in this order. That of certificates is the order of their target numbers (S5).

@@ -82,6 +82,11 @@ impl Store {
             file.save(&*self.shared.folder.fs, evidence)?;
         }
         let (mut records, bodies) = transaction.finish();
+        // It comes first, since the batch may recover some of them.
+        if let Some(lost) = self.take_new_losses() {
+            lost.iter().for_each(|heights| workers.index.forget(heights.clone()));
+            records.insert(0, Record::Lost(lost));
+        }
         if let Some((height, state)) = skipped {
             // Nothing else here leads to this state, so it must count in the same frame as the new tip.
             records.extend(self.stage(Purpose::Snapshot, height, state)?);
@@ -193,7 +198,7 @@ impl Store {
         let (store, state) = (self.detached(), state.cloned());
         let source: Source =
             Box::new(move |height| store.transfers(height, state.as_ref().ok_or(StoreError::Indexing)?));
-        let held = self.recent().manifest.held.clone();
+        let held = self.recent().sound();
         self.index()?.resume(held, source);
         Ok(())
     }

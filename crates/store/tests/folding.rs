@@ -383,6 +383,38 @@ fn an_old_body_that_is_damaged_or_gone_is_not_held_until_it_is_recovered() {
     }
 }
 
+/// A node that counted them as held would tell others that they may prune them.
+#[test]
+fn lost_bodies_stay_lost_across_starts_until_they_are_recovered_or_their_files_come_back() {
+    let (world, disk) = (World::new(100), Arc::new(MemoryFs::default()));
+    let blocks = Vec::from_iter(world.blocks(2).take(21));
+    let start = || {
+        let store = open(&world, &disk, Options::SMALL);
+        world.load(&store).unwrap();
+        store
+    };
+    let lacking =
+        |store: &Store| Vec::from_iter((1..=21).filter(|&it| !store.held().unwrap().contains(&Height(it))));
+    let store = start();
+    blocks.iter().for_each(|block| world.commit(&store, block, 99).unwrap());
+    let (whole, gone) = (MemoryFs::clone(&disk), [1, 5].map(|it| find(&disk, &blocks[it].body).0));
+    disk.remove(&gone[0]).unwrap();
+    disk.edit(&gone[0].with_extension("other"), |_| ());
+    disk.remove_folder(gone[1].parent().unwrap()).unwrap();
+
+    // One read shows that the first era's file has gone. A fold then makes the second era's folder anew.
+    let (store, Block { header, body, transfers, .. }) = (start(), blocks[5].clone());
+    assert_eq!(store.body(&blocks[1].header.checkpoint()).unwrap(), None);
+    write(&store, |batch| batch.recover(header, body, transfers)).unwrap();
+    write(&start(), |_| ()).unwrap();
+    assert_eq!(lacking(&start()), [1, 2, 3, 4, 5, 7, 8]);
+    // The index does not wait for them.
+    assert_eq!(start().locate(&blocks[0].transfers.ids()[0]).unwrap(), []);
+
+    gone.iter().for_each(|path| disk.edit(path, |bytes| *bytes = content(&whole, path)));
+    assert_eq!((lacking(&start()), world.audit(&start(), &blocks).unwrap()), (vec![], 21));
+}
+
 #[test]
 fn an_era_of_which_only_empty_bodies_came_back_is_not_taken_for_lost() {
     let (world, disk, mut blocks) = (World::new(100), Arc::new(MemoryFs::default()), Vec::new());

@@ -37,6 +37,7 @@ impl Store {
         if heals {
             self.drop_damaged_newest()?;
         }
+        self.look_for_lost()?;
         self.resume_index(&state)?;
         Ok(state)
     }
