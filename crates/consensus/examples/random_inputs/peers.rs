@@ -171,7 +171,13 @@ impl Driver {
         let slowest_ms = self.pick(&[50, 2_000, 5_000]);
         for from in self.everyone().into_iter().filter(|&from| from != me).take(count) {
             let stalled = [head - 1, head + 1].map(Standing::Stalled);
-            let odd = self.pick(&[Standing::NoRecord, Standing::Moving, stalled[0], stalled[1]]);
+            let odd = self.pick(&[
+                Standing::NoRecord,
+                Standing::Founding,
+                Standing::Moving,
+                stalled[0],
+                stalled[1],
+            ]);
             let standing = if self.chance(75) { usual } else { odd };
             let took_ms = self.rng.random_range(0..=self.chain.scaled(slowest_ms));
             self.give(Input::Answer { from, standing, took_ms });

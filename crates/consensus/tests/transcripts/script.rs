@@ -195,6 +195,7 @@ impl Stage {
                 };
                 let standing = match *words {
                     ["rebooted", "at", head] => Standing::Rebooted(Round(number(head))),
+                    ["founding"] => Standing::Founding,
                     ["moving"] => Standing::Moving,
                     ["no", "record"] => Standing::NoRecord,
                     ["stalled", "at", head] => Standing::Stalled(Round(number(head))),
