@@ -72,12 +72,11 @@ impl Folder {
 
     /// A file that must be there.
     pub fn open(&self, path: PathBuf) -> Result<Reader, StoreError> {
-        match timed(|| self.fs.open(&path)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {
-                Err(StoreError::damaged(format!("{} is missing", path.display())))
-            }
-            file => Ok(Reader { file: file?, path }),
-        }
+        Reader::new(timed(|| self.fs.open(&path)), path)
+    }
+
+    pub fn open_to_write(&self, path: PathBuf) -> Result<Reader, StoreError> {
+        Reader::new(timed(|| self.fs.open_to_write(&path)), path)
     }
 }
 
@@ -102,6 +101,15 @@ impl Extent {
 }
 
 impl Reader {
+    fn new(opened: io::Result<Arc<dyn File>>, path: PathBuf) -> Result<Self, StoreError> {
+        match opened {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                Err(StoreError::damaged(format!("{} is missing", path.display())))
+            }
+            file => Ok(Reader { file: file?, path }),
+        }
+    }
+
     pub fn broken(&self, offset: u64) -> StoreError {
         StoreError::damaged(format!("{} is broken at byte {offset}", self.path.display()))
     }

@@ -4,6 +4,7 @@
 //! One that is interrupted is simply done again.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 
 use crate::files::{ERAS, Folder};
 use crate::fs::{Draft, if_found};
@@ -28,7 +29,7 @@ impl Store {
                 log.fs.remove(&log.numbered(number))?;
             }
         }
-        self.remove_pruned_eras()
+        self.remove_pruned_eras().map_err(|error| self.in_eras(error))
     }
 
     fn fold(&self, segment: u64, next: u64) -> Result<(), StoreError> {
@@ -38,7 +39,7 @@ impl Store {
         let mut folded = Recent::new(manifest.ok_or_else(changed)?);
         self.shared.log.replay(segment, next, |frame| folded.take(&frame))?;
 
-        let moves = self.file_bodies(&mut folded, segment)?;
+        let moves = self.file_bodies(&mut folded, segment).map_err(|error| self.in_eras(error))?;
         folded.relocate(segment, &moves);
         self.write_packs(&mut folded)?;
         let manifest = &mut folded.manifest;
@@ -131,6 +132,13 @@ impl Store {
             }
         }
         Ok(())
+    }
+
+    /// The eras may have a disk of their own, so the operator must be told which one has failed.
+    fn in_eras(&self, error: StoreError) -> StoreError {
+        let StoreError::Io(error) = error else { return error };
+        let eras = self.shared.folder.path.join(ERAS);
+        io::Error::new(error.kind(), format!("{error}, while changing {}", eras.display())).into()
     }
 
     pub(crate) fn era_folder(&self, era: u64) -> Folder {

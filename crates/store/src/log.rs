@@ -161,7 +161,7 @@ impl Log {
 
     /// Reads the last segment.
     fn recover(&self, segment: u64, confirmed: u64, mut take: impl FnMut(Frame)) -> Result<(), StoreError> {
-        let reader = self.folder.open(self.folder.numbered(segment))?;
+        let reader = self.folder.open_to_write(self.folder.numbered(segment))?;
         let (size, mut number, mut last) = (reader.file.size()?, segment, 0..0);
         while last.end < size {
             let flaw = match self.frame(&reader, segment, number, last.end, size)? {

@@ -299,13 +299,14 @@ fn no_write_waits_for_a_fold_a_snapshot_or_the_index() {
 }
 
 #[test]
-fn a_fold_that_fails_fails_a_later_write() {
+fn a_fold_that_fails_fails_a_later_write_and_names_the_disk() {
     let (world, disk) = (World::new(100), Arc::new(MemoryFs::default()));
     let store = open(&world, &disk, THREADED);
     disk.set_hook(|_, path| {
-        if path.starts_with("store/headers") { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+        if path.starts_with("store/eras") { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     });
     let error = world.blocks(1).find_map(|block| world.commit(&store, &block, 12).err());
+    assert!(error.as_ref().unwrap().to_string().contains("store/eras"));
     assert!(matches!(error, Some(StoreError::Io(error)) if error.kind() == io::ErrorKind::StorageFull));
 }
 

@@ -209,6 +209,10 @@ impl Fs for MemoryFs {
         Ok(self.file(path, self.inode(path)?))
     }
 
+    fn open_to_write(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        self.open(path)
+    }
+
     fn create(&self, path: &Path) -> io::Result<Arc<dyn File>> {
         ask(&self.hook, Call::Name, path)?;
         let inode = Inode::default();

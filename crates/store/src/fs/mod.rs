@@ -22,7 +22,10 @@ pub use os::OsFs;
 pub const CHECKSUM_BYTES: usize = 8;
 
 pub trait Fs: Send + Sync {
+    /// Only to read, so that a disk that has become read-only still gives what it has.
     fn open(&self, path: &Path) -> io::Result<Arc<dyn File>>;
+
+    fn open_to_write(&self, path: &Path) -> io::Result<Arc<dyn File>>;
 
     /// A new, empty file. One that had this name keeps its content under any other.
     fn create(&self, path: &Path) -> io::Result<Arc<dyn File>>;

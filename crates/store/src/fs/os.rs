@@ -23,6 +23,10 @@ impl Drop for FolderLock {
 
 impl Fs for OsFs {
     fn open(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(fs::File::open(path)?))
+    }
+
+    fn open_to_write(&self, path: &Path) -> io::Result<Arc<dyn File>> {
         Ok(Arc::new(OpenOptions::new().read(true).write(true).open(path)?))
     }
 

@@ -309,6 +309,10 @@ impl Fs for Failing {
         OsFs.open(path)
     }
 
+    fn open_to_write(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        OsFs.open_to_write(path)
+    }
+
     fn create(&self, path: &Path) -> io::Result<Arc<dyn File>> {
         self.go_on()?.create(path)
     }

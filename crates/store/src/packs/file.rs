@@ -58,7 +58,8 @@ pub(crate) struct Pack {
 
 impl Pack {
     pub(super) fn open(folder: &Folder, number: u64) -> Result<Self, StoreError> {
-        let reader = folder.open(folder.numbered(number))?;
+        // A fold may replace the file, so it is mended through the handle that it is read by.
+        let reader = folder.open_to_write(folder.numbered(number))?;
         let read = |offset| {
             let sealed = reader.read(offset, TABLE_BYTES)?;
             let table = unseal(&sealed).and_then(|it| borsh::from_slice::<Table>(it).ok());
