@@ -217,11 +217,12 @@ def keeps_what_it_says(record):
         starts[event["node"]].append((event["sent"], event["history_start"]))
 
     def holds(node, height, sent, at):
-        later = starts[node][bisect_right(starts[node], (at, inf)) :][:1]
-        earlier = starts[node][max(0, bisect_right(starts[node], (sent, inf)) - 2) :][:1]
-        if not later or record.between(node, "replace_disk", earlier[0][0], later[0][0]):
+        """By every status from the last but one before the question to the first after the answer."""
+        first, last = max(0, bisect_right(starts[node], (sent, inf)) - 2), bisect_right(starts[node], (at, inf))
+        around = starts[node][first : last + 1]
+        if last == len(starts[node]) or record.between(node, "replace_disk", around[0][0], around[-1][0]):
             return False
-        return max(earlier[0][1], later[0][1]) <= height <= record.own_floor(node, sent)
+        return max(start for _, start in around) <= height <= record.own_floor(node, sent)
 
     said = [
         (e, e["number"], e["sent"], e["word"])
