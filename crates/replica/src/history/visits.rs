@@ -146,12 +146,14 @@ impl History {
     /// Reads back one block of a complete era, which comes to five eras a day. It begins at random, since nodes restart.
     fn recheck_next(&mut self, cx: &mut Context, blocks: &Blocks, present: Era) -> Step {
         let first = self.stock.held().first().map(|run| run.start).filter(|&first| first < present.start());
-        let Some(first) = first else { return Ok(()) };
+        // Reads of a slow disk must not pile up on the workers.
+        let is_reading = self.rechecked.is_some_and(|last| self.jobs.contains_key(&last));
+        let Some(first) = first.filter(|_| !is_reading) else { return Ok(()) };
         let from = self.rechecked.map_or_else(|| any_before(cx, present), |last| last + 1);
         let next =
             self.stock.held().overlapping(from..Height(u32::MAX)).next().map(|run| run.start.max(from));
         let next = *self.rechecked.insert(next.filter(|&next| next < present.start()).unwrap_or(first));
-        if self.jobs.len() > super::MOST_JOBS { Ok(()) } else { self.recheck(cx, blocks, next, false) }
+        self.recheck(cx, blocks, next, false)
     }
 }
 

@@ -225,6 +225,20 @@ fn a_rotten_body_is_found_by_the_slow_check_or_by_a_client_and_is_mended() {
 }
 
 #[test]
+fn the_slow_check_begins_no_read_while_its_last_has_not_ended() {
+    let history = History::new(small(), 100, |_| true);
+    let mut archive = away_since(&history, 1, 100);
+    let jobs = archive.jobs;
+    archive.holds_a_job = true;
+    archive.run(MINUTE_MS, |_, _| None);
+    assert_eq!(archive.jobs, jobs);
+    let done = archive.held.take().unwrap().run();
+    archive.schedule(archive.now, Input::Done(done));
+    archive.run(MINUTE_MS, |_, _| None);
+    assert!(archive.jobs > jobs + 10);
+}
+
+#[test]
 fn only_the_operators_word_takes_whole_eras_from_an_archive_and_it_does_not_fetch_them_again() {
     let history = History::new(small(), 100, |_| true);
     let (mut archive, upstream) = (Follower::new(&history, 1, ARCHIVE), history.store());
