@@ -53,7 +53,7 @@ impl Engine {
         let is_level =
             seals.is_some_and(|it| it.chunks(8).take(2).any(|seal| seal == confirmed.to_be_bytes()));
         if confirmed == 0 || !is_level {
-            journals.iter().try_for_each(|(journal, copy)| check_cut(journal, copy))?;
+            journals.iter().try_for_each(|(journal, copy)| check_cut(journal, copy, confirmed))?;
         }
         Ok(Self { records, bodies, chunks, _database: database })
     }
@@ -92,15 +92,15 @@ fn make_view(folder: &Path, view: &Path, journals: &mut Vec<(PathBuf, PathBuf)>)
     Ok(())
 }
 
-/// What fjall has cut off a journal may be one torn write. It must not be more, nor the proof of a fork.
+/// What fjall has cut off a journal may be one torn write. It must not be more, nor confirmed, nor the proof of a fork.
 ///
-/// This needs no knowledge of a journal's format but that it holds the store's own keys as they are.
-fn check_cut(journal: &Path, copy: &Path) -> Result<(), StoreError> {
+/// This needs no knowledge of a journal's format but that it holds the store's own keys and values as they are.
+fn check_cut(journal: &Path, copy: &Path, confirmed: u64) -> Result<(), StoreError> {
     let (mut file, kept, mut cut) = (File::open(journal)?, fs::metadata(copy)?.len(), Vec::new());
     file.seek(SeekFrom::Start(kept))?;
     file.read_to_end(&mut cut)?;
     let count = |key: &[u8]| cut.windows(key.len()).filter(|it| it[0] == key[0] && *it == key).count();
-    if count(TIPS) > 1 || count(EVIDENCE) > 0 {
+    if count(TIPS) > 1 || count(EVIDENCE) > 0 || confirmed > 0 && count(&confirmed.to_be_bytes()) > 0 {
         return Err(StoreError::damaged(format!("{} is broken at byte {kept}", journal.display())));
     }
     Ok(())

@@ -228,6 +228,25 @@ fn rot_in_the_journal_costs_neither_later_writes_nor_the_proof_of_a_fork() {
     }
 }
 
+/// B7. The file `confirmed` tells it from a torn one.
+#[test]
+fn rot_in_the_last_write_has_the_store_refused_if_that_write_was_confirmed() {
+    let home = Home::new("bc055182", "running/validator");
+    home.edit_journal(|bytes| *bytes.last_mut().unwrap() ^= 1);
+    home.assert_refused_and_untouched();
+}
+
+#[test]
+fn a_copy_that_was_made_in_the_middle_of_an_earlier_write_migrates_and_is_known_to_be_old() {
+    let home = Home::new("bc055182", "running/archive");
+    home.edit_journal(|bytes| {
+        let ends = places(bytes, b"FJL\x03");
+        bytes.truncate(ends[ends.len() - 40] - 20);
+    });
+    let store = home.open().unwrap();
+    assert!(store.applied().unwrap().unwrap().height < store.confirmed_height());
+}
+
 #[test]
 fn a_store_that_has_lost_its_journal_or_a_table_is_refused() {
     for file in ["0.jnl", "keyspaces/1/current", "keyspaces/1/tables"] {
