@@ -101,6 +101,9 @@ So do [those of the black-box check](changed-tests/black-box.md), and [those of 
 | [89](89-an-append-only-log.md) | What stores blocks, if not a database? | A log whose full segments are linked into eras, and which mends itself or goes back | Yes |
 | [90](90-packs-of-headers.md) | How small can the headers be that every node keeps? | Compressed pages by round, with few finalize certificates | Yes |
 | [91](91-snapshots-in-layers.md) | How are snapshots kept as files, and would logging blocks' changes mend B37? | In layers that merge. No: it would spare 3% | Yes |
+| [92](92-an-index-of-sorted-runs.md) | How is a transfer found among a year of eras, with no vote waiting for the index? | In sorted files that know which heights they cover, merged 32 at a time | Yes. An archive writes more than its share, and the effect on syncs was measured only on a busy disk |
+| [93](93-migrating-without-parsing.md) | How does an old store migrate safely, if its engine destroys what it cannot read? | The engine gets a view, and the result is judged by what it should hold | Yes |
+| [94](94-libraries-for-the-log-and-the-index.md) | Would commonware-storage or RocksDB do for the log or the index? | Both logs hold once they are set to, but neither fits. Their indexes write five times as much or more | Yes |
 | [101](101-a-bridge-that-fails-closed.md) | How does a blind watcher stop a mint, and never allow one? | A majority of watchers must sign for each block, once all their nodes have had it for the delay | It replaces the watcher of entry 65, and takes a new contract |
 | [102](102-an-sdk-that-says-why.md) | When may an SDK call end without a proof? | When every node's refusal is one that lasts. It then claims nothing about the chain | A slow node's proof of a fork can still come late |
 | [103](103-the-typescript-suites.md) | Can the SDK's and the bridge's tests be quicker? | The bridge's take half as long with cores to spare | The SDK's hardly gained, and neither uses less processor to speak of |
@@ -310,5 +313,6 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B183](B183-repeats-after-an-import.md) | After an import, the signer repeated a vote that the history forbade | Fixed |
 | [B184](B184-what-an-operator-was-not-told.md) | Risky advice on a healthy chain, and no word of a conviction or a lost seat | Fixed |
 | [B185](B185-parity-that-nobody-promised.md) | A block's hash rested on parity bytes that the erasure code's library does not promise to keep | Fixed |
+| [B186](B186-the-writer-slept-for-good.md) | The store's writer slept for good once compaction fell behind | Fixed |
 | [B189](B189-a-log-that-nobody-read.md) | A log that nobody read froze a validator | Fixed |
 | [B193](B193-late-founders.md) | A chain whose founders ran `init` late never started | Fixed |
