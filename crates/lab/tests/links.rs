@@ -115,7 +115,7 @@ fn a_link_that_overflows_all_the_same_costs_no_slot() {
 }
 
 #[test]
-fn a_validator_that_fetches_at_half_its_thin_link_does_not_overflow_it() {
+fn a_validator_does_not_overflow_its_thin_link_whether_or_not_it_is_told_of_it() {
     let dropped = |fetch_mbit_s: u32| {
         // Bodies that could come with their headers would leave no need of the snapshot.
         let scenario = json!({"validators": 10, "duration_s": 60, "network": "world",
@@ -126,7 +126,8 @@ fn a_validator_that_fetches_at_half_its_thin_link_does_not_overflow_it() {
         run(&serde_json::from_value(scenario).unwrap()).drops.percent()
     };
     let (paced, usual) = (dropped(10), dropped(200));
-    assert!(paced < 5.0 && usual > 30.0, "{paced:.1}% and {usual:.1}%");
+    println!("{paced:.1}% and {usual:.1}%");
+    assert!(paced < 5.0 && usual < 15.0, "{paced:.1}% and {usual:.1}%");
 }
 
 /// Of 60 validators on `world`, 1 to 3 are far from the rest.

@@ -1,30 +1,41 @@
 //! Whom to ask for what is wanted, how fast, and which answers are welcome.
 //!
-//! Nothing here waits for an answer. Whatever is still wanted is asked for again, of other
-//! peers, a fixed time later. So a silent peer costs that time and not a round trip. On slow links the price is
-//! duplicates, and a third that is far behind would drown in them. So a node that wants much asks only three times in a
-//! round trip, going by the hop that L10 measures, which colluders cannot stretch. That is out of date just when a partition
-//! heals, so it also goes by how long its helpers took. Colluders can stretch that, but only to the promised round trip.
+//! Whatever is still wanted after a timeout is asked for again, of other peers. That timeout follows the measured round
+//! trips, but only up to a second. So on slow links a silent peer costs a part of a round trip, and the price is duplicates.
+//! There a node that wants much asks only three times in a round trip, going by the hop that L10 measures, which colluders
+//! cannot stretch. That is out of date just when a partition heals, so it also goes by how long its helpers took. Colluders
+//! can stretch that, but only to the promised round trip.
+//!
+//! Two things hold requests back. Each peer's `window` keeps them from piling up behind a peer that is slow or cut off,
+//! where they would use up this node's ration. The `pace` keeps all the answers together within this node's link.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
-use tessel_protocol::{Interval, Signers, Time, ValidatorId};
+use tessel_protocol::{Height, Interval, Signers, Time, ValidatorId};
 
+use super::pace::{BURST_MS, Pace};
 use super::serving::WAITING_REQUESTS;
+use super::window::Window;
 use crate::chain::Blocks;
 use crate::context::Context;
 use crate::message::{MAX_PIECES, Piece, Request, Source};
 
-/// From the last request for something until it is asked for again: the longest round trip on Earth.
+/// From the last request for something until it is asked for again, at least: the longest round trip on Earth.
 const RETRY_INTERVAL: Interval = Interval::from_millis(400);
+/// The longest that a whole round trip is waited for.
+const LONGEST_TIMEOUT: Interval = Interval::from_millis(1_000);
+/// An answer's pieces leave together, so those that have not come this long after another are lost.
+const STRAGGLING: Duration = Duration::from_millis(100);
+/// Wants of fewer bytes than this are over before they could fill a link, so their losses say nothing of it.
+const BULK_BYTES: u64 = 200_000;
+/// How long to sleep at most while every window is full.
+const FULL_WINDOWS_MS: u64 = 100;
 /// With no more wants than this, duplicates cost little, and everything else may be waiting.
 pub(super) const FEW_WANTS: usize = 16;
 /// How long a request can be answered, and a peer's help counts.
 const REMEMBERED_SLOTS: u32 = 4;
-/// Requests are spaced so that all the answers come at the pace, in bursts of this length.
-const BURST_MS: u64 = 8;
 /// What one peer sends of history. Those who are behind may be as many as those who serve, and what peers then have no room
 /// for is asked for again a round trip later. On slow links that costs more than a faster pace could save.
 const SLOW_LINK_BYTES_PER_MS: u64 = 12_500;
@@ -72,10 +83,40 @@ impl Want {
 
 type Key = (Source, u32);
 
+/// What has a window of its own at each peer. A peer is silent about a state that it lacks, and may still give the rest.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Flow {
+    State(Height),
+    Bodies,
+}
+
+impl Flow {
+    /// Headers have none. They are few, and a round that was skipped brings no answer.
+    fn of(source: Source) -> Option<Self> {
+        match source {
+            Source::Pages { height } => Some(Self::State(height)),
+            Source::Shards { .. } => Some(Self::Bodies),
+            _ => None,
+        }
+    }
+}
+
+/// Which windows a request must find room in.
+#[derive(Clone, Copy)]
+enum Bound {
+    Not,
+    /// On slow links, promise 5 leaves no round trips in which windows could grow.
+    IfSilent(Flow),
+    Always(Flow),
+}
+
 #[derive(Default)]
 struct Tried {
     times: usize,
     last_at: Time,
+    /// The rest of the try that is under way, and who is to get it. Both have the next one last.
+    unsent: Vec<Request>,
+    peers: Vec<ValidatorId>,
 }
 
 struct Asked {
@@ -83,6 +124,10 @@ struct Asked {
     at: Time,
     /// How many more pieces it may bring.
     room: usize,
+    /// When the last of them came.
+    answered_at: Option<Time>,
+    /// Its losses are yet to be told to the pace.
+    is_watched: bool,
 }
 
 #[derive(Default)]
@@ -101,68 +146,87 @@ impl Help {
     }
 }
 
-#[derive(Default)]
 pub(super) struct Asking {
-    /// The fastest pace. No answer adapts it, since colluders can make those as lossy and as late as they like.
-    bytes_per_ms: u64,
+    pace: Pace,
+    windows: BTreeMap<(ValidatorId, Flow), Window>,
     /// A third of a round trip.
     pub patience: Duration,
-    /// Whether a certificate's signers are among the peers.
+    /// Whether a certificate's signers are among the peers. If not, each link is a stream, with a window of its own.
     asks_validators: bool,
     tried: BTreeMap<Key, Tried>,
-    /// The rest of the try that is under way, each request with its expected bytes.
-    queue: VecDeque<(Key, ValidatorId, Request, u64)>,
-    /// When all that was asked for will have come at the pace.
-    paced_until_us: u64,
     /// Oldest first.
     asked: BTreeMap<ValidatorId, VecDeque<Asked>>,
     /// The last piece of history from each peer.
     helpers: BTreeMap<ValidatorId, Help>,
+    /// When a request for pieces was last sent.
+    sent_at: Time,
 }
 
 impl Asking {
+    /// `mbit_s` is the full pace.
     pub fn new(asks_validators: bool, mbit_s: u32) -> Self {
-        Self { asks_validators, bytes_per_ms: 125 * u64::from(mbit_s.max(1)), ..Self::default() }
+        let (windows, patience, tried, asked, helpers, sent_at) = Default::default();
+        let pace = Pace::new(125 * u64::from(mbit_s.max(1)));
+        Self { pace, windows, patience, asks_validators, tried, asked, helpers, sent_at }
     }
 
     /// Sends the requests that are due, first for what has been tried least. Returns when more may be.
     pub fn ask_for(&mut self, cx: &mut Context, blocks: &Blocks, wants: &[Want]) -> Option<Time> {
-        self.forget(cx);
-        if self.queue.front().is_some_and(|(key, ..)| wants.iter().all(|want| want.key() != *key)) {
-            self.queue.clear();
-        }
-        let (now, retry) = (cx.now, cx.chain.duration_of(RETRY_INTERVAL));
-        let patience =
-            if wants.len() > FEW_WANTS { self.patience.max(self.usual_wait(cx) / 3) } else { Duration::ZERO };
-        let fastest =
-            if patience > retry { self.bytes_per_ms.min(SLOW_LINK_BYTES_PER_MS) } else { self.bytes_per_ms };
-        let retry = retry.max(patience);
-        // One try of everything is spread over that time. A burst would overflow a thin link, and then leave it idle.
+        let (now, least_retry) = (cx.now, cx.chain.duration_of(RETRY_INTERVAL));
+        let round_trip = self.usual_wait(cx).max(3 * self.patience);
+        let (timeout, is_slow) = (least_retry.max(round_trip * 5 / 4), round_trip > 3 * least_retry);
+        self.forget(cx, timeout);
         let wanted_bytes: u64 = wants.iter().map(|want| want.requests as u64 * want.bytes).sum();
-        let pace =
-            wanted_bytes.checked_div(patience.as_millis() as u64).unwrap_or(u64::MAX).clamp(1, fastest);
-        let is_due =
-            |want: &&Want| self.tried.get(&want.key()).is_none_or(|it| now.distance_to(it.last_at) >= retry);
-        let mut due: Vec<_> = wants.iter().filter(is_due).collect();
-        due.sort_by_cached_key(|want| self.tried.get(&want.key()).map(|tried| tried.times));
-        let mut due = due.into_iter();
-        // A clock that went back leaves a pause of a second at most.
-        self.paced_until_us = self.paced_until_us.clamp(1_000 * now.0, 1_000 * (now.0 + 1_000));
-        while self.paced_until_us < 1_000 * (now.0 + BURST_MS) {
-            if let Some((key, peer, request, bytes)) = self.queue.pop_front() {
-                self.tried.entry(key).or_default().last_at = now;
-                self.paced_until_us += 1_000 * bytes / pace;
-                self.ask(cx, peer, request);
-            } else if let Some(want) = due.next() {
-                self.queue_try(cx, blocks, want);
-            } else {
-                return wants
-                    .iter()
-                    .filter_map(|want| Some(self.tried.get(&want.key())?.last_at + retry))
-                    .min();
+        let (are_few, mut retry, mut fastest) = (wants.len() <= FEW_WANTS, least_retry, u64::MAX);
+        if !are_few {
+            let patience = round_trip / 3;
+            retry = patience.max(timeout.min(cx.chain.duration_of(LONGEST_TIMEOUT)));
+            // One try of everything is spread over that time. A burst would overflow a thin link, and then leave it idle.
+            fastest = wanted_bytes.checked_div(patience.as_millis() as u64).unwrap_or(fastest);
+            fastest = if is_slow { fastest.min(SLOW_LINK_BYTES_PER_MS) } else { fastest };
+        }
+        let is_due = |it: &Tried| !it.unsent.is_empty() || now.distance_to(it.last_at) >= retry;
+        let mut due: Vec<_> =
+            wants.iter().filter(|want| self.tried.get(&want.key()).is_none_or(is_due)).collect();
+        due.sort_by_cached_key(|want| {
+            self.tried.get(&want.key()).map_or((true, 0), |it| (it.unsent.is_empty(), it.times))
+        });
+        let (mut full, mut is_held_back) = (BTreeSet::new(), false);
+        for want in due {
+            let earlier =
+                self.tried.get(&want.key()).map_or(0, |it| it.times - usize::from(!it.unsent.is_empty()));
+            let bound = match Flow::of(want.source).filter(|_| self.asks_validators) {
+                // Votes may be waiting for it, and it repeats nothing.
+                Some(_) if are_few && earlier == 0 => Bound::Not,
+                Some(flow) if full.contains(&flow) => continue,
+                Some(flow) if is_slow => Bound::IfSilent(flow),
+                Some(flow) => Bound::Always(flow),
+                None => Bound::Not,
+            };
+            loop {
+                if let Some(later) = self.pace.wait(now) {
+                    return Some(later);
+                }
+                let Some((peer, request)) = self.next_request(cx, blocks, want, earlier, bound) else {
+                    is_held_back |= !matches!(bound, Bound::Not);
+                    full.extend(Flow::of(want.source).filter(|_| want.avoided.is_empty()));
+                    break;
+                };
+                self.pace.spend(want.bytes, fastest);
+                if let Some(flow) = Flow::of(want.source) {
+                    self.windows.entry((peer, flow)).or_insert_with(|| Window::new(now)).on_sent(now);
+                }
+                self.send(cx, peer, request, wanted_bytes >= BULK_BYTES && want.width > MAX_PIECES / 2);
+                self.sent_at = now;
+                if self.tried[&want.key()].unsent.is_empty() {
+                    break;
+                }
             }
         }
-        Some(Time(self.paced_until_us / 1_000))
+        // A piece calls for no review, so room in a window is looked for: the longer none was found, the less often.
+        let pause_ms = (now.since(self.sent_at) / 8).clamp(BURST_MS, FULL_WINDOWS_MS);
+        let retries = wants.iter().filter_map(|want| Some(self.tried.get(&want.key())?.last_at + retry));
+        retries.filter(|&at| at > now).chain(is_held_back.then_some(now + pause_ms)).min()
     }
 
     /// The median of the helpers' round trips.
@@ -174,19 +238,49 @@ impl Asking {
         median.map_or(Duration::ZERO, |&took| took.min(cx.chain.slot_duration()))
     }
 
-    fn queue_try(&mut self, cx: &mut Context, blocks: &Blocks, want: &Want) {
-        let tried = self.tried.entry(want.key()).or_default();
-        let earlier = std::mem::replace(tried, Tried { times: tried.times + 1, last_at: cx.now }).times;
+    /// The next request of the try that is under way, or of a new one. `None` if no peer has room for it.
+    fn next_request(
+        &mut self,
+        cx: &mut Context,
+        blocks: &Blocks,
+        want: &Want,
+        earlier: usize,
+        bound: Bound,
+    ) -> Option<(ValidatorId, Request)> {
         let requests = want.requests + MOST_EXTRA_PEERS.min(earlier / 2);
-        let peers = self.suppliers(cx, blocks, want, requests, earlier);
-        // Where peers are few, each is asked many times, but never twice for the same.
-        let count = requests.min(peers.len() * want.indices.len().div_ceil(want.width));
-        let mut indices =
-            want.indices.iter().copied().cycle().skip(earlier * count * want.width % want.indices.len());
-        for peer in peers.into_iter().cycle().take(count) {
-            let request =
-                Request::Pieces { source: want.source, indices: indices.by_ref().take(want.width).collect() };
-            self.queue.push_back((want.key(), peer, request, want.bytes));
+        let mut peers =
+            self.tried.get_mut(&want.key()).map(|it| std::mem::take(&mut it.peers)).unwrap_or_default();
+        while peers.pop_if(|peer| !self.admits(*peer, bound)).is_some() {}
+        if peers.is_empty() {
+            peers = self.suppliers(cx, blocks, want, requests, earlier, bound);
+            peers.reverse();
+        }
+        let (drawn, peer) = (peers.len(), peers.pop()?);
+        let tried = self.tried.entry(want.key()).or_default();
+        if tried.unsent.is_empty() {
+            // Where peers are few, each is asked many times, but for other pieces each time.
+            let count = requests.min(drawn * want.indices.len().div_ceil(want.width));
+            let mut indices =
+                want.indices.iter().copied().cycle().skip(earlier * count * want.width % want.indices.len());
+            let request = |_| Request::Pieces {
+                source: want.source,
+                indices: indices.by_ref().take(want.width).collect(),
+            };
+            tried.unsent = (0..count).map(request).collect();
+            tried.unsent.reverse();
+            tried.times += 1;
+        }
+        let request = tried.unsent.pop()?;
+        (tried.last_at, tried.peers) = (cx.now, if tried.unsent.is_empty() { Vec::new() } else { peers });
+        Some((peer, request))
+    }
+
+    fn admits(&self, peer: ValidatorId, bound: Bound) -> bool {
+        let window = |flow| self.windows.get(&(peer, flow));
+        match bound {
+            Bound::Not => true,
+            Bound::IfSilent(flow) => window(flow).is_none_or(|it| !it.is_silent() || it.has_room()),
+            Bound::Always(flow) => window(flow).is_none_or(Window::has_room),
         }
     }
 
@@ -201,6 +295,7 @@ impl Asking {
         want: &Want,
         requests: usize,
         earlier_tries: usize,
+        bound: Bound,
     ) -> Vec<ValidatorId> {
         let mut peers = cx.some_peers(DRAWN_PEERS * requests + want.avoided.len());
         if earlier_tries.is_multiple_of(2) {
@@ -208,7 +303,10 @@ impl Asking {
             // If they are many, even a busy one is better than a peer that may be down.
             let are_many = self.helpers.len() >= DRAWN_PEERS;
             let is_free = |peer: &ValidatorId| {
-                cx.peers.trusts(*peer) && !peers.contains(peer) && (are_many || self.has_room(*peer))
+                cx.peers.trusts(*peer)
+                    && !peers.contains(peer)
+                    && self.admits(*peer, bound)
+                    && (are_many || self.has_room(*peer))
             };
             let mut free: Vec<_> = self.helpers.keys().copied().filter(is_free).collect();
             // Those who are behind too have helped with a header or two. Any signer would go before them, even a silent one.
@@ -219,7 +317,7 @@ impl Asking {
             peers
                 .sort_by_cached_key(|peer| (!self.helpers.contains_key(peer), self.asked.contains_key(peer)));
         }
-        peers.retain(|peer| !want.avoided.contains(peer));
+        peers.retain(|peer| !want.avoided.contains(peer) && self.admits(*peer, bound));
         if earlier_tries % 4 != 3 {
             self.put_signers_first(&mut peers, blocks, want.holders.as_ref());
         }
@@ -246,8 +344,13 @@ impl Asking {
 
     /// Sends a request at once, whatever the pace.
     pub fn ask(&mut self, cx: &mut Context, peer: ValidatorId, request: Request) {
+        self.send(cx, peer, request, false);
+    }
+
+    fn send(&mut self, cx: &mut Context, peer: ValidatorId, request: Request, is_watched: bool) {
         let room = if let Request::Pieces { indices, .. } = &request { indices.len() } else { MAX_PIECES };
-        self.asked.entry(peer).or_default().push_back(Asked { request: request.clone(), at: cx.now, room });
+        let asked = Asked { request: request.clone(), at: cx.now, room, answered_at: None, is_watched };
+        self.asked.entry(peer).or_default().push_back(asked);
         cx.ask(peer, request);
     }
 
@@ -273,6 +376,15 @@ impl Asking {
         let took = named.map(|it| cx.now.distance_to(it.at));
         let asked = all.iter_mut().rfind(|it| it.room > 0 && piece.answers(&it.request))?;
         asked.room -= 1;
+        // A peer has all of a body's shards or a chunk's pages, or none. So only there is a piece that does not come a loss.
+        asked.is_watched &= matches!(piece, Piece::Shard(_) | Piece::Page { .. });
+        self.pace.on_piece(cx.now);
+        if asked.answered_at.replace(cx.now).is_none()
+            && let Request::Pieces { source, .. } = asked.request
+            && let Some(window) = Flow::of(source).and_then(|flow| self.windows.get_mut(&(peer, flow)))
+        {
+            window.on_answer(cx.now, asked.at);
+        }
         if !matches!(piece, Piece::Best(_) | Piece::Pruned(_)) {
             let help = self.helpers.entry(peer).or_default();
             help.at = cx.now;
@@ -281,13 +393,29 @@ impl Asking {
         Some(&asked.request)
     }
 
-    fn forget(&mut self, cx: &Context) {
+    /// Gives up on what has not come in time, and learns from that.
+    fn forget(&mut self, cx: &Context, timeout: Duration) {
         let is_recent = |at: Time| cx.now.distance_to(at) < REMEMBERED_SLOTS * cx.chain.slot_duration();
         self.tried.retain(|_, tried| is_recent(tried.last_at));
         self.helpers.retain(|_, help| is_recent(help.at));
-        self.asked.retain(|_, asked| {
-            while asked.pop_front_if(|oldest| !is_recent(oldest.at)).is_some() {}
+        self.windows.retain(|_, window| {
+            window.expire(cx.now, timeout, cx.chain.duration_of(RETRY_INTERVAL));
+            is_recent(window.used_at)
+        });
+        self.asked.retain(|&peer, asked| {
+            asked.retain_mut(|it| {
+                let Request::Pieces { indices, .. } = &it.request else { return is_recent(it.at) };
+                let is_over = it.answered_at.is_some_and(|at| cx.now.distance_to(at) >= STRAGGLING);
+                if is_over && std::mem::take(&mut it.is_watched) {
+                    self.pace.on_answer(peer, it.at, indices.len(), it.room);
+                }
+                is_recent(it.at) && !(is_over && it.room == 0)
+            });
             !asked.is_empty()
         });
+        self.pace.judge(cx.now, self.helpers.len());
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -5,6 +5,7 @@ use tessel_protocol::{
     Header, Height, MAX_BODY_BYTES, Parameters, Round, StateSummary, ValidatorId, fixture,
 };
 
+use super::window::FIRST_REQUESTS;
 use super::{CatchUp, Freshness, Policy, Serving};
 use crate::interface::{Doubt, Phase, Recipients};
 use crate::limits::Limits;
@@ -429,7 +430,7 @@ fn among_a_thousand_peers_the_one_that_has_helped_is_asked_first_until_it_has_en
     node.receive(helper, shards(&Ledger::payment(1), &indices));
     node.bench.cx.limits = Limits::default();
     let asked = (0..20).flat_map(|_| node.asked_for_pieces(8));
-    assert_eq!(asked.filter(|(peer, _)| *peer == helper).count(), 16);
+    assert_eq!(asked.filter(|(peer, _)| *peer == helper).count(), FIRST_REQUESTS + 1, "its window");
 }
 
 #[test]
@@ -568,31 +569,52 @@ fn a_peer_that_asks_once_is_served_before_those_that_ask_without_pause() {
     assert_eq!(serve_all(&mut bench, &mut serving).0, [1, 2, 3, 4, 1, 2, 3, 1, 2, 3]);
 }
 
+/// Each such request is charged as 27 kB that are read, of 70 MB at once and 6 MB a second.
 #[test]
 fn a_peer_that_asks_without_end_is_rationed_even_if_it_finds_nothing() {
     let (mut bench, mut serving) = (Bench::new(), Serving::default());
     let request = Request::Pieces { source: Source::Bodies, indices: (0..16).collect() };
     let mut served = |peer, ms| {
         bench.at(0, ms);
+        serving.resume(&mut bench.cx, &bench.blocks);
         let ask = |_| {
             serving.on_request(&mut bench.cx, &bench.blocks, ValidatorId(peer), &request);
             serve_all(&mut bench, &mut serving).0.len()
         };
         (0..3_000).map(ask).sum::<usize>()
     };
-    assert_eq!([served(1, 0), served(1, 1_000), served(2, 1_000)], [2_407, 37, 2_407]);
+    assert_eq!([served(1, 0), served(1, 1_000), served(2, 1_000)], [2_632, 226, 2_632]);
+}
+
+/// B188. They were dropped, so the asker heard nothing and asked again.
+#[test]
+fn requests_that_wait_cannot_overdraw_the_ration_and_are_answered_as_it_is_paid_off() {
+    let (mut bench, mut serving) = (Bench::new(), Serving::default());
+    let request = Request::Pieces { source: Source::Bodies, indices: (0..16).collect() };
+    let mut served = |at_once, ms| {
+        bench.at(0, ms);
+        (0..at_once).for_each(|_| serving.on_request(&mut bench.cx, &bench.blocks, ValidatorId(1), &request));
+        let is_waiting = serving.resume(&mut bench.cx, &bench.blocks).is_some();
+        (serve_all(&mut bench, &mut serving).0.len(), is_waiting)
+    };
+    let (singly, together) = ((0..2_600).map(|_| served(1, 0).0).sum::<usize>(), served(100, 0).0);
+    assert_eq!(singly + together, 2_632);
+    assert_eq!([0, 100, 1_000].map(|ms| served(0, ms)), [(0, true), (23, false), (45, false)]);
 }
 
 #[test]
-fn requests_that_wait_cannot_overdraw_the_ration() {
+fn old_blocks_take_half_of_a_burst_at_most_and_hold_up_no_other_request() {
     let (mut bench, mut serving) = (Bench::new(), Serving::default());
-    let request = Request::Pieces { source: Source::Bodies, indices: (0..16).collect() };
-    let mut served = |at_once| {
-        (0..at_once).for_each(|_| serving.on_request(&mut bench.cx, &bench.blocks, ValidatorId(1), &request));
-        serve_all(&mut bench, &mut serving).0.len()
+    let old = Source::Record { height: Height(1), block: bench.cx.chain.origin() };
+    let mut served = |source| {
+        let ask = |_| {
+            let request = Request::Pieces { source, indices: (0..16).collect() };
+            serving.on_request(&mut bench.cx, &bench.blocks, ValidatorId(1), &request);
+            serve_all(&mut bench, &mut serving).0.len()
+        };
+        (0..3_000).map(ask).sum::<usize>()
     };
-    let (singly, together) = ((0..2_400).map(|_| served(1)).sum::<usize>(), served(100));
-    assert!((2_407..=2_409).contains(&(singly + together)), "{singly} and {together}");
+    assert_eq!([served(old), served(Source::Bodies)], [1_316; 2]);
 }
 
 #[test]
@@ -659,6 +681,8 @@ fn slow_answers_slow_the_tries_down_but_only_to_the_promised_round_trip() {
 fn on_slow_links_a_state_is_asked_for_at_the_pace_of_one_peer() {
     let pages_in_a_second = |hop_ms| {
         let mut node = Behind::among_many();
+        // So many that their windows hold nothing back.
+        node.bench.cx.peers = Peers::new(1_200, Some(ValidatorId(0)));
         node.catch_up.set_hop(std::time::Duration::from_millis(hop_ms));
         node.hear_of(11, 1_000_000);
         let Bench { cx, blocks, .. } = &mut node.bench;
@@ -674,7 +698,7 @@ fn on_slow_links_a_state_is_asked_for_at_the_pace_of_one_peer() {
     assert!(matches!(mbit_s, [190..=210, 95..=105]), "{mbit_s:?}");
 }
 
-/// B58. A request to a signer that is down costs a round trip, and one to a busy helper only a wait.
+/// B58. On slow links a request to a signer that is down costs a round trip, and one to a busy helper only a wait.
 #[test]
 fn among_many_helpers_one_that_signed_is_asked_however_busy_it_is() {
     let [few, many] = [7, 8].map(|helpers| {
@@ -687,7 +711,8 @@ fn among_many_helpers_one_that_signed_is_asked_however_busy_it_is() {
             node.receive(peer, shards(&Ledger::payment(1), indices));
         }
         node.bench.cx.limits = Limits::default();
-        (0..20).flat_map(|_| node.asked_for_pieces(8)).filter(|(peer, _)| peer.0 == 1).count()
+        node.catch_up.set_hop(std::time::Duration::from_millis(1_900));
+        (0..150).flat_map(|_| node.asked_for_pieces(8)).filter(|(peer, _)| peer.0 == 1).count()
     });
     assert!(few <= 16 && many > 32, "{few} and {many}");
 }
