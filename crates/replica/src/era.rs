@@ -64,7 +64,7 @@ impl Era {
     }
 }
 
-fn keeper_count(chain: &Chain) -> usize {
+pub fn keeper_count(chain: &Chain) -> usize {
     chain.members().quorum().min(MOST_KEEPERS)
 }
 

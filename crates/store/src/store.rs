@@ -205,6 +205,12 @@ impl Store {
         self.confirmed_height
     }
 
+    /// How many more bytes the store's own disk can take, and the one that its eras are on.
+    pub fn room(&self) -> Result<[u64; 2], StoreError> {
+        let Folder { fs, path } = &self.shared.folder;
+        Ok([fs.room(path)?, fs.room(&path.join(ERAS))?])
+    }
+
     pub(crate) fn recent(&self) -> RwLockReadGuard<'_, Recent> {
         self.shared.recent.read()
     }

@@ -21,6 +21,8 @@ const MOST_COPIES: usize = 4;
 /// No more pages than this are wanted at once, which is 2 million accounts. A header's count of them is only the word
 /// of a quorum, which after a fork may want this node out of memory.
 const MOST_WANTED_PAGES: usize = 1 << 17;
+/// Pages go to the disk once so many have come, which is under a megabyte, and in parts of no more than 16 times that.
+const SAVED_PAGES: usize = 1_024;
 
 /// A snapshot on its way.
 pub(super) struct Download {
@@ -31,12 +33,28 @@ pub(super) struct Download {
     pub is_shortcut: bool,
     /// The chain had stood still there, so peers keep this state for a while after it moves on.
     pub was_overdue: bool,
+    /// It was the last state of a chain that moves, which peers keep only because it was asked for in time.
+    pub is_fleeting: bool,
     /// It waits here until its block is anchored (S6).
     pub state: Option<State>,
     /// By index, as far as they are wanted yet. Empty once they have gone to a worker.
     pages: Vec<Option<Page>>,
     lacking: usize,
+    /// No page before this one is lacking.
+    first_lacking: usize,
     stage: Stage,
+    saved: Saved,
+    /// The pages that are not on the disk.
+    unsaved: Vec<u32>,
+}
+
+/// What the disk had of it when it began.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Saved {
+    Unknown,
+    Awaited,
+    Used,
+    Nothing,
 }
 
 struct Stage {
@@ -56,9 +74,20 @@ impl Stage {
 impl Download {
     pub fn begin(cx: &mut Context, header: Arc<Header>, is_shortcut: bool, was_overdue: bool) -> Self {
         let (block, lacking) = (header.checkpoint(), Page::count(&header.state) as usize);
-        let (pages, stage) = (Vec::new(), Stage::next(cx, lacking, lacking));
-        let mut download =
-            Self { header, block, is_shortcut, was_overdue, state: None, pages, lacking, stage };
+        let mut download = Self {
+            header,
+            block,
+            is_shortcut,
+            was_overdue,
+            is_fleeting: false,
+            state: None,
+            pages: Vec::new(),
+            lacking,
+            first_lacking: 0,
+            stage: Stage::next(cx, lacking, lacking),
+            saved: Saved::Unknown,
+            unsaved: Vec::new(),
+        };
         download.go_on(cx);
         download
     }
@@ -82,7 +111,8 @@ impl Download {
 
     pub fn review(&mut self, cx: &Context) {
         let patience = PATIENCE_SLOTS * cx.chain.slot_duration();
-        self.stage.is_late = !self.is_whole() && cx.now.distance_to(self.stage.began_at) > patience;
+        self.stage.is_late =
+            !self.is_whole() && !self.awaits_saved() && cx.now.distance_to(self.stage.began_at) > patience;
     }
 
     /// No try asks for more than the whole snapshot, copies included.
@@ -102,7 +132,9 @@ impl Download {
 
     fn wants_of(&self, copies: usize) -> impl Iterator<Item = Want> {
         let source = Source::Pages { height: self.header.height };
-        (0..).zip(self.pages.chunks(Chunk::PAGES as usize)).filter_map(move |(chunk, pages)| {
+        let done = if self.awaits_saved() { usize::MAX } else { self.first_lacking / Chunk::PAGES as usize };
+        self.pages.chunks(Chunk::PAGES as usize).enumerate().skip(done).filter_map(move |(chunk, pages)| {
+            let chunk = chunk as u32;
             let lacking = (chunk * Chunk::PAGES..).zip(pages).filter(|(_, page)| page.is_none());
             let indices: Vec<_> = lacking.map(|(index, _)| index).collect();
             (!indices.is_empty()).then(|| Want::all(source, chunk, indices, copies))
@@ -110,16 +142,62 @@ impl Download {
     }
 
     pub fn on_page(&mut self, cx: &mut Context, from: ValidatorId, page: &Page) {
-        let Some(place @ None) = self.pages.get_mut(page.index as usize) else { return };
+        if !self.lacks(page) {
+            return;
+        }
         if !page.verify(&self.header.state) {
             return cx.distrust(from);
         }
-        *place = Some(Page { path: Vec::new(), accounts: page.accounts.clone(), ..*page });
-        self.lacking -= 1;
+        self.unsaved.push(page.index);
+        self.add(cx, Page { path: Vec::new(), accounts: page.accounts.clone(), ..*page });
+    }
+
+    fn lacks(&self, page: &Page) -> bool {
+        matches!(self.pages.get(page.index as usize), Some(None))
+    }
+
+    fn add(&mut self, cx: &mut Context, page: Page) {
+        let index = page.index as usize;
+        (self.pages[index], self.lacking) = (Some(page), self.lacking - 1);
+        self.first_lacking += self.pages[self.first_lacking..].iter().take_while(|it| it.is_some()).count();
         if self.lacking <= self.stage.goal {
             self.stage = Stage::next(cx, self.count(), self.lacking);
         }
         self.go_on(cx);
+    }
+
+    /// Only the first call counts. If the disk has pages, none is asked for until they are here.
+    pub fn look_for_saved(&mut self, has_any: bool) {
+        if self.saved == Saved::Unknown {
+            self.saved = if has_any { Saved::Awaited } else { Saved::Nothing };
+        }
+    }
+
+    pub fn awaits_saved(&self) -> bool {
+        self.saved == Saved::Awaited
+    }
+
+    pub fn has_used_saved(&self) -> bool {
+        self.saved == Saved::Used
+    }
+
+    pub fn on_saved(&mut self, cx: &mut Context, pages: Vec<Page>) {
+        (self.saved, self.stage) = (Saved::Used, Stage::next(cx, self.count(), self.lacking));
+        for page in pages {
+            if self.lacks(&page) {
+                self.add(cx, page);
+            }
+        }
+    }
+
+    pub fn has_unsaved(&self) -> bool {
+        self.unsaved.len() >= SAVED_PAGES && !self.is_whole()
+    }
+
+    /// The next part to save, if there is one.
+    pub fn take_unsaved(&mut self) -> Option<Vec<Page>> {
+        let count = self.has_unsaved().then(|| self.unsaved.len().min(16 * SAVED_PAGES))?;
+        Some(self.unsaved.drain(..count).filter_map(|index| self.pages[index as usize].clone()).collect())
     }
 
     fn count(&self) -> usize {

@@ -5,6 +5,7 @@ use tessel_protocol::{
     Header, Height, MAX_BODY_BYTES, Parameters, Round, StateSummary, ValidatorId, fixture,
 };
 
+use super::states::States;
 use super::window::FIRST_REQUESTS;
 use super::{CatchUp, Freshness, Policy, Serving};
 use crate::interface::{Doubt, Phase, Recipients};
@@ -393,12 +394,12 @@ fn a_state_at_which_the_chain_stood_still_is_served_and_fetched_for_a_while_afte
         bench.finalize(&header);
         bench.sync();
         bench.at(round + stands_slots, 0);
-        serving.keep_standstill(&bench.cx, &bench.blocks);
+        serving.keep_states(&bench.cx, &bench.blocks);
         tip = Some(header);
     }
     let mut is_served = |height, slot| {
         bench.at(slot, 0);
-        serving.keep_standstill(&bench.cx, &bench.blocks);
+        serving.keep_states(&bench.cx, &bench.blocks);
         let request = Request::Pieces { source: Source::Pages { height: Height(height) }, indices: vec![0] };
         serving.on_request(&mut bench.cx, &bench.blocks, ValidatorId(1), &request);
         let Some(Outcome::Served { to, served: Ok(served) }) = bench.effects().run_jobs().pop() else {
@@ -420,6 +421,42 @@ fn a_state_at_which_the_chain_stood_still_is_served_and_fetched_for_a_while_afte
     node.bench.finalize(&next);
     node.bench.at(21, 0);
     assert_eq!(node.catch_up.snapshot_wanted(&node.bench.cx, &node.bench.blocks), Some(Height(10)));
+}
+
+#[test]
+fn a_state_that_the_chain_has_moved_on_from_is_kept_only_if_it_was_asked_for_in_time_and_only_three() {
+    let (mut bench, mut states, mut tip) = (Bench::new(), States::default(), None);
+    let mut in_time = Vec::new();
+    for round in 1..=5 {
+        let header = bench.grow(tip.as_ref(), round, &[Ledger::payment(1)]);
+        bench.finalize(&header);
+        bench.sync();
+        bench.at(round / 5, 600 * u64::from(round % 5));
+        states.review(&bench.cx, &bench.blocks);
+        in_time.push(states.lend(&bench.blocks, Height(round - 1)).is_some());
+        tip = Some(header);
+    }
+    assert_eq!(in_time, [false, true, true, true, false]);
+    let mut kept_in = |slot| {
+        bench.at(slot, 0);
+        states.review(&bench.cx, &bench.blocks);
+        Vec::from_iter((0..=5).filter(|&height| states.lend(&bench.blocks, Height(height)).is_some()))
+    };
+    assert_eq!([kept_in(3), kept_in(5)], [vec![1, 2, 3, 5], vec![5]]);
+}
+
+/// B188. With so many bodies, executing them took longer than all the rest.
+#[test]
+fn a_validator_with_far_more_bodies_than_state_to_fetch_tries_the_last_state_once_though_the_chain_moves() {
+    let mut node = Behind::among_many();
+    node.bench.cx.limits.backlog_bytes = 100;
+    let aims = Vec::from_iter((11..29).map(|slot| {
+        node.bench.at(slot, 0);
+        node.hear_of(slot, 1);
+        node.aim(0);
+        node.aim(0)
+    }));
+    assert_eq!(aims, [vec![Some(11); 3], vec![None; 13], vec![Some(27); 2]].concat());
 }
 
 #[test]

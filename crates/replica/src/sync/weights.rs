@@ -22,6 +22,12 @@ pub(super) fn state_is_lighter(cx: &Context, blocks: &Blocks, last: &Header) -> 
     left.body_bytes > cx.limits.prefetch_bytes && left.weight() > page_bytes(&last.state)
 }
 
+/// Whether the bodies would take so long, six seconds at least, that a state is worth fetching though the chain moves on.
+pub(super) fn state_is_far_lighter(cx: &Context, blocks: &Blocks, last: &Header) -> bool {
+    let left = Left::up_to(blocks, last);
+    left.body_bytes > cx.limits.backlog_bytes && left.weight() > 2 * page_bytes(&last.state)
+}
+
 /// On a quiet chain with many accounts, that holds even for a node that has missed many blocks.
 pub(super) fn bodies_are_lighter(cx: &Context, blocks: &Blocks, last: &Header) -> bool {
     page_bytes(&last.state) > LARGE_STATE_BYTES

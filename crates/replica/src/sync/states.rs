@@ -1,0 +1,60 @@
+//! The states that a node serves from memory, beside those that its store has saved.
+//!
+//! States share all that the blocks between them left alone, so each costs only what has changed since.
+
+use std::collections::BTreeMap;
+
+use tessel_ledger::State;
+use tessel_protocol::{Height, Time};
+
+use super::snapshot::is_overdue;
+use crate::chain::Blocks;
+use crate::context::Context;
+
+/// A state at which the chain stood still, or that a peer has begun to fetch, is kept for this long after it was the root.
+/// There are this many of each kind at most.
+const KEPT_SLOTS: u32 = 4;
+const MOST_KEPT: usize = 3;
+/// Any other is kept for this part of a slot, in which a peer can hear of its block and ask for it.
+const RECENT_PART: u32 = 4;
+
+/// Each with when it was last the root.
+type Kept = BTreeMap<Height, (State, Time)>;
+
+#[derive(Default)]
+pub(super) struct States {
+    standstills: Kept,
+    recent: Kept,
+    /// Apart from the standstills, so that no request can displace one of those.
+    begun: Kept,
+}
+
+impl States {
+    pub fn review(&mut self, cx: &Context, blocks: &Blocks) {
+        let (root, slot) = (blocks.root(), cx.chain.slot_duration());
+        if let Some(state) = blocks.state_at(root.checkpoint) {
+            // Those who were behind begin to fetch the root's state just as the chain moves on.
+            let kept = if is_overdue(cx, root.beat) { &mut self.standstills } else { &mut self.recent };
+            kept.insert(root.height(), (state.clone(), cx.now));
+        }
+        self.recent.retain(|_, (_, at)| cx.now.distance_to(*at) < slot / RECENT_PART);
+        for kept in [&mut self.standstills, &mut self.begun] {
+            kept.retain(|_, (_, at)| cx.now.distance_to(*at) < KEPT_SLOTS * slot);
+        }
+        if self.standstills.len() > MOST_KEPT {
+            self.standstills.pop_first();
+        }
+    }
+
+    /// A peer has asked for pages of the state at this height.
+    pub fn lend(&mut self, blocks: &Blocks, height: Height) -> Option<State> {
+        if let Some(recent) = self.recent.get(&height).filter(|_| self.begun.len() < MOST_KEPT) {
+            self.begun.insert(height, recent.clone());
+        }
+        let root = blocks.root();
+        let present = blocks.state_at(root.checkpoint).filter(|_| height == root.height());
+        let kept =
+            [&self.standstills, &self.begun, &self.recent].into_iter().find_map(|kept| kept.get(&height));
+        present.or(kept.map(|(state, _)| state)).cloned()
+    }
+}
