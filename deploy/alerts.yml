@@ -96,3 +96,24 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} failed to answer, most likely on a read of its disk. See its log."
+
+      - alert: TesselDiskFilling
+        expr: min by (instance) (tessel_disk_days_left) < 14
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A disk of {{ $labels.instance }} will be full in {{ $value | humanize }} days. Add room, or move its eras to another disk."
+
+      - alert: TesselFewCopies
+        expr: tessel_era_fewest_copies <= tessel_era_keepers / 2
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} finds an era that only {{ $value }} validators keep whole. Bring back those that are down, and export it."
+
+      - alert: TesselHistoryLacking
+        expr: tessel_lacking_blocks > 0 and delta(tessel_lacking_blocks[5m]) >= 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} should keep {{ $value }} blocks that it cannot get. Its log names them: start a node that has them, or import them."

@@ -9,6 +9,7 @@ mod devnet;
 mod explain;
 mod fees;
 mod genesis;
+mod history;
 mod home;
 mod journal;
 mod keys;
@@ -74,6 +75,8 @@ enum Command {
     Genesis(genesis::Arguments),
     Checkpoint(checkpoint::Arguments),
     State(state::Arguments),
+    #[command(subcommand)]
+    History(history::Command),
     Init(node::Init),
     Node(node::Run),
     #[command(subcommand)]
@@ -96,6 +99,7 @@ impl Command {
             Self::Genesis(arguments) => arguments.run(),
             Self::Checkpoint(arguments) => block_on(arguments.run()),
             Self::State(arguments) => arguments.run(),
+            Self::History(command) => command.run(format),
             Self::Init(arguments) => arguments.run(),
             Self::Node(arguments) => arguments.run(format),
             Self::Signer(command) => command.run(),

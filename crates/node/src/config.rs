@@ -9,6 +9,7 @@
 //! data/checked-genesis  the id of the genesis whose keys this node has checked, which it can do again
 //! data/evidence         proof against validators, and of any fork: it may be the only copy
 //! data/confirmed        how far the store had come, so that one that has gone back is noticed
+//! data/forget-below     the eras below this height are given up, by `tessel history forget`
 //! data/store/           blocks, certificates and snapshots, which peers can supply again
 //! data/store/archive    if it is there, the store is never pruned
 //! ```
@@ -20,10 +21,12 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tessel_client::Endpoint;
+use tessel_ledger::State;
 use tessel_network::directory::Announcement;
 use tessel_protocol::{Chain, ChainId, TrustedCheckpoint, ValidatorId, Verified, encode};
+use tessel_replica::Limits;
 use tessel_signer::{FileMedium, Medium, Memory, Seals, SharedMemory, Signer};
-use tessel_store::Store;
+use tessel_store::{Store, StoreError};
 
 use crate::founding::{self, ACCOUNTS_FILE, GENESIS_FILE, PEERS_FILE};
 use crate::{Keys, Retirement, api, files};
@@ -46,6 +49,10 @@ pub struct Config {
     pub genesis: PathBuf,
     pub accounts: PathBuf,
     pub data: PathBuf,
+    /// A folder on another disk, to which the next start moves the bodies of final blocks.
+    // It gains a cheap, large disk for nearly all of the store, since no vote waits for those files. Off, since most
+    // machines have one disk. Set it where a node keeps more history than the fast disk holds. See journal/100.
+    pub eras: Option<PathBuf>,
     /// Where the HTTP API listens.
     pub http: SocketAddr,
     /// Final blocks keep their bodies for at least this long. If absent, 24.
@@ -148,6 +155,7 @@ impl Config {
             genesis: shared.join(GENESIS_FILE),
             accounts: shared.join(ACCOUNTS_FILE),
             data: "data".into(),
+            eras: None,
             http,
             keep_hours: None,
             keep_bodies: None,
@@ -224,6 +232,7 @@ impl Config {
             self.validator.iter_mut().flat_map(|validator| [&mut validator.key, &mut validator.peers]);
         let paths = [&mut self.genesis, &mut self.accounts, &mut self.data].into_iter();
         paths
+            .chain(&mut self.eras)
             .chain(&mut self.trace)
             .chain(&mut self.checkpoint)
             .chain(of_validator)
@@ -305,6 +314,7 @@ impl Config {
     /// Locks the store, and creates it if there is none.
     pub fn open_store(&self, chain: &Chain) -> Result<Store> {
         let path = self.store_path();
+        self.place_eras()?;
         Store::open_guarded(&path, &self.data, chain)
             .with_context(|| format!("cannot open {}", path.display()))
     }
@@ -312,8 +322,24 @@ impl Config {
     /// The same for the node itself, which can fetch again what damage has cost.
     pub fn open_store_to_run(&self, chain: &Chain) -> Result<Store> {
         let path = self.store_path();
+        self.place_eras()?;
         Store::open_healing(&path, &self.data, chain)
             .with_context(|| format!("cannot open {}", path.display()))
+    }
+
+    /// The state at the store's applied tip. The accounts file is read only while the store has no sound snapshot.
+    pub fn load_state(&self, chain: &Chain, store: &Store) -> Result<State> {
+        let mut unread = None;
+        let state = store.load_state(chain, || {
+            let first = founding::read_accounts(&self.accounts, chain);
+            first.map_err(|error| StoreError::damaged(unread.insert(error)))
+        });
+        unread.map_or_else(|| Ok(state?), Err)
+    }
+
+    pub fn limits(&self) -> Limits {
+        let usual = Limits::default();
+        Limits { era_blocks: self.era_blocks.map_or(usual.era_blocks, u32::from), ..usual }
     }
 
     pub fn addresses_path(&self) -> PathBuf {

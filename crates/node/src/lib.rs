@@ -9,6 +9,7 @@ pub mod challenges;
 pub mod config;
 mod cpu;
 pub mod devnet;
+mod eras;
 pub mod files;
 pub mod founding;
 pub mod handle;

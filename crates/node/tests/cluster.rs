@@ -1,5 +1,6 @@
 //! Whole nodes, on real sockets and disks, in one process.
 
+use std::num::NonZeroU32;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -9,8 +10,8 @@ use tessel_client::{Client, Endpoint, Outcome, Verifier};
 use tessel_ledger::State;
 use tessel_node::devnet::{self, Devnet, Plan};
 use tessel_node::{Config, Hooks, Node};
-use tessel_protocol::{Header, Height, Receipt, Slot, Time, Transfer, Wallet, fixture};
-use tessel_replica::{Doubt, Phase};
+use tessel_protocol::{Header, Height, Parameters, Receipt, Slot, Time, Transfer, Wallet, fixture};
+use tessel_replica::{Doubt, Era, Phase};
 use tessel_store::{Batch, Store};
 
 /// Far longer than anything takes, so that only a node that is stuck fails a test.
@@ -298,4 +299,58 @@ fn a_validator_that_moves_is_found_and_is_remembered_when_nobody_can_tell_again(
     relocate(&mut configs[1]);
     let nodes: Vec<_> = configs.iter().map(start).collect();
     pay(&nodes[1], 1);
+}
+
+/// Validator `stranger` is no keeper of the payment's era, and the follower has no other upstream.
+#[test]
+fn a_validator_that_has_pruned_a_block_gets_it_for_a_client_and_for_a_follower() {
+    let folder = tempfile::tempdir().unwrap();
+    let parameters = Parameters { blocks_per_slot: 20, ..fixture::PARAMETERS };
+    let plan = Plan {
+        seed: rand::random(),
+        validators: 4,
+        wallets: 10,
+        start: tessel_node::now(),
+        slot_ms: 1_000,
+        parameters,
+    };
+    let short = |config| Config { era_blocks: NonZeroU32::new(32), keep_bodies: Some(1), ..config };
+    let configs = Vec::from_iter(
+        Devnet::derive(plan).unwrap().write_local(folder.path()).unwrap().into_iter().map(short),
+    );
+    let nodes = Vec::from_iter(configs.iter().map(start));
+    let receipt = pay(&nodes[0], 0);
+    let (chain, height) = (nodes[0].handle().chain(), receipt.finality.header.height);
+    let era = Era::of(&configs[0].limits(), height);
+    let stranger = &nodes[chain.validators().find(|&it| !era.is_kept_by(chain, it)).unwrap().index()];
+    let until = |what: &str, is_so: &dyn Fn() -> bool| {
+        let began = Instant::now();
+        while !is_so() {
+            assert!(began.elapsed() < 3 * PATIENCE, "never {what}");
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    };
+    let holds = |node: &Node| node.handle().store().held().unwrap().contains(&height);
+    until("pruned", &|| stranger.handle().tip().height > height && !holds(stranger));
+
+    let follow = |name, archive| {
+        let config =
+            Config::follower(folder.path(), vec![stranger.url()], devnet::free_addresses(1).unwrap()[0]);
+        let config = Config { archive, era_blocks: configs[0].era_blocks, ..config };
+        start(&config.write(&folder.path().join(name)).unwrap())
+    };
+    let (follower, archive) = (follow("follower", false), follow("archive", true));
+    until("took a state", &|| follower.handle().tip().height > height);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    for node in [stranger, &follower] {
+        let client = Client::new(&node.url(), Verifier::new(chain.clone())).unwrap();
+        until("got the block", &|| {
+            runtime.block_on(client.block(height)).is_ok_and(|it| it.unwrap().transfers == [receipt.transfer])
+        });
+        assert!(!holds(node), "what is fetched for others is not stored");
+    }
+    until("became whole", &|| {
+        archive.handle().tip().height > height
+            && archive.handle().store().history_start().unwrap() == Height(1)
+    });
 }

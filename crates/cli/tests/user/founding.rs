@@ -12,6 +12,11 @@ use crate::shell::Shell;
 
 /// Validators `v0`, `v1`, ... make their own keys, and one of them assembles `net/`.
 pub fn found(shell: &Shell, addresses: &[SocketAddr], starts_in_s: i64) {
+    found_with(shell, addresses, starts_in_s, "");
+}
+
+/// `options` are for `tessel genesis`.
+pub fn found_with(shell: &Shell, addresses: &[SocketAddr], starts_in_s: i64, options: &str) {
     let mut entries = String::new();
     for (number, address) in addresses.iter().enumerate() {
         shell.ok(&format!("keys new --home v{number} --name v{number} --address {address}"));
@@ -21,7 +26,7 @@ pub fn found(shell: &Shell, addresses: &[SocketAddr], starts_in_s: i64) {
     let start =
         SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs().saturating_add_signed(starts_in_s);
     shell.ok(&format!(
-        "genesis --name test --balances balances.csv --start {start} --slot-ms 1000 --least-fee 2 --opening-fee 9 --out net{entries}"
+        "genesis --name test --balances balances.csv --start {start} --slot-ms 1000 --least-fee 2 --opening-fee 9 {options} --out net{entries}"
     ));
     for (number, address) in addresses.iter().enumerate() {
         shell.ok(&format!("init --home v{number} --network net --udp {address} --http {address}"));

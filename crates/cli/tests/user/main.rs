@@ -8,6 +8,7 @@ mod epochs;
 mod files;
 mod founding;
 mod gateway;
+mod history;
 mod offline;
 mod once;
 mod operator;

@@ -1,5 +1,9 @@
 //! Metrics for Prometheus. `deploy/alerts.yml` has rules that use them.
 
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Mutex};
+use std::time::Instant;
+
 use axum::http::StatusCode;
 use prometheus_client::encoding::text::{encode_eof, encode_registry};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
@@ -8,10 +12,12 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::{Metric, Registry};
 use tessel_client::{OwnVotes, Phase, Presence, RoundSummary};
-use tessel_replica::Event;
+use tessel_replica::{Event, keeper_count};
+use tessel_store::Heights;
 
+use super::forecast::Forecast;
 use super::mailbox::Answer;
-use super::{Api, Rejection, status};
+use super::{Api, Rejection, lock, status};
 
 type Labelled<M> = Family<[(&'static str, &'static str); 1], M>;
 
@@ -30,6 +36,8 @@ pub struct Metrics {
     distrusted: Counter,
     /// Apart from `requests`, whose series begin at 1, so that Prometheus sees no rise at the first.
     failures: Counter,
+    /// Of the store's own disk, and of the one that its eras are on.
+    forecasts: Mutex<[Forecast; 2]>,
 }
 
 impl Metrics {
@@ -56,6 +64,7 @@ impl Metrics {
                 Histogram::new(FINALITY_BUCKETS),
             ),
             registry,
+            forecasts: Mutex::default(),
         }
     }
 
@@ -144,6 +153,8 @@ fn readings(api: &Api) -> Result<Registry, Rejection> {
     }
     registry.register("phase", "1 for the phase that the node is in", phases);
     add_attendance(&mut registry, api);
+    add_history(&mut registry, api);
+    add_disks(&mut registry, api);
     let (evictions, all) = (Labelled::<Counter>::default(), &api.callers);
     for (name, quota) in [("connections", &all.connections), ("waiting", &all.seats), ("buffers", &all.bytes)]
     {
@@ -154,6 +165,46 @@ fn readings(api: &Api) -> Result<Registry, Rejection> {
         registry.register(counter.name, counter.help, ConstCounter::new(counter.value));
     }
     Ok(registry)
+}
+
+fn add_history(registry: &mut Registry, api: &Api) {
+    let history = Arc::clone(&api.node.status().history);
+    let count = |heights: &Heights| heights.iter().map(|run| u64::from(run.end.0 - run.start.0)).sum::<u64>();
+    let gauges = [
+        ("held_blocks", "Final blocks whose bodies this node has", Some(count(&history.held))),
+        (
+            "lacking_blocks",
+            "Final blocks whose bodies it should keep, and lacks",
+            Some(count(&history.lacking)),
+        ),
+        (
+            "era_keepers",
+            "How many validators are to keep each era",
+            Some(keeper_count(api.node.chain()) as u64),
+        ),
+        (
+            "era_fewest_copies",
+            "The fewest validators that keep an era whole, of the eras that this validator has asked about",
+            history.fewest_copies().map(u64::from),
+        ),
+    ];
+    for (name, help, value) in gauges {
+        value.into_iter().for_each(|value| registry.register(name, help, ConstGauge::new(value)));
+    }
+}
+
+/// A disk that does not answer has no series, so that the other metrics still come.
+fn add_disks(registry: &mut Registry, api: &Api) {
+    let Ok(rooms) = api.node.store().room() else { return };
+    let (free, days) = (Labelled::<Gauge>::default(), Labelled::<Gauge<f64, AtomicU64>>::default());
+    for ((disk, room), forecast) in
+        ["store", "eras"].into_iter().zip(rooms).zip(&mut *lock(&api.metrics.forecasts))
+    {
+        free.get_or_create(&[("disk", disk)]).set(room.try_into().unwrap_or(i64::MAX));
+        days.get_or_create(&[("disk", disk)]).set(forecast.days_left(Instant::now(), room));
+    }
+    registry.register("disk_free_bytes", "Free room on the disk of the store, and on that of its eras", free);
+    registry.register("disk_days_left", "Days until it is full, at the rate of the last day", days);
 }
 
 /// Only counts: a series for each validator, at each of 1,200, would swamp a shared Prometheus.

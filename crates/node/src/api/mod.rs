@@ -18,7 +18,9 @@
 mod address;
 mod callers;
 mod desk;
+mod errands;
 mod extract;
+mod forecast;
 mod history;
 mod intake;
 mod judge;
@@ -40,6 +42,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use tessel_ledger::Refusal;
+use tessel_protocol::Height;
+use tessel_replica::{Errand, Found};
 
 pub use address::Proxy;
 pub use history::History;
@@ -51,12 +55,14 @@ pub use server::Server;
 
 use crate::handle::{Handle, Tip};
 use callers::Caller;
+use history::Block;
 
 /// What the routes and the stages share.
 struct Api {
     node: Handle,
     callers: Arc<callers::Callers>,
     readers: readers::Readers,
+    errands: errands::Errands,
     intake: intake::Intake,
     desk: desk::Desk,
     judge: judge::Judge,
@@ -73,6 +79,7 @@ impl Api {
         let api = Arc::new(Self {
             callers: callers::Callers::new(limits),
             readers: readers::Readers::start(),
+            errands: errands::Errands::start(),
             intake: intake::Intake::new(),
             desk: desk::Desk::new(node.tip().height),
             judge: judge::Judge::new(),
@@ -109,6 +116,29 @@ impl Api {
     ) -> Result<T, Rejection> {
         let proof = self.read(caller, work).await;
         self.check_not_halted().and(proof)
+    }
+
+    /// Proves something from a final block. If the store lacks that, it is fetched from a peer that keeps it.
+    async fn prove_from<T: Send + 'static>(
+        self: &Arc<Self>,
+        caller: &Arc<Caller>,
+        height: Height,
+        work: impl FnOnce(&Self, &Block) -> Result<T, Rejection> + Clone + Send + 'static,
+    ) -> Result<T, Rejection> {
+        let mut fetched = None;
+        loop {
+            let (work, transfers) = (work.clone(), fetched.clone());
+            let prove =
+                move |api: &Self, tip: &Tip| work(api, &*api.history.block_of(tip, height, transfers)?);
+            match self.prove(caller, prove).await {
+                Err(Rejection::Refused(Refusal::HistoryUnavailable)) if fetched.is_none() => {}
+                answer => return answer,
+            }
+            let Found::Block(block) = self.run_errand(caller, Errand::Block(height)).await? else {
+                return Err(Refusal::HistoryUnavailable.into());
+            };
+            fetched = Some(Arc::clone(&block.transfers));
+        }
     }
 
     /// The node does not stop for damage that only a client has met: it would be started again, and anyone

@@ -11,25 +11,56 @@ use super::queue::FairQueue;
 
 /// Threads that may read the disk at once. The blocking pool has one more, for signatures.
 pub const READERS: usize = 2;
-/// Whoever has queued this long for a reader is told "busy".
+/// Whoever has queued this long for a turn is told "busy".
 const QUEUE_TIME: Duration = Duration::from_secs(2);
 const QUEUED_READS: usize = 4_096;
 const BUSY: Rejection = Rejection::Busy("too many requests are reading its history");
 
-pub struct Readers(Arc<FairQueue<oneshot::Sender<OwnedSemaphorePermit>>>);
+/// A few turns, each of which goes to the client that has been charged least.
+pub struct Turns(Arc<FairQueue<oneshot::Sender<OwnedSemaphorePermit>>>);
 
-impl Readers {
-    /// Starts handing out turns, on the current runtime.
-    pub fn start() -> Self {
-        let readers = Self(Arc::new(FairQueue::new(QUEUED_READS)));
-        let (queue, free) = (Arc::clone(&readers.0), Arc::new(Semaphore::new(READERS)));
+/// Its client is charged for the time until it is dropped.
+pub struct Turn {
+    _permit: OwnedSemaphorePermit,
+    queue: Arc<FairQueue<oneshot::Sender<OwnedSemaphorePermit>>>,
+    client: IpAddr,
+    since: Instant,
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        self.queue.charge(self.client, self.since.elapsed().as_micros() as u64);
+    }
+}
+
+impl Turns {
+    /// Starts handing them out, on the current runtime.
+    pub fn start(count: usize) -> Self {
+        let turns = Self(Arc::new(FairQueue::new(QUEUED_READS)));
+        let (queue, free) = (Arc::clone(&turns.0), Arc::new(Semaphore::new(count)));
         tokio::spawn(async move {
             while let Ok(turn) = Arc::clone(&free).acquire_owned().await {
                 // If the request has left, the turn is dropped and so comes back.
                 queue.pop(1).await.1.pop().map(|request| request.send(turn));
             }
         });
-        readers
+        turns
+    }
+
+    /// `None` if none came in time.
+    pub async fn take(&self, client: IpAddr) -> Option<Turn> {
+        let (request, turn) = oneshot::channel();
+        drop(self.0.push(client, request));
+        let permit = tokio::time::timeout(QUEUE_TIME, turn).await.ok()?.ok()?;
+        Some(Turn { _permit: permit, queue: Arc::clone(&self.0), client, since: Instant::now() })
+    }
+}
+
+pub struct Readers(Turns);
+
+impl Readers {
+    pub fn start() -> Self {
+        Self(Turns::start(READERS))
     }
 
     /// Runs work off the threads that serve HTTP. Others wait for it, so it should read about one block.
@@ -38,16 +69,11 @@ impl Readers {
         client: IpAddr,
         work: impl FnOnce() -> Result<T, Rejection> + Send + 'static,
     ) -> Result<T, Rejection> {
-        let (request, turn) = oneshot::channel();
-        drop(self.0.push(client, request));
-        let turn = tokio::time::timeout(QUEUE_TIME, turn).await.map_err(|_| BUSY)?.map_err(|_| BUSY)?;
-        let queue = Arc::clone(&self.0);
+        let turn = self.0.take(client).await.ok_or(BUSY)?;
         // The turn and the bill move with the work, which goes on even if the client hangs up.
         let done = tokio::task::spawn_blocking(move || {
-            let (start, result) = (Instant::now(), work());
-            queue.charge(client, start.elapsed().as_micros() as u64);
-            drop(turn);
-            result
+            let _turn = turn;
+            work()
         });
         done.await.map_err(|error| match error.is_cancelled() {
             true => Rejection::Busy("it is stopping"),

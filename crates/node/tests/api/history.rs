@@ -41,6 +41,58 @@ fn a_gap_in_the_history_is_never_taken_for_a_failure() {
     });
 }
 
+/// Four blocks of a transfer each. The node has pruned three, of which its peers have the first two.
+fn pruned() -> (Stage, Vec<SignedTransfer>) {
+    let stage = stage();
+    let transfers = Vec::from_iter((0..4).map(|nonce| stage.payment(0, nonce)));
+    pay_each(&stage, transfers.clone());
+    [1, 2].into_iter().for_each(|height| stage.core().share(Height(height)));
+    stage.core().prune();
+    (stage, transfers)
+}
+
+#[test]
+fn a_pruned_block_comes_from_a_peer_for_a_block_a_feed_or_a_receipt_by_height() {
+    let (stage, transfers) = pruned();
+    let look_up = async |number: usize, query: &str| {
+        let (status, text) =
+            raw(&stage, &format!("/v1/transfers/{}{query}", transfers[number].transfer.id()), None).await;
+        (status, json(&text))
+    };
+    stage.run(async {
+        assert_eq!(look_up(1, "").await.0, 404);
+        let (status, mut answer) = look_up(1, "?height=2").await;
+        let receipt: tessel_protocol::Receipt = serde_json::from_value(answer["receipt"].take()).unwrap();
+        assert!(
+            status == 200
+                && receipt.transfer == transfers[1].transfer
+                && receipt.verify(&stage.chain).is_ok()
+        );
+        for (number, query, expected) in
+            [(1, "?height=1", 404), (2, "?height=3", 410), (3, "?height=4", 200), (3, "?height=5", 404)]
+        {
+            assert_eq!(look_up(number, query).await.0, expected, "{query}");
+        }
+        assert_eq!(stage.client.block(Height(1)).await.unwrap().unwrap().transfers, [transfers[0].transfer]);
+        let page: tessel_client::BlockPage = stage.client.endpoint().get("/v1/feed?after=0").await.unwrap();
+        assert_eq!(page.blocks.len(), 2, "it ends where no peer has the next");
+        assert_eq!(code(stage.client.block(Height(3)).await), "history_unavailable");
+    });
+}
+
+#[test]
+fn a_client_whose_block_is_slow_to_come_is_told_to_ask_again_and_starts_no_second_errand() {
+    let (stage, _) = pruned();
+    stage.core().queue = Some(Vec::new());
+    assert_eq!([(); 2].map(|()| code(stage.run(stage.client.block(Height(1))))), ["busy"; 2]);
+    let errands = stage.core().queue.replace(Vec::new()).unwrap();
+    assert_eq!(errands.len(), 1);
+    stage.core().queue = None;
+    errands.into_iter().for_each(|errand| stage.core().handle(errand));
+    stage.core().queue = Some(Vec::new());
+    assert_eq!(code(stage.run(stage.client.block(Height(1)))), "ok");
+}
+
 /// B8. A transfer has two entries in the index: one by its id, and one by its sender and nonce.
 #[test]
 fn a_paid_transfer_that_the_index_has_lost_is_not_said_to_have_failed() {

@@ -21,9 +21,9 @@ const DASHBOARD: &str = include_str!("../../../../deploy/dashboard.json");
 const WATCHED: Duration = Duration::from_secs(12 * 60);
 
 /// A devnet, some of its nodes, and their alerts.
-const EXPECTED: [(&str, &[u16], &[&str]); 11] = [
+const EXPECTED: [(&str, &[u16], &[&str]); 13] = [
     ("healthy", &[0, 1, 2, 3, 4], &[]),
-    ("stalled", &[0, 1], &["NotFinalizing", "ValidatorsMissing"]),
+    ("stalled", &[0, 1], &["FewCopies", "NotFinalizing", "ValidatorsMissing"]),
     ("stalled", &[2, 3], &["Down"]),
     ("muted", &[0, 1, 2], &["SkippedRounds", "ValidatorsMissing"]),
     ("muted", &[3], &["SkippedRounds", "Unheard"]),
@@ -33,6 +33,8 @@ const EXPECTED: [(&str, &[u16], &[&str]); 11] = [
     ("offender", &[0, 1, 2, 3], &["NewOffender"]),
     ("forked", &[0], &["Fork", "NewOffender"]),
     ("ailing", &[0], &["ApiFailing", "ApiOverloaded"]),
+    ("filling", &[0], &["DiskFilling"]),
+    ("lacking", &[0], &["HistoryLacking"]),
 ];
 
 #[test]
@@ -47,8 +49,8 @@ fn each_alert_fires_where_it_should_and_nowhere_else_and_each_panel_has_data() {
         net
     };
     let mut nets = [
-        launch("healthy", 4, &|net| net.with_follower(folder)),
-        launch("stalled", 4, &|net| net),
+        launch("healthy", 4, &|net| net.with_follower(folder).with_short_eras()),
+        launch("stalled", 4, &Net::with_short_eras),
         launch("muted", 4, &|net| net),
         launch("offender", 4, &|net| net),
         launch("forked", 1, &|net| net),
@@ -62,8 +64,12 @@ fn each_alert_fires_where_it_should_and_nowhere_else_and_each_panel_has_data() {
         }),
         launch("alone", 3, &|net| net),
     ];
-    let prometheus = Prometheus::start(folder, speed, &Vec::from_iter(nets.iter().flat_map(Net::targets)));
     let runtime = tokio::runtime::Runtime::new().unwrap();
+    // A forecast takes an hour, and a lost era a day. So these two are a healthy node's metrics, with one figure changed.
+    let altered = [("filling-0", "tessel_disk_days_left{", 13), ("lacking-0", "tessel_lacking_blocks ", 5)]
+        .map(|(name, series, value)| (name.into(), runtime.block_on(nets[0].altered(series, value))));
+    let targets = Vec::from_iter(nets.iter().flat_map(Net::targets).chain(altered));
+    let prometheus = Prometheus::start(folder, speed, &targets);
     runtime.block_on(async {
         misbehave(&mut nets, slot, WATCHED / speed).await;
         let failures = check_alerts(&prometheus).await + check_dashboard(&prometheus, slot).await;

@@ -63,6 +63,32 @@ impl Net {
         self
     }
 
+    pub fn with_short_eras(mut self) -> Self {
+        self.configs.iter_mut().for_each(|config| config.era_blocks = std::num::NonZeroU32::new(4));
+        self
+    }
+
+    /// Serves the first validator's metrics, but with this value for the series that begin so. Returns the address.
+    pub async fn altered(&self, series: &'static str, value: u32) -> String {
+        let url = format!("http://{}/metrics", self.configs[0].http);
+        let metrics = async move || {
+            let http = tessel_client::http_client().build().unwrap();
+            let text = http.get(url).send().await.unwrap().text().await.unwrap();
+            let alter = |line: &str| match line.rsplit_once(' ') {
+                Some((name, _)) if line.starts_with(series) => format!("{name} {value}\n"),
+                _ => format!("{line}\n"),
+            };
+            ([("content-type", "application/openmetrics-text")], String::from_iter(text.lines().map(alter)))
+        };
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        tokio::spawn(
+            axum::serve(listener, axum::Router::new().route("/metrics", axum::routing::get(metrics)))
+                .into_future(),
+        );
+        address
+    }
+
     pub fn targets(&self) -> impl Iterator<Item = (String, String)> {
         (0..).zip(&self.configs).map(|(number, it)| (format!("{}-{number}", self.name), it.http.to_string()))
     }

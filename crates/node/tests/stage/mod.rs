@@ -18,7 +18,7 @@ use tessel_protocol::{
     Beat, MAX_BODY_BYTES, Round, Rules, Slot, Time, Transfer, ValidatorId, Vote, Wallet, fixture,
 };
 use tessel_protocol::{Certificate, Chain, Evidence, Genesis, Header, Height, Offence, SignedTransfer};
-use tessel_replica::{Event, FinalBlock, Input, Message, Output, Phase, Status};
+use tessel_replica::{Errand, Event, FinalBlock, Found, Input, Message, OldBlock, Output, Phase, Status};
 use tessel_store::{Batch, MemoryFs, Store};
 
 pub const WALLETS: u32 = 100;
@@ -51,6 +51,8 @@ pub struct Core {
     publisher: OnceLock<Publisher>,
     /// While this is `Some`, submissions queue here, as they would behind a core that is busy.
     pub queue: Option<Vec<Input>>,
+    /// The old blocks that errands find.
+    peers: Vec<Arc<OldBlock>>,
     /// Those who sign the next block's certificates.
     pub voters: Vec<u16>,
     attendance: Attendance,
@@ -179,6 +181,7 @@ impl Core {
             timer: Arc::new(Instant::now().into()),
             publisher: OnceLock::new(),
             queue: None,
+            peers: Vec::new(),
             halting: false,
             is_replaying: false,
             status,
@@ -199,6 +202,11 @@ impl Core {
                 };
                 let results = transfers.into_iter().map(admit).collect();
                 self.output(Output::Admitted { ticket, results, kept });
+            }
+            (None, Input::Errand { ticket, errand }) => {
+                let found = self.peers.iter().find(|block| errand == Errand::Block(block.header.height));
+                let found = found.cloned().map_or(Found::Nothing, Found::Block);
+                self.output(Output::Errand { ticket, found });
             }
             (None, _) => panic!("the API may only submit"),
         }
@@ -345,6 +353,13 @@ impl Core {
 
     pub fn pending(&self) -> usize {
         self.pool.client_len()
+    }
+
+    /// Gives peers a copy of the block at this height.
+    #[allow(dead_code, reason = "only the API's tests use it")]
+    pub fn share(&mut self, height: Height) {
+        self.peers
+            .extend(OldBlock::read(&self.store, &self.chain, height, &self.state).unwrap().map(Arc::new));
     }
 
     /// Drops the bodies of all blocks so far but the last.

@@ -19,6 +19,7 @@ use super::{
     Called, HEARTBEAT_INTERVAL, JSON, JSON_LINES, Shared, Wait, body_of, to_json, to_line, unless_evicted,
 };
 use crate::api::callers::Caller;
+use crate::api::errands::FETCHING;
 use crate::api::extract::{Path, Query};
 use crate::api::history::final_in;
 use crate::api::{Api, Rejection};
@@ -26,6 +27,8 @@ use crate::api::{Api, Rejection};
 const MAX_PAGE_BLOCKS: u8 = 100;
 /// A page takes no further block once it is this large.
 const PAGE_BYTES: usize = 2_000_000;
+/// Nor after this long, which it takes only if its blocks have to be fetched from peers.
+const PAGE_TIME: Duration = Duration::from_secs(5);
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -44,6 +47,8 @@ pub struct PageSize {
 }
 
 /// A final block, with every transfer in it.
+///
+/// A node that has pruned it fetches it from a peer. If that takes over a few seconds the answer is `busy`: ask again.
 #[utoipa::path(get, path = "/v1/blocks/{height}", tag = "blocks", params(("height" = Height, Path)),
     responses((status = OK, body = FeedBlock, description = "The block.")))]
 pub async fn block(
@@ -98,6 +103,7 @@ pub async fn feed(
     let limit = limit.map_or(MAX_PAGE_BLOCKS, |limit| limit.get().min(MAX_PAGE_BLOCKS));
     let last = wait_beyond(&api, after, wait.or(Duration::ZERO)).await?.min(after + limit.into());
     let (mut pieces, mut bytes) = (vec![Bytes::from_static(br#"{"kind":"feed","blocks":["#)], 0);
+    let began = Instant::now();
     for height in (after.0..last.0).map(|previous| Height(previous + 1)) {
         let block = match read(&api, &caller, height).await {
             Ok(block) => block,
@@ -107,7 +113,7 @@ pub async fn feed(
         pieces.extend((bytes > 0).then_some(Bytes::from_static(b",")));
         bytes += block.len();
         pieces.push(block);
-        if bytes >= PAGE_BYTES {
+        if bytes >= PAGE_BYTES || began.elapsed() >= PAGE_TIME {
             break;
         }
     }
@@ -165,6 +171,7 @@ impl Follower {
         }
         let block = match read(&self.api, &self.caller, self.after + 1).await {
             Err(Rejection::RateLimited { .. }) => return Ok(Some(heartbeat())),
+            Err(rejection) if rejection == FETCHING => return Ok(Some(heartbeat())),
             block => block?,
         };
         (self.after, self.last_block) = (self.after + 1, Instant::now());
@@ -187,8 +194,5 @@ async fn wait_beyond(api: &Api, after: Height, wait: Duration) -> Result<Height,
 
 async fn read(api: &Arc<Api>, caller: &Arc<Caller>, height: Height) -> Result<Bytes, Rejection> {
     let (holder, most) = (Arc::clone(caller), caller.most_descendants());
-    api.prove(caller, move |api, tip| {
-        holder.hold(api.history.block(tip, height)?.json(api.node.store(), most)?)
-    })
-    .await
+    api.prove_from(caller, height, move |api, block| holder.hold(block.json(api.node.store(), most)?)).await
 }

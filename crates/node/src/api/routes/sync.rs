@@ -8,7 +8,7 @@ use axum::extract::State;
 use axum::http::{StatusCode, header::CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use tessel_protocol::encode;
-use tessel_replica::{Message, Phase, Request};
+use tessel_replica::{Errand, Message, Phase, Request, Source};
 
 use super::{Called, Shared};
 use crate::api::{Rejection, extract};
@@ -30,9 +30,17 @@ pub async fn sync(State(api): Shared, Extension(caller): Called, body: Body) -> 
     if withholds_answer(api.node.status().phase, &request) {
         return Ok(StatusCode::NO_CONTENT.into_response());
     }
-    let holder = Arc::clone(&caller);
+    let (holder, mut found) = (Arc::clone(&caller), None);
+    if matches!(request, Request::Holding { .. } | Request::Pieces { source: Source::Record { .. }, .. }) {
+        let request = request.clone();
+        let errand = api.read(&caller, move |api, _| Ok(Errand::for_request(api.node.store(), &request)?));
+        if let Some(errand) = errand.await? {
+            found = Some(api.run_errand(&caller, errand).await?);
+        }
+    }
     let answer = api.read(&caller, move |api, _| {
         let message = match &request {
+            _ if let Some(found) = &found => found.answer(&request),
             Request::Challenges(challenges) => {
                 api.node.challenge(holder.client(), challenges).map(Message::Trail)
             }

@@ -9,9 +9,11 @@ use axum::http::{StatusCode, header::CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures_util::stream;
+use serde::Deserialize;
 use tessel_client::{Batch, BatchStatus, MAX_BATCH_TRANSFERS, TransferStatus};
-use tessel_protocol::{SignedTransfer, TransferId};
+use tessel_protocol::{Height, SignedTransfer, TransferId};
 use tokio::time::{Instant, timeout, timeout_at};
+use utoipa::IntoParams;
 
 use super::{Called, JSON, Shared, Wait, body_of, to_json, with_proof};
 use crate::api::callers::{Caller, with_claim};
@@ -82,11 +84,19 @@ pub async fn submit_batch(
     Ok((status, [(CONTENT_TYPE, JSON)], body_of(stream::iter(pieces))).into_response())
 }
 
-/// Look a transfer up, and get its receipt however old it is.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Place {
+    /// Look only in the final block at this height. Any node can do that, however old the block.
+    height: Option<Height>,
+}
+
+/// Look a transfer up, and get its receipt.
 ///
+/// A node searches the blocks that it keeps, and an archive all. With `height`, it fetches that block if it must.
 /// With `wait_ms`, this waits for the transfer to be settled, whichever node it was sent to. A 404
 /// says only that this node knows nothing of it, and never that it has failed.
-#[utoipa::path(get, path = "/v1/transfers/{id}", tag = "transfers", params(("id" = TransferId, Path), Wait),
+#[utoipa::path(get, path = "/v1/transfers/{id}", tag = "transfers", params(("id" = TransferId, Path), Wait, Place),
     responses(
         (status = OK, body = TransferStatus, description = "Finalized, with the receipt."),
         (status = ACCEPTED, body = TransferStatus, description = "Still pending: not paid yet."),
@@ -96,8 +106,17 @@ pub async fn transfer(
     Extension(caller): Called,
     Path(id): Path<TransferId>,
     Query(wait): Query<Wait>,
+    Query(Place { height }): Query<Place>,
 ) -> Result<Response, Rejection> {
     api.check_not_halted()?;
+    if let Some(height) = height {
+        if height > api.node.tip().height {
+            api.check_serving()?;
+        }
+        let proof = api.prove_from(&caller, height, move |_, block| Ok(block.receipt(&id))).await?;
+        let absent = "that block does not hold this transfer; another may, so do not make the payment anew";
+        return respond(&caller, id, Answer::Final(proof.ok_or(Rejection::NotFound(absent))?.into()));
+    }
     let (sender, mut mailbox) = mailbox::open(Arc::clone(&caller));
     let held = api.desk.watch(id, sender.waiter(0)?);
     let wait = wait.or(Duration::ZERO);
@@ -117,7 +136,7 @@ pub async fn transfer(
     };
     let unknown = Rejection::NotFound(
         "this node holds no such transfer, pending or in the blocks that it keeps; it may still have been paid, or be \
-         paid later, so do not make the payment anew: ask an archive, or submit the very same signed transfer",
+         paid later, so do not make the payment anew: ask an archive, give its block's `height`, or submit the very same signed transfer",
     );
     respond(&caller, id, answer.ok_or(unknown)?)
 }
