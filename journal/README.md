@@ -9,6 +9,8 @@ The command line's changed tests are in [changed-tests/cli.md](changed-tests/cli
 [The changed tests of the bridge and the SDK](changed-tests/bridge.md) have a list of their own, and so have [those of starting](changed-tests/starting.md).
 The tests that changed with version 4 of the formats are in [changed-tests/formats.md](changed-tests/formats.md).
 So do [those of the black-box check](changed-tests/black-box.md), and [those of the store](changed-tests/store.md).
+So do [those of the black-box check](changed-tests/black-box.md).
+Those of catching up are in [changed-tests/catching-up.md](changed-tests/catching-up.md).
 
 | | Question | Answer | Does it still hold? |
 |---|---|---|---|
@@ -81,7 +83,7 @@ So do [those of the black-box check](changed-tests/black-box.md), and [those of 
 | [67](67-clients-at-the-edges.md) | What did clients meet behind nginx, at their start, and from hostile nodes? | Batches through a proxy, a stated kind, a note of checked chains, and less work before a refusal | Yes |
 | [68](68-who-is-alive.md) | How does an operator learn who is alive, with no all-to-all? | Listen, and ping the quiet in turn. Alerts are tested in a real Prometheus | Yes. Not run among 1,200 real nodes |
 | [69](69-versions-and-moves.md) | How does the wire change, and a validator move, with 1,200 operators? | A release writes one version and reads several. A signed address is taken when a token comes back from it and the old one is silent | Yes. Drilled on seven processes only |
-| [70](70-doubled-keys-and-thin-links.md) | When should a node stop for its own signature, and what does fetching do to a thin link? | For a vote above its marks, once it has rejoined. It overflows the link and still catches up, so the pace is a setting | Yes |
+| [70](70-doubled-keys-and-thin-links.md) | When should a node stop for its own signature, and what does fetching do to a thin link? | For a vote above its marks, once it has rejoined. It overflows the link and still catches up, so the pace is a setting | The first does. [98](98-congestion-control.md) made the pace follow the link |
 | [71](71-room-to-grow.md) | How do restarts, blocks and writes stay small with millions of accounts? | Snapshots are patches to chunks, a start adds the blocks up, and addresses are in a trie | Yes. A start still hashes every account |
 | [72](72-thin-blocks-in-a-backlog.md) | Why are some blocks nearly empty while transfers wait? | The leader proposes before it has the next nonces, or has checked them | Yes. Not mended |
 | [73](73-an-hour-without-finality.md) | What bounds memory while nothing is final? | Older blocks are executed again from the disk, and only applied ones are indexed | Yes. Reports then lag by a thirtieth of the stall |
@@ -104,6 +106,9 @@ So do [those of the black-box check](changed-tests/black-box.md), and [those of 
 | [92](92-an-index-of-sorted-runs.md) | How is a transfer found among a year of eras, with no vote waiting for the index? | In sorted files that know which heights they cover, merged 32 at a time | Yes. An archive writes more than its share, and the effect on syncs was measured only on a busy disk |
 | [93](93-migrating-without-parsing.md) | How does an old store migrate safely, if its engine destroys what it cannot read? | The engine gets a view, and the result is judged by what it should hold | Yes |
 | [94](94-libraries-for-the-log-and-the-index.md) | Would commonware-storage or RocksDB do for the log or the index? | Both logs hold once they are set to, but neither fits. Their indexes write five times as much or more | Yes |
+| [98](98-congestion-control.md) | Can catching up follow its link, when colluders can fake loss and delay, and should QUIC do it? | A window for each peer, and a pace that takes loss only as a reason for a trial. Each of quinn's controllers failed one case | It replaces the fixed pace of entries 53 and 70 |
+| [99](99-what-a-restart-keeps.md) | What should a restart keep of catching up, and must a validator execute all that it missed? | Pages and the search for gaps, in scratch files. No: peers hold each state for a second | Yes |
+| [100](100-history-for-clients-and-operators.md) | How do clients get old blocks, and operators manage them? | Any node fetches them and stores none. A setting moves eras, and only a command gives them up | Yes |
 | [101](101-a-bridge-that-fails-closed.md) | How does a blind watcher stop a mint, and never allow one? | A majority of watchers must sign for each block, once all their nodes have had it for the delay | It replaces the watcher of entry 65, and takes a new contract |
 | [102](102-an-sdk-that-says-why.md) | When may an SDK call end without a proof? | When every node's refusal is one that lasts. It then claims nothing about the chain | A slow node's proof of a fork can still come late |
 | [103](103-the-typescript-suites.md) | Can the SDK's and the bridge's tests be quicker? | The bridge's take half as long with cores to spare | The SDK's hardly gained, and neither uses less processor to speak of |
@@ -314,5 +319,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B184](B184-what-an-operator-was-not-told.md) | Risky advice on a healthy chain, and no word of a conviction or a lost seat | Fixed |
 | [B185](B185-parity-that-nobody-promised.md) | A block's hash rested on parity bytes that the erasure code's library does not promise to keep | Fixed |
 | [B186](B186-the-writer-slept-for-good.md) | The store's writer slept for good once compaction fell behind | Fixed |
+| [B188](B188-a-ration-spent-on-repeats.md) | A node that caught up spent its peers' rations on its own repeats | Fixed |
 | [B189](B189-a-log-that-nobody-read.md) | A log that nobody read froze a validator | Fixed |
+| [B192](B192-a-search-from-height-one.md) | Every start searched for missing certificates from height 1 | Fixed |
 | [B193](B193-late-founders.md) | A chain whose founders ran `init` late never started | Fixed |

@@ -1,0 +1,12 @@
+# Tests of catching up that were changed
+
+These tested the fixed pace and the single ration, which [entry 98](../98-congestion-control.md) replaced. The lab's meters and the siege's targets are unchanged.
+
+| Test | Old | New | Why |
+|---|---|---|---|
+| `links::a_validator_that_fetches_at_half_its_thin_link_…` | Under 5% dropped with the setting, and over 30% without | The same 5%, and under 15% without. It is renamed | The second half required the fault |
+| `sync::a_peer_that_asks_without_end_…` | 2,407 requests at once, and 37 a second | 2,632, and 226 | These find nothing, so they now count as reading alone |
+| `sync::requests_that_wait_cannot_overdraw_the_ration` | Within two requests of the ration | Exactly the ration, and those that wait are answered later | They used to be dropped |
+| `sync::among_a_thousand_peers_the_one_that_has_helped_…` | The helper gets 16 requests | It gets its window, which is 3 | A window now says when it has enough to do |
+| `sync::among_many_helpers_one_that_signed_…` | On quick links, for 160 ms | On links of 1.9 s, for 1.2 s, with the same bounds | B58 was about slow links. On quick ones a helper's window binds |
+| `sync::on_slow_links_a_state_is_asked_for_…` | 99 peers | 1,199, with the same bounds | They never answer, so the windows of 99 hold the pace to half |
