@@ -35,5 +35,7 @@ Colluders can take a peer's three places, and on slow links the second is over b
 | 900,000 transfers behind, on real processes | bc055182 | Now |
 |---|---|---|
 | 3,000 accounts, until it has the last block | 56.7 s | 1.0 s |
+| 400,000 accounts, until it has that; until it votes | | 3.2 s; 5.1 s |
+| The same as an archive; as one that the chain needs, until it votes | 63 s and 79 s to catch up, with 3,000 accounts | 5.6 s; 4.9 s |
 
-Each is one run, on a shared machine. We did not run the new rations alone on this case. A patch that only widened the old one took 12.6 s.
+Each is one run, on a shared machine. The 63 s and 79 s are from the report of the bug. We did not run the new rations alone on this case. A patch that only widened the old one took 12.6 s.
