@@ -156,6 +156,8 @@ pub(super) struct Asking {
     tried: BTreeMap<Key, Tried>,
     /// Oldest first.
     asked: BTreeMap<ValidatorId, VecDeque<Asked>>,
+    /// The peers with an answer of which more may come.
+    answering: BTreeSet<ValidatorId>,
     /// The last piece of history from each peer.
     helpers: BTreeMap<ValidatorId, Help>,
     /// When a request for pieces was last sent.
@@ -165,9 +167,9 @@ pub(super) struct Asking {
 impl Asking {
     /// `mbit_s` is the full pace.
     pub fn new(asks_validators: bool, mbit_s: u32) -> Self {
-        let (windows, patience, tried, asked, helpers, sent_at) = Default::default();
+        let (windows, patience, tried, asked, answering, helpers, sent_at) = Default::default();
         let pace = Pace::new(125 * u64::from(mbit_s.max(1)));
-        Self { pace, windows, patience, asks_validators, tried, asked, helpers, sent_at }
+        Self { pace, windows, patience, asks_validators, tried, asked, answering, helpers, sent_at }
     }
 
     /// Sends the requests that are due, first for what has been tried least. Returns when more may be.
@@ -379,6 +381,7 @@ impl Asking {
         // A peer has all of a body's shards or a chunk's pages, or none. So only there is a piece that does not come a loss.
         asked.is_watched &= matches!(piece, Piece::Shard(_) | Piece::Page { .. });
         self.pace.on_piece(cx.now);
+        self.answering.insert(peer);
         if asked.answered_at.replace(cx.now).is_none()
             && let Request::Pieces { source, .. } = asked.request
             && let Some(window) = Flow::of(source).and_then(|flow| self.windows.get_mut(&(peer, flow)))
@@ -402,18 +405,33 @@ impl Asking {
             window.expire(cx.now, timeout, cx.chain.duration_of(RETRY_INTERVAL));
             is_recent(window.used_at)
         });
-        self.asked.retain(|&peer, asked| {
-            asked.retain_mut(|it| {
-                let Request::Pieces { indices, .. } = &it.request else { return is_recent(it.at) };
-                let is_over = it.answered_at.is_some_and(|at| cx.now.distance_to(at) >= STRAGGLING);
-                if is_over && std::mem::take(&mut it.is_watched) {
-                    self.pace.on_answer(peer, it.at, indices.len(), it.room);
-                }
-                is_recent(it.at) && !(is_over && it.room == 0)
-            });
+        self.close_answers(cx);
+        self.asked.retain(|_, asked| {
+            while asked.pop_front_if(|oldest| !is_recent(oldest.at)).is_some() {}
             !asked.is_empty()
         });
         self.pace.judge(cx.now, self.helpers.len());
+    }
+
+    /// Tells the pace what each answer that is over has lost, and forgets those that are whole.
+    fn close_answers(&mut self, cx: &Context) {
+        self.answering.retain(|&peer| {
+            let mut is_answering = false;
+            self.asked.get_mut(&peer).into_iter().for_each(|asked| {
+                asked.retain_mut(|it| {
+                    let (Request::Pieces { indices, .. }, Some(at)) = (&it.request, it.answered_at) else {
+                        return true;
+                    };
+                    let is_over = cx.now.distance_to(at) >= STRAGGLING;
+                    if is_over && std::mem::take(&mut it.is_watched) {
+                        self.pace.on_answer(peer, it.at, indices.len(), it.room);
+                    }
+                    is_answering |= !is_over;
+                    !is_over || it.room > 0
+                })
+            });
+            is_answering
+        });
     }
 }
 
