@@ -52,7 +52,7 @@ Real processes, on four cores of a machine that was shared, and at times heavily
 
 | | bc055182 | Now |
 |---|---|---|
-| The next final block after 12 s of loss towards a needed validator | 27.2 and 23.0 s | 2.8 and 2.9 s |
+| The next final block after 12 s of loss towards a needed validator | 27.2 and 23.0 s | 2.8, 2.9, 2.8, 2.5 and 2.5 s |
 | The same with no loss | 3.1 s | 2.3 s |
 | Datagrams dropped at a link of 20 Mbit/s with no setting, in the simulator | Over 30% | 11% |
 | `siege`: 2 MB on `world`; with 30% lost; on links of 1.9 s | 0.48; 1.54; 4.06 s | 0.47; **2.02**; 4.05 s |
