@@ -30,3 +30,5 @@ That tester also measured the rescue on real nodes, over 4 Mbit/s and with five 
 It lost 28 to 50 beside peers that kept fewer bodies, since it asked only whoever had given last. Hence the eight, with which another tester's lost 2 to 4. All that 18 such archives served was right.
 
 **Found by** an independent tester of the store and catching up.
+
+**Fixed since,** by [the keepers](95-keepers.md). Keepers hold each era for good, so there is no race to lose. All the waits above are gone. The expected failure is now a case of `an_archive_gets_bodies_whose_only_holders_are_away_while_a_quorum_goes_on`.

@@ -16,3 +16,5 @@ Another tester's reruns then lost none.
 **Still open.** By that condition, a peer that dies while it gives in a stall holds the chain for 150 slots, even if it had no more than the others. That tester's chain waited 153. It cannot be told from the holder above.
 
 **Found by** an independent tester of the core.
+
+**Fixed since,** by [the keepers](95-keepers.md). An archive no longer waits for any peer before it votes. `an_archive_that_lacks_bodies_never_holds_the_chain_up` is the test.

@@ -34,3 +34,5 @@ until the rest have come, and so cause a needless hole in a validator that is no
 **Attacked again.** The shortcut for archives [lost bodies](B114-an-archive-that-voted-first.md). With the entry vote, `a_needed_validator_does_not_execute_...` takes 6.9 to 7.8 s on its four seeds.
 
 **Found by** the check of the promises, at 1f00fe2.
+
+**Fixed since,** by [the keepers](95-keepers.md). An archive now takes the state like any validator, since its vote no longer lets anybody prune what it lacks. `a_needed_archive_votes_at_once_and_loses_no_body_by_that` is the test.

@@ -11,6 +11,7 @@ The tests that changed with version 4 of the formats are in [changed-tests/forma
 So do [those of the black-box check](changed-tests/black-box.md), and [those of the store](changed-tests/store.md).
 So do [those of the black-box check](changed-tests/black-box.md).
 Those of catching up are in [changed-tests/catching-up.md](changed-tests/catching-up.md).
+So do [those of the black-box check](changed-tests/black-box.md), and [those of the keepers](changed-tests/history.md).
 
 | | Question | Answer | Does it still hold? |
 |---|---|---|---|
@@ -109,6 +110,8 @@ Those of catching up are in [changed-tests/catching-up.md](changed-tests/catchin
 | [98](98-congestion-control.md) | Can catching up follow its link, when colluders can fake loss and delay, and should QUIC do it? | A window for each peer, and a pace that takes loss only as a reason for a trial. Each of quinn's controllers failed one case | It replaces the fixed pace of entries 53 and 70 |
 | [99](99-what-a-restart-keeps.md) | What should a restart keep of catching up, and must a validator execute all that it missed? | Pages and the search for gaps, in scratch files. No: peers hold each state for a second | Yes |
 | [100](100-history-for-clients-and-operators.md) | How do clients get old blocks, and operators manage them? | Any node fetches them and stores none. A setting moves eras, and only a command gives them up | Yes |
+| [95](95-keepers.md) | Who keeps a final block? | 21 keepers for each era. Others prune once most of those have it, and no vote waits | It replaces the archive's waits and fetchers. Nothing audits a keeper |
+| [96](96-a-loop-that-liars-cannot-block.md) | How is history fetched, when peers may lie about what they have? | A census of each era, one peer for each block, and a pause for each peer that fails | Its pace is too low for ten times the load |
 | [101](101-a-bridge-that-fails-closed.md) | How does a blind watcher stop a mint, and never allow one? | A majority of watchers must sign for each block, once all their nodes have had it for the delay | It replaces the watcher of entry 65, and takes a new contract |
 | [102](102-an-sdk-that-says-why.md) | When may an SDK call end without a proof? | When every node's refusal is one that lasts. It then claims nothing about the chain | A slow node's proof of a fork can still come late |
 | [103](103-the-typescript-suites.md) | Can the SDK's and the bridge's tests be quicker? | The bridge's take half as long with cores to spare | The SDK's hardly gained, and neither uses less processor to speak of |
@@ -184,7 +187,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B49](B49-replays-after-a-restart.md) | After a restart the newest datagrams could be replayed, and used up their sender's budget | Fixed |
 | [B50](B50-transfers-make-leaders-deaf.md) | A burst of transfers made coming leaders deaf, and nothing was final | Fixed |
 | [B51](B51-forwarding-in-a-stall.md) | After a stall, the nodes' own forwarding kept finality stopped | Fixed |
-| [B52](B52-seven-minutes-behind.md) | A needed validator that is seven minutes behind stops finality for over a minute | In part |
+| [B52](B52-seven-minutes-behind.md) | A needed validator that is seven minutes behind stops finality for over a minute | Fixed |
 | [B53](B53-old-strikes.md) | Old strikes keep a needed starter out for minutes | Fixed |
 | [B54](B54-late-with-nobody-byzantine.md) | With nobody Byzantine, a few recoveries on slow links are late | In part |
 | [B55](B55-one-restart-on-slow-links.md) | One plain restart on slow links stops finality for up to 28 s | Fixed |
@@ -269,7 +272,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B134](B134-a-slow-uplink.md) | A validator whose uplink alone was slow missed leader after leader | Fixed |
 | [B135](B135-a-few-blocks-that-nobody-has.md) | A needed validator a few blocks behind never caught up, if its peers had passed over those blocks | Fixed |
 | [B136](B136-a-move-that-is-done-again.md) | A move that was called off and done again left a store that was called damaged | Fixed |
-| [B137](B137-an-archive-that-passed-over-and-voted.md) | A needed archive that had passed over bodies voted first, and lost some that were on offer | In part |
+| [B137](B137-an-archive-that-passed-over-and-voted.md) | A needed archive that had passed over bodies voted first, and lost some that were on offer | Fixed |
 | [B138](B138-outbid-named-a-fee-that-did-not-do.md) | `outbid` named a fee that did not do | Fixed |
 | [B139](B139-a-slow-reader-was-cut-off.md) | A client that read slowly but steadily was cut off | Fixed |
 | [B140](B140-unwritten-output-exited-0.md) | A command exited 0 although its output could not be written | Fixed |
@@ -295,7 +298,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B160](B160-an-offence-that-stopped-spreading.md) | Evidence of a lone offence stopped spreading for good | Fixed |
 | [B161](B161-a-move-taken-back-as-root.md) | A validator that was moved back by the guide lost the record that it had imported | Fixed |
 | [B162](B162-a-finalize-vote-barred-by-a-skip.md) | A plain restart can bar a finalize vote that a slow chain waits for | Open |
-| [B163](B163-waiting-for-a-dead-giver.md) | An archive returned, another validator died, and the chain stood for 150 slots | In part |
+| [B163](B163-waiting-for-a-dead-giver.md) | An archive returned, another validator died, and the chain stood for 150 slots | Fixed |
 | [B164](B164-a-restore-that-raced-the-unit.md) | Under the unit, restoring an archive's store by the guide restored nothing | Fixed |
 | [B165](B165-blocks-that-only-a-follower-had.md) | Where only a follower had the lost blocks, the guide led to giving them up | Fixed |
 | [B166](B166-a-name-with-both-kinds-of-address.md) | The first step of a move to IPv6 cut off each validator that took it | Fixed |

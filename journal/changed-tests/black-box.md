@@ -1,6 +1,7 @@
 # Changed tests of the black-box check
 
-[108](../108-one-rig.md) says where each script went, and what changed on the way. These are the expectations that changed. None has had a second reader yet.
+[108](../108-one-rig.md) says where each script went, and what changed on the way. These are the expectations that changed. A second reader, who wrote the keepers and not these checks, has read the first row and those of `late_archive` and `archive_behind_a_gap`,
+and found them as strict about what is lost. `compare` alone no longer shows that a node holds a block, since it may fetch one to answer: `archives_lose_nothing` and `tessel_lacking_blocks` show that. The other rows have had none.
 
 | Old | New | Why it is as strict |
 |---|---|---|
