@@ -80,8 +80,7 @@ fn sit(api: &Api, cases: &mut Vec<Case>) -> Duration {
     while start.elapsed() < TURN_TIME
         && let Some(Case { transfer, waiter, .. }) = cases.pop()
     {
-        let verdict =
-            waiter.caller().pay_for(|| api.history.fate(&tip, &transfer)).inspect_err(|it| api.note(it));
+        let verdict = waiter.caller().pay_for(|| api.fate(&tip, &transfer)).inspect_err(|it| api.note(it));
         let verdict = verdict.and_then(|proof| with_room(proof, &waiter, settled.last()));
         settled.push((waiter, verdict));
     }

@@ -141,6 +141,21 @@ impl Api {
         }
     }
 
+    /// Clients take an archive's word that it lacks a transfer for the last. Call this before the search, which may miss a
+    /// block that comes during it.
+    fn check_not_filling(&self, tip: &Tip) -> Result<(), Rejection> {
+        let is_filling = self.node.status().history.is_filling(self.node.store(), tip.height)?;
+        if is_filling { Err(errands::FETCHING) } else { Ok(()) }
+    }
+
+    fn fate(&self, tip: &Tip, transfer: &tessel_protocol::Transfer) -> Result<mailbox::Proof, Rejection> {
+        let whole = self.check_not_filling(tip);
+        match self.history.fate(tip, transfer) {
+            unknown @ Err(Rejection::Refused(Refusal::HistoryUnavailable)) => whole.and(unknown),
+            fate => fate,
+        }
+    }
+
     /// The node does not stop for damage that only a client has met: it would be started again, and anyone
     /// could then stop a validator at will. It stays unhealthy instead.
     fn note(&self, rejection: &Rejection) {

@@ -41,6 +41,22 @@ fn a_gap_in_the_history_is_never_taken_for_a_failure() {
     });
 }
 
+#[test]
+fn an_archive_is_busy_for_a_transfer_that_it_cannot_find_until_it_has_given_its_gap_up() {
+    let (stage, transfers) = pruned();
+    let (client, old) = (&stage.client, transfers[0]);
+    for (first_expected, resent, sought) in [(1, "busy", "busy"), (4, "history_unavailable", "unknown")] {
+        stage.core().expect_history_from(Height(first_expected));
+        stage.run(async {
+            assert_eq!(word(client.submit(&old, NOW).await), resent);
+            assert_eq!(code(client.failure(old.transfer, None).await), resent);
+            let found = client.transfer(old.transfer.id(), NOW).await;
+            assert_eq!(if let Ok(None) = found { "unknown".into() } else { code(found) }, sought);
+            assert_eq!(word(client.submit(&transfers[3], NOW).await), "finalized");
+        });
+    }
+}
+
 /// Four blocks of a transfer each. The node has pruned three, of which its peers have the first two.
 fn pruned() -> (Stage, Vec<SignedTransfer>) {
     let stage = stage();

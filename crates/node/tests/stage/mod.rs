@@ -373,6 +373,12 @@ impl Core {
         assert!(self.store.history_start().unwrap() > Height(1));
     }
 
+    /// Makes it an archive that has given up the bodies before this height.
+    pub fn expect_history_from(&mut self, first: Height) {
+        Arc::make_mut(&mut self.status.history).expected = [first..Height(u32::MAX)].into();
+        self.publish(Vec::new());
+    }
+
     /// Takes from the index, behind its back, the entries that `is_lost` picks by their order.
     pub fn lose_entries(&mut self, is_lost: impl Fn(usize) -> bool) {
         self.store.index().unwrap().lose(is_lost);

@@ -102,6 +102,11 @@ impl Stock {
         covers(&self.kept, heights)
     }
 
+    /// All that it keeps, if it is an archive.
+    pub fn if_archive(&self) -> Option<&Heights> {
+        self.window.is_none().then_some(&self.kept)
+    }
+
     pub fn floor(&self) -> Height {
         self.floor
     }

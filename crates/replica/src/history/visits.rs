@@ -7,7 +7,7 @@ use tessel_store::Heights;
 
 use super::History;
 use super::census::Census;
-use super::stock::{covers, within};
+use super::stock::{covers, within, without};
 use crate::chain::Blocks;
 use crate::context::Context;
 use crate::era::Era;
@@ -63,7 +63,14 @@ impl History {
         }
         self.count_next(cx, present);
         self.recheck_next(cx, blocks, present)?;
+        let lost = self
+            .rests
+            .values()
+            .filter_map(|rest| rest.told.as_ref())
+            .flat_map(|(lost, _)| lost.iter().cloned());
         let status = Arc::make_mut(&mut self.status);
+        status.expected =
+            self.stock.if_archive().map(|kept| without(kept, &lost.collect())).unwrap_or_default();
         (status.held, status.lacking) = (self.stock.held().clone(), self.stock.lacking().clone());
         Ok(())
     }

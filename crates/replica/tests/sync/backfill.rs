@@ -87,8 +87,13 @@ fn it_fetches_what_any_upstream_still_has_names_the_rest_and_takes_that_when_it_
     let history = History::new(small(), 100, |_| true);
     let (mut archive, upstreams) = (away_since(&history, 2, 10), [70, 31].map(|it| history.store_from(it)));
     let answer = |peer, request: &_| history.answer(&upstreams[usize::from(peer)], request);
-    archive.run(MINUTE_MS, answer);
-    assert_eq!(archive.replica.status().phase, Phase::Running);
+    let is_filling =
+        |it: &Follower| it.replica.status().history.is_filling(&it.store, Height(it.height())).unwrap();
+    let end = archive.now + MINUTE_MS;
+    while archive.now < end && (archive.height() < 100 || is_filling(&archive)) {
+        archive.run(10, answer);
+    }
+    assert_eq!((archive.replica.status().phase, is_filling(&archive)), (Phase::Running, false));
     assert_lacks(&archive, &history, 11..=30);
     assert_eq!(logged(&archive, 0), Vec::from_iter(11..=30));
     assert_eq!(archive.replica.status().history.lacking, Heights::from([Height(11)..Height(31)]));

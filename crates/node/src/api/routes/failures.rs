@@ -42,7 +42,7 @@ fn find_reason(
     transfer: &Transfer,
     named: Option<TransferId>,
 ) -> Result<FailureReason, Rejection> {
-    let rival = match api.history.fate(tip, transfer) {
+    let rival = match api.fate(tip, transfer) {
         Ok(_) => return Err(Rejection::Paid),
         Err(Rejection::Refused(Refusal::Expired)) => {
             let unpaid = Rejection::Unprovable(

@@ -117,6 +117,7 @@ pub async fn transfer(
         let absent = "that block does not hold this transfer; another may, so do not make the payment anew";
         return respond(&caller, id, Answer::Final(proof.ok_or(Rejection::NotFound(absent))?.into()));
     }
+    let whole = api.check_not_filling(&api.node.tip());
     let (sender, mut mailbox) = mailbox::open(Arc::clone(&caller));
     let held = api.desk.watch(id, sender.waiter(0)?);
     let wait = wait.or(Duration::ZERO);
@@ -134,6 +135,9 @@ pub async fn transfer(
         // The node may have fallen behind since the first look, or be about to post the letter.
         _ => settled(&api, &caller, id).await?,
     };
+    if answer.is_none() {
+        whole.and(api.check_not_filling(&api.node.tip()))?;
+    }
     let unknown = Rejection::NotFound(
         "this node holds no such transfer, pending or in the blocks that it keeps; it may still have been paid, or be \
          paid later, so do not make the payment anew: ask an archive, give its block's `height`, or submit the very same signed transfer",
