@@ -23,7 +23,7 @@ five places in the router. Three expected failures were left, and one of them lo
 - **Keepers must have what the pruner has,** and not the whole era. On a chain that pruned before, one era is only half there, and would never have been confirmed.
 - **A confirmation is good for eight slots by the clock.** It was first counted in slots that the node had seen begin, so a node that was paused for a day would have pruned on old answers.
 - **A follower prunes by age alone.** It cannot reach the keepers, and nobody counts on its copy.
-- **An archive catches up like any node.** `sync` no longer knows what an archive is. So a follower that is an archive serves while it still has a gap, and fetches a block of that gap for a client that asks.
+- **An archive catches up like any node.** `sync` no longer knows what an archive is. So a follower that is an archive serves while it still has a gap, and fetches a block of that gap for a client that asks. At first it answered 404 or 410 for a transfer in that gap, which clients take as an archive's last word. The black-box check found that, and it now answers `busy`.
 - **A follower passes over a denied body after 30 slots,** and no longer asks silent upstreams how far they are. A hole now costs its clients a fetch, and not the block.
 - **A block's record is its body and its nonces,** checked against the header with any later state. Counting nonces back from the state had forced an order, newest first, and so two more fetchers for the other orders. `Rewind` is gone.
 - **Blocks fetched for a client are not stored.** Storing them would have let the old code serve them unchanged, but clients could then write to a validator's disk.
@@ -34,12 +34,12 @@ The machine was shared with other builds and tests throughout.
 
 | | bc055182 | Now |
 |---|---|---|
-| A needed archive, 900,000 transfers behind, until the chain has its next block. Four real validators on four cores, release builds | OLD | 4.5 s in each of three trials, with this change alone |
+| A needed archive, 900,000 transfers behind, until the chain has its next block. Four real validators on four cores, release builds | 73.3, 74.8 and 73.5 s | 4.5 s in each of three trials |
 
 In the simulator, an archive that missed ten windows ends with every body among 7, 13 and 40 validators, whose disks were all lost meanwhile. So did one among 200, of whom 30 lied and 105 lost their disks. That was one run, and is not a test.
 Of 400 fresh random scenarios, which pruned 6,300 eras between them, none broke a promise.
 
-ABSENCE
+Those trials ran one build after the other, and not alternately. They are of this change alone, which does nothing for an archive that returns to a chain that moves: that took 57 s, until [the later changes to catching up](99-what-a-restart-keeps.md).
 
 **Size.** The aim was a smaller replica, and it was missed. Without tests, this change took about 1,450 lines out of the replica and the ledger, and put about 1,600 in. Of those, about 190 fetch for clients
 and followers, and others find rot and count copies, none of which the old code did. The router lost its five decisions about archives.

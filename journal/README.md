@@ -107,11 +107,11 @@ So do [those of the black-box check](changed-tests/black-box.md), and [those of 
 | [92](92-an-index-of-sorted-runs.md) | How is a transfer found among a year of eras, with no vote waiting for the index? | In sorted files that know which heights they cover, merged 32 at a time | Yes. An archive writes more than its share, and the effect on syncs was measured only on a busy disk |
 | [93](93-migrating-without-parsing.md) | How does an old store migrate safely, if its engine destroys what it cannot read? | The engine gets a view, and the result is judged by what it should hold | Yes |
 | [94](94-libraries-for-the-log-and-the-index.md) | Would commonware-storage or RocksDB do for the log or the index? | Both logs hold once they are set to, but neither fits. Their indexes write five times as much or more | Yes |
+| [95](95-keepers.md) | Who keeps a final block? | 21 keepers for each era. Others prune once most of those have it, and no vote waits | It replaces the archive's waits and fetchers. Nothing audits a keeper |
+| [96](96-a-loop-that-liars-cannot-block.md) | How is history fetched, when peers may lie about what they have? | A census of each era, one peer for each block, and a pause for each peer that fails | Its pace is too low for ten times the load |
 | [98](98-congestion-control.md) | Can catching up follow its link, when colluders can fake loss and delay, and should QUIC do it? | A window for each peer, and a pace that takes loss only as a reason for a trial. Each of quinn's controllers failed one case | It replaces the fixed pace of entries 53 and 70 |
 | [99](99-what-a-restart-keeps.md) | What should a restart keep of catching up, and must a validator execute all that it missed? | Pages and the search for gaps, in scratch files. No: peers hold each state for a second | Yes |
 | [100](100-history-for-clients-and-operators.md) | How do clients get old blocks, and operators manage them? | Any node fetches them and stores none. A setting moves eras, and only a command gives them up | Yes |
-| [95](95-keepers.md) | Who keeps a final block? | 21 keepers for each era. Others prune once most of those have it, and no vote waits | It replaces the archive's waits and fetchers. Nothing audits a keeper |
-| [96](96-a-loop-that-liars-cannot-block.md) | How is history fetched, when peers may lie about what they have? | A census of each era, one peer for each block, and a pause for each peer that fails | Its pace is too low for ten times the load |
 | [101](101-a-bridge-that-fails-closed.md) | How does a blind watcher stop a mint, and never allow one? | A majority of watchers must sign for each block, once all their nodes have had it for the delay | It replaces the watcher of entry 65, and takes a new contract |
 | [102](102-an-sdk-that-says-why.md) | When may an SDK call end without a proof? | When every node's refusal is one that lasts. It then claims nothing about the chain | A slow node's proof of a fork can still come late |
 | [103](103-the-typescript-suites.md) | Can the SDK's and the bridge's tests be quicker? | The bridge's take half as long with cores to spare | The SDK's hardly gained, and neither uses less processor to speak of |

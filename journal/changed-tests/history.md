@@ -14,7 +14,7 @@ None has had a second reader yet. Each old one tested a wait or a fetcher that [
 | `an_archive_gives_up_history_only_when_...`, `an_archive_waits_an_hour_...` | `an_archive_waits_for_no_silent_upstream_and_takes_its_bodies_when_it_returns` | The same holes in the end |
 | `an_archive_does_not_wait_for_an_upstream_that_is_held_up_...` | `a_follower_waits_only_30_slots_...` | An archive now waits as long as any follower, which is longer than the slot that it did |
 | `it_gets_the_oldest_bodies_before_its_upstream_prunes_them_...` | `it_gets_every_body_through_an_upstream_that_fetches_on_its_behalf_...` | It allowed ten to be lost. Now none may be |
-| `it_fetches_what_any_upstream_still_has_...`, `it_fills_every_gap_...` | The same | The archive no longer says `catching_up` until it has them, and gaps are logged by era. A body that turns up may wait for the next try, which is 150 slots as before |
+| `it_fetches_what_any_upstream_still_has_...`, `it_fills_every_gap_...` | The same | The first waits for the archive to stop answering `busy`, where it waited for `catching_up` to end, and gaps are logged by era. A body that turns up may wait for the next try, which is 150 slots as before |
 | `it_puts_together_nonces_...` | `a_client_gets_a_pruned_block_..._though_a_third_of_its_pages_are_lost`, in `cluster` | Only validators use pages now |
 | `a_peer_that_names_a_body_and_withholds_...`, `a_peer_that_drips_bodies_...` | `a_peer_that_offers_bodies_...`, `a_peer_that_drips_bodies_delays_...` | The same lies in the new messages. The first also bounds the requests |
 | `storm`: an archive never takes a snapshot; `random`: it has no hole once it is level | Each waits, within its old limit, until the archive has every body that any peer has | |
