@@ -16,6 +16,7 @@ use tessel_node::{Config, Hooks, Node};
 use tessel_protocol::{Certificate, Evidence, Height, Offence, SignedTransfer, Signers, Slot, Statement};
 use tessel_protocol::{SigningKey, Transfer, ValidatorId, Wallet, fixture};
 use tessel_store::Store;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 pub struct Net {
     pub name: &'static str,
@@ -71,21 +72,22 @@ impl Net {
     /// Serves the first validator's metrics, but with this value for the series that begin so. Returns the address.
     pub async fn altered(&self, series: &'static str, value: u32) -> String {
         let url = format!("http://{}/metrics", self.configs[0].http);
-        let metrics = async move || {
-            let http = tessel_client::http_client().build().unwrap();
-            let text = http.get(url).send().await.unwrap().text().await.unwrap();
-            let alter = |line: &str| match line.rsplit_once(' ') {
-                Some((name, _)) if line.starts_with(series) => format!("{name} {value}\n"),
-                _ => format!("{line}\n"),
-            };
-            ([("content-type", "application/openmetrics-text")], String::from_iter(text.lines().map(alter)))
-        };
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
-        tokio::spawn(
-            axum::serve(listener, axum::Router::new().route("/metrics", axum::routing::get(metrics)))
-                .into_future(),
-        );
+        let alter = move |line: &str| match line.rsplit_once(' ') {
+            Some((name, _)) if line.starts_with(series) => format!("{name} {value}\n"),
+            _ => format!("{line}\n"),
+        };
+        tokio::spawn(async move {
+            let http = tessel_client::http_client().build().unwrap();
+            while let Ok((mut stream, _)) = listener.accept().await {
+                _ = stream.read(&mut [0; 4_096]).await;
+                let text = http.get(&url).send().await.unwrap().text().await.unwrap();
+                let head = "HTTP/1.0 200 OK\r\ncontent-type: application/openmetrics-text\r\n\r\n";
+                let answer = head.to_owned() + &String::from_iter(text.lines().map(alter));
+                _ = stream.write_all(answer.as_bytes()).await;
+            }
+        });
         address
     }
 
@@ -176,7 +178,7 @@ impl Net {
     /// Restarts the first validator with the nonces of a final block spoilt, which only the API reads.
     pub fn damage(&mut self, height: Height) {
         self.stop(0);
-        Store::open(self.configs[0].data.join("store"), self.chain.id())
+        Store::open(self.configs[0].data.join("store"), self.devnet.chain.id())
             .unwrap()
             .spoil_nonces(height)
             .unwrap();
