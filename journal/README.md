@@ -10,7 +10,7 @@ The command line's changed tests are in [changed-tests/cli.md](changed-tests/cli
 The tests that changed with version 4 of the formats are in [changed-tests/formats.md](changed-tests/formats.md).
 So do [those of the black-box check](changed-tests/black-box.md), and [those of the store](changed-tests/store.md).
 Those of catching up are in [changed-tests/catching-up.md](changed-tests/catching-up.md).
-So do [those of the black-box check](changed-tests/black-box.md), and [those of the keepers](changed-tests/history.md).
+Those of the keepers are in [changed-tests/history.md](changed-tests/history.md), and their second reading in [changed-tests/archives.md](changed-tests/archives.md).
 
 | | Question | Answer | Does it still hold? |
 |---|---|---|---|
@@ -325,3 +325,4 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B189](B189-a-log-that-nobody-read.md) | A log that nobody read froze a validator | Fixed |
 | [B192](B192-a-search-from-height-one.md) | Every start searched for missing certificates from height 1 | Fixed |
 | [B193](B193-late-founders.md) | A chain whose founders ran `init` late never started | Fixed |
+| [B245](B245-a-thin-link-after-a-stall.md) | A needed validator on a thin link is late after a stall under load | Open |

@@ -1,7 +1,7 @@
 # Changed tests of the black-box check
 
 [108](../108-one-rig.md) says where each script went, and what changed on the way. These are the expectations that changed. A second reader, who wrote the keepers and not these checks, has read the first row and those of `late_archive` and `archive_behind_a_gap`,
-and found them as strict about what is lost. `compare` alone no longer shows that a node holds a block, since it may fetch one to answer: `archives_lose_nothing` and `tessel_lacking_blocks` show that. The other rows have had none.
+and found them as strict about what is lost. `compare` alone no longer shows that a node holds a block, since it may fetch one to answer: `archives_lose_nothing` and `tessel_lacking_blocks` show that. The other rows' reading is at the end.
 
 | Old | New | Why it is as strict |
 |---|---|---|
@@ -16,3 +16,12 @@ and found them as strict about what is lost. `compare` alone no longer shows tha
 | A node that ended by itself was noticed when it was next killed | Within 50 ms, in every story | |
 | `cargo xtask test --large` in CI | `cargo xtask slow` | The same checks, less often |
 | The journal's entries had to be numbered in turn | Their numbers must differ | Names no longer sort by number past 99. The index must still list each |
+
+## Second reader
+
+Each check and story of the two large harnesses was compared with its successor as a syntax tree. Nearly all differ only in a name, and no limit changed. The three that are gone are in the table, or in [108](../108-one-rig.md).
+`votes_never_conflict` gained the certificates of blocks. The small scripts of `disk/` and `edges/` were compared only by that entry's map, and no story was played for this reading.
+
+`archives_lose_nothing` is weaker only as the table says. `failed_read` now draws its later reads, and the store's `a_read_that_fails_at_a_start_costs_none_of_the_writes` stands beside it.
+
+Every other command of the old CI is a step of the new one. **The large models are a real loss to each change,** since they run only when someone starts `cargo xtask slow`. Run `cargo xtask spec --large` after any change to the rules.

@@ -1,6 +1,6 @@
 # Changed tests of the bridge and the SDK
 
-These await a second reader. The watcher no longer reads logs or sends transactions ([entry 101](../101-a-bridge-that-fails-closed.md)), so the tests of how it did that are gone.
+The watcher no longer reads logs or sends transactions ([entry 101](../101-a-bridge-that-fails-closed.md)), so the tests of how it did that are gone.
 They asked that the bridge be frozen in time. Their successors ask that nothing forked is minted, with no freeze at all.
 
 | Old | New | Why |
@@ -18,3 +18,10 @@ They asked that the bridge be frozen in time. Their successors ask that nothing 
 | SDK `vectors.test.ts`: an address in capitals is refused | One in mixed case is. `defaults.test.ts` has capitals taken from people, and refused in a proof | Changed on purpose |
 | SDK `chain.test.ts` ran its tests in turn | Four at once, each unchanged, but that one look-up gives `wait` | They mostly wait for blocks |
 | SDK queues in tests had no `onBlocked` | They have one that does nothing | Without it `pay` now throws where these tests wait |
+
+## Second reader
+
+By reading: as strict about what users are promised. The old tests asked for a freeze in time. The new ones ask that the contract itself refuses the forked deposit, with `NotVouched`, after its own delay has passed.
+A true deposit is minted in the same setting, so a bridge that mints nothing would fail. The deleted tests are of logs and transactions, which a watcher no longer has.
+
+The limit on the watcher's heap is not replaced. The watcher reads nodes through the SDK's `Nodes`, so the SDK's tests of that bound are now its only cover.

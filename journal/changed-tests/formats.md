@@ -1,6 +1,6 @@
 # Tests changed with version 4 of the formats
 
-These await a second reader. A new genesis has another id, and so draws other leaders ([entry 110](../110-version-4.md)). Each test in the first table failed on version 4, and now runs on the very chain that it ran on before, with the same seeds and limits.
+A new genesis has another id, and so draws other leaders ([entry 110](../110-version-4.md)). Each test in the first table failed on version 4, and now runs on the very chain that it ran on before, with the same seeds and limits.
 
 | Test | On version 4 |
 |---|---|
@@ -17,3 +17,18 @@ These await a second reader. A new genesis has another id, and so draws other le
 | `protocol/genesis`: 5 blocks in a slot are refused | So they are in version 3, and 41 in version 4 | |
 
 The Rust client's bound on lists and objects rose from 90,000 to 100,000. Its two tests are unchanged.
+
+## Second reader
+
+**`shared-links` hides no regression.** The scenario was run on seeds 1 to 12 in both versions:
+
+| | Median block, by seed | Slowest block, by seed | Seeds over 1,500 ms | Drops, missed slots |
+|---|---|---|---|---|
+| Version 3 | 912 to 1,000 ms | 1,311 to 2,611 ms | 8 | None |
+| Version 4 | 923 to 977 ms | 1,271 to 2,635 ms | 5 | None |
+
+So the limit held by the luck of one seed. But the pin left new chains with no such test. `nor_do_they_on_a_chain_of_version_4` now has the same limits on drops and slots, and gives the slowest block a slot.
+
+**Nor does `count_late`.** Its seeds mean something only on their own chain. Of 160 fresh runs of its rows among 40 validators, 3 were late on version 4, and 2 at bc055182. So few runs could show only a large change.
+
+`audit-starve`, `lost_locks` and the transcripts need one order of leaders, and the rules that they test do not depend on the version. That is by reading. The limit of 430 peers grew less than the count of shards did.

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use rayon::prelude::*;
 use serde_json::{Value, json};
+use tessel_lab::check::Promise;
 use tessel_lab::record::{Fact, Record};
 use tessel_lab::report::Report;
 use tessel_lab::scenario::{Fault, Scenario};
@@ -11,7 +12,7 @@ use tessel_lab::sim::{self, Funds};
 use tessel_protocol::{Height, ValidatorId};
 use tessel_replica::Era;
 
-/// A run in which every promise held.
+/// A run in which every promise held that was not excused.
 struct Outcome {
     record: Record,
     report: Report,
@@ -35,10 +36,14 @@ fn with_faults(scenario: Value, faults: impl IntoIterator<Item = Value>) -> Scen
 }
 
 fn simulate(scenario: &Scenario, seed: u64) -> Outcome {
+    simulate_but_for(&[], scenario, seed)
+}
+
+fn simulate_but_for(excused: &[Promise], scenario: &Scenario, seed: u64) -> Outcome {
     let funds = Funds::new(scenario.funded_wallets()).unwrap();
     let run = sim::run(scenario, seed, &funds, None).unwrap();
     let report = Report::new(&run.scenario, &run.chain, &run.record, &run.check());
-    assert_eq!(report.violations, [], "seed {seed}");
+    assert_eq!(report.violations.iter().find(|it| !excused.contains(&it.promise)), None, "seed {seed}");
     let tip = run.record.entries.iter().filter_map(|entry| final_height(&entry.fact)).max().unwrap();
     let limits = scenario.shared_limits();
     let eras = Era::covering(&limits, Height(1)..Era::of(&limits, tip - 20).start());
@@ -182,16 +187,46 @@ fn a_needed_archive_votes_at_once_and_loses_no_body_by_that() {
     });
 }
 
-/// B168. It and another are killed just after its snapshot, and it alone returns.
-#[test]
-fn an_archive_that_restarts_just_after_its_snapshot_goes_on_with_its_bodies() {
+/// It and another are killed just after its snapshot, and it alone returns. The load ends at `quiet_s`.
+fn restart_after_a_snapshot(quiet_s: u32, duration_s: u32, excused: &[Promise], seed: u64) -> Outcome {
     let mut faults = vec![fault(10, "kill", &[3]), fault(110, "restart", &[3])];
-    // After a stall under this load, the transfers that are forwarded to it overflow its link by themselves.
-    let mut scenario = thin_archive(240, 80, 100);
-    scenario["phases"] = json!([{"name": "quiet", "at_s": 110, "per_second": 1}]);
-    let first = simulate(&with_faults(scenario.clone(), faults.clone()), 1);
+    let mut scenario = thin_archive(duration_s, 80, 100);
+    scenario["phases"] = json!([{"name": "quiet", "at_s": quiet_s, "per_second": 1}]);
+    let first = simulate(&with_faults(scenario.clone(), faults.clone()), seed);
     let at_s = first.first_s(3, 110.0, |fact| matches!(fact, Fact::Skipped(_))) + 0.05;
     faults.extend([fault(at_s, "kill", &[0, 3]), fault(at_s + 15.0, "restart", &[3])]);
+    simulate_but_for(excused, &with_faults(scenario, faults), seed)
+}
+
+/// B168.
+#[test]
+fn an_archive_that_restarts_just_after_its_snapshot_goes_on_with_its_bodies() {
+    restart_after_a_snapshot(110, 240, &[], 1).assert_whole(3, 1);
+}
+
+/// The same under a load that lasts through the stall. That may cost time, but no body.
+#[test]
+fn known_b245_a_needed_validator_on_a_thin_link_is_late_after_a_stall_under_load() {
+    let is_late = |seed| {
+        let outcome = restart_after_a_snapshot(240, 340, &[Promise::Recovery, Promise::Inclusion], seed);
+        outcome.assert_whole(3, 1);
+        !outcome.report.violations.is_empty()
+    };
+    assert!(
+        (1..=30).any(is_late),
+        "B245 is mended: make this an ordinary test, and take it out of the README's known issues"
+    );
+}
+
+/// Each body takes several requests.
+#[test]
+fn an_archive_puts_large_bodies_together_though_a_third_of_its_datagrams_are_lost() {
+    let scenario = json!({"validators": 4, "duration_s": 300, "network": "lan", "archives": [3], "keep_bodies": 8,
+        "limits": {"snapshot_gap_blocks": 8, "snapshot_interval_blocks": 8},
+        "load": {"per_second": 1_000, "wallets": 1_000, "traffic": "scattered"},
+        "phases": [{"name": "quiet", "at_s": 15, "per_second": 1}]});
+    let loss = json!({"at_s": 60, "do": "delay", "validators": [3], "loss_percent": 33});
+    let faults = [fault(1, "kill", &[3]), loss, fault(60, "restart", &[3])];
     simulate(&with_faults(scenario, faults), 1).assert_whole(3, 1);
 }
 

@@ -11,7 +11,7 @@ use tessel_lab::record::Fact;
 use tessel_lab::report::{Figures, Report};
 use tessel_lab::scenario::{Load, Scenario, SecondNode, SharedLinks, Traffic};
 use tessel_lab::sim::{self, Drops, Funds, Simulation};
-use tessel_protocol::ValidatorId;
+use tessel_protocol::{Rules, ValidatorId};
 use tessel_replica::{Message, Output, Recipients};
 
 const SLOT_MS: u64 = 4_000;
@@ -98,6 +98,15 @@ fn validators_that_share_a_link_do_not_overflow_it() {
     assert!(drops.percent() < 1.0, "{drops}");
     assert_eq!(figures.missed_slots, 0);
     assert!(finality_ms <= 3 * SLOT_MS / 8, "{finality_ms} ms");
+}
+
+/// The scenario names version 3. In either version the slowest block depends on the seed's leaders, so here it gets a slot.
+#[test]
+fn nor_do_they_on_a_chain_of_version_4() {
+    let Outcome { figures, drops, finality_ms } = run(&Scenario { rules: Rules::V4, ..read("shared-links") });
+    assert!(drops.percent() < 1.0, "{drops}");
+    assert_eq!(figures.missed_slots, 0);
+    assert!(finality_ms <= SLOT_MS, "{finality_ms} ms");
 }
 
 /// Without asking for single shards, nobody can rebuild the larger bodies here.
