@@ -19,3 +19,6 @@ a record with skips beyond its store, and an answer below the keep vote. The new
 the longest recovery was 19.6 s, where it had been 8.8 s. So there is little margin left.
 
 **`known_b01` still needs a fork,** and a new test forbids one while a witness can be heard. The transcripts and the tests of advice are as strict, by reading.
+
+**Attacks on the rule** found three faults, which are mended: a step of the clock ended the listening, a frozen peer passed for a slow link, and peers that answered quickly and died made a recovery late.
+After those mends, 850 random stories of a third or more of images among 4 to 16 validators had no conflict. They drew staggered starts, healed partitions, loss, kills while listening, frozen peers and steps of the clock.

@@ -1,6 +1,6 @@
 # Changed tests of the store
 
-These await a second reader. The store no longer has a database under it ([entry 89](../89-an-append-only-log.md)), so tests that edited that database's files, or wrapped it, were rewritten.
+The store no longer has a database under it ([entry 89](../89-an-append-only-log.md)), so tests that edited that database's files, or wrapped it, were rewritten.
 A test that is not listed kept its assertions. Those of `recovery.rs` now run on the disk in memory, and not on real files with the C library's calls replaced.
 
 | Old | New | Why |
@@ -27,3 +27,12 @@ A test that is not listed kept its assertions. Those of `recovery.rs` now run on
 | `storm.rs` and the follower's disk failed the nth write | They fail the nth frame, half written. A follower's restart opens the store again | A snapshot is one frame, where it was three writes, so a seed's cuts fall elsewhere |
 | The fuzz target `store` replaced one value | It cuts, removes or flips any file, and compares what is read with what was written | **It no longer reaches the decoders,** since every byte is behind a checksum |
 | The simulator lost a write in progress whole | Half of it reaches the file, and a power cut drops what was not synced. No new random number is drawn | It runs the production files |
+
+## Second reader
+
+By reading, each fault of the old engine has a successor that asks as much, with these exceptions.
+
+- **`a_killed_process_...` had become weaker.** A lost body now leaves the held set, and `World::audit` passes over it. The test now requires the six bodies that were not pruned.
+- **The limits on look-ups had become looser.** They are now 60 where they were 100, and 25 for each block where they were 50.
+- **The fuzz target no longer reaches the decoders.** That stays so. Only bytes under a right checksum get there.
+- An abandoned body that stays in an era's file costs disk, and no answer.

@@ -113,7 +113,14 @@ fn a_killed_process_loses_nothing_that_it_confirmed() {
     }
     let world = World::new(17_000);
     let blocks: Vec<_> = world.blocks(TRANSFERS).take(BLOCKS).collect();
-    let audit = |folder: &Path| world.audit(&open(folder, &world).unwrap(), &blocks).unwrap();
+    let audit = |folder: &Path| {
+        let store = open(folder, &world).unwrap();
+        let (applied, held) = (world.audit(&store, &blocks).unwrap(), store.held().unwrap());
+        // A body that is missing leaves the held set, and is no error.
+        let mut unpruned = blocks[..applied].iter().rev().take(6);
+        assert!(unpruned.all(|block| held.contains(&block.header.height)), "{held:?} of {applied}");
+        applied
+    };
 
     let folder = tempfile::tempdir().unwrap();
     let (_, creation) = kill_victim(folder.path(), "synced 0", Duration::ZERO);

@@ -116,7 +116,7 @@ mod tests {
             let descendants = Some(end - height).filter(|&count| count <= 40).unwrap_or_default();
             assert_eq!(proof.descendants.len(), descendants as usize);
             let reads = store.look_ups() - before;
-            assert!(reads < 100, "{reads} reads for height {height}");
+            assert!(reads < 60, "{reads} reads for height {height}");
         }
     }
 }
