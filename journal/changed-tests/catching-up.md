@@ -10,3 +10,8 @@ These tested the fixed pace and the single ration, which [entry 98](../98-conges
 | `sync::among_a_thousand_peers_the_one_that_has_helped_…` | The helper gets 16 requests | It gets its window, which is 3 | A window now says when it has enough to do |
 | `sync::among_many_helpers_one_that_signed_…` | On quick links, for 160 ms | On links of 1.9 s, for 1.2 s, with the same bounds | B58 was about slow links. On quick ones a helper's window binds |
 | `sync::on_slow_links_a_state_is_asked_for_…` | 99 peers | 1,199, with the same bounds | They never answer, so the windows of 99 hold the pace to half |
+
+## Second reader
+
+By reading: as strict about what users are promised. The lab's meters, which bound what a peer can cost, are unchanged. The ration's test now pins a larger figure, six times as many requests a second for those that find nothing,
+which is a change of the rule. The tests of helpers and of the pace kept their bounds, in the settings for which those rules exist. No test here now shows that one busy helper is preferred to a silent signer on quick links.
