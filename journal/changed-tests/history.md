@@ -26,3 +26,5 @@ None has had a second reader yet. Each old one tested a wait or a fetcher that [
 
 **The cut load.** The new test of B168 first kept 100 transfers a second going through a stall, on a link of 1 Mbit/s, and checked every promise. It failed, and so did 3 of 6 seeds with history's
 fetching switched off. Its load now ends as the archive returns. The failure is in [95](../95-keepers.md#still-open), and has no test.
+
+The second reading is in [archives.md](archives.md).
