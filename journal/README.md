@@ -321,8 +321,11 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B184](B184-what-an-operator-was-not-told.md) | Risky advice on a healthy chain, and no word of a conviction or a lost seat | Fixed |
 | [B185](B185-parity-that-nobody-promised.md) | A block's hash rested on parity bytes that the erasure code's library does not promise to keep | Fixed |
 | [B186](B186-the-writer-slept-for-good.md) | The store's writer slept for good once compaction fell behind | Fixed |
+| [B187](B187-saboteurs-among-1200.md) | A Byzantine third of 1,200 breaks promise 5, and makes the median wait 29 s | Open |
 | [B188](B188-a-ration-spent-on-repeats.md) | A node that caught up spent its peers' rations on its own repeats | Fixed |
 | [B189](B189-a-log-that-nobody-read.md) | A log that nobody read froze a validator | Fixed |
+| [B190](B190-slow-returns-among-1200.md) | Validators that return among 1,200 vote only after 20 to 47 s | Open |
+| [B191](B191-wallets-that-wander.md) | On full cores, throughput halves if wallets do not keep to one node | Open |
 | [B192](B192-a-search-from-height-one.md) | Every start searched for missing certificates from height 1 | Fixed |
 | [B193](B193-late-founders.md) | A chain whose founders ran `init` late never started | Fixed |
 | [B245](B245-a-thin-link-after-a-stall.md) | A needed validator on a thin link is late after a stall under load | Open |

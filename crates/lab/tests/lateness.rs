@@ -282,6 +282,24 @@ fn known_b61_colluders_beside_a_slow_third_make_recoveries_late() {
     assert!(count_late(16, &runs) > 0, "B61 {MENDED}");
 }
 
+/// Only many hosts show B187 in full: `full-scale/full-sabotage`. Among 31 the wait is 1.3 s with nobody Byzantine.
+#[test]
+fn known_b187_a_third_of_saboteurs_make_transfers_wait_for_over_a_slot() {
+    let scenario = parse(json!({"validators": 31, "duration_s": 50, "network": "world",
+        "load": {"per_second": 2, "wallets": 20}, "byzantine": [{"validators": ["0-9"], "behaviour": "sabotage"}]}));
+    let wait = simulate(&scenario, 1).whole.wait_ms;
+    assert!(wait.p99 > 4_000, "the wait is {wait}: drill the full size, and see whether B187 {MENDED}");
+}
+
+/// Only many hosts show B190 in full: `full-scale/full-crash`. This is the part that owes nothing to size or load.
+#[test]
+fn known_b190_a_third_that_returns_to_a_moving_chain_votes_only_after_a_slot() {
+    let faults = json!([{"at_s": 5, "do": "kill", "validators": ["0-9"]}, {"at_s": 30, "do": "restart", "validators": ["0-9"]}]);
+    let scenario = parse(json!({"validators": 31, "duration_s": 50, "network": "world", "wallets": 2, "faults": faults}));
+    let first_vote = simulate(&scenario, 1).rejoin_ms;
+    assert!(first_vote.p50 > 4_000, "they vote after {first_vote}: drill the full size, and see whether B190 {MENDED}");
+}
+
 /// Only real processes show B63 itself: `outages/crowded-stall-1200`. This counts what is suspected of causing it.
 #[test]
 fn known_b63_a_third_that_returns_in_a_stall_asks_questions_by_the_square_of_the_size() {

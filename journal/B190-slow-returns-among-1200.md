@@ -1,0 +1,12 @@
+# B190. Validators that return among 1,200 vote only after 20 to 47 s
+
+**Open.**
+
+**How it showed.** Twice at bc055182, on 60 shared hosts of 8 cores, at 3,000 transfers a second. When a region came back, its first validator voted after 27 s and its last after 47.
+When 399 came back in `full-crash`, that took 20 to 36 s, and the p99 wait rose to 15 s meanwhile.
+
+**What has changed since.** A node that is far behind now takes the last state, and catching up no longer spends its peers' rations on repeats ([B188](B188-a-ration-spent-on-repeats.md)). Neither has run at that size.
+
+**In the simulator** a third that was away for 25 s votes after 6.2 s among 31 and 6.3 s among 91, with hardly any load. Among 31 it was 6.2 s at bc055182 too. That floor owes nothing to size, and the rest was not traced.
+
+**Test.** `known_b190` expects over a slot among 31.
