@@ -295,9 +295,14 @@ fn known_b187_a_third_of_saboteurs_make_transfers_wait_for_over_a_slot() {
 #[test]
 fn known_b190_a_third_that_returns_to_a_moving_chain_votes_only_after_a_slot() {
     let faults = json!([{"at_s": 5, "do": "kill", "validators": ["0-9"]}, {"at_s": 30, "do": "restart", "validators": ["0-9"]}]);
-    let scenario = parse(json!({"validators": 31, "duration_s": 50, "network": "world", "wallets": 2, "faults": faults}));
+    let scenario = parse(
+        json!({"validators": 31, "duration_s": 50, "network": "world", "wallets": 2, "faults": faults}),
+    );
     let first_vote = simulate(&scenario, 1).rejoin_ms;
-    assert!(first_vote.p50 > 4_000, "they vote after {first_vote}: drill the full size, and see whether B190 {MENDED}");
+    assert!(
+        first_vote.p50 > 4_000,
+        "they vote after {first_vote}: drill the full size, and see whether B190 {MENDED}"
+    );
 }
 
 /// Only real processes show B63 itself: `outages/crowded-stall-1200`. This counts what is suspected of causing it.
