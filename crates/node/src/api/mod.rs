@@ -141,8 +141,8 @@ impl Api {
         }
     }
 
-    /// Clients take an archive's word that it lacks a transfer for the last. Call this before the search, which may miss a
-    /// block that comes during it.
+    /// Clients take an archive's word that it lacks a transfer for the last. Call this on both sides of a search,
+    /// during which a block may come, or be found damaged.
     fn check_not_filling(&self, tip: &Tip) -> Result<(), Rejection> {
         let is_filling = self.node.status().history.is_filling(self.node.store(), tip.height)?;
         if is_filling { Err(errands::FETCHING) } else { Ok(()) }
@@ -151,7 +151,9 @@ impl Api {
     fn fate(&self, tip: &Tip, transfer: &tessel_protocol::Transfer) -> Result<mailbox::Proof, Rejection> {
         let whole = self.check_not_filling(tip);
         match self.history.fate(tip, transfer) {
-            unknown @ Err(Rejection::Refused(Refusal::HistoryUnavailable)) => whole.and(unknown),
+            unknown @ Err(Rejection::Refused(Refusal::HistoryUnavailable)) => {
+                whole.and(self.check_not_filling(tip)).and(unknown)
+            }
             fate => fate,
         }
     }

@@ -40,10 +40,25 @@ impl Rest {
 }
 
 impl History {
-    pub(super) fn visit_eras(&mut self, cx: &mut Context, blocks: &Blocks) -> Step {
+    /// Also after a snapshot, so that no status shows its height without the gap that it has left.
+    pub fn take_stock(&mut self, cx: &mut Context, blocks: &Blocks) -> Step {
         for run in self.stock.refresh(cx, blocks)? {
             Era::covering(&cx.limits, run).for_each(|era| _ = self.rests.remove(&era));
         }
+        self.publish();
+        Ok(())
+    }
+
+    fn publish(&mut self) {
+        let told = self.rests.values().filter_map(|rest| rest.told.as_ref());
+        let lost = told.flat_map(|(lost, _)| lost.iter().cloned()).collect();
+        let status = Arc::make_mut(&mut self.status);
+        status.expected = self.stock.if_archive().map(|kept| without(kept, &lost)).unwrap_or_default();
+        (status.held, status.lacking) = (self.stock.held().clone(), self.stock.lacking().clone());
+    }
+
+    pub(super) fn visit_eras(&mut self, cx: &mut Context, blocks: &Blocks) -> Step {
+        self.take_stock(cx, blocks)?;
         self.rests.values_mut().for_each(|rest| rest.waited = rest.waited.saturating_add(1));
         let present = Era::of(&cx.limits, blocks.reported().height() + 1);
         for (era, census) in std::mem::take(&mut self.censuses) {
@@ -62,17 +77,8 @@ impl History {
             }
         }
         self.count_next(cx, present);
-        self.recheck_next(cx, blocks, present)?;
-        let lost = self
-            .rests
-            .values()
-            .filter_map(|rest| rest.told.as_ref())
-            .flat_map(|(lost, _)| lost.iter().cloned());
-        let status = Arc::make_mut(&mut self.status);
-        status.expected =
-            self.stock.if_archive().map(|kept| without(kept, &lost.collect())).unwrap_or_default();
-        (status.held, status.lacking) = (self.stock.held().clone(), self.stock.lacking().clone());
-        Ok(())
+        self.publish();
+        self.recheck_next(cx, blocks, present)
     }
 
     pub(super) fn open_census(&mut self, cx: &mut Context, era: Era) {

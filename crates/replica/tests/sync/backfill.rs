@@ -91,7 +91,9 @@ fn it_fetches_what_any_upstream_still_has_names_the_rest_and_takes_that_when_it_
         |it: &Follower| it.replica.status().history.is_filling(&it.store, Height(it.height())).unwrap();
     let end = archive.now + MINUTE_MS;
     while archive.now < end && (archive.height() < 100 || is_filling(&archive)) {
-        archive.run(10, answer);
+        archive.run(1, answer);
+        let status = archive.replica.status();
+        assert!(status.height < Height(31) || status.history.lacking.contains(&Height(30)));
     }
     assert_eq!((archive.replica.status().phase, is_filling(&archive)), (Phase::Running, false));
     assert_lacks(&archive, &history, 11..=30);
