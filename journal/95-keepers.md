@@ -36,6 +36,10 @@ The machine was shared with other builds and tests throughout.
 |---|---|---|
 | A needed archive, 900,000 transfers behind, until the chain has its next block. Four real validators on four cores, release builds | 73.3, 74.8 and 73.5 s | 4.5 s in each of three trials |
 
+The story `long_absence` has seven real validators under 200 transfers a second, with a window of 40 blocks. A follower that is an archive is away while every disk is lost, a third at a time. Then a validator that is one is away too,
+while the other six lose theirs again. In two runs the follower then had all of about 980 blocks after 4.1 and 3.0 s, and the validator all of about 1,020 after 12.2 and 10.8 s. A third run was stopped to free the machine.
+Before upstreams fetched on their followers' behalf, the same follower's history started at 441. The story was not run at bc055182.
+
 In the simulator, an archive that missed ten windows ends with every body among 7, 13 and 40 validators, whose disks were all lost meanwhile. So did one among 200, of whom 30 lied and 105 lost their disks. That was one run, and is not a test.
 Of 400 fresh random scenarios, which pruned 6,300 eras between them, none broke a promise.
 
@@ -44,11 +48,12 @@ Those trials ran one build after the other, and not alternately. They are of thi
 **Size.** The aim was a smaller replica, and it was missed. Without tests, this change took about 1,450 lines out of the replica and the ledger, and put about 1,600 in. Of those, about 190 fetch for clients
 and followers, and others find rot and count copies, none of which the old code did. The router lost its five decisions about archives.
 
-**The checker.** In the simulator, each pruning is checked against the keepers' own disks. It names three planted bugs: pruning too young a body, an era that the node keeps, and one that its keepers lack.
+**The checker.** In the simulator, each pruning is checked against the keepers' own disks. It named three bugs that were switched on in the code, and are now in `planted.toml`: pruning too young a body, an era that the node keeps, and one that its keepers lack.
 
 ## Still open
 
 - Nothing audits a keeper. One that says falsely that it has an era is found out only when it is asked for a block, and `copies` counts its word.
+- Old blocks are read on the workers that also serve peers. While a disk of old eras hangs, a node votes but serves nobody.
 - When validators change, a displaced keeper prunes by the usual rule, but a node draws its lots only once for each era in a life. Handovers must make it draw again.
 - A needed validator on a link of 1 Mbit/s, after a stall of 15 s under 100 transfers a second, broke a promise in 3 of 6 seeds with history's fetching switched off, and in 5 of 6 with it on. The transfers
   that are forwarded to it probably fill its link, but that was not traced.
