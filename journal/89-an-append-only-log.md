@@ -23,18 +23,28 @@ Nothing slows the writer if folds fall behind: the log and the memory then grow.
 
 ## Figures
 
-The machine was shared, with a load of 40 to 190 on 32 cores, and so was the disk.
+The machine was shared, with a load of 40 to over 400 on 32 cores, and so was the disk.
 
 | `peak`, with 2,048 bodies kept | A write: p50, p99, p99.9, most | A bare sync of one byte, meanwhile | Written for each transfer |
 |---|---|---|---|
 | Blocks 1 to 2,048 | 1.7, 13, 18, 47 ms | 0.3, 4.5, 7.6, 15 ms | 103 bytes |
 | To 4,096 | 1.2, 23, **90**, 223 ms | 0.4, 7.9, 56, 238 ms | 102 |
 | To 6,144 | 1.3, 13, **21**, 34 ms | 0.4, 4.4, 9.3, 16 ms | 99 |
+| A second run, of the final code: to 2,048 | 3.7, 17, **24**, 30 ms | 0.4, 7.3, 11, 11 ms | 103 |
+| To 4,096 | 4.8, 58, **175**, 235 ms | 0.8, 15, 108, 312 ms | 103 |
 
-The benchmark makes its three writes back to back, so each also waits for the last one's sync of `confirmed`.
+**So the target of 20 ms at p99.9 was met in one window of five.** A write took about twice a bare sync there, and the machine was never idle. The benchmark makes its three writes back to back, so each also waits for the last one's sync of `confirmed`.
 
-One real validator with 400,000 wallets took 3,000 transfers a second for 280 s, beside one of bc055182. It wrote 130 bytes for each, and the old one 364. That includes the signer, and 17 bytes for the first snapshot, which is whole.
-Its memory peaked at 146 MB against 108, in the unoptimized build against the release.
+One real validator with 400,000 wallets took 3,000 transfers a second for 280 s, side by side with one of bc055182. Its bytes include the signer's, and 17 for the first snapshot, which is whole.
+No segment filled in that time, so the folds are only in the benchmark's figure. A fourth pair never began, as the load generator hit both nodes' rate limit.
+
+| | Bytes written for each transfer, old and new | Most memory, MB | A client's wait at p99, ms |
+|---|---|---|---|
+| The new one unoptimized | 364, 129.9 | 108, 146 | 1,139, 1,140 |
+| Both release builds | 364, 129.5 | 112, 145 | 1,161, 1,142 |
+| Again | 366, 130.3 | 116, 148 | 1,366, 1,338 |
+
+**The node takes about 32 MB more memory.** The index's entries in memory are the likely cause, but that was not traced.
 
 ## Faults
 

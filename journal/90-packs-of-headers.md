@@ -10,7 +10,7 @@ A start also opened every table of the database.
 | Pages of 32 rounds in zstd, with all certificates, and the place of each body | 903 | Measured. The newest two packs are like this |
 | **The same, thinned, and with one copy of each justify certificate** | **454** | Measured: 14.3 GB a year at a block a second, and 72 at five |
 
-Both figures are from `cargo bench -p tessel-store --bench year`, with random signatures, roots and bitmaps. zstd finds the repeated hashes and certificates by itself, so the store knows nothing of a header's encoding.
+[Parity](89-an-append-only-log.md#faults), which came later, makes them 918 and 462. All are from `cargo bench -p tessel-store --bench year`, with random signatures, roots and bitmaps. zstd finds the repeated hashes and certificates by itself, so the store knows nothing of a header's encoding.
 A page is decompressed to read one header, and the last 16 stay in memory.
 
 **A wrong guess.** The plan took the stored justify certificate to be the one in the next header. But a node keeps the first that it sees, and the leader carries its own first, so the signers may differ. The benchmark makes them differ always.
@@ -27,4 +27,4 @@ Now the writer drops a certificate that a fold would drop. One that fills a real
 **A start** on a store with the 38,496 packs and eras of a year at five blocks a second: 37, 35 and 37 ms, with the files in the page cache, and then 0.2 ms for the proof of an old block. Each pack and era there has one block, since a year's would take 72 GB. A start lists the eras, and reads the two ends of the packs.
 `a_start_reads_no_more_of_an_old_chain_than_of_a_young_one` counts the bytes.
 
-**The cost.** A receipt for a block that is over 4,096 to 8,192 rounds old has up to 15 more headers. The API no longer knows who signed most old blocks' finalize certificates.
+**The cost.** A receipt for a block that is over 4,096 to 8,192 rounds old has up to 15 more headers. Where certificates were lacking already, it may have more. The API no longer knows who signed most old blocks' finalize certificates.
