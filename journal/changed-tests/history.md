@@ -1,6 +1,6 @@
 # Tests that changed with the keepers
 
-None has had a second reader yet. Each old one tested a wait or a fetcher that [is gone](../95-keepers.md). New names are in the lab's `keepers`, or the replica's `sync/backfill.rs`.
+Each old one tested a wait or a fetcher that [is gone](../95-keepers.md). New names are in the lab's `keepers`, or the replica's `sync/backfill.rs`.
 
 | Old | New | Why |
 |---|---|---|
@@ -25,6 +25,6 @@ None has had a second reader yet. Each old one tested a wait or a fetcher that [
 | The planted bug that loses all bodies but the last ten | Three bugs of pruning | |
 
 **The cut load.** The new test of B168 first kept 100 transfers a second going through a stall, on a link of 1 Mbit/s, and checked every promise. It failed, and so did 3 of 6 seeds with history's
-fetching switched off. Its load now ends as the archive returns. The failure is in [95](../95-keepers.md#still-open), and has no test.
+fetching switched off. Its load now ends as the archive returns. The failure is in [95](../95-keepers.md#still-open), and is now `known_b245`.
 
 The second reading is in [archives.md](archives.md).
