@@ -1,3 +1,5 @@
+mod restarts;
+
 use std::collections::BTreeSet;
 
 use tessel_network::shards::{Body, Coded};

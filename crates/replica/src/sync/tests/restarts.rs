@@ -7,9 +7,9 @@ use tessel_ledger::{Chunk, Page, State};
 use tessel_protocol::{Account, Address, Hash, Header, Height, ValidatorId, Vote, encode, fixture};
 use tessel_store::Batch;
 
-use super::{CatchUp, Policy};
 use crate::message::{Request, Source};
 use crate::peers::Peers;
+use crate::sync::{CatchUp, Policy};
 use crate::testing::{Bench, Ledger};
 use crate::work::Outcome;
 
