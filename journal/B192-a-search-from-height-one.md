@@ -6,4 +6,4 @@
 
 **Fix.** It goes newest first, and notes its place on the disk: see [99](99-what-a-restart-keeps.md). A start searches 1,024 blocks again at most.
 
-**Test.** `b192_…` in `replica/src/sync/restart_tests.rs`.
+**Test.** `b192_…` in `replica/src/sync/tests/restarts.rs`.
