@@ -248,7 +248,7 @@ fn arm(disk: &MemoryFs, fault: Fault, at: u64) {
 #[test]
 fn faults_at_any_call_lose_nothing_that_was_confirmed_and_need_no_operator() {
     let script = &*SCRIPT;
-    let outcomes = campaign(128, |seed| {
+    let outcomes = campaign(192, |seed| {
         let (mut disk, mut confirmed, mut faults) = (Arc::new(MemoryFs::default()), 0, Vec::new());
         for life in 0.. {
             let fault = [Fault::PowerCut, Fault::Kill, Fault::FullDisk, Fault::FailedCall]
