@@ -191,7 +191,7 @@ FORGERIES = {
     ],
     "snapshots": [
         (returning.proves_again, drop(lambda event: has("reason")(event) and event["node"] == "v0")),
-        (returning.an_archive_has_every_block, edit(kind("complete"), put("node", value="heir"))),
+        (returning.an_archive_has_every_block, drop(of("historian", holds(3)))),
     ],
     "fork": [
         (safety.never_reverted, drop(kind("doubled"))),

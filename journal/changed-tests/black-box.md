@@ -8,6 +8,7 @@ and found them as strict about what is lost. `compare` alone no longer shows tha
 | `keeps_what_it_says` and `an_archive_never_skips`: no status of an archive has a `history_start` above 1 | `archives_lose_nothing`: `history_start` never rises over a block that the archive has had, and is 1 at the end of the story. A drain waits up to 60 s for that | An archive now takes a state first, and fetches its bodies afterwards. What a user needs is that none is lost. It is weaker in one way, by design: for a while an archive may lack blocks that it missed. A new forgery prunes and fetches again |
 | `keeps_what_it_says` took a node to hold a block if the statuses before a question and after its answer both said so | Those in between must say so too | It is the same while `history_start` only rises. It now also falls: in `nemesis_quick`, seed 5067, it went from 1 to 1,281 and back to 1,144 within two seconds, and the answer was given at 1,281. That record was checked again, and not played again |
 | `bodies_outlive_a_snapshot` knew that a snapshot was taken, since a later block was `history_unavailable` | It knows from the `skipped` event in the node's trace | A node now fetches such a block. What the node must still serve is unchanged |
+| A forgery of `snapshots` called a plain follower an archive, which then lacked blocks | It takes one page out of the archive's feed | Any node now serves every block. The check is unchanged |
 | `late_archive`: the archive gets every body that its upstream still serves | It gets every body of the chain | Two of four validators hold every era between them |
 | `archive_behind_a_gap` made its gap by pruning | By `tessel history forget` | Validators no longer prune what nobody else has |
 | Stories with few `keep_bodies` pruned block by block | They also set eras of 16 blocks | With eras of 4,096 they would prune nothing |
