@@ -86,6 +86,12 @@ async def late_archive(s):
     # Each era has three keepers, so one of these two holds it.
     await compare(s, "late", range(1, min(status[name]["height"] for name in s.all[:2]) + 1))
 
+    # It might have fetched those only to answer.
+    async def holds_them():
+        return (await s.get("late", "/v1/status")).get("history_start") == 1
+
+    s.expect(await until(holds_them, RETURN_S), "the archive does not hold every block")
+
 
 @story(cores=2)
 async def kept_history(s):
