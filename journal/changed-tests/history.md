@@ -28,3 +28,8 @@ Each old one tested a wait or a fetcher that [is gone](../95-keepers.md). New na
 fetching switched off. Its load now ends as the archive returns. The failure is in [95](../95-keepers.md#still-open), and is now `known_b245`.
 
 The second reading is in [archives.md](archives.md).
+
+## The traces' `crashing` scenario
+
+It says that an empty disk catches up by snapshot, and forced that by pruning. Validators now keep history, so it caught up by blocks, and the replay rightly failed: no run had a `skipped` event.
+It now has `snapshot_gap_blocks` 64. Its faults and times are unchanged, and on three seeds the old disk and the empty one each take a snapshot.
