@@ -32,6 +32,9 @@ Only a chain that stood still made it take the last state, because a hole in its
 A validator tries that once in 16 slots, if it lacks over 32 MB of bodies and those are twice the work of the state. Only a block of the last slot will do, so liars cannot lead it to an old state.
 Colluders can take a peer's three places, and on slow links the second is over before the request comes. The try then costs two slots, after which it goes on by bodies.
 
+**That left followers with no way on.** An upstream that comes back by such a state has neither the bodies before it nor the last saved state, and a new follower stood for 20 s until the next was saved.
+A black-box story found that. Such an upstream now fetches those bodies for it. It still denies any that a saved state covers, since that is quicker.
+
 | 900,000 transfers behind, on real processes | bc055182 | Now |
 |---|---|---|
 | 3,000 accounts, until it has the last block | 56.7 s | 1.0 s |

@@ -347,8 +347,8 @@ fn a_validator_that_has_pruned_a_block_gets_it_for_a_client_and_for_a_follower()
         until("got the block", &|| {
             runtime.block_on(client.block(height)).is_ok_and(|it| it.unwrap().transfers == [receipt.transfer])
         });
-        assert!(!holds(node), "what is fetched for others is not stored");
     }
+    assert!(!holds(stranger), "what is fetched for others is not stored");
     until("became whole", &|| {
         archive.handle().tip().height > height
             && archive.handle().store().history_start().unwrap() == Height(1)

@@ -1,6 +1,7 @@
 //! Old receipts, the feed and the proofs, with a whole history and with a gap in it.
 
 use tessel_protocol::{Beat, Cursor, FailureReason, Height, Round, SignedTransfer, Slot, Wallet};
+use tessel_replica::{Message, Piece, Request, Source};
 
 use crate::*;
 
@@ -94,6 +95,29 @@ fn a_pruned_block_comes_from_a_peer_for_a_block_a_feed_or_a_receipt_by_height() 
         assert_eq!(page.blocks.len(), 2, "it ends where no peer has the next");
         assert_eq!(code(stage.client.block(Height(3)).await), "history_unavailable");
     });
+}
+
+/// The node has saved no state at a height that followers know of, as when it has come back by a later one.
+#[test]
+fn a_follower_that_has_no_state_to_take_gets_the_bodies_that_its_upstream_lacks() {
+    let (stage, _) = pruned();
+    let upstream = tessel_client::Upstream::new(&stage.url).unwrap();
+    let answer = |height| {
+        let header = stage.handle.store().final_header(Height(height)).unwrap().unwrap();
+        let request = Request::Pieces { source: Source::Bodies, indices: vec![header.round.0] };
+        let answer = stage.run(upstream.sync(tessel_protocol::encode(&request), 1 << 20)).unwrap().unwrap();
+        let Message::Pieces(pieces) = borsh::from_slice(&answer).unwrap() else {
+            panic!("it sends no piece")
+        };
+        match &pieces[..] {
+            [Piece::Block(block)] => {
+                block.header == header && block.body.as_ref().unwrap().len() == header.body.size()
+            }
+            [Piece::Pruned(_)] => false,
+            other => panic!("{other:?}"),
+        }
+    };
+    assert_eq!([1, 2, 3, 4].map(answer), [true, true, false, true]);
 }
 
 #[test]

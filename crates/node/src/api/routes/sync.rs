@@ -7,10 +7,12 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::{StatusCode, header::CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
-use tessel_protocol::encode;
-use tessel_replica::{Errand, Message, Phase, Request, Source};
+use tessel_protocol::{Height, Round, encode};
+use tessel_replica::{Errand, Found, Limits, Message, OldBlock, Phase, Piece, Request, Source};
+use tessel_store::{Store, StoreError};
 
 use super::{Called, Shared};
+use crate::api::history::final_in;
 use crate::api::{Rejection, extract};
 
 const MAX_REQUEST_BYTES: usize = 8_192;
@@ -31,25 +33,57 @@ pub async fn sync(State(api): Shared, Extension(caller): Called, body: Body) -> 
         return Ok(StatusCode::NO_CONTENT.into_response());
     }
     let (holder, mut found) = (Arc::clone(&caller), None);
-    if matches!(request, Request::Holding { .. } | Request::Pieces { source: Source::Record { .. }, .. }) {
+    if matches!(
+        request,
+        Request::Holding { .. } | Request::Pieces { source: Source::Record { .. } | Source::Bodies, .. }
+    ) {
         let request = request.clone();
-        let errand = api.read(&caller, move |api, _| Ok(Errand::for_request(api.node.store(), &request)?));
+        let errand =
+            api.read(&caller, move |api, tip| Ok(errand_for(api.node.store(), tip.height, &request)?));
         if let Some(errand) = errand.await? {
             found = Some(api.run_errand(&caller, errand).await?);
         }
     }
     let answer = api.read(&caller, move |api, _| {
-        let message = match &request {
-            _ if let Some(found) = &found => found.answer(&request),
-            Request::Challenges(challenges) => {
+        let serve = |request: &Request| tessel_replica::serve(api.node.store(), api.node.chain(), request);
+        let message = match (&request, found) {
+            (Request::Pieces { source: Source::Bodies, .. }, Some(Found::Block(old))) => {
+                let (source, indices) = (Source::Headers { with_bodies: false }, vec![old.header.round.0]);
+                serve(&Request::Pieces { source, indices })?.map(|header| with_body(header, &old))
+            }
+            (Request::Pieces { source: Source::Bodies, .. }, _) => serve(&request)?,
+            (_, Some(found)) => found.answer(&request),
+            (Request::Challenges(challenges), None) => {
                 api.node.challenge(holder.client(), challenges).map(Message::Trail)
             }
-            _ => tessel_replica::serve(api.node.store(), api.node.chain(), &request)?,
+            (_, None) => serve(&request)?,
         };
         message.map(|message| holder.hold(encode(&message).into_boxed_slice().into())).transpose()
     });
     let Some(answer) = answer.await? else { return Ok(StatusCode::NO_CONTENT.into_response()) };
     Ok(([(CONTENT_TYPE, "application/octet-stream")], answer).into_response())
+}
+
+/// A follower that is denied a body takes the newest saved state. A node that has passed over that state, or over bodies
+/// after it, would leave the follower with no way on. So it fetches those bodies instead of denying them.
+fn errand_for(store: &Store, tip: Height, request: &Request) -> Result<Option<Errand>, StoreError> {
+    let Request::Pieces { source: Source::Bodies, indices } = request else {
+        return Errand::for_request(store, request);
+    };
+    let header = indices.first().map(|&round| final_in(store, Round(round))).transpose()?.flatten();
+    let Some(height) = header.map(|it| it.height).filter(|&height| height <= tip) else { return Ok(None) };
+    let saved = Limits::default().snapshot_before(tip);
+    let is_covered = || Ok::<_, StoreError>(height <= saved && store.snapshot_heights()?.contains(&saved));
+    Ok((!store.held()?.contains(&height) && !is_covered()?).then_some(Errand::Block(height)))
+}
+
+fn with_body(mut answer: Message, old: &OldBlock) -> Message {
+    if let Message::Pieces(pieces) = &mut answer
+        && let [Piece::Block(block)] = &mut pieces[..]
+    {
+        block.body = Some(old.body.clone());
+    }
+    answer
 }
 
 /// A follower says `starting` until it has a status, which tells its operator that no upstream is serving.
