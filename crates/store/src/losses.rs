@@ -58,7 +58,7 @@ impl Store {
         tracing::warn!(
             height = height.0,
             cause = error.cause(),
-            "a final block is damaged, and will be fetched again"
+            "a final block cannot be read, and will be fetched again"
         );
         if place.is_in_era && matches!(self.file_of(place), Err(StoreError::Damaged(_))) {
             let era = self.era_around(height);
