@@ -58,6 +58,16 @@ fn an_archive_is_busy_for_a_transfer_that_it_cannot_find_until_it_has_given_its_
     }
 }
 
+#[test]
+fn so_is_one_that_finds_the_transfers_block_rotten_as_it_reads_it() {
+    let stage = stage();
+    let transfers = Vec::from_iter((0..4).map(|nonce| stage.payment(0, nonce)));
+    pay_each(&stage, transfers.clone());
+    stage.core().expect_history_from(Height(1));
+    stage.core().rot_bodies();
+    assert_eq!(word(stage.run(stage.client.submit(&transfers[0], NOW))), "busy");
+}
+
 /// Four blocks of a transfer each. The node has pruned three, of which its peers have the first two.
 fn pruned() -> (Stage, Vec<SignedTransfer>) {
     let stage = stage();

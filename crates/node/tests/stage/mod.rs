@@ -36,6 +36,7 @@ pub struct Stage {
 }
 
 pub struct Core {
+    disk: Arc<MemoryFs>,
     chain: Arc<Chain>,
     store: Store,
     pool: Pool,
@@ -170,8 +171,10 @@ impl Core {
             history: Default::default(),
             trails: Arc::default(),
         };
+        let disk = Arc::new(MemoryFs::default());
         Self {
-            store: Store::new(Arc::new(MemoryFs::default()), chain.id()).unwrap(),
+            store: Store::new(disk.clone(), chain.id()).unwrap(),
+            disk,
             pool: Pool::new(&chain, PoolLimits::default(), state.clone(), Slot(0)),
             voters: (0..).take(chain.quorum()).collect(),
             attendance: Attendance::new(chain.clone(), Instant::now()),
@@ -382,6 +385,13 @@ impl Core {
     /// Takes from the index, behind its back, the entries that `is_lost` picks by their order.
     pub fn lose_entries(&mut self, is_lost: impl Fn(usize) -> bool) {
         self.store.index().unwrap().lose(is_lost);
+    }
+
+    /// Changes every byte of the log, which has all the bodies.
+    pub fn rot_bodies(&mut self) {
+        for (path, _) in self.disk.files().iter().filter(|(path, _)| path.starts_with("store/log")) {
+            self.disk.edit(path, |bytes| bytes.iter_mut().for_each(|byte| *byte ^= 1));
+        }
     }
 
     /// Makes each body differ from its header.
