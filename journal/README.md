@@ -123,6 +123,7 @@ Those of the keepers are in [changed-tests/history.md](changed-tests/history.md)
 | [110](110-version-4.md) | What must the signed formats hold, if they change only once? | An extension to the header and parameters in the genesis. Verifiers take every value, and validators one | Yes |
 | [111](111-verifying-handovers.md) | How does a receipt verify after its validators have changed? | It carries its handovers, which only the reader of a file follows | Yes. Retired keys are still trusted |
 | [112](112-what-nodes-still-need-for-epochs.md) | What do nodes still need to make a handover? | A list for each part, and three things to decide first | None of it is built |
+| [116](116-disks-as-an-operator-meets-them.md) | Do the new store and the keepers hold up in an operator's hands? | No false verdict. Four faults were found and mended, three of them with lost or read-only eras | Yes. It lists what is open |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
 
@@ -329,3 +330,4 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B192](B192-a-search-from-height-one.md) | Every start searched for missing certificates from height 1 | Fixed |
 | [B193](B193-late-founders.md) | A chain whose founders ran `init` late never started | Fixed |
 | [B245](B245-a-thin-link-after-a-stall.md) | A needed validator on a thin link is late after a stall under load | Open |
+| [B250](B250-an-archive-that-finds-rot.md) | An archive that found a block rotten told the client to ask an archive | Fixed |
