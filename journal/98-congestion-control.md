@@ -45,6 +45,7 @@ the lab's bounds for one peer as is safe. Debts are paid off at a share of those
 - **Steps that doubled** found the link's speed quickly and overshot it by as much again. They lost 19, 17 and 25 for each 100 among 3, 30 and 1,200 peers. A fixed eighth loses 10, 12 and 20, and is 2.4 s quicker.
 - **5% of noise held the pace down** for 5.5 s in place of 3.2, since eight answers are sometimes clean by chance. Now any loss at the lowest pace ends the trial.
 - **Colluders who were the first eight to answer** passed for everybody, and 20 peers took 5.1 s in place of 3.4. The losers must now also be most of the known helpers, up to eight, and the floor rises with each piece.
+- **The quicker ration for reading starved high-numbered peers.** With slow workers all debts were paid before the next turn, and the tie went to the lowest number. An old test caught it. Ties now go to whoever was served longest ago.
 
 ## Measured
 
