@@ -331,3 +331,6 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B193](B193-late-founders.md) | A chain whose founders ran `init` late never started | Fixed |
 | [B245](B245-a-thin-link-after-a-stall.md) | A needed validator on a thin link is late after a stall under load | Open |
 | [B250](B250-an-archive-that-finds-rot.md) | An archive that found a block rotten told the client to ask an archive | Fixed |
+| [B251](B251-a-deleted-file-counts-as-held.md) | The blocks of a deleted file count as held until one is read | Open |
+| [B252](B252-a-deleted-pack.md) | A deleted pack of headers is not fetched again | Open |
+| [B253](B253-a-hung-disk-of-eras.md) | A hung disk of eras keeps a node from serving its peers | Open |

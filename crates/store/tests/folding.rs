@@ -13,6 +13,7 @@ use tessel_store::fs::{Call, Fs, OsFs};
 use tessel_store::{Batch, MemoryFs, Options, Store, StoreError};
 
 const THREADED: Options = Options { is_threaded: true, ..Options::SMALL };
+const MENDED: &str = "is mended: make this an ordinary test, and take it out of the README's known issues";
 
 fn open(world: &World, disk: &Arc<MemoryFs>, options: Options) -> Store {
     Store::open_on(disk.clone(), "store".as_ref(), world.chain.id(), None, options).unwrap()
@@ -414,6 +415,31 @@ fn lost_bodies_stay_lost_across_starts_until_they_are_recovered_or_their_files_c
 
     gone.iter().for_each(|path| disk.edit(path, |bytes| *bytes = content(&whole, path)));
     assert_eq!((lacking(&start()), world.audit(&start(), &blocks).unwrap()), (vec![], 21));
+}
+
+#[test]
+fn known_b251_the_blocks_of_a_deleted_file_count_as_held_until_one_is_read() {
+    let (world, disk) = (World::new(100), Arc::new(MemoryFs::default()));
+    let (blocks, store) = (Vec::from_iter(world.blocks(2).take(21)), open(&world, &disk, Options::SMALL));
+    blocks.iter().for_each(|block| world.commit(&store, block, 99).unwrap());
+    drop(store);
+    let file = find(&disk, &blocks[1].body).0;
+    disk.remove(&file).unwrap();
+    disk.edit(&file.with_extension("other"), |_| ());
+
+    let store = open(&world, &disk, Options::SMALL);
+    world.load(&store).unwrap();
+    assert!(store.held().unwrap().contains(&Height(2)), "B251 {MENDED}");
+    assert_eq!(store.body(&blocks[1].header.checkpoint()).unwrap(), None);
+}
+
+#[test]
+fn known_b252_a_node_that_heals_still_lacks_the_headers_of_a_deleted_pack() {
+    let (world, disk) = (World::new(1), Arc::new(MemoryFs::default()));
+    anchor(&open(&world, &disk, Options::SMALL), &headers(&world, 1..9_000));
+    disk.remove(&files_in(&disk, "store/headers")[0].0).unwrap();
+    let store = open(&world, &disk, Options { heals: true, ..Options::SMALL });
+    assert!(matches!(store.final_header(Height(5)), Err(StoreError::Damaged(_))), "B252 {MENDED}");
 }
 
 #[test]
