@@ -38,8 +38,9 @@ It left out the simulations, the models, the planted bugs and cargo-deny.
 | `outside`, `blackbox`, `store/faults`, `cli/user` | 1:18, 1:00, 0:39, 0:26 | 130 s, 32 s, 50 s, 37 s |
 | The other thirty with clocks | Under 0:17 each | |
 
-The simulations were timed apart, at idle priority, and stopped when the machine was needed. `lab/catching_up` and `lab/sim` had then used over 1,000 s each, and 5.3 and 3.8 GB.
-Their longest single thread had used 188 s. `lab/audits` took 322 s in all.
+The first whole run, from an empty build folder, took 18 min 51 s on 32 cores that other work kept at a load average of about 400. Four steps failed, on changes that had just landed.
+Its steps used 12,400 s of processor, which is 6.5 minutes of 32 cores. The most went to `spec` (2,700 s), `lab/sim` (1,400 s), `build` (1,350 s), `lab/catching_up` (1,200 s) and `planted` (1,000 s).
+`lab/sim` and `lab/catching_up` ended last, and take up to 3.8 and 5.3 GB. A run on an idle machine, and one on two cores, had not been timed when this was written.
 
 ## What went wrong
 

@@ -60,3 +60,6 @@ New, from an outside stress test and from faults that other projects' users have
 | Keepers | `kept_history` | There were none |
 
 That test's own nemesis is not a story. Its borrowed stores, and archives that are switched on and off at random, are still to be added to ours.
+
+**Not yet played in their new form:** `new_wire`, and so `cargo xtask operate` as a whole; `switched_off`; `slow_return` in both forms; `upgrade_stopped`; and `silent_name` without its restart.
+[Run 11](109-the-promises-run-by-run.md#run-11-traced) has what the others found.

@@ -18,6 +18,7 @@ can show the promise, and that its [named tests](../blackbox/also.toml) passed. 
 | 8 | ff2bc303 | 76 stories and 0 named tests, on 32 cores | 8101, `nemesis-8102`, `nemesis-8103`, `nemesis_quick-8102`, `nemesis_quick-8103`, `nemesis_small-8102`, `nemesis_small-8103`, `slow_restarts-8102`, `slow_restarts-8103` | 11 broken, 62 held, 17 not run |
 | 9 | ba7568dd | 76 stories and 14 named tests, on 32 cores | 9101, `nemesis-9102`, `nemesis-9103`, `nemesis_quick-9102`, `nemesis_quick-9103`, `nemesis_small-9102`, `nemesis_small-9103`, `slow_restarts-9102`, `slow_restarts-9103` | 15 broken, 58 held, 6 not run, 11 tests pass. The check itself: old_disk-9101, story_took_hold |
 | 10 | 4d534cfe | 76 stories and 14 named tests, on 32 cores | 10101, `nemesis-10102`, `nemesis-10103`, `nemesis_quick-10102`, `nemesis_quick-10103`, `nemesis_small-10102`, `nemesis_small-10103`, `slow_restarts-10102`, `slow_restarts-10103` | 7 broken, 66 held, 6 not run, 11 tests pass |
+| 11 | 8491a72c, f6a78687 and 364343ee | 65 stories and 0 named tests, on 7 cores | 745143, `any_call-406305`, `api_flood-858145`, `archive_behind_a_gap-406305`, `archives-406305`, `as_typed-858145`, `bad_files-858145`, `blocked_log-858145`, `empty_record-858145`, `full-406305`, `handed-858145`, `kept_history-406305`, `late_archive-858145`, `late_witnesses-858145`, `lone-858145`, `nemesis-406305`, `outbound_proxy-858145`, `plain-858145`, `power_cuts-858145`, `preflight-858145`, `relapse-406305`, `relocation-858145`, `rotten_halt-858145`, `secrets-858145`, `short-406305`, `slips-858145`, `slow_uplinks-858145`, `slow_witnesses_rebooted-858145`, `snapshots-406305`, `spent_ration-406305`, `upgrade_halted-406305`, `upgrade_stalled-406305` | 11 broken, 68 held, 21 not run |
 
 Run 2's three more came from one failure of `checkpoints`, which was [the story's fault](changed-tests.md#the-story-checkpoints). When that failure was brought about again, they were P7, P42 and P64.
 
@@ -323,3 +324,27 @@ Five more were added at fa403f5, and ran against that commit's programs in the s
 | `clocks_at_boot` | B76 | Nothing was final for 25 s, when the story gave up |
 | `clocks_behind` | B84 | A follower that started was still `catching_up` after 61 s |
 | `far_behind_archived` | B52 | With three minutes missed it held, with 17.2 s. So it now misses five, which has not been run at that commit |
+
+## Run 11, traced
+
+It was not a whole run. There were seven cores, which builds and simulations shared at load averages of 40 to 500, so 65 of the 115 stories were played, with development builds, in three batches as the code landed.
+A story that was played in two batches counts with the later. No named test was run. **These were never played on this code:** `backlog`, `clocks`, `far_behind`, `far_behind_archived`, `long_stretch`, `nemesis_slow`, `new_wire`, `peak`, `pile_up`,
+`pruned`, `queue_on_slow_links`, `ready_with_a_slow_clock`, `shared_queue`, `silent_name` in both forms, `slow_links`, `slow_restarts`, `slow_return` in both forms, `starved`, `switched_off`, `unfinalized`, `upgrade_stopped` and `upstream_gains_old_blocks`.
+`long_absence` was played only by its author. The other 25 were played once on earlier commits of that day, and are in no verdict. They held, but for `any_cut` and `nemesis_quick` below.
+
+Six of the eleven broken promises are the known ones: B1 in `old_disks_imaged`, and B62 in `empty_disks`.
+The other five are all from the first play of `slow_uplinks`: streams fell silent, and 93,855 transfers were unsettled after 90 s. **That is not traced, and the story is unchanged.**
+The likely cause is the story's own clients, which read each node's whole feed through the same 10 Mbit/s. The script that it came from read no feed, and required only finality within five slots and a sender that is not blocked. Both of those held.
+The next step is to shape only the validators' datagrams, and to have someone else read that change.
+
+These failed on the way:
+
+| Story | What it showed | Then |
+|---|---|---|
+| `any_call-22470`, `any_cut-17677`, `any_call-406305` | One read that failed as a node started made it stop, call a sound store damaged, and advise moving it aside. After the first fix it went on, and still said "damaged" | Mended twice. `any_call-406305` then held. `any_cut` was not played again |
+| `snapshots-2740`, `archives-14292` | An archive that was still fetching answered 410 for blocks that it had a second later, so a reader of its feed skipped them | It now fetches them or answers 503. `archives-406305` held |
+| `snapshots-406305` | A new follower stood for 20 s until the next saved state, since both its upstreams had come back by a later one | They now fetch the bodies for it. The same seed then held, on a quieter machine |
+| `relapse-745143` | A validator that knew its record to be an old copy no longer said so for over 20 s | Mended. `relapse-406305` held |
+| `nemesis_quick-5067` | `keeps_what_it_says` took for granted that `history_start` only rises | [The check was wrong](changed-tests/black-box.md). The same record then held |
+| `handed`, once | Its twins did not fork, since their own `init` had marked them as late founders | The rig was wrong. It held twice afterwards |
+| `snapshots-406305`, `plain-406305` | Forgeries went unnoticed. The first no longer made a block go missing. The checks of the second are skipped while the cores are full, as they were | The first was replaced. Both held in the last batch |
