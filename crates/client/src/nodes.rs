@@ -237,7 +237,7 @@ async fn submit(client: &Client, signed: &SignedTransfer, wait: Duration) -> Wor
             // Funds may come, and so may the payee's account, but not by waiting here.
             "insufficient_funds" | "opening_fee_missing" => (Worth::Refusal, false),
             "nonce_used" => (Worth::Refusal, true),
-            // The nonce is used. A node of an earlier release may still find a recent rival.
+            // The nonce is used, and the node may have fetched the block that says by what.
             "history_unavailable" => (Worth::NotYet, true),
             _ => (if problem.retry { Worth::NotYet } else { Worth::Refusal }, false),
         },

@@ -51,8 +51,8 @@ pub struct BatchStatus {
 #[serde(deny_unknown_fields)]
 pub struct FailureRequest {
     pub transfer: Transfer,
-    /// The id of the transfer that used its nonce, if one did. A node needs it only for a block that it applied with
-    /// 1f00fe2 or earlier.
+    /// Accepted and ignored: a node finds the transfer that used the nonce by itself.
+    #[schema(deprecated)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rival: Option<TransferId>,
 }

@@ -250,9 +250,8 @@ fn b95_a_rival_that_is_not_named_is_found_however_old_it_is() {
     assert_eq!(code(stage.run(stage.client.failure(loser.transfer, None))), "ok");
 }
 
-/// As in a block that 1f00fe2 applied, whose transfers are indexed by their ids alone.
 #[test]
-fn a_rival_that_the_index_of_nonces_lacks_is_found_if_it_is_named() {
+fn naming_a_rival_changes_nothing_and_one_that_the_index_lacks_is_not_guessed() {
     let answers = [0, 1, 2, 3].map(|lost| {
         let stage = stage();
         let (winner, loser) = (stage.payment(0, 0), stage.transfer(0, 0, |it| it.amount = 6).transfer);
@@ -263,8 +262,8 @@ fn a_rival_that_the_index_of_nonces_lacks_is_found_if_it_is_named() {
         let names = [None, Some(bystander.transfer.id()), Some(winner.transfer.id())];
         names.map(|named| code(stage.run(stage.client.failure(loser, named))))
     });
-    assert!(answers.iter().any(|codes| codes == &["history_unavailable", "unprovable", "ok"]), "{answers:?}");
-    assert!(answers.iter().any(|codes| codes == &["ok"; 3]), "{answers:?}");
+    let count = |code| answers.iter().filter(|&codes| codes == &[code; 3]).count();
+    assert_eq!((count("history_unavailable"), count("ok")), (1, 3), "{answers:?}");
 }
 
 #[test]

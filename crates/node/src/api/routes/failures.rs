@@ -4,7 +4,7 @@ use axum::body::Body;
 use axum::{Extension, extract::State, response::Response};
 use tessel_client::FailureRequest;
 use tessel_ledger::Refusal;
-use tessel_protocol::{FailureProof, FailureReason, Transfer, TransferId};
+use tessel_protocol::{FailureProof, FailureReason, Transfer};
 
 use super::{Called, Shared, with_proof};
 use crate::api::extract::{self, MAX_TRANSFER_BYTES};
@@ -27,21 +27,16 @@ pub async fn failure(
         return Err(Refusal::WrongChain.into());
     }
     api.check_serving()?;
-    let FailureRequest { transfer, rival } = request;
-    let reason = api.prove(&caller, move |api, tip| find_reason(api, tip, &transfer, rival)).await?;
-    let wrong = Rejection::Unprovable("that rival has another sender or nonce; name the one with this nonce");
+    let transfer = request.transfer;
+    let reason = api.prove(&caller, move |api, tip| find_reason(api, tip, &transfer)).await?;
+    let wrong = Rejection::Unprovable("what this node holds does not prove it; ask another");
     let mut proof = FailureProof::new(api.node.chain(), transfer, reason).ok_or(wrong)?;
     let finality = proof.reason.finality_mut();
     *finality = finality.clone().abridged(caller.most_descendants());
     with_proof(&caller, finality.descendants.len(), &proof)
 }
 
-fn find_reason(
-    api: &Api,
-    tip: &Tip,
-    transfer: &Transfer,
-    named: Option<TransferId>,
-) -> Result<FailureReason, Rejection> {
+fn find_reason(api: &Api, tip: &Tip, transfer: &Transfer) -> Result<FailureReason, Rejection> {
     let rival = match api.fate(tip, transfer) {
         Ok(_) => return Err(Rejection::Paid),
         Err(Rejection::Refused(Refusal::Expired)) => {
@@ -53,12 +48,7 @@ fn find_reason(
             });
         }
         Err(Rejection::Refused(Refusal::NonceUsed)) => api.history.find_by_nonce(tip, transfer)?,
-        // Blocks that 1f00fe2 applied are indexed by their transfers' ids alone.
-        Err(Rejection::Refused(Refusal::HistoryUnavailable)) => {
-            named.map(|id| api.history.find(tip, &id)).transpose()?.flatten()
-        }
         Err(rejection) => return Err(rejection),
     };
-    // Behind a gap, the transfer that used the nonce may be this very one.
     Ok(FailureReason::Replaced { rival: rival.ok_or(Refusal::HistoryUnavailable)?.into_receipt() })
 }
