@@ -141,7 +141,7 @@ impl Client {
         Ok(self.endpoint.status().await.map_or(least, |status| status.fee_now.min(most).max(least)))
     }
 
-    /// Proof that a transfer can never be paid. `rival` is the transfer that used its nonce, if known.
+    /// Proof that a transfer can never be paid. Give `None` as `rival`, which nodes ignore.
     /// If there is no such proof, the node's [`Problem`](crate::Problem) says why.
     pub async fn failure(
         &self,
@@ -185,9 +185,13 @@ impl Client {
     /// The fork that the node can prove, if any. Its other charges are not checked, so this costs two
     /// signature checks however many it lists.
     pub async fn fork(&self) -> Option<Evidence> {
-        let evidence: Evidence = self.endpoint.get("/v1/evidence").await.ok()?;
-        let fork = evidence.fork(self.chain())?;
-        fork.clone().verify(self.chain()).is_ok().then(|| Evidence::of(fork.clone(), self.chain()))
+        self.try_fork().await.ok().flatten()
+    }
+
+    pub(crate) async fn try_fork(&self) -> Result<Option<Evidence>, Error> {
+        let evidence: Evidence = self.endpoint.get("/v1/evidence").await?;
+        let fork = evidence.fork(self.chain()).filter(|&fork| fork.clone().verify(self.chain()).is_ok());
+        Ok(fork.map(|fork| Evidence::of(fork.clone(), self.chain())))
     }
 
     pub(crate) async fn complete(&self, proof: &mut FinalityProof) -> Result<(), Error> {

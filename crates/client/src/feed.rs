@@ -3,19 +3,20 @@
 use std::cmp::Ordering;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use futures_util::future::{BoxFuture, FutureExt, Shared, join_all, select_all};
+use futures_util::future::join_all;
 use reqwest::Method;
 use tessel_protocol::{Chain, Cursor, Evidence, FeedBlock, Height, Time};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::endpoint::{Lines, success};
+use crate::lookout::Lookout;
 use crate::pacer::{Pacer, Turn};
 use crate::{Client, Error, FeedReader, FeedUpdate, NodeStatus, Verdict};
 
 /// A node that brings no block for this long is left for the next, if there is another.
 /// A node's pace is judged as often, and a block within this of the clock has caught up with it.
 const PATIENCE_SLOTS: u32 = 3;
-/// Before the first block, a node has half a slot to answer, or this if that is longer.
+/// To open a stream or to show evidence, a node has half a slot to answer, or this if that is longer.
 const MIN_GRACE: Duration = Duration::from_secs(1);
 /// The requests of one node's search for the culprits share this many graces, so it gains no time by prompting more.
 const SEARCH_GRACES: u32 = 5;
@@ -34,18 +35,24 @@ pub struct Feed {
     /// Errors since the last block.
     failures: u32,
     reader: FeedReader,
-    link: Option<Lines>,
-    /// A node on one branch can serve it on time for ever, so all are asked for evidence. This outlives
-    /// each link, or a node could end the questions by hanging up.
-    lookout: Shared<BoxFuture<'static, Evidence>>,
+    link: Option<Link>,
+    lookout: Lookout,
     fork: Option<Evidence>,
     stall: Duration,
+}
+
+/// A node's stream of blocks.
+struct Link {
+    lines: Lines,
+    /// So many of its lines had come before the other nodes were last asked for evidence.
+    cleared: u64,
+    cleared_at: Instant,
 }
 
 impl Feed {
     pub(crate) fn new(nodes: Vec<Client>, cursor: Cursor) -> Self {
         let (pacer, reader) = (Pacer::new(nodes.len()), FeedReader::new(cursor));
-        let lookout = look_out(nodes.clone()).boxed().shared();
+        let lookout = Lookout::new(&nodes, grace(nodes[0].chain()));
         let stall = MIN_STALL.max(STALL_SLOTS * nodes[0].chain().slot_duration());
         Self {
             nodes,
@@ -73,6 +80,9 @@ impl Feed {
 
     /// Waits for the next block. After an error, the next call turns to another node, with no gap or repeat.
     /// A feed that is behind also leaves a node that brings less than two blocks in the time of one beat.
+    ///
+    /// The other nodes are asked for evidence after a block has come, and before it is returned. One that is slow or
+    /// silent is not waited for again for a while, so its proof may come a slot late.
     ///
     /// [`Error::Forked`] is final. Each call from then on hands the evidence to every node, and returns it.
     pub async fn next(&mut self) -> Result<FeedBlock, Error> {
@@ -119,7 +129,7 @@ impl Feed {
     }
 
     async fn read_unless_forked(&mut self) -> Result<FeedBlock, Error> {
-        let lookout = self.lookout.clone();
+        let lookout = self.lookout.alarm();
         tokio::select! {
             biased;
             evidence = lookout => Err(Error::Forked(evidence.into())),
@@ -128,18 +138,18 @@ impl Feed {
     }
 
     async fn read(&mut self) -> Result<FeedBlock, Error> {
-        let mut others = self.nodes.clone();
-        let node = others.remove(self.pacer.serving());
+        let node = self.nodes[self.pacer.serving()].clone();
         if self.link.is_none() {
-            ask_for_fork(&others, grace(node.chain())).await?;
+            self.lookout.ask_all(self.pacer.serving()).await?;
         }
         if !self.reader.is_searching() {
             let patience = self.if_there_is_another(PATIENCE_SLOTS * node.chain().slot_duration());
             let streamed = timeout(patience, self.stream(&node)).await;
-            let (link, mut block) =
+            let (mut link, mut block) =
                 streamed.map_err(|_| Error::Unreachable("it brings no block".into()))??;
             let began = Instant::now();
             self.complete(&node, &mut block).await?;
+            self.clear(&mut link, grace(node.chain()) / 2).await?;
             if self.judge(&node, Some(&block))? == Verdict::Next {
                 // A node hangs up on a stream that is left unread for long.
                 self.link = (began.elapsed() < UNREAD_TIME).then_some(link);
@@ -149,6 +159,22 @@ impl Feed {
         let wait = self.if_there_is_another(self.circuits() * SEARCH_GRACES * grace(node.chain()));
         let searched = timeout(wait, self.search(&node)).await;
         searched.map_err(|_| Error::Unreachable("it is too slow to show who forked the chain".into()))?
+    }
+
+    /// Asks the other nodes for evidence, unless that was done lately, and after the last line had come. The stream is
+    /// read on meanwhile, so in a feed that catches up many blocks share the next question.
+    async fn clear(&mut self, link: &mut Link, lately: Duration) -> Result<(), Error> {
+        if link.lines.taken() <= link.cleared && link.cleared_at.elapsed() < lately {
+            return Ok(());
+        }
+        let received = link.lines.received();
+        tokio::select! {
+            biased;
+            answer = self.lookout.ask_prompt(self.pacer.serving()) => answer?,
+            never = link.lines.read_ahead() => match never {},
+        }
+        (link.cleared, link.cleared_at) = (received, Instant::now());
+        Ok(())
     }
 
     /// Ends only with an error, which is at best [`Error::Forked`].
@@ -192,7 +218,7 @@ impl Feed {
     }
 
     /// The link is handed back only with a block, so a call that fails or is dropped leaves none half read.
-    async fn stream(&mut self, node: &Client) -> Result<(Lines, FeedBlock), Error> {
+    async fn stream(&mut self, node: &Client) -> Result<(Link, FeedBlock), Error> {
         let mut link = match self.link.take() {
             Some(link) => link,
             None => {
@@ -201,12 +227,12 @@ impl Feed {
                 let wait = self.if_there_is_another(self.circuits() * grace(node.chain()));
                 let opened = timeout(wait, success(node.endpoint().request(Method::GET, &path))).await;
                 let response = opened.map_err(|_| Error::Unreachable("it does not answer".into()))??;
-                Lines::new(response)
+                Link { lines: Lines::new(response), cleared: 0, cleared_at: Instant::now() }
             }
         };
         let began = Instant::now();
         loop {
-            match link.next().await? {
+            match link.lines.next().await? {
                 FeedUpdate::Block { block } => return Ok((link, *block)),
                 FeedUpdate::Heartbeat if began.elapsed() < self.stall => {}
                 FeedUpdate::Heartbeat => {
@@ -236,21 +262,4 @@ async fn stall(node: &Client, height: Height, waited: Duration) -> Error {
 
 fn grace(chain: &Chain) -> Duration {
     (chain.slot_duration() / 2).max(MIN_GRACE)
-}
-
-/// Asks all at once, so that those which hang cost one wait between them. The lookout hears slower ones.
-async fn ask_for_fork(nodes: &[Client], grace: Duration) -> Result<(), Error> {
-    let answers = join_all(nodes.iter().map(|node| timeout(grace, node.fork()))).await;
-    answers.into_iter().flatten().flatten().next().map_or(Ok(()), |fork| Err(Error::Forked(fork.into())))
-}
-
-/// Asks each node once a slot, until one proves a fork.
-async fn look_out(nodes: Vec<Client>) -> Evidence {
-    let watch = async |node: Client| loop {
-        sleep(node.chain().slot_duration()).await;
-        if let Some(evidence) = node.fork().await {
-            return evidence;
-        }
-    };
-    select_all(nodes.into_iter().map(|node| watch(node).boxed())).await.0
 }

@@ -18,6 +18,7 @@ mod error;
 mod failover;
 mod feed;
 mod location;
+mod lookout;
 mod nodes;
 mod pacer;
 mod pipeline;

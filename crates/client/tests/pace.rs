@@ -2,8 +2,8 @@
 
 use std::io::{BufRead, BufReader, Write};
 use std::net::{TcpListener, TcpStream};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Barrier};
 use std::thread;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -128,6 +128,58 @@ async fn a_node_that_keeps_hanging_up_cannot_hide_a_fork_that_a_slow_node_proves
         }
     }
     panic!("the feed never heard the evidence");
+}
+
+/// Its slots are so long that the feed asks nothing in the background.
+fn slow_chain() -> Arc<Chain> {
+    let genesis = Genesis { slot_ms: 60_000, ..fixture::genesis(1) };
+    Arc::new(Chain::with_scheme(genesis, Box::new(Credulous)).unwrap())
+}
+
+#[tokio::test]
+async fn b260_no_block_is_yielded_that_was_served_after_another_node_had_proof_of_a_fork() {
+    let chain = slow_chain();
+    let (ours, theirs) = (blocks(&chain, [1, 2]), blocks(&chain, [2, 3]));
+    let held: Vec<_> = ours[1].certificates().collect();
+    let evidence = Evidence::between(&held, theirs[0].certificates(), &chain).unwrap();
+    let (evidence, knows) = (serde_json::to_string(&evidence).unwrap(), Arc::new(AtomicBool::new(false)));
+    let (its_knowledge, second_block) = (Arc::clone(&knows), Arc::new(Barrier::new(2)));
+    let witness =
+        serve(move |_, stream| say(&stream, if its_knowledge.load(Relaxed) { &evidence } else { "" }));
+    let (lines, its_cue) = (Vec::from_iter(theirs.into_iter().map(line)), Arc::clone(&second_block));
+    let forked = serve(move |path, mut stream| {
+        if path.starts_with("/v1/feed") {
+            say(&stream, &lines[0]);
+            its_cue.wait();
+            _ = stream.write_all(lines[1].as_bytes());
+        }
+    });
+    let nodes = Nodes::new(&[forked, witness], &Verifier::new(Arc::clone(&chain))).unwrap();
+    let mut feed = nodes.feed(Cursor::genesis(&chain));
+    feed.next().await.unwrap();
+    knows.store(true, Relaxed);
+    second_block.wait();
+    assert!(matches!(feed.next().await, Err(Error::Forked(_))));
+    assert_eq!(feed.cursor().height.0, 1);
+}
+
+#[tokio::test]
+async fn a_feed_that_catches_up_asks_for_evidence_once_for_many_blocks() {
+    let (chain, questions) = (slow_chain(), Arc::new(AtomicUsize::new(0)));
+    let (lines, count) =
+        (String::from_iter(blocks(&chain, 1..=BLOCKS).into_iter().map(line)), Arc::clone(&questions));
+    let witness = serve(move |_, stream| {
+        count.fetch_add(1, Relaxed);
+        thread::sleep(SLOT);
+        say(&stream, "");
+    });
+    let urls = [serve(move |_, stream| say(&stream, &lines)), witness];
+    let mut feed =
+        Nodes::new(&urls, &Verifier::new(Arc::clone(&chain))).unwrap().feed(Cursor::genesis(&chain));
+    for _ in 0..BLOCKS {
+        feed.next().await.unwrap();
+    }
+    assert!(questions.load(Relaxed) < BLOCKS as usize / 2, "{questions:?}");
 }
 
 /// B33. A search takes dozens of requests, and each alone may last half a minute.
