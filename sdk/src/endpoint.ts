@@ -5,12 +5,19 @@ import { unescape } from "node:querystring";
 /** Shorter ones are no secrets, and hiding them would garble other words. A path also has parts such as `mainnet`. */
 const [LEAST_SECRET_CHARS, LEAST_PATH_SECRET_CHARS] = [4, 8];
 
+function parse(text: string): URL | undefined {
+  // The backslash of a Windows login would count as a slash.
+  const url = URL.parse(text.replaceAll("\\", "%5C"));
+  // Any of / ? # in a login ends the host early, so the login's start would be looked up and shown as the host.
+  return url && !(url.pathname + url.search.split("=")[0] + url.hash).includes("@") ? url : undefined;
+}
+
 /** Throws `RangeError` unless it is an HTTP or HTTPS URL. The error names it by `what`, and quotes none of it. */
 export function httpUrl(text: string, what: string): URL {
-  const url = URL.parse(text);
+  const url = parse(text);
   if (url?.protocol === "http:" || url?.protocol === "https:") return url;
   throw new RangeError(
-    `${what} must be like https://host:port/path, with any / ? # or @ in a password percent-encoded`,
+    `${what} must be like https://host:port/path, with any / ? # in a password, and any @ in a path, percent-encoded`,
   );
 }
 
@@ -21,7 +28,7 @@ function credentialsOf({ username, password }: URL): string | undefined {
 
 /** Whatever of this URL may be a secret, in each spelling that a server could quote. */
 export function secretsIn(text: string): string[] {
-  const url = URL.parse(text);
+  const url = parse(text);
   if (!url) return [text];
   const values = url.search.split(/[?&]/).map((pair) => pair.slice(pair.indexOf("=") + 1));
   const steps = url.pathname.split("/").filter(({ length }) => length >= LEAST_PATH_SECRET_CHARS);

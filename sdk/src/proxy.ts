@@ -24,6 +24,9 @@ function covers(entry: string, host: string): boolean {
   return range.check(host, familyOf(host));
 }
 
+const isLoopback = (host: string) =>
+  ["localhost", "127.0.0.0/8", "::1"].some((entry) => covers(entry, unbracketed(host)));
+
 /** The agent for one request to this URL, if that must go through a proxy. `over` closes its connection. */
 export function proxyFor({ protocol, hostname }: URL, over: AbortSignal): Agent | undefined {
   const name = [`${protocol.slice(0, -1)}_proxy`, "all_proxy"].find(setting);
@@ -33,7 +36,11 @@ export function proxyFor({ protocol, hostname }: URL, over: AbortSignal): Agent 
       .toLowerCase()
       .match(/[^\s,]+/g) ?? [];
   if (exempt.some((entry) => covers(entry, unbracketed(hostname)))) return undefined;
-  const proxy = httpUrl(setting(name).includes("://") ? setting(name) : `http://${setting(name)}`, name);
+  const text = setting(name).includes("://") ? setting(name) : `http://${setting(name)}`;
+  // A proxy on another machine could never reach a node on this one.
+  const isNearby = /^https?:/i.test(text) && URL.canParse(text) && isLoopback(new URL(text).hostname);
+  if (isLoopback(hostname) && !isNearby) return undefined;
+  const proxy = httpUrl(text, name);
   // The agents decode these strictly, and would throw for a password with a bare % in it.
   for (const part of ["username", "password"] as const)
     proxy[part] = encodeURIComponent(unescape(proxy[part]));

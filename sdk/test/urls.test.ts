@@ -7,6 +7,7 @@ import { type AddressInfo, createServer } from "node:net";
 import { type TestContext, test } from "node:test";
 import { inspect } from "node:util";
 
+import { httpUrl } from "../src/endpoint.js";
 import { Client, Nodes, proxyFor } from "../src/index.js";
 import { listen, node } from "./node.js";
 import { chain } from "./pinned.js";
@@ -96,4 +97,18 @@ test("no_proxy takes domains, addresses and ranges", (t) => {
   for (const host of ["corp.example", "a.corp.example", "lab.example", "10.9.8.7", "[::1]"])
     assert.ok(isDirect(host), host);
   for (const host of ["notcorp.example", "11.0.0.1", "[::2]", "1.2.3.4"]) assert.ok(!isDirect(host), host);
+});
+
+test("B261: a proxy on another machine is not asked for a node on this one", (t) => {
+  withVariables(t, { http_proxy: "proxy.corp.example:3128" });
+  const isDirect = (host: string) => !proxyFor(new URL(`http://${host}:8080`), t.signal);
+  for (const host of ["127.0.0.1", "127.8.9.10", "LocalHost", "[::1]"]) assert.ok(isDirect(host), host);
+  for (const host of ["10.0.0.1", "127.corp.example"]) assert.ok(!isDirect(host), host);
+});
+
+test("B265: no part of a login is taken for a host", () => {
+  for (const cut of ["https://me:1234/KEY@a", "https://KEY/KEY==@a", "https://KEY?KEY@a", "https://me:1#2@a"])
+    assert.throws(() => httpUrl(cut, "it"), /percent-encoded/, cut);
+  for (const login of ["me@corp:KEY", "me:K@EY", "CORP\\me:KEY"])
+    assert.equal(httpUrl(`http://${login}@a/?user=me@corp`, "it").host, "a");
 });

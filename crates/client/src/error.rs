@@ -14,11 +14,12 @@ pub enum Error {
     /// It does not quote the URL, which may hold a key.
     #[error(
         "that is not a node's URL; write it like http://127.0.0.1:8080 or https://node.example.org, \
-         with any of , / ? # in a password percent-encoded"
+         with any of , / ? # in a password, and any @ in a path, percent-encoded"
     )]
     Url,
     #[error(
-        "{0} names no HTTP proxy; write it like http://proxy.example.org:3128, or list the node in no_proxy"
+        "{0} names no HTTP proxy; write it like http://proxy.example.org:3128, with any of / ? # in a password \
+         percent-encoded, or list the node in no_proxy"
     )]
     Proxy(&'static str),
     #[error("the node is of chain {0}, and the genesis of another; check its URL")]

@@ -4,6 +4,7 @@
 //! node, and none is ever shown.
 
 use std::fmt;
+use std::net::IpAddr;
 
 use hyper_util::client::proxy::matcher::Matcher;
 use reqwest::{Proxy, Url};
@@ -17,9 +18,14 @@ pub(crate) struct Location(Url);
 
 impl Location {
     pub fn parse(text: &str) -> Result<Self, Error> {
-        let url = Url::parse(text).ok().filter(|url| ["http", "https"].contains(&url.scheme()));
-        // A `#` in a password ends the host early, so the start of the password would be taken for a port.
-        let is_whole = |url: &Url| url.fragment().is_none_or(|it| !it.contains('@'));
+        // The backslash of a Windows login would count as a slash.
+        let url = Url::parse(&text.replace('\\', "%5C")).ok();
+        let url = url.filter(|url| ["http", "https"].contains(&url.scheme()));
+        // Any of `/?#` in a login ends the host early, so the login's start would be looked up and shown as the host.
+        let is_whole = |url: &Url| {
+            let first_name = url.query().and_then(|it| it.split('=').next());
+            [Some(url.path()), first_name, url.fragment()].iter().flatten().all(|it| !it.contains('@'))
+        };
         let mut url = url.filter(is_whole).ok_or(Error::Url)?;
         url.set_fragment(None);
         let path = url.path().trim_end_matches('/').to_owned();
@@ -41,6 +47,11 @@ impl Location {
         self.0.scheme() == "https"
     }
 
+    fn is_loopback(&self) -> bool {
+        let host = self.0.host_str().unwrap_or_default().trim_matches(['[', ']']);
+        host == "localhost" || host.parse().is_ok_and(|it: IpAddr| it.is_loopback())
+    }
+
     /// Whether it is only a host and a port. Anything more is for a gateway in front of the node.
     pub fn is_bare(&self) -> bool {
         self.0.as_str().trim_end_matches('/') == self.0.origin().ascii_serialization()
@@ -52,7 +63,8 @@ impl Location {
     }
 
     /// The proxy that curl would use, and its URL without the password. As there, lower case comes first, and `HTTP_PROXY` counts
-    /// for nothing, since a web server sets it from a request's header.
+    /// for nothing, since a web server sets it from a request's header. Unlike curl, this takes no proxy on another
+    /// machine for a node on this one, which it could never reach.
     pub fn proxy(&self, variable: impl Fn(&str) -> Option<String>) -> Result<Option<(Proxy, String)>, Error> {
         let first = |names: &[&'static str]| {
             names.iter().find_map(|&name| Some((name, variable(name).filter(|it| !it.is_empty())?)))
@@ -68,8 +80,13 @@ impl Location {
         if through("http://proxy").is_none() {
             return Ok(None);
         }
-        let found = through(&proxy).filter(|it| matches!(it.uri().scheme_str(), Some("http" | "https")));
-        let found = found.ok_or(Error::Proxy(name))?;
+        // The matcher would end a login at its first `@`, so it gets the URL with the others encoded.
+        let scheme = if proxy.contains("://") { "" } else { "http://" };
+        let proxy = Self::parse(&format!("{scheme}{}", proxy.trim())).ok();
+        if self.is_loopback() && !proxy.as_ref().is_some_and(Self::is_loopback) {
+            return Ok(None);
+        }
+        let found = proxy.and_then(|it| through(it.0.as_str())).ok_or(Error::Proxy(name))?;
         let mut proxy = Proxy::all(found.uri().to_string()).map_err(|_| Error::Proxy(name))?;
         if let Some(login) = found.basic_auth() {
             proxy = proxy.custom_http_auth(login.clone());
@@ -110,10 +127,28 @@ mod tests {
     }
 
     #[test]
+    fn b265_no_part_of_a_login_is_taken_for_a_host_or_shown() {
+        for cut in
+            ["https://me:1234/KEY@a", "https://KEY/KEY==@a", "https://KEY?KEY@a", "https://me:K@EY/x@a"]
+        {
+            assert!(matches!(Location::parse(cut), Err(Error::Url)), "{cut}");
+        }
+        let node = Location::parse("http://a/?user=me@corp").unwrap();
+        for login in ["me@corp:KEY", "me:K@EY", r"CORP\me:KEY", "me:K%EY^"] {
+            assert_eq!(Location::parse(&format!("http://{login}@a")).unwrap().to_string(), "http://a");
+            let proxy = node.proxy(|name| (name == "http_proxy").then(|| format!("{login}@p:1\r")));
+            assert_eq!(proxy.map(|it| it.unwrap().1), Ok("http://p:1".into()));
+        }
+    }
+
+    #[test]
     fn the_proxy_is_the_one_that_curl_takes() {
         let unusable = || Err(Error::Proxy("all_proxy"));
         for (node, variables, expected) in [
-            ("http://127.0.0.1:1", "http_proxy=p:1", Ok(Some("p:1"))),
+            ("http://127.0.0.1:1", "http_proxy=p:1 no_proxy=.corp", Ok(None)),
+            ("http://LocalHost:1", "http_proxy=10.0.0.1:1", Ok(None)),
+            ("http://[::1]:1", "all_proxy=socks5://localhost:1", Ok(None)),
+            ("http://127.0.0.1:1", "http_proxy=localhost:2", Ok(Some("localhost:2"))),
             ("http://a", "HTTP_PROXY=p:1 https_proxy=p:2", Ok(None)),
             ("https://a", "HTTPS_PROXY=p:1 https_proxy=http://me:KEY@p:2/ all_proxy=p:3", Ok(Some("p:2"))),
             ("https://a", "https_proxy= ALL_PROXY=p:3", Ok(Some("p:3"))),
