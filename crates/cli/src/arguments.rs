@@ -12,7 +12,7 @@ use tessel_node::config::{MIRROR_VARIABLE, SEAL_VARIABLE};
 use tessel_node::{PASSWORD_FILE_VARIABLE, secrets::Secret};
 
 /// The options that take what looks like a secret. No message quotes these.
-const URLS: [&str; 2] = ["nodes", "follow"];
+const URLS: [&str; 3] = ["nodes", "follow", "id"];
 const HASHES: [&str; 2] = ["id", "trust_chain"];
 
 /// The error, without what was typed. The name of an unknown option is kept.

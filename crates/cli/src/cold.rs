@@ -227,6 +227,7 @@ fn check(transfer: &Transfer, chain: &Chain) -> Result<u64> {
     let (Transfer { to, fee, .. }, least) = (*transfer, chain.fees().least);
     ensure!(transfer.chain == chain.id(), "the transfer is for another chain than this genesis");
     ensure!(!to.is_weak(), "{to} is a key of low order, for which anyone can sign; check the address");
+    crate::wallet::check_payee(to, chain)?;
     ensure!(fee >= least, "the fee of {fee} is under this chain's least, {least}");
     transfer.cost().context("the amount and the fee add up to 2^64 or more")
 }

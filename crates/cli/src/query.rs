@@ -3,12 +3,12 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use serde_json::json;
-use tessel_client::{Client, Nodes, Outcome};
+use tessel_client::{AccountStatus, Client, Error, Nodes, Outcome};
 use tessel_node::files;
-use tessel_protocol::{Address, TransferId};
+use tessel_protocol::{Address, TransferId, Wallet};
 
 use crate::explain;
 use crate::journal::Journal;
@@ -73,7 +73,22 @@ impl Receipt {
         self.prover.ask(async |client| self.look_up(client).await).await
     }
 
+    /// A key looks like an id. But as a key, an id gives a wallet that nobody has paid, and asking for that tells nothing.
+    async fn refuse_key(&self, client: &Client) -> Result<()> {
+        let address = Wallet::from_seed(&self.id.0).address();
+        match client.endpoint().account(address).await {
+            Ok(AccountStatus { account, .. }) if account.balance > 0 || account.nonce > 0 => bail!(
+                "that is a wallet's secret key, and no transfer's id. It was not sent; take this command out of your \
+                 shell's history"
+            ),
+            Err(error @ Error::Unreachable(_)) => Err(error.into()),
+            // A node that is behind tells no balances, and still has receipts.
+            _ => Ok(()),
+        }
+    }
+
     async fn look_up(&self, client: &Client) -> Result<Printout> {
+        self.refuse_key(client).await?;
         let outcome = client.transfer(self.id, Duration::ZERO).await?;
         let outcome = outcome
             .context("the node knows nothing of this transfer, which does not prove that it failed")?;

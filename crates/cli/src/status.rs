@@ -9,7 +9,7 @@ use tessel_client::{Endpoint, NodeStatus, OwnVotes, Phase, Presence, Problem};
 use tessel_protocol::{Chain, ValidatorId};
 
 use crate::printout::Printout;
-use crate::remote::Remote;
+use crate::remote::{Remote, diagnose};
 
 /// A list of validators is cut short after this many, unless all are asked for.
 const LISTED_VALIDATORS: usize = 12;
@@ -33,7 +33,8 @@ pub struct Arguments {
 impl Arguments {
     pub async fn run(self) -> Result<Printout> {
         let client = self.remote.connect_to_first().await?;
-        let (status, chain) = (client.endpoint().status().await?, client.chain());
+        let status = client.endpoint().status().await.map_err(Into::into);
+        let (status, chain) = (diagnose(status, &client).await?, client.chain());
         ensure!(status.chain == chain.id(), "the node is on another chain, {}", status.chain);
         let attendance: Validators = client.endpoint().get("/v1/validators").await?;
         let (exit, verdict) = match verdict(&status, &attendance) {

@@ -13,6 +13,9 @@ use tessel_protocol::{Address, Chain, Wallet};
 use crate::mnemonic::{self, Tree, WALLETS};
 use crate::printout::Printout;
 
+/// An address does not show that its key is public, so this many development wallets are derived to compare.
+const KNOWN_DEVELOPMENT_WALLETS: u32 = 100;
+
 /// Make a wallet or many, or show an address.
 #[derive(Subcommand)]
 pub enum Command {
@@ -80,6 +83,17 @@ fn list(tree: &Tree, first: u32, count: u32, out: &Path) -> Result<Printout> {
     };
     write().with_context(|| format!("cannot create {}", out.display()))?;
     Ok(Printout::new(format!("Wrote {count} addresses to {}.", out.display()), json!({ "addresses": count })))
+}
+
+/// Refuses a development wallet however it was named, as when its address is left in a script from a trial.
+pub fn check_payee(payee: Address, chain: &Chain) -> Result<()> {
+    if devnet::is_development(chain) {
+        return Ok(());
+    }
+    let number = (0..KNOWN_DEVELOPMENT_WALLETS).find(|&number| Wallet::dev(number).address() == payee);
+    number.map_or(Ok(()), |number| {
+        Named::Development(number).check_on(chain).context("the payee is a development wallet")
+    })
 }
 
 /// A wallet as a person names it. No error quotes the name, which by a slip may be a secret.

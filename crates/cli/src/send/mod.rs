@@ -6,7 +6,6 @@ mod payment;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use clap::builder::NonEmptyStringValueParser;
 use tessel_node::now;
 use tessel_protocol::{Chain, Hash, Slot};
 
@@ -14,7 +13,7 @@ use crate::fees;
 use crate::journal::{Journal, Owner, Places, Terms};
 use crate::printout::{Format, Printout};
 use crate::remote::Remote;
-use crate::wallet::Named;
+use crate::wallet::{self, Named};
 pub use delivery::{Delivery, Sent};
 use payment::Payment;
 
@@ -57,7 +56,7 @@ pub struct Arguments {
     #[arg(long)]
     tag: Option<u64>,
     /// Your name for this payment, such as an order's number. The wallet pays once for it.
-    #[arg(long, value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
+    #[arg(long, value_name = "NAME", value_parser = payment_name)]
     id: Option<String>,
     /// Pay although an equal payment, whose end no command saw, has been or may be paid.
     // It gains a second payment that is meant, which has no figure. Off, since a repeated command would pay twice. Give
@@ -97,6 +96,7 @@ impl Arguments {
         };
         let prepare = async {
             [&from, &payee].into_iter().try_for_each(|wallet| wallet.check_on(chain))?;
+            wallet::check_payee(to, chain)?;
             self.fee.map_or(Ok(()), |fee| fees::check(fee, chain, self.max_fee))?;
             let places = Places { chain: chain.id(), wallet: payer.address() };
             let mut journal = Journal::open(&places, from.file(), self.journal.as_deref(), &owner)?;
@@ -121,6 +121,13 @@ impl Arguments {
         };
         crate::remote::diagnose(payment.make().await, nodes.home()).await
     }
+}
+
+/// A name that a script reads from a file must be the same however that file was saved, or it would be paid again.
+fn payment_name(text: &str) -> Result<String> {
+    let name = text.trim_matches(|it: char| it.is_whitespace() || it == '\u{feff}');
+    ensure!(!name.is_empty(), "it is empty");
+    Ok(name.into())
 }
 
 /// A key file is its own lock. A development wallet has no file, so it gets an empty one.

@@ -64,7 +64,14 @@ fn b180_development_wallets_and_large_fees_are_refused() {
     let (node, payee) = (format!("--node {url}"), shell.ok("wallet new payee.key"));
     let build = format!("transfer build {node} --amount 5 --nonce 0 --out unsigned.json");
     shell.ok(&format!("{build} --from {} --to {payee}", shell.ok("wallet address dev:0")));
+    let (spelled, mut unsigned) = (shell.ok("wallet address dev:1"), shell.read_json("unsigned.json"));
+    (unsigned["from"], unsigned["to"]) = (payee.clone().into(), spelled.clone().into());
+    shell.write("to-dev.json", unsigned);
+    shell.ok(&format!("balance {spelled} {node}"));
     for line in [
+        format!("send {node} --from treasury.key --to {spelled} --amount 5"),
+        format!("{build} --from treasury.key --to {spelled}"),
+        "transfer sign to-dev.json --genesis net/genesis.json --key payee.key --yes --out signed.json".into(),
         format!("send {node} --from treasury.key --to dev:1 --amount 5"),
         format!("send {node} --from dev:0 --to {payee} --amount 5"),
         format!("balance dev:0 {node}"),
@@ -114,6 +121,8 @@ fn a_providers_url_and_a_companys_proxy_work_for_commands_and_followers() {
     all_have(&[&format!(" http://{behind}/v1/"), "proxy-authorization: Basic bWU6cEBzcw=="]);
     shell.ok(&format!("http_proxy=http://{behind} no_proxy=127.0.0.1 {}", send(&nodes[0])));
     shell.fails(&format!("http_proxy=http://{behind} {}", send(&nodes[0])), "through the proxy");
+    let status = format!("status --node {} --genesis net/genesis.json", nodes[0]);
+    shell.fails(&format!("http_proxy=http://{behind} {status}"), "through the proxy");
 
     let provided = format!("{logging_in}/tessel/KEY/?token=KEY");
     let parts = [" /tessel/KEY/v1/", "?token=KEY", "authorization: Basic bWU6cEBzcw=="];

@@ -47,7 +47,7 @@ fn founders_who_come_late_start_a_chain_and_a_follower_serves_it() {
     shell.ok(&format!("init --home follower --network net --http {} --follow {upstream}", addresses[2]));
     let mut follower = shell.start("node --config follower/config.toml");
     follower.wait_until(|| shell.answers(&url));
-    let payee = Wallet::dev(0).address();
+    let payee = shell.ok("wallet new payee.key");
     shell.ok(&format!(
         "send --node {url} --genesis net/genesis.json --from treasury.key --to {payee} --amount 489"
     ));
@@ -333,7 +333,10 @@ fn a_key_under_a_password_votes_only_with_it() {
     let (mut node, url) =
         (shell.start("TESSEL_KEY_PASSWORD_FILE=right node --home v0"), format!("http://{}", addresses[0]));
     node.wait_until(|| shell.answers(&url));
-    shell.ok(&format!("send --node {url} --from treasury.key --to {} --amount 1", Wallet::dev(0).address()));
+    shell.ok(&format!(
+        "send --node {url} --from treasury.key --to {} --amount 1",
+        shell.ok("wallet new payee.key")
+    ));
 
     shell.ok("TESSEL_KEY_PASSWORD_FILE=right keys new --home v1 --name v1 --address host:1");
     shell.fails("keys entry --home v1 --name v1 --address host:1", "has a password");

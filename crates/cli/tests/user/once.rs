@@ -245,3 +245,14 @@ fn nothing_is_sent_without_a_journal_that_can_be_read_and_written() {
     (0..2).for_each(|_| _ = shell.ok(&format!("TESSEL_JOURNAL=books {stuck}")));
     assert_eq!(scene.payments(), 2);
 }
+
+#[test]
+fn b262_an_id_from_a_file_that_was_saved_on_windows_is_the_same_id() {
+    let scene = Scene::new();
+    let send = scene.send("--id");
+    let run = |id| scene.shell.output(send.split_whitespace().chain([id]), []).status.code();
+    assert_eq!(["order-1\r", "order-1", "\u{feff}order-1", " order-1 "].map(run), [Some(0); 4]);
+    // An empty cell names no payment.
+    assert_eq!((run("\r"), scene.payments()), (Some(2), 1));
+    assert_eq!((run("gid://shop/Order/1"), scene.payments()), (Some(0), 2));
+}

@@ -164,6 +164,19 @@ fn b181_no_option_or_variable_of_any_command_prints_a_secret() {
 }
 
 #[test]
+fn b264_a_wallets_key_in_the_place_of_a_transfers_id_does_not_reach_the_node() {
+    let shell = Shell::new();
+    let (_devnet, nodes) = start(&shell, "--validators 1 --wallets 2 --slot-ms 500");
+    let gateway = Gateway::to(&nodes[0]);
+    shell.write_secret("key", KEY);
+    let paid = shell.json(&format!("send --node {} --from dev:0 --to key --amount 5", nodes[0]));
+    shell.ok(&format!("receipt {} --node {}", paid["id"].as_str().unwrap(), gateway.url));
+    let printed = shell.exits(1, &format!("receipt {KEY} --node {}", gateway.url));
+    assert!(!gateway.state().heads.concat().contains(KEY));
+    assert!(printed.contains("is a wallet's secret key") && !printed.contains(KEY), "{printed}");
+}
+
+#[test]
 fn b181_a_configs_errors_give_the_line_and_no_value() {
     let shell = Shell::new();
     let (_devnet, nodes) = start(&shell, "--validators 1 --wallets 2 --slot-ms 500");
