@@ -2,7 +2,7 @@
 
 2027-01-08
 
-The command line, both clients and the bridge were tried from their documents alone, and the contracts and the watcher were read line by line. Six faults came of it, B260 to B265.
+The command line, both clients and the bridge were tried from their documents alone, and the contracts and the watcher were read line by line. Seven faults came of it, B260 to B266.
 
 **What held.** Fifty equal payments, each with an id and each run twice, went from one wallet through six commands at once, with random fees, lives of 0 to 2 slots, timeouts of 0 and 1 s, and 185 kills.
 The payee got exactly fifty, and each id had one transfer. That was one run, on four validators. No proof of non-payment passed for a receipt in `tessel verify` or `bridge redeem`.

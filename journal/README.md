@@ -124,7 +124,7 @@ Those of the keepers are in [changed-tests/history.md](changed-tests/history.md)
 | [111](111-verifying-handovers.md) | How does a receipt verify after its validators have changed? | It carries its handovers, which only the reader of a file follows | Yes. Retired keys are still trusted |
 | [112](112-what-nodes-still-need-for-epochs.md) | What do nodes still need to make a handover? | A list for each part, and three things to decide first | None of it is built |
 | [116](116-disks-as-an-operator-meets-them.md) | Do the new store and the keepers hold up in an operator's hands? | No false verdict. Four faults were found and mended, three of them with lost or read-only eras | Yes. It lists what is open |
-| [117](117-the-defaults-tried-by-a-stranger.md) | Do the new defaults hold for someone who did not write them? | Paying once and the watchers did. Six other faults are mended | Four gaps are left, and listed |
+| [117](117-the-defaults-tried-by-a-stranger.md) | Do the new defaults hold for someone who did not write them? | Paying once and the watchers did. Seven other faults are mended | Four gaps are left, and listed |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
 
@@ -341,3 +341,4 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B263](B263-a-development-wallet-by-its-address.md) | A development wallet could be paid on a real chain by its address | Fixed |
 | [B264](B264-a-key-looked-up-as-a-transfer.md) | A key that was given to `tessel receipt` went to the node in a URL | Fixed |
 | [B265](B265-a-login-taken-for-a-host.md) | A proxy's password was printed, and a login was taken for a host | Fixed |
+| [B266](B266-accounts-lost-to-a-hash.md) | `tessel genesis` left accounts out in silence | Fixed |

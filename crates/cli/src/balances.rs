@@ -35,6 +35,11 @@ pub fn read(path: &Path, is_development: bool) -> Result<Vec<Account>> {
     let mut text = String::new();
     for (number, line) in (1..).zip(files::decode(&bytes).lines()) {
         ensure!(line.len() <= LONGEST_LINE, "{name}, line {number}: it has over {LONGEST_LINE} bytes");
+        ensure!(
+            !may_start_with_a_cell(line),
+            "{name}, line {number}: it may be a comment, or a row whose first cell starts with #; put a space after \
+             the # of a comment, and take it out of a cell"
+        );
         text.extend([without_comment(line), "\n"]);
     }
     drop(bytes);
@@ -62,10 +67,24 @@ pub fn read(path: &Path, is_development: bool) -> Result<Vec<Account>> {
     Err(error.context(format!("{name}, line {line}")))
 }
 
-/// A `#` within quotes starts none.
+/// A `#` starts none within quotes, or in a cell that comes before the row's wallet, as in `Fund #1`.
 fn without_comment(line: &str) -> &str {
-    let mut starts = line.match_indices('#').map(|(at, _)| &line[..at]);
-    starts.find(|before| before.matches('"').count() % 2 == 0).unwrap_or(line)
+    let starts_one = |&(before, after): &(&str, &str)| {
+        let is_before_wallet =
+            !before.trim().is_empty() && !may_name_a_wallet(before) && may_name_a_wallet(after);
+        before.matches('"').count() % 2 == 0 && !is_before_wallet
+    };
+    line.match_indices('#').map(|(at, _)| line.split_at(at)).find(starts_one).map_or(line, |it| it.0)
+}
+
+/// Whether its first `#` may be a spreadsheet's: a row's number, the heading of those, or an error in an address's place.
+fn may_start_with_a_cell(line: &str) -> bool {
+    let cells = line.strip_prefix('#').and_then(|it| it.split_once(DELIMITERS.map(char::from)));
+    cells.is_some_and(|(first, rest)| match first {
+        "" => !line.starts_with("#\t") && rest.to_lowercase().contains("address"),
+        "N/A" | "REF!" | "VALUE!" | "NAME?" | "ERROR!" => true,
+        _ => first.parse::<u64>().is_ok() && may_name_a_wallet(rest),
+    })
 }
 
 impl Table {
@@ -84,6 +103,10 @@ impl Table {
             self.columns = Columns::named_in(row).or(self.columns);
             return Ok(());
         }
+        ensure!(
+            !row.iter().flat_map(|cell| cell.lines().skip(1)).any(may_name_a_wallet),
+            "a quote opens here, and takes in the accounts below it; close it, or take it out"
+        );
         ensure!(!balance.is_empty(), "expected ADDRESS,BALANCE");
         let owner =
             Named::parse(owner).context("below any header, each row must be an account, and none a total")?;

@@ -178,6 +178,30 @@ fn balances_are_read_as_spreadsheets_save_them() {
 }
 
 #[test]
+fn b266_no_account_is_lost_to_a_hash_or_an_open_quote() {
+    let founder = Founder::new();
+    let found = |status, text| founder.found(status, Founder::balances(text), founder.start);
+    let chain = found(0, "$A,1000\n$B,20");
+    for text in [
+        "name,address,balance\nFund #1,$A,1000\nBob,$B,20",
+        "#2 of 3\n#$B,5\n# 1,$B,5\n#,,\naddress,balance # final\n$A,1000 # was $B\n$B,20",
+        "address,balance,note\n$A,1000,\"two\nlines\"\n$B,20,",
+    ] {
+        assert_eq!(found(0, text), chain, "{text}");
+    }
+    for (text, words) in [
+        ("no,address,balance\n#1,$A,1000\n2,$B,20", "line 2: it may be a comment"),
+        ("#,address,balance\n1,$A,1000", "line 1: it may be a comment"),
+        ("$A,1000\n#N/A,20", "line 2: it may be a comment"),
+        ("#REF!;20\n$A;1000", "line 1: it may be a comment"),
+        ("address,balance,note\n$A,1000,\"first\n$B,20,second", "line 2: a quote"),
+    ] {
+        let refusal = found(1, text);
+        assert!(refusal.contains(words), "{text}: {refusal}");
+    }
+}
+
+#[test]
 fn b180_no_chain_is_founded_that_cannot_work_or_that_lacks_a_row() {
     let founder = Founder::new();
     for (text, words) in [
