@@ -32,4 +32,4 @@ The second reading is in [archives.md](archives.md).
 ## The traces' `crashing` scenario
 
 It says that an empty disk catches up by snapshot, and forced that by pruning. Validators now keep history, so it caught up by blocks, and the replay rightly failed: no run had a `skipped` event.
-It now has `snapshot_gap_blocks` 64. Its faults and times are unchanged, and on three seeds the old disk and the empty one each take a snapshot.
+The disk is now wiped after 34 s, and not 22, when the chain is over 512 blocks long. It took a snapshot on each of four seeds. Smaller limits did too, but real nodes refuse those.
