@@ -52,7 +52,12 @@ Step(Take(_), finish) ==
        THEN finish /\ PrintT("accepted " \o ToString(trace)) /\ FALSE
        ELSE (\E line \in {Lines[position]} : Take(line)) /\ position' = position + 1 /\ UNCHANGED trace
 
-Compare == Step(LAMBDA line : IF line.event = "begun" THEN Begun(line) ELSE Handled(line), TRUE)
+Follows(line) ==
+    CASE line.event = "begun"      -> Begun(line)
+      [] line.event = "next_epoch" -> rules' = NextEpoch(rules, line.clock, line.highest)
+      [] line.event = "handled"    -> Handled(line)
+
+Compare == Step(Follows, TRUE)
 
 (* Each line has one outcome, so this tells states apart at no cost.        *)
 View == <<trace, position>>

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tessel_client::Client;
 use tessel_protocol::{Height, TrustedCheckpoint};
@@ -30,6 +30,10 @@ impl Arguments {
     }
 
     async fn look_up(&self, client: &Client) -> Result<Printout> {
+        ensure!(
+            client.chain().closing_slot().is_none(),
+            "a chain with epochs cannot be joined from a checkpoint yet; start the new node without one"
+        );
         let height = match self.height {
             Some(height) => Height(height),
             None => client.endpoint().status().await?.height,

@@ -218,7 +218,11 @@ impl Submit {
         let nodes = self.remote.connect().await?;
         signed.verify(nodes.chain()).context("nothing was sent")?;
         let sent = Sent::to(&nodes, &signed, self.delivery.deadline(), format).await;
-        diagnose(self.delivery.report(sent, nodes.chain(), "submit the same file again"), nodes.home()).await
+        diagnose(
+            self.delivery.report(sent, nodes.home().verifier(), "submit the same file again"),
+            nodes.home(),
+        )
+        .await
     }
 }
 

@@ -41,6 +41,9 @@ pub struct Arguments {
     /// How many bytes the blocks of a slot may take together. None takes over 2,000,000.
     #[arg(long, default_value_t = Parameters::DEFAULT.slot_bytes, value_name = "BYTES")]
     slot_bytes: u32,
+    /// Close an epoch after so many slots: 21600 are a day. The bridge and the SDK's client cannot follow such a chain yet.
+    #[arg(long, default_value_t = Parameters::DEFAULT.epoch_slots, value_name = "SLOTS")]
+    epoch_slots: u32,
     /// The least that any transfer burns.
     #[arg(long, default_value_t = Fees::DEFAULT.least, value_name = "UNITS")]
     least_fee: u64,
@@ -70,7 +73,7 @@ impl Arguments {
                 blocks_per_slot: self.blocks_per_slot,
                 slot_bytes: self.slot_bytes,
                 fees,
-                ..Parameters::DEFAULT
+                ..Parameters::DEFAULT.with_epoch_slots(self.epoch_slots)
             },
             validators,
             accounts,

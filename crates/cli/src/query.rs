@@ -37,7 +37,7 @@ impl Balance {
     }
 
     async fn look_up(&self, client: &Client, address: Address) -> Result<Printout> {
-        let Some(proof) = client.account_proof(address).await? else {
+        let Some(mut proof) = client.account_proof(address).await? else {
             ensure!(
                 self.proof.is_none(),
                 "the node says that {address} was never paid, and that has no proof"
@@ -48,11 +48,13 @@ impl Balance {
                 json!({ "address": address, "balance": "0", "nonce": "0", "proved": false }),
             ));
         };
+        let (verifier, epoch) = (client.verifier(), proof.finality.header.epoch());
+        proof.handovers = verifier.handovers(epoch);
         save(self.proof.as_deref(), &proof)?;
         let mut json = json!(proof.account);
         json["proved"] = true.into();
         json["round"] = json!(proof.finality.header.round);
-        Ok(Printout::new(explain::account(&proof, client.chain()), json))
+        Ok(Printout::new(explain::account(&proof, &verifier.chain_in(epoch)?), json))
     }
 }
 
@@ -90,12 +92,14 @@ impl Receipt {
     async fn look_up(&self, client: &Client) -> Result<Printout> {
         self.refuse_key(client).await?;
         let outcome = client.transfer(self.id, Duration::ZERO).await?;
-        let outcome = outcome
+        let mut outcome = outcome
             .context("the node knows nothing of this transfer, which does not prove that it failed")?;
-        let text = match &outcome {
+        let text = match &mut outcome {
             Outcome::Finalized { receipt } => {
+                let (verifier, epoch) = (client.verifier(), receipt.finality.header.epoch());
+                receipt.handovers = verifier.handovers(epoch);
                 save(self.out.as_deref(), &**receipt)?;
-                explain::receipt(receipt, client.chain())
+                explain::receipt(receipt, &verifier.chain_in(epoch)?)
             }
             Outcome::Pending => "Pending: it is not final yet.".into(),
             Outcome::Refused(problem) => {
@@ -135,9 +139,9 @@ impl Evidence {
                 Printout::new("The node holds no evidence against anyone.", json!(null)).on(client.chain())
             );
         };
-        save_evidence(self.out.as_deref(), &evidence, client.chain())?;
-        Ok(Printout::document(explain::evidence(&evidence, client.chain()), json!(evidence))
-            .on(client.chain()))
+        let chain = client.verifier().chain_in(evidence.epoch_number())?;
+        save_evidence(self.out.as_deref(), &evidence, &chain)?;
+        Ok(Printout::document(explain::evidence(&evidence, &chain), json!(evidence)).on(client.chain()))
     }
 }
 

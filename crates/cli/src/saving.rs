@@ -56,7 +56,8 @@ pub fn save<T: Kind>(path: Option<&Path>, value: &T) -> Result<()> {
 /// Evidence may be the only copy, so it gives way only to evidence that proves as much.
 pub fn save_evidence(path: Option<&Path>, evidence: &Evidence, chain: &Chain) -> Result<()> {
     let Some(path) = path else { return Ok(()) };
-    if let Some(old) = existing::<Evidence>(path)? {
+    if let Some(mut old) = existing::<Evidence>(path)? {
+        old.handovers.clear();
         let culprits = evidence.culprits(chain);
         let is_covered = old.epoch == evidence.epoch
             && old.verify(chain).is_ok_and(|named| named.iter().all(|it| culprits.contains(it)))

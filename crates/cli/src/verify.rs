@@ -93,10 +93,11 @@ impl Arguments {
                     &if files.len() == 1 { error } else { error.context(path.display().to_string()) },
                 )
             };
-            let (text, mut json, claims) = match file.check(&chain) {
-                Ok(proved) => proved,
-                Err(error) => return Ok(named(error).on(&chain)),
-            };
+            let (text, mut json, claims) =
+                match file.check(&chain).or_else(|error| file.borrowing(&files, &chain).ok_or(error)) {
+                    Ok(proved) => proved,
+                    Err(error) => return Ok(named(error).on(&chain)),
+                };
             unwanted = unwanted.or_else(|| self.check_wanted(file.kind, &json, to).err().map(named));
             (json["valid"], json["kind"]) = (true.into(), file.kind.into());
             only = (files.len() == 1).then(|| Printout::new(format!("Valid. {text}"), json));
@@ -161,9 +162,21 @@ struct Proof {
     check: Check,
     /// Balance proofs and empty blocks name none.
     chain: Option<ChainId>,
+    handovers: Vec<Handover>,
 }
 
 impl Proof {
+    /// Nodes serve blocks without handovers, so those of another file will do.
+    fn borrowing(&self, files: &[Self], chain: &Chain) -> Option<Proved> {
+        let block = json::read(self.text.as_bytes()).map(|block| BlockPage::of(vec![block]));
+        let mut page = block.or_else(|_| json::read::<BlockPage>(self.text.as_bytes())).ok()?;
+        let epoch = page.blocks.last().filter(|_| page.handovers.is_empty())?.finality.header.epoch();
+        files.iter().find_map(|lender| {
+            page.handovers = lender.handovers.get(..epoch as usize)?.to_vec();
+            feed(&page, chain).ok()
+        })
+    }
+
     fn check(&self, chain: &Chain) -> Result<Proved> {
         (self.check)(self.text.as_bytes(), chain).map_err(|error| match (self.chain, error.downcast_ref()) {
             (Some(named), _) if named != chain.id() => {
@@ -186,7 +199,11 @@ fn open(path: &Path) -> Result<Proof> {
     let (kind, check) = KINDS.into_iter().find(|(kind, _)| said == kind).unwrap_or(("unknown", unknown));
     let named =
         ["/chain", "/transfer/chain", "/transfers/0/chain"].into_iter().find_map(|it| fields.pointer(it));
-    Ok(Proof { text, kind, check, chain: named.and_then(|it| it.as_str()?.parse().ok()) })
+    let places = ["/handovers", "/reason/sender/handovers", "/reason/rival/handovers"];
+    let handovers =
+        places.into_iter().find_map(|it| serde_json::from_value(fields.pointer(it)?.clone()).ok());
+    let (chain, handovers) = (named.and_then(|it| it.as_str()?.parse().ok()), handovers.unwrap_or_default());
+    Ok(Proof { text, kind, check, chain, handovers })
 }
 
 fn invalid(kind: &str, error: &anyhow::Error) -> Printout {

@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use tessel_protocol::{
     AccountProof, Address, Chain, Cursor, Evidence, FailureProof, FeedBlock, Height, Slot,
 };
-use tessel_protocol::{FinalityProof, SignedTransfer, Transfer, TransferId};
+use tessel_protocol::{FinalityProof, Header, SignedTransfer, Transfer, TransferId};
 
 use crate::endpoint::{PATIENCE, json};
 use crate::{Batch, BatchStatus, Endpoint, Error, EvidenceStatus, FailureRequest, Feed, Outcome, Pipeline};
@@ -117,14 +117,18 @@ impl Client {
         if proof.account.address != address {
             return Err(Error::nonsense("it is about another account"));
         }
-        self.complete(&mut proof.finality).await?;
-        proof.verify(self.chain())?;
+        let chain = self.complete(&mut proof.finality).await?;
+        proof.verify(&chain)?;
         Ok(Some(proof))
     }
 
     /// The slot of the final block in which the node proves this account. A liar can only prove one from the past, or none.
     pub async fn proved_slot(&self, address: Address) -> Result<Option<Slot>, Error> {
-        Ok(self.account_proof(address).await?.map(|it| self.chain().slot_of(it.finality.header.beat)))
+        self.account_proof(address).await?.map(|proof| self.slot_of(&proof.finality.header)).transpose()
+    }
+
+    pub(crate) fn slot_of(&self, header: &Header) -> Result<Slot, Error> {
+        Ok(self.verifier.chain_in(header.epoch())?.slot_of(header.beat))
     }
 
     /// The least fee for paying `payee`. The sums come from the genesis, and only a proof of the payee's
@@ -153,8 +157,8 @@ impl Client {
         if proof.transfer != transfer {
             return Err(Error::nonsense("it is about another transfer"));
         }
-        self.complete(proof.reason.finality_mut()).await?;
-        proof.verify(self.chain())?;
+        let chain = self.complete(proof.reason.finality_mut()).await?;
+        proof.verify(&chain)?;
         Ok(proof)
     }
 
@@ -165,21 +169,33 @@ impl Client {
         if block.finality.header.height != height {
             return Err(Error::nonsense("it is another block"));
         }
-        self.complete(&mut block.finality).await?;
-        block.verify(self.chain(), &Cursor::before(self.chain(), &block.finality.header))?;
+        let chain = self.complete(&mut block.finality).await?;
+        block.verify(&chain, &Cursor::before(&chain, &block.finality.header))?;
         Ok(Some(block))
     }
 
-    /// All that the node can prove against anyone.
+    /// The chain in an epoch, after fetching and verifying the handovers that the verifier lacks.
+    pub async fn chain_in(&self, epoch: u32) -> Result<Chain, Error> {
+        self.verifier.reach(&self.endpoint, epoch).await
+    }
+
+    /// All that the node can prove against anyone, with the handovers that lead to its epoch.
     pub async fn evidence(&self) -> Result<Option<Evidence>, Error> {
         let Some(evidence) = self.find::<Evidence>("/v1/evidence").await? else { return self.none().await };
-        evidence.verify(self.chain())?;
-        Ok(Some(evidence))
+        let evidence = Evidence { handovers: Vec::new(), ..evidence };
+        evidence.verify(&self.chain_in(evidence.epoch_number()).await?)?;
+        Ok(Some(self.with_handovers(evidence)))
+    }
+
+    pub(crate) fn with_handovers(&self, evidence: Evidence) -> Evidence {
+        Evidence { handovers: self.verifier.handovers(evidence.epoch_number()), ..evidence }
     }
 
     /// Hands evidence to the node, which verifies it, keeps it, and passes it on to its peers.
     pub async fn hand_in(&self, evidence: &Evidence) -> Result<EvidenceStatus, Error> {
-        json(self.endpoint.request(Method::POST, "/v1/evidence").timeout(PATIENCE).json(evidence)).await
+        // The node goes by its own handovers, and many would make the file too long for it.
+        let evidence = Evidence { handovers: Vec::new(), ..evidence.clone() };
+        json(self.endpoint.request(Method::POST, "/v1/evidence").timeout(PATIENCE).json(&evidence)).await
     }
 
     /// The fork that the node can prove, if any. Its other charges are not checked, so this costs two
@@ -190,11 +206,12 @@ impl Client {
 
     pub(crate) async fn try_fork(&self) -> Result<Option<Evidence>, Error> {
         let evidence: Evidence = self.endpoint.get("/v1/evidence").await?;
-        let fork = evidence.fork(self.chain()).filter(|&fork| fork.clone().verify(self.chain()).is_ok());
-        Ok(fork.map(|fork| Evidence::of(fork.clone(), self.chain())))
+        let chain = &self.chain_in(evidence.epoch_number()).await?;
+        let fork = evidence.fork(chain).filter(|&fork| fork.clone().verify(chain).is_ok());
+        Ok(fork.map(|fork| self.with_handovers(Evidence::of(fork.clone(), chain))))
     }
 
-    pub(crate) async fn complete(&self, proof: &mut FinalityProof) -> Result<(), Error> {
+    pub(crate) async fn complete(&self, proof: &mut FinalityProof) -> Result<Chain, Error> {
         self.verifier.complete(&self.endpoint, proof).await
     }
 

@@ -192,8 +192,9 @@ impl Feed {
     async fn complete(&mut self, node: &Client, block: &mut FeedBlock) -> Result<(), Error> {
         let wait = self.if_there_is_another(self.circuits() * PATIENCE_SLOTS * node.chain().slot_duration());
         let fetched = timeout(wait, node.complete(&mut block.finality)).await;
-        fetched.map_err(|_| Error::Unreachable("it is slow to send a proof's headers".into()))??;
-        while self.reader.prepare(node.chain(), &block.finality)? {
+        let chain =
+            fetched.map_err(|_| Error::Unreachable("it is slow to send a proof's headers".into()))??;
+        while self.reader.prepare(&chain, &block.finality)? {
             tokio::task::yield_now().await;
         }
         Ok(())
@@ -210,8 +211,9 @@ impl Feed {
     }
 
     fn judge(&mut self, node: &Client, block: Option<&FeedBlock>) -> Result<Verdict, Error> {
-        match self.reader.offer(node.chain(), block)? {
-            Verdict::Forked(evidence) => Err(Error::Forked(evidence.into())),
+        let chain = node.verifier().chain_in(block.map_or(0, |block| block.finality.header.epoch()))?;
+        match self.reader.offer(&chain, block)? {
+            Verdict::Forked(evidence) => Err(Error::Forked(node.with_handovers(evidence).into())),
             Verdict::AskAnother => Err(Error::Diverged),
             verdict => Ok(verdict),
         }

@@ -14,6 +14,7 @@
 
 mod client;
 mod endpoint;
+mod epochs;
 mod error;
 mod failover;
 mod feed;

@@ -98,7 +98,7 @@ impl Nodes {
     pub async fn next_nonce(&self, wallet: Address, deadline: Instant) -> Result<(u64, Option<Slot>), Error> {
         let proved = async |client: &Client| {
             let Some(proof) = client.account_proof(wallet).await? else { return Ok((0, None)) };
-            Ok((proof.account.nonce, Some(self.chain().slot_of(proof.finality.header.beat))))
+            Ok((proof.account.nonce, Some(client.slot_of(&proof.finality.header)?)))
         };
         let first = self.ask(deadline, proved).await?;
         if self.clients.len() == 1 {

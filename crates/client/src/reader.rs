@@ -90,7 +90,7 @@ impl FeedReader {
     }
 
     /// A node has answered with the block that was wanted, or said that it has none that high. An error
-    /// is the node's fault, and changes nothing.
+    /// is the node's fault, and changes nothing. `chain` is in the block's epoch.
     pub fn offer(&mut self, chain: &Chain, block: Option<&FeedBlock>) -> Result<Verdict, ProofError> {
         let Some(block) = block else {
             return Ok(self.search.as_mut().map_or(Verdict::Ask, |search| search.go_on(None)));
@@ -113,6 +113,11 @@ impl FeedReader {
         let reach = Reach { finality: block.finality.clone(), end: block.finalization() };
         let evidence = evidence.or_else(|| self.furthest.as_ref()?.fork_with(&reach, chain));
         let follows = header.parent == self.cursor.checkpoint && before.epoch == self.cursor.epoch;
+        if evidence.is_none() && follows && after.epoch != before.epoch {
+            // Nothing that the next epoch signs can conflict with this one's certificates.
+            *self = Self::new(after);
+            return Ok(Verdict::Next);
+        }
         if evidence.is_none() && follows {
             self.cursor = after;
             self.cursor.ahead = self.ends_after(&reach.end);

@@ -3,8 +3,9 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, PoisonError};
 
-use tessel_protocol::{Chain, FinalityProof, ProofError, Receipt, Verified};
+use tessel_protocol::{Chain, FinalityProof, Handover, ProofError, Receipt, Verified};
 
+use crate::epochs::Epochs;
 use crate::runs::{MOST_DESCENDANTS, Runs};
 use crate::{Endpoint, Error};
 
@@ -13,11 +14,12 @@ const REMEMBERED_CERTIFICATES: usize = 64;
 /// A proof may run through any number of descendants.
 const REMEMBERED_DESCENDANTS: usize = 256;
 
-/// A chain, and the latest proofs of finality checked against it. Clones share their memory, so one
+/// A chain, its handovers, and the latest proofs of finality checked against it. Clones share their memory, so one
 /// verifier should serve all of a program's clients.
 #[derive(Clone)]
 pub struct Verifier {
     chain: Arc<Chain>,
+    epochs: Arc<Epochs>,
     checked: Arc<Mutex<VecDeque<Verified<FinalityProof>>>>,
     runs: Arc<Runs>,
     most_descendants: u32,
@@ -25,7 +27,14 @@ pub struct Verifier {
 
 impl Verifier {
     pub fn new(chain: Arc<Chain>) -> Self {
-        Self { chain, checked: Arc::default(), runs: Arc::default(), most_descendants: MOST_DESCENDANTS }
+        let epochs = Arc::new(Epochs::new(&chain));
+        Self {
+            chain,
+            epochs,
+            checked: Arc::default(),
+            runs: Arc::default(),
+            most_descendants: MOST_DESCENDANTS,
+        }
     }
 
     /// Sets how many descendants it fetches for a proof, and keeps for each node. The default is 131,072.
@@ -33,11 +42,28 @@ impl Verifier {
         Self { most_descendants, ..self }
     }
 
-    /// Fetches what a node has left out of a proof, unless that is here already.
-    pub(crate) async fn complete(&self, node: &Endpoint, proof: &mut FinalityProof) -> Result<(), Error> {
-        self.runs.complete(node, &self.chain, proof, self.most_descendants).await
+    /// Fetches the handovers that lead to a proof, and what a node has left out of it, unless those are here already.
+    /// Returns the chain in its epoch.
+    pub(crate) async fn complete(&self, node: &Endpoint, proof: &mut FinalityProof) -> Result<Chain, Error> {
+        let chain = self.reach(node, proof.header.epoch()).await?;
+        self.runs.complete(node, &chain, proof, self.most_descendants).await.map(|()| chain)
     }
 
+    pub(crate) async fn reach(&self, node: &Endpoint, epoch: u32) -> Result<Chain, Error> {
+        self.epochs.reach(node, epoch).await
+    }
+
+    /// The chain in the epoch of any proof that a client of this verifier has returned.
+    pub fn chain_in(&self, epoch: u32) -> Result<Chain, ProofError> {
+        self.epochs.chain_in(epoch)
+    }
+
+    /// What a proof of that epoch must have in its `handovers` before it is saved, to be verified from the genesis alone.
+    pub fn handovers(&self, epoch: u32) -> Vec<Handover> {
+        self.epochs.leading_to(epoch)
+    }
+
+    /// In epoch 0.
     pub fn chain(&self) -> &Arc<Chain> {
         &self.chain
     }
@@ -52,7 +78,7 @@ impl Verifier {
         if let Some(known) = within.find(|known| **known == *proof) {
             return Ok(known);
         }
-        let verified = proof.clone().verify(&self.chain)?;
+        let verified = proof.clone().verify(&self.chain_in(proof.header.epoch())?)?;
         checked.push_front(verified.clone());
         checked.truncate(REMEMBERED_CERTIFICATES);
         // The newest stays whatever its length, since the next receipts are likely to bring it again.

@@ -10,6 +10,7 @@ pub mod check;
 pub mod clock;
 pub mod conditions;
 pub mod drill;
+pub mod epochs;
 pub mod explore;
 pub mod growth;
 pub mod load;

@@ -155,6 +155,10 @@ impl Evidence {
         }
     }
 
+    pub fn epoch_number(&self) -> u32 {
+        self.epoch.map_or(0, |epoch| epoch.number)
+    }
+
     /// The file for one offence. No signature is checked.
     pub fn of(offence: Offence, chain: &Chain) -> Self {
         let culprits = offence.culprits(chain).iter().collect();

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{BodyRef, Chain, Hash, Header, Rules, Signers};
+use crate::{Beat, BodyRef, Chain, Hash, Header, Rules, Signers};
 
 #[derive(Debug, Clone, PartialEq, Eq)] //
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
@@ -43,9 +43,26 @@ impl Extension {
 }
 
 impl Chain {
-    /// What a leader puts in its header.
+    /// That of a block which neither closes the epoch nor trails.
     pub fn extension(&self) -> Option<Box<Extension>> {
         (self.rules() != Rules::V3).then(|| Extension::plain(self.epoch().number).into())
+    }
+
+    /// E2, E3: the one extension that is valid in a child of `parent` at this beat.
+    pub fn extension_after(&self, parent: Option<&Header>, beat: Beat) -> Option<Box<Extension>> {
+        let role = match self.unless_origin(parent).map_or(Role::Plain {}, Header::role) {
+            Role::Plain {} if self.closing_slot().is_some_and(|slot| slot <= self.slot_of(beat)) => {
+                Role::Closing { terms: self.next_terms().hash() }
+            }
+            Role::Plain {} => Role::Plain {},
+            Role::Closing { .. } | Role::Trailing {} => Role::Trailing {},
+        };
+        self.extension().map(|plain| Extension { role, ..*plain }.into())
+    }
+
+    /// To its epoch the origin is as the genesis is to the first: it has no header, no certificate and no role.
+    pub fn unless_origin<'a>(&self, block: Option<&'a Header>) -> Option<&'a Header> {
+        block.filter(|block| block.round != self.origin().round || block.checkpoint() != self.origin())
     }
 }
 
@@ -76,11 +93,5 @@ impl Header {
             && self.extension.is_none() == is_of_version_3
             && heard.is_none_or(|heard| chain.members().fits(heard))
             && (is_empty || !self.is_trailing())
-    }
-
-    /// Whether a validator may take this extension as valid. The rules of versions 3 and 4 close no epoch, keep no
-    /// registry and ask nobody whom they heard, so they allow just one.
-    pub fn follows_rules(&self, chain: &Chain) -> bool {
-        self.extension == chain.extension()
     }
 }

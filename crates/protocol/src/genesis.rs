@@ -71,7 +71,7 @@ pub enum GenesisError {
         "a genesis of version 4 has `rules`, `slot_bytes`, `epoch_slots`, `deposit` and `seats`, and one of 3 has none"
     )]
     Fields,
-    #[error("the genesis asks for version {0} of the rules, and this program has version 4")]
+    #[error("the genesis asks for version {0} of the rules, and this program has versions 4 and 5")]
     Rules(Rules),
     #[error("the genesis lists {0} validators, and must list 1 to {MAX_VALIDATORS}")]
     Size(usize),
@@ -131,10 +131,12 @@ impl Genesis {
         let Self { blocks_per_slot, fees, .. } = *self;
         match (self.version, self.rules, self.slot_bytes, self.epoch_slots, self.deposit, self.seats) {
             (3, None, None, None, None, None) => Ok(Parameters { blocks_per_slot, fees, ..Parameters::V3 }),
-            (4, Some(rules @ Rules::V4), Some(slot_bytes), Some(epoch_slots), Some(deposit), Some(seats)) => {
+            (4, Some(rules), ..) if !(Rules::V4..=Rules::NEWEST).contains(&rules) => {
+                Err(GenesisError::Rules(rules))
+            }
+            (4, Some(rules), Some(slot_bytes), Some(epoch_slots), Some(deposit), Some(seats)) => {
                 Ok(Parameters { rules, blocks_per_slot, slot_bytes, fees, epoch_slots, deposit, seats })
             }
-            (4, Some(rules), ..) if rules != Rules::V4 => Err(GenesisError::Rules(rules)),
             (3 | 4, ..) => Err(GenesisError::Fields),
             (version, ..) => Err(GenesisError::Version(version)),
         }

@@ -8,7 +8,7 @@ use crate::genesis::{check_keys, check_names, is_proper};
 use crate::{
     Beat, Chain, Epoch, EpochId, FinalityProof, Hash, Members, ParameterError, Parameters, ProofError,
 };
-use crate::{MAX_VALIDATORS, Role, Rules, ValidatorEntry, ValidatorId};
+use crate::{MAX_VALIDATORS, Role, Rules, Slot, ValidatorEntry, ValidatorId};
 
 /// What a closing block commits to about the next epoch.
 #[derive(Debug, Clone, PartialEq, Eq)] //
@@ -75,6 +75,10 @@ impl Terms {
         Hash::of("tessel/terms", self)
     }
 
+    pub(crate) fn keeps_the_set(&self) -> bool {
+        self.left.is_empty() && self.seated.is_empty()
+    }
+
     /// Everything that takes no signature arithmetic. Returns the new members.
     fn check(&self, closing: &Epoch) -> Result<Members, TermsError> {
         if closing.number.checked_add(1) != Some(self.epoch) || self.previous_origin != closing.origin.hash {
@@ -84,6 +88,9 @@ impl Terms {
             return Err(TermsError::OldRules);
         }
         self.parameters.check()?;
+        if self.keeps_the_set() {
+            return Ok(closing.members.clone());
+        }
         let (old, seated) = (&closing.members, || self.seated.iter().map(|seat| seat.number));
         let is_in_order = self.left.is_sorted_by(|a, b| a < b) && seated().is_sorted_by(|a, b| a < b);
         let is_free = |number: ValidatorId| number.index() < MAX_VALIDATORS && !old.contains(number);
@@ -104,6 +111,24 @@ impl Terms {
 }
 
 impl Chain {
+    /// E2: the first block of this slot or a later one closes the epoch.
+    pub fn closing_slot(&self) -> Option<Slot> {
+        let slots = Some(self.parameters().epoch_slots).filter(|&slots| slots > 0)?;
+        self.slot_of(self.epoch().beat).0.checked_add(slots).map(Slot)
+    }
+
+    /// E2: under rules 5 nothing changes at a handover. No key retires, so nothing needs the root in `blocks`.
+    pub fn next_terms(&self) -> Terms {
+        Terms {
+            epoch: self.epoch().number.saturating_add(1),
+            previous_origin: self.origin().hash,
+            blocks: Hash::ZERO,
+            parameters: *self.parameters(),
+            left: Vec::new(),
+            seated: Vec::new(),
+        }
+    }
+
     /// The chain in the next epoch, if this one's quorum made the handover final.
     pub fn after(&self, Handover { finality, terms }: &Handover) -> Result<Self, ProofError> {
         let header = &finality.header;

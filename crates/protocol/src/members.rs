@@ -1,12 +1,14 @@
 //! Who may sign, and how many of them make a quorum.
 
+use std::sync::Arc;
+
 use crate::{Signers, ValidatorEntry, ValidatorId};
 
 /// The validators of one epoch, by number. A number may be vacant, so that nobody's changes when another leaves.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Members {
-    /// The last is never vacant.
-    seats: Vec<Option<ValidatorEntry>>,
+    /// The last is never vacant. Epochs with one set share them.
+    seats: Arc<[Option<ValidatorEntry>]>,
     /// The numbers in use, ascending.
     numbers: Vec<ValidatorId>,
     everyone: Signers,
@@ -18,7 +20,7 @@ impl Members {
         while seats.pop_if(|seat| seat.is_none()).is_some() {}
         let numbered = (0..=u16::MAX).map(ValidatorId).zip(&seats);
         let numbers: Vec<_> = numbered.filter_map(|(number, seat)| seat.as_ref().map(|_| number)).collect();
-        Self { everyone: Signers::of(seats.len(), numbers.iter().copied()), seats, numbers }
+        Self { everyone: Signers::of(seats.len(), numbers.iter().copied()), seats: seats.into(), numbers }
     }
 
     /// How many members there are.

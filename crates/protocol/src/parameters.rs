@@ -11,6 +11,10 @@ impl Rules {
     pub const V3: Self = Self(3);
     /// Headers have an [`Extension`](crate::Extension), and shards are multiples of 64 bytes.
     pub const V4: Self = Self(4);
+    /// An epoch closes after `epoch_slots`, and hands over to the same validators and parameters.
+    pub const V5: Self = Self(5);
+    /// The latest that this release can validate under. Verifiers follow any.
+    pub const NEWEST: Self = Self::V5;
 
     /// The version of the formats that these rules use.
     pub fn format(self) -> u32 {
@@ -67,7 +71,15 @@ impl Parameters {
         seats: 0,
     };
     /// Those of a new chain.
+    // `epoch_slots`, with rules 5, gives it epochs, which every change of validators or rules will need. It is off, since
+    // the bridge cannot follow a handover, and would pay no deposit after the first. Turn it on for a chain that has no
+    // bridge, and by default once the bridge follows. See journal/113.
     pub const DEFAULT: Self = Self { rules: Rules::V4, ..Self::V3 };
+
+    /// The same with epochs of so many slots, and so under rules that have them. With 0 nothing changes.
+    pub fn with_epoch_slots(self, epoch_slots: u32) -> Self {
+        if epoch_slots == 0 { self } else { Self { rules: self.rules.max(Rules::V5), epoch_slots, ..self } }
+    }
 
     pub fn check(&self) -> Result<(), ParameterError> {
         let Self { rules, blocks_per_slot, slot_bytes, fees, epoch_slots, deposit, seats } = *self;

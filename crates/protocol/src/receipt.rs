@@ -85,9 +85,10 @@ impl FinalityProof {
         Some(Self { header, descendants: self.descendants.ending(self.descendants.len() - at), certificate })
     }
 
-    /// What a node sends in its place: with no descendants, if it has more than `most`.
+    /// What a node sends in its place: with no descendants, if it has more than `most`. Trailing headers are not final,
+    /// so no node could give those later, and a proof that has any stays whole.
     pub fn abridged(mut self, most: usize) -> Self {
-        if self.descendants.len() > most {
+        if self.descendants.len() > most && !self.last().is_trailing() {
             self.descendants = Descendants::default();
         }
         self

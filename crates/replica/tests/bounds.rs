@@ -1,12 +1,13 @@
 //! An empty item takes a few bytes in a message and far more in memory, so every list has a bound.
 
 use tessel_ledger::Page;
-use tessel_network::{MAX_SHORT_MESSAGE_BYTES, shards::Coded};
+use tessel_network::MAX_SHORT_MESSAGE_BYTES;
+use tessel_network::shards::{Coded, Shard, StoredShard};
 use tessel_protocol::fixture::{self, finalize};
 use tessel_protocol::{Account, Extension, Height, INLINE_BODY_BYTES, MAX_BODY_BYTES, Proposal, Rules};
 use tessel_protocol::{Address, BodyRef, Certificate, Hash, Header, Round, Signature};
-use tessel_protocol::{SignedTransfer, Signers, Slot, Transfer, WalletSignature, encode};
-use tessel_replica::{JustifiedBlock, Leg, MAX_PIECES, Message, Piece, Request, Source, Trail};
+use tessel_protocol::{SignedTransfer, Signers, Slot, Transfer, ValidatorId, WalletSignature, encode};
+use tessel_replica::{JustifiedBlock, Leg, MAX_PIECES, Message, Piece, Request, Source, Tag, Trail};
 
 const BODY: BodyRef = BodyRef { root: Hash::ZERO, bytes: 1 };
 const ROUND: Round = Round(1);
@@ -109,4 +110,24 @@ fn each_piece_of_history_fits_one_datagram() {
     {
         assert!(encode(&Message::Pieces(vec![piece])).len() <= MAX_SHORT_MESSAGE_BYTES);
     }
+}
+
+fn tagged(message: Message) -> Message {
+    Message::InEpoch { tag: Tag { number: 1, origin: [7; 15] }, message: message.into() }
+}
+
+#[test]
+fn a_shard_fits_one_datagram_with_its_epochs_tag() {
+    for bytes in [1_216, 1_236, 50_000, 300_000, 1_000_000, MAX_BODY_BYTES] {
+        let StoredShard { body, index, path, data } =
+            Coded::new(Rules::V5, &vec![7; bytes]).shard(0).unwrap();
+        let shard = Shard { round: ROUND, proposer: ValidatorId(0), body, index, path, data };
+        assert!(encode(&tagged(Message::Shard(shard))).len() <= MAX_SHORT_MESSAGE_BYTES, "{bytes}");
+    }
+}
+
+#[test]
+fn a_message_has_at_most_one_tag() {
+    let ask = || Message::Ask(Request::Poll { after: ROUND, bodies_after: None });
+    holds_at_most(1, |tags| (0..tags).fold(ask(), |message, _| tagged(message)));
 }

@@ -19,6 +19,11 @@ pub enum SignerError {
     UnsafeProposal { round: Round, mark: Round },
     #[error("this needs a certificate of round {round} (S8), and the highest is of round {ended}")]
     TooEarly { round: Round, ended: Round },
+    #[error(
+        "the signing record has been in epoch {record}, and the store is in epoch {store} or on another branch: \
+         let the node catch up first"
+    )]
+    OtherEpoch { record: u32, store: u32 },
     #[error("the signing record cannot be read or written ({0}): repair the disk, then start again")]
     Disk(io::Error),
     #[error("an earlier write to the signing record failed: repair the disk, then start again")]
@@ -48,7 +53,11 @@ impl SignerError {
     pub fn is_fatal(&self) -> bool {
         !matches!(
             self,
-            Self::NoRecord | Self::UnsafeVote { .. } | Self::UnsafeProposal { .. } | Self::TooEarly { .. }
+            Self::NoRecord
+                | Self::OtherEpoch { .. }
+                | Self::UnsafeVote { .. }
+                | Self::UnsafeProposal { .. }
+                | Self::TooEarly { .. }
         )
     }
 }

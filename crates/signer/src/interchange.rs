@@ -4,10 +4,11 @@
 //! and `genesis_validators_root` is the chain's id. An export is the EIP's minimal form, which
 //! holds only the marks. An import takes either form, and keeps the highest of each number.
 //! Two fields are Tessel's own: `skipped_round` and `kept_round`, the highest skip vote and keep vote that the record has noted.
-//! An entry vote is noted as the furthest skip vote that its round allows.
+//! An entry vote is noted as the furthest skip vote that its round allows. On a chain with epochs there are two more: `epoch`,
+//! in which alone the marks hold, and the record's `witness` (E6).
 
 use serde::{Deserialize, Serialize};
-use tessel_protocol::{Chain, Marks, Round, ValidatorId, decimal};
+use tessel_protocol::{Chain, Checkpoint, EpochId, Marks, Round, ValidatorId, decimal};
 
 use crate::history::{History, Loss};
 use crate::{Signer, SignerError};
@@ -32,6 +33,10 @@ pub enum InterchangeError {
         lacks.source, lacks.target
     )]
     TooOld { lacks: Marks },
+    #[error(
+        "the history is of epoch {history}, and this key has since been in epoch {record} or on another branch"
+    )]
+    OtherEpoch { history: u32, record: u32 },
     #[error(transparent)]
     Signer(#[from] SignerError),
 }
@@ -58,6 +63,10 @@ struct KeyHistory {
     skipped_round: u64,
     #[serde(default, with = "decimal", skip_serializing_if = "is_zero")]
     kept_round: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    epoch: Option<EpochId>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    witness: Option<Checkpoint>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -99,7 +108,11 @@ impl Interchange {
         serde_json::to_string_pretty(self).expect("strings and lists are always JSON")
     }
 
-    fn history_of(&self, chain: &Chain, validator: ValidatorId) -> Result<History, InterchangeError> {
+    fn history_of(
+        &self,
+        chain: &Chain,
+        validator: ValidatorId,
+    ) -> Result<(History, Option<Checkpoint>), InterchangeError> {
         let Metadata { interchange_format_version: version, genesis_validators_root: root } = &self.metadata;
         if version != FORMAT_VERSION {
             return Err(InterchangeError::Version(version.clone()));
@@ -108,11 +121,12 @@ impl Interchange {
             return Err(InterchangeError::WrongChain(root.clone()));
         }
         let pubkey = pubkey_of(chain, validator);
-        let mut joined = None;
+        let (mut joined, mut witness) = (None, None);
         for history in self.data.iter().filter(|history| history.pubkey.eq_ignore_ascii_case(&pubkey)) {
             joined = Some(history.read()?.join(joined.unwrap_or_default()));
+            witness = witness.or(history.witness);
         }
-        joined.ok_or(InterchangeError::NotListed)
+        Ok((joined.ok_or(InterchangeError::NotListed)?, witness))
     }
 }
 
@@ -126,7 +140,13 @@ impl KeyHistory {
         u32::try_from(highest / 2).map_err(|_| InterchangeError::OutOfRange(highest))?;
         let marks = Marks { source, target, proposal: round_of(round)? };
         let (skipped, kept) = (round_of(self.skipped_round)?, round_of(self.kept_round)?);
-        Ok(History { marks, skipped, kept, ..History::default() })
+        Ok(History {
+            marks,
+            skipped,
+            kept,
+            epoch: self.epoch.filter(|it| it.number > 0),
+            ..History::default()
+        })
     }
 }
 
@@ -147,7 +167,8 @@ impl Signer {
 
     /// The marks, for another machine. Call [`Self::hand_over`] before they leave the process.
     pub fn export(&self) -> Result<Interchange, SignerError> {
-        let History { marks: Marks { source, target, proposal }, skipped, kept, .. } = self.exported()?;
+        let History { marks: Marks { source, target, proposal }, skipped, kept, epoch, .. } =
+            self.exported()?;
         let block = SignedBlock { slot: proposal.0.into() };
         // A raised source mark can be above the target mark, which other tools would reject.
         let vote = SignedAttestation { source_epoch: source, target_epoch: target.max(source) };
@@ -157,6 +178,8 @@ impl Signer {
             signed_attestations: Vec::from_iter((vote.target_epoch > 0).then_some(vote)),
             skipped_round: skipped.0.into(),
             kept_round: kept.0.into(),
+            epoch,
+            witness: self.witness().filter(|_| self.chain().closing_slot().is_some()),
         };
         let metadata = Metadata {
             interchange_format_version: FORMAT_VERSION.into(),
@@ -168,12 +191,19 @@ impl Signer {
     /// Raises the marks over all that `history` lists for this key, and returns them. It never lowers one.
     /// What the history forbids is not repeated either, since its first signature may never have left this machine.
     pub fn import(&mut self, history: &Interchange) -> Result<Marks, InterchangeError> {
-        let history @ History { marks, .. } = history.history_of(self.chain(), self.id())?;
-        if let Some(lacks) = self.record.lacks().filter(|&lacks| marks.join(lacks) != marks) {
+        let (history @ History { marks, .. }, witness) = history.history_of(self.chain(), self.id())?;
+        let own = self.record.salvaged().moved_to(history.epoch);
+        if own.epoch != history.epoch {
+            return Err(InterchangeError::OtherEpoch {
+                history: history.epoch_number(),
+                record: own.epoch_number(),
+            });
+        }
+        if let Some(lacks) = own.lacks.filter(|&lacks| marks.join(lacks) != marks) {
             return Err(InterchangeError::TooOld { lacks });
         }
-        let own = self.record.salvaged().without_repeats_under(marks);
-        self.record.save(own.vouched_for(marks).raised_to(history))?;
-        Ok(self.marks().ok_or(SignerError::NoRecord)?)
+        let raised = own.without_repeats_under(marks).vouched_for(marks).raised_to(history);
+        self.record.save_with(raised, witness.or(self.witness()))?;
+        Ok(self.record_marks().ok_or(SignerError::NoRecord)?)
     }
 }

@@ -6,7 +6,7 @@ use tessel_protocol::{Checkpoint, Header, Height, Round};
 
 use crate::files::Reader;
 use crate::manifest::Manifest;
-use crate::record::{Key, Kind, Place};
+use crate::record::{Kind, Place};
 use crate::{Heights, Store, StoreError};
 
 /// A body is the first part of what is written for it, and its nonces are the second.
@@ -96,7 +96,7 @@ impl Store {
         if !header.is_some_and(|header| is_held(&self.recent().manifest, header.height)) {
             return Ok(None);
         }
-        Ok(self.item(Key::new(block.round, Kind::Body))?.and_then(|item| Some((*item.place()?, true))))
+        Ok(self.item(self.key(block.round, Kind::Body))?.and_then(|item| Some((*item.place()?, true))))
     }
 
     /// The same as [`Self::body`], but any damage is an error, and the block stays.

@@ -11,7 +11,7 @@ use crate::fs::{Draft, if_found};
 use crate::manifest::Manifest;
 use crate::packs::{Change, pack_of};
 use crate::recent::{Moves, Recent};
-use crate::record::{Key, Kind, Place};
+use crate::record::{Kind, Place};
 use crate::{Store, StoreError};
 
 /// A segment becomes a file of an era as it is, if that era's bodies are at least this much of it.
@@ -101,18 +101,20 @@ impl Store {
     fn write_packs(&self, folded: &mut Recent) -> Result<(), StoreError> {
         let manifest = &mut folded.manifest;
         // The anchor's pack and the one before it keep all that they have.
-        let anchor = pack_of(Key::new(manifest.tips.anchored.block.round, Kind::Header));
+        let anchor = pack_of(manifest.epochs.key(manifest.tips.anchored.block.round, Kind::Header));
         let newly_thin = manifest.thinned..anchor.saturating_sub(1).max(manifest.thinned);
         let listed = manifest.packs.overlapping(&newly_thin).cloned().flatten();
         let mut numbers = BTreeSet::from_iter(listed.filter(|number| newly_thin.contains(number)));
         numbers.extend(folded.items.keys().map(|&key| pack_of(key)));
         let mut items =
             std::mem::take(&mut folded.items).into_iter().map(|(key, (item, _))| (key, item)).peekable();
+        let chain = self.shared.packs.chain.get().map(|chain| self.follow(chain)).transpose()?;
         for number in numbers {
             let change = Change {
                 exists: manifest.packs.contains(&number),
                 items: std::iter::from_fn(|| items.next_if(|(key, _)| pack_of(*key) == number)).collect(),
                 is_thin: number < newly_thin.end,
+                chain: chain.clone(),
                 thins_all: newly_thin.contains(&number),
             };
             self.shared.packs.write(number, change)?;

@@ -2,6 +2,7 @@
 //!
 //! `confirmed` says how far the writes had come, so a store that has gone back is noticed, and a write that
 //! was torn can be told from one that has rotted. `evidence` holds the evidence, and with it the halt.
+//! It has the handovers too that the evidence needs, since a halted node fetches nothing.
 //!
 //! Each file holds its value [twice](crate::twice).
 
@@ -11,9 +12,10 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tessel_protocol::{Chain, ChainId, Evidence, Height, Verified};
+use tessel_protocol::{Chain, ChainId, Evidence, Handover, Height, Verified};
 
 use crate::StoreError;
+use crate::epochs::Epochs;
 use crate::fs::{Draft, File, Fs};
 use crate::twice::{PAGE_BYTES, half, read_copies};
 
@@ -88,23 +90,29 @@ impl EvidenceFile {
     }
 
     /// All that the file or the store holds. Either may have been lost, or put back from a copy.
+    /// Also the handovers that lead to the epoch of the file's evidence.
     pub fn join(
         &self,
         fs: &dyn Fs,
         stored: Option<Evidence>,
         chain: &Chain,
-    ) -> Result<Option<Evidence>, StoreError> {
-        let Some(copies) = read_copies::<Evidence>(fs, &self.0, VERSION, chain.id())? else {
-            return Ok(stored);
+    ) -> Result<(Option<Evidence>, Vec<Arc<Handover>>), StoreError> {
+        let Some(copies) = read_copies::<(Evidence, Epochs)>(fs, &self.0, VERSION, chain.id())? else {
+            return Ok((stored, Vec::new()));
         };
-        let mut kept = copies.into_iter().next().ok_or_else(|| StoreError::Evidence(self.0.clone()))?;
+        let (mut kept, Epochs { handovers, .. }) =
+            copies.into_iter().next().ok_or_else(|| StoreError::Evidence(self.0.clone()))?;
+        if let Some(other) = stored.as_ref().filter(|stored| stored.epoch != kept.epoch) {
+            return Ok(if other.proves_fork(chain) { (stored, Vec::new()) } else { (Some(kept), handovers) });
+        }
         for charge in stored.into_iter().flat_map(|stored| stored.charges) {
             kept.add(&Verified::from_own_disk(charge.offence), chain);
         }
-        Ok(Some(kept))
+        Ok((Some(kept), handovers))
     }
 
-    pub fn save(&self, fs: &dyn Fs, evidence: &Evidence) -> io::Result<()> {
-        Draft::replace(fs, &self.0, half(VERSION, evidence.chain, evidence).repeat(2).into()).map(drop)
+    pub fn save(&self, fs: &dyn Fs, evidence: &Evidence, handovers: Vec<Arc<Handover>>) -> io::Result<()> {
+        let content = half(VERSION, evidence.chain, &(evidence, Epochs { handovers, ..Epochs::default() }));
+        Draft::replace(fs, &self.0, content.repeat(2).into()).map(drop)
     }
 }

@@ -81,8 +81,8 @@ impl Store {
     }
 
     /// Whether a fold would drop this vote's certificate. Any peer can send those again, and each would cost the writing of a pack.
-    pub(crate) fn would_thin(&self, vote: &Vote) -> Result<bool, StoreError> {
-        let key = Key::of_vote(vote);
+    pub(crate) fn would_thin(&self, epoch: u32, vote: &Vote) -> Result<bool, StoreError> {
+        let key = Key::of_vote(epoch, vote);
         if !vote.is_finalize() || pack_of(key) >= self.recent().manifest.thinned {
             return Ok(false);
         }
@@ -107,7 +107,7 @@ impl Store {
             Some(pack) => pack,
             None => {
                 let [first, last] =
-                    [tips.oldest, tips.anchored].map(|it| Key::new(it.block.round, Kind::Header));
+                    [tips.oldest, tips.anchored].map(|it| self.key(it.block.round, Kind::Header));
                 self.pack_with(height, pack_of(first), pack_of(last) + 1)?.ok_or_else(missing)?
             }
         };
@@ -127,7 +127,10 @@ impl Store {
         let (listed, mut damage) = (self.recent().manifest.packs.clone(), None);
         'search: while low < high {
             let middle = low.midpoint(high);
-            for number in (middle..high).filter(|number| listed.contains(number)) {
+            let upper = middle..high;
+            for number in
+                listed.overlapping(&upper).flat_map(|run| run.start.max(middle)..run.end.min(upper.end))
+            {
                 let pack = match self.shared.packs.open(number) {
                     Err(error) if error.is_damage() => {
                         damage = Some(error);

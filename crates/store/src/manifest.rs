@@ -9,6 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rangemap::RangeSet;
 use tessel_protocol::{ChainId, Checkpoint, Evidence, Hash, Header, Height, Round, SkipCertificate};
 
+use crate::epochs::Epochs;
 use crate::files::{Folder, LOG, MANIFEST, PACKS};
 use crate::fs::Draft;
 use crate::record::{Place, Tip, Tips};
@@ -45,6 +46,8 @@ pub(crate) struct Manifest {
     pub shelf: Shelf,
     pub skipped: Option<Arc<SkipCertificate>>,
     pub evidence: Option<Arc<Evidence>>,
+    /// It must stay last.
+    pub epochs: Epochs,
 }
 
 impl Manifest {
@@ -64,6 +67,7 @@ impl Manifest {
             shelf: Shelf::default(),
             skipped: None,
             evidence: None,
+            epochs: Epochs::default(),
         }
     }
 

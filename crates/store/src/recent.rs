@@ -58,7 +58,15 @@ impl Recent {
                 }
                 Record::Shelf(shelf) => manifest.shelf = shelf.clone(),
                 Record::Skipped(skipped) => manifest.skipped = Some(skipped.clone()),
-                Record::Evidence(evidence) => manifest.evidence = Some(evidence.clone()),
+                Record::Evidence(evidence) => {
+                    let last = manifest.evidence.replace(evidence.clone());
+                    manifest.epochs.evidence.extend(last.map(|last| (last.epoch_number(), last)));
+                    manifest.epochs.evidence.remove(&evidence.epoch_number());
+                }
+                Record::Handover(handover) => {
+                    manifest.epochs.handovers.push(handover.clone());
+                    manifest.skipped = None;
+                }
             }
         }
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tessel_protocol::{
-    Certificate, Checkpoint, Evidence, Header, Height, Round, SkipCertificate, Slot, Vote,
+    Certificate, Checkpoint, Evidence, Handover, Header, Height, Round, SkipCertificate, Slot, Vote,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -33,12 +33,13 @@ pub(crate) enum Record {
     Dropped(Checkpoint),
     /// All the heights whose bodies are now known to be damaged.
     Lost(Vec<Range<Height>>),
+    Handover(Arc<Handover>),
 }
 
 /// Items are kept in this order. That of certificates is the order of their target numbers (S5).
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Key {
-    /// The epoch in the high 32 bits, and the round in the low. Every epoch so far is 0.
+    /// The epoch in the high 32 bits, and the round in the low.
     pub position: u64,
     pub kind: Kind,
 }
@@ -59,19 +60,21 @@ pub(crate) enum Item {
 }
 
 impl Key {
-    pub fn new(round: Round, kind: Kind) -> Self {
-        Self { position: round.0.into(), kind }
+    pub fn new(epoch: u32, round: Round, kind: Kind) -> Self {
+        Self { position: u64::from(epoch) << u32::BITS | u64::from(round.0), kind }
     }
 
-    pub fn of_target(target: u64) -> Self {
-        Self {
-            position: target / 2,
-            kind: if target.is_multiple_of(2) { Kind::Justify } else { Kind::Finalize },
-        }
+    pub fn epoch(&self) -> u32 {
+        (self.position >> u32::BITS) as u32
     }
 
-    pub fn of_vote(vote: &Vote) -> Self {
-        Self::of_target(vote.span().target)
+    pub fn of_target(epoch: u32, target: u64) -> Self {
+        let kind = if target.is_multiple_of(2) { Kind::Justify } else { Kind::Finalize };
+        Self::new(epoch, Round((target / 2).try_into().unwrap_or(u32::MAX)), kind)
+    }
+
+    pub fn of_vote(epoch: u32, vote: &Vote) -> Self {
+        Self::of_target(epoch, vote.span().target)
     }
 }
 

@@ -3,11 +3,11 @@
 use std::hash::{BuildHasher, RandomState};
 use std::io::ErrorKind;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
-use tessel_protocol::{Chain, ChainId, Height};
+use tessel_protocol::{Chain, ChainId, Handover, Height};
 
 use crate::background::Background;
 use crate::files::{ERAS, Folder, INDEX, LOG, PACKS, SNAPSHOTS, UNFINISHED};
@@ -62,6 +62,7 @@ pub struct Store {
     pub(crate) shared: Arc<Shared>,
     pub(crate) chain: ChainId,
     confirmed_height: Height,
+    pub(crate) epoch: Option<u32>,
 }
 
 pub(crate) struct Workers {
@@ -83,6 +84,8 @@ pub(crate) struct Shared {
     pub folding: Mutex<()>,
     /// How many snapshots, and how many footholds, wait to be saved.
     pub unsaved: [AtomicUsize; 2],
+    /// The handovers that the file `evidence` held at the start.
+    pub guarded_handovers: OnceLock<Vec<Arc<Handover>>>,
     #[cfg(feature = "simulation")]
     pub look_ups: AtomicUsize,
     _lock: Box<dyn Send + Sync>,
@@ -132,7 +135,8 @@ impl Store {
         store.confirmed_height = noted.height.max(store.tips().applied.height);
         store.shared.packs.chain.get_or_init(|| chain.clone());
         let file = EvidenceFile::at(beside);
-        let evidence = file.join(&*fs, store.evidence()?, chain)?;
+        let (evidence, handovers) = file.join(&*fs, store.evidence()?, chain)?;
+        store.shared.guarded_handovers.get_or_init(|| handovers);
         let mut writer = store.shared.writer.lock();
         let progress = (writer.next - 1, store.confirmed_height);
         writer.guards =
@@ -192,11 +196,18 @@ impl Store {
             writer: Mutex::new(Writer::before(next)),
             folding: Mutex::default(),
             unsaved: Default::default(),
+            guarded_handovers: OnceLock::new(),
             #[cfg(feature = "simulation")]
             look_ups: 0.into(),
             _lock: lock,
         };
-        Ok(Self { workers: Some(workers.into()), shared: shared.into(), chain, confirmed_height: Height(0) })
+        Ok(Self {
+            workers: Some(workers.into()),
+            shared: shared.into(),
+            chain,
+            confirmed_height: Height(0),
+            epoch: None,
+        })
     }
 
     /// The highest block that the node may have reported before this start. If the applied tip is

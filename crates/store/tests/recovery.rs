@@ -475,6 +475,28 @@ fn evidence_outlasts_the_store_and_a_wrong_bit_and_is_never_dropped_in_silence()
     assert!(matches!(data.open(), Err(StoreError::Evidence(_))));
 }
 
+/// B241.
+#[test]
+fn evidence_of_a_later_epoch_keeps_its_handovers_when_the_store_is_lost() {
+    let data = Data::with(0);
+    let (chain, mut block) = (&data.world.chain, data.world.block(None, 1, 0));
+    let handover = fixture::handover(chain, Header::clone(&block.header), chain.next_terms(), 0);
+    block.header = handover.finality.header.clone().into();
+    let (store, evidence) = (data.open().unwrap(), Evidence::new(&chain.after(&handover).unwrap()));
+    write(&store, |batch| {
+        block.store(batch);
+        data.world.finalize(&block, batch);
+        batch.handover(handover.clone().into());
+    })
+    .unwrap();
+    write(&store, |batch| batch.evidence(evidence.into())).unwrap();
+    drop(store);
+    for _ in 0..2 {
+        data.remove_store();
+        assert_eq!(Vec::from_iter(data.open().unwrap().handovers_to_show(0)), [handover.clone().into()]);
+    }
+}
+
 #[test]
 fn an_older_file_of_evidence_does_not_hide_what_the_store_holds() {
     let data = Data::with(0);

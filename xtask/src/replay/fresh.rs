@@ -87,7 +87,9 @@ pub fn check(checker: &Checker, is_built: bool) -> Result<()> {
         let scenario = entry?.path();
         runs.extend([Runner::Drill, Runner::Sim].map(|runner| (runner, scenario.clone())));
     }
-    runs.push((Runner::Sim, shell::root().join("spec/replay/leaping.json")));
+    runs.extend(
+        ["leaping", "epochs"].map(|it| (Runner::Sim, shell::root().join(format!("spec/replay/{it}.json")))),
+    );
     let results = checker.each(&runs, |(runner, scenario)| {
         let title = title(*runner, scenario);
         let out = shell::target().join("spec").join(title.replace(' ', "-"));
@@ -140,7 +142,8 @@ pub fn cases() -> Result<BTreeSet<String>> {
 }
 
 fn covers_everything(kinds: &BTreeSet<String>) -> Result<bool> {
-    let cases = cases()?;
+    let mut cases = cases()?;
+    cases.extend(["next_epoch", "Cross"].map(str::to_owned));
     let missed: Vec<_> = cases.iter().filter(|case| !kinds.contains(*case)).collect();
     match missed.is_empty() {
         true => println!("ok      all {} kinds of event, input and action occur", cases.len()),

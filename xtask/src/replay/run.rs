@@ -44,6 +44,15 @@ impl Run {
             files.into_iter().map(|file| Trace::read(file, &genesis, usize::MAX)).collect::<Result<_>>()?;
         Ok(Self { genesis, traces })
     }
+
+    /// Only the lives of the rules, and their inputs.
+    pub fn of_the_rules(&self) -> Self {
+        let mut traces = self.traces.clone();
+        for trace in &mut traces {
+            trace.lines.retain(|(_, event)| ["begun", "next_epoch", "handled"].contains(&name_of(event)));
+        }
+        Self { genesis: self.genesis.clone(), traces }
+    }
 }
 
 impl Trace {

@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use serde_json::json;
-use tessel_client::{Nodes, Outcome, Settlement};
-use tessel_protocol::{Chain, FailureProof, Receipt, SignedTransfer, Transfer};
+use tessel_client::{Nodes, Outcome, Settlement, Verifier};
+use tessel_protocol::{FailureProof, Receipt, SignedTransfer, Transfer};
 
 use crate::explain;
 use crate::printout::{Format, Printout};
@@ -53,20 +53,23 @@ impl Delivery {
     }
 
     /// `retry` says how this command's user can try again without paying twice.
-    pub fn report(&self, sent: Sent, chain: &Chain, retry: &str) -> Result<Printout> {
-        let Sent { transfer, answer, waited } = sent;
+    pub fn report(&self, sent: Sent, verifier: &Verifier, retry: &str) -> Result<Printout> {
+        let (Sent { transfer, answer, waited }, chain) = (sent, verifier.chain());
         let mut json =
             json!({ "id": transfer.id(), "transfer": transfer, "wait_ms": waited.as_millis() as u64 });
         let advice = explain::undecided(&transfer, retry);
         let Settlement { outcome, failure } = answer.with_context(|| advice.clone())?;
-        if let Some(proof) = failure {
+        if let Some(mut proof) = failure {
+            let epoch = proof.reason.finality().header.epoch();
+            *proof.reason.handovers_mut() = verifier.handovers(epoch);
+            let chain = &verifier.chain_in(epoch)?;
             save(self.failure.as_deref(), &proof).with_context(|| explain::failure(&proof, chain))?;
             json["failure"] = json!(proof);
             let text = explain::failure(&proof, chain) + &explain::after_failure(&proof);
             return Ok(explain::outcome(text, json, &outcome).on(chain));
         }
         let unproved = match outcome.clone() {
-            Outcome::Finalized { receipt } => return self.paid(*receipt, chain, Some(waited)),
+            Outcome::Finalized { receipt } => return self.paid(*receipt, verifier, Some(waited)),
             Outcome::Pending => "Not final in time".into(),
             Outcome::Refused(problem) => format!("Refused, says the node: {problem}"),
             Outcome::Expired => "Expired, says the node".into(),
@@ -77,8 +80,10 @@ impl Delivery {
     }
 
     /// There is no wait if an earlier command signed the transfer.
-    pub fn paid(&self, receipt: Receipt, chain: &Chain, waited: Option<Duration>) -> Result<Printout> {
-        let transfer = receipt.transfer;
+    pub fn paid(&self, receipt: Receipt, verifier: &Verifier, waited: Option<Duration>) -> Result<Printout> {
+        let (transfer, epoch) = (receipt.transfer, receipt.finality.header.epoch());
+        let (receipt, chain) =
+            (Receipt { handovers: verifier.handovers(epoch), ..receipt }, &verifier.chain_in(epoch)?);
         save(self.receipt.as_deref(), &receipt).with_context(|| explain::paid(transfer.id()))?;
         let when = waited
             .map_or("An earlier run signed this payment, and no second was made.".into(), |it| {

@@ -47,7 +47,11 @@ impl Payment<'_> {
         if let Owner::Id(id) = self.owner
             && let Some(receipt) = self.journal.receipt(id)?
         {
-            receipt.verify(self.nodes.chain()).context("the journal's receipt for this --id is damaged")?;
+            // The journal keeps no handovers, since each receipt would have them all.
+            let epoch = receipt.finality.header.epoch();
+            let chain = self.nodes.ask(self.deadline, |client| client.chain_in(epoch)).await;
+            let chain = chain.with_context(|| explain::paid(receipt.transfer.id()))?;
+            receipt.verify(&chain).context("the journal's receipt for this --id is damaged")?;
             return self.paid(receipt, None);
         }
         let equal =
@@ -215,7 +219,7 @@ impl Payment<'_> {
     fn paid(self, receipt: Receipt, sent: Option<Sent>) -> Result<Printout> {
         let (transfer, delivery) = (receipt.transfer, &self.arguments.delivery);
         self.journal.keep(&receipt).with_context(|| explain::paid(transfer.id()))?;
-        let printout = delivery.paid(receipt, self.nodes.chain(), sent.map(|it| it.waited))?;
+        let printout = delivery.paid(receipt, self.nodes.home().verifier(), sent.map(|it| it.waited))?;
         let journal = self.journal;
         Ok(printout.once_printed(move || journal.settle_nonce(&transfer)))
     }
@@ -229,6 +233,6 @@ impl Payment<'_> {
             }
             _ => format!("run this command again, which settles it first; on another machine, {by_nonce}"),
         };
-        self.arguments.delivery.report(sent, self.nodes.chain(), &retry)
+        self.arguments.delivery.report(sent, self.nodes.home().verifier(), &retry)
     }
 }

@@ -1,9 +1,11 @@
-//! `tessel verify` on files of version 4, and on those that carry handovers.
+//! `tessel verify` on files of version 4, and on those that carry handovers. And a chain that has them.
 
+use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 use tessel_protocol::{BlockPage, Chain, Handover, Header, fixture};
 
-use crate::shell::Shell;
+use crate::devnet::start;
+use crate::shell::{Shell, until};
 
 fn with_genesis_of(vectors: &str) -> (Shell, Vec<Value>) {
     let (shell, vectors) = (Shell::new(), serde_json::from_str::<Value>(vectors).unwrap());
@@ -76,4 +78,42 @@ fn a_fork_across_a_handover_makes_evidence_in_the_last_epoch_that_its_sides_shar
     let verdict = shell.json("verify made --genesis genesis.json");
     assert_eq!(verdict["epoch"], json!(shared.epoch().id()));
     assert_eq!((&verdict["fork"], &verdict["culprits"]), (&json!(true), &json!([1, 2, 3])));
+}
+
+fn served(node: &str, path: &str) -> Value {
+    let endpoint = tessel_client::Endpoint::new(node).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(endpoint.get(path)).unwrap()
+}
+
+#[test]
+fn payments_go_on_across_handovers_and_their_receipts_verify_with_only_the_genesis() {
+    let shell = Shell::new();
+    let (devnet, nodes) = start(&shell, "--validators 4 --wallets 2 --slot-ms 1000 --epoch-slots 3");
+    let epoch = |node: &str| shell.status(node).1["epoch"].as_u64();
+    let pay = |node: &str| {
+        shell.ok(&format!("send --node {node} --from dev:0 --to dev:1 --amount 5 --receipt r.json"));
+        let verdict = shell.json("verify r.json --genesis net/genesis.json");
+        let handovers = shell.read_json("r.json")["handovers"].as_array().unwrap().len();
+        assert!(handovers >= 2 && verdict["epoch"]["number"] == handovers, "{verdict}");
+        let block = served(node, &format!("/v1/blocks/{}", verdict["height"]));
+        shell.write("block.json", block);
+        shell.exits(1, "verify block.json --genesis net/genesis.json");
+        shell.ok("verify block.json r.json --genesis net/genesis.json");
+        std::fs::remove_file(shell.path("r.json")).unwrap();
+    };
+    until(|| epoch(&nodes[0]) >= Some(2));
+    pay(&nodes[0]);
+
+    let address = tessel_node::devnet::free_addresses(1).unwrap()[0];
+    shell.ok(&format!("init --home new --network net --http {address} --follow {}", nodes[1]));
+    let (mut follower, url) = (shell.start("node --home new"), format!("http://{address}"));
+    follower.wait_until(|| shell.status(&url).0 == 0);
+    pay(&url);
+
+    let reached = epoch(&url);
+    assert!(devnet.stop(Signal::SIGTERM).success());
+    let _devnet = shell.start("devnet --dir net");
+    until(|| epoch(&url) > reached.map(|epoch| epoch + 1));
+    pay(&url);
+    shell.ok(&format!("balance dev:1 --node {url} --genesis net/genesis.json"));
 }

@@ -55,6 +55,18 @@ fn founders_who_come_late_start_a_chain_and_a_follower_serves_it() {
     assert!(follower.stop(Signal::SIGTERM).success());
 }
 
+/// B242. The first block closes the epoch, and need not meet their challenges.
+#[test]
+fn late_founders_have_the_genesis_as_their_witness() {
+    let (shell, addresses) = (Shell::new(), free_addresses(2).unwrap());
+    found_with(&shell, &addresses, -9, "--epoch-slots 2");
+    let [mut first, _second] = ["v0", "v1"].map(|home| shell.start(&format!("node --home {home}")));
+    first.wait_until(|| shell.status(&format!("http://{}", addresses[0])).1["epoch"].as_u64() > Some(1));
+    assert!(first.stop(Signal::SIGTERM).success());
+    shell.ok("signer export --home v0 history.json");
+    assert_eq!(shell.read_json("history.json")["data"][0]["witness"]["round"], 0);
+}
+
 #[test]
 fn a_validator_that_the_chain_needs_moves_with_its_history() {
     let (shell, addresses) = (Shell::new(), free_addresses(2).unwrap());

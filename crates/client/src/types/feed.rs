@@ -1,7 +1,7 @@
 //! The feed of final blocks.
 
 use serde::{Deserialize, Serialize};
-use tessel_protocol::{FeedBlock, Header};
+use tessel_protocol::{FeedBlock, Handover, Header};
 use utoipa::ToSchema;
 
 use crate::Problem;
@@ -19,6 +19,18 @@ pub struct HeaderPage {
 impl HeaderPage {
     /// How many a page holds, unless fewer are asked for.
     pub const HEADERS: u32 = 256;
+}
+
+/// Consecutive handovers, oldest first.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct HandoverPage {
+    pub handovers: Vec<Handover>,
+}
+
+impl HandoverPage {
+    /// How many a page holds at most.
+    pub const HANDOVERS: usize = 64;
 }
 
 /// One line of the stream of blocks.

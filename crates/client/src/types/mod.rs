@@ -6,7 +6,7 @@ mod status;
 mod transfer;
 mod validators;
 
-pub use feed::{FeedUpdate, HeaderPage, PREFER_BRIEF};
+pub use feed::{FeedUpdate, HandoverPage, HeaderPage, PREFER_BRIEF};
 pub use problem::Problem;
 pub use status::{
     AccountStatus, CURRENT_WITHIN_SLOTS, EvidenceStatus, NodeStatus, Phase, READY_WITHIN_SLOTS, RoundSummary,

@@ -75,6 +75,9 @@ pub struct NodeStatus {
     pub time: Time,
     /// The current slot by that clock.
     pub slot: Slot,
+    /// How many handovers it holds.
+    #[serde(default)]
+    pub epoch: u32,
     /// The first round that it has seen no certificate end.
     pub round: Round,
     pub justified: Checkpoint,

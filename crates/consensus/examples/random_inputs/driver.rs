@@ -10,11 +10,12 @@ use tessel_protocol::{Chain, Marks, Round, Time, ValidatorId, Vote};
 type Move = fn(&mut Driver);
 
 /// Each with how often it is usually made. A temper makes some far more often, and some never.
-const MOVES: [(Move, u32); 23] = [
+const MOVES: [(Move, u32); 24] = [
     (Driver::wait, 24),
     (Driver::set_clock, 1),
     (Driver::restart, 1),
     (Driver::lose_record, 1),
+    (Driver::next_epoch, 1),
     (Driver::good_round, 8),
     (Driver::offer, 8),
     (Driver::execute, 6),
@@ -236,6 +237,24 @@ impl Driver {
         let sitting_out = Marks::floor(Round(0), self.rules.round() + self.pick(&[0, 1, 8]));
         self.view.mirrored = self.pick(&[None, self.view.marks, self.view.marks, Some(sitting_out)]);
         self.begin();
+    }
+
+    /// The head is the origin. Rounds that were skipped after it come again.
+    fn next_epoch(&mut self) {
+        let origin = self.view.head.checkpoint.round;
+        self.highest = Highest { finalized: origin, ..Highest::default() };
+        self.pass(300);
+        self.rules.next_epoch(Arc::clone(&self.chain), self.clock, self.highest);
+        let line = json!({ "event": "next_epoch", "clock": self.clock, "highest": self.highest });
+        self.lines.push(format!("{line}\n"));
+        (self.view.marks, self.view.mirrored) = (Some(Marks::default()), None);
+        (self.view.voted, self.view.justified) = (Vec::new(), Vec::new());
+        (self.view.skipped, self.view.kept) = (Round(0), Round(0));
+        self.follow_round();
+        self.pick(&[Self::sync, Self::sync, Self::wait, Self::answers, Self::go_on])(self);
+        if self.chance(80) {
+            self.give(Input::Cross { origin });
+        }
     }
 
     fn lose_record(&mut self) {

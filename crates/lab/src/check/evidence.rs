@@ -6,6 +6,7 @@ use rayon::prelude::*;
 use tessel_protocol::{Chain, Evidence, Time, ValidatorId, encode};
 
 use super::{FAULT_SLACK_MS, Findings, History, Promise, Run, finality::disk_replaced, quorums};
+use crate::epochs::Epochs;
 use crate::record::Fact;
 
 /// Returns everyone whom an honest node's evidence convicts. `informed` are the nodes that an exchange could
@@ -13,6 +14,7 @@ use crate::record::Fact;
 pub(super) fn check(
     run: &Run,
     chain: &Chain,
+    epochs: &Epochs,
     history: &History,
     informed: &[(ValidatorId, Time)],
     findings: &mut Findings,
@@ -22,7 +24,7 @@ pub(super) fn check(
     // Against hundreds of lone offenders, one file takes a second to verify, and no two nodes' are alike.
     let distinct: BTreeMap<_, _> = held().map(|(_, evidence)| (encode(evidence), evidence)).collect();
     let verdicts: BTreeMap<_, _> =
-        distinct.into_par_iter().map(|(bytes, evidence)| (bytes, evidence.verify(chain))).collect();
+        distinct.into_par_iter().map(|(bytes, evidence)| (bytes, epochs.verify(evidence))).collect();
     let convinces = |evidence: &Evidence| {
         evidence.proves_fork(chain) && evidence.culprits(chain).count() >= run.overlap()
     };
@@ -61,7 +63,7 @@ pub(super) fn check(
     // No node can keep what was on a disk that the scenario took from it.
     let mut was_proved = false;
     for (holder, evidence) in run.record.discarded_evidence.iter().filter(|it| run.is_honest(it.0)) {
-        let is_just = evidence.verify(chain).is_ok_and(|named| !named.iter().any(|it| run.is_honest(it)));
+        let is_just = epochs.verify(evidence).is_ok_and(|named| !named.iter().any(|it| run.is_honest(it)));
         if !is_just {
             let detail = || format!("validator {holder}'s lost disk held false evidence");
             findings.violate(Promise::NoFalseAccusation, detail);

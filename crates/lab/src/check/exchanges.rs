@@ -7,6 +7,7 @@ use tessel_protocol::{Chain, Checkpoint, Height, Time, ValidatorId};
 
 use super::finality::{disk_replaced, precedes};
 use super::{Findings, Promise, Run, Signatures, quorums};
+use crate::epochs::Epochs;
 use crate::record::{Block, Bodies, Fact, Witness};
 use crate::scenario::{Exchange, ExchangeKind, ms};
 
@@ -19,6 +20,7 @@ const CATCH_UP_SLOTS: u64 = 15;
 pub(super) fn check(
     run: &Run,
     chain: &Chain,
+    epochs: &Epochs,
     signatures: &Signatures,
     findings: &mut Findings,
 ) -> Vec<(ValidatorId, Time)> {
@@ -29,7 +31,7 @@ pub(super) fn check(
             (Promise::NoCrash, witness.died.as_ref().map(|words| format!("died: {words}"))),
             (Promise::Finality, judge.bad_credit(signatures)),
             (Promise::Halting, judge.credit_after_proof()),
-            (Promise::Evidence, judge.bad_proof(chain)),
+            (Promise::Evidence, judge.bad_proof(chain, epochs)),
             (Promise::Evidence, judge.late_proof()),
             (Promise::Recovery, judge.lag()),
         ];
@@ -93,9 +95,9 @@ impl<'a> Judge<'a> {
         (*at > halted).then(|| format!("had proof of a fork, and then credited height {}", block.height))
     }
 
-    fn bad_proof(&self, chain: &Chain) -> Option<String> {
+    fn bad_proof(&self, chain: &Chain, epochs: &Epochs) -> Option<String> {
         let (_, evidence) = self.witness.proof.as_ref()?;
-        match evidence.verify(chain) {
+        match epochs.verify(evidence) {
             Err(error) => Some(format!("holds invalid evidence: {error}")),
             Ok(culprits) if culprits.iter().any(|it| self.run.is_honest(it)) => {
                 Some("accuses an honest validator".into())

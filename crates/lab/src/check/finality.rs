@@ -126,6 +126,10 @@ pub(super) fn disk_replaced(run: &Run, validator: ValidatorId) -> Time {
     disks_replaced(run, validator).last().unwrap_or(Time(0))
 }
 
+pub(super) fn disk_replaced_between(run: &Run, validator: ValidatorId, from: Time, to: Time) -> bool {
+    disks_replaced(run, validator).any(|at| from <= at + super::FAULT_SLACK_MS && at <= to)
+}
+
 pub(super) fn disks_replaced(run: &Run, validator: ValidatorId) -> impl Iterator<Item = Time> {
     let replaces = move |action: &Action| {
         matches!(action, Action::Wipe { .. } | Action::RestoreDisk { .. }) && action.names(validator)

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_protocol::{Chain, Checkpoint, Round, Time, ValidatorId, Vote};
+use tessel_replica::Tag;
 
 use super::{Findings, Promise, Run};
 use crate::record::Fact;
@@ -24,12 +25,12 @@ impl Signatures {
     pub fn check(run: &Run, chain: &Chain, findings: &mut Findings) -> Self {
         let mut votes = vec![Vec::new(); chain.size()];
         let mut proposals = BTreeMap::new();
-        for entry in &run.record.entries {
+        for (epoch, entry) in run.tagged_entries() {
             match (&entry.fact, votes.get_mut(entry.validator.index())) {
-                (Fact::Voted(vote), Some(votes)) => votes.push((vote, entry.at)),
+                (Fact::Voted(vote), Some(votes)) => votes.push((epoch, vote, entry.at)),
                 (Fact::Proposed(block), _) if run.is_honest(entry.validator) => {
                     let (who, round) = (entry.validator, block.round);
-                    if proposals.insert((who, round), block).is_some_and(|other| other != block) {
+                    if proposals.insert((who, epoch, round), block).is_some_and(|other| other != block) {
                         let detail = || format!("validator {who} proposed two blocks for round {round}");
                         findings.violate(Promise::HonestSigning, detail);
                     }
@@ -39,15 +40,20 @@ impl Signatures {
         }
         let mut offenders = Vec::new();
         for (validator, votes) in chain.validators().zip(&mut votes) {
-            votes.sort_by_key(|&(vote, at)| (vote.span().target, vote, at));
-            votes.dedup_by_key(|&mut (vote, _)| vote);
-            let Some((first, second)) = conflict(votes) else { continue };
+            votes.sort_by_key(|&(epoch, vote, at)| (epoch, vote.span().target, vote, at));
+            votes.dedup_by_key(|&mut (epoch, vote, _)| (epoch, vote));
+            // E1: only votes under one origin conflict.
+            let Some((first, second)) = votes.chunk_by(|a, b| a.0 == b.0).find_map(conflict) else {
+                continue;
+            };
             offenders.push(validator);
             if run.is_honest(validator) {
                 let detail = || format!("validator {validator} signed both {first:?} and {second:?}");
                 findings.violate(Promise::HonestSigning, detail);
             }
         }
+        let votes =
+            Vec::from_iter(votes.iter().map(|own| own.iter().map(|&(_, vote, at)| (vote, at)).collect()));
         Self::with_quorums(run, chain, &votes, offenders)
     }
 
@@ -130,8 +136,8 @@ fn endings(
 
 /// S5, among different votes in order of their target numbers. If any two conflict, then some vote
 /// shares its target with the one before it, or has a lower source.
-fn conflict<'a>(votes: &[(&'a Vote, Time)]) -> Option<(&'a Vote, &'a Vote)> {
-    votes.windows(2).map(|pair| (pair[0].0, pair[1].0)).find(|(first, second)| {
+fn conflict<'a>(votes: &[(Option<Tag>, &'a Vote, Time)]) -> Option<(&'a Vote, &'a Vote)> {
+    votes.windows(2).map(|pair| (pair[0].1, pair[1].1)).find(|(first, second)| {
         let (first, second) = (first.span(), second.span());
         first.target == second.target || second.source < first.source
     })

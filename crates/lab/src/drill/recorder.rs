@@ -96,7 +96,7 @@ impl Recorder {
                 _ => {}
             }
         }
-        let facts = outputs.iter().filter_map(|output| self.watch.see(chain, self.me, output));
+        let facts = outputs.iter().flat_map(|output| self.watch.see(chain, self.me, output));
         let facts = facts.chain(self.meter.sample(at).map(Fact::Sampled));
         let lines: Vec<_> = facts.map(|fact| Line::Entry(Entry { at, validator: self.me, fact })).collect();
         if let Some(evidence) = self.watch.evidence.take() {

@@ -12,6 +12,7 @@ use tessel_protocol::{Chain, Slot, Time, ValidatorId};
 
 pub use self::figures::{Counts, Extra, Figures, NEVER_MS, Spread};
 use crate::check::{Outcome, Verdict, Violation, check};
+use crate::epochs::Epochs;
 use crate::record::{Fact, Record};
 use crate::scenario::{Scenario, ms};
 use crate::wallets::Wallets;
@@ -30,8 +31,19 @@ pub struct Report {
     pub rejoin_ms: Spread,
     pub forked: bool,
     pub culprits: Vec<ValidatorId>,
+    pub epochs: Vec<EpochFigures>,
     pub phases: Vec<PhaseFigures>,
     pub notes: Vec<String>,
+}
+
+#[derive(Debug, Clone, Serialize)]
+pub struct EpochFigures {
+    pub number: u32,
+    /// When an honest validator first entered it.
+    pub from_s: f64,
+    pub members: Vec<ValidatorId>,
+    pub blocks_per_slot: u8,
+    pub slot_bytes: u32,
 }
 
 #[derive(Debug, Clone, Serialize)]
@@ -102,9 +114,30 @@ impl Subject<'_> {
             rejoin_ms: self.rejoins(),
             forked: verdict.history.fork.is_some(),
             culprits: verdict.culprits.clone(),
+            epochs: self.epochs(),
             phases: phases.collect(),
             notes: record.notes.iter().chain(&verdict.notes).cloned().chain(unknown).collect(),
         }
+    }
+
+    /// After a fork, those of every branch.
+    fn epochs(&self) -> Vec<EpochFigures> {
+        let mut began = HashMap::from([(self.chain.origin(), self.record.start)]);
+        for entry in self.record.entries.iter().filter(|entry| self.scenario.is_honest(entry.validator)) {
+            if let Fact::Entered { origin, .. } = entry.fact {
+                began.entry(origin).and_modify(|at| *at = entry.at.min(*at)).or_insert(entry.at);
+            }
+        }
+        let figures = |chain: &Chain| {
+            Some(EpochFigures {
+                number: chain.epoch().number,
+                from_s: began.get(&chain.origin())?.since(self.record.start) as f64 / 1_000.0,
+                members: chain.validators().collect(),
+                blocks_per_slot: chain.parameters().blocks_per_slot,
+                slot_bytes: chain.parameters().slot_bytes,
+            })
+        };
+        Epochs::of(self.chain, self.record).chains().filter_map(figures).collect()
     }
 
     /// A start that is followed by another before any vote is not counted.
@@ -125,8 +158,9 @@ impl Subject<'_> {
         fs::create_dir_all(out.join("evidence"))?;
         write_json(&out.join("report.json"), report)?;
         write_json(&out.join("genesis.json"), self.chain.genesis())?;
+        let epochs = Epochs::of(self.chain, self.record);
         for (holder, evidence) in self.record.evidence.iter().filter(|(id, _)| self.scenario.is_honest(*id)) {
-            write_json(&out.join(format!("evidence/{holder}.json")), evidence)?;
+            write_json(&out.join(format!("evidence/{holder}.json")), &epochs.for_saving(evidence))?;
         }
         let mut table = csv::WriterBuilder::new().has_headers(false).from_path(out.join("outcomes.csv"))?;
         table.write_record(["row", "due_ms", "answered_ms", "outcome", "slot"])?;

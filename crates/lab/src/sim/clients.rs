@@ -9,13 +9,14 @@ use tessel_client::Outcome;
 use tessel_ledger::Refusal;
 use tessel_node::api::{self, History};
 use tessel_node::handle::Tip;
-use tessel_protocol::{Chain, FeedBlock, FinalityProof, Height, Receipt, Time, Transfer, TransferId};
+use tessel_protocol::{FeedBlock, FinalityProof, Height, Receipt, Time, Transfer, TransferId};
 use tessel_protocol::{ValidatorId, Verified};
 use tessel_replica::{Input, Output};
 use tessel_store::Store;
 
 use super::{Happening, Place, Simulation, scheme};
 use crate::caller::{Call, Directory};
+use crate::epochs::Epochs;
 use crate::record::{Answer, Reason, Reply, Resent};
 use crate::scenario::Scenario;
 use crate::workload::{Kind, Row};
@@ -43,13 +44,15 @@ impl Clients {
         self.calls.iter().filter_map(|(call, _)| call.resent()).collect()
     }
 
-    fn verify(&mut self, chain: &Chain, id: TransferId, receipt: Option<Receipt>) -> Reply {
+    fn verify(&mut self, epochs: &Epochs, id: TransferId, receipt: Option<Receipt>) -> Reply {
         let Some(receipt) = receipt.filter(|receipt| receipt.transfer.id() == id) else {
             return Reply::FalseReceipt;
         };
         if self.proved.as_deref() != Some(&*receipt.finality) {
-            self.proved = FinalityProof::clone(&receipt.finality).verify(chain).ok();
+            let mut chains = epochs.numbered(receipt.finality.header.epoch());
+            self.proved = chains.find_map(|chain| FinalityProof::clone(&receipt.finality).verify(chain).ok());
         }
+        let Some(chain) = epochs.chains().next() else { return Reply::FalseReceipt };
         match self.proved.as_ref().map(|proved| receipt.verify_with(chain, proved)) {
             Some(Ok(())) => {
                 Reply::Receipt { block: receipt.finality.header.checkpoint(), index: receipt.index }
@@ -173,7 +176,7 @@ impl Simulation<'_> {
                 let paid = desk.waiting.extract_if(.., |id, _| block.transfers.position(id).is_some());
                 for (id, rows) in paid.collect::<Vec<_>>() {
                     let receipt = block.transfers.position(&id).and_then(|index| block.receipt(index));
-                    let reply = self.clients.verify(&self.chain, id, receipt);
+                    let reply = self.clients.verify(&self.epochs, id, receipt);
                     rows.into_iter().for_each(|row| self.reply(row, me, Some(reply)));
                 }
             }
@@ -220,7 +223,7 @@ impl Simulation<'_> {
         match answer.into() {
             Outcome::Finalized { receipt } => {
                 self.tally.reach("receipt from the store");
-                self.clients.verify(&self.chain, id, Some(*receipt))
+                self.clients.verify(&self.epochs, id, Some(*receipt))
             }
             other => other.into(),
         }

@@ -31,8 +31,10 @@ impl Retention {
     /// Replaces a message by a watched copy. Describes the excess, if its sender's earlier ones are too much.
     pub fn lend(&mut self, from: ValidatorId, message: &mut Arc<Message>) -> Option<String> {
         let mut copy = Message::clone(message);
+        if matches!(copy.bare(), Message::Shard(_)) {
+            return None;
+        }
         let best = match &mut copy {
-            Message::Shard(_) => return None,
             Message::Signal { best: Some(best), .. } | Message::Status(PeerStatus { best, .. }) => {
                 *best = Arc::new(Best::clone(best));
                 Arc::downgrade(best)

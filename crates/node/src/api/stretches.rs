@@ -31,6 +31,14 @@ impl Stretches {
         // From a known stretch's first height on, the search has been made.
         let unsearched = height..=known.as_ref().map_or(Height(u32::MAX), |(first, _)| near.max(*first));
         let (first, end) = match (store.next_finalized(unsearched)?, known) {
+            // It ends in trailing headers, which have the heights of the next epoch's and are never left out.
+            (Some((last, certificate)), _)
+                if store
+                    .final_header(last)?
+                    .is_some_and(|it| it.checkpoint() != certificate.vote.target()) =>
+            {
+                return store.finality_proof(height);
+            }
             (Some((last, certificate)), _) => {
                 let kept = u32::try_from(self.most).unwrap_or(u32::MAX).min(last.0 - height.0);
                 let mut headers = store.final_headers(last - kept..=last)?;

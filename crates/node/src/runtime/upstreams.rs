@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tessel_client::Upstream;
 use tessel_protocol::{Chain, Evidence, Round, ValidatorId, encode};
-use tessel_replica::{MAX_ANSWER_BYTES, Message, Recipients, Request};
+use tessel_replica::{MAX_ANSWER_BYTES, Message, Question, Recipients, Request};
 use tokio::runtime::Handle;
 
 use self::forwarder::Forwarder;
@@ -61,6 +61,11 @@ impl Upstreams {
         })
     }
 
+    /// The replica has gone on to this epoch.
+    pub fn enter(&mut self, chain: Chain) {
+        self.chain = chain.into();
+    }
+
     /// `renewed_for` is the replica's [`renewed_for`](tessel_replica::Machine::renewed_for).
     pub fn send(&self, to: Recipients, message: &Arc<Message>, renewed_for: Round) {
         match to {
@@ -73,7 +78,7 @@ impl Upstreams {
 
     fn call(&self, to: ValidatorId, message: &Arc<Message>, renewed_for: Round) {
         let Some(upstream) = self.upstreams.get(to.index()) else { return };
-        let calls = Arc::clone(match &**message {
+        let calls = Arc::clone(match message.bare() {
             Message::Transfers { batch, transfers, .. } => {
                 return upstream.forwarder.send(renewed_for, *batch, transfers);
             }
@@ -103,10 +108,14 @@ async fn exchange(
     chain: &Chain,
     message: &Message,
 ) -> Result<Option<Bytes>, tessel_client::Error> {
-    match message {
-        Message::Ask(request) => client.sync(encode(request), MAX_ANSWER_BYTES).await,
-        Message::Offence(offence) => {
-            client.hand_in(&Evidence::of(offence.clone(), chain)).await.map(|()| None)
+    match message.bare() {
+        _ if let Some(question) = Question::of(message) => {
+            client.sync(question.encode(), MAX_ANSWER_BYTES).await
+        }
+        Message::Offence(offence)
+            if let Some(chain) = chain.in_epoch(message.tag().map_or(0, |tag| tag.number)) =>
+        {
+            client.hand_in(&Evidence::of(offence.clone(), &chain)).await.map(|()| None)
         }
         _ => Ok(None),
     }

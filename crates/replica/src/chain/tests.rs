@@ -1,3 +1,4 @@
+mod closing;
 mod edges;
 
 use std::sync::Arc;

@@ -13,7 +13,7 @@ mod stamping;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use tessel_protocol::{Hash, Interval, Time, ValidatorId};
+use tessel_protocol::{Checkpoint, Hash, Interval, Time, ValidatorId};
 
 use self::stamping::Stamping;
 use crate::context::Context;
@@ -43,10 +43,12 @@ struct Passed {
 pub struct Challenges {
     /// Newest first.
     passed: VecDeque<Passed>,
-    stamps: VecDeque<Hash>,
+    /// Each with its block.
+    stamps: VecDeque<(Hash, Checkpoint)>,
     asked_at: Option<Time>,
     has_heard_upstream: bool,
     met: Option<Hash>,
+    witness: Option<Checkpoint>,
     trails: Arc<Trails>,
     stamping: Stamping,
 }
@@ -55,6 +57,11 @@ impl Challenges {
     /// The newest of this node's own challenges that is met.
     pub fn met(&self) -> Option<Hash> {
         self.met
+    }
+
+    /// E5: the earliest final block that is known to have met a challenge of this run.
+    pub fn witness(&self) -> Option<Checkpoint> {
+        self.witness
     }
 
     pub fn trails(&self) -> Arc<Trails> {
@@ -140,8 +147,8 @@ impl Challenges {
     }
 
     /// A block with this stamp has been reported.
-    pub fn on_final(&mut self, cx: &mut Context, stamp: Hash) {
-        self.stamps.push_front(stamp);
+    pub fn on_final(&mut self, cx: &mut Context, block: Checkpoint, stamp: Hash) {
+        self.stamps.push_front((stamp, block));
         self.stamps.truncate(KEPT_STAMPS);
         for (asker, trail) in self.stamping.trails_to(stamp) {
             if Some(asker) == cx.peers.me() {
@@ -157,7 +164,9 @@ impl Challenges {
     fn compare(&mut self, cx: &mut Context) {
         let mut has_changed = false;
         for Passed { answers, met_by, .. } in &mut self.passed {
-            for (_, (_, legs)) in answers.extract_if(.., |_, (stamp, _)| self.stamps.contains(stamp)) {
+            let block_with = |stamp: &Hash| self.stamps.iter().find(|it| it.0 == *stamp).map(|it| it.1);
+            for (_, (stamp, legs)) in answers.extract_if(.., |_, (stamp, _)| block_with(stamp).is_some()) {
+                self.witness = self.witness.into_iter().chain(block_with(&stamp)).min();
                 if met_by.as_ref().is_none_or(|best| legs.len() < best.len()) {
                     (*met_by, has_changed) = (Some(legs), true);
                 }

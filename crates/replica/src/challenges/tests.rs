@@ -5,6 +5,7 @@ use crate::limits::Limits;
 use crate::peers::Peers;
 use crate::testing::{Effects, context};
 
+const BLOCK: Checkpoint = Checkpoint { round: tessel_protocol::Round(1), hash: Hash::ZERO };
 const LIAR: ValidatorId = ValidatorId(0);
 const HONEST: ValidatorId = ValidatorId(1);
 
@@ -40,7 +41,7 @@ impl Follower {
     /// Takes an answer, and then reports the block that it leads to.
     fn hear(&mut self, from: ValidatorId, trail: &Trail) {
         self.challenges.on_trail(&mut self.cx, from, trail);
-        self.challenges.on_final(&mut self.cx, trail.stamp().unwrap());
+        self.challenges.on_final(&mut self.cx, BLOCK, trail.stamp().unwrap());
     }
 }
 
@@ -58,15 +59,15 @@ fn only_a_trail_from_its_own_batch_to_a_reported_stamp_meets_a_challenge() {
         let mut follower = Follower::drawing(hash(0), Vec::new());
         assert_eq!(follower.asks(LIAR), [hash(0)]);
         let Follower { cx, challenges } = &mut follower;
-        challenges.on_final(cx, old);
+        challenges.on_final(cx, BLOCK, old);
         challenges.on_trail(cx, LIAR, &lie);
-        challenges.on_final(cx, old);
+        challenges.on_final(cx, BLOCK, old);
         assert_eq!((challenges.met(), challenges.doubt().is_some()), (None, true));
 
         assert_eq!(follower.asks(HONEST), [hash(0)]);
         let (Follower { cx, challenges }, truth) = (&mut follower, trail(hash(0), 2));
         if is_block_first {
-            challenges.on_final(cx, hash(0));
+            challenges.on_final(cx, BLOCK, hash(0));
             challenges.on_trail(cx, HONEST, &truth);
         } else {
             follower.hear(HONEST, &truth);
@@ -101,7 +102,7 @@ fn a_leader_gives_each_of_1_200_validators_one_place_and_one_datagram() {
     }
     let stamp = leader.stamp().unwrap();
     assert_eq!(leader.stamp(), None);
-    [stamp; 2].into_iter().for_each(|stamp| leader.on_final(&mut cx, stamp));
+    [stamp; 2].into_iter().for_each(|stamp| leader.on_final(&mut cx, BLOCK, stamp));
     let effects = Effects::take(&mut cx);
     assert_eq!(effects.sent().len(), 1_199);
     for (_, message) in effects.sent() {

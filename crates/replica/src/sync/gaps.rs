@@ -84,6 +84,13 @@ impl Gaps {
             unsearched.push(start..last + 1);
             *top = last;
         }
+        // The certificates of an epoch that has closed are no longer taken.
+        let first = cx.chain.epoch().height.0 + 1;
+        stretches.retain(|stretch| stretch.heights.start >= first);
+        unsearched.retain_mut(|heights| {
+            heights.start = heights.start.max(first);
+            heights.start < heights.end
+        });
         let mut room = cx.limits.segment_headers.min(STRETCH_BLOCKS) as u32;
         while let Some(highest) = unsearched.last_mut().filter(|_| room > 0) {
             let heights = highest.start.max(highest.end.saturating_sub(room))..highest.end;

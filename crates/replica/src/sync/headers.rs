@@ -140,6 +140,14 @@ impl Headers {
             return Ok(());
         }
         let held = blocks.get(&link.target());
+        // Its certificates cannot be checked here, and need not be.
+        if header.epoch() != cx.chain.epoch().number {
+            if body.is_some() && held.is_some_and(|held| !held.is_whole()) {
+                self.waiting
+                    .insert(header.round, (from, JustifiedBlock { finalized: None, ..block.clone() }));
+            }
+            return self.check_next(cx, blocks);
+        }
         let lacks_header = (held.is_none() && header.round > blocks.anchor().checkpoint.round)
             || blocks.lacks_earlier(cx, header.round);
         let lacks_body = lacks_header || held.is_some_and(|held| !held.is_whole());
@@ -241,6 +249,10 @@ fn news_in(blocks: &Blocks, batch: Vec<JustifiedBlock>) -> Result<Segment, tesse
     let (carried, mut segment): (Vec<_>, _) = (carried.map(|it| it.vote).collect(), Segment::default());
     for JustifiedBlock { header, justified, finalized, body } in batch {
         let Certificate { vote, .. } = justified;
+        if header.epoch() != blocks.store().epoch() {
+            segment.bodies.extend(body.map(|body| (vote.target(), body)));
+            continue;
+        }
         let is_news = !carried.contains(&vote) && !blocks.certificates().knows(&vote)?;
         segment.certificates.extend(is_news.then_some(justified).into_iter().chain(finalized));
         segment.bodies.extend(body.map(|body| (vote.target(), body)));

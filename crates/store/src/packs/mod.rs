@@ -118,7 +118,7 @@ impl Packs {
             page.extend(new);
             if change.is_thin {
                 thin(&mut page);
-                self.chain.get().inspect(|chain| prefer_carried(&mut page, chain));
+                change.chain.as_ref().inspect(|chain| prefer_carried(&mut page, chain));
             }
             Row::of(&page)
         };
@@ -138,6 +138,8 @@ pub(crate) struct Change {
     pub is_thin: bool,
     /// Whether it was not thin before.
     pub thins_all: bool,
+    /// In the latest epoch.
+    pub chain: Option<Chain>,
 }
 
 /// Each block is still covered by a certificate that stays: the last of its run, or a later one.
@@ -159,12 +161,16 @@ fn thin(page: &mut Page) {
 /// the vote, and only a second copy of the carried one compresses to nothing. A quorum that forks could finalize a header
 /// with a false one, so that is checked first.
 fn prefer_carried(page: &mut Page, chain: &Chain) {
+    let Some(epoch) = page.keys().next().map(Key::epoch) else { return };
+    let Some(chain) = &chain.in_epoch(epoch) else { return };
     let differs = |carried: &&Certificate| {
-        let own = page.get(&Key::of_vote(&carried.vote)).and_then(Item::certificate);
+        let own = page.get(&Key::of_vote(epoch, &carried.vote)).and_then(Item::certificate);
         own.is_some_and(|own| own.vote == carried.vote && **own != **carried)
     };
     let carried = page.values().filter_map(|item| item.header()?.parent_certificate.as_ref());
     let others = Vec::from_iter(carried.filter(differs).cloned());
     let verified = if others.is_empty() { None } else { Certificate::verify_all(others, chain) };
-    page.extend(verified.iter().flatten().map(|it| (Key::of_vote(&it.vote), Item::Certificate(it.shared()))));
+    page.extend(
+        verified.iter().flatten().map(|it| (Key::of_vote(epoch, &it.vote), Item::Certificate(it.shared()))),
+    );
 }

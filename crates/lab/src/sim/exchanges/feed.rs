@@ -1,7 +1,7 @@
 //! A client of the feed. The production [`FeedReader`] judges every block. This file only makes the calls
 //! that `tessel_client::Feed` would, for a caller that tries again after each error.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use tessel_client::{FeedReader, Verdict};
 use tessel_ledger::Refusal;
 use tessel_node::api::Rejection;
@@ -43,7 +43,7 @@ impl Feed {
             let others = nodes.iter().filter(|&&node| node != nodes[self.serving]);
             let held = others.filter_map(|&node| sim.api(self.number, node)?.store.evidence().ok()?);
             self.fork =
-                held.into_iter().find(|it| it.proves_fork(&sim.chain) && it.verify(&sim.chain).is_ok());
+                held.into_iter().find(|it| it.proves_fork(&sim.chain) && sim.epochs.verify(it).is_ok());
         }
         if self.fork.is_none() && !self.read(sim, nodes[self.serving])? {
             (self.serving, self.since, self.next_lookout) = ((self.serving + 1) % nodes.len(), now, now);
@@ -53,7 +53,9 @@ impl Feed {
         if let Some(evidence) = &self.fork {
             sim.record.witnesses[self.number].proof.get_or_insert_with(|| (now, evidence.clone()));
             for charge in &evidence.charges {
-                nodes.iter().for_each(|&node| sim.hand_in(self.number, node, &charge.offence));
+                nodes.iter().for_each(|&node| {
+                    sim.hand_in(self.number, node, evidence.epoch_number(), &charge.offence)
+                });
             }
             pause_ms = sim.chain.slot_ms();
         }
@@ -65,8 +67,12 @@ impl Feed {
     fn read(&mut self, sim: &mut Simulation, node: ValidatorId) -> Result<bool> {
         let now = sim.now();
         let Some(answer) = self.ask(sim, node)? else { return Ok(false) };
+        // Unlike a real client it takes each node's own handovers, so it has none of another branch.
+        let epoch = answer.as_ref().map_or(0, |block| block.finality.header.epoch());
+        let chain = sim.api(self.number, node).and_then(|api| sim.chain_of(api.store).in_epoch(epoch));
+        let chain = chain.context("a node serves a block of an epoch that it has not reached")?;
         let (was_searching, witness) = (self.reader.is_searching(), &mut sim.record.witnesses[self.number]);
-        let verdict = self.reader.offer(&sim.chain, answer.as_ref());
+        let verdict = self.reader.offer(&chain, answer.as_ref());
         ensure!(
             verdict.is_ok() || !sim.plan.is_honest(node),
             "it refused validator {node}'s block: {verdict:?}"

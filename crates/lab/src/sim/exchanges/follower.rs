@@ -7,8 +7,10 @@ use anyhow::{Result, anyhow};
 use rand::RngExt;
 use tessel_node::api::withholds_answer;
 use tessel_protocol::{Time, ValidatorId};
-use tessel_replica::{Input, Machine, Message, Output, Recipients, Replica, Role, Setup, serve};
-use tessel_store::{Batch, Store};
+use tessel_replica::{
+    Input, Machine, Message, Output, Question, Recipients, Replica, Role, Setup, serve_follower,
+};
+use tessel_store::{Batch, Step, Store};
 
 use crate::sim::{Simulation, jobs, node::Disk};
 
@@ -104,6 +106,11 @@ impl Follower {
                 self.plan(sim, self.worker_free, Cause::Input(Input::Done(job.run())));
             }
             Output::Write(batch) => {
+                let handovers = batch
+                    .steps()
+                    .iter()
+                    .filter_map(|it| if let Step::Handover(it) = it { Some(it) } else { None });
+                witness.handovers.extend(handovers.map(|handover| (**handover).clone()));
                 self.writing.push_back(batch);
                 self.plan(sim, now + SYNC_MS, Cause::Written);
             }
@@ -126,14 +133,17 @@ impl Follower {
 
     fn call(&self, sim: &mut Simulation, from: ValidatorId, message: &Message) -> Result<()> {
         let node = sim.plan.exchanges[self.number].nodes[from.index()];
-        match message {
-            Message::Offence(offence) => sim.hand_in(self.number, node, offence),
+        match message.bare() {
+            Message::Offence(offence) => {
+                sim.hand_in(self.number, node, message.tag().map_or(0, |tag| tag.number), offence)
+            }
             Message::Ask(request) => {
+                let question = Question { request: request.clone(), tag: message.tag() };
                 let api = sim.api(self.number, node).filter(|api| !withholds_answer(api.phase, request));
-                let answer = api.map(|api| serve(api.store, &sim.chain, request));
+                let answer = api.map(|api| serve_follower(api.store, sim.chain_of(api.store), &question));
                 if let Some(answer) = answer.transpose()?.flatten() {
                     let arrival = sim.now() + sim.draw_one_way_ms();
-                    self.plan(sim, arrival, Cause::Input(Input::Message { from, message: answer.into() }));
+                    self.plan(sim, arrival, Cause::Input(Input::Message { from, message: answer }));
                 }
             }
             _ => {}

@@ -9,7 +9,7 @@ mod follower;
 mod strays;
 
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
-use tessel_protocol::{Offence, Time, ValidatorId};
+use tessel_protocol::{Chain, Offence, Time, ValidatorId};
 use tessel_replica::{Input, Phase};
 use tessel_store::Store;
 
@@ -117,11 +117,19 @@ impl Simulation<'_> {
     }
 
     /// `POST /v1/evidence`.
-    fn hand_in(&mut self, number: usize, node: ValidatorId, offence: &Offence) {
-        if let Some(at) = self.api(number, node).and_then(|api| api.core)
-            && let Ok(verified) = offence.clone().verify(&self.chain)
+    fn hand_in(&mut self, number: usize, node: ValidatorId, epoch: u32, offence: &Offence) {
+        if let Some(Api { core: Some(at), store, .. }) = self.api(number, node)
+            && let Some(chain) = self.chain_of(store).in_epoch(epoch)
+            && let Ok(offence) = offence.clone().verify(&chain)
         {
-            self.deliver(at, Input::Offence(verified));
+            self.deliver(at, Input::Offence { epoch, offence });
         }
+    }
+
+    /// The chain in a store's epoch.
+    fn chain_of(&self, store: &Store) -> &Chain {
+        let begun =
+            store.epoch().checked_sub(1).and_then(|closed| store.handover(closed)).map(|it| it.begins());
+        self.epochs.chains().find(|chain| Some(chain.epoch().id()) == begun).unwrap_or(&self.chain)
     }
 }

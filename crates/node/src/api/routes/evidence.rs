@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::{Extension, Json, extract::State};
 use tessel_client::EvidenceStatus;
-use tessel_protocol::{Evidence, EvidenceError, Offence};
+use tessel_protocol::{Chain, Evidence, EvidenceError, Offence};
 
 use super::{Called, Shared};
 use crate::api::{Api, Rejection, extract};
@@ -31,15 +31,16 @@ pub async fn hand_in(
     let text = extract::bytes(&caller, body, MAX_EVIDENCE_BYTES).await?;
     // The text keeps its room to the end, for the offences that are read from it.
     let _room = text.clone();
-    let news = api.read(&caller, move |api, _| news(api, extract::parse(&text)?)).await?;
+    let (chain, news) = api.read(&caller, move |api, _| news(api, extract::parse(&text)?)).await?;
     // One turn for each, so that a long file waits for the readers and is cut short by the caller's rate.
     for offence in news.iter().cloned() {
-        let verified = api.read(&caller, |api, _| Ok(offence.verify(api.node.chain())?)).await?;
-        if !api.node.accuse(verified) {
+        let (epoch, chain) = (chain.epoch().number, chain.clone());
+        let verified = api.read(&caller, move |_, _| Ok(offence.verify(&chain)?)).await?;
+        if !api.node.accuse(epoch, verified) {
             return Err(Rejection::Busy("its core has no room"));
         }
     }
-    let synced = tokio::time::timeout(SYNC_TIME, once_held(&api, &news)).await;
+    let synced = tokio::time::timeout(SYNC_TIME, once_held(&api, &chain, &news)).await;
     synced.map(Json).map_err(|_| UNSYNCED)
 }
 
@@ -58,20 +59,33 @@ fn held(api: &Api) -> Arc<Evidence> {
     api.node.evidence().unwrap_or_else(|| Evidence::new(api.node.chain()).into())
 }
 
-/// The offences that this node lacks, if they are genuine. A fork comes first, since it matters most.
-fn news(api: &Api, evidence: Evidence) -> Result<Vec<Offence>, Rejection> {
-    let (chain, held) = (api.node.chain(), held(api));
+fn held_in(api: &Api, chain: &Chain) -> Arc<Evidence> {
+    let none = Evidence::new(chain);
+    let latest = api.node.evidence().filter(|latest| latest.epoch == none.epoch);
+    let earlier = || api.node.evidence().and(api.node.store().evidence_in(chain));
+    latest.or_else(earlier).unwrap_or_else(|| none.into())
+}
+
+/// The file's epoch, and the offences that this node lacks, if they are genuine. A fork comes first, since it matters most.
+/// The node goes by its own handovers, and not by the file's.
+fn news(api: &Api, evidence: Evidence) -> Result<(Chain, Vec<Offence>), Rejection> {
+    let chain =
+        &api.node.latest_chain()?.in_epoch(evidence.epoch_number()).ok_or(EvidenceError::OtherEpoch)?;
+    let (evidence, held) = (Evidence { handovers: Vec::new(), ..evidence }, held_in(api, chain));
     evidence.check_form(chain)?;
     let offences = evidence.charges.into_iter().map(|charge| charge.offence);
     let mut news: Vec<_> = offences.filter(|offence| held.would_grow(offence, chain)).collect();
     news.sort_by_key(|offence| !offence.is_fork(chain));
-    Ok(news)
+    Ok((chain.clone(), news))
 }
 
-async fn once_held(api: &Api, news: &[Offence]) -> EvidenceStatus {
-    let chain = api.node.chain();
+async fn once_held(api: &Api, chain: &Chain, news: &[Offence]) -> EvidenceStatus {
     loop {
-        let held = held(api);
+        let (latest, held) = (held(api), held_in(api, chain));
+        // After a fork a node takes no evidence of any other epoch.
+        if latest.epoch != held.epoch && latest.proves_fork(chain) {
+            return EvidenceStatus { culprits: latest.culprits(chain).count(), halted: true };
+        }
         let (culprits, halted) = (held.culprits(chain), held.proves_fork(chain));
         let is_held = |offence: &Offence| {
             let named = offence.culprits(chain);

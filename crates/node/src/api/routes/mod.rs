@@ -4,6 +4,7 @@ mod accounts;
 mod blocks;
 mod evidence;
 mod failures;
+mod handovers;
 mod node;
 mod page;
 mod pipeline;
@@ -86,6 +87,7 @@ pub fn router(api: Arc<Api>) -> Router {
         .routes(routes!(blocks::feed_stream))
         .routes(routes!(blocks::block))
         .routes(routes!(blocks::headers))
+        .routes(routes!(handovers::handovers))
         .routes(routes!(summary::summary))
         .routes(routes!(node::status))
         .routes(routes!(node::rounds))

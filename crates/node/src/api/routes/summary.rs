@@ -4,7 +4,7 @@ use axum::extract::State;
 use axum::response::Response;
 use serde::{Deserialize, Serialize};
 use tessel_ledger::Refusal;
-use tessel_protocol::{Hash, Header, Height, Signers, Transfer, TransferId, Vote};
+use tessel_protocol::{Hash, Header, Height, Signers, Transfer, TransferId};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{Called, Shared, node::large};
@@ -66,8 +66,7 @@ fn summarize(api: &Api, tip: &Tip, height: Height, from: usize) -> Result<BlockS
     };
     let store = api.node.store();
     let header = store.final_header(height)?.ok_or(Refusal::HistoryUnavailable)?;
-    let signers = |vote| store.certificate_for(vote).map(|found| found.map(|it| it.signers));
-    let target = header.checkpoint();
-    let (justified_by, finalized_by) = (signers(header.link())?, signers(Vote::Finalize { target })?);
-    Ok(BlockSummary { hash: target.hash, header, justified_by, finalized_by, transfers })
+    let [justified_by, finalized_by] =
+        [store.justification(&header)?, store.finalization(&header)?].map(|found| Some(found?.signers));
+    Ok(BlockSummary { hash: header.checkpoint().hash, header, justified_by, finalized_by, transfers })
 }

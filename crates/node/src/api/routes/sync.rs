@@ -8,7 +8,7 @@ use axum::extract::State;
 use axum::http::{StatusCode, header::CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use tessel_protocol::{Height, Round, encode};
-use tessel_replica::{Errand, Found, Limits, Message, OldBlock, Phase, Piece, Request, Source};
+use tessel_replica::{Errand, Found, Limits, Message, OldBlock, Phase, Piece, Question, Request, Source};
 use tessel_store::{Store, StoreError};
 
 use super::{Called, Shared};
@@ -27,17 +27,17 @@ const MAX_REQUEST_BYTES: usize = 8_192;
         (status = OK, content_type = "application/octet-stream", description = "The answer."),
         (status = NO_CONTENT, description = "This node does not have what was asked for.")))]
 pub async fn sync(State(api): Shared, Extension(caller): Called, body: Body) -> Result<Response, Rejection> {
-    let request: Request = borsh::from_slice(&extract::bytes(&caller, body, MAX_REQUEST_BYTES).await?)
+    let question = Question::decode(&extract::bytes(&caller, body, MAX_REQUEST_BYTES).await?)
         .map_err(|error| Rejection::Malformed(format!("this is not a follower's request: {error}")))?;
-    if withholds_answer(api.node.status().phase, &request) {
+    if withholds_answer(api.node.status().phase, &question.request) {
         return Ok(StatusCode::NO_CONTENT.into_response());
     }
     let (holder, mut found) = (Arc::clone(&caller), None);
     if matches!(
-        request,
+        question.request,
         Request::Holding { .. } | Request::Pieces { source: Source::Record { .. } | Source::Bodies, .. }
     ) {
-        let request = request.clone();
+        let request = question.request.clone();
         let errand =
             api.read(&caller, move |api, tip| Ok(errand_for(api.node.store(), tip.height, &request)?));
         if let Some(errand) = errand.await? {
@@ -45,18 +45,20 @@ pub async fn sync(State(api): Shared, Extension(caller): Called, body: Body) -> 
         }
     }
     let answer = api.read(&caller, move |api, _| {
-        let serve = |request: &Request| tessel_replica::serve(api.node.store(), api.node.chain(), request);
+        let (chain, Question { request, tag }) = (api.node.latest_chain()?, question);
+        let serve =
+            |request| tessel_replica::serve_follower(api.node.store(), &chain, &Question { request, tag });
         let message = match (&request, found) {
             (Request::Pieces { source: Source::Bodies, .. }, Some(Found::Block(old))) => {
                 let (source, indices) = (Source::Headers { with_bodies: false }, vec![old.header.round.0]);
-                serve(&Request::Pieces { source, indices })?.map(|header| with_body(header, &old))
+                serve(Request::Pieces { source, indices })?.map(|header| with_body(header, &old))
             }
-            (Request::Pieces { source: Source::Bodies, .. }, _) => serve(&request)?,
-            (_, Some(found)) => found.answer(&request),
+            (Request::Pieces { source: Source::Bodies, .. }, _) => serve(request)?,
+            (_, Some(found)) => found.answer(&request).map(Arc::new),
             (Request::Challenges(challenges), None) => {
-                api.node.challenge(holder.client(), challenges).map(Message::Trail)
+                api.node.challenge(holder.client(), challenges).map(|trail| Message::Trail(trail).into())
             }
-            (_, None) => serve(&request)?,
+            (_, None) => serve(request)?,
         };
         message.map(|message| holder.hold(encode(&message).into_boxed_slice().into())).transpose()
     });
@@ -77,11 +79,18 @@ fn errand_for(store: &Store, tip: Height, request: &Request) -> Result<Option<Er
     Ok((!store.held()?.contains(&height) && !is_covered()?).then_some(Errand::Block(height)))
 }
 
-fn with_body(mut answer: Message, old: &OldBlock) -> Message {
-    if let Message::Pieces(pieces) = &mut answer
-        && let [Piece::Block(block)] = &mut pieces[..]
-    {
-        block.body = Some(old.body.clone());
+fn with_body(mut answer: Arc<Message>, old: &OldBlock) -> Arc<Message> {
+    match Arc::make_mut(&mut answer) {
+        Message::InEpoch { message, .. } => *message = with_body(Arc::clone(message), old),
+        Message::Pieces(pieces) => {
+            // In an earlier epoch a trailing block may have that round.
+            if let [Piece::Block(block)] = &mut pieces[..]
+                && block.header.checkpoint() == old.header.checkpoint()
+            {
+                block.body = Some(old.body.clone());
+            }
+        }
+        _ => {}
     }
     answer
 }

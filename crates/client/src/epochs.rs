@@ -1,0 +1,62 @@
+//! The handovers that a client has verified, from the genesis on.
+//!
+//! A proof is checked in its block's epoch, so the client first fetches the handovers that lead there, from the node
+//! that sent the proof. It keeps the first good one for each epoch: only a fork can make a second.
+
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use tessel_protocol::{Chain, Handover, ProofError};
+
+use crate::{Endpoint, Error, HandoverPage};
+
+pub(crate) struct Epochs(Mutex<Followed>);
+
+struct Followed {
+    /// After the last of the handovers.
+    chain: Chain,
+    handovers: Vec<Handover>,
+}
+
+impl Epochs {
+    pub fn new(chain: &Chain) -> Self {
+        Self(Mutex::new(Followed { chain: chain.at_genesis().clone(), handovers: Vec::new() }))
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Followed> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn chain_in(&self, epoch: u32) -> Result<Chain, ProofError> {
+        let chain = &self.lock().chain;
+        chain.in_epoch(epoch).ok_or(ProofError::OtherEpoch { block: epoch, known: chain.epoch().number })
+    }
+
+    pub fn leading_to(&self, epoch: u32) -> Vec<Handover> {
+        self.lock().handovers.iter().take(epoch as usize).cloned().collect()
+    }
+
+    /// Takes those that are news, as far as they verify.
+    fn add(&self, handovers: Vec<Handover>) -> Result<(), ProofError> {
+        let followed = &mut *self.lock();
+        for handover in handovers {
+            if handover.terms.epoch > followed.chain.epoch().number {
+                followed.chain = followed.chain.after(&handover)?;
+                followed.handovers.push(handover);
+            }
+        }
+        Ok(())
+    }
+
+    /// Each page must bring the client further, so a node can keep it busy only with handovers that are true.
+    pub async fn reach(&self, node: &Endpoint, epoch: u32) -> Result<Chain, Error> {
+        let mut asked_after = None;
+        loop {
+            let known = match self.chain_in(epoch) {
+                Err(ProofError::OtherEpoch { known, .. }) if asked_after < Some(known) => known,
+                chain => return Ok(chain?),
+            };
+            asked_after = Some(known);
+            self.add(node.get::<HandoverPage>(&format!("/v1/handovers?after={known}")).await?.handovers)?;
+        }
+    }
+}

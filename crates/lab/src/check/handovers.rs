@@ -1,0 +1,53 @@
+//! E4: a validator enters an epoch only once its origin is final, signs only in the epoch that it is in, and never goes back.
+//! And whatever epochs two honest validators are in, neither takes the other for a liar.
+
+use tessel_protocol::{EpochId, Time};
+use tessel_replica::Tag;
+
+use super::finality::disk_replaced_between;
+use super::{Findings, Promise, Run, Signatures};
+use crate::record::Fact;
+
+#[derive(Default, Clone, Copy)]
+struct Whereabouts {
+    epoch: Option<Tag>,
+    /// The latest epoch in which it has signed, and when it last did.
+    signed: (u32, Time),
+}
+
+pub(super) fn check(run: &Run, signatures: &Signatures, findings: &mut Findings) {
+    let mut all = vec![Whereabouts::default(); run.scenario.validators];
+    for (tag, entry) in run.tagged_entries().filter(|(_, entry)| run.is_honest(entry.validator)) {
+        let (who, at) = (entry.validator, entry.at);
+        let Whereabouts { epoch, signed } = &mut all[who.index()];
+        let mut violate = |promise, what: String| {
+            findings.violate(promise, || format!("validator {who} at {} {what}", run.when(at)));
+        };
+        match entry.fact {
+            Fact::Started => *epoch = None,
+            Fact::Entered { epoch: number, origin } => {
+                *epoch = Tag::of(EpochId { number, origin: origin.hash });
+                if !signatures.could_be_final(origin, at) {
+                    violate(
+                        Promise::Finality,
+                        format!("entered epoch {number}, with no quorum for its origin"),
+                    );
+                }
+            }
+            Fact::Voted(_) | Fact::Proposed(_) | Fact::VotedToSkip(_) => {
+                let number = tag.map_or(0, |tag| tag.number);
+                if tag != *epoch || (number < signed.0 && !disk_replaced_between(run, who, signed.1, at)) {
+                    violate(
+                        Promise::HonestSigning,
+                        format!("signed in epoch {number}, which it had left or not entered"),
+                    );
+                }
+                *signed = (number, at);
+            }
+            Fact::Distrusted(peer) if run.is_honest(peer) => {
+                violate(Promise::NoFalseAccusation, format!("took honest validator {peer} for a liar"));
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! The epochs of a run, on every branch.
+
+use tessel_protocol::{Chain, Evidence, EvidenceError, Handover, Signers};
+
+use crate::record::{Fact, Record};
+
+/// Each as a handover has verified it, in the order in which they came to light.
+pub struct Epochs(Vec<(Chain, Option<Handover>)>);
+
+impl Epochs {
+    pub fn new(genesis: &Chain) -> Self {
+        Self(vec![(genesis.clone(), None)])
+    }
+
+    pub fn of(genesis: &Chain, record: &Record) -> Self {
+        let closings = record.entries.iter().filter_map(|entry| match &entry.fact {
+            Fact::Closed(handover) => Some(&**handover),
+            _ => None,
+        });
+        let mut handovers =
+            Vec::from_iter(closings.chain(record.witnesses.iter().flat_map(|it| &it.handovers)));
+        handovers.sort_by_key(|handover| handover.terms.epoch);
+        let mut epochs = Self::new(genesis);
+        handovers.into_iter().for_each(|handover| epochs.learn(handover));
+        epochs
+    }
+
+    pub fn learn(&mut self, handover: &Handover) {
+        let is_new = self.chains().all(|known| known.epoch().id() != handover.begins());
+        let closed = self.chains().find(|it| is_new && it.origin().hash == handover.terms.previous_origin);
+        let next = closed.and_then(|closed| closed.after(handover).ok());
+        self.0.extend(next.map(|next| (next, Some(handover.clone()))));
+    }
+
+    pub fn chains(&self) -> impl Iterator<Item = &Chain> {
+        self.0.iter().map(|(chain, _)| chain)
+    }
+
+    /// More than one has this number only after a fork.
+    pub fn numbered(&self, number: u32) -> impl Iterator<Item = &Chain> {
+        self.chains().filter(move |chain| chain.epoch().number == number)
+    }
+
+    pub fn of_evidence(&self, evidence: &Evidence) -> Option<&Chain> {
+        self.chains().find(|chain| Evidence::new(chain).epoch == evidence.epoch)
+    }
+
+    /// The culprits.
+    pub fn verify(&self, evidence: &Evidence) -> Result<Signers, EvidenceError> {
+        evidence.verify(self.of_evidence(evidence).ok_or(EvidenceError::OtherEpoch)?)
+    }
+
+    /// With the handovers that lead to its epoch, as a file has it.
+    pub fn for_saving(&self, evidence: &Evidence) -> Evidence {
+        let beginning = |origin| self.0.iter().find(|(chain, _)| chain.origin().hash == origin)?.1.as_ref();
+        let last = evidence.epoch.and_then(|epoch| beginning(epoch.origin));
+        let back = std::iter::successors(last, |handover| beginning(handover.terms.previous_origin));
+        let handovers = Vec::from_iter(back.cloned()).into_iter().rev().collect();
+        Evidence { handovers, ..evidence.clone() }
+    }
+}

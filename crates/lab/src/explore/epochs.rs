@@ -1,0 +1,20 @@
+//! Short epochs for any scenario.
+
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::IndexedRandom};
+
+use crate::scenario::{Behaviour, Scenario};
+
+/// With the shortest, most faults last for several epochs, and a block in four closes one.
+const EPOCH_SLOTS: [u32; 8] = [1, 2, 2, 3, 3, 5, 8, 20];
+
+/// One scenario in two has an epoch that is as long as the time to one of its faults, which so meets a closing block.
+pub fn with_epochs(mut scenario: Scenario, seed: u64) -> Scenario {
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed ^ 0xe90c);
+    let aimed = scenario.faults.choose(&mut rng).filter(|_| rng.random());
+    let aimed = aimed.map(|fault| (fault.at_ms() / u64::from(scenario.slot_ms)) as u32).filter(|&it| it > 0);
+    scenario.epoch_slots = aimed.or(EPOCH_SLOTS.choose(&mut rng).copied()).unwrap_or(1);
+    // These know of one epoch only.
+    scenario.byzantine.retain(|group| group.behaviour != Behaviour::PrivateBranch);
+    (scenario.from_checkpoint, scenario.strays) = (None, None);
+    scenario
+}

@@ -1,0 +1,153 @@
+//! The promises across handovers (E1 to E7).
+
+use rayon::prelude::*;
+use serde_json::{Value, json};
+use tessel_lab::explore::{self, Findings, examine};
+use tessel_lab::record::Fact;
+use tessel_lab::report::Report;
+use tessel_lab::scenario::Scenario;
+use tessel_lab::sim::{self, Funds};
+
+const WALLETS: u32 = 40;
+
+/// Epochs of 12 s, from the genesis at 0.
+fn story(validators: usize, duration_s: f64, faults: Value) -> Value {
+    json!({"validators": validators, "duration_s": duration_s, "epoch_slots": 3, "network": "world", "traces": [],
+        "load": {"per_second": 8, "wallets": WALLETS}, "faults": faults})
+}
+
+/// Every promise must hold, and each of these branches be reached.
+fn play(story: &Value, seed: u64, branches: &[&str]) -> Report {
+    let (scenario, funds): (Scenario, _) =
+        (serde_json::from_value(story.clone()).unwrap(), Funds::new(WALLETS).unwrap());
+    let run = sim::run(&scenario, seed, &funds, None).unwrap();
+    let report = Report::new(&run.scenario, &run.chain, &run.record, &run.check());
+    assert_eq!(report.violations, [], "seed {seed} of {story}");
+    for branch in branches {
+        assert!(run.tally.branches.contains_key(branch), "seed {seed} of {story} never {branch}");
+    }
+    report
+}
+
+/// When the first validator begins to write the first handover of the run, with no fault.
+fn closing_s(seed: u64) -> f64 {
+    let scenario: Scenario = serde_json::from_value(story(4, 30.0, json!([]))).unwrap();
+    let funds = Funds::new(WALLETS).unwrap();
+    let record = sim::run(&scenario, seed, &funds, None).unwrap().record;
+    let closed =
+        record.entries.iter().find(|it| matches!(it.fact, Fact::Closed(_)) && it.at > record.start + 4_000);
+    closed.unwrap().at.since(record.start) as f64 / 1_000.0
+}
+
+/// Plays the faults at moments from before the closing block is proposed until after everyone has crossed.
+fn around_a_handover(faults: impl Fn(f64) -> Value + Sync) {
+    (0..16).into_par_iter().for_each(|seed| {
+        let at_s = closing_s(seed) - 0.6 + seed as f64 * 0.06;
+        let report = play(&story(4, 70.0, faults(at_s)), seed, &[]);
+        assert!(report.epochs.last().unwrap().from_s > 50.0, "seed {seed}");
+    });
+}
+
+#[test]
+fn a_handover_adds_under_a_second_to_the_wait() {
+    [4, 16].into_par_iter().for_each(|validators| {
+        let mut story = story(validators, 60.0, json!([]));
+        let with = play(&story, 1, &["crosses a handover at once"]);
+        story["epoch_slots"] = json!(0);
+        let without = play(&story, 1, &[]);
+        assert!(with.epochs.len() > 5 && without.epochs.len() == 1);
+        let [with, without] = [with, without].map(|report| report.whole.wait_ms.max);
+        assert!(with < without + 1_000, "{with} ms, and {without} with no epochs");
+    });
+}
+
+#[test]
+fn everyone_loses_power_at_the_closing_block() {
+    around_a_handover(|at_s| {
+        json!([{"at_s": at_s, "do": "power_loss", "validators": ["0-3"]},
+            {"at_s": at_s + 1.0, "do": "restart", "validators": ["0-3"]}])
+    });
+}
+
+#[test]
+fn a_bare_quorum_is_cut_apart_at_the_closing_block() {
+    around_a_handover(|at_s| {
+        json!([{"at_s": at_s, "do": "partition", "sides": [[0], [1, 2, 3]]},
+            {"at_s": at_s, "do": "kill", "validators": [3]}, {"at_s": at_s + 15.0, "do": "heal"}])
+    });
+}
+
+#[test]
+fn a_disk_is_wiped_at_the_closing_block() {
+    around_a_handover(
+        |at_s| json!([{"at_s": at_s, "do": "wipe", "validators": [0]}, {"at_s": at_s + 0.1, "do": "restart", "validators": [0]}]),
+    );
+}
+
+#[test]
+fn an_image_from_before_the_handover_comes_back_after_it() {
+    around_a_handover(|at_s| {
+        json!([{"at_s": at_s, "do": "snapshot_disk", "validators": [0]},
+            {"at_s": at_s + 3.0, "do": "power_loss", "validators": ["0-3"]},
+            {"at_s": at_s + 3.5, "do": "restore_disk", "validators": [0], "form": "image"},
+            {"at_s": at_s + 4.0, "do": "restart", "validators": ["0-3"]}])
+    });
+}
+
+#[test]
+fn validators_followers_and_feeds_that_are_many_epochs_behind_catch_up() {
+    (0..4).into_par_iter().for_each(|seed| {
+        let mut story = story(7, 150.0, json!([
+            {"at_s": 5, "do": "kill", "validators": [0]}, {"at_s": 5, "do": "wipe", "validators": [1]},
+            {"at_s": 100, "do": "restart", "validators": [0, 1]}, {"at_s": 130, "do": "kill", "validators": [2, 3]}]));
+        story["exchanges"] = ["follower", "feed"].map(|kind| json!({"kind": kind, "nodes": [4, 5], "eclipsed_until_s": 90})).into();
+        if seed % 2 == 1 {
+            story["keep_bodies"] = json!(16);
+        }
+        let report = play(&story, seed, &[]);
+        assert!(report.epochs.last().unwrap().from_s > 135.0, "the two that came back are needed for that");
+    });
+}
+
+/// Each side closes the epoch of the fork, or only one does, or the fork is over before it closes.
+#[test]
+fn a_fork_around_a_handover_convicts_a_third_of_one_set() {
+    (0..12).into_par_iter().for_each(|seed| {
+        let (at_s, for_s) = (closing_s(1) - [4.0, 0.5, 0.0][seed % 3], [3.0, 6.0, 20.0, 50.0][seed / 3]);
+        let mut story = story(
+            4,
+            80.0,
+            json!([
+            {"at_s": at_s, "do": "partition", "sides": [[2], [3]]}, {"at_s": at_s + for_s, "do": "heal"}]),
+        );
+        story["byzantine"] = json!([{"validators": [0, 1], "behaviour": "twins"}]);
+        let report = play(&story, seed as u64, &[]);
+        assert!(report.forked || for_s < 10.0, "seed {seed}");
+        assert!(!report.forked || json!(report.culprits) == json!([0, 1]), "seed {seed}");
+    });
+}
+
+#[test]
+fn random_scenarios_hold_with_short_epochs() {
+    let funds = Funds::new(explore::WALLETS).unwrap();
+    let examined =
+        |seed| examine(&explore::with_epochs(explore::scenario(seed, false), seed), seed, &funds).unwrap();
+    let findings = (0..40).into_par_iter().map(examined).reduce(Findings::default, Findings::and);
+    assert!(
+        findings.failures.is_empty() && findings.tally.branches.contains_key("enters an epoch"),
+        "{findings}"
+    );
+}
+
+/// The first block after the cut closes the epoch, and need not meet everyone's challenge.
+#[test]
+fn known_b243_a_start_across_a_handover_listens_twice() {
+    let faults = json!([{"at_s": 5, "do": "power_loss", "validators": ["0-6"]},
+        {"at_s": 25, "do": "restart", "validators": ["0-4"]}]);
+    let stands_again = |seed| {
+        let report = play(&story(7, 60.0, faults.clone()), seed, &[]);
+        let back_s = report.epochs.iter().map(|epoch| epoch.from_s).find(|&from_s| from_s > 25.0).unwrap();
+        report.whole.missed_at_s.iter().any(|&at_s| at_s > back_s)
+    };
+    assert!((0..8).into_par_iter().any(stands_again), "B243 is mended");
+}

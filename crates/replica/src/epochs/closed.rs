@@ -1,0 +1,137 @@
+//! Offences in an epoch that has closed (promise 2).
+//!
+//! Two branches share a last origin, and the two certificates that convict a third are both of that epoch. A node may
+//! have left it long ago. It then compares what a peer shows with its store, and halts as it would have at the time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use tessel_protocol::{Certificate, Chain, Evidence, Offence, ValidatorId, Verified};
+
+use crate::chain::Blocks;
+use crate::context::Context;
+use crate::event::Event;
+use crate::interface::{Recipients, Step};
+use crate::message::Message;
+use crate::notice::Notice;
+
+#[derive(Default)]
+pub struct Closed {
+    /// The evidence of those epochs, where the store may not have all of it yet.
+    evidence: BTreeMap<u32, Arc<Evidence>>,
+    /// What this node has halted on, whatever its epoch.
+    fork: Option<Arc<Evidence>>,
+    /// The peers that were shown it in this slot, and those that have shown a fork themselves.
+    warned: BTreeSet<ValidatorId>,
+    aware: BTreeSet<ValidatorId>,
+}
+
+impl Closed {
+    pub(super) fn keep(&mut self, evidence: Arc<Evidence>) {
+        self.evidence.extend((!evidence.charges.is_empty()).then(|| (evidence.epoch_number(), evidence)));
+    }
+
+    pub fn on_fork(&mut self, evidence: Arc<Evidence>) {
+        self.fork = Some(evidence);
+    }
+
+    /// Whether this node has halted on a fork in another epoch than its own. It then takes nothing more of its own.
+    pub fn has_forked(&self, cx: &Context) -> bool {
+        self.fork.as_ref().is_some_and(|fork| fork.epoch != Evidence::new(&cx.chain).epoch)
+    }
+
+    /// Compares a peer's quorum certificates with their neighbours in the store, as `Certificates` does in its own epoch.
+    pub(super) fn compare(
+        &mut self,
+        cx: &mut Context,
+        blocks: &Blocks,
+        from: ValidatorId,
+        chain: &Chain,
+        message: &Message,
+    ) -> Step {
+        if let Message::Offence(offence) = message {
+            self.accuse(cx, blocks, from, chain, offence.clone());
+            return Ok(());
+        }
+        let store = blocks.store().in_epoch(chain.epoch().number);
+        for theirs in message.certificates().filter(|it| it.signers.count() >= chain.quorum()) {
+            let number = theirs.vote.span().target;
+            let near = [store.certificates_before(number, 1)?, store.certificates_from(number, 2)?].concat();
+            if let Some(ours) = near.iter().find(|ours| ours.vote.conflict(&theirs.vote).is_some()) {
+                self.accuse(
+                    cx,
+                    blocks,
+                    from,
+                    chain,
+                    Offence::votes(Certificate::clone(ours), theirs.clone()),
+                );
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn accuse(
+        &mut self,
+        cx: &mut Context,
+        blocks: &Blocks,
+        from: ValidatorId,
+        chain: &Chain,
+        offence: Offence,
+    ) {
+        if self.evidence_in(blocks, chain).is_some_and(|evidence| evidence.would_grow(&offence, chain)) {
+            match offence.verify(chain) {
+                Ok(offence) => self.add(cx, blocks, chain, &offence),
+                Err(_) => cx.distrust(from),
+            }
+        }
+    }
+
+    /// Records an offence that was verified in this epoch, if it is news. The one that halts this node goes to everyone.
+    pub fn add(&mut self, cx: &mut Context, blocks: &Blocks, chain: &Chain, offence: &Verified<Offence>) {
+        let Some(mut evidence) = self.evidence_in(blocks, chain) else { return };
+        if !Arc::make_mut(&mut evidence).add(offence, chain) {
+            return;
+        }
+        let (offence, is_fork) = (Offence::clone(offence), offence.is_fork(chain));
+        self.keep(Arc::clone(&evidence));
+        if is_fork && self.fork.replace(Arc::clone(&evidence)).is_none() {
+            cx.send_in(chain.epoch().id(), Recipients::Everyone, Message::Offence(offence.clone()));
+        }
+        cx.notify(Notice::Accused { evidence, is_fork });
+        cx.emit(Event::Accused { culprits: offence.culprits(chain), offence, fork: is_fork });
+    }
+
+    /// `None` after a fork in any other epoch, whose proof must stay the last evidence that was written.
+    fn evidence_in(&self, blocks: &Blocks, chain: &Chain) -> Option<Arc<Evidence>> {
+        let (known, none) = (self.evidence.get(&chain.epoch().number).cloned(), Evidence::new(chain));
+        let is_taken = self.fork.as_ref().is_none_or(|fork| fork.epoch == none.epoch);
+        is_taken.then(|| known.or_else(|| blocks.store().evidence_in(chain)).unwrap_or_else(|| none.into()))
+    }
+
+    /// Shows the fork to a peer that the `evidence` part does not hear, unless it has shown one.
+    pub(super) fn warn(&mut self, cx: &mut Context, peer: ValidatorId, message: &Message) {
+        match message {
+            Message::Offence(offence) if offence.is_fork(&cx.chain) => _ = self.aware.insert(peer),
+            _ => self.show_fork(cx, peer),
+        }
+    }
+
+    /// A slot has begun. No upstream ever asks a follower, so that hands the fork in.
+    pub(super) fn enter(&mut self, cx: &mut Context) {
+        self.warned.clear();
+        if self.has_forked(cx) {
+            let unaware = Vec::from_iter(cx.peers.upstreams().filter(|it| !self.aware.contains(it)));
+            unaware.into_iter().for_each(|upstream| self.show_fork(cx, upstream));
+        }
+    }
+
+    fn show_fork(&mut self, cx: &mut Context, peer: ValidatorId) {
+        if let Some(evidence) = &self.fork
+            && let Some((fork, epoch)) = evidence.fork(&cx.chain).zip(evidence.epoch)
+            && self.warned.insert(peer)
+        {
+            cx.send_in(epoch, Recipients::One(peer), Message::Offence(fork.clone()));
+        }
+    }
+}

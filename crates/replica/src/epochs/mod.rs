@@ -1,0 +1,131 @@
+//! Peers that are in another epoch.
+//!
+//! Invariant: no other part sees a message of any epoch but the present one, so no honest signature is taken for a lie.
+//! A signature is checked only in the epoch that its message names, and compared only with those of that epoch.
+//!
+//! | The peer's epoch is | This node |
+//! |---|---|
+//! | Earlier | Shows it the certificates that closed that one, and serves it from the store (E7). `closed` compares what it has sent |
+//! | The next | Keeps its message until the handover is synced, and polls it |
+//! | Later | Polls it |
+//! | A rival, with another origin | Polls it in the epoch before. It does the same, until they reach the last that they share |
+
+mod closed;
+mod early;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tessel_consensus::Signal;
+use tessel_protocol::{Chain, Evidence, ValidatorId};
+
+use self::closed::Closed;
+use self::early::Early;
+use crate::chain::Blocks;
+use crate::context::Context;
+use crate::interface::{Fault, Recipients, Step};
+use crate::message::{Message, Request};
+use crate::notice::Notice;
+use crate::peers::Answer;
+use crate::tag::When;
+use crate::work::of_tip;
+
+#[derive(Default)]
+pub struct Epochs {
+    pub closed: Closed,
+    early: Early,
+    /// The peers that were polled in this slot, each with the closed epoch that it was about.
+    polled: BTreeSet<(ValidatorId, u32)>,
+    /// Whether a peer that is ahead has brought a poll forward in this slot.
+    has_hurried: bool,
+}
+
+impl Epochs {
+    /// Returns the message without its tag, if it is for the other parts.
+    pub fn sort(
+        &mut self,
+        cx: &mut Context,
+        blocks: &Blocks,
+        from: ValidatorId,
+        message: Arc<Message>,
+    ) -> Result<Option<Arc<Message>>, Fault> {
+        let when = if message.is_of_an_epoch() { When::of(&cx.chain, message.tag()) } else { When::Present };
+        if matches!(when, When::Present) && !self.closed.has_forked(cx) {
+            return Ok(Some(message.into_bare()));
+        }
+        self.closed.warn(cx, from, message.bare());
+        match when {
+            When::Present => {}
+            When::Earlier(chain) => self.on_earlier(cx, blocks, from, &chain, message.bare())?,
+            When::Later(number) => {
+                let is_news = !std::mem::replace(&mut self.has_hurried, true);
+                cx.notify(Notice::Holder { peer: from, is_news });
+                if number == cx.chain.epoch().number + 1 {
+                    self.early.keep(cx, from, message);
+                }
+            }
+            When::Rival(number) => {
+                let before = number.checked_sub(1).and_then(|before| cx.chain.in_epoch(before));
+                before.iter().for_each(|before| self.poll(cx, blocks, from, before));
+            }
+        }
+        Ok(None)
+    }
+
+    fn on_earlier(
+        &mut self,
+        cx: &mut Context,
+        blocks: &Blocks,
+        from: ValidatorId,
+        chain: &Chain,
+        message: &Message,
+    ) -> Step {
+        let epoch = chain.epoch().number;
+        self.closed.compare(cx, blocks, from, chain, message)?;
+        match message {
+            Message::Ask(request @ (Request::Poll { .. } | Request::Pieces { .. })) => {
+                cx.notify(Notice::Asked { from, epoch, request: request.clone() })
+            }
+            // It says where the peer is, which may be on another branch.
+            Message::Status(_) => self.poll(cx, blocks, from, chain),
+            // These may be answers of a peer that has moved on too, and two such must not go on answering each other.
+            Message::Signal { signal: Signal::Certified, .. } | Message::Pieces(_) | Message::Offence(_) => {}
+            Message::Shard(_) => {}
+            _ if cx.peers.may_answer(from, Answer::Certificates) => {
+                let best = Some(of_tip(&blocks.store().in_epoch(epoch))?.into());
+                let handover = Message::Signal { signal: Signal::Certified, best };
+                cx.send_in(chain.epoch().id(), Recipients::One(from), handover);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Asks for what follows the last block that a closed epoch finalized here. If the peer is on another branch of it,
+    /// its answer has either a link that passes that block, or the certificates of an earlier one that a link here passes.
+    fn poll(&mut self, cx: &mut Context, blocks: &Blocks, peer: ValidatorId, chain: &Chain) {
+        let epoch = chain.epoch().id();
+        if let Some(handover) = blocks.store().handover(epoch.number)
+            && !blocks.is_halted()
+            && self.polled.insert((peer, epoch.number))
+        {
+            let request = Request::Poll { after: handover.finality.last().round, bodies_after: None };
+            cx.send_in(epoch, Recipients::One(peer), Message::Ask(request));
+        }
+    }
+
+    /// A slot has begun.
+    pub fn enter(&mut self, cx: &mut Context) {
+        self.polled.clear();
+        self.has_hurried = false;
+        self.early.age();
+        self.closed.enter(cx);
+    }
+
+    /// An epoch has closed with this evidence. Returns the messages that came before the next began.
+    pub fn close(&mut self, evidence: Arc<Evidence>) -> Vec<(ValidatorId, Arc<Message>)> {
+        self.closed.keep(evidence);
+        self.has_hurried = false;
+        self.early.take()
+    }
+}

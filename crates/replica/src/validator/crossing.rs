@@ -1,0 +1,51 @@
+//! E4 to E6: signing in the next epoch.
+//!
+//! A wiped validator may already have voted there. L12 covers that, but takes seconds. If the origin's hash depends on a
+//! challenge that was drawn in this run, no earlier run can have signed over it, and the validator signs at once.
+
+use std::sync::Arc;
+
+use tessel_consensus::{Highest, Input};
+use tessel_protocol::{Checkpoint, Marks};
+use tessel_signer::Signer;
+
+use super::questions::Questions;
+use super::{Validator, unless_refused};
+use crate::chain::Blocks;
+use crate::context::Context;
+use crate::event::{Detail, Event};
+use crate::interface::Step;
+
+impl Validator {
+    /// Takes a signer to the epoch that the store is in. Its record goes with it if its witness is on this branch.
+    pub fn bring(cx: &Context, blocks: &Blocks, signer: &mut Signer) -> Step {
+        let is_witnessed = signer.witness().map_or(Ok(false), |it| blocks.store().precedes(&cx.chain, it))?;
+        Ok(signer.enter(Arc::clone(&cx.chain), is_witnessed)?)
+    }
+
+    /// The handover is synced. Nothing that peers have said, or that a start has made sure of, holds any longer.
+    pub fn enter_epoch(&mut self, cx: &mut Context, blocks: &Blocks) -> Step {
+        Self::bring(cx, blocks, &mut self.signer)?;
+        let (clock, highest) = (cx.now, Highest { finalized: cx.chain.origin().round, ..Highest::default() });
+        self.rules.next_epoch(Arc::clone(&cx.chain), clock, highest);
+        cx.trace(|| Some(Detail::NextEpoch { clock, highest }));
+        (self.questions, self.askers) = (Questions::new(cx), Default::default());
+        (self.has_rejoined, self.has_started_over) = (false, false);
+        Ok(())
+    }
+
+    /// This final block met a challenge of this run.
+    pub fn on_witness(&mut self, cx: &mut Context, blocks: &Blocks, witness: Checkpoint) -> Step {
+        let is_fresh = witness.round <= cx.chain.origin().round && !self.has_started_over;
+        if blocks.is_halted() {
+            return Ok(());
+        }
+        if is_fresh && !self.rules.may_sign() && unless_refused(self.signer.cross(witness))?.is_some() {
+            self.has_rejoined = true;
+            let origin = cx.chain.origin();
+            self.input(cx, Input::Cross { origin: origin.round });
+            cx.emit(Event::Resumed { marks: Marks::default(), from_record: false, head: origin });
+        }
+        Ok(self.signer.note_witness(witness)?)
+    }
+}
