@@ -9,7 +9,7 @@ import { room, slotClosedBy, slotOf } from "../src/calendar.js";
 import { inDomain } from "../src/encoding.js";
 import { Genesis, Header, Terms } from "../src/formats.js";
 import { Chain, Invalid, checkpointOf, parseJson, verifyAccount, verifyEvidence } from "../src/index.js";
-import { chainOf, verifyFailure, verifyFeed, verifyReceipt } from "../src/index.js";
+import { Client, chainOf, verifyFailure, verifyFeed, verifyReceipt } from "../src/index.js";
 import * as fromNodes from "../src/proofs.js";
 import { readVectors, vectors as old } from "./pinned.js";
 
@@ -49,7 +49,7 @@ test("a genesis has the fields of its version, within their limits, and asks for
   const bad = [
     { version: 3 },
     { seats: undefined },
-    { rules: 5 },
+    { rules: 6 },
     { blocks_per_slot: 41 },
     { slot_bytes: 39_999 },
     { slot_bytes: 80_000_001 },
@@ -60,6 +60,11 @@ test("a genesis has the fields of its version, within their limits, and asks for
   for (const change of bad) judge(false, () => new Chain({ ...vectors.genesis, ...change }));
   judge(false, () => new Chain({ ...old.genesis, slot_bytes: 2_000_000 }));
   assert.equal(new Chain({ ...vectors.genesis, blocks_per_slot: 40, slot_bytes: 80_000_000 }).beatMs, 100);
+});
+
+test("known B240: a chain with epochs has verifiers, and no client", () => {
+  const timed = new Chain({ ...vectors.genesis, rules: 5, epoch_slots: 10 });
+  assert.throws(() => new Client(timed, ["http://127.0.0.1:1"]), /cannot follow/);
 });
 
 for (const { kind, about, valid, proof } of vectors.proofs) {
