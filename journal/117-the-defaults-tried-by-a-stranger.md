@@ -31,4 +31,4 @@ Its option and the Rust client's argument stay, since to remove them would stop 
 - A password in the place of an ordinary file is still quoted. To stop naming missing files would spoil the commonest error of all. A missing file that should hold a secret is not named.
 - `tessel genesis` takes a development wallet's address. Anyone can pay one on a real chain, and a refusal would then stop the founding of its successor.
 - The SDK knows only the development wallets that its process has made. Its pinned vectors use them on a chain of another name.
-- After a handover, `bridge check` still says that the bridge is ready, and a deposit is then neither minted nor listed by `refunds`. This is from reading, and must be mended before a chain with a bridge changes its validators.
+- Every command of the bridge refuses a genesis with epochs ([B240](B240-what-cannot-follow-a-handover.md)). Once a chain of rules 3 or 4 can reach a handover too, `bridge check` must look for one: a later deposit is neither minted nor listed by `refunds`.

@@ -122,7 +122,10 @@ Those of the keepers are in [changed-tests/history.md](changed-tests/history.md)
 | [109](109-the-promises-run-by-run.md) | What did each whole run of the black-box check find? | Every run, the failed ones too | The manual has only the last |
 | [110](110-version-4.md) | What must the signed formats hold, if they change only once? | An extension to the header and parameters in the genesis. Verifiers take every value, and validators one | Yes |
 | [111](111-verifying-handovers.md) | How does a receipt verify after its validators have changed? | It carries its handovers, which only the reader of a file follows | Yes. Retired keys are still trusted |
-| [112](112-what-nodes-still-need-for-epochs.md) | What do nodes still need to make a handover? | A list for each part, and three things to decide first | None of it is built |
+| [112](112-what-nodes-still-need-for-epochs.md) | What do nodes still need to make a handover? | A list for each part, and three things to decide first | Built in [113](113-handing-over.md), for equal sets |
+| [113](113-handing-over.md) | How does a running node go from one epoch to the next? | Its voting parts begin anew, and one part keeps other epochs from the rest | Yes, with `epoch_slots` |
+| [114](114-what-epochs-still-need.md) | What do epochs still need? | Signals, changing sets, and clients that follow | None of it is built |
+| [115](115-testing-handovers.md) | Do the promises hold across handovers? | In the simulator, and in small models | Yes |
 | [116](116-disks-as-an-operator-meets-them.md) | Do the new store and the keepers hold up in an operator's hands? | No false verdict. Four faults were found and mended, three of them with lost or read-only eras | Yes. It lists what is open |
 | [117](117-the-defaults-tried-by-a-stranger.md) | Do the new defaults hold for someone who did not write them? | Paying once and the watchers did. Seven other faults are mended | Four gaps are left, and listed |
 
@@ -330,6 +333,10 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B191](B191-wallets-that-wander.md) | On full cores, throughput halves if wallets do not keep to one node | Open |
 | [B192](B192-a-search-from-height-one.md) | Every start searched for missing certificates from height 1 | Fixed |
 | [B193](B193-late-founders.md) | A chain whose founders ran `init` late never started | Fixed |
+| [B240](B240-what-cannot-follow-a-handover.md) | The bridge, the SDK's client and checkpoints cannot follow a handover | Open |
+| [B241](B241-evidence-without-its-handovers.md) | Evidence of a later epoch could not be verified, or made, for want of handovers | Fixed |
+| [B242](B242-a-record-with-no-witness.md) | A chain with epochs and late founders stood for good after its first block | In part |
+| [B243](B243-two-starts-across-a-handover.md) | After a power cut, a handover can stop payments a second time | Open |
 | [B245](B245-a-thin-link-after-a-stall.md) | A needed validator on a thin link is late after a stall under load | Open |
 | [B250](B250-an-archive-that-finds-rot.md) | An archive that found a block rotten told the client to ask an archive | Fixed |
 | [B251](B251-a-deleted-file-counts-as-held.md) | The blocks of a deleted file count as held until one is read | Open |
