@@ -333,9 +333,17 @@ A story that was played in two batches counts with the later. No named test was 
 `long_absence` was played only by its author. The other 25 were played once on earlier commits of that day, and are in no verdict. They held, but for `any_cut` and `nemesis_quick` below.
 
 Six of the eleven broken promises are the known ones: B1 in `old_disks_imaged`, and B62 in `empty_disks`.
-The other five are all from the first play of `slow_uplinks`: streams fell silent, and 93,855 transfers were unsettled after 90 s. **That is not traced, and the story is unchanged.**
-The likely cause is the story's own clients, which read each node's whole feed through the same 10 Mbit/s. The script that it came from read no feed, and required only finality within five slots and a sender that is not blocked. Both of those held.
-The next step is to shape only the validators' datagrams, and to have someone else read that change.
+The other five are all from the first play of `slow_uplinks`: streams fell silent, and 93,855 transfers were unsettled after 90 s.
+**That was mostly the story's fault.** Its clients read every feed and receipt through the same 10 Mbit/s as the datagrams, where the script that it came from read no feed. All these runs had seed 858145, and a shared machine:
+
+| What the 10 Mbit/s carries | bc055182 | That day's code |
+|---|---|---|
+| Everything | The same three checks fail, with 90,130 unsettled | As above |
+| The datagrams, and the payers' answers | Not run | `waiters_are_told` fails, with 100,247 unsettled |
+| The datagrams alone, as now | No stream is late. The backlog drains in 71, 51 and 92 s | No stream is late. It drains in 76 and 72 s. Twice it had not after 90 s, with 500 and 15,272 left |
+
+Finality never stood for over 10.3 s in the runs of that table that were read for it. The load is about four times what these links carry, so the backlog drains at their pace, and the drain's 90 s are marginal for both builds.
+That limit is unchanged, so **`slow_uplinks` can still fail `everything_is_settled`.** The last two runs of each build were given 150 s, only to time them. So few runs cannot say whether the newer code is slower here.
 
 These failed on the way:
 

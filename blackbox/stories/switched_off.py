@@ -32,6 +32,10 @@ async def plug_in(s, node, link_mbit):
     if link_mbit:
         shape = f"tc qdisc add dev eth0 root tbf rate {link_mbit}mbit burst 16k limit 1500k"
         subprocess.run([*node.prefix, *shape.split()], check=True)
+        # The clients' answers alone are more than such a link carries, so they leave by a second cable.
+        cable = f"{node.name}-api"
+        ip(f"link add {cable} type veth peer name eth1 netns {holder.pid}", f"link set {cable} master switch up")
+        ip("link set eth1 up", *(f"route add {SUBNET}.{host} dev eth1" for host in (250, 251)), inside=node.prefix)
     # What the package sets, or else Debian 12's default.
     most = [*re.findall(r"wmem_max *= *(\d+)", SYSCTL.read_text()), "212992"][0]
     node.extra = {"LD_PRELOAD": s.net.library("send_buffer"), "WMEM_MAX": most}

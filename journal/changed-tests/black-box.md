@@ -9,6 +9,7 @@ and found them as strict about what is lost. `compare` alone no longer shows tha
 | `keeps_what_it_says` took a node to hold a block if the statuses before a question and after its answer both said so | Those in between must say so too | It is the same while `history_start` only rises. It now also falls: in `nemesis_quick`, seed 5067, it went from 1 to 1,281 and back to 1,144 within two seconds, and the answer was given at 1,281. That record was checked again, and not played again |
 | `bodies_outlive_a_snapshot` knew that a snapshot was taken, since a later block was `history_unavailable` | It knows from the `skipped` event in the node's trace | A node now fetches such a block. What the node must still serve is unchanged |
 | A forgery of `snapshots` called a plain follower an archive, which then lacked blocks | It takes one page out of the archive's feed | Any node now serves every block. The check is unchanged |
+| `slow_uplinks` sent the clients' answers through the nodes' links of 10 Mbit/s | Only what nodes send each other goes through them | The load, the rate and every limit are the same. The feeds alone were more than the link carries, and bc055182 failed in the same way. The link is lighter than the old script's by its payers' answers. [Run 11](../109-the-promises-run-by-run.md#run-11-traced) has the figures |
 | `late_archive`: the archive gets every body that its upstream still serves | It gets every body of the chain | Two of four validators hold every era between them |
 | `archive_behind_a_gap` made its gap by pruning | By `tessel history forget` | Validators no longer prune what nobody else has |
 | Stories with few `keep_bodies` pruned block by block | They also set eras of 16 blocks | With eras of 4,096 they would prune nothing |
