@@ -128,6 +128,7 @@ Those of the keepers are in [changed-tests/history.md](changed-tests/history.md)
 | [115](115-testing-handovers.md) | Do the promises hold across handovers? | In the simulator, and in small models | Yes |
 | [116](116-disks-as-an-operator-meets-them.md) | Do the new store and the keepers hold up in an operator's hands? | No false verdict. Four faults were found and mended, three of them with lost or read-only eras | Yes. It lists what is open |
 | [117](117-the-defaults-tried-by-a-stranger.md) | Do the new defaults hold for someone who did not write them? | Paying once and the watchers did. Seven other faults are mended | Four gaps are left, and listed |
+| [118](118-figures-from-an-idle-machine.md) | What do the new store and catching up measure on an idle machine? | Waits and processor time are as before, and writes take 7.4 ms at p99.9. A validator takes 15 to 20 MB more | Yes. Pruning and the largest merges were not measured |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
 
