@@ -11,8 +11,9 @@ Do the promises hold across the handovers of [113](113-handing-over.md)? They di
 | The same with `--blackouts`, and with `--images`, 60 seeds each | All hold |
 | The tester's own: 1,381 stories and 480 seeds | All hold |
 | `lab/tests/epochs.rs`: a power cut, a partition, a wiped disk and an old image, each at 16 moments around a closing block, and 12 partitions with twins | All hold |
+| One drill of 7 real nodes at 300 transfers a second, with a kill, a wiped disk and a restart of all, over 11 handovers | It holds |
 | Chains with no epochs, against the build before | The tester found 100 of 100 simulations the same byte for byte. Old stores and records open, and old and new nodes mix |
-| Planted bugs | A message that is taken for the present epoch's, and an epoch that closes late, must be caught by the checker. Not crossing at once must be caught by `compare` |
+| Planted bugs | A message that is taken for the present epoch's, and an epoch that closes late, are caught by the checker. Not crossing at once is caught by `compare` |
 
 ## The wait
 
