@@ -343,6 +343,7 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B251](B251-a-deleted-file-counts-as-held.md) | The blocks of a deleted file count as held until one is read | Open |
 | [B252](B252-a-deleted-pack.md) | A deleted pack of headers is not fetched again | Open |
 | [B253](B253-a-hung-disk-of-eras.md) | A hung disk of eras keeps a node from serving its peers | Open |
+| [B254](B254-a-stream-that-waited-in-silence.md) | A feed's stream waited in silence for an old block | Fixed |
 | [B260](B260-a-block-after-a-known-fork.md) | The Rust feed yielded blocks after another of its nodes had proof of a fork | Fixed |
 | [B261](B261-a-proxy-for-ones-own-machine.md) | With a company's `http_proxy`, no client could reach a node on its own machine | Fixed |
 | [B262](B262-an-id-with-a-carriage-return.md) | An `--id` that a script read from a Windows file was paid a second time | Fixed |

@@ -18,7 +18,7 @@ use super::{Api, Rejection, lock};
 const AT_ONCE: usize = 16;
 /// Each takes up to 6 MB.
 const KEPT_BLOCKS: usize = 4;
-/// With the wait for a turn, that is the time between a stream's heartbeats.
+/// With the wait for a turn, that is the longest that a stream is silent.
 const WAIT: Duration = Duration::from_secs(3);
 /// Besides what its answer costs.
 const POINTS: u32 = 10;

@@ -143,6 +143,18 @@ fn a_client_whose_block_is_slow_to_come_is_told_to_ask_again_and_starts_no_secon
     assert_eq!(code(stage.run(stage.client.block(Height(1)))), "ok");
 }
 
+#[test]
+fn b254_a_stream_whose_block_is_slow_to_come_ends_and_says_why() {
+    let (stage, _) = pruned();
+    stage.core().queue = Some(Vec::new());
+    let read = async {
+        tokio::time::timeout(Duration::from_secs(60), raw(&stage, "/v1/feed/stream?after=0", None)).await
+    };
+    let (_, lines) = stage.run(read).expect("it ends");
+    let last: serde_json::Value = serde_json::from_str(lines.lines().last().unwrap()).unwrap();
+    assert_eq!((&last["event"], &last["problem"]["code"]), (&"closed".into(), &"busy".into()), "{lines}");
+}
+
 /// B8. A transfer has two entries in the index: one by its id, and one by its sender and nonce.
 #[test]
 fn a_paid_transfer_that_the_index_has_lost_is_not_said_to_have_failed() {

@@ -19,7 +19,6 @@ use super::{
     Called, HEARTBEAT_INTERVAL, JSON, JSON_LINES, Shared, Wait, body_of, to_json, to_line, unless_evicted,
 };
 use crate::api::callers::Caller;
-use crate::api::errands::FETCHING;
 use crate::api::extract::{Path, Query};
 use crate::api::history::final_in;
 use crate::api::{Api, Rejection};
@@ -171,7 +170,6 @@ impl Follower {
         }
         let block = match read(&self.api, &self.caller, self.after + 1).await {
             Err(Rejection::RateLimited { .. }) => return Ok(Some(heartbeat())),
-            Err(rejection) if rejection == FETCHING => return Ok(Some(heartbeat())),
             block => block?,
         };
         (self.after, self.last_block) = (self.after + 1, Instant::now());
