@@ -19,6 +19,7 @@ can show the promise, and that its [named tests](../blackbox/also.toml) passed. 
 | 9 | ba7568dd | 76 stories and 14 named tests, on 32 cores | 9101, `nemesis-9102`, `nemesis-9103`, `nemesis_quick-9102`, `nemesis_quick-9103`, `nemesis_small-9102`, `nemesis_small-9103`, `slow_restarts-9102`, `slow_restarts-9103` | 15 broken, 58 held, 6 not run, 11 tests pass. The check itself: old_disk-9101, story_took_hold |
 | 10 | 4d534cfe | 76 stories and 14 named tests, on 32 cores | 10101, `nemesis-10102`, `nemesis-10103`, `nemesis_quick-10102`, `nemesis_quick-10103`, `nemesis_small-10102`, `nemesis_small-10103`, `slow_restarts-10102`, `slow_restarts-10103` | 7 broken, 66 held, 6 not run, 11 tests pass |
 | 11 | 8491a72c, f6a78687 and 364343ee | 65 stories and 0 named tests, on 7 cores | 745143, `any_call-406305`, `api_flood-858145`, `archive_behind_a_gap-406305`, `archives-406305`, `as_typed-858145`, `bad_files-858145`, `blocked_log-858145`, `empty_record-858145`, `full-406305`, `handed-858145`, `kept_history-406305`, `late_archive-858145`, `late_witnesses-858145`, `lone-858145`, `nemesis-406305`, `outbound_proxy-858145`, `plain-858145`, `power_cuts-858145`, `preflight-858145`, `relapse-406305`, `relocation-858145`, `rotten_halt-858145`, `secrets-858145`, `short-406305`, `slips-858145`, `slow_uplinks-858145`, `slow_witnesses_rebooted-858145`, `snapshots-406305`, `spent_ration-406305`, `upgrade_halted-406305`, `upgrade_stalled-406305` | 11 broken, 68 held, 21 not run |
+| 12 | af2bef64 | 122 stories and 0 named tests, on 32 cores | 485184, `nemesis-485185`, `nemesis-485186`, `nemesis_quick-485185`, `nemesis_quick-485186`, `nemesis_small-485185`, `nemesis_small-485186`, `slow_restarts-485185`, `slow_restarts-485186` | 9 broken, 75 held, 16 not run. The check itself: api_flood-485184, broke. Also failed: checkpoints-485184, was_asked_with_a_hole. The check itself: checkpoints-485184, forgeries_are_noticed. The check itself: crashes-485184, forgeries_are_noticed. The check itself: plain-485184, forgeries_are_noticed |
 
 Run 2's three more came from one failure of `checkpoints`, which was [the story's fault](changed-tests.md#the-story-checkpoints). When that failure was brought about again, they were P7, P42 and P64.
 
@@ -356,3 +357,25 @@ These failed on the way:
 | `nemesis_quick-5067` | `keeps_what_it_says` took for granted that `history_start` only rises | [The check was wrong](changed-tests/black-box.md). The same record then held |
 | `handed`, once | Its twins did not fork, since their own `init` had marked them as late founders | The rig was wrong. It held twice afterwards |
 | `snapshots-406305`, `plain-406305` | Forgeries went unnoticed. The first no longer made a block go missing. The checks of the second are skipped while the cores are full, as they were | The first was replaced. Both held in the last batch |
+
+## Run 12, traced
+
+At af2bef64, with seeds 485184 to 485186, once, in 17 minutes, on a release build. Its chains have no epochs. `new_wire` and the named tests were left out, and `slow_uplinks` was the mended story, which held.
+It was run by an author of the fixes. A few simulations and two small builds ran beside it.
+
+| Promises | Story | What it was |
+|---|---|---|
+| P6, P23, P24, P26, P35 | `old_disks_imaged` | What is left of [B1](B01-a-third-of-old-disks.md). Those who know better start after 15 s, and starters listen for 11. The three stories with slow or late witnesses held |
+| P11 | `empty_disks` | [B62](B62-a-third-of-empty-disks.md) |
+| P8 | `slow_restarts-485185` | 20.3 s after a plain restart of five on links of 1.9 s. It fits [B162](B162-a-finalize-vote-barred-by-a-skip.md), and was not traced vote by vote |
+| P55 | `far_behind` | **New: [B254](B254-a-stream-that-waited-in-silence.md),** and mended afterwards |
+| P73 | `any_bit` | [The story's fault](changed-tests/black-box.md). In 78 of 200 flips the follower went back, as it now should, and had no peer to catch up from. None forgot the fork |
+
+Four faults of the check itself are not mended:
+
+| Story | What it was |
+|---|---|
+| `crashes` | A forgery lowers the last status. That was sent 2 ms before the answer that reported the last block, and the check compares only with the latest report. It should compare with the latest before the question |
+| `plain` | The forgery of a stream that never tells went unnoticed. It was not traced. In run 11 that was since the cores were full |
+| `checkpoints` | The validator's hole was not seen open around a kill, so the story did not show what it is for, and one forgery had nothing to change |
+| `api_flood` | The story's own process ran out of its 20,000 files |

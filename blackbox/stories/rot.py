@@ -5,6 +5,7 @@ import os
 import shutil
 from asyncio import sleep
 from collections import Counter
+from math import inf
 
 from harness.stage import story, until
 
@@ -143,6 +144,15 @@ async def any_bit(s, flips=200):
             return (
                 "says so, and stops" if node.code == 1 and "damaged" in node.log()[-1] else f"BAD: {node.last_words()}"
             )
+        # It may go back, to fetch the rest again. With nobody to ask it must then serve nothing as current, and deny no receipt.
+        if (
+            now.get("height", inf) < status["height"]
+            and now["phase"] == ("halted" if is_halted else "starting")
+            and any("so it goes back" in line for line in node.log())
+            and (await s.crowd.call("follower", "/ready"))[0] == 503
+            and codes <= {200, 503}
+        ):
+            return "says so, goes back, and waits for peers"
         if now.get("height") != status["height"] or is_halted != (now["phase"] == "halted"):
             return f"BAD: is {now.get('phase')} at height {now.get('height')}, of {status['height']}"
         if codes <= {200}:

@@ -10,6 +10,7 @@ and found them as strict about what is lost. `compare` alone no longer shows tha
 | `bodies_outlive_a_snapshot` knew that a snapshot was taken, since a later block was `history_unavailable` | It knows from the `skipped` event in the node's trace | A node now fetches such a block. What the node must still serve is unchanged |
 | A forgery of `snapshots` called a plain follower an archive, which then lacked blocks | It takes one page out of the archive's feed | Any node now serves every block. The check is unchanged |
 | `slow_uplinks` sent the clients' answers through the nodes' links of 10 Mbit/s | Only what nodes send each other goes through them | The load, the rate and every limit are the same. The feeds alone were more than the link carries, and bc055182 failed in the same way. The link is lighter than the old script's by its payers' answers. [Run 11](../109-the-promises-run-by-run.md#run-11-traced) has the figures |
+| `any_bit`: after a flip the node is whole, or stops, or is unhealthy | It may also go back, if its log says so, it is starting or still halted, `/ready` fails, and it denies no receipt | Going back is now what a node should do, and this one has no peer. It must still have its evidence |
 | `late_archive`: the archive gets every body that its upstream still serves | It gets every body of the chain | Two of four validators hold every era between them |
 | `archive_behind_a_gap` made its gap by pruning | By `tessel history forget` | Validators no longer prune what nobody else has |
 | Stories with few `keep_bodies` pruned block by block | They also set eras of 16 blocks | With eras of 4,096 they would prune nothing |
