@@ -133,7 +133,7 @@ async def any_bit(s, flips=200):
     async def has_evidence():
         return not node.process or await s.get("follower", "/v1/evidence") == evidence
 
-    async def outcome(is_halted):
+    async def outcome(is_halted, may_go_back):
         await s.first_word("follower", seconds=60)
         if is_halted and not await until(has_evidence, 10):
             return "BAD: has forgotten the fork"
@@ -146,7 +146,8 @@ async def any_bit(s, flips=200):
             )
         # It may go back, to fetch the rest again. With nobody to ask it must then serve nothing as current, and deny no receipt.
         if (
-            now.get("height", inf) < status["height"]
+            may_go_back
+            and now.get("height", inf) < status["height"]
             and now["phase"] == ("halted" if is_halted else "starting")
             and any("so it goes back" in line for line in node.log())
             and (await s.crowd.call("follower", "/ready"))[0] == 503
@@ -166,7 +167,8 @@ async def any_bit(s, flips=200):
         s.net.wipe("follower")
         shutil.copytree(node.home / ("running", "halted")[number % 2], node.data)
         by = rot(s, "follower", s.rng.choice([anywhere, at_an_end, at_an_end, in_the_log]))
-        said = await outcome(is_halted=number % 2 == 1)
+        # Damage anywhere else is mended in place, or costs no height.
+        said = await outcome(is_halted=number % 2 == 1, may_go_back="store/log/" in by or "store/snapshots/" in by)
         s.net.kill("follower")
         s.expect(not said.startswith("BAD"), f"{by}: {said}")
         outcomes[said[:40]] += 1

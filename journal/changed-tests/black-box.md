@@ -10,7 +10,7 @@ and found them as strict about what is lost. `compare` alone no longer shows tha
 | `bodies_outlive_a_snapshot` knew that a snapshot was taken, since a later block was `history_unavailable` | It knows from the `skipped` event in the node's trace | A node now fetches such a block. What the node must still serve is unchanged |
 | A forgery of `snapshots` called a plain follower an archive, which then lacked blocks | It takes one page out of the archive's feed | Any node now serves every block. The check is unchanged |
 | `slow_uplinks` sent the clients' answers through the nodes' links of 10 Mbit/s | Only what nodes send each other goes through them | The load, the rate and every limit are the same. The feeds alone were more than the link carries, and bc055182 failed in the same way. The link is lighter than the old script's by its payers' answers. [Run 11](../109-the-promises-run-by-run.md#run-11-traced) has the figures |
-| `any_bit`: after a flip the node is whole, or stops, or is unhealthy | It may also go back, if its log says so, it is starting or still halted, `/ready` fails, and it denies no receipt | Going back is now what a node should do, and this one has no peer. It must still have its evidence |
+| `any_bit`: after a flip the node is whole, or stops, or is unhealthy | After one in the log or a snapshot it may also go back, if its log says so, it is starting or still halted, `/ready` fails, and it denies no receipt | Going back is now what a node should do, and this one has no peer. It must still have its evidence |
 | `late_archive`: the archive gets every body that its upstream still serves | It gets every body of the chain | Two of four validators hold every era between them |
 | `archive_behind_a_gap` made its gap by pruning | By `tessel history forget` | Validators no longer prune what nobody else has |
 | Stories with few `keep_bodies` pruned block by block | They also set eras of 16 blocks | With eras of 4,096 they would prune nothing |
@@ -24,6 +24,9 @@ and found them as strict about what is lost. `compare` alone no longer shows tha
 
 Each check and story of the two large harnesses was compared with its successor as a syntax tree. Nearly all differ only in a name, and no limit changed. The three that are gone are in the table, or in [108](../108-one-rig.md).
 `votes_never_conflict` gained the certificates of blocks. The small scripts of `disk/` and `edges/` were compared only by that entry's map, and no story was played for this reading.
+
+Another reader found the first new `any_bit` too loose, since any file might send the node back. It now names the two folders. It still does not bound how far the node goes back, nor show that it recovers:
+`a_validator_whose_store_is_damaged_goes_back_and_catches_up_with_no_operator` shows that. An author of the fixes read the change to `slow_uplinks`, and found its load and limits unchanged.
 
 `archives_lose_nothing` is weaker only as the table says. `failed_read` now draws its later reads, and the store's `a_read_that_fails_at_a_start_costs_none_of_the_writes` stands beside it.
 

@@ -33,3 +33,4 @@ The second reading is in [archives.md](archives.md).
 
 It says that an empty disk catches up by snapshot, and forced that by pruning. Validators now keep history, so it caught up by blocks, and the replay rightly failed: no run had a `skipped` event.
 The disk is now wiped after 34 s, and not 22, when the chain is over 512 blocks long. It took a snapshot on each of four seeds. Smaller limits did too, but real nodes refuse those.
+A second reader found it as strict, though the replay requires `skipped` of some run, and not of this one.
