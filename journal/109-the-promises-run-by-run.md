@@ -379,3 +379,6 @@ Four faults of the check itself are not mended:
 | `plain` | The forgery of a stream that never tells went unnoticed. It was not traced. In run 11 that was since the cores were full |
 | `checkpoints` | The validator's hole was not seen open around a kill, so the story did not show what it is for, and one forgery had nothing to change |
 | `api_flood` | The story's own process ran out of its 20,000 files |
+
+**Afterwards,** with the same seeds: `far_behind` held with B254 mended, and `api_flood` held unchanged. The changed `any_bit` was played twice, once before its second reading and once after, and 73 and 74 flips sent the follower back.
+The second play held. **The first broke P73 once:** after one flip in the log the follower had its height, and answered 503 for some receipts, but `/health` was 200. That is no wrong answer. It was not traced, and the story's rule stands.
