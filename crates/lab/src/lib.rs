@@ -12,6 +12,7 @@ pub mod conditions;
 pub mod drill;
 pub mod epochs;
 pub mod explore;
+pub mod gauges;
 pub mod growth;
 pub mod load;
 pub mod messages;

@@ -112,6 +112,14 @@ fn every_kind_of_row_gets_its_right_answer() {
     assert_eq!((&report["transfers"], &report["wait_ms"]["count"]), (&counts, &json!(8)));
     let notes = report["notes"].as_array().unwrap();
     assert!(notes.iter().all(|note| note.as_str().unwrap().contains("was strained")), "{notes:?}");
+
+    assert_eq!(report["breakdown"]["transfers"]["due_to_cut_ms"]["count"], 8);
+    let gauges = fs::read_to_string(drill.path("out/gauges.csv")).unwrap();
+    for gauge in
+        ["step_us.JustifyVote", "queue_us.core", "job_us.spread", "sync_us.store", "from_due_ms.sent"]
+    {
+        assert!(gauges.contains(&format!(",{gauge},")), "{gauge} is not in {gauges}");
+    }
 }
 
 #[test]

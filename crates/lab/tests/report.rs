@@ -18,3 +18,16 @@ fn the_peak_of_memory_includes_the_drain() {
     let peaks = [&report.whole, &report.phases[0].figures, &report.phases[1].figures];
     assert_eq!(peaks.map(|figures| figures.validator.rss_mb_max), [300, 0, 300]);
 }
+
+#[test]
+fn the_legs_of_a_lone_transfer_add_up_to_its_wait() {
+    let scenario = json!({"validators": 4, "duration_s": 4, "network": "world",
+        "load": {"per_second": 0.25, "wallets": 100}});
+    let (scenario, funds) = (serde_json::from_value(scenario).unwrap(), Funds::new(100).unwrap());
+    let run = sim::run(&scenario, 1, &funds, None).unwrap();
+    let figures = Report::new(&run.scenario, &run.chain, &run.record, &run.check()).whole;
+    let legs = figures.breakdown.unwrap().transfers;
+    let parts = [legs.due_to_cut_ms, legs.cut_to_reported_ms, legs.reported_to_verified_ms];
+    assert!(parts.iter().all(|part| part.count == 1) && legs.cut_to_reported_ms.max > 0);
+    assert_eq!(parts.iter().map(|part| part.max).sum::<u64>(), figures.wait_ms.max);
+}

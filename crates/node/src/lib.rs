@@ -26,7 +26,7 @@ pub mod seed;
 pub use config::Config;
 pub use keys::{Keys, PASSWORD_FILE_VARIABLE};
 pub use retirement::Retirement;
-pub use runtime::{Clock, Hooks, Node, Trace, WrapMachine, WrapWire, now, run};
+pub use runtime::{Clock, Hooks, Node, Trace, Vitals, WrapJob, WrapMachine, WrapWire, now, run};
 /// The allocator for a program that runs a node. The system's keeps half as much again:
 /// see `journal/08-allocator.md`.
 pub use tikv_jemallocator::Jemalloc as Allocator;

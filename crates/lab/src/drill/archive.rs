@@ -20,11 +20,12 @@ use tessel_protocol::{Evidence, Time, ValidatorId, encode};
 use super::columns::{Answers, Entries};
 use super::layout::Layout;
 use super::log::{self, Line};
+use crate::gauges::Reading;
 use crate::record::{Answer, Entry, Execution, Resent};
 
 pub const PART_FILE: &str = "part.json";
 pub const SEALED: &str = "sealed";
-const MAGIC: &[u8; 16] = b"tessel-record/3\n";
+const MAGIC: &[u8; 16] = b"tessel-record/4\n";
 
 /// Which part of which drill a record is.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
@@ -45,6 +46,7 @@ pub struct Archive {
     pub resent: Vec<Resent>,
     pub evidence: Vec<(ValidatorId, Evidence)>,
     pub executions: Vec<Execution>,
+    pub readings: Vec<Reading>,
     pub traces: Vec<(ValidatorId, Vec<u8>)>,
     pub notes: Vec<String>,
 }
@@ -58,7 +60,7 @@ impl Archive {
 
     /// Replaces a folder of logs by one file, and returns its path.
     pub fn seal(folder: &Path, end: Time) -> Result<PathBuf> {
-        let Self { part, entries, answers, resent, evidence, executions, traces, notes, .. } =
+        let Self { part, entries, answers, resent, evidence, executions, readings, traces, notes, .. } =
             Self::read(folder)?;
         // Pressing hard is worth its time only for records that must be carried home.
         let level = if part.layout.hosts.len() > 1 { 19 } else { 1 };
@@ -70,6 +72,7 @@ impl Archive {
             resent,
             evidence,
             executions,
+            readings,
             traces,
             notes,
         ));
@@ -90,7 +93,7 @@ impl Archive {
         let (mut file, mut magic) = (BufReader::new(File::open(path)?), [0; MAGIC.len()]);
         file.read_exact(&mut magic)?;
         ensure!(magic == *MAGIC, "it is of another kind or version");
-        let (part, end, entries, answers, resent, evidence, executions, traces, notes): (
+        let (part, end, entries, answers, resent, evidence, executions, readings, traces, notes): (
             _,
             _,
             Entries,
@@ -100,16 +103,28 @@ impl Archive {
             _,
             _,
             _,
+            _,
         ) = borsh::from_slice(&zstd::decode_all(file)?)?;
         let (entries, answers) = entries.unpack().zip(answers.unpack()).context("it is damaged")?;
-        Ok(Self { part, end: Some(end), entries, answers, resent, evidence, executions, traces, notes })
+        Ok(Self {
+            part,
+            end: Some(end),
+            entries,
+            answers,
+            resent,
+            evidence,
+            executions,
+            readings,
+            traces,
+            notes,
+        })
     }
 
     fn gather(folder: &Path) -> Result<Self> {
         let part = serde_json::from_slice(&fs::read(folder.join(PART_FILE))?)?;
-        let (entries, answers, resent, evidence, executions, traces, notes) = Default::default();
+        let (entries, answers, resent, evidence, executions, readings, traces, notes) = Default::default();
         let mut archive =
-            Self { part, end: None, entries, answers, resent, evidence, executions, traces, notes };
+            Self { part, end: None, entries, answers, resent, evidence, executions, readings, traces, notes };
         let mut paths = fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
         paths.sort();
         for path in paths {
@@ -139,6 +154,7 @@ impl Archive {
             Line::Note(note) => self.notes.push(note),
             Line::Execution(execution) => self.executions.push(execution),
             Line::Resent(resent) => self.resent.push(resent),
+            Line::Reading(reading) => self.readings.push(reading),
             Line::Over(_) => {}
         }
     }

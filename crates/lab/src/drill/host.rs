@@ -13,8 +13,10 @@ use tessel_protocol::{Chain, Height, Time};
 use super::archive::{PART_FILE, Part};
 use super::fleet::Fleet;
 use super::log::{self, Line, Log};
+use super::probes::{HostProbe, Sampler};
 use super::site::Site;
 use crate::caller::Directory;
+use crate::gauges::Source;
 use crate::load::{Clients, Progress};
 use crate::scenario::{Action, Fault};
 use crate::{clock, report::write_json, wallets::Wallets};
@@ -47,6 +49,7 @@ impl Host {
         };
         let progress = Arc::new(Progress::default());
         let clients = self.start_clients(start, Arc::clone(&progress))?;
+        let sampler = self.start_sampler(start, &progress)?;
 
         let mut display = Display::new(start, self.site.scenario.duration_ms());
         let mut faults = self.site.scenario.faults[past.len()..].iter().peekable();
@@ -65,6 +68,7 @@ impl Host {
         let end = clock::now();
         drop((fleet, display));
         clients.join().map_err(|_| anyhow!("the clients panicked"))??;
+        sampler.join().map_err(|_| anyhow!("the sampler panicked"))?;
         self.check_stores(start, end, &log)?;
 
         let (host, latest_row_ms) = (self.site.host, progress.lateness_ms.load(Relaxed));
@@ -160,6 +164,17 @@ impl Host {
             waiting = runtime.block_on(asked.filter_map(std::future::ready).collect());
         }
         Ok(self.chain.start_of(self.chain.slot_at(clock::now() + 500) + 1))
+    }
+
+    fn start_sampler(&self, start: Time, progress: &Progress) -> Result<thread::JoinHandle<()>> {
+        let sampler = Sampler {
+            source: Source::Host(self.site.host as u32),
+            gauges: progress.gauges.clone(),
+            log: Log::open(&self.site.records.join("host-gauges.log"))?,
+            start: Arc::new(start.into()),
+        };
+        let mut probe = HostProbe::default();
+        Ok(sampler.start(&self.site.scenario, move |gauges| probe.poll(gauges)))
     }
 
     fn start_clients(&self, start: Time, progress: Arc<Progress>) -> Result<thread::JoinHandle<Result<()>>> {

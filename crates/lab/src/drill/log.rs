@@ -11,6 +11,7 @@ use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tessel_protocol::encode;
 
+use crate::gauges::Reading;
 use crate::record::{Answer, Entry, Execution, Resent};
 
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -22,6 +23,7 @@ pub enum Line {
     Note(String),
     Execution(Execution),
     Resent(Resent),
+    Reading(Reading),
 }
 
 pub struct Log(File);

@@ -89,6 +89,7 @@ pub(super) fn combine(scenario: &Scenario, archives: &mut Vec<Archive>, out: &Pa
         record.resent.append(&mut archive.resent);
         record.evidence.append(&mut archive.evidence);
         record.executions.append(&mut archive.executions);
+        record.readings.append(&mut archive.readings);
         record.notes.append(&mut archive.notes);
         for (validator, trace) in archive.traces.drain(..) {
             fs::write(out.join(format!("traces/{validator}.jsonl")), trace)?;

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::{fs, io, path::PathBuf};
+use std::{fs, io, path::PathBuf, time::Instant};
 
 use anyhow::Result;
 use nix::sys::resource::{UsageWho, getrusage};
@@ -13,7 +13,7 @@ use tessel_replica::{Event, Fault, Input, Machine, Output, Status};
 use tessel_store::Store;
 
 use super::log::{Line, Log};
-use super::{site::Site, stores::Shelf};
+use super::{probes::NodeProbe, site::Site, stores::Shelf};
 use crate::record::{Entry, Fact, Sample, is_consensus};
 use crate::{clock, conditions::Instance, watch::Watch};
 
@@ -25,6 +25,7 @@ pub struct Recorder {
     evidence_file: PathBuf,
     watch: Watch,
     meter: Meter,
+    probe: NodeProbe,
     /// Only an honest validator has one.
     shelf: Option<Shelf>,
     /// Blocks that were reported in the last step. They are copied before the next, which is the first
@@ -43,7 +44,7 @@ struct Recorded {
 }
 
 impl Recorder {
-    pub fn open(site: &Site, me: Instance) -> Result<Self> {
+    pub fn open(site: &Site, me: Instance, probe: NodeProbe) -> Result<Self> {
         let file = |kind| site.records.join(format!("{}.{kind}", Site::name(me)));
         let (log, now) = (Log::open(&file("log"))?, clock::now());
         log.write(&[Line::Entry(Entry { at: now, validator: me.validator, fact: Fact::Started })])?;
@@ -58,8 +59,9 @@ impl Recorder {
             me: me.validator,
             log,
             evidence_file: file("evidence"),
-            watch: Watch::default(),
+            watch: Watch::of_every_stage(),
             meter,
+            probe,
             shelf,
             uncopied: Vec::new(),
             reported: Round(0),
@@ -83,7 +85,7 @@ impl Recorder {
             shelf.copy_skipped(store, self.reported)?;
         }
         self.reported = headers.last().map_or(self.reported, |header| header.round);
-        headers.iter().try_for_each(|header| shelf.copy(store, header))
+        headers.iter().try_for_each(|header| self.probe.time_own("copy_block", || shelf.copy(store, header)))
     }
 
     fn record(&mut self, chain: &Chain, outputs: &[Output]) -> Result<()> {
@@ -110,10 +112,12 @@ impl Recorder {
 
 impl Machine for Recorded {
     fn handle(&mut self, now: Time, input: Input, out: &mut Vec<Output>) -> Result<(), Fault> {
+        let Some(step) = self.recorder.probe.before(&input) else { return Ok(()) };
         let is_vote = matches!(&input, Input::Message { message, .. } if is_consensus(message));
         self.recorder.meter.vote_deliveries += u32::from(is_vote);
         let (first, copied) = (out.len(), self.recorder.copy_final_blocks(&self.store));
-        let result = self.inner.handle(now, input, out);
+        let (began, result) = (Instant::now(), self.inner.handle(now, input, out));
+        self.recorder.probe.after(step, began, &out[first..]);
         if let Err(error) = copied.and_then(|()| self.recorder.record(&self.chain, &out[first..])) {
             // To go on unrecorded would make the drill prove less than it says.
             eprintln!("error: {error:#}");

@@ -21,6 +21,8 @@ use tokio::{sync::mpsc, task::JoinSet, time::sleep};
 use self::attempt::Replies;
 pub use self::command::{Options, run};
 use crate::caller::{Call, Directory};
+use crate::gauges::Gauges;
+use crate::record::Reply;
 use crate::workload::Row;
 use crate::{clock, wallets::Wallets};
 
@@ -48,6 +50,7 @@ pub struct Progress {
     pub done: AtomicU64,
     /// The most that any row was sent after it was due. Much of this means that the clients are the bottleneck.
     pub lateness_ms: AtomicU64,
+    pub gauges: Gauges,
 }
 
 #[derive(Clone, Copy)]
@@ -138,14 +141,23 @@ impl Session {
     }
 
     async fn follow(&self, item: Prepared, first: Replies) -> Call {
-        let Clients { directory, give_up, .. } = &self.clients;
+        let Clients { directory, give_up, start, progress, .. } = &self.clients;
+        let note = |step| {
+            progress.gauges.add("from_due_ms", step, clock::now().since(*start + u64::from(item.row.at_ms)))
+        };
+        note("sent");
         let mut call = Call::new(item.number, item.row.node, clock::now(), directory);
         let mut attempts = SelectAll::from_iter([first]);
         while !call.is_over() {
             let wake = call.wake().unwrap_or(*give_up).min(*give_up);
             tokio::select! {
                 biased;
-                Some((node, reply)) = attempts.next() => call.hear(clock::now(), node, reply, directory),
+                Some((node, reply)) = attempts.next() => {
+                    if reply == Some(Reply::Pending) {
+                        note("accepted");
+                    }
+                    call.hear(clock::now(), node, reply, directory);
+                }
                 () = sleep(clock::until(wake)) => {
                     if wake == *give_up {
                         break;

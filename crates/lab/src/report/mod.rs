@@ -1,15 +1,18 @@
-//! What a run writes: `report.json`, `outcomes.csv`, `genesis.json`, `evidence/` and `timeline.svg`.
+//! What a run writes: `report.json`, `outcomes.csv`, `blocks.csv`, `gauges.csv`, `genesis.json`, `evidence/` and `timeline.svg`.
 
+mod breakdown;
 mod figures;
+mod gauges;
 mod plot;
 
 use std::collections::HashMap;
-use std::{fmt, fs, path::Path};
+use std::{fmt, fs, ops::Range, path::Path};
 
 use anyhow::{Context, Result};
 use serde::Serialize;
 use tessel_protocol::{Chain, Slot, Time, ValidatorId};
 
+use self::breakdown::Journeys;
 pub use self::figures::{Counts, Extra, Figures, NEVER_MS, Spread};
 use crate::check::{Outcome, Verdict, Violation, check};
 use crate::epochs::Epochs;
@@ -71,9 +74,10 @@ pub fn write(
 ) -> Result<bool> {
     let verdict = check(scenario, chain, wallets, record);
     let subject = Subject { scenario, chain, record, verdict: &verdict };
-    let report = subject.report();
+    let journeys = Journeys::of(&subject);
+    let report = subject.report(&journeys);
     subject
-        .write_files(out, &report)
+        .write_files(out, &report, &journeys)
         .with_context(|| format!("cannot write the report in {}", out.display()))?;
     println!("{report}The report is in {}", out.display());
     Ok(report.violations.is_empty())
@@ -81,7 +85,8 @@ pub fn write(
 
 impl Report {
     pub fn new(scenario: &Scenario, chain: &Chain, record: &Record, verdict: &Verdict) -> Self {
-        Subject { scenario, chain, record, verdict }.report()
+        let subject = Subject { scenario, chain, record, verdict };
+        subject.report(&Journeys::of(&subject))
     }
 }
 
@@ -95,12 +100,18 @@ struct OutcomeLine {
 }
 
 impl Subject<'_> {
-    fn report(&self) -> Report {
-        let Self { scenario, record, verdict, .. } = self;
+    /// Each one's name, and its stretch of the scenario's time.
+    fn phases(&self) -> impl Iterator<Item = (&str, Range<u64>)> {
+        let scenario = self.scenario;
         let ends = scenario.phases.iter().skip(1).map(|phase| ms(phase.at_s)).chain([scenario.duration_ms()]);
-        let phases = scenario.phases.iter().zip(ends).map(|(phase, end)| PhaseFigures {
-            name: phase.name.clone(),
-            figures: Figures::of(self, ms(phase.at_s)..end),
+        scenario.phases.iter().zip(ends).map(|(phase, end)| (&*phase.name, ms(phase.at_s)..end))
+    }
+
+    fn report(&self, journeys: &Journeys) -> Report {
+        let Self { scenario, record, verdict, .. } = self;
+        let phases = self.phases().map(|(name, span_ms)| PhaseFigures {
+            name: name.into(),
+            figures: Figures::of(self, journeys, span_ms),
         });
         let unknown =
             scenario.unknown.keys().map(|field| format!("the scenario's field `{field}` was ignored"));
@@ -109,7 +120,7 @@ impl Subject<'_> {
             seed: record.seed,
             validators: scenario.validators,
             violations: verdict.violations.clone(),
-            whole: Figures::of(self, 0..scenario.duration_ms()),
+            whole: Figures::of(self, journeys, 0..scenario.duration_ms()),
             recoveries_ms: verdict.recoveries_ms.clone(),
             rejoin_ms: self.rejoins(),
             forked: verdict.history.fork.is_some(),
@@ -154,8 +165,21 @@ impl Subject<'_> {
         Spread::of(times.into_iter().chain(starts.iter().flatten().map(|_| NEVER_MS)))
     }
 
-    fn write_files(&self, out: &Path, report: &Report) -> Result<()> {
+    fn write_gauges(&self, path: &Path) -> Result<()> {
+        let (mut table, Record { start, readings, .. }) = (csv::Writer::from_path(path)?, self.record);
+        for (name, ms) in [("", 0..self.scenario.duration_ms())].into_iter().chain(self.phases()) {
+            let lines = gauges::lines(name, readings, &(*start + ms.start..*start + ms.end));
+            lines.iter().try_for_each(|line| table.serialize(line))?;
+        }
+        Ok(table.flush()?)
+    }
+
+    fn write_files(&self, out: &Path, report: &Report, journeys: &Journeys) -> Result<()> {
         fs::create_dir_all(out.join("evidence"))?;
+        journeys.write(self, &out.join("blocks.csv"))?;
+        if !self.record.readings.is_empty() {
+            self.write_gauges(&out.join("gauges.csv"))?;
+        }
         write_json(&out.join("report.json"), report)?;
         write_json(&out.join("genesis.json"), self.chain.genesis())?;
         let epochs = Epochs::of(self.chain, self.record);

@@ -1,0 +1,69 @@
+//! What a drill measures in order to explain its waits. None of it is checked. `docs/lab.md` lists the gauges.
+
+mod kernel;
+mod node;
+
+use std::sync::{Arc, OnceLock};
+use std::{thread, time::Duration};
+
+use tessel_protocol::Time;
+
+pub use self::kernel::HostProbe;
+pub use self::node::NodeProbe;
+use super::log::{Line, Log};
+use crate::clock;
+use crate::gauges::{Gauges, Reading, Source};
+use crate::scenario::{Scenario, ms};
+
+/// Prime, so that it falls everywhere in a beat.
+const TICK: Duration = Duration::from_millis(191);
+/// A process that is killed loses no more than this of its readings.
+const LONGEST_READING_MS: u64 = 20_000;
+
+pub struct Sampler {
+    pub source: Source,
+    pub gauges: Gauges,
+    pub log: Log,
+    /// The scenario's time zero, once it is known.
+    pub start: Arc<OnceLock<Time>>,
+}
+
+impl Sampler {
+    /// Starts a thread that polls at every tick, and logs the gauges of each phase, until the load ends.
+    pub fn start(
+        self,
+        scenario: &Scenario,
+        mut poll: impl FnMut(&Gauges) + Send + 'static,
+    ) -> thread::JoinHandle<()> {
+        let phases = scenario.phases.iter().map(|phase| ms(phase.at_s));
+        let borders: Vec<_> = phases.chain([0, scenario.duration_ms()]).collect();
+        let (duration_ms, mut since) = (scenario.duration_ms(), clock::now());
+        thread::spawn(move || {
+            while self.start.get().is_none_or(|&start| since < start + duration_ms) {
+                thread::sleep(TICK);
+                poll(&self.gauges);
+                let Some(&start) = self.start.get() else { continue };
+                let ends = borders.iter().map(|&border| start + border).filter(|&border| border > since);
+                let now = clock::now();
+                if ends.fold(since + LONGEST_READING_MS, Time::min) <= now {
+                    let (span, gauges) = (std::mem::replace(&mut since, now)..now, self.gauges.take());
+                    // A full disk shows in the logs that the checker needs.
+                    _ = self.log.write(&[Line::Reading(Reading { source: self.source, span, gauges })]);
+                }
+            }
+        })
+    }
+}
+
+/// Turns totals that only grow into what they grew by in each tick.
+#[derive(Default)]
+struct Growth(std::collections::HashMap<(&'static str, String), u64>);
+
+impl Growth {
+    /// A total that has always been zero makes no gauge.
+    fn add(&mut self, gauges: &Gauges, family: &'static str, member: &str, total: u64) {
+        if let Some(before) = self.0.insert((family, member.to_owned()), total).filter(|_| total > 0) {
+            gauges.add(family, member, total.saturating_sub(before));
+        }
+    }
+}

@@ -1,0 +1,20 @@
+//! What a drill calls a job when it times it.
+
+use tessel_protocol::Round;
+
+use super::{Job, Task};
+
+impl Job {
+    /// Its kind, and the round whose block waits for it.
+    pub fn label(&self) -> (&'static str, Option<Round>) {
+        match &self.task {
+            Task::Spread { round, .. } => ("spread", Some(*round)),
+            Task::Build { round, .. } => ("build", Some(*round)),
+            Task::Rebuild { round, .. } => ("rebuild", Some(*round)),
+            Task::Execute { header, .. } => ("execute", Some(header.round)),
+            Task::CheckTransfers { .. } => ("check_transfers", None),
+            Task::Serve { .. } => ("serve", None),
+            _ => ("other", None),
+        }
+    }
+}
