@@ -38,6 +38,7 @@ MostHops       == WaitHops + FetchHops + RoundHops
 
 (* The calendar: crates/protocol/src/calendar.rs.                           *)
 BeatLength    == DivCeil(SlotLength, BeatsPerSlot)
+LongBeat      == DivCeil(BeatsPerSlot, 4)
 BeatAt(clock) == (Since(clock, Epoch) * BeatsPerSlot) \div SlotLength
 TimeOf(beat)  == Epoch + DivCeil(beat * SlotLength, BeatsPerSlot)
 EveOf(beat)   == Max(0, beat - (beat % BeatsPerSlot) - 1)
@@ -46,6 +47,7 @@ SlotBytes   == 2000000    \* A replay puts the chain's own in its place.
 BlockBytes  == 2000000
 HeaderBytes == 2000
 InlineBytes == 512
+IdleBytes   == 64
 UsualBytes  == Max(1000000, Min(BlockBytes, SlotBytes \div BeatsPerSlot))
 Room(parent, beat) == Max(0, Min(BlockBytes, (beat - Max(parent, EveOf(beat))) * (SlotBytes \div BeatsPerSlot)) - HeaderBytes)
 
@@ -62,12 +64,12 @@ StruckTime(s)    == MostHops * (StruckHop(s) - LeastHop)
 LinksAreSlow(s)  == Hop(s) > SlowHop
 
 (* The strikes after a skip. A round that was far overdue counts for more.  *)
-IsOverdue(s) == s.now > Max(s.entered, s.listened_at) + BeatLength + MostHops * Hop(s) + SlotLength
+IsOverdue(s) == s.now > Max(s.entered, s.listened_at) + LongBeat * BeatLength + MostHops * Hop(s) + SlotLength
 Struck(s)    == Min(s.strikes + (IF IsOverdue(s) THEN OverdueStrikes ELSE 1), MostStrikes)
 
 (* L13. Finality lags unless it has lately got further twice. A host that   *)
 (* is late for its own timers makes any link look slow.                     *)
-IsLagging(s) == s.now >= s.finalized_at[2] + 2 * BeatLength + GraceInterval
+IsLagging(s) == s.now >= s.finalized_at[2] + 2 * LongBeat * BeatLength + GraceInterval
 Strain(s)    == (LagsInAHop * s.lags) \div LagTimers
 IsHurried(s) == IsLagging(s) /\ s.hop > FarHop + Strain(s)
 
@@ -89,9 +91,14 @@ FetchPatience(s, view) == TimeToFetch(s, view) + RoundHops * Hop(s)
 Doubt(s)       == IF IsHurried(s) THEN Since(Hop(s), Since(s.entered, s.counted_at)) ELSE 0
 LeadersWait(s) == Max(WaitHops * (IF IsWary(s) THEN Hop(s) ELSE StruckHop(s)), Doubt(s))
 
-NextBeat(s, view) ==
-    LET byClock == When(s, TimeOf(view.head.beat + 1))
-    IN  IF view.head.checkpoint = Genesis THEN byClock ELSE Min(byClock, s.entered + BeatLength + EarlyInterval)
+AfterHead(s, view, beats) ==
+    LET byClock == When(s, TimeOf(view.head.beat + beats))
+    IN  IF view.head.checkpoint = Genesis THEN byClock ELSE Min(byClock, s.entered + beats * BeatLength + EarlyInterval)
+
+(* After an empty block, a leader with no transfers rests for a long beat.  *)
+Rest(view)        == IF view.head.bytes < IdleBytes /\ view.head.checkpoint # Genesis THEN LongBeat ELSE 1
+OwnRest(view)     == IF view.waiting_bytes > 0 THEN 1 ELSE Rest(view)
+NextBeat(s, view) == AfterHead(s, view, Rest(view))
 
 MostBytes(s) == IF ~LinksAreSlow(s) THEN UsualBytes ELSE IF FollowsSkip(s) /\ ~IsWary(s) THEN InlineBytes ELSE BlockBytes - HeaderBytes
 
@@ -99,7 +106,7 @@ RoomAt(s, parent, beat) == Min(Room(parent, beat), MostBytes(s))
 
 Date(s, view) ==
     LET parent  == view.head.beat
-        latest  == Max(BeatAt(Since(s.clock, s.now - s.entered)), parent + 1)
+        latest  == Max(BeatAt(Since(s.clock, s.now - s.entered)), parent + OwnRest(view))
         eve     == EveOf(latest)
         isShort == view.waiting_bytes > RoomAt(s, parent, latest) /\ MostBytes(s) > InlineBytes
     IN  IF isShort /\ RoomAt(s, parent, eve) >= RoomAt(s, parent, latest) THEN eve ELSE latest

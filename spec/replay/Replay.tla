@@ -38,7 +38,7 @@ ShowsEarlierLives(view) ==
 
 (* For two beats after its clock was set ahead, a node holds back a block   *)
 (* from its future (B104).                                                  *)
-Settling == 2 * DivCeil(SlotLength, BeatsPerSlot)
+Settling == 2 * LongBeat * BeatLength
 MayHoldBack(block) == setAhead # None /\ TimeOf(block.beat) > rules.clock
 
 IsFaithful(view) ==

@@ -31,6 +31,15 @@ impl Chain {
         Duration::from_millis(self.slot_ms().div_ceil(self.beats_per_slot().into()))
     }
 
+    /// How many beats make a *long beat:* a quarter of a slot, or one beat if that is longer. An idle chain keeps that pace.
+    pub fn long_beat(&self) -> u32 {
+        self.beats_per_slot().div_ceil(4)
+    }
+
+    pub fn long_beat_duration(&self) -> Duration {
+        self.long_beat() * self.beat_duration()
+    }
+
     pub fn beat_at(&self, time: Time) -> Beat {
         let elapsed = time.since(self.genesis().start);
         let beats = elapsed.saturating_mul(self.beats_per_slot().into()) / self.slot_ms();

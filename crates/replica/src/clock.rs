@@ -26,7 +26,7 @@ impl Jumps {
     /// Says whether the rules' timers may have run out early, since they take a step ahead for time that has passed.
     pub fn is_unsettled(&mut self, chain: &Chain, now: Time, is_set_ahead: bool) -> bool {
         let at = if is_set_ahead { Some(now) } else { self.set_ahead_at.map(|at| at.min(now)) };
-        self.set_ahead_at = at.filter(|&at| now < at + SETTLING_BEATS * chain.beat_duration());
+        self.set_ahead_at = at.filter(|&at| now < at + SETTLING_BEATS * chain.long_beat_duration());
         self.set_ahead_at.is_some()
     }
 

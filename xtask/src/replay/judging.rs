@@ -170,7 +170,8 @@ fn draw(genesis: &Genesis, batch: &[&Trace]) -> Result<String> {
     let last = events().filter_map(|event| event["shown"]["round"].as_u64()).max().unwrap_or_default() as u32;
     let leaders = (1..last + DRAWN_AHEAD).map(|round| roster.leader(Round(round)).to_string());
     let beat = |event: &Value| Some(chain.beat_at(Time(event["at"].as_u64()?)));
-    let recent = |beat| (0..HELPED_BEATS).map(move |back| beat - back);
+    let long_beat = chain.long_beat();
+    let recent = |beat| (0..HELPED_BEATS).map(move |back| beat - back * long_beat);
     let samples = BTreeSet::from_iter(events().filter_map(beat).flat_map(recent)).into_iter().map(|beat| {
         let sample: Vec<_> = roster.sample(beat).iter().map(ToString::to_string).collect();
         format!("<<{beat}, <<{}>>>>", sample.join(", "))

@@ -24,7 +24,7 @@ impl Driver {
     /// A round as it usually goes, with a poll at each step.
     pub fn good_round(&mut self) {
         let round = self.rules.round();
-        self.view.waiting_bytes = self.pick(&[0, 512, 498_000, 498_001, 998_000, 5_000_000]);
+        self.view.waiting_bytes = self.pick(&[0, 0, 512, 498_000, 498_001, 998_000, 5_000_000]);
         self.signal(self.rules.leader(round), Signal::Call(round));
         self.offer();
         self.pass(1_200);
@@ -75,7 +75,7 @@ impl Driver {
     /// A skip at the last moment at which the round is not overdue, or the first at which it is.
     pub fn skip_late(&mut self) {
         self.skipped(self.rules.round());
-        let longest = self.chain.beat_duration() + 9 * self.rules.hop() + self.chain.slot_duration();
+        let longest = self.chain.long_beat_duration() + 9 * self.rules.hop() + self.chain.slot_duration();
         self.clock = self.clock + longest + self.pick(&[0, 1]);
         self.skipped(self.rules.round());
     }
@@ -134,11 +134,12 @@ impl Driver {
     }
 
     fn some_beat(&mut self) -> Beat {
-        self.chain.beat_at(self.clock) + self.pick(&[0, 0, 0, 0, 1, 1, 3]) - self.pick(&[0, 0, 0, 1, 2, 5])
+        self.chain.beat_at(self.clock) + self.pick(&[0, 0, 0, 0, 1, 1, 3, 5, 6])
+            - self.pick(&[0, 0, 0, 1, 2, 5])
     }
 
     fn some_size(&mut self) -> usize {
         let any = self.rng.random_range(0..MAX_BODY_BYTES);
-        self.pick(&[0, 0, any, any / 10, MAX_BODY_BYTES])
+        self.pick(&[0, 0, 63, 64, any, any / 10, MAX_BODY_BYTES])
     }
 }

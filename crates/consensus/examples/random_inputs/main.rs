@@ -24,7 +24,7 @@ use crate::driver::Driver;
 /// Validators, milliseconds in a slot, and beats in a slot. Each has a folder, and as many seeds as its last number
 /// says, for each that is asked for. The odd ones make rounding matter, and the largest is more than a sample.
 const CHAINS: [(u16, u32, u8, u64); 5] =
-    [(1, 4_000, 4, 1), (4, 4_000, 4, 4), (6, 1_001, 3, 4), (10, 400, 1, 3), (44, 4_000, 2, 1)];
+    [(1, 4_000, 4, 1), (4, 4_000, 20, 4), (6, 1_001, 7, 4), (10, 400, 1, 3), (44, 4_000, 2, 1)];
 
 /// A share is good if it is all zeros.
 struct Zeros;

@@ -1,8 +1,8 @@
 //! All that a transcript can make happen.
 
 use tessel_consensus::{Input, LONGEST_RUN, Proposed, Signal, Standing};
-use tessel_protocol::fixture::{checkpoint, finalize, justify};
-use tessel_protocol::{Round, Share, Time, ValidatorId};
+use tessel_protocol::fixture::{self, checkpoint, finalize, justify};
+use tessel_protocol::{Parameters, Round, Rules, Share, Time, ValidatorId};
 
 use crate::node::{FIRST, Node};
 use crate::stage::{Stage, ZERO};
@@ -44,6 +44,10 @@ impl Stage {
         match *words {
             ["anew"] => self.refound(|_| ()),
             ["a", "slot", "holds", "one", "block"] => self.refound(|genesis| genesis.blocks_per_slot = 1),
+            ["a", "slot", "has", "twenty", "beats"] => self.refound(|genesis| {
+                let parameters = Parameters { blocks_per_slot: 20, slot_bytes: 8_000_000, ..Parameters::V3 };
+                *genesis = fixture::genesis_with(1_200, Parameters { rules: Rules::V4, ..parameters });
+            }),
             ["there", "are", count, "validators"] => {
                 self.refound(|it| it.validators.truncate(number(count) as usize))
             }
