@@ -137,7 +137,7 @@ impl Build {
     }
 
     async fn build(&self, client: &Client, from: Address, to: Address) -> Result<Printout> {
-        let (chain, &Self { amount, nonce, tag, .. }) = (client.chain(), self);
+        let (chain, &Self { amount, nonce, tag, .. }) = (&client.present_chain().await?, self);
         let fee = match self.fee {
             Some(fee) => fee,
             None => client.fee_for(to).await?,
@@ -148,11 +148,12 @@ impl Build {
         if proved.is_none() {
             // A wallet that is not funded yet has no proof.
             let block = client.block(height).await.ok().flatten();
-            proved = block.map(|it| chain.slot_of(it.finality.header.beat));
+            proved = block.map(|it| client.verifier().latest().date_of(&it.finality.header).slot);
         }
         let last_valid_slot = present_slot(chain, proved) + self.valid_for;
         let transfer = Transfer { chain: chain.id(), from, to, amount, fee, nonce, last_valid_slot, tag };
-        let cost = check(&transfer, chain)?;
+        let (cost, least) = (check(&transfer, chain)?, chain.fees().least);
+        ensure!(fee >= least, "the fee of {fee} is under this chain's least, {least}");
         // The node's word can only stop a file from being written, or add a warning.
         ensure!(
             nonce >= payer.nonce,
@@ -227,12 +228,12 @@ impl Submit {
 }
 
 /// Refuses what no block could hold, or anyone could take. Returns what the transfer costs its payer.
+/// The least fee may have changed since the genesis, so a signer that is offline cannot check that.
 fn check(transfer: &Transfer, chain: &Chain) -> Result<u64> {
-    let (Transfer { to, fee, .. }, least) = (*transfer, chain.fees().least);
+    let to = transfer.to;
     ensure!(transfer.chain == chain.id(), "the transfer is for another chain than this genesis");
     ensure!(!to.is_weak(), "{to} is a key of low order, for which anyone can sign; check the address");
     crate::wallet::check_payee(to, chain)?;
-    ensure!(fee >= least, "the fee of {fee} is under this chain's least, {least}");
     transfer.cost().context("the amount and the fee add up to 2^64 or more")
 }
 

@@ -107,7 +107,7 @@ impl Home {
         let chain = founding::read_chain(&config.genesis)?;
         let store = config.open_store(&chain)?;
         let last = store.applied()?.map_or(Height(0), |tip| tip.height);
-        Ok(Stopped { config, chain, store, last })
+        Ok(Stopped { config, chain: store.follow(&chain)?, store, last })
     }
 }
 
@@ -140,7 +140,7 @@ impl Stopped {
     fn export(&self, folder: &Path, heights: Range<Height>, format: Format) -> Result<Printout> {
         fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
         let (state, mut files, mut damaged) =
-            (self.config.load_state(&self.chain, &self.store)?, Vec::new(), Heights::new());
+            (self.config.load_state(self.chain.at_genesis(), &self.store)?, Vec::new(), Heights::new());
         for era in Era::covering(&self.config.limits(), heights.start..heights.end.min(self.last + 1)) {
             let held = self.held_in(&era.heights())?;
             let Some((first, last)) = held.first().zip(held.last()) else { continue };
@@ -200,7 +200,8 @@ impl Stopped {
     }
 
     fn import(&self, paths: &[PathBuf], format: Format) -> Result<Printout> {
-        let (state, mut added) = (self.config.load_state(&self.chain, &self.store)?, Heights::new());
+        let (state, mut added) =
+            (self.config.load_state(self.chain.at_genesis(), &self.store)?, Heights::new());
         for path in paths {
             let mut pending = Pending::default();
             let read = self.read(path, &state, |block| {

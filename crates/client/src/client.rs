@@ -131,11 +131,18 @@ impl Client {
         Ok(self.verifier.chain_in(header.epoch())?.slot_of(header.beat))
     }
 
-    /// The least fee for paying `payee`. The sums come from the genesis, and only a proof of the payee's
-    /// account leaves the opening fee out. So a node that lies can cost the payer that fee, and no more.
+    /// The chain in the epoch that the node says it is in, by verified handovers. A liar can only name one from the past.
+    pub async fn present_chain(&self) -> Result<Chain, Error> {
+        self.chain_in(self.endpoint.status().await?.epoch).await.map(|_| self.verifier.latest())
+    }
+
+    /// The least fee for paying `payee`. The sums come from the genesis and the handovers, and only a proof of the payee's
+    /// account leaves the opening fee out. So a node that lies can cost the payer an earlier epoch's fees, and no more.
     pub async fn fee_for(&self, payee: Address) -> Result<u64, Error> {
-        let fees = self.chain().fees();
-        Ok(if self.account_proof(payee).await?.is_some() { fees.least } else { fees.with_opening() })
+        Ok(match self.account_proof(payee).await? {
+            Some(_) => self.verifier.latest().fees().least,
+            None => self.present_chain().await?.fees().with_opening(),
+        })
     }
 
     /// [`Self::fee_for`], raised to what the node says would get in now. Its word raises it no higher than `most`.

@@ -31,6 +31,10 @@ impl Epochs {
         chain.in_epoch(epoch).ok_or(ProofError::OtherEpoch { block: epoch, known: chain.epoch().number })
     }
 
+    pub fn latest(&self) -> Chain {
+        self.lock().chain.clone()
+    }
+
     pub fn leading_to(&self, epoch: u32) -> Vec<Handover> {
         self.lock().handovers.iter().take(epoch as usize).cloned().collect()
     }

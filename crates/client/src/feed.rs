@@ -108,7 +108,8 @@ impl Feed {
     }
 
     fn note_pace(&mut self, block: &FeedBlock, took: Duration) {
-        let (chain, serving) = (self.nodes[0].chain(), self.pacer.serving());
+        let serving = self.pacer.serving();
+        let chain = self.nodes[serving].verifier().latest().of(&block.finality.header);
         let patience = PATIENCE_SLOTS * chain.slot_duration();
         self.failures = 0;
         self.turn.covered += chain.beat_duration();

@@ -58,6 +58,11 @@ impl Verifier {
         self.epochs.chain_in(epoch)
     }
 
+    /// The chain after every handover that has been verified.
+    pub fn latest(&self) -> Chain {
+        self.epochs.latest()
+    }
+
     /// What a proof of that epoch must have in its `handovers` before it is saved, to be verified from the genesis alone.
     pub fn handovers(&self, epoch: u32) -> Vec<Handover> {
         self.epochs.leading_to(epoch)

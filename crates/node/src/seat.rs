@@ -28,7 +28,7 @@ pub enum Trouble {
 
 /// The validators that this node holds evidence against.
 pub fn convicted(node: &Handle) -> Vec<ValidatorId> {
-    node.evidence().map(|evidence| evidence.culprits(node.chain()).iter().collect()).unwrap_or_default()
+    node.evidence().map(|evidence| evidence.culprits(&node.chain()).iter().collect()).unwrap_or_default()
 }
 
 /// Names may lead to other addresses at other hosts, so only a validator that nobody answers counts as displaced.

@@ -322,7 +322,7 @@ fn a_validator_that_has_pruned_a_block_gets_it_for_a_client_and_for_a_follower()
     let receipt = pay(&nodes[0], 0);
     let (chain, height) = (nodes[0].handle().chain(), receipt.finality.header.height);
     let era = Era::of(&configs[0].limits(), height);
-    let stranger = &nodes[chain.validators().find(|&it| !era.is_kept_by(chain, it)).unwrap().index()];
+    let stranger = &nodes[chain.validators().find(|&it| !era.is_kept_by(&chain, it)).unwrap().index()];
     let until = |what: &str, is_so: &dyn Fn() -> bool| {
         let began = Instant::now();
         while !is_so() {

@@ -1,11 +1,31 @@
 //! Slots and beats: when they are, and how much a block may hold.
+//!
+//! Slots never change, since transfers name them. Each epoch has its own beats, and a bare one is this epoch's.
 
 use std::time::Duration;
 
 use crate::block::{HEADER_BYTES, MAX_BLOCK_BYTES};
 use crate::{Beat, Chain, Header, Interval, Slot, Time};
 
+/// When a block is. Unlike its beat, this means the same in every epoch.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Date {
+    /// When its beat starts.
+    pub time: Time,
+    pub slot: Slot,
+    /// The last slot that can hold none of its descendants.
+    pub closed: Slot,
+}
+
 impl Chain {
+    /// That of a block of this epoch or an earlier one, or of the genesis.
+    pub fn date_of<'a>(&self, block: impl Into<Option<&'a Header>>) -> Date {
+        let block = block.into();
+        let chain = block.map_or_else(|| self.at_genesis().clone(), |block| self.of(block));
+        let beat = chain.beat_of(block);
+        Date { time: chain.time_of(beat), slot: chain.slot_of(beat), closed: chain.slot_closed_by(beat) }
+    }
+
     pub fn slot_ms(&self) -> u64 {
         self.genesis().slot_ms.into()
     }
@@ -51,9 +71,19 @@ impl Chain {
         self.genesis().start + (u64::from(beat.0) * self.slot_ms()).div_ceil(self.beats_per_slot().into())
     }
 
-    /// A block's beat, or the origin's. The genesis has the last one of slot 0.
+    /// A block's beat, or the origin's, as this epoch counts them. The genesis has the last one of slot 0.
     pub fn beat_of(&self, block: Option<&Header>) -> Beat {
-        block.map_or(self.epoch().beat, |header| header.beat)
+        match block {
+            None => self.epoch().beat,
+            Some(block) if block.epoch() >= self.epoch().number => block.beat,
+            Some(block) => self.of(block).recount(block.beat, self.beats_per_slot()),
+        }
+    }
+
+    /// In slots of so many `beats`, the last one that begins before this one ends. It is in the same slot.
+    pub fn recount(&self, beat: Beat, beats: u32) -> Beat {
+        let next = ((u64::from(beat.0) + 1) * u64::from(beats)).div_ceil(self.beats_per_slot().into());
+        Beat((next - 1).try_into().unwrap_or(u32::MAX))
     }
 
     pub fn slot_of(&self, beat: Beat) -> Slot {

@@ -5,9 +5,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::genesis::{check_keys, check_names, is_proper};
-use crate::{
-    Beat, Chain, Epoch, EpochId, FinalityProof, Hash, Members, ParameterError, Parameters, ProofError,
-};
+use crate::{Chain, Epoch, EpochId, FinalityProof, Hash, Members, ParameterError, Parameters, ProofError};
 use crate::{MAX_VALIDATORS, Role, Rules, Slot, ValidatorEntry, ValidatorId};
 
 /// What a closing block commits to about the next epoch.
@@ -137,14 +135,12 @@ impl Chain {
             return Err(TermsError::NotCommitted.into());
         }
         let members = terms.check(self.epoch())?;
-        // The first new beat begins no earlier than the closing block's ends, so it is in no slot that is closed.
-        let first_beat = ((u64::from(header.beat.0) + 1) * u64::from(terms.parameters.blocks_per_slot))
-            .div_ceil(self.beats_per_slot().into());
         let epoch = Epoch {
             number: terms.epoch,
             origin: header.checkpoint(),
             height: header.height,
-            beat: Beat((first_beat - 1).try_into().unwrap_or(u32::MAX)),
+            // The first new beat begins no earlier than the closing block's ends, so it is in no slot that is closed.
+            beat: self.recount(header.beat, terms.parameters.blocks_per_slot.into()),
             state: header.state,
             members,
             parameters: terms.parameters,

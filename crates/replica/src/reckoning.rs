@@ -114,7 +114,7 @@ impl Reckoning {
     /// whenever the wait has doubled, since all 1,200 may be asking.
     pub fn ask(&mut self, cx: &mut Context, blocks: &Blocks) {
         let slot_ms = cx.chain.slot_ms();
-        let is_in_step = cx.now.0.abs_diff(cx.chain.time_of(blocks.anchor().beat).0) <= slot_ms;
+        let is_in_step = cx.now.0.abs_diff(blocks.anchor().date(&cx.chain).time.0) <= slot_ms;
         if self.distrust(&cx.chain).is_none() || is_in_step || cx.now < self.ask_at {
             return;
         }

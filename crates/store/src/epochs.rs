@@ -9,7 +9,7 @@ use std::io::{self, Read};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tessel_protocol::{Chain, Checkpoint, Evidence, Handover, Header, Round};
+use tessel_protocol::{Chain, Checkpoint, Evidence, Handover, Header, Round, Slot};
 
 use crate::record::{Key, Kind};
 use crate::{Store, StoreError};
@@ -86,6 +86,13 @@ impl Store {
     pub fn follow(&self, chain: &Chain) -> Result<Chain, StoreError> {
         let mut handovers = self.handovers(chain.epoch().number);
         handovers.try_fold(chain.clone(), |chain, it| chain.after(&it)).map_err(StoreError::damaged)
+    }
+
+    /// The slot of a stored block, given the chain in any epoch. Its body cannot be read without that.
+    pub(crate) fn slot_of(&self, chain: &Chain, block: &Header) -> Slot {
+        let began = block.epoch().checked_sub(1).and_then(|closed| self.handover(closed));
+        let parameters = began.map_or(*chain.at_genesis().parameters(), |handover| handover.terms.parameters);
+        Slot(block.beat.0 / u32::from(parameters.blocks_per_slot))
     }
 
     /// Whether this block is the origin of the chain's epoch, or an ancestor of it.

@@ -82,7 +82,7 @@ async fn pay(client: Client) {
 
 /// The slot in which the flood begins is not counted.
 async fn turn(attack: Attack, victim: &Node) -> Turn {
-    let (chain, height) = (victim.handle().chain(), victim.handle().tip().height.0);
+    let (chain, height) = (&victim.handle().chain(), victim.handle().tip().height.0);
     let first = chain.slot_at(now()) + 1;
     let end = Instant::now() + Duration::from_millis(chain.start_of(first + SLOTS_PER_TURN).since(now()));
     (attack, first.0..first.0 + SLOTS_PER_TURN, attack.run(&victim.url(), chain, height, end).await)

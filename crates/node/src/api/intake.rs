@@ -50,7 +50,8 @@ pub async fn run(api: Arc<Api>) {
 fn check(api: &Api, batch: Vec<Unchecked>) {
     let (transfers, waiters): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
     let mut good = Vec::with_capacity(transfers.len());
-    for (verdict, waiter) in SignedTransfer::verify_all(&transfers, api.node.chain()).into_iter().zip(waiters)
+    for (verdict, waiter) in
+        SignedTransfer::verify_all(&transfers, &api.node.chain()).into_iter().zip(waiters)
     {
         match verdict {
             Ok(verified) => good.push((verified, waiter)),

@@ -180,7 +180,7 @@ fn add_history(registry: &mut Registry, api: &Api) {
         (
             "era_keepers",
             "How many validators are to keep each era",
-            Some(keeper_count(api.node.chain()) as u64),
+            Some(keeper_count(&api.node.chain()) as u64),
         ),
         (
             "era_fewest_copies",

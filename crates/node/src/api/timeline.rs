@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use tessel_client::RoundSummary;
-use tessel_protocol::{Round, Time};
+use tessel_protocol::{Chain, Round, Time};
 use tessel_replica::Event;
 use tokio::sync::broadcast::{Receiver, error::RecvError};
 
@@ -16,8 +16,13 @@ const SHOWN_ROUNDS: usize = 48;
 pub struct Timeline(Mutex<BTreeMap<Round, RoundSummary>>);
 
 impl Timeline {
-    pub fn rounds(&self) -> Vec<RoundSummary> {
-        lock(&self.0).values().cloned().collect()
+    /// With their beats as the chain's epoch counts them.
+    pub fn rounds(&self, chain: &Chain) -> Vec<RoundSummary> {
+        let recounted = |it: &RoundSummary| RoundSummary {
+            beat: it.beat.map(|beat| chain.of_round(it.round).recount(beat, chain.beats_per_slot())),
+            ..it.clone()
+        };
+        lock(&self.0).values().map(recounted).collect()
     }
 
     fn note(&self, api: &Api, time: Time, event: Event) {
@@ -26,6 +31,8 @@ impl Timeline {
             Event::Seen { checkpoint, beat, .. } | Event::Reported { checkpoint, beat, .. } => {
                 (checkpoint.round, Some(*beat))
             }
+            // The rounds of trailing blocks are taken again.
+            Event::Entered { origin, .. } => return lock(&self.0).retain(|round, _| *round <= origin.round),
             _ => return,
         };
         // What is learnt while catching up says nothing about how fast the chain was.
@@ -34,7 +41,7 @@ impl Timeline {
         let summary =
             rounds.entry(round).or_insert_with(|| RoundSummary { round, ..RoundSummary::default() });
         summary.beat = beat.or(summary.beat);
-        let due = summary.beat.filter(|_| live).map(|beat| api.node.chain().time_of(beat));
+        let due = summary.beat.filter(|_| live).map(|beat| api.node.chain().of_round(round).time_of(beat));
         let ms = due.and_then(|due| time.0.checked_signed_diff(due.0));
         match event {
             Event::Seen { proposer, transfers, .. } if summary.proposer.is_none() => {

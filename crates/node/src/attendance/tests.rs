@@ -36,6 +36,7 @@ impl Watcher {
             validator: Some(ME),
             slot: Slot(0),
             round: Round(1),
+            chain: Arc::clone(&chain),
             final_beat: chain.beat_of(None),
             justified: chain.origin(),
             finalized: chain.origin(),

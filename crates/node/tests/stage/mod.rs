@@ -94,7 +94,6 @@ impl Stage {
         let inbox = Arc::downgrade(&core);
         let writing_since = handle::WritingSince::default();
         let (publisher, handle) = handle::connect(Wiring {
-            chain: chain.clone(),
             store,
             tip,
             status,
@@ -150,6 +149,7 @@ impl Stage {
 impl Core {
     fn new(chain: Arc<Chain>, state: State) -> Self {
         let status = Status {
+            chain: Arc::clone(&chain),
             stepped: Default::default(),
             distrusted_clock: None,
             phase: Phase::Running,

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tessel_protocol::{Beat, Certificate, Header, Round, ValidatorId, Vote};
+use tessel_protocol::{Beat, Certificate, Header, Round, Time, ValidatorId, Vote};
 
 use super::CatchUp;
 use super::asking::{FEW_WANTS, Want};
@@ -42,8 +42,8 @@ pub(super) struct Headers {
     /// A worker checks one peer's blocks together, so that a forger wastes only its own.
     /// Each is known by the rounds of its parent and of itself.
     checking: BTreeMap<Check, Vec<(Round, Round)>>,
-    /// The last block that is known to be final, and its beat, from as soon as its header came.
-    last_final: Option<(Round, Beat)>,
+    /// The last block that is known to be final, and its time, from as soon as its header came.
+    last_final: Option<(Round, Time)>,
     /// Blocks whose finalize certificates wait until no header does, and the node is no longer far behind.
     postponed: BTreeMap<Round, (ValidatorId, JustifiedBlock)>,
     /// The round of the snapshot that is aimed at.
@@ -133,7 +133,7 @@ impl Headers {
             return Ok(());
         }
         if certificates.best().finalized.as_ref().is_some_and(|it| it.vote == finalize) {
-            self.last_final = Some((header.round, header.beat));
+            self.last_final = Some((header.round, cx.chain.date_of(header).time));
         }
         // The first block after a long stall is in reach, however late its own round.
         if header.parent.round > reach(cx, blocks) || self.is_unchecked(header.round) {
@@ -201,9 +201,9 @@ impl Headers {
 
     /// The last final round, if the chain stands still there while this validator lacks many headers. It may be needed.
     fn awaited_at(&self, cx: &Context, blocks: &Blocks) -> Option<Round> {
-        let (last, beat) = self.last_final.filter(|it| it.0 == blocks.certificates().finalized_round())?;
+        let (last, time) = self.last_final.filter(|it| it.0 == blocks.certificates().finalized_round())?;
         let is_within = blocks.frontier() + NEAR_ROUNDS <= last && last <= reach(cx, blocks);
-        (cx.peers.me().is_some() && is_within && is_older(cx, beat, 1)).then_some(last)
+        (cx.peers.me().is_some() && is_within && is_older(cx, time, 1)).then_some(last)
     }
 
     /// To vote it needs only the last finalize certificate (S4). Blocks that it will report keep one nearby.

@@ -34,7 +34,11 @@ impl States {
         let (root, slot) = (blocks.root(), cx.chain.slot_duration());
         if let Some(state) = blocks.state_at(root.checkpoint) {
             // Those who were behind begin to fetch the root's state just as the chain moves on.
-            let kept = if is_overdue(cx, root.beat) { &mut self.standstills } else { &mut self.recent };
+            let kept = if is_overdue(cx, root.date(&cx.chain).time) {
+                &mut self.standstills
+            } else {
+                &mut self.recent
+            };
             kept.insert(root.height(), (state.clone(), cx.now));
         }
         self.recent.retain(|_, (_, at)| cx.now.distance_to(*at) < slot / RECENT_PART);

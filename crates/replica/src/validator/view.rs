@@ -12,7 +12,7 @@ pub(super) fn of(blocks: &Blocks, signer: &Signer, waiting: usize) -> View {
     let (checkpoint, header) = (blocks.head(), blocks.header(blocks.head()));
     let head = Head {
         checkpoint,
-        beat: header.map_or(blocks.root().beat, |header| header.beat),
+        beat: signer.chain().beat_of(header),
         bytes: header.map_or(0, |header| header.body.size()),
         is_kept: blocks.is_kept(checkpoint),
     };

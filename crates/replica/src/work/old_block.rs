@@ -18,9 +18,9 @@ pub struct OldBlock {
 }
 
 impl OldBlock {
-    /// `later` is the state after this block, or after any later one.
+    /// `later` is the state after this block, or after any later one. `chain` too is in its epoch or a later one.
     pub fn check(chain: &Chain, header: Arc<Header>, mut record: Bytes, later: &State) -> Option<Self> {
-        let size = header.body.size();
+        let (chain, size) = (&chain.of(&header), header.body.size());
         let body = (size <= record.len()).then(|| record.split_to(size))?;
         (Body::new(chain.rules(), body.clone()).name() == header.body).then_some(())?;
         let transfers =

@@ -41,7 +41,8 @@ pub fn check(chain: &Chain, segment: Segment) -> Option<CheckedSegment> {
     let Segment { headers, bodies, .. } = segment;
     let header = |header: Header| header.is_well_formed(chain).then(|| header.into());
     let body = |(block, bytes): (Checkpoint, Bytes)| {
-        (bytes.len() <= MAX_BODY_BYTES).then(|| (block, Body::new(chain.rules(), bytes)))
+        let rules = chain.of_round(block.round).rules();
+        (bytes.len() <= MAX_BODY_BYTES).then(|| (block, Body::new(rules, bytes)))
     };
     let headers = headers.into_iter().map(header).collect::<Option<_>>()?;
     let bodies = bodies.into_iter().map(body).collect::<Option<_>>()?;

@@ -109,7 +109,8 @@ impl Store {
         for later in (height.0..applied.0).map(|parent| Height(parent + 1)) {
             let (header, damaged) = (self.applied_header(later)?, |how| damaged("body", later, how));
             let body = self.body_or_error(&header.checkpoint())?.ok_or_else(|| damaged("is missing"))?;
-            take_back(&mut accounts, chain.slot_of(header.beat), &body).map_err(|_| damaged("is invalid"))?;
+            take_back(&mut accounts, self.slot_of(chain, &header), &body)
+                .map_err(|_| damaged("is invalid"))?;
         }
         let state = State::new(accounts, expected.burned).ok().filter(|state| state.summary() == expected);
         state.map(Some).ok_or_else(|| damaged("state", height, "does not match its header"))
@@ -136,7 +137,7 @@ impl Store {
             let header = last.insert(header?);
             let damaged = |how: &str| damaged("body", header.height, how);
             let body = self.body_or_error(&header.checkpoint())?.ok_or_else(|| damaged("is missing"))?;
-            let executed = replay.push(chain.slot_of(header.beat), &body);
+            let executed = replay.push(self.slot_of(chain, header), &body);
             executed.map_err(|error| damaged(&format!("is invalid: {error}")))?;
         }
         let state = replay.finish();

@@ -47,7 +47,7 @@ pub async fn hand_in(
 /// The evidence to serve. A node halts a sync before it has the proof on its disk, and must not deny it meanwhile.
 pub(super) async fn to_serve(api: &Api) -> Result<Arc<Evidence>, Rejection> {
     let synced = async {
-        while api.node.is_halted() && !held(api).proves_fork(api.node.chain()) {
+        while api.node.is_halted() && !held(api).proves_fork(&api.node.chain()) {
             tokio::time::sleep(SYNC_POLL_INTERVAL).await;
         }
         held(api)
@@ -56,7 +56,7 @@ pub(super) async fn to_serve(api: &Api) -> Result<Arc<Evidence>, Rejection> {
 }
 
 fn held(api: &Api) -> Arc<Evidence> {
-    api.node.evidence().unwrap_or_else(|| Evidence::new(api.node.chain()).into())
+    api.node.evidence().unwrap_or_else(|| Evidence::new(&api.node.chain()).into())
 }
 
 fn held_in(api: &Api, chain: &Chain) -> Arc<Evidence> {
@@ -69,8 +69,7 @@ fn held_in(api: &Api, chain: &Chain) -> Arc<Evidence> {
 /// The file's epoch, and the offences that this node lacks, if they are genuine. A fork comes first, since it matters most.
 /// The node goes by its own handovers, and not by the file's.
 fn news(api: &Api, evidence: Evidence) -> Result<(Chain, Vec<Offence>), Rejection> {
-    let chain =
-        &api.node.latest_chain()?.in_epoch(evidence.epoch_number()).ok_or(EvidenceError::OtherEpoch)?;
+    let chain = &api.node.chain().in_epoch(evidence.epoch_number()).ok_or(EvidenceError::OtherEpoch)?;
     let (evidence, held) = (Evidence { handovers: Vec::new(), ..evidence }, held_in(api, chain));
     evidence.check_form(chain)?;
     let offences = evidence.charges.into_iter().map(|charge| charge.offence);

@@ -30,7 +30,7 @@ pub async fn failure(
     let transfer = request.transfer;
     let reason = api.prove(&caller, move |api, tip| find_reason(api, tip, &transfer)).await?;
     let wrong = Rejection::Unprovable("what this node holds does not prove it; ask another");
-    let mut proof = FailureProof::new(api.node.chain(), transfer, reason).ok_or(wrong)?;
+    let mut proof = FailureProof::new(&api.node.chain(), transfer, reason).ok_or(wrong)?;
     let finality = proof.reason.finality_mut();
     *finality = finality.clone().abridged(caller.most_descendants());
     with_proof(&caller, finality.descendants.len(), &proof)

@@ -45,7 +45,7 @@ pub async fn sync(State(api): Shared, Extension(caller): Called, body: Body) -> 
         }
     }
     let answer = api.read(&caller, move |api, _| {
-        let (chain, Question { request, tag }) = (api.node.latest_chain()?, question);
+        let (chain, Question { request, tag }) = (api.node.chain(), question);
         let serve =
             |request| tessel_replica::serve_follower(api.node.store(), &chain, &Question { request, tag });
         let message = match (&request, found) {
