@@ -151,9 +151,12 @@ fn pay(
         urls,
         start,
     };
-    clients.run((0..).zip(rows), |row, call| {
-        let receipt = call.answers().last().filter(|answer| matches!(answer.reply, Reply::Receipt { .. }));
-        waits.push(receipt.map_or(NEVER_MS, |answer| answer.at.since(start + u64::from(row.at_ms))));
+    clients.run((0..).zip(rows), |calls| {
+        for (row, call) in calls {
+            let receipt =
+                call.answers().last().filter(|answer| matches!(answer.reply, Reply::Receipt { .. }));
+            waits.push(receipt.map_or(NEVER_MS, |answer| answer.at.since(start + u64::from(row.at_ms))));
+        }
         Ok(())
     })?;
     Ok(waits)

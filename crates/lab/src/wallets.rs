@@ -1,9 +1,9 @@
 //! The development wallets that a workload names by number.
 
 use rayon::prelude::*;
-use tessel_protocol::{Account, Address, Chain, SignedTransfer, Slot, Transfer, Wallet};
+use tessel_protocol::{Account, Address, Chain, Slot, Transfer, Wallet};
 
-use crate::workload::{Kind, Row};
+use crate::workload::Row;
 
 pub use tessel_node::devnet::FIRST_BALANCE;
 
@@ -41,11 +41,5 @@ impl Wallets {
             last_valid_slot,
             tag: None,
         }
-    }
-
-    /// Signs a row. Unless its kind is `ok`, the signature is a well-formed one by the wrong wallet.
-    pub fn sign(&self, row: &Row, chain: &Chain, last_valid_slot: Slot) -> SignedTransfer {
-        let signer = if row.kind == Kind::Ok { row.from } else { !row.from };
-        Wallet::dev(signer).sign(self.transfer(row, chain, last_valid_slot))
     }
 }

@@ -101,7 +101,11 @@ impl Wallet {
 
     /// Development wallet `number`. Anyone can derive its key, so it must never hold real money.
     pub fn dev(number: u32) -> Self {
-        Self::from_seed(&Hash::of("tessel/dev-wallet", &number).0)
+        Self::from_seed(&Self::dev_seed(number))
+    }
+
+    pub fn dev_seed(number: u32) -> [u8; 32] {
+        Hash::of("tessel/dev-wallet", &number).0
     }
 
     pub fn address(&self) -> Address {

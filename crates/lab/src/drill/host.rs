@@ -200,10 +200,12 @@ impl Host {
             let rows = ((0..).zip(scenario.rows(layout.seed))).filter(|(number, row)| {
                 client_hosts[layout.host_of(row.node)] == *host && !over.contains(number)
             });
-            clients.run(rows, |_, call| {
-                let over = call.is_over().then_some(Line::Over(call.row()));
-                let lines = call.answers().map(Line::Answer).chain(call.resent().map(Line::Resent));
-                log.write(&lines.chain(over).collect::<Vec<_>>())
+            clients.run(rows, |calls| {
+                let lines = calls.iter().flat_map(|(_, call)| {
+                    let over = call.is_over().then_some(Line::Over(call.row()));
+                    call.answers().map(Line::Answer).chain(call.resent().map(Line::Resent)).chain(over)
+                });
+                log.write(&lines.collect::<Vec<_>>())
             })
         }))
     }

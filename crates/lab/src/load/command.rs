@@ -105,16 +105,20 @@ pub fn run(options: Options) -> Result<bool> {
         start,
     };
     let (mut transfers, mut waits, mut false_receipts) = (Counts::default(), Vec::new(), 0);
-    clients.run((0..).zip(rows), |row, call| {
-        false_receipts += call.answers().filter(|answer| answer.reply == Reply::FalseReceipt).count();
-        let (outcome, wait) = match call.answers().last().map(|answer| (answer.reply, answer.at)) {
-            Some((Reply::Receipt { .. }, at)) => (Outcome::Finalized, at.since(start + u64::from(row.at_ms))),
-            Some((Reply::Refused(Reason::Expired), _)) => (Outcome::Expired, NEVER_MS),
-            Some((Reply::Refused(_), _)) => (Outcome::Refused, NEVER_MS),
-            _ => (Outcome::Unanswered, NEVER_MS),
-        };
-        transfers.add(outcome);
-        waits.push(wait);
+    clients.run((0..).zip(rows), |calls| {
+        for (row, call) in calls {
+            false_receipts += call.answers().filter(|answer| answer.reply == Reply::FalseReceipt).count();
+            let (outcome, wait) = match call.answers().last().map(|answer| (answer.reply, answer.at)) {
+                Some((Reply::Receipt { .. }, at)) => {
+                    (Outcome::Finalized, at.since(start + u64::from(row.at_ms)))
+                }
+                Some((Reply::Refused(Reason::Expired), _)) => (Outcome::Expired, NEVER_MS),
+                Some((Reply::Refused(_), _)) => (Outcome::Refused, NEVER_MS),
+                _ => (Outcome::Unanswered, NEVER_MS),
+            };
+            transfers.add(outcome);
+            waits.push(wait);
+        }
         Ok(())
     })?;
     let (wait_ms, lateness_ms) = (Spread::of(waits), progress.lateness_ms.load(Relaxed));

@@ -1,25 +1,27 @@
 //! The clients of a real run. They use only the public API, and verify every receipt.
 //!
 //! The load is an open loop: each row is sent when it is due, whatever became of the earlier ones,
-//! so a slow chain cannot slow its own test down. Rows are signed ahead of time, each node gets one
-//! connection, and each connection's receipts are verified on whichever core is free.
+//! so a slow chain cannot slow its own test down. Rows are signed ahead of time. A few threads share the
+//! nodes out, and each does all the work of its own rows, since waking another thread costs more than that work.
 
 mod attempt;
 mod command;
+mod signer;
 
 use std::net::{IpAddr, Ipv4Addr};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+use std::thread;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use futures_util::{StreamExt, stream::SelectAll};
-use rayon::prelude::*;
 use tessel_client::{Client, Endpoint, Pipeline, Verifier};
 use tessel_protocol::{Chain, SignedTransfer, Slot, Time, ValidatorId};
 use tokio::{sync::mpsc, task::JoinSet, time::sleep};
 
 use self::attempt::Replies;
 pub use self::command::{Options, run};
+use self::signer::Signer;
 use crate::caller::{Call, Directory};
 use crate::gauges::Gauges;
 use crate::record::Reply;
@@ -27,8 +29,10 @@ use crate::workload::Row;
 use crate::{clock, wallets::Wallets};
 
 const ROWS_PER_CHUNK: usize = 256;
-/// Several seconds of the peak load.
-const CHUNKS_AHEAD: usize = 64;
+/// More than the largest burst, so that no row waits for its signature.
+const CHUNKS_AHEAD: usize = 256;
+const MOST_LANES: usize = 4;
+const CALLS_PER_BATCH: usize = 4096;
 
 pub struct Clients {
     pub chain: Arc<Chain>,
@@ -60,9 +64,9 @@ struct Prepared {
     signed: SignedTransfer,
 }
 
-/// The clients, each with a connection to each node that it has called.
+/// One thread's clients, each with a connection to each node that it has called.
 struct Session {
-    clients: Clients,
+    clients: Arc<Clients>,
     verifier: Verifier,
     /// By client, and then by node.
     links: [OnceLock<Vec<Link>>; 256],
@@ -71,33 +75,55 @@ struct Session {
 type Link = OnceLock<Option<(Client, Pipeline)>>;
 
 impl Clients {
-    /// Sends the numbered rows, and hands each call to `finish` once it is over or given up.
+    /// Sends the numbered rows, and hands the calls to `finish` once they are over or given up.
     pub fn run(
         self,
         rows: impl Iterator<Item = (u32, Row)> + Send,
-        mut finish: impl FnMut(&Row, &Call) -> Result<()>,
+        finish: impl FnMut(&[(Row, Call)]) -> Result<()> + Send,
     ) -> Result<()> {
-        let verifier = Verifier::new(Arc::clone(&self.chain));
-        let session = Arc::new(Session { links: [const { OnceLock::new() }; 256], verifier, clients: self });
-        let runtime = tokio::runtime::Runtime::new()?;
-        let (prepare, prepared) = mpsc::channel(CHUNKS_AHEAD);
-        std::thread::scope(|scope| {
-            scope.spawn(|| session.clients.sign_ahead(rows, prepare));
-            runtime.block_on(session.dispatch(prepared, &mut finish))
+        let (verifier, clients, finish) =
+            (Verifier::new(Arc::clone(&self.chain)), Arc::new(self), Mutex::new(finish));
+        let lane = |prepared| {
+            let (clients, verifier) = (Arc::clone(&clients), verifier.clone());
+            let session = Arc::new(Session { links: [const { OnceLock::new() }; 256], verifier, clients });
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            runtime.block_on(
+                session
+                    .dispatch(prepared, |calls| finish.lock().unwrap_or_else(PoisonError::into_inner)(calls)),
+            )
+        };
+        thread::scope(|scope| {
+            let (mut queues, mut lanes) = (Vec::new(), Vec::new());
+            for _ in 0..thread::available_parallelism()?.get().div_ceil(2).min(MOST_LANES) {
+                let (queue, prepared) = mpsc::channel(CHUNKS_AHEAD);
+                queues.push(queue);
+                lanes.push(
+                    thread::Builder::new().name("clients".into()).spawn_scoped(scope, || lane(prepared))?,
+                );
+            }
+            clients.sign_ahead(rows, queues);
+            lanes.into_iter().try_for_each(|lane| lane.join().map_err(|_| anyhow!("the clients panicked"))?)
         })
     }
 
-    fn sign_ahead(&self, mut rows: impl Iterator<Item = (u32, Row)>, queue: mpsc::Sender<Vec<Prepared>>) {
-        loop {
-            let chunk: Vec<_> = rows.by_ref().take(ROWS_PER_CHUNK).collect();
-            let sign = |&(number, row): &(u32, Row)| Prepared {
-                number,
-                row,
-                signed: self.wallets.sign(&row, &self.chain, self.last_valid_slot),
-            };
-            if chunk.is_empty()
-                || queue.blocking_send(chunk.par_iter().with_min_len(64).map(sign).collect()).is_err()
+    /// All the rows of one node go to one queue, in order.
+    fn sign_ahead(
+        &self,
+        mut rows: impl Iterator<Item = (u32, Row)>,
+        queues: Vec<mpsc::Sender<Vec<Prepared>>>,
+    ) {
+        let signer = Signer::new();
+        let unsigned = |(_, row): &(u32, Row)| {
+            (row.signer(), self.wallets.transfer(row, &self.chain, self.last_valid_slot))
+        };
+        while let chunk @ [_, ..] = &rows.by_ref().take(ROWS_PER_CHUNK).collect::<Vec<_>>()[..] {
+            let mut shares = vec![Vec::new(); queues.len()];
+            for (&(number, row), signed) in
+                chunk.iter().zip(signer.sign(&Vec::from_iter(chunk.iter().map(unsigned))))
             {
+                shares[row.node.index() % queues.len()].push(Prepared { number, row, signed });
+            }
+            if queues.iter().zip(shares).any(|(queue, share)| queue.blocking_send(share).is_err()) {
                 return;
             }
         }
@@ -108,14 +134,14 @@ impl Session {
     async fn dispatch(
         self: &Arc<Self>,
         mut prepared: mpsc::Receiver<Vec<Prepared>>,
-        finish: &mut impl FnMut(&Row, &Call) -> Result<()>,
+        finish: impl Fn(&[(Row, Call)]) -> Result<()>,
     ) -> Result<()> {
         let (session, began) = (Arc::clone(self), clock::now());
         // The calls that are over wait here only as long as `finish` takes.
-        let (done, mut calls) = mpsc::channel(4096);
+        let (done, mut calls) = mpsc::channel(CALLS_PER_BATCH);
         let mut sender = JoinSet::new();
         sender.spawn(async move {
-            let Clients { start, progress, .. } = &session.clients;
+            let Clients { start, progress, .. } = &*session.clients;
             while let Some(chunk) = prepared.recv().await {
                 for item in chunk {
                     let due = *start + u64::from(item.row.at_ms);
@@ -133,15 +159,17 @@ impl Session {
                 }
             }
         });
-        while let Some((row, call)) = calls.recv().await {
-            self.clients.progress.done.fetch_add(1, Relaxed);
-            finish(&row, &call)?;
+        let mut batch = Vec::new();
+        while calls.recv_many(&mut batch, CALLS_PER_BATCH).await > 0 {
+            self.clients.progress.done.fetch_add(batch.len() as u64, Relaxed);
+            finish(&batch)?;
+            batch.clear();
         }
         Ok(())
     }
 
     async fn follow(&self, item: Prepared, first: Replies) -> Call {
-        let Clients { directory, give_up, start, progress, .. } = &self.clients;
+        let Clients { directory, give_up, start, progress, .. } = &*self.clients;
         let note = |step| {
             progress.gauges.add("from_due_ms", step, clock::now().since(*start + u64::from(item.row.at_ms)))
         };

@@ -48,6 +48,11 @@ impl Row {
         self.fee.saturating_add(if self.to < genesis.state.accounts { 0 } else { genesis.fees.opening })
     }
 
+    /// Unless its kind is `ok`, the signature is a well-formed one by the wrong wallet.
+    pub fn signer(&self) -> u32 {
+        if self.kind == Kind::Ok { self.from } else { !self.from }
+    }
+
     /// Rows that agree on this are one transfer.
     pub fn identity(&self) -> (u32, u64, u32, u64, u64) {
         (self.from, self.nonce, self.to, self.amount, self.fee)
