@@ -35,16 +35,16 @@ fn bodies(chain: &Arc<Chain>) {
         let cut = || shards::encode(chain, Round(1), ME, &data);
         let (body, shards) = cut();
         let gather = || {
-            let mut assembler = Assembler::new(Arc::clone(chain), ME);
-            assembler.want(Round(1), body);
+            let mut assembler = Assembler::new(Arc::clone(chain));
+            assembler.want(Round(1), ME, body);
             shards
                 .iter()
                 .step_by(2)
-                .find_map(|(from, shard)| assembler.receive(*from, shard).gathered)
+                .find_map(|shard| assembler.receive(ValidatorId(1), shard).gathered)
                 .unwrap()
         };
         let gathered = gather();
-        let sent: usize = shards.iter().map(|(_, shard)| encode(shard).len() + SHARD_OVERHEAD_BYTES).sum();
+        let sent: usize = shards.iter().map(|shard| encode(shard).len() + SHARD_OVERHEAD_BYTES).sum();
         let times = [median(cut), median(gather), median(|| gathered.clone().rebuild())];
         println!(
             "{bytes} {}/{} {:.2} {times:.1?}",

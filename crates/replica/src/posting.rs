@@ -27,8 +27,7 @@ impl Message {
             (Self::Shard(_) | Self::Ask(_), Recipients::One(peer)) if heard != Some(*peer) => Purpose::Own,
             (_, Recipients::One(_)) => Purpose::Answer,
             (Self::Shard(shard), _) => {
-                let over = chain.duration_of(shards::spread_interval(chain.rules(), &shard.body));
-                Purpose::Relay { proposer: shard.proposer, over }
+                Purpose::Relay { proposer: shard.proposer, over: shards::spread_time(chain, &shard.body) }
             }
             _ => Purpose::Own,
         }

@@ -2,7 +2,7 @@
 
 use tessel_ledger::Page;
 use tessel_network::MAX_SHORT_MESSAGE_BYTES;
-use tessel_network::shards::{Coded, Shard, StoredShard};
+use tessel_network::shards::{Audience, Coded, Shard, StoredShard};
 use tessel_protocol::fixture::{self, finalize};
 use tessel_protocol::{Account, Extension, Height, INLINE_BODY_BYTES, MAX_BODY_BYTES, Proposal, Rules};
 use tessel_protocol::{Address, BodyRef, Certificate, Hash, Header, Round, Signature};
@@ -53,7 +53,7 @@ fn a_request_is_bounded() {
         Message::Ask(Request::Pieces { source: Source::Bodies, indices: vec![0; count] })
     });
     holds_at_most(512, |count| {
-        Message::Ask(Request::Shards { round: ROUND, body: BODY, indices: vec![0; count] })
+        Message::Ask(Request::Shards { round: ROUND, body: BODY, indices: vec![0; count], most: 1 })
     });
     holds_at_most(64, |count| Message::Ask(Request::Challenges(vec![Hash::ZERO; count])));
 }
@@ -121,7 +121,15 @@ fn a_shard_fits_one_datagram_with_its_epochs_tag() {
     for bytes in [1_216, 1_236, 50_000, 300_000, 1_000_000, MAX_BODY_BYTES] {
         let StoredShard { body, index, path, data } =
             Coded::new(Rules::V5, &vec![7; bytes]).shard(0).unwrap();
-        let shard = Shard { round: ROUND, proposer: ValidatorId(0), body, index, path, data };
+        let shard = Shard {
+            round: ROUND,
+            proposer: ValidatorId(0),
+            body,
+            index,
+            audience: Audience::EVERYONE,
+            path,
+            data,
+        };
         assert!(encode(&tagged(Message::Shard(shard))).len() <= MAX_SHORT_MESSAGE_BYTES, "{bytes}");
     }
 }

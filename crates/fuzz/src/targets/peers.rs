@@ -46,9 +46,9 @@ pub fn message(input: &[u8]) -> bool {
     message.priority();
     match message {
         Message::Shard(shard) => {
-            let mut assembler = Assembler::new(Arc::clone(chain), ME);
+            let mut assembler = Assembler::new(Arc::clone(chain));
             assembler.receive(shard.proposer, &shard);
-            assembler.want(shard.round, shard.body).map(|gathered| gathered.rebuild());
+            assembler.want(shard.round, shard.proposer, shard.body).map(|gathered| gathered.rebuild());
         }
         Message::Proposal { proposal, .. } => drop(proposal.verify(chain)),
         Message::Transfers { transfers, .. } => drop(SignedTransfer::verify_all(&transfers, chain)),

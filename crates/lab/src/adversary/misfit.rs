@@ -35,12 +35,12 @@ impl Tactic for Misfit {
 fn spread_noise(hand: &mut Hand, header: &Header, fit: bool) -> BodyRef {
     let noise: Vec<u8> = (0..BODY_BYTES).map(|_| hand.rng.random()).collect();
     let (mut body, mut shards) = shards::encode(&hand.chain, header.round, hand.me, &noise);
-    if let Some((_, first)) = shards.first_mut().filter(|_| !fit) {
+    if let Some(first) = shards.first_mut().filter(|_| !fit) {
         first.data = first.data.iter().map(|byte| !byte).collect();
     }
-    let tree = merkle::Tree::new(shards.iter().map(|(_, shard)| merkle::leaf(&[&shard.data])).collect());
+    let tree = merkle::Tree::new(shards.iter().map(|shard| merkle::leaf(&[&shard.data])).collect());
     body.root = tree.root();
-    for (_, shard) in shards {
+    for shard in shards {
         let path: Bytes = tree.path(shard.index.into()).iter().flat_map(|hash| hash.0).collect();
         hand.send(hand.others(), Message::Shard(Shard { body, path, ..shard }));
     }

@@ -53,7 +53,7 @@ fn frames(chain: &Chain, me: ValidatorId) -> Vec<bytes::Bytes> {
         Request::Status { nonce: rand::random() },
     ];
     let (_, invented) = shards::encode(chain, Round(blocks), me, &noise(10_000));
-    let shards = invented.into_iter().take(16).map(|(_, shard)| Message::Shard(shard));
+    let shards = invented.into_iter().take(16).map(Message::Shard);
     let messages = requests.into_iter().map(Message::Ask).chain(shards);
     let mut frames: Vec<_> = messages.flat_map(|message| cut(Priority::Urgent, &encode(&message))).collect();
     frames.extend((0..7).flat_map(|_| cut(Priority::Urgent, &noise(MAX_MESSAGE_BYTES)).into_iter().take(3)));

@@ -139,7 +139,7 @@ impl Simulation<'_> {
         };
         // The transport always shuffles. It matters only where the last fare much worse than the first,
         // and a large chain is simulated faster when its nodes are visited in order.
-        if self.hosts.is_some() || matches!(purpose, Purpose::Relay { over, .. } if !over.is_zero()) {
+        if self.hosts.is_some() || matches!(purpose, Purpose::Relay { .. }) {
             to.shuffle(&mut self.rng);
         }
         let (priority, now) = (message.priority(), process.uplink.instant(self.agenda.now()));

@@ -80,7 +80,7 @@ mod tests {
     #[test]
     fn only_what_is_still_held_counts() {
         let body = tessel_network::shards::commit(tessel_protocol::Rules::V4, &[0; 8]);
-        let long = Message::Ask(Request::Shards { round: Round(1), body, indices: vec![0; 20_000] });
+        let long = Message::Ask(Request::Shards { round: Round(1), body, indices: vec![0; 20_000], most: 1 });
         let reports = |keeps: bool| {
             let (mut retention, mut kept) = (Retention::default(), Vec::new());
             let is_reported = |_: &u8| {

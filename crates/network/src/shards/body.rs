@@ -26,7 +26,7 @@ impl Body {
         round: Round,
         proposer: ValidatorId,
         bytes: Bytes,
-    ) -> (Self, Vec<(ValidatorId, Shard)>) {
+    ) -> (Self, Vec<Shard>) {
         if bytes.len() <= INLINE_BODY_BYTES {
             return (Self::new(chain.rules(), bytes), Vec::new());
         }

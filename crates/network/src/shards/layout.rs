@@ -9,7 +9,7 @@ const PAYLOAD_BYTES: usize = 1_364;
 /// What a shard takes besides its path and data, with the byte that marks a message as a shard.
 const FRAMING_BYTES: usize = 53;
 /// Enough for any body that a peer can name, valid or not.
-const MAX_TREE_DEPTH: usize = 24;
+pub(super) const MAX_TREE_DEPTH: usize = 24;
 
 const _: () = assert!(FRAMING_BYTES + PAYLOAD_BYTES <= MAX_SHORT_MESSAGE_BYTES);
 const _: () =

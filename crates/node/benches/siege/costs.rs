@@ -39,7 +39,7 @@ pub fn print(_: &mut Table) {
     let vote = Signal::Vote { vote: history.tip().justified().vote, share, again: false };
     let (mut replica, mut inbox) = (holder(&history), Inbox::<(), _>::new(VALIDATORS.into()));
     for (name, message) in
-        [("vote", Message::Signal { signal: vote, best: None }), ("shard", Message::Shard(cut.remove(0).1))]
+        [("vote", Message::Signal { signal: vote, best: None }), ("shard", Message::Shard(cut.remove(0)))]
     {
         let (from, encoded) = (ValidatorId(1), encode(&message));
         let what =

@@ -1,6 +1,6 @@
 use tessel_consensus::{Consensus, Highest, LONGEST_RUN};
 use tessel_network::shards::Body;
-use tessel_protocol::{Header, Rules, fixture};
+use tessel_protocol::{Header, Rules, Slot, fixture};
 
 use super::repairing::SILENCE_INTERVAL;
 use super::*;
@@ -10,6 +10,9 @@ use crate::message::{Message, Request};
 use crate::notice::Notice;
 use crate::testing::{Bench, Effects, Ledger};
 use crate::work::Outcome;
+
+mod handing;
+mod mending;
 
 const SILENCE_MS: u64 = SILENCE_INTERVAL.as_millis();
 
@@ -82,15 +85,23 @@ impl Rig {
         self.bench.blocks.get(&header.checkpoint()).is_some()
     }
 
-    /// Has every shard of a leader's body come from its relay, or from the leader if that is this node.
+    /// Has every shard of a leader's body come from a relay, but for every third, which is this node's to relay.
     fn shards(&mut self, proposer: ValidatorId, body: &Body) -> Effects {
         let (_, shards) = Body::with_shards(&self.bench.cx.chain, self.round, proposer, body.bytes().clone());
+        let relay = self.other;
         self.call(|it, cx, outlook| {
-            for (relay, shard) in shards {
-                let from = if relay == ME { proposer } else { relay };
+            for shard in shards {
+                let from = if shard.index % 3 == 0 { proposer } else { relay };
                 it.on_shard(cx, outlook, from, &Arc::new(Message::Shard(shard)));
             }
         })
+    }
+
+    /// Has the part do what is overdue at its next deadline, and says how long after the round's start that was.
+    fn review(&mut self) -> (u64, Effects) {
+        self.bench.cx.now = self.part.deadline().unwrap();
+        let ms = self.bench.cx.now.since(self.bench.cx.chain.start_of(Slot(self.round.0)));
+        (ms, self.call(|it, cx, outlook| it.review(cx, outlook)))
     }
 
     fn repair_after(&mut self, ms: u64) -> Effects {
@@ -125,7 +136,8 @@ fn a_named_body_is_rebuilt_from_its_shards_and_this_nodes_share_is_relayed_once(
     let (mut rig, body) = (Rig::new(), Ledger::large_body(1));
     rig.propose(&rig.header(rig.leader, &body));
     let effects = rig.shards(rig.leader, &body);
-    assert!(matches!(effects.sent()[..], [(Recipients::Everyone, Message::Shard(_)), ..]));
+    assert!(matches!(effects.sent()[..], [(Recipients::Some(to), Message::Shard(_)), ..]
+        if to.len() == rig.bench.cx.chain.size() - 2 && !to.contains(&rig.leader)));
     assert!(rebuilds(effects, &body));
     assert!(rig.shards(rig.leader, &body).is_empty());
 }
@@ -212,7 +224,7 @@ fn a_body_whose_header_came_long_before_its_round_is_sought_once_that_begins() {
     rig.bench.skip(round.0 - 1);
     rig.bench.effects();
     rig.rules = rules_in(&rig.bench, round);
-    rig.part.enter(round);
+    rig.call(|it, cx, outlook| it.enter(cx, outlook));
     rig.propose(&header);
     let is_sought = |effects: Effects| matches!(effects.notices[..], [Notice::Stalled(_)]);
     assert!((1_001..3_000).any(|ms| is_sought(rig.repair_after(ms))));

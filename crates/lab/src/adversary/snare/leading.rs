@@ -10,6 +10,7 @@ use tessel_protocol::{BodyRef, Checkpoint, Hash, Header, Round, Time, ValidatorI
 use tessel_replica::Message;
 
 use super::{MARGIN_MS, helping, holders, tactics};
+use crate::adversary::hand::unrelayed;
 use crate::adversary::purse::{self, Order};
 use crate::adversary::{Hand, NEVER, Tactic};
 use crate::scenario::tactics::{Block, Tactics};
@@ -109,8 +110,7 @@ impl Lead {
             self.proposal = self.make(hand).map(|(header, body)| {
                 if self.tactics.trickle && !body.is_empty() {
                     let shards = shards::encode(&hand.chain, self.round, hand.me, &body).1;
-                    self.crumb =
-                        shards.into_iter().find(|it| hand.colludes(it.0)).map(|it| Message::Shard(it.1));
+                    self.crumb = shards.into_iter().next().map(unrelayed);
                 }
                 spread(hand, header, body)
             });
@@ -191,12 +191,12 @@ fn spread(hand: &mut Hand, header: Header, body: Bytes) -> Message {
     let (name, shards) = shards::encode(&hand.chain, round, hand.me, &body);
     let (needed, holders) = (shards::needed(hand.chain.rules(), &name), holders(hand, round));
     let count = if allies.is_empty() { shards.len() } else { needed + needed.div_ceil(SHARDS_PER_SPARE) };
-    for (place, (relay, shard)) in shards.into_iter().take(count).enumerate() {
+    for (place, shard) in shards.into_iter().take(count).enumerate() {
         let to = match place.checked_rem(allies.len()) {
             Some(turn) => vec![allies[turn]],
-            None => holders.iter().copied().filter(|&holder| holder != relay).collect(),
+            None => holders.clone(),
         };
-        hand.send(to, Message::Shard(shard));
+        hand.send(to, unrelayed(shard));
     }
     proposal
 }

@@ -5,7 +5,6 @@
 //! proposer whose shards are relayed, takes no more than its share from anyone else.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Bound::{Excluded, Unbounded};
 use std::time::{Duration, Instant};
 
 use tessel_protocol::ValidatorId;
@@ -53,16 +52,16 @@ struct Flow<P: Parcel> {
 /// The peer that a flow is charged to. The node's own broadcasts are charged to nobody.
 type Account = Option<ValidatorId>;
 
-/// Flows that each send one frame in turn. None of them is empty.
+/// Flows that each send one frame in turn, in the order in which they began. None of them is empty.
 struct Turns<P: Parcel> {
     flows: BTreeMap<Account, Flow<P>>,
-    last: Account,
+    order: VecDeque<Account>,
     bytes: usize,
 }
 
 impl<P: Parcel> Turns<P> {
     fn new() -> Self {
-        Self { flows: BTreeMap::new(), last: None, bytes: 0 }
+        Self { flows: BTreeMap::new(), order: VecDeque::new(), bytes: 0 }
     }
 
     fn waiting(&self, account: Account) -> usize {
@@ -70,18 +69,18 @@ impl<P: Parcel> Turns<P> {
     }
 
     fn join(&mut self, account: Account, entry: Entry<P>) {
-        let flow = self.flows.entry(account).or_insert_with(|| Flow { entries: VecDeque::new(), bytes: 0 });
+        let flow = self.flows.entry(account).or_insert_with(|| {
+            self.order.push_back(account);
+            Flow { entries: VecDeque::with_capacity(1), bytes: 0 }
+        });
         flow.bytes += entry.weight;
         self.bytes += entry.weight;
         flow.entries.push_back(entry);
     }
 
     fn pop(&mut self) -> Option<(ValidatorId, P::Frame)> {
-        let (&account, flow) = match self.flows.range_mut((Excluded(self.last), Unbounded)).next() {
-            Some(next) => next,
-            None => self.flows.iter_mut().next()?,
-        };
-        self.last = account;
+        let account = self.order.pop_front()?;
+        let flow = self.flows.get_mut(&account)?;
         let entry = flow.entries.front_mut()?;
         if let Some(parcel) = entry.parcel.take() {
             entry.frames = parcel.cut();
@@ -94,9 +93,11 @@ impl<P: Parcel> Turns<P> {
             flow.bytes -= entry.weight;
             self.bytes -= entry.weight;
             flow.entries.pop_front();
-            if flow.entries.is_empty() {
-                self.flows.remove(&account);
-            }
+        }
+        if flow.entries.is_empty() {
+            self.flows.remove(&account);
+        } else {
+            self.order.push_back(account);
         }
         Some(departure)
     }

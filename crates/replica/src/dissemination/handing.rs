@@ -1,0 +1,99 @@
+//! Handing out this validator's own shards: first to the nearest quorum, and to the rest if that proves too little.
+
+use tessel_network::shards::{Deal, Duty, Shard};
+use tessel_protocol::{BodyRef, Round, Time, ValidatorId};
+
+use super::roll::Roll;
+use super::{Dissemination, Outlook};
+use crate::context::Context;
+use crate::message::{Message, Recipients};
+
+/// The roll is called this many rounds before a turn, which leaves time for the longest round trip on Earth.
+const ROLL_ROUNDS: u32 = 3;
+/// A call costs each peer two datagrams, which is not worth it while bodies are smaller than this.
+const LEAST_CALLED_BYTES: usize = 10_000;
+/// Relays that answer the call and then keep silent can delay one block in so many slots.
+const WARY_SLOTS: u32 = 8;
+
+#[derive(Default)]
+pub(super) struct Handing {
+    roll: Option<Roll>,
+    reserve: Option<Reserve>,
+    /// When a round last waited for shards that did not come.
+    shortage: Option<Time>,
+}
+
+/// What is handed out at `due`, unless the round has ended by then.
+struct Reserve {
+    round: Round,
+    body: BodyRef,
+    duties: Vec<Duty>,
+    due: Time,
+}
+
+impl Handing {
+    pub fn deadline(&self) -> Option<Time> {
+        self.reserve.as_ref().map(|reserve| reserve.due)
+    }
+
+    pub fn on_shortage(&mut self, now: Time) {
+        self.shortage = Some(now);
+    }
+
+    fn is_wary(&self, cx: &Context) -> bool {
+        self.shortage.is_some_and(|at| cx.now.distance_to(at) < WARY_SLOTS * cx.chain.slot_duration())
+    }
+}
+
+impl Dissemination {
+    /// Calls the roll if this validator is about to lead, and the chain is busy.
+    pub(super) fn prepare_to_lead(&mut self, cx: &mut Context, Outlook { blocks, rules }: Outlook) {
+        if (1..=ROLL_ROUNDS).any(|ahead| rules.leader(rules.round() + ahead) == self.me)
+            && !blocks.is_halted()
+            && self.proposals.values().any(|it| it.header.body.size() >= LEAST_CALLED_BYTES)
+            && self.handing.roll.as_ref().is_none_or(|roll| roll.may_be_renewed(cx))
+        {
+            self.handing.roll = Some(Roll::call(cx));
+        }
+    }
+
+    /// A validator that takes part in the rounds has answered the ping of this time.
+    pub fn on_pong(&mut self, cx: &Context, from: ValidatorId, sent: Time) {
+        self.handing.roll.iter_mut().for_each(|roll| roll.on_pong(cx, from, sent));
+    }
+
+    /// Gives the shards of this validator's own body to their relays.
+    pub fn hand_out(&mut self, cx: &mut Context, outlook: Outlook, shards: &[Shard]) {
+        let Some(&Shard { round, body, .. }) = shards.first() else { return };
+        self.assembler.keep_own(shards);
+        let roll = self.handing.roll.as_ref().filter(|roll| roll.is_fresh(&cx.chain, cx.now));
+        let Deal { first, reserve } =
+            Deal::new(&cx.chain, self.me, &body, roll.map_or(&[], Roll::present), &mut cx.rng);
+        // A round takes little more than a round trip to a quorum, and the time to send and execute its block.
+        let patience = outlook.rules.hop() * 3 / 2 + tessel_network::shards::spread_time(&cx.chain, &body);
+        let due = cx.now + roll.map_or(0, Roll::quorum_ms) + patience;
+        self.send_duties(cx, round, body, &first);
+        if self.handing.is_wary(cx) {
+            self.send_duties(cx, round, body, &reserve);
+        } else if !reserve.is_empty() {
+            self.handing.reserve = Some(Reserve { round, body, duties: reserve, due });
+        }
+    }
+
+    /// Hands out the reserve once the round is late.
+    pub(super) fn top_up(&mut self, cx: &mut Context, outlook: Outlook) {
+        if let Some(Reserve { round, body, duties, .. }) = self.handing.reserve.take_if(|it| it.due <= cx.now)
+            && round == outlook.blocks.round()
+        {
+            self.send_duties(cx, round, body, &duties);
+        }
+    }
+
+    fn send_duties(&self, cx: &mut Context, round: Round, body: BodyRef, duties: &[Duty]) {
+        for &Duty { relay, index, audience } in duties {
+            if let Some(shard) = self.assembler.shard(round, body, index, audience) {
+                cx.send(Recipients::One(relay), Message::Shard(shard));
+            }
+        }
+    }
+}
