@@ -14,8 +14,8 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use chacha20poly1305::{AeadInOut, KeyInit, XChaCha20Poly1305, XNonce};
 use hkdf::Hkdf;
+use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 use sha2::Sha256;
 use tessel_protocol::{Chain, ValidatorId, encode};
 
@@ -27,9 +27,11 @@ pub(super) const OVERHEAD_BYTES: usize = HEADER_BYTES + TAG_BYTES;
 /// No sequence is moved past this, so none can be made to wrap around.
 const MAX_SKIP: u64 = 1 << 55;
 
+type Key = [u8; 32];
+
 struct Link {
-    outgoing: XChaCha20Poly1305,
-    incoming: XChaCha20Poly1305,
+    outgoing: Key,
+    incoming: Key,
     next_sequence: AtomicU64,
 }
 
@@ -66,13 +68,13 @@ impl Seals {
             let key = &chain.members().get(peer)?.network_key;
             let shared = (peer != me && is_peer(peer)).then(|| secret.agree(key))??;
             let keys = Hkdf::<Sha256>::new(Some(&chain.id().0), shared.as_bytes());
-            let cipher = |from: ValidatorId, to: ValidatorId| {
+            let derive = |from: ValidatorId, to: ValidatorId| {
                 let mut key = [0; 32];
                 keys.expand(&encode(&("tessel/datagram", from, to)), &mut key).ok()?;
-                Some(XChaCha20Poly1305::new(&key.into()))
+                Some(key)
             };
             let next_sequence = clock_us.min(MAX_SKIP).into();
-            Some(Link { outgoing: cipher(me, peer)?, incoming: cipher(peer, me)?, next_sequence })
+            Some(Link { outgoing: derive(me, peer)?, incoming: derive(peer, me)?, next_sequence })
         };
         Self {
             me,
@@ -109,15 +111,16 @@ impl Seals {
         ]
         .concat();
         let (header, body, tag) = split(&mut datagram)?;
-        *tag = link.outgoing.encrypt_inout_detached(&nonce(header), header, body.into()).ok()?.into();
+        let (cipher, nonce) = cipher(&link.outgoing, header)?;
+        tag.copy_from_slice(cipher.seal_in_place_separate_tag(nonce, Aad::from(header), body).ok()?.as_ref());
         Some(datagram)
     }
 
     pub fn open<'a>(&self, datagram: &'a mut [u8]) -> Option<Opened<'a>> {
         let (header, body, tag) = split(datagram)?;
         let from = ValidatorId(u16::from_le_bytes(*header.first_chunk()?));
-        let cipher = &self.link(from)?.incoming;
-        cipher.decrypt_inout_detached(&nonce(header), header, (&mut *body).into(), &(*tag).into()).ok()?;
+        let (cipher, nonce) = cipher(&self.link(from)?.incoming, header)?;
+        cipher.open_in_place_separate_tag(nonce, Aad::from(header), (*tag).into(), body, 0..).ok()?;
         let mut sequence: [u8; 8] = *header.last_chunk()?;
         let version = std::mem::take(&mut sequence[7]);
         Some(Opened { from, sequence: u64::from_le_bytes(sequence), version, frame: body })
@@ -137,8 +140,39 @@ fn split(datagram: &mut [u8]) -> Option<(&[u8; HEADER_BYTES], &mut [u8], &mut [u
     Some((header, body, tag))
 }
 
-fn nonce(header: &[u8; HEADER_BYTES]) -> XNonce {
-    let mut nonce = XNonce::default();
-    nonce[..HEADER_BYTES].copy_from_slice(header);
-    nonce
+/// XChaCha20-Poly1305 is ChaCha20-Poly1305 under a key derived from the nonce's first 16 bytes. `ring` has only the latter,
+/// and is several times quicker than the library that has both.
+fn cipher(key: &Key, header: &[u8; HEADER_BYTES]) -> Option<(LessSafeKey, Nonce)> {
+    let (first, rest) = header.split_first_chunk::<16>()?;
+    let key = chacha20::hchacha::<chacha20::R20>(key.into(), first.into());
+    let mut nonce = [0; 12];
+    nonce[4..][..rest.len()].copy_from_slice(rest);
+    Some((
+        LessSafeKey::new(UnboundKey::new(&CHACHA20_POLY1305, &key).ok()?),
+        Nonce::assume_unique_for_key(nonce),
+    ))
+}
+
+#[cfg(test)]
+mod tests {
+    use chacha20poly1305::{AeadInOut, KeyInit, XChaCha20Poly1305, XNonce};
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn the_cipher_is_xchacha20_poly1305_with_the_padded_header_as_its_nonce(
+            key: Key,
+            header: [u8; HEADER_BYTES],
+            frame in prop::collection::vec(any::<u8>(), 0..1_500),
+        ) {
+            let (mut ours, mut theirs, mut padded) = (frame.clone(), frame, XNonce::default());
+            let (cipher, nonce) = cipher(&key, &header).unwrap();
+            cipher.seal_in_place_append_tag(nonce, Aad::from(header), &mut ours).unwrap();
+            padded[..HEADER_BYTES].copy_from_slice(&header);
+            XChaCha20Poly1305::new(&key.into()).encrypt_in_place(&padded, &header, &mut theirs).unwrap();
+            prop_assert_eq!(ours, theirs);
+        }
+    }
 }
