@@ -10,7 +10,7 @@ use std::time::Duration;
 use common::{chain, noise, secret};
 use nix::sys::socket::{setsockopt, sockopt};
 use tessel_network::Priority;
-use tessel_network::transport::{Datagram, Delivery, Purpose, Setup, Transport, UdpWire, Wire};
+use tessel_network::transport::{Datagram, Delivery, Listener, Purpose, Setup, Transport, UdpWire, Wire};
 use tessel_protocol::ValidatorId;
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -98,6 +98,67 @@ fn a_note_to_an_address_that_is_not_proved_leaves_by_another_socket() {
         socket.recv_from(&mut [0; 2_000]).unwrap().1 == end.socket.local_addr().unwrap()
     });
     assert_eq!(shares_the_socket, [true, false]);
+}
+
+/// Reads until so many datagrams have come, or none has for a while.
+fn read(listener: &mut Listener, count: usize) -> Vec<Vec<u8>> {
+    let (mut datagrams, mut before) = (Vec::new(), None);
+    while datagrams.len() < count && before.replace(datagrams.len()) != Some(datagrams.len()) {
+        listener.wait(PATIENCE / 6);
+        listener.read(|datagram| datagrams.push(datagram.to_vec()));
+    }
+    datagrams
+}
+
+/// One end has the kernel join what it can, and the other is a plain socket.
+fn check_trains() {
+    let [sender, joining, plain] = [(); 3].map(|()| Arc::new(UdpSocket::bind("127.0.0.1:0").unwrap()));
+    let addresses = [&joining, &plain].map(|socket| socket.local_addr().unwrap());
+    let mut listener = Listener::new(joining);
+    let lengths = [&[300][..], &[1_452; 50], &[40; 3], &[1_000, 999, 1_000, 1_000]].concat();
+    let sent: Vec<_> = (0..).zip(lengths).map(|(seed, bytes)| noise(bytes, seed)).collect();
+    let to_both = |bytes: &Vec<u8>| {
+        [0, 1].map(ValidatorId).map(|to| Datagram {
+            to,
+            address: addresses[to.index()],
+            bytes: bytes.clone(),
+            is_unproved: false,
+        })
+    };
+    UdpWire::new(sender).send(sent.iter().flat_map(to_both).collect());
+    plain.set_read_timeout(Some(PATIENCE)).unwrap();
+    let mut buffer = [0; 2_000];
+    let singly = sent.iter().map(|_| plain.recv(&mut buffer).map(|bytes| buffer[..bytes].to_vec()).unwrap());
+    for received in [singly.collect(), read(&mut listener, sent.len())] {
+        assert!(received.len() == sent.len() && sent.iter().all(|datagram| received.contains(datagram)));
+    }
+}
+
+#[test]
+fn datagrams_that_cross_the_kernel_together_come_apart_as_they_were_sent() {
+    check_trains();
+}
+
+/// The kernel fragments a lone datagram that is too long for the path, but refuses a train of them.
+#[test]
+fn a_path_with_a_small_mtu_loses_no_datagram() {
+    if is_in_namespace("PATH=$PATH:/usr/sbin:/sbin; ip link set lo up mtu 1280", "a_path_with_a_small_mtu") {
+        check_trains();
+    }
+}
+
+/// The cap is Linux's default. Sources are hashed at random, and all but never put 185 of these on one socket of 16.
+#[test]
+#[cfg(target_os = "linux")]
+fn a_burst_finds_room_under_the_default_cap_and_the_port_stays_taken() {
+    let socket = Arc::new(UdpSocket::bind("127.0.0.1:0").unwrap());
+    let address = socket.local_addr().unwrap();
+    let mut listener = Listener::capped(socket, 212_992);
+    for _ in 0..1_200 {
+        UdpSocket::bind("127.0.0.1:0").unwrap().send_to(&[7; 1_452], address).unwrap();
+    }
+    assert_eq!(read(&mut listener, 1_200).len(), 1_200);
+    assert!(UdpSocket::bind(address).is_err());
 }
 
 /// Makes a subnet on which nobody answers, and whose neighbours Linux looks for during half an hour.

@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 
 use rand::{Rng, seq::SliceRandom};
 use tessel_network::transport::{DEFAULT_PACE_MBIT_S, PACKET_OVERHEAD_BYTES, datagrams};
-use tessel_network::transport::{Datagrams, Departure, Outbox, Parcel, Purpose, Quota};
-use tessel_protocol::{ValidatorId, encode};
+use tessel_network::transport::{Datagrams, Departure, Outbox, Parcel, Purpose, Quota, Rate};
+use tessel_protocol::{Chain, ValidatorId, encode};
 use tessel_replica::{Message, Recipients, inbox::Lane};
 
 use super::shared_links::Flight;
@@ -111,11 +111,11 @@ impl Uplink {
     }
 
     /// Whether the recipient's quota has room for a datagram.
-    fn is_admitted(&mut self, to: ValidatorId, frame: &Frame, now: Instant) -> bool {
+    fn is_admitted(&mut self, chain: &Chain, to: ValidatorId, frame: &Frame, now: Instant) -> bool {
         let Some(quota) = self.quotas.as_mut().and_then(|quotas| quotas.get_mut(to.index())) else {
             return true;
         };
-        quota.admit(frame.letter.message.priority(), now)
+        quota.admit(frame.letter.message.priority(), Rate::of(chain), now)
     }
 }
 
@@ -166,7 +166,9 @@ impl Simulation<'_> {
         while let Some(Departure { to: peer, frame, .. }) = uplink.outbox.pop(now) {
             node.sent_bytes += frame.letter.packet_bytes() as u64;
             let route = self.conditions.route(node.instance, peer);
-            let Some(Instance { twin, .. }) = route.filter(|_| uplink.is_admitted(peer, &frame, now)) else {
+            let Some(Instance { twin, .. }) =
+                route.filter(|_| uplink.is_admitted(&self.chain, peer, &frame, now))
+            else {
                 continue;
             };
             let to = u32::from(twin) * self.chain.size() as u32 + u32::from(peer.0);

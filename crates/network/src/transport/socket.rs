@@ -1,38 +1,30 @@
-//! The UDP socket, with many datagrams to a system call where the system allows.
+//! Sending by a UDP socket, with many datagrams to a system call where the system allows.
 
 use std::time::{Duration, Instant};
 use std::{io, net::UdpSocket, os::fd::AsFd, sync::Arc};
 
 use nix::poll::{PollFd, PollFlags, poll};
-use nix::sys::socket::{getsockopt, setsockopt, sockopt};
+use nix::sys::socket::{setsockopt, sockopt};
 
-use super::{Datagram, MAX_DATAGRAM_BYTES, Wire};
+use super::{Datagram, Wire, system};
 
 pub(super) const BATCH_DATAGRAMS: usize = 64;
-/// A full block's shards, should the receiving thread not be run while they come.
-const BUFFER_BYTES: usize = 8 << 20;
+/// A full block's shards.
+pub(super) const BUFFER_BYTES: usize = 8 << 20;
+/// So many datagrams fit the 64 kB that the kernel cuts up in one go.
+const TRAIN_DATAGRAMS: usize = 44;
 /// In this time a link of 10 Mbit/s, which is the least pace, empties half a buffer of the default size twice over.
 const PATIENCE_MS: u16 = 200;
 /// After a wait in vain there is none for so long. So dead neighbours take a 300th of the sending thread's time at most.
 const IMPATIENCE: Duration = Duration::from_secs(60);
 
-/// One byte longer than any datagram of ours, so that a longer one shows.
-pub(super) type Buffer = [u8; MAX_DATAGRAM_BYTES + 1];
-
-pub(super) fn enlarge_buffers(socket: &UdpSocket) {
-    // Each of these may be refused or capped, and the size read back tells what came of it.
+/// The system may refuse or cap this. [`UdpWire`] then waits more often.
+pub(super) fn enlarge_send_buffer(socket: &UdpSocket) {
     let _ = setsockopt(socket, sockopt::SndBuf, &BUFFER_BYTES);
-    let _ = setsockopt(socket, sockopt::RcvBuf, &BUFFER_BYTES);
-    #[cfg(target_os = "linux")]
-    let _ = setsockopt(socket, sockopt::RcvBufForce, &BUFFER_BYTES);
-    let bytes = getsockopt(socket, sockopt::RcvBuf).unwrap_or(0);
-    if bytes < BUFFER_BYTES {
-        tracing::warn!(
-            bytes,
-            "the UDP buffer is small and may drop shards: set net.core.rmem_max to {BUFFER_BYTES}"
-        );
-    }
 }
+
+/// Datagrams of one length for one address, which cross the kernel as one.
+pub(super) type Train<'a> = &'a [Datagram];
 
 /// The socket as a [`Wire`], which waits for a slow link, and not for dead neighbours.
 ///
@@ -52,11 +44,20 @@ pub struct UdpWire {
     spare_port: u16,
     patience_ms: u16,
     waited_in_vain: Option<Instant>,
+    /// When a train last failed. An old kernel, an interface or a path with a small MTU may refuse them.
+    train_refused: Option<Instant>,
 }
 
 impl UdpWire {
     pub fn new(socket: Arc<UdpSocket>) -> Self {
-        Self { socket, spare: None, spare_port: 0, patience_ms: PATIENCE_MS, waited_in_vain: None }
+        Self {
+            socket,
+            spare: None,
+            spare_port: 0,
+            patience_ms: PATIENCE_MS,
+            waited_in_vain: None,
+            train_refused: None,
+        }
     }
 
     /// The same with a longer wait, for a test that must not depend on the machine's speed.
@@ -76,7 +77,7 @@ impl UdpWire {
         has_room
     }
 
-    fn send_proved(&mut self, batch: &[Datagram]) -> io::Result<usize> {
+    fn send_proved(&mut self, batch: &[Train]) -> io::Result<usize> {
         let mut sent = system::send(&self.socket, batch);
         if is_full(&sent) && self.wait_for_room() {
             sent = system::send(&self.socket, batch);
@@ -84,10 +85,26 @@ impl UdpWire {
         if is_full(&sent) { self.send_spare(batch) } else { sent }
     }
 
-    fn send_spare(&mut self, batch: &[Datagram]) -> io::Result<usize> {
+    fn send_spare(&mut self, batch: &[Train]) -> io::Result<usize> {
         match self.spare.as_ref().map(|spare| system::send(spare, batch)) {
             Some(sent) if !is_full(&sent) => sent,
             _ => system::send(self.renew_spare()?, batch),
+        }
+    }
+
+    /// `send` says how many of the first trains it has sent.
+    fn send_all(&mut self, mut rest: &[Train], send: fn(&mut Self, &[Train]) -> io::Result<usize>) {
+        while let [first, ..] = rest {
+            // An error belongs to the first. A lone datagram is then lost, as it might be further on.
+            let sent = send(self, &rest[..rest.len().min(BATCH_DATAGRAMS)]).unwrap_or_else(|error| {
+                tracing::debug!(%error, address = %first[0].address, "a datagram could not be sent");
+                if first.len() > 1 {
+                    self.train_refused = Some(Instant::now());
+                    self.send_all(&Vec::from_iter(first.chunks(1)), send);
+                }
+                1
+            });
+            rest = &rest[sent.max(1)..];
         }
     }
 
@@ -100,7 +117,7 @@ impl UdpWire {
         };
         let spare = bind(self.spare_port).or_else(|_| bind(0))?;
         spare.set_nonblocking(true)?;
-        let _ = setsockopt(&spare, sockopt::SndBuf, &BUFFER_BYTES);
+        enlarge_send_buffer(&spare);
         self.spare_port = spare.local_addr()?.port();
         Ok(self.spare.insert(spare))
     }
@@ -110,69 +127,22 @@ impl Wire for UdpWire {
     fn send(&mut self, mut batch: Vec<Datagram>) {
         // Any validator may have named these addresses, so they never take the first socket's room.
         let unproved: Vec<_> = batch.extract_if(.., |datagram| datagram.is_unproved).collect();
-        send_all(&unproved, |some| self.send_spare(some));
-        send_all(&batch, |some| self.send_proved(some));
+        self.send_all(&Vec::from_iter(unproved.chunks(1)), Self::send_spare);
+        let has_trains = system::HAS_TRAINS && self.train_refused.is_none_or(|at| at.elapsed() >= IMPATIENCE);
+        self.send_all(&trains(&mut batch, if has_trains { TRAIN_DATAGRAMS } else { 1 }), Self::send_proved);
     }
 }
 
-/// `send` says how many of the first datagrams it has sent.
-fn send_all(mut rest: &[Datagram], mut send: impl FnMut(&[Datagram]) -> io::Result<usize>) {
-    while !rest.is_empty() {
-        // An error belongs to the first datagram, which is lost as it might be further on.
-        let sent = send(&rest[..rest.len().min(BATCH_DATAGRAMS)]).unwrap_or_else(|error| {
-            tracing::debug!(%error, address = %rest[0].address, "a datagram could not be sent");
-            1
-        });
-        rest = &rest[sent.max(1)..];
+/// Brings each peer's datagrams up behind its first, and keeps their order.
+fn trains(batch: &mut [Datagram], longest: usize) -> Vec<Train<'_>> {
+    for some in batch.chunks_mut(BATCH_DATAGRAMS) {
+        let peers: Vec<_> = some.iter().map(|datagram| datagram.to).collect();
+        some.sort_by_cached_key(|datagram| peers.iter().position(|&peer| peer == datagram.to));
     }
+    let alike = batch.chunk_by(|a, b| (a.address, a.bytes.len()) == (b.address, b.bytes.len()));
+    alike.flat_map(|alike| alike.chunks(longest)).collect()
 }
 
 fn is_full(sent: &io::Result<usize>) -> bool {
     sent.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
-}
-
-/// Waits for at least one datagram, and returns the lengths of those now in `buffers`.
-pub(super) fn receive(socket: &UdpSocket, buffers: &mut [Buffer]) -> io::Result<Vec<usize>> {
-    system::receive(socket, buffers)
-}
-
-#[cfg(target_os = "linux")]
-mod system {
-    use std::io::{self, IoSlice, IoSliceMut};
-    use std::{net::UdpSocket, os::fd::AsRawFd};
-
-    use nix::sys::socket::{MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg, sendmmsg};
-
-    use super::{Buffer, Datagram};
-
-    pub fn send(socket: &UdpSocket, batch: &[Datagram]) -> io::Result<usize> {
-        let mut headers = MultiHeaders::<SockaddrStorage>::preallocate(batch.len(), None);
-        let slices: Vec<_> = batch.iter().map(|datagram| [IoSlice::new(&datagram.bytes)]).collect();
-        let addresses: Vec<_> = batch.iter().map(|datagram| Some(datagram.address.into())).collect();
-        Ok(sendmmsg(socket.as_raw_fd(), &mut headers, &slices, addresses, [], MsgFlags::MSG_DONTWAIT)?
-            .count())
-    }
-
-    pub fn receive(socket: &UdpSocket, buffers: &mut [Buffer]) -> io::Result<Vec<usize>> {
-        let mut headers = MultiHeaders::<()>::preallocate(buffers.len(), None);
-        let mut slices: Vec<_> = buffers.iter_mut().map(|buffer| [IoSliceMut::new(buffer)]).collect();
-        let received =
-            recvmmsg(socket.as_raw_fd(), &mut headers, &mut slices, MsgFlags::MSG_WAITFORONE, None)?;
-        Ok(received.map(|message| message.bytes).collect())
-    }
-}
-
-#[cfg(not(target_os = "linux"))]
-mod system {
-    use std::{io, net::UdpSocket};
-
-    use super::{Buffer, Datagram};
-
-    pub fn send(socket: &UdpSocket, batch: &[Datagram]) -> io::Result<usize> {
-        socket.send_to(&batch[0].bytes, batch[0].address).map(|_| 1)
-    }
-
-    pub fn receive(socket: &UdpSocket, buffers: &mut [Buffer]) -> io::Result<Vec<usize>> {
-        socket.recv(&mut buffers[0]).map(|bytes| vec![bytes])
-    }
 }

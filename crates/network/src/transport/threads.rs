@@ -13,7 +13,7 @@ use tessel_protocol::{Chain, ValidatorId};
 
 use super::frame::{cut, is_notice, note_frame};
 use super::paths::Paths;
-use super::{Counters, Datagram, Delivery, Intake, MAX_DATAGRAM_BYTES, Priority, Purpose, Seals};
+use super::{Counters, Datagram, Delivery, Intake, Listener, Priority, Purpose, Rate, Seals};
 use super::{Departure, Outbox, Parcel, Wire, socket};
 use crate::NetworkSecret;
 
@@ -57,6 +57,7 @@ impl Parcel for Vec<Bytes> {
 struct Shared {
     seals: Arc<Seals>,
     counters: Arc<Counters>,
+    rate: Mutex<Rate>,
     paths: Mutex<Paths>,
     outbox: Mutex<Outbox<Vec<Bytes>>>,
     /// They have addresses of their own, and the directory paces them.
@@ -75,11 +76,12 @@ pub struct Transport {
 impl Transport {
     pub fn start(setup: Setup) -> std::io::Result<Self> {
         let Setup { chain, me, secret, socket, wire, mbit_s, counters, deliver } = setup;
-        socket::enlarge_buffers(&socket);
-        socket.set_read_timeout(Some(IDLE_TIMEOUT))?;
+        socket::enlarge_send_buffer(&socket);
+        let listener = Listener::new(socket);
         let clock_us = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_micros() as u64);
         let seals = Arc::new(Seals::new(chain, me, secret, clock_us));
         let shared = Arc::new(Shared {
+            rate: Mutex::new(Rate::of(chain)),
             paths: Mutex::new(Paths::new(chain.members().width())),
             outbox: Mutex::new(Outbox::new(chain.members().width(), mbit_s, Instant::now())),
             notes: Mutex::default(),
@@ -95,8 +97,13 @@ impl Transport {
         transport.threads.push(named("udp-send").spawn(move || sender.send_all(wire))?);
         transport
             .threads
-            .push(named("udp-receive").spawn(move || receiver.receive_all(&socket, deliver, &noted))?);
+            .push(named("udp-receive").spawn(move || receiver.receive_all(listener, deliver, &noted))?);
         Ok(transport)
+    }
+
+    /// Takes the parameters of a new epoch.
+    pub fn follow(&self, chain: &Chain) {
+        *self.shared.rate.lock() = Rate::of(chain);
     }
 
     /// Nothing is sent to a peer until it has an address.
@@ -188,18 +195,16 @@ impl Shared {
 
     fn receive_all(
         &self,
-        socket: &UdpSocket,
+        mut listener: Listener,
         mut deliver: Box<dyn FnMut(Vec<Delivery>) + Send>,
         noted: &mpsc::SyncSender<(ValidatorId, Bytes)>,
     ) {
         let mut intake = Intake::new(Arc::clone(&self.seals), Arc::clone(&self.counters), Instant::now());
-        let mut buffers = vec![[0; MAX_DATAGRAM_BYTES + 1]; socket::BATCH_DATAGRAMS];
         while !self.stopping.load(Relaxed) {
-            // On a socket that is not connected, an error is a time-out or a signal.
-            let lengths = socket::receive(socket, &mut buffers).unwrap_or_default();
-            let now = Instant::now();
-            let datagrams = buffers.iter_mut().zip(lengths).map(|(buffer, length)| &mut buffer[..length]);
-            let deliveries: Vec<_> = datagrams.filter_map(|datagram| intake.receive(datagram, now)).collect();
+            listener.wait(IDLE_TIMEOUT);
+            let (now, mut deliveries) = (Instant::now(), Vec::new());
+            intake.rate = *self.rate.lock();
+            listener.read(|datagram| deliveries.extend(intake.receive(datagram, now)));
             intake.take_echoes().into_iter().for_each(|(peer, token)| self.paths.lock().on_echo(peer, token));
             intake.take_notes().into_iter().for_each(|note| drop(noted.try_send(note)));
             for (to, notice) in [intake.take_notices(), intake.take_challenges()].concat() {

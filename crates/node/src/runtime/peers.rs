@@ -83,6 +83,11 @@ impl Peers {
         Ok(Self { transport, chain: Arc::clone(chain), others, greeter: greeter.start()? })
     }
 
+    pub fn enter(&mut self, chain: Arc<Chain>) {
+        self.transport.follow(&chain);
+        self.chain = chain;
+    }
+
     /// Adds what each validator runs, and where it has moved to.
     pub fn describe(&self, report: &mut Validators) {
         report.peers_send_to = self.greeter.displaced_to().map(|address| address.to_string());

@@ -1,0 +1,97 @@
+//! The system calls. Linux takes many datagrams in one, and can keep those of one peer together on their way through it.
+
+#[cfg(target_os = "linux")]
+pub(super) use linux::*;
+#[cfg(not(target_os = "linux"))]
+pub(super) use portable::*;
+
+/// What has been put in one buffer: datagrams of `each_bytes`, but for the last, which may be shorter.
+pub(super) struct Filled {
+    pub bytes: usize,
+    pub each_bytes: usize,
+}
+
+#[cfg(target_os = "linux")]
+mod linux {
+    use std::io::{self, IoSlice, IoSliceMut};
+    use std::{net::UdpSocket, os::fd::AsRawFd};
+
+    use nix::sys::socket::{ControlMessage, ControlMessageOwned, MsgFlags, MultiHeaders, RecvMsg};
+    use nix::sys::socket::{SockaddrStorage, recvmmsg, sendmmsg, setsockopt, sockopt};
+
+    use super::Filled;
+    use crate::transport::socket::Train;
+
+    pub const HAS_TRAINS: bool = true;
+
+    /// Root may pass the system's cap. An old kernel joins no datagrams, and so refuses the second.
+    pub fn prepare_to_receive(socket: &UdpSocket, bytes: usize) {
+        let _ = setsockopt(socket, sockopt::RcvBufForce, &bytes);
+        let _ = setsockopt(socket, sockopt::UdpGroSegment, &true);
+    }
+
+    /// Says whether more sockets can now be bound to this one's port, and would share what comes by its source.
+    pub fn share_port(socket: &UdpSocket) -> bool {
+        setsockopt(socket, sockopt::ReusePort, &true).is_ok()
+    }
+
+    /// One call has one length at which it cuts, so it takes the first trains that agree on that.
+    pub fn send(socket: &UdpSocket, trains: &[Train]) -> io::Result<usize> {
+        let cut_at = |train: &Train| (train.len() > 1).then(|| train[0].bytes.len() as u16);
+        let bytes = trains.first().and_then(cut_at);
+        let (slices, addresses): (Vec<Vec<_>>, Vec<_>) = (trains.iter().take_while(|it| cut_at(it) == bytes))
+            .map(|train| {
+                (train.iter().map(|it| IoSlice::new(&it.bytes)).collect(), Some(train[0].address.into()))
+            })
+            .unzip();
+        let control = bytes.as_ref().map(ControlMessage::UdpGsoSegments);
+        let space = bytes.map(|_| nix::cmsg_space!(u16));
+        let mut headers = MultiHeaders::<SockaddrStorage>::preallocate(slices.len(), space);
+        let (socket, flags) = (socket.as_raw_fd(), MsgFlags::MSG_DONTWAIT);
+        Ok(sendmmsg(socket, &mut headers, &slices, addresses, control.as_slice(), flags)?.count())
+    }
+
+    /// Fills the first buffers with what has come, and does not wait.
+    pub fn receive(socket: &UdpSocket, buffers: &mut [Vec<u8>]) -> io::Result<Vec<Filled>> {
+        let mut headers = MultiHeaders::<()>::preallocate(buffers.len(), Some(nix::cmsg_space!(i32)));
+        let mut slices: Vec<_> = buffers.iter_mut().map(|buffer| [IoSliceMut::new(buffer)]).collect();
+        let received = recvmmsg(socket.as_raw_fd(), &mut headers, &mut slices, MsgFlags::MSG_DONTWAIT, None)?;
+        Ok(received
+            .map(|it| Filled { bytes: it.bytes, each_bytes: joined_at(&it).unwrap_or(it.bytes) })
+            .collect())
+    }
+
+    fn joined_at(message: &RecvMsg<()>) -> Option<usize> {
+        message.cmsgs().ok()?.find_map(|control| match control {
+            ControlMessageOwned::UdpGroSegments(bytes) => bytes.try_into().ok(),
+            _ => None,
+        })
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+mod portable {
+    use std::{io, net::UdpSocket, os::fd::AsRawFd};
+
+    use nix::sys::socket::{MsgFlags, recv};
+
+    use super::Filled;
+    use crate::transport::socket::Train;
+
+    pub const HAS_TRAINS: bool = false;
+
+    pub fn prepare_to_receive(_: &UdpSocket, _: usize) {}
+
+    pub fn share_port(_: &UdpSocket) -> bool {
+        false
+    }
+
+    pub fn send(socket: &UdpSocket, trains: &[Train]) -> io::Result<usize> {
+        socket.send_to(&trains[0][0].bytes, trains[0][0].address).map(|_| 1)
+    }
+
+    pub fn receive(socket: &UdpSocket, buffers: &mut [Vec<u8>]) -> io::Result<Vec<Filled>> {
+        let bytes = recv(socket.as_raw_fd(), &mut buffers[0], MsgFlags::MSG_DONTWAIT)?;
+        Ok(vec![Filled { bytes, each_bytes: bytes }])
+    }
+}
