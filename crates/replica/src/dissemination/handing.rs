@@ -1,6 +1,8 @@
 //! Handing out this validator's own shards: first to the nearest quorum, and to the rest if that proves too little.
 
-use tessel_network::shards::{Deal, Duty, Shard};
+use std::collections::BTreeSet;
+
+use tessel_network::shards::{self, Audience, Deal, Duty, Shard};
 use tessel_protocol::{BodyRef, Round, Time, ValidatorId};
 
 use super::roll::Roll;
@@ -14,6 +16,15 @@ const ROLL_ROUNDS: u32 = 3;
 const LEAST_CALLED_BYTES: usize = 10_000;
 /// Relays that answer the call and then keep silent can delay one block in so many slots.
 const WARY_SLOTS: u32 = 8;
+/// The first so many duties come straight back to the leader, and show whether its relays are at work.
+const RETURNED_DUTIES: usize = 32;
+/// The first deal can lose over a quarter. The reserve leaves if more than this part of those relays is not heard.
+const MISSED_PART: usize = 8;
+
+/// Whether a shard's relay sends it back to the leader, before anyone else.
+pub(super) fn is_returned(index: u16, audience: Audience) -> bool {
+    usize::from(index) * usize::from(audience.parts) < RETURNED_DUTIES
+}
 
 #[derive(Default)]
 pub(super) struct Handing {
@@ -23,17 +34,32 @@ pub(super) struct Handing {
     shortage: Option<Time>,
 }
 
-/// What is handed out at `due`, unless the round has ended by then.
+/// What is handed out if relays are not heard or the round is late, unless it has ended by then.
 struct Reserve {
     round: Round,
     body: BodyRef,
     duties: Vec<Duty>,
-    due: Time,
+    /// Those who have yet to return a shard, how many of them may fail to, and by when the others should have.
+    unheard: BTreeSet<ValidatorId>,
+    excused: usize,
+    heard_by: Time,
+    /// Colluders can return shards and relay none.
+    ended_by: Time,
+}
+
+impl Reserve {
+    fn due(&self) -> Time {
+        if self.unheard.len() > self.excused { self.heard_by } else { self.ended_by }
+    }
 }
 
 impl Handing {
     pub fn deadline(&self) -> Option<Time> {
-        self.reserve.as_ref().map(|reserve| reserve.due)
+        self.reserve.as_ref().map(Reserve::due)
+    }
+
+    pub fn hear(&mut self, from: ValidatorId, round: Round) {
+        self.reserve.iter_mut().filter(|it| it.round == round).for_each(|it| _ = it.unheard.remove(&from));
     }
 
     pub fn on_shortage(&mut self, now: Time) {
@@ -69,20 +95,25 @@ impl Dissemination {
         let roll = self.handing.roll.as_ref().filter(|roll| roll.is_fresh(&cx.chain, cx.now));
         let Deal { first, reserve } =
             Deal::new(&cx.chain, self.me, &body, roll.map_or(&[], Roll::present), &mut cx.rng);
-        // A round takes little more than a round trip to a quorum, and the time to send and execute its block.
-        let patience = outlook.rules.hop() * 3 / 2 + tessel_network::shards::spread_time(&cx.chain, &body);
-        let due = cx.now + roll.map_or(0, Roll::quorum_ms) + patience;
         self.send_duties(cx, round, body, &first);
         if self.handing.is_wary(cx) {
             self.send_duties(cx, round, body, &reserve);
         } else if !reserve.is_empty() {
-            self.handing.reserve = Some(Reserve { round, body, duties: reserve, due });
+            let returned = first.iter().filter(|duty| is_returned(duty.index, duty.audience));
+            let unheard: BTreeSet<_> = returned.map(|duty| duty.relay).collect();
+            let (hop, excused) = (outlook.rules.hop(), unheard.len() / MISSED_PART);
+            // A round takes little more than a round trip to a quorum, and the time to send and execute its block.
+            let heard_by = cx.now + roll.map_or(0, Roll::quorum_ms) + hop / 2;
+            let ended_by = heard_by + hop * 3 / 2 + shards::spread_time(&cx.chain, &body);
+            self.handing.reserve =
+                Some(Reserve { round, body, duties: reserve, unheard, excused, heard_by, ended_by });
         }
     }
 
-    /// Hands out the reserve once the round is late.
+    /// Hands out the reserve once it is due.
     pub(super) fn top_up(&mut self, cx: &mut Context, outlook: Outlook) {
-        if let Some(Reserve { round, body, duties, .. }) = self.handing.reserve.take_if(|it| it.due <= cx.now)
+        if let Some(Reserve { round, body, duties, .. }) =
+            self.handing.reserve.take_if(|it| it.due() <= cx.now)
             && round == outlook.blocks.round()
         {
             self.send_duties(cx, round, body, &duties);

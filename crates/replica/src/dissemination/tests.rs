@@ -97,11 +97,10 @@ impl Rig {
         })
     }
 
-    /// Has the part do what is overdue at its next deadline, and says how long after the round's start that was.
-    fn review(&mut self) -> (u64, Effects) {
+    /// Has the part do what is overdue at its next deadline.
+    fn review(&mut self) -> Effects {
         self.bench.cx.now = self.part.deadline().unwrap();
-        let ms = self.bench.cx.now.since(self.bench.cx.chain.start_of(Slot(self.round.0)));
-        (ms, self.call(|it, cx, outlook| it.review(cx, outlook)))
+        self.call(|it, cx, outlook| it.review(cx, outlook))
     }
 
     fn repair_after(&mut self, ms: u64) -> Effects {
@@ -136,8 +135,10 @@ fn a_named_body_is_rebuilt_from_its_shards_and_this_nodes_share_is_relayed_once(
     let (mut rig, body) = (Rig::new(), Ledger::large_body(1));
     rig.propose(&rig.header(rig.leader, &body));
     let effects = rig.shards(rig.leader, &body);
-    assert!(matches!(effects.sent()[..], [(Recipients::Some(to), Message::Shard(_)), ..]
-        if to.len() == rig.bench.cx.chain.size() - 2 && !to.contains(&rig.leader)));
+    assert!(
+        matches!(effects.sent()[..], [(&Recipients::One(back), _), (Recipients::Some(to), Message::Shard(_)), ..]
+        if back == rig.leader && to.len() == rig.bench.cx.chain.size() - 2 && !to.contains(&rig.leader))
+    );
     assert!(rebuilds(effects, &body));
     assert!(rig.shards(rig.leader, &body).is_empty());
 }

@@ -7,6 +7,7 @@ use super::*;
 
 /// Of four validators, so the first two make a quorum with this one.
 const ANSWERS: [u16; 3] = [3, 1, 2];
+static BODY: [u8; 100_000] = [7; 100_000];
 
 /// A validator that has just seen a body of this length, and whether it calls the roll on entering the round before its turn.
 fn before_turn(bytes: usize) -> (Rig, bool) {
@@ -31,8 +32,12 @@ fn enter(rig: &mut Rig, ahead: u32) -> Effects {
 fn lead(rig: &mut Rig, answers: &[u16]) -> Vec<u16> {
     rig.call(|it, cx, _| answers.iter().for_each(|&peer| it.on_pong(cx, ValidatorId(peer), cx.now)));
     enter(rig, 1);
-    let (_, shards) = shards::encode(&rig.bench.cx.chain, rig.round, ME, &vec![7; 100_000]);
+    let (_, shards) = shards::encode(&rig.bench.cx.chain, rig.round, ME, &BODY);
     relays(&rig.call(|it, cx, outlook| it.hand_out(cx, outlook, &shards)))
+}
+
+fn spread_time(rig: &Rig) -> std::time::Duration {
+    shards::spread_time(&rig.bench.cx.chain, &shards::commit(Rules::V4, &BODY))
 }
 
 fn relays(effects: &Effects) -> Vec<u16> {
@@ -52,9 +57,20 @@ fn the_quickest_quorum_relays_and_the_rest_do_only_if_the_round_is_late() {
     for (rounds_later, reserve) in [(0, &[2][..]), (1, &[])] {
         let mut rig = before_turn(50_000).0;
         assert_eq!(lead(&mut rig, &ANSWERS), [1, 3]);
+        [1, 3].into_iter().for_each(|relay| rig.part.handing.hear(ValidatorId(relay), rig.round));
+        assert_eq!(rig.part.deadline(), Some(rig.bench.cx.now + 300 + spread_time(&rig)));
         enter(&mut rig, rounds_later);
-        assert_eq!(relays(&rig.review().1), reserve);
+        assert_eq!(relays(&rig.review()), reserve);
     }
+}
+
+#[test]
+fn the_rest_relay_sooner_if_a_relay_returns_no_shard() {
+    let mut rig = before_turn(50_000).0;
+    lead(&mut rig, &ANSWERS);
+    rig.part.handing.hear(ValidatorId(1), rig.round);
+    assert_eq!(rig.part.deadline(), Some(rig.bench.cx.now + 75));
+    assert_eq!(relays(&rig.review()), [2]);
 }
 
 #[test]

@@ -29,7 +29,7 @@ fn a_validator_that_is_short_is_mended_by_a_peer_that_is_short_of_other_shards()
     let few = shards::needed(Rules::V4, &shards[0].body) - 5;
     assert!(deliver(&mut asker, &shards[..few]).is_empty());
     assert!(deliver(&mut helper, &shards[5..][..few]).is_empty());
-    let asked = asker.review().1.asked().into_iter().find(|(peer, _)| *peer == asker.other);
+    let asked = asker.review().asked().into_iter().find(|(peer, _)| *peer == asker.other);
     let Some((_, Request::Shards { indices, most, .. })) = asked else { panic!("the relay was not asked") };
     let sent = answer(&mut helper, ME, &shards[0], &indices, most);
     assert!(rebuilds(deliver(&mut asker, &sent), &Body::new(Rules::V4, vec![7; 50_000].into())));
