@@ -39,17 +39,16 @@ struct Reserve {
     round: Round,
     body: BodyRef,
     duties: Vec<Duty>,
-    /// Those who have yet to return a shard, how many of them may fail to, and by when the others should have.
-    unheard: BTreeSet<ValidatorId>,
+    /// Those who have yet to return a shard, by when they should have, and how many of them may fail to.
+    unheard: Vec<(Time, ValidatorId)>,
     excused: usize,
-    heard_by: Time,
     /// Colluders can return shards and relay none.
     ended_by: Time,
 }
 
 impl Reserve {
     fn due(&self) -> Time {
-        if self.unheard.len() > self.excused { self.heard_by } else { self.ended_by }
+        self.unheard.get(self.excused).map_or(self.ended_by, |&(due, _)| due)
     }
 }
 
@@ -59,7 +58,9 @@ impl Handing {
     }
 
     pub fn hear(&mut self, from: ValidatorId, round: Round) {
-        self.reserve.iter_mut().filter(|it| it.round == round).for_each(|it| _ = it.unheard.remove(&from));
+        if let Some(reserve) = self.reserve.as_mut().filter(|reserve| reserve.round == round) {
+            reserve.unheard.retain(|&(_, relay)| relay != from);
+        }
     }
 
     pub fn on_shortage(&mut self, now: Time) {
@@ -98,15 +99,15 @@ impl Dissemination {
         self.send_duties(cx, round, body, &first);
         if self.handing.is_wary(cx) {
             self.send_duties(cx, round, body, &reserve);
-        } else if !reserve.is_empty() {
+        } else if let Some((roll, farthest)) = roll.zip(first.first()).filter(|_| !reserve.is_empty()) {
+            let hop = outlook.rules.hop();
+            let back_at = |duty: &Duty| cx.now + roll.round_trip_ms(duty.relay);
             let returned = first.iter().filter(|duty| is_returned(duty.index, duty.audience));
-            let unheard: BTreeSet<_> = returned.map(|duty| duty.relay).collect();
-            let (hop, excused) = (outlook.rules.hop(), unheard.len() / MISSED_PART);
+            let unheard = BTreeSet::from_iter(returned.map(|duty| (back_at(duty) + hop * 2 / 3, duty.relay)));
+            let (excused, unheard) = (unheard.len() / MISSED_PART, Vec::from_iter(unheard));
             // A round takes little more than a round trip to a quorum, and the time to send and execute its block.
-            let heard_by = cx.now + roll.map_or(0, Roll::quorum_ms) + hop / 2;
-            let ended_by = heard_by + hop * 3 / 2 + shards::spread_time(&cx.chain, &body);
-            self.handing.reserve =
-                Some(Reserve { round, body, duties: reserve, unheard, excused, heard_by, ended_by });
+            let ended_by = back_at(farthest) + 2 * hop + shards::spread_time(&cx.chain, &body);
+            self.handing.reserve = Some(Reserve { round, body, duties: reserve, unheard, excused, ended_by });
         }
     }
 

@@ -1,10 +1,9 @@
 //! The roll call: shortly before its turn a leader pings everyone, to learn who is up and who is near.
 //!
-//! It needs only the order of the answers. Nobody can answer sooner than the ping reaches it, unless it guesses the time
+//! Nobody can answer sooner than the ping reaches it, unless it guesses the time
 //! of the call, and whoever wins a place and then relays nothing costs what any silent relay does.
 
 use tessel_consensus::Signal;
-use tessel_network::shards::least_relays;
 use tessel_protocol::{Chain, Time, ValidatorId};
 
 use crate::context::Context;
@@ -17,28 +16,24 @@ pub(super) struct Roll {
     called: Time,
     /// In the order of their answers.
     present: Vec<ValidatorId>,
-    has_answered: Vec<bool>,
-    /// How long it took until a quorum had answered.
-    quorum_ms: u64,
+    /// For each validator that has answered, how long that took.
+    round_trips_ms: Vec<Option<u64>>,
 }
 
 impl Roll {
     pub fn call(cx: &mut Context) -> Self {
         let ping = Message::Signal { signal: Signal::Ping(cx.now), best: None };
         cx.send(Recipients::Some(cx.peers.all().collect()), ping);
-        let has_answered = vec![false; cx.chain.members().width()];
-        Self { called: cx.now, present: Vec::new(), has_answered, quorum_ms: 0 }
+        let round_trips_ms = vec![None; cx.chain.members().width()];
+        Self { called: cx.now, present: Vec::new(), round_trips_ms }
     }
 
     pub fn on_pong(&mut self, cx: &Context, from: ValidatorId, sent: Time) {
-        if let Some(has_answered @ false) = self.has_answered.get_mut(from.index())
+        if let Some(round_trip @ None) = self.round_trips_ms.get_mut(from.index())
             && sent == self.called
         {
-            *has_answered = true;
+            *round_trip = Some(cx.now.since(sent));
             self.present.push(from);
-            if self.present.len() == least_relays(&cx.chain) {
-                self.quorum_ms = cx.now.since(sent);
-            }
         }
     }
 
@@ -54,7 +49,7 @@ impl Roll {
         &self.present
     }
 
-    pub fn quorum_ms(&self) -> u64 {
-        self.quorum_ms
+    pub fn round_trip_ms(&self, peer: ValidatorId) -> u64 {
+        self.round_trips_ms[peer.index()].unwrap_or(0)
     }
 }

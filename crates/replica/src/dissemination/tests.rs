@@ -1,6 +1,6 @@
 use tessel_consensus::{Consensus, Highest, LONGEST_RUN};
 use tessel_network::shards::Body;
-use tessel_protocol::{Header, Rules, Slot, fixture};
+use tessel_protocol::{Header, Rules, fixture};
 
 use super::repairing::SILENCE_INTERVAL;
 use super::*;

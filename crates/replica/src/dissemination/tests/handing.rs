@@ -69,7 +69,7 @@ fn the_rest_relay_sooner_if_a_relay_returns_no_shard() {
     let mut rig = before_turn(50_000).0;
     lead(&mut rig, &ANSWERS);
     rig.part.handing.hear(ValidatorId(1), rig.round);
-    assert_eq!(rig.part.deadline(), Some(rig.bench.cx.now + 75));
+    assert_eq!(rig.part.deadline(), Some(rig.bench.cx.now + 100));
     assert_eq!(relays(&rig.review()), [2]);
 }
 
