@@ -21,11 +21,12 @@ pub struct Target {
     pub seeds: fn() -> Vec<Vec<u8>>,
 }
 
-pub static TARGETS: [Target; 10] = [
+pub static TARGETS: [Target; 11] = [
     Target { name: "datagram", run: peers::datagram, seeds: peers::datagram_seeds },
     Target { name: "message", run: peers::message, seeds: peers::message_seeds },
     Target { name: "body", run: peers::body, seeds: peers::body_seeds },
     Target { name: "request", run: clients::request, seeds: clients::request_seeds },
+    Target { name: "signatures", run: clients::signatures, seeds: clients::signature_seeds },
     Target { name: "answer", run: clients::answer, seeds: clients::answer_seeds },
     Target { name: "evidence", run: clients::evidence, seeds: clients::evidence_seeds },
     Target { name: "record", run: disks::record, seeds: disks::record_seeds },

@@ -4,7 +4,8 @@ use std::{fmt, str::FromStr};
 
 use bech32::{Bech32m, Hrp, primitives::decode::CheckedHrpstring};
 use borsh::{BorshDeserialize, BorshSerialize};
-use ed25519_zebra::{VerificationKey, VerificationKeyBytes, batch};
+use ed25519_zebra::VerificationKeyBytes;
+use tessel_ed25519::Claim;
 
 use crate::encoding::{as_text, hex_bytes};
 use crate::{Hash, ParseError, SignedTransfer, Transfer};
@@ -56,18 +57,14 @@ impl Address {
     }
 
     pub fn verify(&self, message: &[u8], signature: &WalletSignature) -> bool {
-        let signature = ed25519_zebra::Signature::from_bytes(&signature.0);
-        VerificationKey::try_from(self.0).is_ok_and(|key| key.verify(&signature, message).is_ok())
+        Claim { key: &self.0, message, signature: &signature.0 }.verify()
     }
 
-    /// Whether every signature is good. For many, this takes about a third of the time of [`Self::verify`].
+    /// Whether every signature is good. For many, this takes a fraction of the time of [`Self::verify`].
     pub fn verify_batch<'a>(items: impl Iterator<Item = (&'a Self, &'a [u8], &'a WalletSignature)>) -> bool {
-        let mut verifier = batch::Verifier::new();
-        for (address, message, signature) in items {
-            let signature = ed25519_zebra::Signature::from_bytes(&signature.0);
-            verifier.queue((VerificationKeyBytes::from(address.0), signature, message));
-        }
-        verifier.verify(rand::rng()).is_ok()
+        let claims =
+            items.map(|(key, message, signature)| Claim { key: &key.0, message, signature: &signature.0 });
+        tessel_ed25519::verify_all(&claims.collect::<Vec<_>>())
     }
 }
 

@@ -3,8 +3,10 @@
 use std::io::{Write, stderr};
 use std::path::Path;
 
+use ed25519_zebra::SigningKey;
 use serde_json::Value;
-use tessel_protocol::{Address, Signature, WalletSignature, bls};
+use tessel_ed25519::Claim;
+use tessel_protocol::{Address, Signature, Wallet, WalletSignature, bls};
 
 fn load(name: &str) -> Option<Value> {
     let Some(folder) = std::env::var_os("TESSEL_VECTORS") else {
@@ -44,7 +46,15 @@ fn wycheproof<const KEY: usize, const SIGNATURE: usize>(
 fn verify_both_ways(key: [u8; 32], message: &[u8], signature: [u8; 64]) -> bool {
     let (address, signature) = (Address(key), WalletSignature(signature));
     let alone = address.verify(message, &signature);
-    assert_eq!(alone, Address::verify_batch([(&address, message, &signature)].into_iter()));
+    // Among others, so that it meets each of the sixteen lanes in which points are decoded.
+    let (other, signed) =
+        (Wallet::from_seed(&[1; 32]).address(), SigningKey::from_bytes(&[1; 32]).sign(message));
+    let signed = WalletSignature(signed.to_bytes());
+    for place in 0..=18 {
+        let others = std::iter::repeat_n((&other, message, &signed), place);
+        assert_eq!(alone, Address::verify_batch(others.chain([(&address, message, &signature)])));
+    }
+    assert_eq!(alone, tessel_ed25519::by_library(&[Claim { key: &key, message, signature: &signature.0 }]));
     alone
 }
 

@@ -6,10 +6,12 @@ use tessel_ledger::{Origin, Pool, PoolLimits};
 use tessel_protocol::{
     AccountProof, Address, Cursor, Evidence, FailureProof, FailureReason, FeedBlock, fixture,
 };
-use tessel_protocol::{Receipt, SignedTransfer, Slot, Time, Transfer, TransferId, encode};
+use tessel_protocol::{
+    Receipt, SignedTransfer, Slot, Time, Transfer, TransferId, Wallet, WalletSignature, encode,
+};
 use tessel_replica::{Request, serve};
 
-use super::{binary, json, peers, strict_json, to_json};
+use super::{binary, json, peers, sequence, strict_json, to_json};
 use crate::sample::SAMPLE;
 
 /// The body of any request to the API, or a segment of its path.
@@ -44,6 +46,25 @@ pub fn request_seeds() -> Vec<Vec<u8>> {
         to_json(&FailureRequest { transfer, rival: Some(transfer.id()) }),
     ];
     bodies.into_iter().chain(texts).chain(peers::requests().iter().map(encode)).collect()
+}
+
+/// Keys, messages of 32 bytes and signatures, in a row. These are really checked: a batch, which may go to our own
+/// code, must pass just if the library passes each.
+pub fn signatures(input: &[u8]) -> bool {
+    let claims: Vec<(Address, TransferId, WalletSignature)> = sequence(input).take(20).collect();
+    let claims = claims.iter().map(|(key, id, signature)| (key, &id.0[..], signature));
+    let (good, bad): (Vec<_>, Vec<_>) = claims.partition(|(key, id, signature)| key.verify(id, signature));
+    assert!(Address::verify_batch(good.iter().copied()));
+    assert!(!bad.iter().any(|bad| Address::verify_batch(good.iter().chain([bad]).copied())));
+    !good.is_empty()
+}
+
+pub fn signature_seeds() -> Vec<Vec<u8>> {
+    let transfer = SAMPLE.transfers()[0].transfer;
+    let signed = |wallet: Wallet| encode(&(wallet.address(), transfer.id(), wallet.sign(transfer).signature));
+    let weak = |key: &Address| [key.0, transfer.id().0, key.0, [0; 32]].concat();
+    let honest = [0, 1, 0].map(Wallet::dev).map(signed).concat();
+    fixture::weak_addresses().iter().map(|key| [honest.clone(), weak(key)].concat()).collect()
 }
 
 /// Any answer of the API, which covers the files that `tessel verify` reads, evidence aside.
