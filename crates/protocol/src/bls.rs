@@ -1,12 +1,13 @@
 //! Validators' signatures: BLS12-381 in Ethereum's ciphersuite, with keys in G1.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, sync::Arc};
 
 use blst::{BLST_ERROR::BLST_SUCCESS, MultiPoint, min_pk};
 
 use crate::encoding::hex_bytes;
-use crate::{Address, GenesisError, Hash, Scheme, Share, Signature, Signers, SigningKey, TransferId};
-use crate::{Terms, ValidatorEntry, WalletSignature};
+use crate::verified_before::{Claim, VerifiedBefore};
+use crate::{Address, GenesisError, Hash, Scheme, Share, Signature, Signers, SigningKey};
+use crate::{Terms, ValidatorEntry, Verified};
 
 const SIGNATURE_DOMAIN: &[u8] = b"BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION_DOMAIN: &[u8] = b"BLS_POP_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
@@ -111,9 +112,17 @@ impl SigningKey for SecretKey {
 }
 
 /// Every validator's public key by its number, each with its possession proved.
-pub struct Keys(Vec<Option<min_pk::PublicKey>>);
+pub struct Keys {
+    by_number: Vec<Option<min_pk::PublicKey>>,
+    /// Shared by all epochs.
+    transfers: Arc<VerifiedBefore>,
+}
 
 impl Keys {
+    fn of(by_number: Vec<Option<min_pk::PublicKey>>) -> Self {
+        Self { by_number, transfers: Arc::default() }
+    }
+
     pub(crate) fn new(entries: &[ValidatorEntry]) -> Result<Self, GenesisError> {
         Self::all_at_once(entries).map_or_else(|| Self::one_by_one(entries), Ok)
     }
@@ -122,7 +131,7 @@ impl Keys {
     pub(crate) fn proved_before(entries: &[ValidatorEntry]) -> Option<Self> {
         let keys =
             entries.iter().map(|entry| min_pk::PublicKey::uncompress(&entry.vote_key.0).ok().map(Some));
-        keys.collect::<Option<_>>().map(Self)
+        keys.collect::<Option<_>>().map(Self::of)
     }
 
     /// Checks the proofs together, which takes about 60% of the time.
@@ -131,13 +140,13 @@ impl Keys {
         let claims = keys.iter().zip(entries);
         let claims = claims.map(|(key, entry)| (key, &entry.vote_key.0[..], &entry.proof_of_possession));
         verify_together(POSSESSION_DOMAIN, &claims.collect::<Vec<_>>())
-            .then(|| Self(keys.iter().copied().map(Some).collect()))
+            .then(|| Self::of(keys.iter().copied().map(Some).collect()))
     }
 
     /// The key under which the sum of these signers' shares verifies.
     fn sum(&self, signers: &Signers) -> Option<min_pk::PublicKey> {
         let keys: Vec<_> =
-            signers.iter().map(|signer| *self.0.get(signer.index())?).collect::<Option<_>>()?;
+            signers.iter().map(|signer| *self.by_number.get(signer.index())?).collect::<Option<_>>()?;
         (!keys.is_empty()).then(|| keys.add().to_public_key())
     }
 
@@ -153,7 +162,7 @@ impl Keys {
             .iter()
             .enumerate()
             .map(|(i, entry)| proved(entry).map(Some).ok_or(GenesisError::Unproved(i)));
-        keys.collect::<Result<_, _>>().map(Self)
+        keys.collect::<Result<_, _>>().map(Self::of)
     }
 }
 
@@ -185,16 +194,22 @@ impl Scheme for Keys {
     }
 
     fn reseated(&self, terms: &Terms) -> Option<Box<dyn Scheme>> {
-        let mut keys = self.0.clone();
+        let mut keys = self.by_number.clone();
         terms.left.iter().for_each(|number| keys[number.index()] = None);
         for seat in &terms.seated {
             keys.resize(keys.len().max(seat.number.index() + 1), None);
-            keys[seat.number.index()] = Self::one_by_one(std::slice::from_ref(&seat.validator)).ok()?.0[0];
+            keys[seat.number.index()] =
+                Self::one_by_one(std::slice::from_ref(&seat.validator)).ok()?.by_number[0];
         }
-        Some(Box::new(Self(keys)))
+        Some(Box::new(Self { transfers: Arc::clone(&self.transfers), ..Self::of(keys) }))
     }
 
-    fn verify_transfers(&self, batch: &[(Address, TransferId, WalletSignature)]) -> bool {
-        Address::verify_batch(batch.iter().map(|(from, id, signature)| (from, &id.0[..], signature)))
+    fn verify_transfers(&self, batch: &[Claim]) -> bool {
+        let unknown = self.transfers.sift(batch).into_iter();
+        Address::verify_batch(unknown.map(|(from, id, signature)| (from, &id.0[..], signature)))
+    }
+
+    fn expect_again(&self, batch: Verified<Vec<Claim>>) {
+        self.transfers.remember(&batch);
     }
 }

@@ -4,7 +4,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Address, Chain, ChainId, Hash, Slot, TransferId, Verified, WalletSignature, decimal};
+use crate::verified_before::Claim;
+use crate::{Address, Chain, ChainId, Hash, Scheme, Slot, TransferId, Verified, WalletSignature, decimal};
+
+/// One bad signature has at most this many checked singly.
+const GROUP_SIGNATURES: usize = 32;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)] //
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
@@ -68,13 +72,21 @@ impl SignedTransfer {
         signed.then(|| Verified::new(self)).ok_or(TransferError::BadSignature)
     }
 
-    /// Verifies each, in one batch if they are all good.
+    /// Verifies each for a pool, in one batch if they are all good. The chain's scheme remembers the good ones, so
+    /// that they cost next to nothing when their block comes.
     pub fn verify_all(transfers: &[Self], chain: &Chain) -> Vec<Result<Verified<Self>, TransferError>> {
-        let all_good = transfers.len() > 1
-            && transfers.iter().all(|signed| signed.check_form(chain).is_ok())
-            && chain.scheme().verify_transfers(&transfers.iter().map(Self::claim).collect::<Vec<_>>());
-        let verify = |&signed: &Self| if all_good { Ok(Verified::new(signed)) } else { signed.verify(chain) };
-        transfers.iter().map(verify).collect()
+        let forms: Vec<_> =
+            transfers.iter().map(|signed| signed.check_form(chain).map(|()| signed)).collect();
+        let claims: Vec<_> = forms.iter().flatten().map(|signed| signed.claim()).collect();
+        let verdicts = verdicts(&claims, chain.scheme());
+        let good = claims.into_iter().zip(&verdicts).filter_map(|(claim, is_good)| is_good.then_some(claim));
+        chain.scheme().expect_again(Verified::new(good.collect()));
+        let mut verdicts = verdicts.into_iter();
+        let mut verify = |&signed: &Self| match verdicts.next() {
+            Some(true) => Ok(Verified::new(signed)),
+            _ => Err(TransferError::BadSignature),
+        };
+        forms.into_iter().map(|form| form.and_then(&mut verify)).collect()
     }
 
     fn check_form(&self, chain: &Chain) -> Result<(), TransferError> {
@@ -87,7 +99,18 @@ impl SignedTransfer {
         }
     }
 
-    fn claim(&self) -> (Address, TransferId, WalletSignature) {
+    fn claim(&self) -> Claim {
         (self.transfer.from, self.transfer.id(), self.signature)
     }
+}
+
+/// Which claims hold. A batch that fails is tried in groups, and a group that fails one by one.
+fn verdicts(claims: &[Claim], scheme: &dyn Scheme) -> Vec<bool> {
+    let part = match claims.len() {
+        count if scheme.verify_transfers(claims) => return vec![true; count],
+        count @ (0 | 1) => return vec![false; count],
+        ..=GROUP_SIGNATURES => 1,
+        _ => GROUP_SIGNATURES,
+    };
+    claims.chunks(part).flat_map(|part| verdicts(part, scheme)).collect()
 }

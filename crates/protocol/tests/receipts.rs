@@ -90,6 +90,26 @@ fn a_batch_tells_good_transfers_from_bad_ones() {
 }
 
 #[test]
+fn a_forgery_among_many_is_refused_however_often_it_and_the_genuine_transfer_are_seen() {
+    let chain = chain(1);
+    let good: Vec<_> =
+        (0..100).map(|nonce| Wallet::dev(0).sign(Transfer { nonce, ..transfer(&chain, 0) })).collect();
+    let mut mixed = good.clone();
+    for place in [0, 31, 32, 70, 99] {
+        mixed[place] = Wallet::dev(1).sign(good[place].transfer);
+    }
+    mixed[5].transfer.chain.0[0] ^= 1;
+    let refused = |batch| {
+        let verdicts = SignedTransfer::verify_all(batch, &chain).into_iter().enumerate();
+        Vec::from_iter(verdicts.filter_map(|(place, verdict)| verdict.is_err().then_some(place)))
+    };
+    for _ in 0..2 {
+        assert_eq!([refused(&mixed), refused(&mixed)], [[0, 5, 31, 32, 70, 99]; 2]);
+        assert!(refused(&good).is_empty());
+    }
+}
+
+#[test]
 fn a_mistyped_address_is_refused() {
     let text = Wallet::dev(0).address().to_string();
     assert_eq!(text.parse(), Ok(Wallet::dev(0).address()));
