@@ -1,39 +1,24 @@
 //! What a block at peak load costs the ledger: 12,000 transfers among 400,000 unevenly busy wallets.
 //! Signatures are left out, since they cost the same however the ledger is built.
 
+mod common;
 #[path = "../tests/ledger/fixture.rs"]
 #[allow(dead_code)]
 mod fixture;
 
-use std::time::Instant;
-
+use common::{WALLETS, timed, wallet};
 use fixture::{Node, RICH_BALANCE};
 use tessel_ledger::{Origin, PoolLimits};
-use tessel_protocol::{Hash, MAX_BODY_BYTES, Slot, Transfer, ValidatorId};
+use tessel_protocol::{MAX_BODY_BYTES, Slot, Transfer, ValidatorId};
 
-const WALLETS: u32 = 400_000;
 const TRANSFERS: u32 = 12_000;
 const BLOCKS: u32 = 21;
-
-/// A wallet whose rank is Zipf-distributed, scattered over the account numbers.
-fn wallet(purpose: &str, draw: (u32, u32)) -> u32 {
-    let hash = Hash::of(purpose, &draw).0;
-    let uniform = f64::from(u32::from_le_bytes([hash[0], hash[1], hash[2], hash[3]])) / f64::from(u32::MAX);
-    (f64::from(WALLETS).powf(uniform) as u64 * 104_729 % u64::from(WALLETS)) as u32
-}
 
 fn resident_mb() -> f64 {
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
     let kb =
         status.lines().find_map(|line| line.strip_prefix("VmRSS:")?.trim().strip_suffix(" kB")?.parse().ok());
     kb.unwrap_or(f64::NAN) / 1_000.0
-}
-
-fn timed<T>(times: &mut Vec<f64>, work: impl FnOnce() -> T) -> T {
-    let start = Instant::now();
-    let result = work();
-    times.push(start.elapsed().as_secs_f64() * 1_000.0);
-    result
 }
 
 /// The worst case: all the room is taken, each transfer by a different sender.

@@ -5,11 +5,13 @@ use std::{collections::HashMap, sync::Arc};
 use tessel_protocol::{Account, AccountNumber, Address, Chain, ChainId, Fees, Hash, Header, MAX_BODY_BYTES};
 use tessel_protocol::{SignedTransfer, Slot, Transfer, TransferId, WalletSignature};
 
-use crate::compact::{Compact, Recipient, STAMP_BYTES, split_stamp, write_stamp};
-use crate::{InvalidBlock, State, Transfers};
+use crate::compact::{Compact, MIN_BYTES, Recipient, STAMP_BYTES, split_stamp, write_stamp};
+use crate::{InvalidBlock, State, Threads, Transfers};
 
 /// Signatures checked in one go. Larger batches gain little, and the arithmetic needs kilobytes for each.
 const BATCH_SIGNATURES: usize = 2_048;
+/// In smaller batches each signature costs so much more that another thread is no gain.
+const SIGNATURES_PER_THREAD: usize = 256;
 
 /// What a block has changed so far.
 #[derive(Clone, Default)]
@@ -32,6 +34,7 @@ pub struct Draft {
     senders: Vec<AccountNumber>,
     stamp: Option<Hash>,
     bytes: usize,
+    threads: Threads,
 }
 
 /// A block's transfers, and the state that they lead to.
@@ -64,7 +67,13 @@ impl Draft {
             senders: Vec::new(),
             stamp: None,
             bytes: 0,
+            threads: Threads::ONE,
         }
+    }
+
+    /// Lets it check signatures and hash the state on so many threads.
+    pub fn on(self, threads: Threads) -> Self {
+        Self { threads, ..self }
     }
 
     /// Executes a whole body and checks its signatures.
@@ -101,7 +110,8 @@ impl Draft {
     pub fn finish(self) -> Executed {
         let mut changes: Vec<_> = self.changes.accounts.into_iter().collect();
         changes.sort_unstable_by_key(|&(number, _)| number);
-        let state = self.state.with(&changes, self.state.summary().burned + self.changes.burned);
+        let state =
+            self.state.with(&changes, self.state.summary().burned + self.changes.burned, self.threads);
         let transfers = Transfers::new(self.slot, self.stamp, self.bytes, self.list, self.ids, self.senders);
         Executed { state, transfers: Arc::new(transfers) }
     }
@@ -109,19 +119,33 @@ impl Draft {
     fn run(
         mut self,
         body: &[u8],
-        signed: impl Fn(&[(Address, TransferId, WalletSignature)]) -> bool,
+        signed: impl Fn(&[(Address, TransferId, WalletSignature)]) -> bool + Sync,
     ) -> Result<Executed, InvalidBlock> {
         if body.len() > MAX_BODY_BYTES {
             return Err(InvalidBlock::TooLong);
         }
         (self.stamp, self.bytes) = (split_stamp(body).0, body.len());
-        let mut claims = Vec::new();
-        for compact in Compact::read_all(self.slot, body) {
-            let compact = compact?;
-            let (transfer, id) = self.execute(&compact)?;
-            claims.push((transfer.from, id, compact.signature));
-        }
-        claims.chunks(BATCH_SIGNATURES).all(signed).then(|| self.finish()).ok_or(InvalidBlock::BadSignature)
+        // The other threads take a batch each, or several of one size, while this one moves the money and hashes.
+        let most = body.len() / MIN_BYTES;
+        let threads = self.threads.for_items(most + SIGNATURES_PER_THREAD, SIGNATURES_PER_THREAD);
+        let batches = most.div_ceil(BATCH_SIGNATURES).next_multiple_of((threads.count() - 1).max(1));
+        let check = |claims: Vec<_>| signed(&claims);
+        let (executed, is_signed) = threads.check_beside(check, |hand_in| {
+            let (mut claims, batch) = (Vec::new(), most.div_ceil(batches.max(1)));
+            for compact in Compact::read_all(self.slot, body) {
+                let compact = compact?;
+                let (transfer, id) = self.execute(&compact)?;
+                if claims.len() == batch {
+                    hand_in(std::mem::take(&mut claims));
+                }
+                claims.push((transfer.from, id, compact.signature));
+            }
+            if !claims.is_empty() {
+                hand_in(claims);
+            }
+            Ok(self.finish())
+        });
+        executed.and_then(|executed| is_signed.then_some(executed).ok_or(InvalidBlock::BadSignature))
     }
 
     pub(crate) fn account(&self, number: AccountNumber) -> Option<Account> {

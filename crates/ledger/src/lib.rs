@@ -1,4 +1,5 @@
-//! Who owns what, and how a block changes it. Nothing here does IO, reads a clock or starts a thread.
+//! Who owns what, and how a block changes it. Nothing here does IO or reads a clock, and only a caller that
+//! grants [`Threads`] has any started.
 //!
 //! A [`State`] holds every account and never changes. A [`Draft`] lays a block's transfers over one,
 //! and ends as an [`Executed`] block with a new state that shares all that the block
@@ -16,6 +17,7 @@ mod refusal;
 mod replay;
 mod rewind;
 mod state;
+mod threads;
 mod transfers;
 mod tree;
 
@@ -27,4 +29,5 @@ pub use refusal::{InvalidBlock, Refusal};
 pub use replay::Replay;
 pub use rewind::take_back;
 pub use state::{State, StateError};
+pub use threads::Threads;
 pub use transfers::Transfers;

@@ -6,7 +6,7 @@
 use tessel_protocol::{Account, AccountNumber, Slot};
 
 use crate::compact::{Compact, Recipient};
-use crate::{InvalidBlock, State};
+use crate::{InvalidBlock, State, Threads};
 
 /// Its memory goes with the accounts, and not with the blocks, of which there may be hours.
 pub struct Replay {
@@ -59,6 +59,6 @@ impl Replay {
             (number, account)
         };
         let changed = (0..).zip(sums).filter(|&(number, sums)| sums != (0, 0) || number >= known);
-        start.with(&changed.map(change).collect::<Vec<_>>(), burned)
+        start.with(&changed.map(change).collect::<Vec<_>>(), burned, Threads::ONE)
     }
 }

@@ -4,9 +4,13 @@ use std::sync::Arc;
 
 use tessel_protocol::{Account, AccountNumber, Hash, merkle};
 
+use crate::Threads;
+
 /// A page holds 2^2 accounts and keeps no hashes but its own. Larger pages would save a little
 /// memory, and cost more hashing for each account that changes.
 const PAGE_LEVEL: u32 = 2;
+/// Fewer changes than this are not worth a thread.
+const CHANGES_PER_THREAD: usize = 200;
 
 /// An account's new value. Lists of changes are sorted by number.
 pub(crate) type Change = (AccountNumber, Account);
@@ -56,7 +60,7 @@ impl Node {
         Arc::new(Self { hash, content: Content::Halves(left, right) })
     }
 
-    fn with(old: Option<&Arc<Self>>, level: u32, changes: &[Change]) -> Option<Arc<Self>> {
+    fn with(old: Option<&Arc<Self>>, level: u32, changes: &[Change], threads: Threads) -> Option<Arc<Self>> {
         if changes.is_empty() {
             return old.cloned();
         }
@@ -67,8 +71,14 @@ impl Node {
         };
         if level > PAGE_LEVEL {
             let middle = changes.partition_point(|&(number, _)| !goes_right(number, level));
-            let left = Self::with(left, level - 1, &changes[..middle])?;
-            return Some(Self::halves(left, Self::with(right, level - 1, &changes[middle..])));
+            let (lower, upper) = changes.split_at(middle);
+            let left = |threads| Self::with(left, level - 1, lower, threads);
+            let right = |threads| Self::with(right, level - 1, upper, threads);
+            let (left, right) = match lower.len().min(upper.len()) {
+                ..CHANGES_PER_THREAD => (left(threads), right(threads)),
+                _ => threads.split((lower.len(), left), (upper.len(), right)),
+            };
+            return Some(Self::halves(left?, right));
         }
         for &(number, account) in changes {
             match accounts.get_mut(place_in_page(number) as usize) {
@@ -106,13 +116,13 @@ impl Tree {
     }
 
     /// This tree with accounts replaced or appended. New numbers must follow on with no gap.
-    pub fn with(&self, changes: &[Change]) -> Self {
+    pub fn with(&self, changes: &[Change], threads: Threads) -> Self {
         let len = changes.last().map_or(self.len, |&(last, _)| self.len.max(last + 1));
         let mut root = self.root.clone();
         for _ in level_for(self.len)..level_for(len) {
             root = root.map(|left| Node::halves(left, None));
         }
-        Self { root: Node::with(root.as_ref(), level_for(len), changes), len }
+        Self { root: Node::with(root.as_ref(), level_for(len), changes, threads), len }
     }
 
     /// Walks down to an account's page, showing `passed` each sibling and its level.

@@ -183,7 +183,11 @@ fn digits<const N: usize>(rng: &mut StdRng) -> [u8; N] {
 
 #[target_feature(enable = "avx512f,avx512ifma")]
 fn sums_of_products(rng: &mut StdRng) {
-    for count in (0..40).chain(sum::MANY_POINTS - 10..sum::MANY_POINTS + 20).chain([1_000, 4_097]).flat_map(|count| [count; 4]) {
+    for count in (0..40)
+        .chain(sum::MANY_POINTS - 10..sum::MANY_POINTS + 20)
+        .chain([1_000, 4_097])
+        .flat_map(|count| [count; 4])
+    {
         // With few different points, a bucket often meets its own point, or the opposite.
         let choice: Vec<_> =
             (0..rng.random_range(1..40)).map(|_| point(rng)).flat_map(|it| [it, -it]).collect();

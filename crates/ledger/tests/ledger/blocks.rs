@@ -1,5 +1,5 @@
 use proptest::prelude::*;
-use tessel_ledger::{Draft, InvalidBlock, Origin, State, Transfers};
+use tessel_ledger::{Draft, InvalidBlock, Origin, State, Threads, Transfers};
 use tessel_protocol::{Account, Hash, MAX_BODY_BYTES, Slot, Transfer, merkle};
 
 use crate::fixture::{Node, RICH_BALANCE, accounts, address, spell};
@@ -150,5 +150,32 @@ fn a_body_may_begin_with_one_whole_stamp_which_moves_no_money() {
     }
     for parts in [[&mark[..33], &[]], [&mark, &mark], [&transfers, &mark]] {
         assert_eq!(node.fault(&parts.concat()), Some(InvalidBlock::Malformed));
+    }
+}
+
+#[test]
+fn any_number_of_threads_gives_one_result_and_finds_a_forgery_in_any_batch() {
+    const WALLETS: u32 = 7_000;
+    let mut node = Node::new(WALLETS, RICH_BALANCE);
+    for from in 0..WALLETS {
+        let verified = node.verified(node.transfer(from, from * 7 % (WALLETS + 900), 5, 0));
+        node.pool.admit(verified, Origin::Client, node.now).unwrap();
+    }
+    for bytes in [0, 100, 19_000, 60_000, MAX_BODY_BYTES] {
+        let mut built = node.draft();
+        let (body, built) = (node.pool.fill(&mut built, bytes), built.finish());
+        for threads in [1, 2, 3, 4, 9].map(Threads::new) {
+            let apply = |body: &[u8]| node.draft().on(threads).apply(body, &node.chain);
+            let checked = apply(&body).unwrap();
+            assert_eq!(checked.state.summary(), built.state.summary());
+            assert_eq!(checked.transfers.root(), built.transfers.root());
+            let ids = built.transfers.ids();
+            for id in ids.iter().step_by(ids.len() / 9 + 1).chain(ids.last()) {
+                let mut forged = body.to_vec();
+                forged[body.windows(32).position(|signature| signature == id.0).unwrap()] ^= 1;
+                assert_eq!(apply(&forged).err(), Some(InvalidBlock::BadSignature));
+            }
+            assert_eq!(apply(&[&body[..], &[0]].concat()).err(), Some(InvalidBlock::Malformed));
+        }
     }
 }

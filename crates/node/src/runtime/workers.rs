@@ -1,79 +1,95 @@
 //! Threads for the replica's jobs.
 //!
-//! A job cannot be interrupted, so one thread is always kept from the background jobs, and an urgent
-//! job never waits for one of those to end.
+//! A job cannot be interrupted, so each [`Lane`] has threads of its own.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use tessel_ledger::Threads;
+use tessel_replica::Lane;
 
 type Task = Box<dyn FnOnce() + Send>;
 
-/// The replica bounds how many jobs it has under way, and so these queues.
-#[derive(Default)]
-struct Queues {
-    urgent: VecDeque<Task>,
-    background: VecDeque<Task>,
-    /// How many more background jobs may run now.
-    vacancies: usize,
-    closed: bool,
-}
-
-#[derive(Default)]
-struct Shared {
-    queues: Mutex<Queues>,
-    queued: Condvar,
-}
-
 /// Dropping them abandons the jobs that have not begun.
 pub(super) struct Workers {
+    round: Crew,
+    transfers: Crew,
+    background: Crew,
+}
+
+struct Crew {
     shared: Arc<Shared>,
     threads: Vec<JoinHandle<()>>,
 }
 
+#[derive(Default)]
+struct Shared {
+    queue: Mutex<Queue>,
+    queued: Condvar,
+}
+
+/// The replica bounds how many jobs it has under way, and so this queue.
+#[derive(Default)]
+struct Queue {
+    tasks: VecDeque<Task>,
+    closed: bool,
+}
+
 impl Workers {
+    /// Background jobs get a thread less, so that they leave a core.
     pub fn start(count: usize) -> std::io::Result<Self> {
-        let mut workers = Self { shared: Arc::default(), threads: Vec::new() };
-        workers.shared.queues.lock().vacancies = count.saturating_sub(1).max(1);
-        for _ in 0..count {
-            let shared = Arc::clone(&workers.shared);
-            workers.threads.push(thread::Builder::new().name("worker".into()).spawn(move || shared.work())?);
-        }
-        Ok(workers)
+        let background = Crew::start("background", count.saturating_sub(1).max(1))?;
+        Ok(Self {
+            round: Crew::start("worker", count)?,
+            transfers: Crew::start("signatures", 1)?,
+            background,
+        })
     }
 
-    pub fn push(&self, urgent: bool, task: impl FnOnce() + Send + 'static) {
-        let mut queues = self.shared.queues.lock();
-        if urgent { &mut queues.urgent } else { &mut queues.background }.push_back(Box::new(task));
-        drop(queues);
-        self.shared.queued.notify_one();
+    /// Over how many one block may be spread.
+    pub fn threads(&self) -> Threads {
+        Threads::new(self.round.threads.len())
+    }
+
+    pub fn push(&self, lane: Lane, task: impl FnOnce() + Send + 'static) {
+        let crew = match lane {
+            Lane::Round => &self.round,
+            Lane::Transfers => &self.transfers,
+            Lane::Background => &self.background,
+        };
+        crew.shared.queue.lock().tasks.push_back(Box::new(task));
+        crew.shared.queued.notify_one();
+    }
+}
+
+impl Crew {
+    fn start(name: &str, count: usize) -> std::io::Result<Self> {
+        let mut crew = Self { shared: Arc::default(), threads: Vec::new() };
+        for _ in 0..count {
+            let shared = Arc::clone(&crew.shared);
+            crew.threads.push(thread::Builder::new().name(name.into()).spawn(move || shared.work())?);
+        }
+        Ok(crew)
     }
 }
 
 impl Shared {
     fn work(&self) {
-        let mut queues = self.queues.lock();
-        while !queues.closed {
-            if let Some(task) = queues.urgent.pop_front() {
-                parking_lot::MutexGuard::unlocked(&mut queues, task);
-            } else if queues.vacancies > 0
-                && let Some(task) = queues.background.pop_front()
-            {
-                queues.vacancies -= 1;
-                parking_lot::MutexGuard::unlocked(&mut queues, task);
-                queues.vacancies += 1;
-            } else {
-                self.queued.wait(&mut queues);
+        let mut queue = self.queue.lock();
+        while !queue.closed {
+            match queue.tasks.pop_front() {
+                Some(task) => MutexGuard::unlocked(&mut queue, task),
+                None => self.queued.wait(&mut queue),
             }
         }
     }
 }
 
-impl Drop for Workers {
+impl Drop for Crew {
     fn drop(&mut self) {
-        self.shared.queues.lock().closed = true;
+        self.shared.queue.lock().closed = true;
         self.shared.queued.notify_all();
         self.threads.drain(..).for_each(|thread| drop(thread.join()));
     }
@@ -86,22 +102,25 @@ mod tests {
     use super::*;
 
     #[test]
-    fn an_urgent_job_runs_while_background_jobs_are_stuck() {
+    fn every_other_thread_is_free_while_background_jobs_are_stuck() {
         let (workers, gate) = (Workers::start(2).unwrap(), Arc::new(Mutex::new(())));
         let (shut, (report, reports)) = (gate.lock(), mpsc::channel());
-        for _ in 0..4 {
+        let push = |lane| {
             let (gate, report) = (Arc::clone(&gate), report.clone());
-            workers.push(false, move || {
-                report.send("background").unwrap();
+            workers.push(lane, move || {
+                report.send(lane).unwrap();
                 drop(gate.lock());
             });
-        }
+        };
+        (0..4).for_each(|_| push(Lane::Background));
         let next = || reports.recv_timeout(Duration::from_secs(60)).unwrap();
-        assert_eq!(next(), "background");
+        assert_eq!(next(), Lane::Background);
         thread::sleep(Duration::from_millis(50));
-        workers.push(true, move || report.send("urgent").unwrap());
-        assert_eq!(next(), "urgent");
+        for lane in [Lane::Transfers, Lane::Round, Lane::Round] {
+            push(lane);
+            assert_eq!(next(), lane);
+        }
         drop(shut);
-        assert_eq!([next(), next(), next()], ["background"; 3]);
+        assert_eq!([next(), next(), next()], [Lane::Background; 3]);
     }
 }

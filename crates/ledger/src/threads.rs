@@ -1,0 +1,69 @@
+//! Spreading one block's work over several threads. The result is the same with any number of them.
+//!
+//! Threads are started for the block and end with it. That costs some tens of microseconds each, and unlike a shared
+//! pool it cannot put a block behind another job.
+
+use std::sync::{Mutex, mpsc};
+use std::thread::{self, ScopedJoinHandle};
+
+/// How many threads may work at once, the caller's included.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Threads(usize);
+
+impl Threads {
+    /// None is started.
+    pub const ONE: Self = Self(1);
+
+    pub fn new(count: usize) -> Self {
+        Self(count.max(1))
+    }
+
+    pub(crate) fn count(self) -> usize {
+        self.0
+    }
+
+    /// As many of them as can each have `least` of so many items.
+    pub(crate) fn for_items(self, items: usize, least: usize) -> Self {
+        Self::new(self.0.min(items / least))
+    }
+
+    /// Does two things, each with its size, by which they share the threads.
+    pub(crate) fn split<A, B: Send>(
+        self,
+        (first_size, first): (usize, impl FnOnce(Self) -> A),
+        (second_size, second): (usize, impl FnOnce(Self) -> B + Send),
+    ) -> (A, B) {
+        if self == Self::ONE {
+            return (first(self), second(self));
+        }
+        let whole = (first_size + second_size).max(1);
+        let share = ((self.0 * first_size + whole / 2) / whole).clamp(1, self.0 - 1);
+        thread::scope(|scope| {
+            let second = scope.spawn(move || second(Self(self.0 - share)));
+            (first(Self(share)), result_of(second))
+        })
+    }
+
+    /// Runs `work`, which hands in items as it goes. The other threads check those meanwhile, and this one helps them
+    /// when it is done. Returns what `work` did, and whether every item passed.
+    pub(crate) fn check_beside<Item: Send, T>(
+        self,
+        check: impl Fn(Item) -> bool + Sync,
+        work: impl FnOnce(&dyn Fn(Item)) -> T,
+    ) -> (T, bool) {
+        let (sender, receiver) = mpsc::channel();
+        let receiver = Mutex::new(receiver);
+        let next = || receiver.lock().expect("nothing panics under the lock").recv().ok();
+        let check_all = || std::iter::from_fn(next).all(&check);
+        thread::scope(|scope| {
+            let others: Vec<_> = (1..self.0).map(|_| scope.spawn(check_all)).collect();
+            let done = work(&|item| sender.send(item).expect("the receiver outlives the work"));
+            drop(sender);
+            (done, check_all() && others.into_iter().all(result_of))
+        })
+    }
+}
+
+fn result_of<T>(thread: ScopedJoinHandle<T>) -> T {
+    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
