@@ -7,12 +7,11 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { type Block, ZeroAddress, getBytes } from "ethers";
 import { type Client, type Cursor, type Evidence, type FeedBlock, Forked } from "tessel-sdk";
-import { type Transfer, abridged, addressOf, isAbridged, transferId } from "tessel-sdk";
+import { type Transfer, type Tree, abridged, addressOf, isAbridged, transferId, treeOf } from "tessel-sdk";
 
 import { type Bridge, type Proof, Refused } from "./bridge.js";
 import { Reverted, wordsOf } from "./evm.js";
 import { type Progress, leave, loadProgress, saveProgress } from "./progress.js";
-import { Tree } from "./tree.js";
 import { Unvouched, type Vouchers } from "./vouchers.js";
 
 const PAUSE_MS = 1000;
@@ -110,7 +109,7 @@ function proofsIn(block: FeedBlock, isWanted: (transfer: Transfer) => boolean): 
   let tree: Tree | undefined;
   for (const [index, transfer] of block.transfers.entries()) {
     if (!isWanted(transfer)) continue;
-    tree ??= new Tree(block.transfers);
+    tree ??= treeOf(block.transfers);
     deposits.push({ transfer, index, path: tree.path(index), finality: abridged(block.finality) });
   }
   return deposits;

@@ -55,22 +55,9 @@ after(async () => {
 /** Starts the devnet, or resumes it from what is on its disks, as after a reboot. */
 async function startDevnet() {
   rmSync(path("net/nodes.json"), { force: true });
-  // These slots are short, and a feed checks only a few blocks a second.
   const devnet = start(
     TESSEL,
-    [
-      "devnet",
-      "--validators",
-      "4",
-      "--wallets",
-      "20",
-      "--slot-ms",
-      "1000",
-      "--blocks-per-slot",
-      "4",
-      "--dir",
-      path("net"),
-    ],
+    ["devnet", "--validators", "4", "--wallets", "20", "--slot-ms", "1000", "--dir", path("net")],
     { ...process.env, TESSEL_MIRROR_DIR: mkdtempSync(join(memory, "boot-")) },
   );
   await until(() => existsSync(path("net/nodes.json")) || devnet.exitCode !== null);

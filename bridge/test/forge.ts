@@ -5,10 +5,8 @@ import { readFileSync } from "node:fs";
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { x25519 } from "@noble/curves/ed25519.js";
 import { concat, getBytes, hexlify, sha256, toBeHex, toUtf8Bytes } from "ethers";
-import { Chain, type Header, type Receipt, type Transfer, Wallet } from "tessel-sdk";
+import { Chain, type Header, type Receipt, type Transfer, Wallet, treeOf } from "tessel-sdk";
 import { checkpointOf, encode, formats, linkOf } from "tessel-sdk";
-
-import { Tree } from "../src/tree.js";
 
 export const vectors = JSON.parse(
   readFileSync(new URL("../../../docs/vectors.json", import.meta.url), "utf8"),
@@ -109,7 +107,7 @@ export class Forge {
       parent_certificate: parent ? this.certify(linkOf(parent)) : null,
       body: { root: noise("body"), bytes: 1000 },
       transfers: transfers.length,
-      transfers_root: new Tree(transfers).root,
+      transfers_root: treeOf(transfers).root,
       state: this.chain.genesis.state,
       ...changes,
     };
@@ -126,7 +124,7 @@ export class Forge {
     index = 0,
     finality = this.finality([this.header(undefined, transfers)]),
   ): Receipt {
-    const [transfer, path] = [transfers[index] as Transfer, new Tree(transfers).path(index)];
+    const [transfer, path] = [transfers[index] as Transfer, treeOf(transfers).path(index)];
     return { ...vectors.proofs[0].proof, transfer, index, path, finality };
   }
 }

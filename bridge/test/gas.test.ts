@@ -4,11 +4,10 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { getBytes } from "ethers";
-import { type Header, addressOf } from "tessel-sdk";
+import { type Header, addressOf, treeOf } from "tessel-sdk";
 
 import { Bridge } from "../src/bridge.js";
 import { entriesOf, freezeArguments } from "../src/calldata.js";
-import { Tree } from "../src/tree.js";
 import { funded, startEvm } from "./evm.js";
 import { Forge, finalize, justify, noise, range } from "./forge.js";
 import { rustVerdict } from "./rust.js";
@@ -52,7 +51,7 @@ test("1,200 validators fit the limits of gas, with any bitmap", async (t) => {
     ...deposits,
     ...range(TRANSFERS - deposits.length).map((i) => forge.deposit(0n, { nonce: String(i) })),
   ];
-  const tree = new Tree(transfers);
+  const tree = treeOf(transfers);
 
   const bitmaps = {
     "all 1,200 signed": range(1200),

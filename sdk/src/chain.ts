@@ -1,93 +1,38 @@
 // A checked genesis, and the validators' signatures that can be checked against it.
 
-import { bls12_381 } from "@noble/curves/bls12-381.js";
-import { ed25519 } from "@noble/curves/ed25519.js";
-import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { fromHex } from "@exodus/bytes/hex.js";
 
+import { type Key, crypto } from "#crypto";
+
+import { admitting } from "./admission.js";
 import { slotOf } from "./calendar.js";
 import { Invalid, ensure, hash, inDomain, parse, struct } from "./encoding.js";
 import { type Epoch, firstEpoch } from "./epoch.js";
-import {
-  Certificate,
-  type Checkpoint,
-  type Cursor,
-  Genesis,
-  Hash,
-  Statement,
-  type Validator,
-} from "./formats.js";
+import { Certificate, type Checkpoint, type Cursor, Genesis, type Handover } from "./formats.js";
+import { Hash, Statement } from "./formats.js";
+import type { Claim } from "./platform/primitives.js";
+import { type Steps, finish, paced } from "./steps.js";
 
-const bls = bls12_381.longSignatures;
-type Key = ReturnType<typeof bls.getPublicKey>;
+/** A block's receipts share a certificate, and so do neighbouring blocks, so the latest are remembered. */
+const REMEMBERED_CERTIFICATES = 1024;
 
-const SIGNATURE_TAG = "BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
-const POSSESSION_TAG = "BLS_POP_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
-/** A block's receipts share a certificate, and a pairing is slow here, so the latest are remembered. */
-const REMEMBERED_CERTIFICATES = 256;
+const Message = struct({ origin: Hash, statement: Statement });
+const Remembered = struct({ origin: Hash, certificate: Certificate });
 
-function isSigned(key: Key, tag: string, message: Uint8Array, signature: string): boolean {
-  try {
-    const point = bls12_381.G2.Point.fromHex(signature);
-    return bytesToHex(point.toBytes(true)) === signature && bls.verify(point, bls.hash(message, tag), key);
-  } catch {
-    // The library throws for what is no point of the group, and for the identity.
-    return false;
-  }
-}
-
-function provedKey({ vote_key, proof_of_possession }: Validator, number: number): Key {
-  let key: Key;
-  try {
-    key = bls12_381.G1.Point.fromHex(vote_key);
-  } catch {
-    throw new Invalid(`validator ${number} has an invalid key`);
-  }
-  ensure(!key.is0() && bytesToHex(key.toBytes(true)) === vote_key, `validator ${number} has an invalid key`);
-  const proved = isSigned(key, POSSESSION_TAG, hexToBytes(vote_key), proof_of_possession);
-  ensure(proved, `validator ${number} has not proved that it holds its key`);
-  return key;
-}
-
-/** A key that has passed `provedKey` before. This leaves out the check of its subgroup, which costs the most. */
-function knownKey(voteKey: string): Key {
-  const { Point } = bls12_381.G1;
-  const { Fp } = Point;
-  const [flagged, xBits] = [BigInt(`0x${voteKey}`), 381n];
-  const x = flagged & ((1n << xBits) - 1n);
-  const y = Fp.sqrt(Fp.add(Fp.mul(Fp.sqr(x), x), 4n));
-  const isLarger = ((flagged >> xBits) & 1n) === 1n;
-  return Point.fromAffine({ x, y: 2n * y > Fp.ORDER === isLarger ? y : Fp.neg(y) });
-}
-
-/** Whether an X25519 key is the canonical spelling of a point of prime order. */
-function isProper(networkKey: string): boolean {
-  const { Point } = ed25519;
-  const { Fp } = Point;
-  try {
-    const u = Fp.fromBytes(hexToBytes(networkKey));
-    return Point.fromBytes(Fp.toBytes(Fp.div(Fp.sub(u, 1n), Fp.add(u, 1n)))).isTorsionFree();
-  } catch {
-    // The library throws for a number of p or more, and for what is not on the curve.
-    return false;
-  }
-}
-
-function admittedKey(validator: Validator, number: number): Key {
-  ensure(isProper(validator.network_key), `validator ${number} has an invalid network key`);
-  return provedKey(validator, number);
-}
+export const chainIdOf = (genesis: unknown): string => hash("tessel/genesis", Genesis, genesis as Genesis);
 
 /** What a later epoch's `Chain` is made from, in place of a genesis. */
 class Succession {
   constructor(
     readonly previous: Chain,
     readonly epoch: Epoch,
+    readonly handover: Handover,
   ) {}
 }
 
 /** The chain in the next epoch. The caller has verified the handover, but for its newcomers' keys. */
-export function entering(previous: Chain, epoch: Epoch): Chain {
-  return new Chain(new Succession(previous, epoch));
+export function entering(previous: Chain, epoch: Epoch, handover: Handover): Chain {
+  return new Chain(new Succession(previous, epoch, handover));
 }
 
 /** A chain in one of its epochs. A genesis gives it in epoch 0. */
@@ -97,32 +42,63 @@ export class Chain {
   readonly epoch: Epoch;
   /** The same chain in epoch 0. */
   readonly atGenesis: Chain;
+  /** The same chain in the epoch before. */
+  readonly previous: Chain | undefined;
+  readonly #handover: Handover | undefined;
+  #handovers: WeakRef<readonly Handover[]> | undefined;
   readonly #keys = new Map<number, Key>();
-  readonly #signed = new Set<string>();
+  readonly #bitmapBytes: number;
+  /** How many signed each certificate that has passed, in any epoch. The oldest comes first. */
+  readonly #signed = new Map<string, number>();
 
   /**
-   * Accepts the parsed JSON of a genesis. This checks a signature for each validator, which takes most of a
-   * minute for 1,200. `checkedId` skips that: it is the `id` of a chain that was made without it, by you or by
-   * someone you trust. Never take it from a node or from the file itself, since one rogue key can forge a quorum.
+   * Accepts the parsed JSON of a genesis. This checks a signature for each validator, which for 1,200 takes seconds in
+   * Node.js and a minute in a browser. `checkedId` skips that: it is the `id` of a chain that was made without it, by you
+   * or by someone you trust. Never take it from a node or from the file itself, since one rogue key can forge a quorum.
    */
   constructor(json: unknown, { checkedId }: { checkedId?: string } = {}) {
+    const previous = (this.previous = json instanceof Succession ? json.previous : undefined);
     if (json instanceof Succession) {
-      const { previous, epoch } = json;
-      [this.genesis, this.id] = [previous.genesis, previous.id];
-      [this.epoch, this.atGenesis] = [epoch, previous.atGenesis];
-      for (const [number, validator] of epoch.validators)
-        this.#keys.set(number, previous.#keys.get(number) ?? admittedKey(validator, number));
+      [this.genesis, this.id, this.#signed] = [
+        json.previous.genesis,
+        json.previous.id,
+        json.previous.#signed,
+      ];
+      [this.epoch, this.atGenesis, this.#handover] = [json.epoch, json.previous.atGenesis, json.handover];
+    } else {
+      [this.genesis, this.id] = [parse(Genesis, json), chainIdOf(json)];
+      [this.epoch, this.atGenesis] = [firstEpoch(this.genesis, this.id), this];
+      const { slot_ms } = this.genesis;
+      ensure(slot_ms >= 50 && slot_ms <= 3_600_000, "a slot lasts from 50 ms to an hour");
+    }
+    const { validators } = this.epoch;
+    this.#bitmapBytes = (Math.max(...validators.keys()) >> 3) + 1;
+    if (validators === previous?.epoch.validators) {
+      this.#keys = previous.#keys;
       return;
     }
-    this.genesis = parse(Genesis, json);
-    this.id = hash("tessel/genesis", Genesis, this.genesis);
-    [this.epoch, this.atGenesis] = [firstEpoch(this.genesis, this.id), this];
-    const { slot_ms } = this.genesis;
-    ensure(slot_ms >= 50 && slot_ms <= 3_600_000, "a slot lasts from 50 ms to an hour");
-    const isChecked = checkedId !== undefined;
-    ensure(!isChecked || checkedId === this.id, "the genesis is not that of the chain whose id was given");
-    for (const [number, validator] of this.epoch.validators)
-      this.#keys.set(number, isChecked ? knownKey(validator.vote_key) : admittedKey(validator, number));
+    const known = previous ? previous.#keys : new Map<number, Key>();
+    if (checkedId === undefined) finish(admitting([...validators].filter(([number]) => !known.has(number))));
+    else ensure(checkedId === this.id, "the genesis is not that of the chain whose id was given");
+    for (const [number, { vote_key }] of validators)
+      this.#keys.set(number, known.get(number) ?? crypto.voteKey(vote_key));
+  }
+
+  /** `new Chain(json)`, while the event loop goes on turning. */
+  static async check(json: unknown): Promise<Chain> {
+    const checkedId = chainIdOf(json);
+    await paced(admitting([...firstEpoch(json as Genesis, checkedId).validators]));
+    return new Chain(json, { checkedId });
+  }
+
+  /** Those that lead from the genesis to this epoch. All its proofs share the list, for as long as any is held. */
+  get handovers(): readonly Handover[] {
+    const held = this.#handovers?.deref();
+    if (held || !this.#handover) return held ?? [];
+    const handovers = [this.#handover];
+    for (let each = this.previous!; each.#handover; each = each.previous!) handovers.push(each.#handover);
+    this.#handovers = new WeakRef(Object.freeze(handovers.reverse()));
+    return handovers;
   }
 
   /** How many validators there are. */
@@ -160,59 +136,92 @@ export class Chain {
     return this.slotOf(this.beatNow());
   }
 
-  /** A block's slot, by which transfers expire. The chain may be ahead of the clock, so count their life from a recent block's. */
+  /** The slot of a beat of this epoch. For a block of any epoch, use `client.slotOf`. */
   slotOf(beat: number): number {
     return slotOf(this.epoch.parameters, beat);
   }
 
   /** The bytes that a validator signs. */
   message(statement: Statement): Uint8Array {
-    return inDomain("tessel/statement", struct({ origin: Hash, statement: Statement }), {
-      origin: this.origin.hash,
-      statement,
-    });
+    return inDomain("tessel/statement", Message, { origin: this.origin.hash, statement });
   }
 
   /** The validators in a bitmap, ascending. Throws unless it fits. */
   members(signers: string): number[] {
-    const bitmap = [...hexToBytes(signers)];
-    const highest = Math.max(...this.epoch.validators.keys());
-    ensure(bitmap.length === (highest >> 3) + 1, "a bitmap has the wrong length");
-    const members = bitmap.flatMap((byte, at) =>
-      [0, 1, 2, 3, 4, 5, 6, 7].flatMap((bit) => ((byte >> bit) & 1 ? [8 * at + bit] : [])),
-    );
-    ensure(
-      members.every((member) => this.epoch.validators.has(member)),
-      "a bitmap names a validator that does not exist",
-    );
-    return members;
-  }
-
-  checkSignature(members: number[], statement: Statement, signature: string): void {
-    const keys = members.flatMap((member) => this.#keys.get(member) ?? []);
-    ensure(keys.length > 0 && keys.length === members.length, "the signers are not validators");
-    const sum = keys.reduce((sum, key) => sum.add(key));
-    ensure(
-      isSigned(sum, SIGNATURE_TAG, this.message(statement), signature),
-      "a signature is not its signers'",
-    );
-  }
-
-  /** Checks that a certificate is signed, by however few, and returns the signers. */
-  checkSigned(certificate: Certificate): number[] {
-    const { vote, signers, signature } = certificate;
-    const [members, digest] = [this.members(signers), hash("", Certificate, certificate)];
-    if (!this.#signed.has(digest)) {
-      ensure(vote.kind === "finalize" || vote.source.round < vote.target.round, "a vote goes back in time");
-      this.checkSignature(members, { kind: "vote", vote }, signature);
-      if (this.#signed.size >= REMEMBERED_CERTIFICATES) this.#signed.clear();
-      this.#signed.add(digest);
+    const [bitmap, members] = [fromHex(signers), [] as number[]];
+    ensure(bitmap.length === this.#bitmapBytes, "a bitmap has the wrong length");
+    for (let member = 0; member < 8 * bitmap.length; member++) {
+      if (((bitmap[member >> 3]! >> (member & 7)) & 1) === 0) continue;
+      ensure(this.#keys.has(member), "a bitmap names a validator that does not exist");
+      members.push(member);
     }
     return members;
   }
 
+  checkSignature(members: number[], statement: Statement, signature: string): void {
+    ensure(crypto.areSigned([this.#claim(members, statement, signature)]), "a signature is not its signers'");
+  }
+
+  /** Checks that a certificate is signed, by however few, and returns the signers. */
+  checkSigned(certificate: Certificate): number[] {
+    this.#countSigners(certificate);
+    return this.members(certificate.signers);
+  }
+
   /** S1. */
   checkQuorum(certificate: Certificate): void {
-    ensure(this.checkSigned(certificate).length >= this.quorum, "less than a quorum signed");
+    ensure(this.#countSigners(certificate) >= this.quorum, "less than a quorum signed");
   }
+
+  /**
+   * Checks together the signatures of certificates that will soon be asked about, which is cheaper. It decides nothing:
+   * it stops at one that is malformed or false, and the rest are then checked one by one in their turn.
+   */
+  *foreseeing(certificates: unknown[]): Steps<void> {
+    try {
+      const byDigest = new Map((certificates as Certificate[]).map((each) => [this.#digestOf(each), each]));
+      const news = [...byDigest].filter(([digest]) => !this.#signed.has(digest));
+      while (news.length > 0) {
+        yield;
+        const some = news.splice(0, crypto.claimsAtOnce);
+        const claims = some.map(([, each]) =>
+          this.#claim(this.members(each.signers), statementOf(each), each.signature),
+        );
+        if (!crypto.areSigned(claims)) return;
+        for (const [at, [digest]] of some.entries()) this.#remember(digest, claims[at]!.keys.length);
+      }
+    } catch (error) {
+      if (!(error instanceof Invalid)) throw error;
+    }
+  }
+
+  #digestOf(certificate: Certificate): string {
+    return hash("", Remembered, { origin: this.origin.hash, certificate });
+  }
+
+  #claim(members: number[], statement: Statement, signature: string): Claim<Key> {
+    const keys = members.map((member) => this.#keys.get(member));
+    ensure(keys.length > 0 && keys.every((key) => key !== undefined), "the signers are not validators");
+    return { keys, message: this.message(statement), signature };
+  }
+
+  #countSigners(certificate: Certificate): number {
+    const digest = this.#digestOf(certificate);
+    if (!this.#signed.has(digest)) {
+      const members = this.members(certificate.signers);
+      this.checkSignature(members, statementOf(certificate), certificate.signature);
+      this.#remember(digest, members.length);
+    }
+    return this.#signed.get(digest)!;
+  }
+
+  #remember(digest: string, signers: number): void {
+    if (this.#signed.size >= REMEMBERED_CERTIFICATES) this.#signed.delete(this.#signed.keys().next().value!);
+    this.#signed.set(digest, signers);
+  }
+}
+
+function statementOf({ vote }: Certificate): Statement {
+  ensure(vote.kind === "finalize" || vote.source.round < vote.target.round, "a vote goes back in time");
+  return { kind: "vote", vote };
 }

@@ -1,9 +1,11 @@
 // Types that are described once, and give both the check of a value's JSON and its Borsh.
 
-import { ed25519 } from "@noble/curves/ed25519.js";
-import { sha256 } from "@noble/hashes/sha2.js";
-import { bytesToHex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
-import { bech32m } from "@scure/base";
+import { fromBech32m, toBech32m } from "@exodus/bytes/bech32.js";
+import { fromHex, toHex } from "@exodus/bytes/hex.js";
+import { ED25519_TORSION_SUBGROUP, ed25519 } from "@noble/curves/ed25519.js";
+import { bytesToNumberLE } from "@noble/curves/utils.js";
+
+import { crypto } from "#crypto";
 
 /** A value is malformed, or a proof is false. */
 export class Invalid extends Error {
@@ -14,40 +16,78 @@ export function ensure(condition: unknown, otherwise: string): asserts condition
   if (!condition) throw new Invalid(otherwise);
 }
 
+/** Borsh as it is written. A feed encodes every transfer of the chain, so one buffer serves for them all. */
+class Out {
+  bytes = new Uint8Array(4096);
+  length = 0;
+  isOutline = false;
+
+  #reserve(size: number): void {
+    if (this.length + size <= this.bytes.length) return;
+    const written = this.bytes;
+    this.bytes = new Uint8Array(2 * (this.length + size));
+    this.bytes.set(written);
+  }
+
+  append(bytes: Uint8Array): void {
+    this.#reserve(bytes.length);
+    this.bytes.set(bytes, this.length);
+    this.length += bytes.length;
+  }
+
+  littleEndian(value: number, size: number): void {
+    this.#reserve(size);
+    for (let at = 0; at < size; at++, value = Math.floor(value / 256))
+      this.bytes[this.length++] = value & 255;
+  }
+}
+
 /** Appends the Borsh of a JSON value to `out`, or throws if it is not a `T`. */
-export type Type<T> = ((value: unknown, out: number[] & { isOutline?: true }) => void) & { json?: T };
+export type Type<T> = ((value: unknown, out: Out) => void) & { json?: T };
 export type Json<Of> = Of extends { json?: infer T } ? T : never;
 
-export function encode<T>(type: Type<T>, value: T): Uint8Array {
-  const out: number[] = [];
+/** It is taken while in use, since a value's getter could encode another. */
+let idle: Out | undefined;
+
+/** The bytes are good until the next call. */
+function write<T>(type: Type<T>, value: unknown, prefix?: Uint8Array, isOutline = false): Uint8Array {
+  const out = idle ?? new Out();
+  idle = undefined;
+  out.length = 0;
+  out.isOutline = isOutline;
+  if (prefix) out.append(prefix);
   type(value, out);
-  return Uint8Array.from(out);
+  idle = out;
+  return out.bytes.subarray(0, out.length);
+}
+
+export function encode<T>(type: Type<T>, value: T): Uint8Array {
+  return write(type, value).slice();
 }
 
 export function parse<T>(type: Type<T>, value: unknown): T {
-  type(value, []);
+  write(type, value);
   return value as T;
 }
 
 /** `parse`, less the items of each `longList`. Parse those one by one, once it is proved that they belong. */
 export function outline<T>(type: Type<T>, value: unknown): T {
-  type(value, Object.assign([], { isOutline: true as const }));
+  write(type, value, undefined, true);
   return value as T;
 }
 
-function append(bytes: Uint8Array, out: number[]): void {
-  for (const byte of bytes) out.push(byte);
-}
-
-function littleEndian(value: bigint, size: number, out: number[]): void {
-  ensure(value >= 0n && value < 1n << BigInt(8 * size), `${value} does not fit ${size} bytes`);
-  for (let i = 0; i < size; i++, value >>= 8n) out.push(Number(value & 0xffn));
+/** Makes a JSON value and all inside it read-only, so that what was checked of it stays true. */
+export function freeze<T>(value: T): T {
+  if (typeof value === "object" && value !== null) Object.values(Object.freeze(value)).forEach(freeze);
+  return value;
 }
 
 function integer(size: number): Type<number> {
+  const limit = 256 ** size;
   return (value, out) => {
     ensure(typeof value === "number" && Number.isSafeInteger(value), "expected a whole number");
-    littleEndian(BigInt(value), size, out);
+    if (value < 0 || value >= limit) throw new Invalid(`${value} does not fit ${size} bytes`);
+    out.littleEndian(value, size);
   };
 }
 
@@ -56,9 +96,16 @@ export const u16 = integer(2);
 export const u32 = integer(4);
 export const time = integer(8);
 
+/** A number with no more digits is below 2^53. */
+const SAFE_DIGITS = 15;
+
 export const u64: Type<string> = (value, out) => {
   ensure(typeof value === "string" && /^(0|[1-9][0-9]{0,19})$/.test(value), "expected a string of digits");
-  littleEndian(BigInt(value), 8, out);
+  if (value.length <= SAFE_DIGITS) return out.littleEndian(Number(value), 8);
+  const large = BigInt(value);
+  ensure(large < 1n << 64n, `${value} does not fit 8 bytes`);
+  out.littleEndian(Number(BigInt.asUintN(32, large)), 4);
+  out.littleEndian(Number(large >> 32n), 4);
 };
 
 export function versioned(...known: number[]): Type<number> {
@@ -74,25 +121,23 @@ export function kind<Name extends string>(name: Name): Type<Name> {
 }
 
 function unhex(value: unknown, maxBytes: number): Uint8Array {
-  ensure(
-    typeof value === "string" && value.length <= 2 * maxBytes,
-    `expected at most ${maxBytes} bytes in hex`,
-  );
+  if (typeof value !== "string" || value.length > 2 * maxBytes)
+    throw new Invalid(`expected at most ${maxBytes} bytes in hex`);
   ensure(value.length % 2 === 0 && /^[0-9a-f]*$/.test(value), "expected lower-case hex");
-  return hexToBytes(value);
+  return fromHex(value);
 }
 
 export function fixed(size: number): Type<string> {
   return (value, out) => {
     const raw = unhex(value, size);
-    ensure(raw.length === size, `expected ${size} bytes`);
-    append(raw, out);
+    if (raw.length !== size) throw new Invalid(`expected ${size} bytes`);
+    out.append(raw);
   };
 }
 
-function counted(raw: Uint8Array, out: number[]): void {
+function counted(raw: Uint8Array, out: Out): void {
   u32(raw.length, out);
-  append(raw, out);
+  out.append(raw);
 }
 
 export function bytes(maxBytes: number): Type<string> {
@@ -102,31 +147,32 @@ export function bytes(maxBytes: number): Type<string> {
 export const text: Type<string> = (value, out) => {
   // Half of a surrogate pair has no UTF-8, and would be hashed as U+FFFD is.
   ensure(typeof value === "string" && !/\p{Surrogate}/u.test(value), "expected a string");
-  counted(utf8ToBytes(value), out);
+  counted(new TextEncoder().encode(value), out);
 };
 
 const PREFIX = "tsl";
 
 export function addressOf(publicKey: Uint8Array): string {
-  return bech32m.encode(PREFIX, bech32m.toWords(publicKey));
+  return toBech32m(PREFIX, publicKey);
 }
 
 function keyOf(address: unknown): Uint8Array | undefined {
-  if (typeof address !== "string" || address !== address.toLowerCase()) return undefined;
-  const decoded = bech32m.decodeUnsafe(address);
-  const key = decoded && decoded.prefix === PREFIX ? bech32m.fromWordsUnsafe(decoded.words) : undefined;
-  return key && key.length === 32 ? key : undefined;
-}
-
-/** Whether anyone can sign for this key, by the rules of ZIP 215. */
-function hasLowOrder(key: Uint8Array): boolean {
+  // The library refuses mixed case, so this rules out capitals.
+  if (typeof address !== "string" || !address.startsWith(PREFIX)) return undefined;
   try {
-    return ed25519.Point.fromBytes(key, true).isSmallOrder();
+    const { prefix, bytes } = fromBech32m(address);
+    return prefix === PREFIX && bytes.length === 32 ? bytes : undefined;
   } catch {
-    // It is no point at all, so nobody can.
-    return false;
+    return undefined;
   }
 }
+
+/** ZIP 215 reads a point's y modulo p, and takes either sign of x. */
+const yOf = (key: Uint8Array): bigint => ed25519.Point.Fp.create(BigInt.asUintN(255, bytesToNumberLE(key)));
+const LOW_ORDER_YS = new Set(ED25519_TORSION_SUBGROUP.map((point) => yOf(fromHex(point))));
+
+/** Whether anyone can sign for this key. */
+const hasLowOrder = (key: Uint8Array): boolean => LOW_ORDER_YS.has(yOf(key));
 
 /** Whether this is an address that can be paid: its checksum is correct, and its key is not of low order. */
 export function isAddress(value: unknown): boolean {
@@ -137,13 +183,13 @@ export function isAddress(value: unknown): boolean {
 export const address: Type<string> = (value, out) => {
   const key = keyOf(value);
   ensure(key, "expected an address (tsl1...) with a correct checksum");
-  append(key, out);
+  out.append(key);
 };
 
 export function optional<T>(type: Type<T>): Type<T | null | undefined> {
   return (value, out) => {
     const present = value !== null && value !== undefined;
-    out.push(present ? 1 : 0);
+    u8(present ? 1 : 0, out);
     if (present) type(value, out);
   };
 }
@@ -182,14 +228,12 @@ function object(value: unknown): Record<string, unknown> {
 }
 
 export function struct<F extends Fields>(fields: F): Type<Struct<F>> {
-  const inOrder = Object.entries(fields);
+  const [names, types] = [Object.keys(fields), Object.values(fields)];
+  const known = new Set(names);
   return (value, out) => {
     const given = object(value);
-    ensure(
-      Object.keys(given).every((name) => Object.hasOwn(fields, name)),
-      "an object has an unknown field",
-    );
-    for (const [name, type] of inOrder) type(given[name], out);
+    for (const name of Object.keys(given)) ensure(known.has(name), "an object has an unknown field");
+    for (let at = 0; at < names.length; at++) types[at]!(given[names[at]!], out);
   };
 }
 
@@ -202,20 +246,28 @@ export function variants<V extends Record<string, Fields>>(
     const position = names.findIndex((name) => name === kind);
     const type = types[position];
     ensure(type, "an object has an unknown kind");
-    out.push(position);
+    u8(position, out);
     type(fields, out);
   };
 }
 
+const prefixes = new Map<string, Uint8Array>();
+
+function prefixOf(domain: string): Uint8Array {
+  let prefix = prefixes.get(domain);
+  if (!prefix) prefixes.set(domain, (prefix = encode(text, domain)));
+  return prefix;
+}
+
 /** `domain` and then `value`: what is hashed or signed. */
 export function inDomain<T>(domain: string, type: Type<T>, value: T): Uint8Array {
-  return encode(struct({ domain: text, value: type as Type<unknown> }), { domain, value });
+  return write(type, value, prefixOf(domain)).slice();
 }
 
 export function hash<T>(domain: string, type: Type<T>, value: T): string {
-  return bytesToHex(sha256(inDomain(domain, type, value)));
+  return crypto.sha256Hex(write(type, value, prefixOf(domain)));
 }
 
 export function same<T>(type: Type<T>, one: T, other: T): boolean {
-  return bytesToHex(encode(type, one)) === bytesToHex(encode(type, other));
+  return toHex(write(type, one)) === toHex(write(type, other));
 }

@@ -1,9 +1,17 @@
 // A node's URL as a hosting provider hands it out. Its user, password, path and query may each hold a secret.
 
-import { unescape } from "node:querystring";
+import { toBase64 } from "@exodus/bytes/base64.js";
+import { fromHex } from "@exodus/bytes/hex.js";
 
 /** Shorter ones are no secrets, and hiding them would garble other words. A path also has parts such as `mainnet`. */
 const [LEAST_SECRET_CHARS, LEAST_PATH_SECRET_CHARS] = [4, 8];
+
+/** Undoes percent-encoding. Unlike `decodeURIComponent`, it leaves a bare % alone. */
+export function unescape(text: string): string {
+  return text.replace(/(%[0-9a-f]{2})+/gi, (run) =>
+    new TextDecoder().decode(fromHex(run.replaceAll("%", ""))),
+  );
+}
 
 function parse(text: string): URL | undefined {
   // The backslash of a Windows login would count as a slash.
@@ -23,7 +31,7 @@ export function httpUrl(text: string, what: string): URL {
 
 function credentialsOf({ username, password }: URL): string | undefined {
   if (!username && !password) return undefined;
-  return Buffer.from(`${unescape(username)}:${unescape(password)}`).toString("base64");
+  return toBase64(new TextEncoder().encode(`${unescape(username)}:${unescape(password)}`));
 }
 
 /** Whatever of this URL may be a secret, in each spelling that a server could quote. */

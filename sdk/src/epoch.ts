@@ -62,7 +62,8 @@ export function nextEpoch(old: Epoch, { height }: Header, origin: Checkpoint, te
   ensure(parameters.rules >= 4, "the terms name rules of before version 4");
   const ascend = (numbers: number[]) => numbers.every((each, at) => at === 0 || numbers[at - 1]! < each);
   ensure(ascend(left) && ascend(seated.map((seat) => seat.number)), "the terms are out of order");
-  const validators = new Map(old.validators);
+  // A client holds every epoch, so those with the same validators share them.
+  const validators = left.length + seated.length > 0 ? new Map(old.validators) : old.validators;
   for (const leaver of left) ensure(validators.delete(leaver), "the terms remove somebody who has no seat");
   for (const seat of seated) {
     const isFree = seat.number < MAX_VALIDATORS && !old.validators.has(seat.number);

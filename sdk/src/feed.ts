@@ -1,23 +1,24 @@
 // Following the chain block by block, through nodes that may be slow on purpose.
 
-import { slotOf } from "./calendar.js";
 import type { Chain } from "./chain.js";
-import { ensure } from "./encoding.js";
+import { ensure, parse, u32 } from "./encoding.js";
 import { Inquest, checkNoConflict, checkOneBranch, endOf, isSameEnd, reachOf } from "./fork.js";
 import type { Cursor, FeedBlock, Finalization } from "./formats.js";
+import { epochOf, roleOf } from "./header.js";
 import { Lookout } from "./lookout.js";
 import type { Ask, Nodes } from "./nodes.js";
 import { Pacer } from "./pacer.js";
-import { type FeedStep, checkFeedBlock, follows } from "./proofs.js";
+import { type FeedStep, checkFeedBlock, follows, originOf } from "./proofs.js";
+import { paced } from "./steps.js";
 import { Forked, Problem, Refusals } from "./trouble.js";
 
-/** Checking a block takes a while here, so pages are kept short. */
-const PAGE_BLOCKS = 20;
+const PAGE_BLOCKS = 100;
+/** The certificates of this many blocks are checked together. A handover among them costs that gain. */
+const BLOCKS_TOGETHER = 16;
 /** A cursor this close to the clock has caught up. Far ahead of it, the clock says nothing of the chain's end. */
 const CAUGHT_UP_SLOTS = 3;
 
 export class Feed {
-  readonly #chain: Chain;
   readonly #nodes: Nodes;
   readonly #waitMs: number;
   readonly #timeoutMs: number;
@@ -34,7 +35,6 @@ export class Feed {
   #inquest: Inquest | undefined;
 
   constructor(nodes: Nodes, waitMs: number, timeoutMs: number, signal: AbortSignal | undefined) {
-    this.#chain = nodes.chain;
     this.#nodes = nodes;
     this.#waitMs = waitMs;
     this.#timeoutMs = timeoutMs;
@@ -71,17 +71,31 @@ export class Feed {
 
   /** Searches one node after another, the one that showed the other branch first. It ends only by throwing. */
   async #inquire(inquest: Inquest): Promise<never> {
+    const epoch = inquest.chain.epoch.number;
     const blockAt = async (ask: Ask, height: number) => {
       try {
-        return (await this.#verify(height, await ask(`/v1/blocks/${height}`), ask)).block;
+        const json = await ask(`/v1/blocks/${height}`);
+        // A later epoch may have another origin than the client knows.
+        if (json.finality?.header?.extension?.epoch > epoch) return undefined;
+        return (await this.#verify(height, json, ask)).block;
       } catch (trouble) {
         if (trouble instanceof Problem && trouble.code === "not_found") return undefined;
         throw trouble;
       }
     };
+    const hasBothSides = inquest.sides.length === 2;
+    const closingBlock = async (ask: Ask) => {
+      const handover = hasBothSides ? undefined : (await ask(`/v1/handovers?after=${epoch}`)).handovers?.[0];
+      return handover && blockAt(ask, parse(u32, handover.finality?.header?.height));
+    };
     for (let node = inquest.witness; ; node = (node + 1) % this.#nodes.urls.length) {
       this.#lookout.check();
-      await this.#nodes.once(node, this.#signal, (ask) => inquest.search((height) => blockAt(ask, height)));
+      await this.#nodes.once(node, this.#signal, (ask) =>
+        inquest.search(
+          (height) => blockAt(ask, height),
+          () => closingBlock(ask),
+        ),
+      );
     }
   }
 
@@ -103,10 +117,10 @@ export class Feed {
       startMs -= this.#timeoutMs;
       return undefined;
     });
-    const [chain, last] = [this.#chain, steps?.at(-1)?.block.finality.header];
-    const coveredMs = (steps?.length ?? 0) * chain.beatMs;
-    const caughtUp =
-      last !== undefined && Math.abs(slotOf(chain.genesis, last.beat) - chain.slotNow()) <= CAUGHT_UP_SLOTS;
+    const last = steps?.at(-1)?.block;
+    const coveredMs = (steps ?? []).reduce((sum, { block }) => sum + this.#chainOf(block).beatMs, 0);
+    const lag = last && this.#chainOf(last).slotOf(last.finality.header.beat) - this.#nodes.chain.slotNow();
+    const caughtUp = lag !== undefined && Math.abs(lag) <= CAUGHT_UP_SLOTS;
     const nowMs = performance.now();
     this.#pacer.judge({ coveredMs, tookMs: nowMs - startMs, caughtUp }, nowMs);
     return steps ?? [];
@@ -122,19 +136,26 @@ export class Feed {
     if (blocks.length === 0)
       throw new Error(`it has no block after ${cursor.height}: it is behind, or the chain has stalled`);
     const steps: FeedStep[] = [];
-    for (const json of blocks.slice(0, PAGE_BLOCKS)) {
+    for (const [at, json] of blocks.slice(0, PAGE_BLOCKS).entries()) {
+      if (at % BLOCKS_TOGETHER === 0) await foresee(blocks.slice(at, at + BLOCKS_TOGETHER), ask);
       const step = await this.#verify(cursor.height + 1, json, ask);
-      const ours = cursor.finalized_by;
+      const [chain, ours] = [this.#chainOf(step.block), cursor.finalized_by];
       // Even a block that follows can leave the branch through which the cursor became final.
-      if (ours && !isSameEnd(ours, step.block))
-        checkNoConflict(this.#chain, [ours, ...this.#inherited], step.block);
-      if (this.#furthest) checkOneBranch(this.#chain, this.#furthest, step.block);
-      if (!follows(step.block, cursor)) {
-        // A cursor that holds no certificate may just be wrong, and there is nothing to compare.
-        ensure(ours, "the block does not follow the cursor");
-        const theirs = step.cursor.finalized_by as Finalization;
-        this.#inquest = new Inquest(this.#chain, [ours, theirs], cursor.height, this.#pacer.node);
+      if (originOf(chain, cursor) === chain.origin.hash) {
+        if (ours && !isSameEnd(ours, step.block))
+          checkNoConflict(chain, [ours, ...this.#inherited], step.block);
+        if (this.#furthest) checkOneBranch(chain, this.#furthest, step.block);
+      }
+      if (!follows(chain, step.block, cursor)) {
+        this.#inquest = this.#inquestInto(cursor, step.block);
         return [];
+      }
+      if (roleOf(step.block.finality.header) === "closing") {
+        // Votes under two origins never conflict, so nothing of the old epoch is kept.
+        [cursor, this.#furthest, this.#inherited] = [step.cursor, undefined, []];
+        this.#checkedHeaders.clear();
+        steps.push(step);
+        continue;
       }
       if (!this.#furthest || reachOf(step.block) > reachOf(this.#furthest)) this.#furthest = step.block;
       const ahead = this.#endsAfter(step.block);
@@ -142,6 +163,28 @@ export class Feed {
       steps.push({ ...step, cursor });
     }
     return steps;
+  }
+
+  /** For a final block that has the height after the cursor's, and does not follow it. */
+  #inquestInto(cursor: Cursor, block: FeedBlock): Inquest {
+    // A cursor that neither holds a certificate nor is at a closing block may just be wrong.
+    const isAtOrigin = cursor.checkpoint.hash === cursor.epoch?.origin;
+    ensure(cursor.finalized_by || isAtOrigin, "the block does not follow the cursor");
+    const [ours, theirs] = [cursor.epoch?.number ?? 0, epochOf(block.finality.header)];
+    let chain = this.#nodes.epochs.chainIn(Math.min(ours, theirs));
+    if (ours <= theirs && originOf(chain, cursor) !== chain.origin.hash) chain = chain.previous ?? chain;
+    const shared = chain.epoch.number;
+    const sides = [ours === shared && cursor.finalized_by, theirs === shared && endOf(block)];
+    return new Inquest(
+      chain,
+      sides.filter((side) => !!side),
+      cursor.height,
+      this.#pacer.node,
+    );
+  }
+
+  #chainOf({ finality }: FeedBlock): Chain {
+    return this.#nodes.epochs.chainIn(epochOf(finality.header));
   }
 
   /**
@@ -155,16 +198,22 @@ export class Feed {
     return ends.filter(({ finalize }) => finalize.vote.target.round > round);
   }
 
-  /** A true proof may hold any number of headers, so timers, the signal and the lookout get a turn before each. */
+  /** A true proof may hold any number of headers, so the signal and the lookout get a turn before each. */
   async #verify(height: number, json: any, ask: Ask): Promise<FeedStep> {
-    await ask.complete(json?.finality);
-    const checks = checkFeedBlock(this.#chain, height, json, this.#checkedHeaders);
-    for (;;) {
-      const check = checks.next();
-      if (check.done) return check.value;
-      await new Promise((resume) => setTimeout(resume));
+    const chain = await ask.complete(json?.finality);
+    return paced(checkFeedBlock(chain, height, json, this.#checkedHeaders), () => {
       this.#signal?.throwIfAborted();
       this.#lookout.check();
-    }
+    });
   }
+}
+
+async function foresee(blocks: any[], ask: Ask): Promise<void> {
+  const chain = await ask.reach(blocks[0]?.finality?.header?.extension?.epoch ?? 0);
+  const certificates = blocks.flatMap((block) => [
+    block?.finality?.header?.parent_certificate,
+    block?.justification,
+    block?.finality?.certificate,
+  ]);
+  await paced(chain.foreseeing(certificates.filter(Boolean)));
 }

@@ -6,11 +6,17 @@
 import type { Chain } from "./chain.js";
 import { same } from "./encoding.js";
 import { evidenceBetween, verifyEvidence } from "./evidence.js";
-import { Checkpoint, type FeedBlock, type Finalization, Vote } from "./formats.js";
-import { checkpointOf } from "./header.js";
+import { Checkpoint, type Evidence, type FeedBlock, type Finalization, Vote } from "./formats.js";
+import { withHandovers } from "./handovers.js";
+import { checkpointOf, epochOf, roleOf } from "./header.js";
 import { Forked } from "./trouble.js";
 
 const MAX_HEIGHT = 2 ** 32 - 1;
+
+/** The error for evidence of the chain's epoch. What it holds verifies with nothing but the genesis. */
+export function forked(chain: Chain, evidence: Evidence): Forked {
+  return new Forked(verifyEvidence(chain, evidence), withHandovers(chain, evidence));
+}
 
 /** The links that lead to a checkpoint conflict with neither of its own certificates. */
 export function isSameEnd({ justify, finalize }: Finalization, block: FeedBlock): boolean {
@@ -24,7 +30,7 @@ export function checkNoConflict(chain: Chain, held: Finalization[], block: FeedB
   const links = [header, ...descendants].flatMap((each) => each.parent_certificate ?? []);
   const ours = held.flatMap(({ justify, finalize }) => [justify, finalize]);
   const evidence = evidenceBetween(chain, ours, [...links, block.justification, certificate]);
-  if (evidence) throw new Forked(verifyEvidence(chain, evidence), evidence);
+  if (evidence) throw forked(chain, evidence);
 }
 
 export function endOf({ justification, finality }: FeedBlock): Finalization {
@@ -50,9 +56,12 @@ export function checkOneBranch(chain: Chain, one: FeedBlock, other: FeedBlock): 
 }
 
 export class Inquest {
+  readonly #closings = new Set<string>();
+
   constructor(
+    /** In the last epoch that both branches share. */
     readonly chain: Chain,
-    /** The cursor's finalization, and the other branch's. */
+    /** A finalization of each branch. One that has left the epoch gets its closing block's, once that is found. */
     readonly sides: Finalization[],
     /** The cursor's, near which both links are. */
     readonly height: number,
@@ -61,16 +70,32 @@ export class Inquest {
   ) {}
 
   /** Bisects one node's verified blocks for the link at each side, since it may be on either. Always throws. */
-  async search(blockAt: (height: number) => Promise<FeedBlock | undefined>): Promise<never> {
+  async search(
+    blockAt: (height: number) => Promise<FeedBlock | undefined>,
+    closingBlock: () => Promise<FeedBlock | undefined>,
+  ): Promise<never> {
+    const epoch = this.chain.epoch.number;
+    const closing = await closingBlock();
+    if (
+      closing &&
+      epochOf(closing.finality.header) === epoch &&
+      roleOf(closing.finality.header) === "closing"
+    ) {
+      checkNoConflict(this.chain, this.sides, closing);
+      // A closing block has an end for each trailing one, so a node could otherwise add sides without limit.
+      const { hash } = checkpointOf(closing.finality.header);
+      if (!this.#closings.has(hash)) this.sides.push(endOf(closing));
+      this.#closings.add(hash);
+    }
     for (const { finalize } of this.sides) {
       const sought = finalize.vote.target.round;
       for (
-        let [low, at, high] = [1, this.height, MAX_HEIGHT];
+        let [low, at, high] = [this.chain.epoch.height + 1, this.height, MAX_HEIGHT];
         low <= high;
         at = Math.floor((low + high) / 2)
       ) {
         const block = await blockAt(at);
-        if (!block) {
+        if (!block || epochOf(block.finality.header) !== epoch) {
           high = at - 1;
           continue;
         }

@@ -10,6 +10,8 @@ export function checkpointOf(header: Header): Checkpoint {
   return { round: header.round, hash: hash(domain, Header, header) };
 }
 
+export const epochOf = (header: Header): number => header.extension?.epoch ?? 0;
+
 export function roleOf(header: Header): "plain" | "closing" | "trailing" {
   return header.extension?.role.kind ?? "plain";
 }
@@ -17,7 +19,7 @@ export function roleOf(header: Header): "plain" | "closing" | "trailing" {
 /** A block of the chain's epoch could have this extension. */
 function checkFitsEpoch(chain: Chain, header: Header): void {
   const [{ extension, body }, { number, parameters }] = [header, chain.epoch];
-  const epoch = extension?.epoch ?? 0;
+  const epoch = epochOf(header);
   ensure(epoch === number, `a block of epoch ${epoch} cannot be checked in epoch ${number}`);
   const isOfVersion3 = parameters.rules === 3 && roleOf(header) === "plain";
   ensure(!extension === isOfVersion3, "a header has another version than its epoch");

@@ -2,9 +2,7 @@
 // so a file that has either could prove one thing here and another there.
 
 import { Invalid, ensure } from "./encoding.js";
-
-/** In valid JSON: a string with the colon that makes it a field's name, a number, or a brace. */
-const TOKENS = /("[^"\\]*(?:\\.[^"\\]*)*")(\s*:)?|(-?[0-9][0-9.eE+-]*)|[{}]/g;
+import { type Steps, finish } from "./steps.js";
 
 /** Proofs and pages of the feed are about ten deep. */
 const MAX_DEPTH = 32;
@@ -18,35 +16,63 @@ const SPARE_COMMAS = 4096;
 const MAX_NAMES = 256;
 const MAX_NAME_CHARS = 128;
 
-/** Two characters can cost `JSON.parse` a hundred bytes, and running out of memory cannot be caught. */
-function checkShape(text: string): void {
-  let [depth, containers, commas, stringStart, stringEnd] = [0, 0, 0, 0, 0];
+const FIELDS_PER_STEP = 1 << 14;
+
+/** Where the string ends that begins at this quotation mark, or the text's length. */
+function endOfString(text: string, start: number): number {
+  for (let end = start; (end = text.indexOf('"', end + 1)) >= 0;) {
+    let backslashes = 0;
+    while (text[end - backslashes - 1] === "\\") backslashes++;
+    if (backslashes % 2 === 0) return end;
+  }
+  return text.length;
+}
+
+/**
+ * Two characters can cost `JSON.parse` a hundred bytes, and running out of memory cannot be caught. So this comes first.
+ * What it returns is true if the text is JSON.
+ */
+function* checkingShape(text: string): Steps<{ fields: number; hasOddNumber: boolean }> {
+  let [depth, containers, commas, fields, stringStart, stringEnd] = [0, 0, 0, 0, 0, 0];
+  let hasOddNumber = false;
   const names = new Set<string>();
   for (let at = 0; at < text.length; at++) {
     const char = text[at];
     if (char === '"') {
-      for (stringStart = at++; at < text.length && text[at] !== '"'; at++) if (text[at] === "\\") at++;
-      stringEnd = at;
+      stringStart = at;
+      stringEnd = at = endOfString(text, at);
     } else if (char === ":") {
       ensure(stringEnd - stringStart <= MAX_NAME_CHARS, "a field's name is too long");
       ensure(
         names.add(text.slice(stringStart, stringEnd)).size <= MAX_NAMES,
         "the JSON has too many field names",
       );
-    } else if (char === "{" || char === "[") {
+      if (++fields % FIELDS_PER_STEP === 0) yield;
+    } else if (char === ",") commas++;
+    else if (char === "{" || char === "[") {
       containers++;
       ensure(++depth <= MAX_DEPTH, "the JSON is nested too deeply");
     } else if (char === "}" || char === "]") depth--;
-    else if (char === ",") commas++;
+    else if (char === "-" || char === "." || char === "E") hasOddNumber = true;
+    // In `true` and `false`, it follows a letter.
+    else if (char === "e" && text[at - 1]! <= "9") hasOddNumber = true;
   }
   const maxContainers = SPARE_CONTAINERS + text.length / MIN_CHARS_PER_CONTAINER;
   const maxCommas = SPARE_COMMAS + text.length / MIN_CHARS_PER_COMMA;
   ensure(containers <= maxContainers && commas <= maxCommas, "the JSON has too many values for its length");
+  return { fields, hasOddNumber };
 }
 
-/** Use this in place of `JSON.parse` for a proof or a genesis. Throws `Invalid`. */
-export function parseJson(text: string): unknown {
-  checkShape(text);
+function fieldsIn(value: unknown): number {
+  if (typeof value !== "object" || value === null) return 0;
+  const items = Array.isArray(value) ? value : Object.values(value);
+  let fields = items === value ? 0 : items.length;
+  for (const item of items) fields += fieldsIn(item);
+  return fields;
+}
+
+export function* parsingJson(text: string): Steps<unknown> {
+  const { fields, hasOddNumber } = yield* checkingShape(text);
   let value: unknown;
   try {
     // Node.js leaves a file's byte-order mark in its text.
@@ -54,16 +80,13 @@ export function parseJson(text: string): unknown {
   } catch {
     throw new Invalid("that is not JSON");
   }
-  const namesInOpenObjects: Set<string>[] = [];
-  for (const [token, string, colon, number] of text.matchAll(TOKENS)) {
-    if (token === "{") namesInOpenObjects.push(new Set());
-    else if (token === "}") namesInOpenObjects.pop();
-    else if (number) ensure(/^[0-9]+$/.test(number), "a number is not in plain digits");
-    else if (colon) {
-      const [name, names] = [JSON.parse(string!), namesInOpenObjects.at(-1)!];
-      ensure(!names.has(name), "an object repeats a field");
-      names.add(name);
-    }
-  }
+  ensure(!hasOddNumber, "a number is not in plain digits");
+  if (fields >= FIELDS_PER_STEP) yield;
+  ensure(fieldsIn(value) === fields, "an object repeats a field");
   return value;
+}
+
+/** Use this in place of `JSON.parse` for a proof or a genesis. Throws `Invalid`. */
+export function parseJson(text: string): unknown {
+  return finish(parsingJson(text));
 }

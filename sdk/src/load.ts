@@ -6,14 +6,12 @@ import { join } from "node:path";
 
 import { legacyHookDecode } from "@exodus/bytes/encoding-lite.js";
 
-import { Chain } from "./chain.js";
-import { hash } from "./encoding.js";
-import { Genesis } from "./formats.js";
+import { Chain, chainIdOf } from "./chain.js";
 import { parseJson } from "./json.js";
 
 export interface LoadOptions {
   /** The id of a chain that you, or someone you trust, has checked. Any other genesis is refused. */
-  // A start with 1,200 validators then takes 0.5 s for 41 s, the first one too. Off, since it skips the check
+  // A start with 1,200 validators then takes 0.1 s, where it took 8 s of processor time, the first one too. Off, since it skips the check
   // that keeps rogue keys out. Give it where no note can last, as in a container. See journal/67.
   checkedId?: string | undefined;
   /**
@@ -42,22 +40,43 @@ function isNoted(notes: string, id: string): boolean {
   }
 }
 
-/** The first load of a genesis checks all of it, unless its id is given. The id is a hash of every field. */
-export function loadChain(file: string, options: LoadOptions = {}): Chain {
+/** A genesis's JSON, its chain if that needs no check, and what notes that it has passed one. */
+function read(
+  file: string,
+  options: LoadOptions,
+): [json: unknown, known: Chain | undefined, noted: (chain: Chain) => Chain] {
   const json = parseJson(readText(file));
-  if (options.checkedId !== undefined) return new Chain(json, { checkedId: options.checkedId });
-  const notes =
-    options.notes ?? join(process.env.XDG_CACHE_HOME || join(homedir(), ".cache"), "tessel", "checked");
-  const id = hash("tessel/genesis", Genesis, json as Genesis);
-  if (isNoted(notes, id)) return new Chain(json, { checkedId: id });
-  const chain = new Chain(json);
+  const cache = () => process.env.XDG_CACHE_HOME || join(homedir(), ".cache");
+  const notes = () => options.notes ?? join(cache(), "tessel", "checked");
+  const id = chainIdOf(json);
+  const checkedId = options.checkedId ?? (isNoted(notes(), id) ? id : undefined);
+  return [
+    json,
+    checkedId === undefined ? undefined : new Chain(json, { checkedId }),
+    (chain) => note(notes(), chain),
+  ];
+}
+
+function note(notes: string, chain: Chain): Chain {
   try {
     mkdirSync(notes, { recursive: true, mode: 0o700 });
-    writeFileSync(join(notes, id), "", { mode: 0o600 });
+    writeFileSync(join(notes, chain.id), "", { mode: 0o600 });
   } catch (error) {
     process.emitWarning(
       `the genesis will be checked in full at every start, unless its id is pinned: ${error}`,
     );
   }
   return chain;
+}
+
+/** The first load of a genesis checks all of it, unless its id is given. The id is a hash of every field. */
+export function loadChain(file: string, options: LoadOptions = {}): Chain {
+  const [json, known, noted] = read(file, options);
+  return known ?? noted(new Chain(json));
+}
+
+/** `loadChain`, while the event loop goes on turning. */
+export async function loadChainAsync(file: string, options: LoadOptions = {}): Promise<Chain> {
+  const [json, known, noted] = read(file, options);
+  return known ?? noted(await Chain.check(json));
 }

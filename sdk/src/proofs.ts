@@ -1,7 +1,7 @@
 // Each function takes parsed JSON from anyone. It returns it with its type, or throws `Invalid`.
 // It checks against the chain in one epoch. saved.ts follows the handovers in a file.
 
-import { hexToBytes } from "@noble/hashes/utils.js";
+import { fromHex } from "@exodus/bytes/hex.js";
 
 import { spelled } from "./address.js";
 import { slotClosedBy } from "./calendar.js";
@@ -19,7 +19,8 @@ import {
   roleOf,
 } from "./header.js";
 import { isLinked } from "./runs.js";
-import { climb, rootOver } from "./tree.js";
+import { type Steps, finish } from "./steps.js";
+import { climb, growing } from "./tree.js";
 
 const KNOWN_HEADERS_PER_PAUSE = 256;
 
@@ -87,7 +88,7 @@ export function verifyReceipt(chain: Chain, json: unknown, expected: Expected = 
   const { transfer, index, path, finality } = receipt;
   checkChain(chain, transfer);
   checkExpected(transfer, expected);
-  const root = climb(hexToBytes(transferId(transfer)), index, finality.header.transfers, path);
+  const root = climb(fromHex(transferId(transfer)), index, finality.header.transfers, path);
   ensure(root === finality.header.transfers_root, "the block does not hold the transfer");
   checkVersion(receipt, finality.header);
   checkFinality(chain, finality);
@@ -139,14 +140,23 @@ export interface FeedStep {
 
 /** This is the whole of the final block after `cursor`, with its certificates whole (S6). Also returns the next cursor. */
 export function verifyFeedBlock(chain: Chain, cursor: Cursor, json: unknown): FeedStep {
-  ensure((cursor.epoch?.origin ?? chain.id) === chain.origin.hash, "the cursor is of another epoch");
-  const checks = checkFeedBlock(chain, cursor.height + 1, json, new Map());
-  for (;;) {
-    const check = checks.next();
-    if (!check.done) continue;
-    ensure(follows(check.value.block, cursor), "the block does not follow the cursor");
-    return check.value;
+  ensure(originOf(chain, cursor) === chain.origin.hash, "the cursor is of another epoch");
+  const step = finish(checkFeedBlock(chain, cursor.height + 1, json, new Map()));
+  ensure(follows(chain, step.block, cursor), "the block does not follow the cursor");
+  return step;
+}
+
+/** The receipts of some of a verified block's transfers. They share its `finality`. */
+export function* receiptsIn(block: FeedBlock, isWanted: (transfer: Transfer) => boolean): Steps<Receipt[]> {
+  const [{ version, finality, transfers }, receipts] = [block, [] as Receipt[]];
+  let tree;
+  for (const [index, transfer] of transfers.entries()) {
+    if (!isWanted(transfer)) continue;
+    tree ??= yield* growing(transfers);
+    receipts.push({ kind: "receipt", version, transfer, index, path: tree.path(index), finality });
+    yield;
   }
+  return receipts;
 }
 
 /** A cursor after which comes a block of the chain's epoch. */
@@ -158,12 +168,15 @@ export function cursorAt(
   return { height, checkpoint, ...(number > 0 && { epoch: { number, origin: origin.hash } }) };
 }
 
-export function follows(block: FeedBlock, cursor: Cursor): boolean {
-  const { parent, extension } = block.finality.header;
-  return (
-    same(Checkpoint, parent, cursor.checkpoint) && (extension?.epoch ?? 0) === (cursor.epoch?.number ?? 0)
-  );
+/** `chain` is in the block's epoch. */
+export function follows(chain: Chain, block: FeedBlock, cursor: Cursor): boolean {
+  const isOfEpoch =
+    (cursor.epoch?.number ?? 0) === chain.epoch.number && originOf(chain, cursor) === chain.origin.hash;
+  return isOfEpoch && same(Checkpoint, block.finality.header.parent, cursor.checkpoint);
 }
+
+/** The hash that the cursor's epoch began with. */
+export const originOf = (chain: Chain, cursor: Cursor): string => cursor.epoch?.origin ?? chain.id;
 
 /**
  * This is the whole of a final block of `height`, on some branch. There is a pause before each header.
@@ -175,7 +188,7 @@ export function* checkFeedBlock(
   height: number,
   json: unknown,
   checkedHeaders: Map<string, number>,
-): Generator<void, FeedStep> {
+): Steps<FeedStep> {
   const block = outline(FeedBlock, json);
   const { finality, justification, transfers } = block;
   const { header, descendants } = finality;
@@ -196,8 +209,7 @@ export function* checkFeedBlock(
   ensure(same(Vote, justification.vote, linkOf(last)), "the certificate does not justify the last header");
   chain.checkQuorum(justification);
   ensure(transfers.length === header.transfers, "the transfers are not the block's");
-  // Hashing a transfer parses it.
-  const root = rootOver(transfers.map((transfer) => hexToBytes(transferId(transfer))));
+  const { root } = yield* growing(transfers);
   ensure(root === header.transfers_root, "the transfers are not the block's");
   const checkpoint = checkpointOf(header);
   checkedHeaders.delete(checkpoint.hash);

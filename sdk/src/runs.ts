@@ -6,7 +6,7 @@
 // several runs, or a call that needs many turns would start again whenever a block of another stretch is asked for.
 
 import type { Chain } from "./chain.js";
-import { ensure, parse, same } from "./encoding.js";
+import { ensure, freeze, parse, same } from "./encoding.js";
 import { Checkpoint, Finality, type Header, HeaderPage } from "./formats.js";
 import { checkExtends, checkpointOf } from "./header.js";
 
@@ -24,6 +24,8 @@ const KEPT_MS = 600_000;
 type Get = (path: string) => Promise<unknown>;
 
 interface Run {
+  /** In the epoch of the headers. */
+  chain: Chain;
   end: Checkpoint;
   /** Oldest first. */
   headers: Header[];
@@ -48,43 +50,37 @@ export function isAbridged(json: any): boolean {
   return json?.descendants?.length === 0 && json.certificate?.vote?.target?.round > json.header?.round;
 }
 
-function freeze(value: unknown): void {
-  if (typeof value === "object" && value !== null) Object.values(Object.freeze(value)).forEach(freeze);
-}
-
 export class Runs {
   /** For each node, the last used first. */
   readonly #held = new Map<number, Run[]>();
 
-  constructor(
-    readonly chain: Chain,
-    readonly maxDescendants: number,
-  ) {}
+  constructor(readonly maxDescendants: number) {}
 
   /** Puts the descendants back, if this is an abridged proof. It is then still to be verified. */
-  async complete(node: number, get: Get, json: unknown): Promise<void> {
+  async complete(chain: Chain, node: number, get: Get, json: unknown): Promise<void> {
     if (!isAbridged(json)) return;
     const finality = parse(Finality, json);
-    const [run, after] = [this.#runTo(node, finality), finality.header.height];
+    const [run, after] = [this.#runTo(chain, node, finality), finality.header.height];
     while ((run.headers[0]?.height ?? Infinity) > after + 1) {
       // Another call's page may fail with that call's deadline, which is no reason for this one to.
       if (run.coming) await run.coming.catch(() => {});
       else await (run.coming = this.#extend(run, get, after).finally(() => (run.coming = undefined)));
     }
     const descendants = run.headers.slice(after + 1 - run.headers[0]!.height);
-    linked.set(Object.freeze(descendants) as Header[], this.chain);
+    linked.set(Object.freeze(descendants) as Header[], chain);
     (json as Finality).descendants = descendants;
   }
 
-  #runTo(node: number, { certificate }: Finality): Run {
+  #runTo(chain: Chain, node: number, { certificate }: Finality): Run {
     const { kind, target } = certificate.vote;
-    const fits = ({ end }: Run) => end.round === target.round && end.hash === target.hash;
+    const fits = (run: Run) =>
+      run.chain === chain && run.end.round === target.round && run.end.hash === target.hash;
     const held = this.#held.get(node) ?? [];
     let run = held.find(fits);
     if (!run) {
       ensure(kind === "finalize", "the certificate does not finalize the last header");
-      this.chain.checkQuorum(certificate);
-      run = { end: { ...target }, headers: [], usedMs: 0 };
+      chain.checkQuorum(certificate);
+      run = { chain, end: { ...target }, headers: [], usedMs: 0 };
     }
     run.usedMs = performance.now();
     // It takes what other nodes have sent, and waits for none of them.
@@ -121,7 +117,7 @@ export class Runs {
     );
     for (const [at, header] of headers.entries()) {
       const child = headers[at + 1] ?? later[0];
-      if (child) checkExtends(this.chain, child, header);
+      if (child) checkExtends(run.chain, child, header);
     }
     freeze(headers);
     if (headers.length + later.length > run.headers.length) run.headers = headers.concat(later);

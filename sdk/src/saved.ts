@@ -1,25 +1,13 @@
 // Proofs as they are saved in files, which carry the handovers from the genesis to their epoch.
 //
-// The verifiers in proofs.ts and evidence.ts refuse handovers. The client uses those on what nodes send, since it
-// reads beats and validators' numbers by the chain that it was given.
+// The verifiers in proofs.ts and evidence.ts refuse handovers. The client uses those, and fetches the handovers once.
 
-import { type Chain, entering } from "./chain.js";
-import { ensure, hash, outline } from "./encoding.js";
-import { nextEpoch } from "./epoch.js";
+import type { Chain } from "./chain.js";
+import { ensure, outline } from "./encoding.js";
 import * as evidence from "./evidence.js";
-import { type Cursor, type FeedBlock, FeedPage, Handover, Terms } from "./formats.js";
-import { checkpointOf } from "./header.js";
+import { type Cursor, type FeedBlock, FeedPage } from "./formats.js";
+import { verifyHandover } from "./handovers.js";
 import * as proofs from "./proofs.js";
-
-/** E4. The chain in the next epoch, if this one's quorum made the handover final. */
-function verifyHandover(chain: Chain, json: unknown): Chain {
-  const { finality, terms } = outline(Handover, json);
-  const { header } = proofs.verifyFinality(chain, finality);
-  const role = header.extension?.role;
-  const isCommitted = role?.kind === "closing" && role.terms === hash("tessel/terms", Terms, terms);
-  ensure(isCommitted, "the block does not close the epoch on these terms");
-  return entering(chain, nextEpoch(chain.epoch, header, checkpointOf(header), terms));
-}
 
 /** A file's handovers, and the rest of it. A failure proof has them in the proof that is inside it. */
 function split(json: any): [handovers: unknown[], rest: unknown] {

@@ -1,30 +1,69 @@
 // The Merkle tree over a block's transfers, and over the accounts.
 
-import { sha256 } from "@noble/hashes/sha2.js";
-import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
+import { fromHex, toHex } from "@exodus/bytes/hex.js";
+
+import { crypto } from "#crypto";
 
 import { ensure } from "./encoding.js";
+import { type Transfer, transferId } from "./formats.js";
+import { type Steps, finish } from "./steps.js";
+
+const HASHES_PER_STEP = 512;
+/** What is hashed: a byte that tells a leaf from a parent, and up to two hashes. */
+const input = new Uint8Array(65);
 
 function leaf(content: Uint8Array): Uint8Array {
-  return sha256(concatBytes(Uint8Array.of(0), content));
+  input[0] = 0;
+  input.set(content, 1);
+  return crypto.sha256(input.subarray(0, 1 + content.length));
 }
 
 function parent(left: Uint8Array, right: Uint8Array): Uint8Array {
-  return sha256(concatBytes(Uint8Array.of(1), left, right));
+  input[0] = 1;
+  input.set(left, 1);
+  input.set(right, 33);
+  return crypto.sha256(input);
 }
 
-export function rootOver(contents: Uint8Array[]): string {
-  let level = contents.map(leaf);
-  while (level.length > 1) {
-    level = level.flatMap((left, i, nodes) => {
-      const right = nodes[i + 1];
-      return i % 2 === 1 ? [] : [right ? parent(left, right) : left];
-    });
+/** A block from the feed holds all its transfers, so their receipts can be made from it. */
+export class Tree {
+  /** From the leaves up to the root. */
+  readonly #levels: Uint8Array[][];
+
+  constructor(levels: Uint8Array[][]) {
+    this.#levels = levels;
   }
-  return bytesToHex(level[0] ?? new Uint8Array(32));
+
+  get root(): string {
+    return toHex(this.#levels.at(-1)?.[0] ?? new Uint8Array(32));
+  }
+
+  path(index: number): string[] {
+    const siblings = this.#levels.map((level, height) => level[(index >> height) ^ 1]);
+    return siblings.filter((sibling) => sibling !== undefined).map((sibling) => toHex(sibling));
+  }
 }
 
-/** The root that `path` leads to from leaf `index` of `count`. */
+/** Hashing a transfer parses it. */
+export function* growing(transfers: Transfer[]): Steps<Tree> {
+  let level: Uint8Array[] = [];
+  for (const transfer of transfers)
+    if (level.push(leaf(fromHex(transferId(transfer)))) % HASHES_PER_STEP === 0) yield;
+  const levels = [level];
+  while (level.length > 1) {
+    const below = level;
+    levels.push((level = []));
+    for (let at = 0; at < below.length; at += 2) {
+      const right = below[at + 1];
+      if (level.push(right ? parent(below[at]!, right) : below[at]!) % HASHES_PER_STEP === 0) yield;
+    }
+  }
+  return new Tree(levels);
+}
+
+export const treeOf = (transfers: Transfer[]): Tree => finish(growing(transfers));
+
+/** The root that `path`, which has been parsed, leads to from leaf `index` of `count`. */
 export function climb(content: Uint8Array, index: number, count: number, path: string[]): string {
   ensure(index < count, "the leaf is outside the tree");
   let [node, used] = [leaf(content), 0];
@@ -32,8 +71,8 @@ export function climb(content: Uint8Array, index: number, count: number, path: s
     if (index % 2 === 0 && index + 1 === count) continue;
     const sibling = path[used++];
     ensure(sibling, "the path is too short");
-    node = index % 2 === 1 ? parent(hexToBytes(sibling), node) : parent(node, hexToBytes(sibling));
+    node = index % 2 === 1 ? parent(fromHex(sibling), node) : parent(node, fromHex(sibling));
   }
   ensure(used === path.length, "the path is too long");
-  return bytesToHex(node);
+  return toHex(node);
 }

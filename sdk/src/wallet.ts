@@ -1,9 +1,11 @@
+import { fromHex, toHex } from "@exodus/bytes/hex.js";
 import { ed25519 } from "@noble/curves/ed25519.js";
-import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+
+import { crypto } from "#crypto";
 
 import { isAddress, spelled } from "./address.js";
 import type { Chain } from "./chain.js";
-import { addressOf, ensure, hash, u32 } from "./encoding.js";
+import { address as Address, addressOf, encode, ensure, hash, u32 } from "./encoding.js";
 import { type SignedTransfer, type Transfer, transferId } from "./formats.js";
 
 /** A wallet knows no genesis. This is ten times the fee for a new account, on a chain with the default fees. */
@@ -30,10 +32,29 @@ export function payee(address: string): string {
   return spelled(address);
 }
 
+type Payment = Omit<Transfer, "from">;
+type Limit = { maxFee?: bigint };
+
+/** What a client and a queue sign with: a `Wallet`, or a `RemoteWallet`. */
+export interface Signer {
+  readonly address: string;
+  sign(payment: Payment, limit?: Limit): SignedTransfer | Promise<SignedTransfer>;
+}
+
+/** The transfer, and the bytes to sign for it. */
+function prepared(from: string, payment: Payment, { maxFee = MOST_FEE }: Limit): [Transfer, Uint8Array] {
+  const transfer = { ...payment, to: payee(payment.to), from };
+  const id = transferId(transfer);
+  if (!(BigInt(transfer.fee) <= maxFee))
+    throw new RangeError(`the fee of ${transfer.fee} is over ${maxFee}: if that is meant, give maxFee`);
+  return [transfer, fromHex(id)];
+}
+
 /** A secret key. It is held in a private field, which neither JSON nor a log shows. */
 export class Wallet {
   readonly address: string;
   readonly #seed: Uint8Array;
+  #sign: ((id: Uint8Array) => Uint8Array) | undefined;
 
   /** From 32 random bytes, or from the text of a key file that `tessel wallet new` wrote. */
   constructor(seed: Uint8Array | string) {
@@ -42,7 +63,7 @@ export class Wallet {
       typeof seed !== "string" || /^[0-9a-f]{64}$/i.test(seed.trim()),
       "that is not the text of a key file",
     );
-    this.#seed = typeof seed === "string" ? hexToBytes(seed.trim()) : Uint8Array.from(seed);
+    this.#seed = typeof seed === "string" ? fromHex(seed.trim()) : Uint8Array.from(seed);
     this.address = addressOf(ed25519.getPublicKey(this.#seed));
   }
 
@@ -57,11 +78,34 @@ export class Wallet {
    * Throws `Invalid` for a mistyped address, a key of low order or an impossible number. A fee is burned in full, so
    * one over `maxFee` throws `RangeError`.
    */
-  sign(payment: Omit<Transfer, "from">, { maxFee = MOST_FEE }: { maxFee?: bigint } = {}): SignedTransfer {
-    const transfer = { ...payment, to: payee(payment.to), from: this.address };
-    const id = transferId(transfer);
-    if (!(BigInt(transfer.fee) <= maxFee))
-      throw new RangeError(`the fee of ${transfer.fee} is over ${maxFee}: if that is meant, give maxFee`);
-    return { transfer, signature: bytesToHex(ed25519.sign(hexToBytes(id), this.#seed)) };
+  sign(payment: Payment, limit: Limit = {}): SignedTransfer {
+    const [transfer, id] = prepared(this.address, payment, limit);
+    this.#sign ??= crypto.signerOf(this.#seed, encode(Address, this.address));
+    return { transfer, signature: toHex(this.#sign(id)) };
+  }
+}
+
+/** Makes a plain Ed25519 signature over the 32 bytes of `id`. The transfer comes along for a policy to look at. */
+export type SignId = (id: Uint8Array, transfer: Readonly<Transfer>) => Promise<Uint8Array>;
+
+/** A key that is held elsewhere, as by a KMS or an HSM. */
+export class RemoteWallet {
+  readonly address: string;
+  readonly #signId: SignId;
+  readonly #isSigned: (id: Uint8Array, signature: Uint8Array) => boolean;
+
+  /** `addressOf(publicKey)` gives the address of a key's 32 bytes. */
+  constructor(address: string, signId: SignId) {
+    [this.address, this.#signId] = [spelled(address), signId];
+    this.#isSigned = crypto.checkerOf(encode(Address, this.address));
+  }
+
+  /** As `Wallet.sign`. It also throws if the signature that comes back is not this address's. */
+  async sign(payment: Payment, limit: Limit = {}): Promise<SignedTransfer> {
+    const [transfer, id] = prepared(this.address, payment, limit);
+    const signature = await this.#signId(id.slice(), { ...transfer });
+    if (!(signature instanceof Uint8Array && signature.length === 64 && this.#isSigned(id, signature)))
+      throw new Error(`the signer did not return the 64 bytes of an Ed25519 signature by ${this.address}`);
+    return { transfer, signature: toHex(signature) };
   }
 }

@@ -35,22 +35,9 @@ export async function stop(child: ChildProcess, how: NodeJS.Signals): Promise<vo
 
 // The examples note the chains that they have checked, and that must not outlive the tests.
 process.env.XDG_CACHE_HOME = dir;
-// These slots are short, and a feed checks only a few blocks a second.
 const devnet = spawn(
   tessel,
-  [
-    "devnet",
-    "--validators",
-    "4",
-    "--wallets",
-    "51",
-    "--slot-ms",
-    "1000",
-    "--blocks-per-slot",
-    "4",
-    "--dir",
-    dir,
-  ],
+  ["devnet", "--validators", "4", "--wallets", "51", "--slot-ms", "1000", "--dir", dir],
   { stdio: ["ignore", "ignore", "inherit"] },
 );
 after(async () => {

@@ -9,7 +9,7 @@ import { room, slotClosedBy, slotOf } from "../src/calendar.js";
 import { inDomain } from "../src/encoding.js";
 import { Genesis, Header, Terms } from "../src/formats.js";
 import { Chain, Invalid, checkpointOf, parseJson, verifyAccount, verifyEvidence } from "../src/index.js";
-import { Client, chainOf, verifyFailure, verifyFeed, verifyReceipt } from "../src/index.js";
+import { chainOf, verifyFailure, verifyFeed, verifyReceipt } from "../src/index.js";
 import * as fromNodes from "../src/proofs.js";
 import { readVectors, vectors as old } from "./pinned.js";
 
@@ -62,11 +62,6 @@ test("a genesis has the fields of its version, within their limits, and asks for
   assert.equal(new Chain({ ...vectors.genesis, blocks_per_slot: 40, slot_bytes: 80_000_000 }).beatMs, 100);
 });
 
-test("known B240: a chain with epochs has verifiers, and no client", () => {
-  const timed = new Chain({ ...vectors.genesis, rules: 5, epoch_slots: 10 });
-  assert.throws(() => new Client(timed, ["http://127.0.0.1:1"]), /cannot follow/);
-});
-
 for (const { kind, about, valid, proof } of vectors.proofs) {
   test(`${kind}, ${about}: ${valid ? "valid" : "refused"}`, () => {
     judge(valid, () => verifiers[kind]!(chain, proof));
@@ -110,7 +105,7 @@ test("a saved proof gives the chain in its epoch, and is returned with its hando
     );
 });
 
-test("the client takes no handovers from a node, since it would read the beats by the old calendar", () => {
+test("a proof from a node may not bring handovers of its own, in place of those that the client holds", () => {
   const { sender } = saved("expired by the new calendar").reason;
   verifyAccount(founded, sender);
   judge(false, () => fromNodes.verifyAccount(founded, sender));

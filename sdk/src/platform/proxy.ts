@@ -2,12 +2,11 @@
 
 import type { Agent } from "node:http";
 import { BlockList, isIP } from "node:net";
-import { unescape } from "node:querystring";
 
 import { HttpProxyAgent } from "http-proxy-agent";
 import { HttpsProxyAgent } from "https-proxy-agent";
 
-import { httpUrl } from "./endpoint.js";
+import { httpUrl, unescape } from "../endpoint.js";
 
 const setting = (name: string) => (process.env[name] || process.env[name.toUpperCase()] || "").trim();
 const unbracketed = (host: string) => host.replace(/^\[(.*)\]$/, "$1");
