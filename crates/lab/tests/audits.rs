@@ -235,8 +235,8 @@ fn fees_that_are_never_paid_do_not_starve_a_busy_wallet() {
             "crowds": crowds, "byzantine": byzantine});
         let mut claims = 0;
         let report = run(&serde_json::from_value(scenario).unwrap(), 1, |deed| {
-            if let Some(Message::Transfers { transfers, .. }) = deed.message() {
-                claims += transfers.iter().filter(|signed| signed.transfer.fee == 1_000).count();
+            if let Some(Message::Transfers { offers, .. }) = deed.message() {
+                claims += offers.transfers().filter(|signed| signed.transfer.fee == 1_000).count();
             }
         });
         let waits = &report.whole.clients[&1].wait_ms;

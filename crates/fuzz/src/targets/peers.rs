@@ -51,7 +51,9 @@ pub fn message(input: &[u8]) -> bool {
             assembler.want(shard.round, shard.proposer, shard.body).map(|gathered| gathered.rebuild());
         }
         Message::Proposal { proposal, .. } => drop(proposal.verify(chain)),
-        Message::Transfers { transfers, .. } => drop(SignedTransfer::verify_all(&transfers, chain)),
+        Message::Transfers { offers, .. } => {
+            drop(SignedTransfer::verify_all(&Vec::from_iter(offers.transfers()), chain))
+        }
         Message::Ask(request) => {
             drop(serve(&SAMPLE.store, &SAMPLE.chain, &request).expect("no request is a store error"))
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tessel_ledger::{Forward, PoolLimits};
+use tessel_ledger::{Offers, PoolLimits};
 use tessel_protocol::{Account, Round, SignedTransfer, Slot, Time, Transfer, ValidatorId, Wallet};
 use tessel_replica::Message;
 
@@ -62,9 +62,8 @@ impl Payer {
 }
 
 fn offer(hand: &mut Hand, to: ValidatorId, transfers: &[SignedTransfer]) {
-    for chunk in transfers.chunks(Forward::MOST_TRANSFERS) {
-        let (transfers, waited_cs) = (chunk.to_vec(), vec![0; chunk.len()]);
-        hand.send(vec![to], Message::Transfers { batch: 0, transfers, waited_cs, due: u64::MAX });
+    for chunk in transfers.chunks(Offers::ALWAYS_FIT) {
+        hand.send(vec![to], Message::Transfers { batch: Some(1), offers: chunk.iter().copied().collect() });
     }
 }
 

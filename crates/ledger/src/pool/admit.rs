@@ -192,9 +192,7 @@ impl Pool {
 
     fn begin_forwarding(&mut self, key: Key) {
         if let Some(entry) = self.entries.get(&key).filter(|entry| entry.origin == Origin::Client) {
-            if !self.outbox.contains(key.arrival) {
-                self.outbox.push(key, entry);
-            }
+            self.outbox.push(key, entry);
             self.allowance.admitted(entry.runnable.into());
         }
     }

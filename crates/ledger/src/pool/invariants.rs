@@ -31,8 +31,7 @@ impl Pool {
         )?;
         require(peers.len() <= self.limits.peers, "is over its limit for peers")?;
         require(self.client_len() <= self.limits.clients, "is over its limit for clients")?;
-        require(self.outbox.is_consistent(), "has an outbox whose indices disagree")?;
-        require(self.outbox.len() <= self.len(), "forwards more than it holds")
+        require(self.outbox.is_consistent(self.len()), "has an outbox whose indices disagree")
     }
 
     fn check_entry(&self, key: Key, entry: &Entry) -> Result<(), &'static str> {

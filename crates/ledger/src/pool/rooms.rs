@@ -70,7 +70,7 @@ impl Room {
         self.runnable.len() + self.waiting_len()
     }
 
-    fn waiting_len(&self) -> usize {
+    pub fn waiting_len(&self) -> usize {
         self.near.len + self.far.len
     }
 
@@ -181,9 +181,10 @@ impl Rooms {
     }
 
     /// Every transfer of a client, best first.
-    pub fn of_clients(&self) -> impl Iterator<Item = Place> {
+    pub fn of_clients(&self, only_runnable: bool) -> impl Iterator<Item = Place> {
         let Room { runnable, near, far, .. } = &self.clients;
-        merge(runnable.iter(), near.places.values().chain(far.places.values()).flatten())
+        let waiting = near.places.values().chain(far.places.values()).filter(move |_| !only_runnable);
+        merge(runnable.iter(), waiting.flatten())
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use tessel_ledger::{Draft, Executed, Origin, PoolLimits, Refusal};
-use tessel_protocol::{MAX_BODY_BYTES, Round, Slot, Time, Transfer, ValidatorId};
+use tessel_protocol::{MAX_BODY_BYTES, Slot, Time, Transfer, ValidatorId};
 
 use crate::fixture::{Node, RICH_BALANCE, address};
 
@@ -33,9 +33,8 @@ fn senders(block: &Executed) -> Vec<u32> {
 
 /// What is forwarded for `slot`, in order.
 fn forwarded(node: &mut Node, slot: u32) -> Vec<Transfer> {
-    node.pool.aim(Round(slot), &[ValidatorId(1)]);
-    node.pool.renew(&[]);
-    node.drain().into_iter().flat_map(|forward| forward.transfers).map(|signed| signed.transfer).collect()
+    node.aim(slot, &[ValidatorId(1)]);
+    node.drain().iter().flat_map(|forward| forward.offers.transfers()).map(|signed| signed.transfer).collect()
 }
 
 #[test]
@@ -189,8 +188,8 @@ fn forwarding_goes_by_fee_and_then_age_and_a_late_high_fee_passes_what_is_unsent
     (1..=500).for_each(|nonce| offer(&mut node, Origin::Client, 4, nonce, 99).unwrap());
     (0..500).for_each(|nonce| offer(&mut node, Origin::Client, 2, nonce, 1).unwrap());
     offer(&mut node, Origin::Client, 1, 0, 1).unwrap();
-    node.pool.aim(Round(1), &[ValidatorId(1)]);
-    node.pool.forward(node.now).iter().for_each(|sent| node.pool.acknowledge(sent.to, sent.batch));
+    node.aim(1, &[ValidatorId(1)]);
+    node.send();
     offer(&mut node, Origin::Client, 3, 0, 2).unwrap();
     for slot in [1, 2] {
         let mut order = wallets(&forwarded(&mut node, slot));

@@ -1,11 +1,13 @@
 //! A chain on which signatures cost nothing, and a node reduced to its pool.
 
-use tessel_ledger::{Draft, Executed, Forward, InvalidBlock, Origin, Pool, PoolLimits, Refusal, State};
+use std::time::Duration;
+
+use tessel_ledger::{Draft, Executed, Forward, InvalidBlock, Origin, Pool, PoolLimits, Refusal, State, Turn};
 use tessel_protocol::{
     Account, Address, Chain, Fees, Genesis, Hash, MAX_BODY_BYTES, NetworkKey, Parameters, Scheme, Share,
 };
+use tessel_protocol::{Round, ValidatorEntry, ValidatorId, Verified, WalletSignature, bls};
 use tessel_protocol::{Signature, SignedTransfer, Signers, Slot, Time, Transfer, TransferId};
-use tessel_protocol::{ValidatorEntry, Verified, WalletSignature, bls};
 
 pub const RICH_BALANCE: u64 = 1_000_000_000;
 const LEAST_FEES: Fees = Fees { least: 1, opening: 0 };
@@ -143,15 +145,28 @@ impl Node {
         (block, failed)
     }
 
-    /// Sends all there is to send, and has every datagram acknowledged.
+    /// Opens a round's lanes to these leaders, on a chain that is slow enough for acknowledgments.
+    pub fn aim(&mut self, round: u32, leaders: &[ValidatorId]) {
+        let turns = Vec::from_iter(leaders.iter().map(|&leader| Turn { round: Round(round), leader }));
+        self.pool.aim(self.now, Round(round), &turns, Duration::MAX);
+        self.pool.renew(&self.state, |_| None);
+    }
+
+    /// Sends one burst, and has every datagram acknowledged.
+    pub fn send(&mut self) -> Vec<Forward> {
+        let burst = self.pool.forward(self.now);
+        for Forward { to, batch, .. } in &burst {
+            batch.iter().for_each(|&batch| self.pool.acknowledge(*to, batch));
+        }
+        burst
+    }
+
+    /// The same until there is no more to send.
     pub fn drain(&mut self) -> Vec<Forward> {
         let mut sent = Vec::new();
         while let Some(due) = self.pool.next_forward() {
             self.now = self.now.max(due);
-            for forward in self.pool.forward(self.now) {
-                self.pool.acknowledge(forward.to, forward.batch);
-                sent.push(forward);
-            }
+            sent.extend(self.send());
         }
         sent
     }

@@ -1,19 +1,21 @@
-use tessel_ledger::{Forward, Origin};
-use tessel_protocol::{MAX_BODY_BYTES, Round, Transfer, ValidatorId};
+use std::time::Duration;
 
-use crate::fixture::{Node, RICH_BALANCE};
+use tessel_ledger::{Forward, Offer, Offers, Origin, Turn};
+use tessel_protocol::{MAX_BODY_BYTES, Round, Slot, Time, Transfer, ValidatorId};
+
+use crate::fixture::{Node, RICH_BALANCE, sign};
 
 const FIRST: ValidatorId = ValidatorId(1);
 const SECOND: ValidatorId = ValidatorId(2);
+const QUICK: Duration = Duration::from_millis(200);
 
 fn count(sent: &[Forward], to: ValidatorId) -> usize {
-    sent.iter().filter(|forward| forward.to == to).map(|forward| forward.transfers.len()).sum()
+    sent.iter().filter(|forward| forward.to == to).map(|forward| forward.offers.0.len()).sum()
 }
 
 /// What a node forwards in the slot after its last final block.
 fn next_slot(node: &mut Node) -> Vec<Forward> {
-    node.pool.aim(Round(node.slot.0 + 1), &[FIRST]);
-    node.pool.renew(&[]);
+    node.aim(node.slot.0 + 1, &[FIRST]);
     node.drain()
 }
 
@@ -24,8 +26,7 @@ fn a_proposer_added_for_a_slot_gets_all_that_was_sent_for_it() {
     node.admit(node.transfer(2, 0, 1, 0), Origin::Peer(SECOND)).unwrap();
     assert_eq!(node.pool.next_forward(), None);
     assert_eq!(count(&next_slot(&mut node), FIRST), 20);
-    node.pool.aim(Round(1), &[FIRST, SECOND]);
-    node.pool.renew(&[]);
+    node.aim(1, &[FIRST, SECOND]);
     let sent = node.drain();
     assert_eq!((count(&sent, FIRST), count(&sent, SECOND)), (0, 20));
 }
@@ -35,32 +36,31 @@ fn renewing_skips_what_an_unfinalized_block_holds() {
     let mut node = Node::new(2, RICH_BALANCE);
     (0..10).for_each(|nonce| node.submit(1, nonce).unwrap());
     next_slot(&mut node);
-    node.pool.aim(Round(2), &[SECOND]);
-    assert_eq!(node.drain(), []);
-    node.pool.renew(&[node.build(300).transfers]);
+    node.pool.aim(node.now, Round(2), &[turn(2)], QUICK);
+    node.pool.renew(&node.build(300).state, |_| None);
     assert_eq!(count(&node.drain(), SECOND), 6);
-    node.pool.renew(&[]);
-    assert_eq!(count(&node.drain(), SECOND), 4);
+    node.pool.renew(&node.state, |_| None);
+    assert_eq!(count(&node.drain(), SECOND), 4, "that block was skipped");
 }
 
 #[test]
 fn a_burst_is_paced_and_repeated_with_back_off_until_its_proposer_answers() {
     let mut node = Node::new(2, RICH_BALANCE);
     (0..1_000).for_each(|nonce| node.submit(1, nonce).unwrap());
-    node.pool.aim(Round(1), &[FIRST]);
+    node.aim(1, &[FIRST]);
     let start = node.now;
     let burst = node.pool.forward(start);
     assert_eq!((burst.len(), node.pool.forward(start).len()), (32, 0));
     let lost = &burst[0];
-    node.pool.acknowledge(SECOND, lost.batch);
-    burst[1..].iter().for_each(|forward| node.pool.acknowledge(FIRST, forward.batch));
+    node.pool.acknowledge(SECOND, lost.batch.unwrap());
+    burst[1..].iter().for_each(|forward| node.pool.acknowledge(FIRST, forward.batch.unwrap()));
     let mut repeats = Vec::new();
     while let Some(now) = node.pool.next_forward() {
         for forward in node.pool.forward(now) {
-            if forward == *lost {
+            if forward.offers.transfers().eq(lost.offers.transfers()) {
                 repeats.push(now.since(start));
             } else {
-                node.pool.acknowledge(FIRST, forward.batch);
+                node.pool.acknowledge(FIRST, forward.batch.unwrap());
             }
         }
     }
@@ -72,13 +72,18 @@ fn a_burst_is_paced_and_repeated_with_back_off_until_its_proposer_answers() {
 fn a_busy_leader_is_sent_nothing_twice_but_the_newest_datagram() {
     let mut node = Node::new(2, RICH_BALANCE);
     (0..700).for_each(|nonce| node.submit(1, nonce).unwrap());
-    node.pool.aim(Round(1), &[FIRST]);
-    let mut sent: Vec<_> = (0..400).flat_map(|tick| node.pool.forward(node.now + 10 * tick)).collect();
-    let (repeats, newest) = (sent.split_off(100), sent.pop().unwrap());
+    node.aim(1, &[FIRST]);
+    let send = |node: &mut Node, ticks: std::ops::Range<u64>| {
+        let sent = ticks.flat_map(|tick| node.pool.forward(node.now + 10 * tick));
+        Vec::from_iter(sent.map(|it| (it.batch.unwrap(), Vec::from_iter(it.offers.transfers()))))
+    };
+    let (mut sent, repeats) = (send(&mut node, 0..40), send(&mut node, 40..400));
+    assert_eq!(sent.iter().map(|(_, transfers)| transfers.len()).sum::<usize>(), 700);
+    let newest = sent.pop().unwrap();
     assert!(repeats == vec![newest.clone(); 3], "{} repeats", repeats.len());
     node.pool.check().unwrap();
-    node.pool.acknowledge(FIRST, newest.batch);
-    assert!((400..410).flat_map(|tick| node.pool.forward(node.now + 10 * tick)).eq(sent));
+    node.pool.acknowledge(FIRST, newest.0);
+    assert!(send(&mut node, 400..410) == sent);
     node.pool.check().unwrap();
 }
 
@@ -115,7 +120,7 @@ fn a_backlog_drains_in_nearly_full_blocks_without_swamping_a_proposer() {
         nonces[wallet as usize] += 1;
     }
     for node in &mut nodes {
-        node.pool.aim(Round(0), &[SECOND]);
+        node.aim(0, &[SECOND]);
         node.drain();
     }
     let mut proposer = Node::new(WALLETS, RICH_BALANCE);
@@ -123,7 +128,7 @@ fn a_backlog_drains_in_nearly_full_blocks_without_swamping_a_proposer() {
     while nodes.iter().any(|node| !node.pool.is_empty()) && blocks.len() < 40 {
         let mut offered = 0;
         for (number, node) in (0..).zip(&mut nodes) {
-            for signed in next_slot(node).into_iter().flat_map(|forward| forward.transfers) {
+            for signed in next_slot(node).iter().flat_map(|forward| forward.offers.transfers()) {
                 _ = proposer.admit(signed.transfer, Origin::Peer(ValidatorId(number)));
                 offered += 1;
             }
@@ -169,11 +174,11 @@ fn transfers_that_are_parked_within_credit_do_not_take_all_renewals() {
         }
         node.admit(honest, Origin::Client).unwrap();
         // These go to a leader that is dead.
-        node.pool.aim(Round(2 * node.slot.0), &[SECOND]);
+        node.aim(2 * node.slot.0, &[SECOND]);
         node.drain();
-        node.pool.aim(Round(2 * node.slot.0 + 1), &[FIRST]);
-        node.pool.renew(&[]);
-        renewed.push(node.drain().iter().flat_map(|it| &it.transfers).any(|it| it.transfer == honest));
+        node.aim(2 * node.slot.0 + 1, &[FIRST]);
+        renewed
+            .push(node.drain().iter().flat_map(|it| it.offers.transfers()).any(|it| it.transfer == honest));
     }
     assert_eq!(renewed, [true; 12]);
 }
@@ -181,11 +186,11 @@ fn transfers_that_are_parked_within_credit_do_not_take_all_renewals() {
 /// A node among 1,200, whose clients send 100 transfers a second for so long, while its round lasts.
 fn stalled(seconds: u64, leaders: &[ValidatorId]) -> Node {
     let mut node = Node::among(1_200, 2);
-    node.pool.aim(Round(1), leaders);
+    node.aim(1, leaders);
     for second in 0..seconds {
         (0..100).for_each(|nonce| node.submit(1, 100 * second + nonce).unwrap());
         node.now = node.now + 1_000;
-        node.pool.forward(node.now).iter().for_each(|it| node.pool.acknowledge(it.to, it.batch));
+        node.send();
         node.drain();
     }
     node
@@ -193,8 +198,7 @@ fn stalled(seconds: u64, leaders: &[ValidatorId]) -> Node {
 
 /// What [`SECOND`] is sent for a round.
 fn sent_for(node: &mut Node, round: u32) -> usize {
-    node.pool.aim(Round(round), &[SECOND]);
-    node.pool.renew(&[]);
+    node.aim(round, &[SECOND]);
     node.pool.check().unwrap();
     count(&node.drain(), SECOND)
 }
@@ -221,17 +225,70 @@ fn a_burst_is_sent_again_whole_after_one_lost_round_but_not_after_each_of_many()
     assert_eq!(sent, [4_096, 4_096, 2_048, 1_024, 512, 256, 128, 64, 64, 64]);
 }
 
-/// B116. Its leaders' turns are three rounds after the next, and no block comes to show what they took.
+fn turn(round: u32) -> Turn {
+    Turn { round: Round(round), leader: ValidatorId(round as u16) }
+}
+
+/// What is sent for a quick round, while the blocks of so many rounds before it are `unseen`.
+fn offered(node: &mut Node, round: u32, unseen: u32, in_time_until: Time) -> Vec<Offer> {
+    node.pool.aim(node.now, Round(round), &[turn(round)], QUICK);
+    node.pool.renew(&node.state, |it| (it.round.0 + unseen >= round).then_some(in_time_until));
+    let sent = node.drain();
+    assert!(sent.iter().all(|forward| forward.batch.is_none() && forward.to == turn(round).leader));
+    sent.into_iter().flat_map(|forward| forward.offers.0).collect()
+}
+
+/// B116. Its leaders' turns are five rounds after the next, and no block comes to show what they took.
 #[test]
-fn a_far_node_spends_its_allowance_first_on_what_is_not_on_its_way() {
+fn a_far_node_spends_its_allowance_on_what_is_not_on_its_way() {
     let mut node = Node::among(1_200, 2);
     (0..1_000).for_each(|nonce| node.submit(1, nonce).unwrap());
     (1..=10).for_each(|round| _ = sent_for(&mut node, round));
-    node.pool.set_missed_rounds(3);
-    for (round, first) in (11..).zip([0, 64, 128, 192, 0, 64]) {
-        node.pool.aim(Round(round), &[FIRST]);
-        node.pool.renew(&[]);
-        let sent = node.drain().into_iter().flat_map(|forward| forward.transfers);
-        assert_eq!(Vec::from_iter(sent.map(|it| it.transfer.nonce)), Vec::from_iter(first..first + 64));
+    for (round, nonces) in (21..).zip([0..64, 0..128, 64..192, 128..256]) {
+        let sent = offered(&mut node, round, 5, Time(u64::MAX));
+        assert_eq!(Vec::from_iter(sent.iter().map(|it| it.signed.transfer.nonce)), Vec::from_iter(nonces));
     }
+}
+
+#[test]
+fn what_a_leader_got_in_time_goes_to_the_next_as_a_spare_and_to_no_more_until_a_block_lacks_it() {
+    let mut node = Node::new(2, RICH_BALANCE);
+    let in_time = node.now;
+    let spares = |node: &mut Node, round, unseen| {
+        Vec::from_iter(
+            offered(node, round, unseen, in_time).iter().map(|it| (it.signed.transfer.nonce, it.is_spare)),
+        )
+    };
+    node.submit(1, 0).unwrap();
+    assert_eq!(spares(&mut node, 1, 0), [(0, false)]);
+    assert_eq!(spares(&mut node, 2, 1), [(0, true)]);
+    node.submit(1, 1).unwrap();
+    assert_eq!(spares(&mut node, 2, 1), [(1, false)]);
+    assert_eq!(spares(&mut node, 3, 2), [(1, false)], "it was sent late");
+    assert_eq!(spares(&mut node, 3, 0), [(0, false)]);
+}
+
+#[test]
+fn a_batch_reads_back_and_is_shorter_for_one_senders_run() {
+    let node = Node::new(2, RICH_BALANCE);
+    let usual =
+        |from, nonce| sign(Transfer { last_valid_slot: Slot(9_000), ..node.transfer(from, 0, 500, nonce) });
+    let (amount, fee, nonce, tag) = (u64::MAX, u64::MAX, u64::MAX, Some(u64::MAX));
+    let longest = |from| {
+        let signed = sign(Transfer { fee, tag, ..node.transfer(from, 0, amount, nonce) });
+        Offer { signed, waited_cs: u16::MAX, is_due: from % 2 == 0, is_spare: from % 3 == 0 }
+    };
+    let batches: [Offers; 3] = [
+        (0..10).map(|from| usual(from, 0)).collect(),
+        (0..10).map(|nonce| usual(1, nonce)).collect(),
+        Offers((0..Offers::ALWAYS_FIT as u32).map(longest).collect()),
+    ];
+    let [apart, run, longest] = batches.map(|offers| {
+        let bytes = borsh::to_vec(&offers).unwrap();
+        assert_eq!(borsh::from_slice::<Offers>(&bytes).unwrap(), offers);
+        assert!((0..bytes.len()).all(|cut| borsh::from_slice::<Offers>(&bytes[..cut]).is_err()));
+        bytes.len()
+    });
+    assert_eq!((apart, run), (33 + 10 * 136, 65 + 10 * 104));
+    assert!(longest <= Offers::MOST_BYTES);
 }

@@ -1,4 +1,6 @@
-use tessel_ledger::PoolLimits;
+use std::time::Duration;
+
+use tessel_ledger::{Offer, Offers, PoolLimits, Turn};
 use tessel_protocol::{Round, SignedTransfer, Transfer, ValidatorId, Wallet};
 
 use super::*;
@@ -45,16 +47,25 @@ fn answers(bench: &mut Bench) -> Vec<(u64, Result<(), Refusal>)> {
     answers.collect()
 }
 
+fn aim(mempool: &mut Mempool, bench: &Bench, round: u32, leader: ValidatorId) {
+    mempool.pool.aim(bench.cx.now, Round(round), &[Turn { round: Round(round), leader }], Duration::MAX);
+    mempool.pool.renew(bench.blocks.state_at(bench.blocks.head()).unwrap(), |_| None);
+}
+
+fn offers(transfers: &[SignedTransfer], is_due: bool) -> Offers {
+    Offers(transfers.iter().map(|&signed| Offer { is_due, ..signed.into() }).collect())
+}
+
 /// Runs through a round that lasts a slot, in which each batch is acknowledged. Returns who was sent transfers.
 fn forward_in(mempool: &mut Mempool, bench: &mut Bench, slot: u32, next: ValidatorId) -> Vec<ValidatorId> {
     let mut recipients = Vec::new();
     for ms in (0..bench.cx.chain.slot_ms()).step_by(100) {
         bench.at(slot, ms);
-        mempool.aim(&bench.cx, &bench.blocks, Round(slot + 1), &[next]);
+        aim(mempool, bench, slot + 1, next);
         mempool.forward(&mut bench.cx, &bench.blocks);
         for sent in bench.effects().sent() {
             let (&Recipients::One(to), &Message::Transfers { batch, .. }) = sent else { panic!("{sent:?}") };
-            mempool.acknowledged(to, batch);
+            mempool.acknowledged(&bench.cx, to, batch.unwrap());
             recipients.push(to);
         }
     }
@@ -62,7 +73,7 @@ fn forward_in(mempool: &mut Mempool, bench: &mut Bench, slot: u32, next: Validat
 }
 
 fn receive(mempool: &mut Mempool, bench: &mut Bench, phase: Phase, signed: SignedTransfer) -> Effects {
-    mempool.on_transfers(&mut bench.cx, &bench.blocks, phase, PEER, 7, (&[signed], &[0], 1));
+    mempool.on_transfers(&mut bench.cx, &bench.blocks, phase, PEER, Some(7), &offers(&[signed], true));
     mempool.check_next(&mut bench.cx);
     bench.effects()
 }
@@ -151,16 +162,21 @@ fn a_transfer_is_forwarded_with_its_age_and_a_full_batch_fits_one_datagram() {
     let (mut mempool, mut bench) = mempool();
     let tagged = |nonce| Transfer { nonce, tag: Some(1), ..transfer(&bench, 0).transfer };
     let batch =
-        (0..8).map(|nonce| Wallet::dev(0).sign(tagged(nonce)).verify(&bench.cx.chain).unwrap()).collect();
+        (0..20).map(|nonce| Wallet::dev(0).sign(tagged(nonce)).verify(&bench.cx.chain).unwrap()).collect();
     bench.at(0, 0);
     mempool.submit(&mut bench.cx, Phase::Running, 1, batch);
     bench.at(0, 300);
-    mempool.aim(&bench.cx, &bench.blocks, Round(1), &[PEER]);
+    aim(&mut mempool, &bench, 1, PEER);
     mempool.forward(&mut bench.cx, &bench.blocks);
     let effects = bench.effects();
     let (_, first) = effects.sent()[0];
-    assert!(matches!(first, Message::Transfers { waited_cs, .. } if *waited_cs == [30; 7]));
-    assert!(borsh::to_vec(first).unwrap().len() <= tessel_network::MAX_SHORT_MESSAGE_BYTES);
+    assert!(
+        matches!(first, Message::Transfers { offers, .. } if offers.0.iter().map(|it| it.waited_cs).eq([30; 12]))
+    );
+    let empty = Message::Transfers { batch: Some(1), offers: Offers::default() };
+    assert!(
+        borsh::to_vec(&empty).unwrap().len() + Offers::MOST_BYTES <= tessel_network::MAX_SHORT_MESSAGE_BYTES
+    );
 }
 
 #[test]
@@ -169,7 +185,14 @@ fn a_peer_whose_signature_is_false_has_no_more_of_its_transfers_checked() {
     let genuine = transfer(&bench, 0);
     let forged = |nonce| SignedTransfer { transfer: Transfer { nonce, ..genuine.transfer }, ..genuine };
     let forgeries: Vec<_> = (1..3_000).map(forged).collect();
-    mempool.on_transfers(&mut bench.cx, &bench.blocks, Phase::Running, PEER, 7, (&forgeries, &[], 0));
+    mempool.on_transfers(
+        &mut bench.cx,
+        &bench.blocks,
+        Phase::Running,
+        PEER,
+        None,
+        &offers(&forgeries, false),
+    );
     let mut checks = 0;
     for slot in 0..4 {
         bench.at(slot, 0);
@@ -186,7 +209,7 @@ fn a_peer_whose_signature_is_false_has_no_more_of_its_transfers_checked() {
 /// An honest node forwards what its clients park, and says that it is not due. A Byzantine one says what it likes.
 #[test]
 fn fees_that_cannot_be_paid_do_not_keep_a_busy_wallet_from_being_checked() {
-    for (floods, due, least_checked) in [(60, 0, 700), (3, u64::MAX, 250)] {
+    for (floods, due, least_checked) in [(60, false, 700), (3, true, 250)] {
         let (mut mempool, mut bench) = mempool();
         let [honest, parked] = [1, 1_000].map(|tip| transfer(&bench, tip));
         let mut send = |peer, like: SignedTransfer, due| {
@@ -197,13 +220,13 @@ fn fees_that_cannot_be_paid_do_not_keep_a_busy_wallet_from_being_checked() {
                     &bench.blocks,
                     Phase::Running,
                     peer,
-                    7,
-                    (chunk, &[], due),
+                    None,
+                    &offers(chunk, due),
                 );
             }
         };
         (0..floods).for_each(|peer| send(ValidatorId(2 + peer), parked, due));
-        send(PEER, honest, u64::MAX);
+        send(PEER, honest, true);
         mempool.check_next(&mut bench.cx);
         let Some(Outcome::Transfers(checked)) = bench.effects().run_jobs().pop() else { panic!("no check") };
         assert!(checked.iter().filter(|(peer, _)| *peer == PEER).count() >= least_checked);
@@ -217,19 +240,33 @@ fn a_node_says_which_of_its_clients_transfers_it_expects_to_run() {
     let batch = [0, 1, 3].map(|nonce| sign(nonce).verify(&bench.cx.chain).unwrap()).into();
     mempool.submit(&mut bench.cx, Phase::Running, 1, batch);
     bench.at(0, 300);
-    mempool.aim(&bench.cx, &bench.blocks, Round(1), &[PEER]);
+    aim(&mut mempool, &bench, 1, PEER);
     mempool.forward(&mut bench.cx, &bench.blocks);
-    assert!(matches!(bench.effects().sent()[..], [(_, Message::Transfers { due: 0b011, .. })]));
+    assert!(matches!(bench.effects().sent()[..], [(_, Message::Transfers { offers, .. })]
+        if offers.0.iter().map(|it| it.is_due).eq([true, true, false])));
 }
 
 #[test]
 fn a_former_leader_spends_nothing_on_transfers_until_it_leads_soon_again() {
     let (mut mempool, mut bench) = mempool();
     let signed = transfer(&bench, 0);
-    mempool.on_transfers(&mut bench.cx, &bench.blocks, Phase::Running, PEER, 6, (&[signed], &[0], 1));
+    mempool.on_transfers(&mut bench.cx, &bench.blocks, Phase::Running, PEER, None, &offers(&[signed], true));
     bench.effects();
-    mempool.set_leads_soon(false);
+    mempool.await_turn(&bench.cx, &bench.blocks, None);
     assert!(receive(&mut mempool, &mut bench, Phase::Running, signed).is_empty());
-    mempool.set_leads_soon(true);
+    mempool.await_turn(&bench.cx, &bench.blocks, Some(Round(1)));
     assert_eq!(receive(&mut mempool, &mut bench, Phase::Running, signed).run_jobs().len(), 1);
+}
+
+#[test]
+fn a_spare_is_checked_only_once_no_block_is_to_come_before_this_nodes_own() {
+    let (mut mempool, mut bench) = mempool();
+    let spare = Offers(vec![Offer { is_spare: true, ..transfer(&bench, 0).into() }]);
+    mempool.await_turn(&bench.cx, &bench.blocks, Some(Round(2)));
+    mempool.on_transfers(&mut bench.cx, &bench.blocks, Phase::Running, PEER, None, &spare);
+    mempool.check_next(&mut bench.cx);
+    assert!(bench.effects().is_empty());
+    mempool.await_turn(&bench.cx, &bench.blocks, Some(Round(1)));
+    mempool.check_next(&mut bench.cx);
+    assert_eq!(bench.effects().run_jobs().len(), 1);
 }

@@ -1,4 +1,4 @@
-//! Which of the coming leaders a message can still reach before their turns.
+//! Which of the coming leaders a challenge can still reach before their turns.
 //!
 //! A validator that is far from a quick chain sees each round a hop late, and is heard a hop later still. By then the next
 //! leaders have proposed, and among many their next turns are minutes away. A long hop alone does not show that, since the
@@ -60,8 +60,8 @@ impl Validator {
         self.reach.asked.get_or_insert((peer, cx.now));
     }
 
-    /// Returns the first round whose block has not been seen, from which the coming leaders count.
-    pub fn look_ahead(&mut self, cx: &Context, blocks: &Blocks) -> Round {
+    /// Finds the first round whose block has not been seen, from which the coming leaders count.
+    pub fn look_ahead(&mut self, cx: &Context, blocks: &Blocks) {
         let next = blocks.round() + u32::from(blocks.of_round(blocks.round()).next().is_some());
         let reach = &mut self.reach;
         if std::mem::replace(&mut reach.next, next) != next {
@@ -72,16 +72,6 @@ impl Validator {
             reach.changes.push_front(cx.now);
             reach.changes.truncate(LONGEST_RUN as usize - 1);
         }
-        next
-    }
-
-    pub fn missed_rounds(&self) -> u32 {
-        self.reach.missed
-    }
-
-    /// For transfers, which are sent again as each round begins. They are two at most, however far this validator is.
-    pub fn coming_leaders(&self) -> Vec<ValidatorId> {
-        self.leaders_in_reach(1)
     }
 
     /// For a challenge, which is sent once, and perhaps so late in a round that it misses one more.
@@ -100,10 +90,5 @@ impl Validator {
         let first = rounds.next();
         let rounds = first.into_iter().chain(rounds.filter(|&round| round >= next + missed).take(later));
         rounds.map(|round| self.rules.leader(round)).filter(|&leader| leader != self.id()).collect()
-    }
-
-    /// Whether it is among [`Self::coming_leaders`] for any peer that is at most a round ahead.
-    pub fn leads_soon(&self, blocks: &Blocks) -> bool {
-        (0..LONGEST_RUN + 2).any(|ahead| self.rules.leader(blocks.round() + ahead) == self.id())
     }
 }

@@ -78,10 +78,10 @@ impl Memory {
                 note(&mut self.proposals, Proposal::clone(proposal));
                 self.headers.insert(proposal.header.checkpoint(), proposal.header.clone());
             }
-            Message::Transfers { transfers, .. } if !hand.colludes(from) => transfers
-                .iter()
+            Message::Transfers { offers, .. } if !hand.colludes(from) => offers
+                .transfers()
                 .take(REMEMBERED_OF_EACH_KIND)
-                .for_each(|&transfer| note(&mut self.transfers, transfer)),
+                .for_each(|transfer| note(&mut self.transfers, transfer)),
             _ => {}
         }
     }

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tessel_client::{MAX_BATCH_TRANSFERS, Upstream};
-use tessel_ledger::Forward;
+use tessel_ledger::Offers;
 use tessel_protocol::{Round, SignedTransfer, TransferId, ValidatorId, encode};
 use tessel_replica::Message;
 use tokio::runtime::Handle;
@@ -22,8 +22,8 @@ use super::{CoreInbox, MAX_CALLS};
 /// As many transfers may be under way as the upstream took in this time, so a call ends in about as long.
 /// Nor is one of those sent again so soon: the upstream forwards it, and its block is on the way.
 const WINDOW_TIME: Duration = Duration::from_secs(1);
-/// However few it took: a full batch for each call.
-const MIN_TRANSFERS_UNDER_WAY: usize = MAX_CALLS * Forward::MOST_TRANSFERS;
+/// However few it took: about a batch for each call.
+const MIN_TRANSFERS_UNDER_WAY: usize = MAX_CALLS * Offers::ALWAYS_FIT;
 /// However many it took: 10,000 a second over a round trip of 200 ms. Each may be answered with a receipt, and
 /// those must leave room for the answers that keep this node up with the chain.
 const MAX_TRANSFERS_UNDER_WAY: usize = 2 * MAX_BATCH_TRANSFERS;

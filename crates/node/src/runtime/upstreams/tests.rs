@@ -62,7 +62,7 @@ impl Bench {
     fn send_for(&self, round: Round, batches: impl IntoIterator<Item = u32>) {
         for batch in batches {
             let message =
-                Message::Transfers { batch, transfers: seven(batch), waited_cs: Vec::new(), due: 0 };
+                Message::Transfers { batch: Some(batch), offers: seven(batch).into_iter().collect() };
             self.upstreams.send(Recipients::One(UPSTREAM), &message.into(), round);
         }
     }

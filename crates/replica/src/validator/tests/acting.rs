@@ -48,16 +48,16 @@ fn a_skip_vote_shows_the_head_to_the_next_leader() {
 }
 
 #[test]
-fn transfers_go_to_the_leaders_of_the_first_rounds_whose_blocks_are_unseen() {
+fn challenges_go_to_the_leaders_of_the_first_rounds_whose_blocks_are_unseen() {
     let mut starter = Starter::new(Some(Marks::default()));
     for round in START + 1..START + 9 {
         let header = starter.bench.child(Some(&starter.tip), round, &[]);
         starter.bench.offer(&header, &[]);
         // A starter will not lead its own.
         let leaders = (1..).map(|ahead| starter.validator.rules.leader(header.round + ahead));
-        let others = leaders.filter(|&leader| leader != ME).take(2).collect();
-        let next = starter.validator.look_ahead(&starter.bench.cx, &starter.bench.blocks);
-        assert_eq!((next, starter.validator.coming_leaders()), (header.round + 1, others));
+        let others: std::collections::BTreeSet<_> = leaders.filter(|&leader| leader != ME).take(2).collect();
+        starter.validator.look_ahead(&starter.bench.cx, &starter.bench.blocks);
+        assert_eq!(starter.validator.stamping_leaders(), Vec::from_iter(others));
         starter.see(round);
     }
 }
