@@ -132,7 +132,11 @@ impl Machine for Recorded {
         self.inner.deadline()
     }
 
-    fn payer(&self, sender: ValidatorId) -> ValidatorId {
+    fn broadcast_order(&self) -> Option<Vec<ValidatorId>> {
+        self.inner.broadcast_order()
+    }
+
+    fn payer(&self, sender: ValidatorId) -> Option<ValidatorId> {
         self.inner.payer(sender)
     }
 

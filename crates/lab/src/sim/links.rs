@@ -130,6 +130,7 @@ impl Simulation<'_> {
         let Ok(bytes) = borsh::object_length(&*message) else { return };
         let Some(datagrams) = datagrams(bytes) else { return };
         debug_assert_eq!(Lane::of(&message), Lane::of_encoded(&encode(&*message)), "{message:?}");
+        let order = (to == Recipients::Everyone).then(|| process.machine.broadcast_order()).flatten();
         let mut to = match to {
             Recipients::Everyone => {
                 self.chain.validators().filter(|&to| to != node.instance.validator).collect()
@@ -137,14 +138,14 @@ impl Simulation<'_> {
             Recipients::One(to) => vec![to],
             Recipients::Some(list) => list,
         };
-        // The transport always shuffles. It matters only where the last fare much worse than the first,
+        // A node always shuffles. It matters only where the last fare much worse than the first,
         // and a large chain is simulated faster when its nodes are visited in order.
         if self.hosts.is_some() || matches!(purpose, Purpose::Relay { .. }) {
             to.shuffle(&mut self.rng);
         }
         let (priority, now) = (message.priority(), process.uplink.instant(self.agenda.now()));
         let letter = Rc::new(Letter { message, bytes: bytes as u32, datagrams, counted: RefCell::default() });
-        process.uplink.outbox.push(to, priority, purpose, Posted(letter), now);
+        process.uplink.outbox.push(order.unwrap_or(to), priority, purpose, Posted(letter), now);
         process.uplink.held_ms = ended_ms;
         self.transmit(at);
     }

@@ -8,7 +8,6 @@ use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
-use rand::seq::SliceRandom;
 use tessel_protocol::{Chain, ValidatorId};
 
 use super::frame::{cut, is_notice, note_frame};
@@ -111,10 +110,8 @@ impl Transport {
         self.shared.paths.lock().set_address(peer, address, Instant::now());
     }
 
-    /// Queues a message, or drops it if it is too long, too much is waiting, or its asker has had its ration.
-    pub fn send(&self, mut to: Vec<ValidatorId>, priority: Priority, purpose: Purpose, message: Bytes) {
-        // In a fixed order the same peers would always hear last, and from everyone at once.
-        to.shuffle(&mut rand::rng());
+    /// Queues a message for these peers in turn, or drops it if it is too long, too much is waiting, or its asker has had its ration.
+    pub fn send(&self, to: Vec<ValidatorId>, priority: Priority, purpose: Purpose, message: Bytes) {
         let frames = cut(priority, &message);
         let queued = !frames.is_empty()
             && self.shared.outbox.lock().push(to, priority, purpose, frames, Instant::now());

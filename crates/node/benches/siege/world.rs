@@ -57,7 +57,7 @@ impl Machine for Observer {
         self.0.status()
     }
 
-    fn payer(&self, sender: ValidatorId) -> ValidatorId {
+    fn payer(&self, sender: ValidatorId) -> Option<ValidatorId> {
         self.0.payer(sender)
     }
 

@@ -9,6 +9,7 @@ use std::{ops::ControlFlow, path::PathBuf, thread};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use parking_lot::Mutex;
+use rand::seq::SliceRandom;
 use tessel_client::Validators;
 use tessel_network::directory::{Announcement, Directory};
 use tessel_network::transport::{Counters, Delivery, Setup, Transport, UdpWire};
@@ -100,14 +101,25 @@ impl Peers {
         }
     }
 
-    /// `heard` is the peer whose message the replica was handling, if any.
-    pub fn send(&self, to: Recipients, message: &Message, heard: Option<ValidatorId>) {
+    /// `order` has the same peers as `to`. `heard` is the peer whose message the replica was handling, if any.
+    pub fn send(
+        &self,
+        to: Recipients,
+        order: Option<Vec<ValidatorId>>,
+        message: &Message,
+        heard: Option<ValidatorId>,
+    ) {
         let purpose = message.purpose(&self.chain, &to, heard);
-        let to = match to {
-            Recipients::Everyone => self.others.clone(),
-            Recipients::One(peer) => vec![peer],
-            Recipients::Some(peers) => peers,
-        };
+        let to = order.unwrap_or_else(|| {
+            let mut to = match to {
+                Recipients::Everyone => self.others.clone(),
+                Recipients::One(peer) => vec![peer],
+                Recipients::Some(peers) => peers,
+            };
+            // In a fixed order the same peers would always hear last, and from everyone at once.
+            to.shuffle(&mut rand::rng());
+            to
+        });
         self.transport.send(to, message.priority(), purpose, encode(message).into());
     }
 }

@@ -49,6 +49,12 @@ impl Roll {
         &self.present
     }
 
+    /// Every peer, and last those who have not answered.
+    pub fn farthest_first(&self, cx: &Context) -> Vec<ValidatorId> {
+        let silent = cx.peers.all().filter(|peer| self.round_trips_ms[peer.index()].is_none());
+        self.present.iter().rev().copied().chain(silent).collect()
+    }
+
     pub fn round_trip_ms(&self, peer: ValidatorId) -> u64 {
         self.round_trips_ms[peer.index()].unwrap_or(0)
     }
