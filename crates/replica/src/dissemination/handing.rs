@@ -67,10 +67,6 @@ impl Handing {
         self.shortage = Some(now);
     }
 
-    fn fresh_roll(&self, cx: &Context) -> Option<&Roll> {
-        self.roll.as_ref().filter(|roll| roll.is_fresh(&cx.chain, cx.now))
-    }
-
     fn is_wary(&self, cx: &Context) -> bool {
         self.shortage.is_some_and(|at| cx.now.distance_to(at) < WARY_SLOTS * cx.chain.slot_duration())
     }
@@ -95,14 +91,14 @@ impl Dissemination {
 
     /// A certificate for 1,200 takes a link of 200 Mbit/s some 25 ms. Only those who are near can spare that time.
     pub fn broadcast_order(&self, cx: &Context) -> Option<Vec<ValidatorId>> {
-        Some(self.handing.fresh_roll(cx)?.farthest_first(cx))
+        Some(self.handing.roll.as_ref()?.farthest_first(cx))
     }
 
     /// Gives the shards of this validator's own body to their relays.
     pub fn hand_out(&mut self, cx: &mut Context, outlook: Outlook, shards: &[Shard]) {
         let Some(&Shard { round, body, .. }) = shards.first() else { return };
         self.assembler.keep_own(shards);
-        let roll = self.handing.fresh_roll(cx);
+        let roll = self.handing.roll.as_ref().filter(|roll| roll.is_fresh(&cx.chain, cx.now));
         let Deal { first, reserve } =
             Deal::new(&cx.chain, self.me, &body, roll.map_or(&[], Roll::present), &mut cx.rng);
         self.send_duties(cx, round, body, &first);

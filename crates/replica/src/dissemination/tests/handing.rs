@@ -74,6 +74,13 @@ fn the_rest_relay_sooner_if_a_relay_returns_no_shard() {
 }
 
 #[test]
+fn a_broadcast_goes_to_the_farthest_first_and_to_the_silent_last() {
+    let mut rig = before_turn(50_000).0;
+    lead(&mut rig, &[2, 3]);
+    assert_eq!(rig.part.broadcast_order(&rig.bench.cx).unwrap(), [3, 2, 1].map(ValidatorId));
+}
+
+#[test]
 fn everyone_relays_at_once_after_a_shortage_or_if_no_quorum_has_answered() {
     let mut rig = before_turn(50_000).0;
     rig.part.handing.on_shortage(rig.bench.cx.now);

@@ -66,3 +66,25 @@ fn nothing_is_asked_for_while_shards_are_due_but_a_trickle_delays_no_further() {
         assert_eq!(rig.part.mending.deadline(), Some(due));
     }
 }
+
+#[test]
+fn a_header_is_asked_for_soon_after_its_first_shard() {
+    let mut rig = Rig::new();
+    rig.shards(rig.leader, &Ledger::large_body(1));
+    assert!(rig.repair_after(119).is_empty());
+    assert_eq!(rig.repair_after(120).asked()[0].1, Request::Proposal { round: rig.round });
+}
+
+#[test]
+fn the_shards_that_came_count_towards_a_certified_body_even_if_its_proposal_was_lost() {
+    let (mut rig, body) = (Rig::new(), Body::new(Rules::V4, vec![7; 50_000].into()));
+    let header = Header { body: body.name(), ..rig.header(rig.leader, &Body::EMPTY) };
+    let (_, shards) = shards::encode(&rig.bench.cx.chain, rig.round, rig.leader, body.bytes());
+    deliver(&mut rig, &shards[1..shards::needed(Rules::V4, &header.body)]);
+    rig.bench.blocks.add_candidate(header.clone().into());
+    rig.bench.certify(header.link());
+    rig.bench.effects();
+    let notices = rig.call(|it, cx, outlook| it.review(cx, outlook)).notices;
+    assert!(matches!(&notices[..], [Notice::Partial(_, it)] if it.short() == 1 && !it.is_empty()));
+    assert!(rig.call(|it, cx, outlook| it.review(cx, outlook)).is_empty());
+}
