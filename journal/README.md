@@ -129,6 +129,7 @@ Those of the keepers are in [changed-tests/history.md](changed-tests/history.md)
 | [116](116-disks-as-an-operator-meets-them.md) | Do the new store and the keepers hold up in an operator's hands? | No false verdict. Four faults were found and mended, three of them with lost or read-only eras | Yes. It lists what is open |
 | [117](117-the-defaults-tried-by-a-stranger.md) | Do the new defaults hold for someone who did not write them? | Paying once and the watchers did. Seven other faults are mended | Four gaps are left, and listed |
 | [118](118-figures-from-an-idle-machine.md) | What do the new store and catching up measure on an idle machine? | Waits and processor time are as before, and writes take 7.4 ms at p99.9. A validator takes 15 to 20 MB more | Yes. Pruning and the largest merges were not measured |
+| [125](125-twenty-beats.md) | What had assumed a block a second? | Windows and rations now follow the parameters. Catching up costs five times the headers | 20 blocks and 8 MB for new chains |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
 
@@ -351,3 +352,4 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B264](B264-a-key-looked-up-as-a-transfer.md) | A key that was given to `tessel receipt` went to the node in a URL | Fixed |
 | [B265](B265-a-login-taken-for-a-host.md) | A proxy's password was printed, and a login was taken for a host | Fixed |
 | [B266](B266-accounts-lost-to-a-hash.md) | `tessel genesis` left accounts out in silence | Fixed |
+| [B275](B275-thousands-of-blocks-behind.md) | A needed validator that is thousands of blocks behind is late on a crowded host | Open |

@@ -98,7 +98,7 @@ class Cluster:
         # Only a chain of this name takes development wallets.
         options = ["--name", "devnet", "--balances", balances, "--out", self.genesis_file.parent]
         options += ["--start", int(time.time()) + 5 + size // 5 + idle_wallets // 10_000]
-        options += ["--slot-ms", slot_ms, "--blocks-per-slot", blocks_per_slot]
+        options += ["--slot-ms", slot_ms, *(["--blocks-per-slot", blocks_per_slot] if blocks_per_slot else [])]
         self.tessel("genesis", *options, *(node.home / "entry.json" for node in nodes))
         self.genesis = json.loads(self.genesis_file.read_text())
         self.note("founded", genesis=self.genesis, wallets=wallets, balance=BALANCE)

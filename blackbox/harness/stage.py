@@ -47,7 +47,7 @@ class Stage:
         self,
         size: int = 7,
         slot_ms: int = 4000,
-        blocks: int = 4,
+        blocks: int | None = None,
         wallets: int = 1000,
         delay: tuple[float, float] = (0.01, 0.04),
         idle_wallets: int = 0,

@@ -35,12 +35,13 @@ pub struct Arguments {
     /// The length of a slot.
     #[arg(long, default_value_t = 4_000, value_name = "MS")]
     slot_ms: u32,
-    /// How many blocks a slot may hold. The most is 40.
-    #[arg(long, default_value_t = Parameters::DEFAULT.blocks_per_slot)]
-    blocks_per_slot: u8,
+    /// How many blocks a slot may hold. The most is 40. [default: one for each 200 ms, from 4 to 20]
+    #[arg(long)]
+    blocks_per_slot: Option<u8>,
     /// How many bytes the blocks of a slot may take together. None takes over 2,000,000.
-    #[arg(long, default_value_t = Parameters::DEFAULT.slot_bytes, value_name = "BYTES")]
-    slot_bytes: u32,
+    /// [default: 400000 for each block, from 2000000 to 8000000]
+    #[arg(long, value_name = "BYTES")]
+    slot_bytes: Option<u32>,
     /// Close an epoch after so many slots: 21600 are a day. The bridge and the SDK's client cannot follow such a chain yet.
     #[arg(long, default_value_t = Parameters::DEFAULT.epoch_slots, value_name = "SLOTS")]
     epoch_slots: u32,
@@ -70,10 +71,9 @@ impl Arguments {
             start,
             slot_ms: self.slot_ms,
             parameters: Parameters {
-                blocks_per_slot: self.blocks_per_slot,
-                slot_bytes: self.slot_bytes,
                 fees,
-                ..Parameters::DEFAULT.with_epoch_slots(self.epoch_slots)
+                ..Parameters::paced(self.slot_ms, self.blocks_per_slot, self.slot_bytes)
+                    .with_epoch_slots(self.epoch_slots)
             },
             validators,
             accounts,

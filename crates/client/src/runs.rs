@@ -12,7 +12,7 @@ use tessel_protocol::{Chain, Checkpoint, Descendants, FinalityProof, Hash, Heade
 
 use crate::{Endpoint, Error, HeaderPage};
 
-/// 36 hours of a block a second, which take about 80 MB among 1,200 validators. No proof shows that there is no
+/// Seven hours of a busy chain, which take about 80 MB among 1,200 validators. No proof shows that there is no
 /// nearer certificate, so without a limit a node could make a client fetch the whole chain.
 pub(crate) const MOST_DESCENDANTS: u32 = 1 << 17;
 /// A node that says "too fast" is waited for, this often for each page.

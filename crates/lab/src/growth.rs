@@ -16,7 +16,6 @@ use rayon::prelude::*;
 use tessel_client::Endpoint;
 use tessel_node::devnet::{self, Devnet, FIRST_BALANCE, Plan};
 use tessel_protocol::{Account, Address, Chain, Hash, ValidatorId, Wallet};
-use tessel_replica::Limits;
 use tokio::runtime::Runtime;
 
 use crate::caller::Directory;
@@ -60,13 +59,15 @@ struct Node {
 
 /// Returns whether every transfer got a receipt that verified.
 pub fn run(options: &Options) -> Result<bool> {
-    let interval = Limits::default().snapshot_interval_blocks;
+    let usual = Scenario::default();
+    let interval = usual.shared_limits().snapshot_interval_blocks;
+    let beat_s = f64::from(usual.slot_ms) / 1e3 / f64::from(usual.parameters().blocks_per_slot);
     let load = Load { per_second: options.per_second, wallets: options.accounts, traffic: Traffic::Home };
     let mut scenario = Scenario {
         validators: options.validators.into(),
-        duration_s: f64::from(2 * interval),
+        duration_s: beat_s * f64::from(2 * interval),
         load: Some(load),
-        ..Scenario::default()
+        ..usual
     };
     scenario.validate()?;
     let (chain, wallets, urls) = found(options, &scenario)?;
@@ -75,9 +76,9 @@ pub fn run(options: &Options) -> Result<bool> {
     let mut nodes = (0..urls.len()).map(start).collect::<Result<Vec<_>>>()?;
     nodes.iter().try_for_each(|node| node.reach(&runtime, 1).map(drop))?;
 
-    // At a block a second, heights are seconds.
+    // A busy chain has a block in each beat.
     let watched = nodes.pop().context("there are no validators")?;
-    scenario.duration_s = f64::from(2 * interval - QUIET_BLOCKS - watched.reach(&runtime, 1)?);
+    scenario.duration_s = beat_s * f64::from(2 * interval - QUIET_BLOCKS - watched.reach(&runtime, 1)?);
     let ends = (1..=3 * interval / STRETCH_BLOCKS + 1).map(|stretch| stretch * STRETCH_BLOCKS - 1);
     thread::scope(|scope| {
         let written = |end| watched.reach(&runtime, end).and_then(|_| watched.read("io", "write_bytes:"));

@@ -27,7 +27,7 @@ fn simulate(scenario: &Scenario, seed: u64, branches: &[&str]) -> (Report, bool)
 #[test]
 fn a_third_that_is_300_blocks_behind_on_slow_links_finalizes_within_five_slots() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/outages/far-behind");
-    let stood_still = Scenario::read(&folder).unwrap();
+    let stood_still = Scenario { blocks_per_slot: Some(4), ..Scenario::read(&folder).unwrap() };
     // Peers keep the state at which the chain stood still. If it has only just stopped, bodies are needed too.
     let mut just_stopped = stood_still.clone();
     just_stopped.faults[1].at_s = 1239.0;
@@ -75,17 +75,36 @@ fn a_needed_validator_does_not_execute_every_block_that_it_missed() {
     });
 }
 
+fn missed_minutes(minutes: u32) -> Scenario {
+    let end_s = 60 * minutes;
+    let scenario = json!({"validators": 4, "duration_s": end_s + 20, "drain_s": 80, "network": "lan", "slowdown": 80,
+        "limits": {"prefetch_bytes": 500_000}, "expect": {"snapshot_taken": [3]},
+        "load": {"per_second": 50, "wallets": 1000, "traffic": "scattered"},
+        "phases": [{"name": "quiet", "at_s": end_s, "per_second": 1}],
+        "faults": [{"at_s": 1, "do": "kill", "validators": [3]}, {"at_s": end_s + 5, "do": "kill", "validators": [0]},
+            {"at_s": end_s + 15, "do": "restart", "validators": [3]}]});
+    serde_json::from_value(scenario).unwrap()
+}
+
 /// B58. Its 300 justify certificates alone take both workers 14 s, and one peer's answers bring nearly all of them.
 #[test]
 fn a_needed_validator_that_missed_five_minutes_checks_few_certificates_on_both_workers() {
-    let scenario = json!({"validators": 4, "duration_s": 320, "drain_s": 80, "network": "lan", "slowdown": 80,
-        "limits": {"prefetch_bytes": 500_000}, "expect": {"snapshot_taken": [3]},
-        "load": {"per_second": 50, "wallets": 1000, "traffic": "scattered"},
-        "phases": [{"name": "quiet", "at_s": 300, "per_second": 1}],
-        "faults": [{"at_s": 1, "do": "kill", "validators": [3]}, {"at_s": 305, "do": "kill", "validators": [0]},
-            {"at_s": 315, "do": "restart", "validators": [3]}]});
-    let (report, _) = simulate(&serde_json::from_value(scenario).unwrap(), 1, &[]);
+    let (report, _) = simulate(&Scenario { blocks_per_slot: Some(4), ..missed_minutes(5) }, 1, &[]);
     println!("finality resumed after {:?} ms", report.recoveries_ms);
+}
+
+/// It verifies a certificate for each block that it missed. That may cost time, and nothing else.
+#[test]
+fn known_b275_a_needed_validator_on_a_crowded_host_is_late_after_thousands_of_blocks() {
+    let scenario = missed_minutes(7);
+    let funds = Funds::new(scenario.funded_wallets()).unwrap();
+    let run = sim::run(&scenario, 1, &funds, None).unwrap();
+    let violations = run.check().violations;
+    assert!(violations.iter().all(|it| it.detail.contains("finality resumed only after")), "{violations:?}");
+    assert!(
+        !violations.is_empty(),
+        "B275 is mended: make this an ordinary test, and take it out of the README's known issues"
+    );
 }
 
 /// B58. The bodies are 200 kB and the state is 12 MB.
@@ -113,7 +132,8 @@ fn a_validator_that_missed_twenty_quiet_minutes_gets_the_bodies_with_their_heade
 /// The first returns by blocks, and the second by a snapshot of seven chunks and the blocks after it.
 #[test]
 fn pieces_that_are_false_or_never_come_are_fetched_elsewhere() {
-    let scenario = r#"{"validators": 22, "duration_s": 190, "slot_ms": 1000, "network": "world", "limits": {"snapshot_gap_blocks": 280},
+    let scenario = r#"{"validators": 22, "duration_s": 190, "slot_ms": 1000, "blocks_per_slot": 4, "network": "world",
+        "limits": {"snapshot_gap_blocks": 280},
         "load": {"per_second": 500, "wallets": 100000, "traffic": "scattered"}, "expect": {"snapshot_taken": [21], "voting_at_end": [20, 21]},
         "byzantine": [{"validators": [1, 4, 7, 10], "behaviour": "false_history"}, {"validators": [13], "behaviour": "silent"}],
         "faults": [{"at_s": 1, "do": "kill", "validators": [20, 21]},

@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::block::MAX_BLOCK_BYTES;
 use crate::{Fees, Rules, decimal};
 
 impl Rules {
@@ -57,6 +58,7 @@ pub enum ParameterError {
 impl Parameters {
     /// A 32-bit beat then lasts 13 years with slots of 4 s.
     pub const MOST_BLOCKS_PER_SLOT: u8 = 40;
+    const USUAL_BEAT_MS: u32 = 200;
     const LEAST_BEAT_BYTES: u32 = 10_000;
     const MOST_SLOT_BYTES: u32 = 80_000_000;
 
@@ -74,11 +76,36 @@ impl Parameters {
     // `epoch_slots`, with rules 5, gives it epochs, which every change of validators or rules will need. It is off, since
     // the bridge cannot follow a handover, and would pay no deposit after the first. Turn it on for a chain that has no
     // bridge, and by default once the bridge follows. See journal/113.
-    pub const DEFAULT: Self = Self { rules: Rules::V4, ..Self::V3 };
+    pub const DEFAULT: Self =
+        Self { rules: Rules::V4, blocks_per_slot: 20, slot_bytes: 8_000_000, ..Self::V3 };
+
+    /// The same for slots of any length, with what the founders have asked for. Shorter slots keep the beat of 200 ms, and
+    /// fewer blocks their 400 kB each, down to the four blocks and 2 MB of version 3.
+    pub fn paced(slot_ms: u32, blocks_per_slot: Option<u8>, slot_bytes: Option<u32>) -> Self {
+        let (least, most) = (Self::V3, Self::DEFAULT);
+        let beats = u8::try_from(slot_ms / Self::USUAL_BEAT_MS).unwrap_or(u8::MAX);
+        let blocks_per_slot =
+            blocks_per_slot.unwrap_or(beats.clamp(least.blocks_per_slot, most.blocks_per_slot));
+        let shares = u32::from(blocks_per_slot) * (most.slot_bytes / u32::from(most.blocks_per_slot));
+        let slot_bytes = slot_bytes.unwrap_or(shares.clamp(least.slot_bytes, most.slot_bytes));
+        Self { blocks_per_slot, slot_bytes, ..Self::DEFAULT }
+    }
 
     /// The same with epochs of so many slots, and so under rules that have them. With 0 nothing changes.
     pub fn with_epoch_slots(self, epoch_slots: u32) -> Self {
         if epoch_slots == 0 { self } else { Self { rules: self.rules.max(Rules::V5), epoch_slots, ..self } }
+    }
+
+    /// How many times as many blocks a slot may hold as the four of version 3, rounded up. A window that counts blocks or
+    /// rounds and means time is multiplied by this.
+    pub fn block_scale(&self) -> u32 {
+        self.blocks_per_slot.div_ceil(Self::V3.blocks_per_slot).into()
+    }
+
+    /// The same for the bytes that its blocks can take, of which version 3 has 2 MB.
+    pub fn byte_scale(&self) -> u32 {
+        let most_bytes = u32::from(self.blocks_per_slot) * MAX_BLOCK_BYTES as u32;
+        self.slot_bytes.min(most_bytes).div_ceil(Self::V3.slot_bytes)
     }
 
     pub fn check(&self) -> Result<(), ParameterError> {

@@ -166,3 +166,19 @@ fn s1_two_quorums_share_a_third() {
         genesis.validators.pop();
     }
 }
+
+#[test]
+fn a_new_chain_keeps_its_beat_and_each_beats_bytes_in_shorter_slots() {
+    let paced = |slot_ms, blocks, bytes| {
+        let parameters = Parameters::paced(slot_ms, blocks, bytes);
+        parameters.check().unwrap();
+        (parameters.blocks_per_slot, parameters.slot_bytes, parameters.block_scale(), parameters.byte_scale())
+    };
+    assert_eq!(Parameters::paced(4_000, None, None), Parameters::DEFAULT);
+    assert_eq!(paced(3_600_000, None, None), (20, 8_000_000, 5, 4));
+    assert_eq!(paced(2_000, None, None), (10, 4_000_000, 3, 2));
+    assert_eq!(paced(50, None, None), (4, 2_000_000, 1, 1));
+    assert_eq!(paced(4_000, Some(4), None), (4, 2_000_000, 1, 1));
+    assert_eq!(paced(4_000, Some(40), None), (40, 8_000_000, 10, 4));
+    assert_eq!(paced(4_000, Some(1), Some(8_000_000)), (1, 8_000_000, 1, 1));
+}

@@ -169,7 +169,7 @@ fn run(seed: u64, is_long: bool, [is_late, has_gaps]: [bool; 2], seen: &mut BTre
     let genesis = State::new(vec![account], 0).unwrap();
     let founded = Genesis { state: genesis.summary(), supply: account.balance, ..fixture::genesis(4) };
     let chain = Arc::new(Chain::with_scheme(founded, Box::new(Credulous)).unwrap());
-    let limits = Limits::default().map(|_, least, most| match rng.random_range(0..5) {
+    let limits = Limits::of(&fixture::PARAMETERS).map(|most, least, _| match rng.random_range(0..5) {
         _ if is_long => most,
         0 => most,
         _ => (least + rng.random_range(0..8)).min(most),

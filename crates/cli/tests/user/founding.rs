@@ -12,7 +12,7 @@ use crate::shell::Shell;
 
 /// Validators `v0`, `v1`, ... make their own keys, and one of them assembles `net/`.
 pub fn found(shell: &Shell, addresses: &[SocketAddr], starts_in_s: i64) {
-    found_with(shell, addresses, starts_in_s, "");
+    found_with(shell, addresses, starts_in_s, "--slot-ms 1000");
 }
 
 /// `options` are for `tessel genesis`.
@@ -26,7 +26,7 @@ pub fn found_with(shell: &Shell, addresses: &[SocketAddr], starts_in_s: i64, opt
     let start =
         SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs().saturating_add_signed(starts_in_s);
     shell.ok(&format!(
-        "genesis --name test --balances balances.csv --start {start} --slot-ms 1000 --least-fee 2 --opening-fee 9 {options} --out net{entries}"
+        "genesis --name test --balances balances.csv --start {start} --least-fee 2 --opening-fee 9 {options} --out net{entries}"
     ));
     for (number, address) in addresses.iter().enumerate() {
         shell.ok(&format!("init --home v{number} --network net --udp {address} --http {address}"));
@@ -59,7 +59,7 @@ fn founders_who_come_late_start_a_chain_and_a_follower_serves_it() {
 #[test]
 fn late_founders_have_the_genesis_as_their_witness() {
     let (shell, addresses) = (Shell::new(), free_addresses(2).unwrap());
-    found_with(&shell, &addresses, -9, "--epoch-slots 2");
+    found_with(&shell, &addresses, -9, "--slot-ms 1000 --epoch-slots 2");
     let [mut first, _second] = ["v0", "v1"].map(|home| shell.start(&format!("node --home {home}")));
     first.wait_until(|| shell.status(&format!("http://{}", addresses[0])).1["epoch"].as_u64() > Some(1));
     assert!(first.stop(Signal::SIGTERM).success());

@@ -26,7 +26,7 @@ fn run(shell: &Shell, url: &str, is_done: impl Fn(&Value) -> bool) {
 #[test]
 fn eras_are_exported_given_up_only_when_told_and_imported_again() {
     let (shell, address) = (Shell::new(), free_addresses(1).unwrap());
-    found_with(&shell, &address, -5, "--blocks-per-slot 20");
+    found_with(&shell, &address, -5, "--slot-ms 200");
     let url = format!("http://{}", address[0]);
     fs::create_dir(shell.path("disk")).unwrap();
     configure(&shell, "v0", "era_blocks = 64\nkeep_bodies = 1\neras = \"../disk\"");

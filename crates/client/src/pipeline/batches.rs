@@ -61,7 +61,7 @@ impl Reader {
             unsettled.push((line, signed));
         }
         if is_limited {
-            tokio::time::sleep(self.client.chain().beat_duration()).await;
+            tokio::time::sleep(self.client.chain().slot_duration() / 4).await;
         }
         Ok(unsettled)
     }

@@ -70,7 +70,8 @@ fn took_snapshot(run: &Run, who: ValidatorId) -> bool {
     own.skip_while(|entry| entry.at < wiped || entry.fact != Fact::Started).any(|entry| match entry.fact {
         Fact::Finalized(block) => {
             block.height
-                >= std::mem::replace(&mut last, block.height) + run.scenario.limits.snapshot_interval_blocks
+                >= std::mem::replace(&mut last, block.height)
+                    + run.scenario.shared_limits().snapshot_interval_blocks
         }
         Fact::Skipped(_) => true,
         _ => false,

@@ -44,9 +44,9 @@ pub fn start(site: &Site, config: &Config, me: ValidatorId) -> Result<()> {
 
 fn frames(chain: &Chain, me: ValidatorId) -> Vec<bytes::Bytes> {
     let noise = |bytes| rand::random_iter().take(bytes).collect::<Vec<u8>>();
-    // A healthy chain has a round and a block in each beat after slot 0.
+    // A busy chain has a round and a block in each beat after slot 0.
     let blocks = chain.beat_at(clock::now()).0.saturating_sub(chain.beats_per_slot());
-    let source = Source::Pages { height: Limits::default().snapshot_before(Height(blocks)) };
+    let source = Source::Pages { height: Limits::of(chain.parameters()).snapshot_before(Height(blocks)) };
     let requests = [
         Request::Poll { after: Round(0), bodies_after: Some(Round(0)) },
         Request::Pieces { source, indices: (0..MAX_PIECES as u32).collect() },

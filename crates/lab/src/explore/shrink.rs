@@ -44,11 +44,12 @@ fn draw_limits(scenario: &mut Scenario, rng: &mut Xoshiro256PlusPlus) -> bool {
     if rng.random_ratio(1, 4) {
         return false;
     }
-    scenario.limits = scenario.limits.map(|_, least, most| match rng.random_range(0..8) {
-        0 => most,
-        1 => rng.random_range(least..=most.min(1_000)),
-        _ => least + rng.random_range(0..4),
-    });
+    scenario.limits =
+        scenario.limits.on(&scenario.parameters()).map(|most, least, _| match rng.random_range(0..8) {
+            0 => most,
+            1 => rng.random_range(least..=most.min(1_000)),
+            _ => least + rng.random_range(0..4),
+        });
     scenario.keep_bodies = rng.random_ratio(1, 2).then(|| rng.random_range(1..8)).or(scenario.keep_bodies);
     true
 }

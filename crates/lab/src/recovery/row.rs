@@ -85,14 +85,10 @@ impl Row {
     pub fn scenario(self, setting: Setting, seed: u64) -> Scenario {
         let rng = &mut Xoshiro256PlusPlus::seed_from_u64(!seed);
         let validators = setting.validators;
-        let Parameters { rules, blocks_per_slot, slot_bytes, .. } =
-            if Rules(setting.rules) == Rules::V3 { Parameters::V3 } else { Parameters::DEFAULT };
         let mut scenario = Scenario {
             validators,
             network: Network::World,
-            rules,
-            blocks_per_slot,
-            slot_bytes,
+            rules: Rules(setting.rules),
             ..Scenario::default()
         };
         let mut order: Vec<_> = scenario.ids().collect();

@@ -82,7 +82,7 @@ fn a_validator_whose_clock_is_a_slot_off_is_no_part_of_the_quorum() {
 fn only_honest_blocks_full_of_transfers_that_pay_as_much_excuse_it() {
     let filled = |least_fee| {
         let mut case = unpaid(payable(), 100, json!([]));
-        case.reports().for_each(|(.., block)| block.body_bytes = 498_000);
+        case.reports().for_each(|(.., block)| block.body_bytes = 1_000_000);
         case.record.executions.iter_mut().for_each(|it: &mut Execution| it.least_fee = least_fee);
         case
     };

@@ -48,6 +48,10 @@ impl Case {
 
     /// Two payments, a forgery and a double spend, and later a partition with no quorum.
     fn good() -> Self {
+        Self::good_with(None)
+    }
+
+    fn good_with(blocks_per_slot: Option<u8>) -> Self {
         let faults =
             json!([{"at_s": 40, "do": "partition", "sides": [[0, 1], [2, 3]]}, {"at_s": 60, "do": "heal"}]);
         let rows = vec![
@@ -56,7 +60,9 @@ impl Case {
             row(0, 2, 5, Kind::Badsig),
             row(20_000, 0, 6, Kind::Ok),
         ];
-        Self::simulate(json!({"validators": 4, "duration_s": 140, "faults": faults}), rows)
+        let scenario =
+            json!({"validators": 4, "duration_s": 140, "blocks_per_slot": blocks_per_slot, "faults": faults});
+        Self::simulate(scenario, rows)
     }
 
     fn forked() -> Self {
@@ -336,10 +342,11 @@ fn rows_that_pay_a_new_wallet_add_the_opening_fee_and_equal_rows_stay_one_transf
     assert_eq!((state.accounts, state.burned), (22, 2 * 11));
 }
 
+/// With four beats every block has the same room, 498 kB.
 #[test]
 fn only_a_full_block_has_no_room_and_a_small_one_is_full_only_after_a_skip() {
     let with_blocks = |body_bytes, skipped_rounds: u32| {
-        let mut case = Case::good();
+        let mut case = Case::good_with(Some(4));
         case.scenario.transfers.push(row(21_000, 7, 5, Kind::Ok));
         case.say(4, 21, Reply::Pending);
         let spread = |block: &mut Checkpoint| block.round.0 *= 1 + skipped_rounds;

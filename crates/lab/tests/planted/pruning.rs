@@ -80,7 +80,7 @@ fn real_nodes_need_no_excuse_since_keepers_have_the_block() {
     let case = Case::simulate(
         json!({"validators": 4, "network": "world", "duration_s": 100, "drain_s": 100, "keep_bodies": 1,
             "limits": {"snapshot_interval_blocks": 2, "snapshot_gap_blocks": 1, "near_blocks": 1},
-            "second_node": "never", "faults": [cut, {"at_s": 100, "do": "heal"}]}),
+            "blocks_per_slot": 4, "second_node": "never", "faults": [cut, {"at_s": 100, "do": "heal"}]}),
         (0..19).map(|from| row(5_000 * from, from, 5, Kind::Ok)).collect(),
     );
     let verdict = check(&case.scenario, &case.chain, &FUNDS.wallets, &case.record);

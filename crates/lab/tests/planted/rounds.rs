@@ -43,7 +43,8 @@ fn a_round_that_too_few_voted_to_skip() {
 #[test]
 fn a_block_that_is_final_before_its_beat() {
     let mut case = Case::good();
-    case.reports().for_each(|(.., block)| block.beat = Beat(block.beat.0 + 1));
+    let chain = case.chain.clone();
+    case.reports().for_each(|(.., block)| block.beat = Beat(block.beat.0 + chain.long_beat()));
     case.breaks(Promise::Validity, "and its beat is at");
 }
 

@@ -75,7 +75,10 @@ impl History {
             let state = parent.map_or(&genesis, |parent| &parent.executed.state);
             let mut draft = Draft::new(state, chain, chain.slot_of(beat));
             let body = match bodies {
-                Bodies::Peak if round > length - length % Limits::default().snapshot_interval_blocks => {
+                Bodies::Peak
+                    if round
+                        > length - length % Limits::of(&fixture::PARAMETERS).snapshot_interval_blocks =>
+                {
                     pay(chain, state, &wallets, &mut draft)
                 }
                 Bodies::Peak => pay(chain, state, &wallets[..2], &mut draft),
@@ -114,7 +117,7 @@ impl History {
     /// Fills a store with all the blocks. With `is_settled` it ends in a snapshot, so that a node starts without executing any.
     pub fn write(&self, store: &Store, is_settled: bool) {
         let (mut batch, newest) =
-            (Batch::default(), Limits::default().snapshot_before(self.tip().header.height));
+            (Batch::default(), Limits::of(&fixture::PARAMETERS).snapshot_before(self.tip().header.height));
         for Block { header, body, executed, certificates } in &self.blocks {
             certificates.iter().for_each(|certificate| batch.certificate(certificate.clone()));
             batch.block(Arc::clone(header), body.clone(), Arc::clone(&executed.transfers));

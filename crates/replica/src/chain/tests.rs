@@ -147,7 +147,7 @@ fn only_a_block_that_is_not_justified_is_given_up() {
     let justified = bench.grow(None, 1, &[]);
     let proposed = bench.child(Some(&justified), 2, &[]);
     bench.offer(&proposed, &[]);
-    bench.blocks.enter(proposed.round + PATIENCE_ROUNDS + 1);
+    bench.blocks.enter(&bench.cx, proposed.round + PATIENCE_ROUNDS + 1);
     assert_eq!((place(&bench, &justified), place(&bench, &proposed)), (Some(Place::Justified), None));
 }
 

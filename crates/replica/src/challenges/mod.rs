@@ -23,7 +23,7 @@ use crate::notice::Notice;
 use crate::trail::{Batch, Leg, MAX_CHALLENGES, Trail, Trails};
 
 const ASK_INTERVAL: Interval = Interval::from_millis(500);
-/// A trail may come after its block, by up to so many stamped blocks.
+/// A trail may come after its block, by up to so many stamped blocks for each four in a slot.
 const KEPT_STAMPS: usize = 64;
 
 /// One of this node's batches.
@@ -149,7 +149,7 @@ impl Challenges {
     /// A block with this stamp has been reported.
     pub fn on_final(&mut self, cx: &mut Context, block: Checkpoint, stamp: Hash) {
         self.stamps.push_front((stamp, block));
-        self.stamps.truncate(KEPT_STAMPS);
+        self.stamps.truncate(KEPT_STAMPS * cx.chain.parameters().block_scale() as usize);
         for (asker, trail) in self.stamping.trails_to(stamp) {
             if Some(asker) == cx.peers.me() {
                 self.on_trail(cx, asker, &trail);

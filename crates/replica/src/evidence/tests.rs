@@ -111,7 +111,7 @@ fn a_fork_goes_to_everyone_and_then_once_a_slot_to_each_peer_that_has_not_halted
         (0..3).for_each(|_| restarted.warn(&mut cx, PEER, &signal));
         let effects = Effects::take(&mut cx);
         assert!(matches!(effects.sent()[..], [(Recipients::One(PEER), Message::Offence(_))]));
-        restarted.enter(&blocks);
+        restarted.enter(&cx, &blocks);
     }
 }
 
@@ -133,7 +133,7 @@ fn a_follower_hands_the_fork_to_each_upstream_in_every_slot_until_that_one_has_h
     let ((mut follower, mut cx), blocks) = (accuser(), Bench::new().blocks);
     let slot = |follower: &mut Accuser, cx: &mut Context| {
         Effects::take(cx);
-        follower.enter(&blocks);
+        follower.enter(cx, &blocks);
         follower.hand_in(cx);
         Effects::take(cx).sent().into_iter().map(|(to, _)| to.clone()).collect::<Vec<_>>()
     };
@@ -163,7 +163,7 @@ fn compare_notes(teller: &Accuser, hearer: &mut Accuser, cx: &mut Context) -> Ve
     teller.tell_status(cx, &blocks, PEER, 0, Standing::Moving);
     let effects = Effects::take(cx);
     let [(_, Message::Status(status))] = effects.sent()[..] else { panic!("it did not answer") };
-    hearer.enter(&blocks);
+    hearer.enter(cx, &blocks);
     (0..3).for_each(|_| hearer.on_status(cx, PEER, status));
     Effects::take(cx).sent().into_iter().map(|(_, message)| message.clone()).collect()
 }
@@ -206,6 +206,6 @@ fn a_peer_that_keeps_claiming_more_evidence_is_asked_once_in_a_slot() {
             accuser.on_status(&mut cx, ValidatorId(2), &status);
             assert_eq!(Effects::take(&mut cx).sent().len(), 2);
         }
-        accuser.enter(&blocks);
+        accuser.enter(&cx, &blocks);
     }
 }

@@ -154,7 +154,7 @@ fn blocks_that_are_never_justified_leave_memory_after_16_rounds_and_the_disk_onc
         let header = offer(&mut bench, round, &[Ledger::large_body(1)]);
         bench.execute(&header);
         bench.skip(round);
-        bench.blocks.enter(bench.blocks.round());
+        bench.blocks.enter(&bench.cx, bench.blocks.round());
         bench.sync();
     }
     assert_eq!(bench.blocks.iter().count(), 16);

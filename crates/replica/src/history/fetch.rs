@@ -1,6 +1,6 @@
 //! One block's record, from one peer, so that a false one shows who lied.
 //!
-//! The next request leaves when the last page of the one before has come.
+//! The next requests leave when the last page of those before has come.
 
 use std::time::Duration;
 
@@ -31,6 +31,8 @@ pub(super) struct Fetch {
     page_bytes: usize,
     /// As many as the header allows, until the peer has said how many there are.
     pages: Vec<Option<Bytes>>,
+    /// How many requests leave together.
+    width: usize,
     /// The last page of the last request.
     awaited: usize,
     began_at: Time,
@@ -41,7 +43,7 @@ pub(super) struct Fetch {
 }
 
 impl Fetch {
-    pub fn start(cx: &mut Context, peer: ValidatorId, header: &Header) -> Self {
+    pub fn start(cx: &mut Context, peer: ValidatorId, header: &Header, width: usize) -> Self {
         let (page_bytes, patience) = match cx.peers.me() {
             Some(_) => (RecordPage::DATAGRAM_BYTES, cx.chain.slot_duration() / 4),
             None => (RecordPage::STREAM_BYTES, cx.chain.slot_duration()),
@@ -53,6 +55,7 @@ impl Fetch {
             source: Source::Record { height: header.height, block: header.checkpoint() },
             page_bytes,
             pages: vec![None; most_pages],
+            width: width.min(most_pages.div_ceil(MAX_PIECES)),
             awaited: 0,
             began_at: cx.now,
             heard_at: cx.now,
@@ -65,9 +68,11 @@ impl Fetch {
 
     fn ask(&mut self, cx: &mut Context) {
         let lacking = (0..).zip(&self.pages).filter(|(_, page)| page.is_none());
-        let indices = Vec::from_iter(lacking.map(|(index, _)| index).take(MAX_PIECES));
+        let indices = Vec::from_iter(lacking.map(|(index, _)| index).take(self.width * MAX_PIECES));
         (self.awaited, self.asked_at) = (indices.last().map_or(0, |&last| last as usize), cx.now);
-        cx.ask(self.peer, Request::Pieces { source: self.source, indices });
+        for indices in indices.chunks(MAX_PIECES) {
+            cx.ask(self.peer, Request::Pieces { source: self.source, indices: indices.into() });
+        }
     }
 
     pub fn on_page(&mut self, cx: &mut Context, page: &RecordPage) -> Progress {
@@ -92,12 +97,12 @@ impl Fetch {
         Progress::UnderWay
     }
 
-    /// A peer that drips pages has a slot for each request, which is the longest round trip that the promises allow.
+    /// A peer that drips pages has a slot for each round trip, which is the longest that the promises allow.
     pub fn review(&mut self, cx: &mut Context) -> Progress {
         let slot = cx.chain.slot_duration();
         let silence = if cx.peers.me().is_some() { SILENT_SLOTS } else { FOLLOWER_SILENT_SLOTS } * slot;
         if cx.now.distance_to(self.heard_at) >= silence
-            || cx.now.distance_to(self.began_at) >= 2 * silence + self.requests() * slot
+            || cx.now.distance_to(self.began_at) >= 2 * silence + self.round_trips() * slot
             || !cx.peers.trusts(self.peer)
         {
             return Progress::Failed;
@@ -110,19 +115,56 @@ impl Fetch {
     }
 
     /// A request that is older takes no place in the window, or a slow peer could hold that.
-    pub fn has_just_asked(&self, cx: &Context) -> bool {
-        cx.now.distance_to(self.asked_at) < cx.chain.slot_duration() / 4
+    pub fn recent_requests(&self, cx: &Context) -> usize {
+        if cx.now.distance_to(self.asked_at) < cx.chain.slot_duration() / 4 { self.width } else { 0 }
     }
 
-    fn requests(&self) -> u32 {
-        self.pages.len().div_ceil(MAX_PIECES) as u32
+    fn round_trips(&self) -> u32 {
+        self.pages.len().div_ceil(self.width * MAX_PIECES) as u32
     }
 
-    pub fn time_per_request(&self, cx: &Context) -> Duration {
-        cx.now.distance_to(self.began_at) / self.requests()
+    pub fn time_per_round_trip(&self, cx: &Context) -> Duration {
+        cx.now.distance_to(self.began_at) / self.round_trips()
     }
 
     pub fn into_pages(self) -> Vec<Bytes> {
         self.pages.into_iter().flatten().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tessel_protocol::{BodyRef, Parameters, fixture};
+
+    use super::*;
+    use crate::history::window::Window;
+    use crate::testing::{Bench, Ledger};
+
+    /// For a body of 400 kB, once peers have been prompt for long.
+    fn round_trips(parameters: Parameters) -> usize {
+        let (mut bench, mut window) = (Bench::on(&Ledger::with(parameters)), Window::default());
+        (0..1_000).for_each(|_| window.on_job(&bench.cx.chain, true));
+        let header =
+            Header { body: BodyRef { bytes: 400_000, ..BodyRef::EMPTY }, ..bench.child(None, 1, &[]) };
+        let mut fetch = Fetch::start(&mut bench.cx, ValidatorId(1), &header, window.width());
+        let mut trips = 0;
+        while let asked @ [_, ..] = &bench.effects().asked()[..] {
+            trips += 1;
+            for (_, request) in asked {
+                let Request::Pieces { indices, .. } = request else { panic!("it asked for {request:?}") };
+                assert!(indices.len() <= MAX_PIECES);
+                for &index in indices {
+                    let page = RecordPage { height: header.height, index, count: 298, bytes: Bytes::new() };
+                    fetch.on_page(&mut bench.cx, &page);
+                }
+            }
+        }
+        assert_eq!((fetch.round_trips() as usize, fetch.into_pages().len()), (trips, 298));
+        trips
+    }
+
+    #[test]
+    fn a_chain_with_larger_slots_fetches_more_of_a_block_in_each_round_trip() {
+        assert_eq!([fixture::PARAMETERS, Parameters::DEFAULT].map(round_trips), [19, 5]);
     }
 }

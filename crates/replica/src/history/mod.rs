@@ -38,7 +38,7 @@ use crate::notice::Notice;
 use crate::peers::Answer;
 use crate::work::{Inspected, Inspection, Origin, Task};
 
-/// Each has one request under way at most, so no more than 360 kB of what it should hold are on their way to a validator.
+/// With one request each, 360 kB of what it should hold are on their way to a validator.
 const MOST_JOBS: usize = 16;
 /// Half of what a follower's link takes.
 const MOST_FOLLOWER_JOBS: usize = 8;
@@ -114,8 +114,7 @@ impl History {
         let (jobs, share) =
             (self.jobs.values().filter(|job| job.is_errand == is_errand), 1 + usize::from(is_errand));
         let bytes: usize = jobs.clone().map(|job| job.header.body.size()).sum();
-        let asking =
-            jobs.clone().filter(|job| job.fetch.as_ref().is_some_and(|it| it.has_just_asked(cx))).count();
+        let asking: usize = jobs.clone().flat_map(|job| &job.fetch).map(|it| it.recent_requests(cx)).sum();
         // A follower's stream finds its own pace.
         let is_link_free = cx.peers.me().is_none() || asking < self.window.requests() / share;
         jobs.count() < most_jobs(cx) / share && bytes < MOST_JOB_BYTES && is_link_free
@@ -152,7 +151,7 @@ impl History {
         is_errand: bool,
     ) -> Result<bool, Fault> {
         let Some(header) = blocks.store().final_header(height)? else { return Ok(false) };
-        let fetch = Some(Fetch::start(cx, peer, &header));
+        let fetch = Some(Fetch::start(cx, peer, &header, self.window.width()));
         self.jobs.insert(height, Job { header: header.into(), fetch, is_errand });
         Ok(true)
     }
@@ -201,7 +200,7 @@ impl History {
         let Some(fetch) = job.fetch.take() else { return };
         let peer = fetch.peer;
         if progress == Progress::Whole {
-            self.window.on_job(self.suppliers.on_given(cx, peer, fetch.time_per_request(cx)));
+            self.window.on_job(&cx.chain, self.suppliers.on_given(cx, peer, fetch.time_per_round_trip(cx)));
             return inspect(cx, blocks, &job.header, Origin::Peer(peer, fetch.into_pages()));
         }
         self.jobs.remove(&height);

@@ -17,7 +17,7 @@ const QUEUE_INTERVAL: Interval = Interval::from_millis(200);
 
 #[derive(Default)]
 struct Conduct {
-    /// How long it took over a request of its last job that ended well, and of its quickest.
+    /// How long it took over a round trip of its last job that ended well, and of its quickest.
     paces: Option<(Duration, Duration)>,
     /// If it has failed since, when, and the pause that it was given.
     failure: Option<(Time, Duration)>,

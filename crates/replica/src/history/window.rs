@@ -1,9 +1,16 @@
 //! How many requests may be under way, so that history never fills the queue which blocks and votes must pass.
 //!
-//! It grows by one in each round trip while peers are as quick as they have ever been, and halves when one is not. A lost
-//! page counts as slowness too. A peer can shrink it only by being slow, and is then passed over for quicker ones.
+//! It grows while peers are as quick as they have ever been, and halves when one is not. Its step and its limit are for
+//! each 2 MB in a slot. A lost page counts as slowness too. A peer can shrink it only by being slow, and is then passed over
+//! for quicker ones.
+
+use tessel_protocol::Chain;
+
+use super::MOST_JOBS;
 
 const LEAST_REQUESTS: usize = 2;
+/// A peer among many lets no more requests for old blocks wait.
+const MOST_WIDTH: usize = 8;
 
 pub(super) struct Window {
     requests: usize,
@@ -22,12 +29,18 @@ impl Window {
         self.requests
     }
 
-    pub fn on_job(&mut self, was_prompt: bool) {
+    /// How many of those one job may have.
+    pub fn width(&self) -> usize {
+        self.requests.div_ceil(MOST_JOBS)
+    }
+
+    pub fn on_job(&mut self, chain: &Chain, was_prompt: bool) {
+        let scale = MOST_WIDTH.min(chain.parameters().byte_scale() as usize);
         self.prompt += 1;
         if !was_prompt {
             *self = Self { requests: LEAST_REQUESTS.max(self.requests / 2), prompt: 0 };
         } else if self.prompt >= self.requests {
-            *self = Self { requests: super::MOST_JOBS.min(self.requests + 1), prompt: 0 };
+            *self = Self { requests: (scale * MOST_JOBS).min(self.requests + scale), prompt: 0 };
         }
     }
 }

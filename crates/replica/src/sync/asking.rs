@@ -15,6 +15,7 @@ use std::time::Duration;
 use rand::seq::IndexedRandom;
 use tessel_protocol::{Height, Interval, Signers, Time, ValidatorId};
 
+use super::headers::bare_block_bytes;
 use super::pace::{BURST_MS, Pace};
 use super::serving::WAITING_REQUESTS;
 use super::window::Window;
@@ -380,7 +381,8 @@ impl Asking {
         asked.room -= 1;
         // A peer has all of a body's shards or a chunk's pages, or none. So only there is a piece that does not come a loss.
         asked.is_watched &= matches!(piece, Piece::Shard(_) | Piece::Page { .. });
-        self.pace.on_piece(cx.now);
+        let is_bare = matches!(piece, Piece::Block(block) if block.body.is_none());
+        self.pace.on_piece(cx.now, if is_bare { bare_block_bytes(cx) } else { Piece::BYTES });
         self.answering.insert(peer);
         if asked.answered_at.replace(cx.now).is_none()
             && let Request::Pieces { source, .. } = asked.request

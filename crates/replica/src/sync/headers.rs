@@ -13,7 +13,7 @@ use super::snapshot::{is_between_proofs, is_older};
 use crate::chain::{Blocks, Class, Place};
 use crate::context::Context;
 use crate::interface::Step;
-use crate::message::{JustifiedBlock, MAX_PIECES, Source};
+use crate::message::{JustifiedBlock, MAX_PIECES, Piece, Source};
 use crate::notice::Notice;
 use crate::work::{CheckedSegment, Segment, Task};
 
@@ -72,12 +72,13 @@ impl Headers {
             below.map_or(anchored, |block| block.header.round.max(anchored)).0 + 1
                 ..=round.min(reach(cx, blocks)).0
         };
-        self.want(missing.iter().flat_map(between).collect(), with_bodies || is_near(cx, blocks))
+        self.want(cx, missing.iter().flat_map(between).collect(), with_bodies || is_near(cx, blocks))
     }
 
-    /// One window of the hole in each beat, which leaves the processors to the present.
+    /// One window of the hole in each long beat, which leaves the processors to the present.
     pub fn wants_earlier(&mut self, cx: &Context, blocks: &Blocks) -> Vec<Want> {
         let beat = cx.chain.beat_at(cx.now);
+        let beat = beat - beat.0 % cx.chain.long_beat();
         self.backfilling =
             self.backfilling.filter(|(began, _)| *began == beat).or(blocks.hole().map(|end| (beat, end)));
         let Some((_, end)) = self.backfilling.filter(|_| blocks.queued_writes() <= cx.limits.queued_writes)
@@ -86,11 +87,11 @@ impl Headers {
         };
         let rounds = (end - cx.limits.window_blocks).0.max(1)..=end.0;
         let wants =
-            self.want(rounds.filter(|&round| blocks.lacks_earlier(cx, Round(round))).collect(), false);
+            self.want(cx, rounds.filter(|&round| blocks.lacks_earlier(cx, Round(round))).collect(), false);
         wants.into_iter().rev().take(BACKFILL_REQUESTS).collect()
     }
 
-    fn want(&self, mut rounds: BTreeSet<u32>, with_bodies: bool) -> Vec<Want> {
+    fn want(&self, cx: &Context, mut rounds: BTreeSet<u32>, with_bodies: bool) -> Vec<Want> {
         // A block that waits for its check says which rounds before it were skipped. If it lies, they are asked for then.
         let waiting = self.waiting.values().map(|(_, block)| (block.header.parent.round, block.header.round));
         for (parent, round) in waiting.chain(self.checking.values().flatten().copied()) {
@@ -101,7 +102,12 @@ impl Headers {
         let (source, stripe) = (Source::Headers { with_bodies }, |round| round / MAX_PIECES as u32);
         let stripes = rounds.chunk_by(|&one, &next| stripe(one) == stripe(next));
         let copies = if stripes.clone().count() > FEW_WANTS { 1 } else { COPIES };
-        stripes.map(|rounds| Want::all(source, stripe(rounds[0]), rounds.to_vec(), copies)).collect()
+        let each = if with_bodies { Piece::BYTES } else { bare_block_bytes(cx) };
+        let want = |rounds: &[u32]| Want {
+            bytes: rounds.len() as u64 * each,
+            ..Want::all(source, stripe(rounds[0]), rounds.to_vec(), copies)
+        };
+        stripes.map(want).collect()
     }
 
     /// Takes the finalize certificates off those of the waiting blocks that turn out not to need them.
@@ -262,6 +268,11 @@ fn news_in(blocks: &Blocks, batch: Vec<JustifiedBlock>) -> Result<Segment, tesse
         segment.headers.push(header);
     }
     Ok(segment)
+}
+
+/// About how long a piece with a header and no body is. Each of its three certificates has a bit for each validator.
+pub(super) fn bare_block_bytes(cx: &Context) -> u64 {
+    950 + 3 * cx.chain.size() as u64 / 8
 }
 
 /// No header is fetched whose parent is beyond this round, which bounds those that wait to be linked.

@@ -13,8 +13,6 @@ use std::time::Duration;
 
 use tessel_protocol::{Time, ValidatorId};
 
-use crate::message::Piece;
-
 /// Requests are spaced so that all the answers come at the pace, in bursts of this length.
 pub(super) const BURST_MS: u64 = 8;
 /// What the link carries is measured over this long, so that pieces which waited for a busy core add little.
@@ -89,11 +87,11 @@ impl Pace {
         self.until_us += 1_000 * bytes / self.bytes_per_ms.min(most_bytes_per_ms).max(1);
     }
 
-    pub fn on_piece(&mut self, now: Time) {
+    pub fn on_piece(&mut self, now: Time, bytes: u64) {
         if now.distance_to(self.measured.0) >= Duration::from_millis(MEASURED_MS) {
             self.measured = (now, 0);
         }
-        self.measured.1 += Piece::BYTES;
+        self.measured.1 += bytes;
         self.carried = self.carried.max(self.measured.1 / MEASURED_MS);
         self.bytes_per_ms = self.bytes_per_ms.max(self.carried / 2).min(self.full);
     }

@@ -30,7 +30,7 @@ impl Behind {
         let mut ledger = Ledger::new();
         let headers: Vec<_> = (1..=blocks).map(|round| ledger.grow(round, &[Ledger::payment(1)]).0).collect();
         let mut bench = Bench::on(&ledger);
-        bench.cx.limits = Limits { prefetch_bytes: 1, ..Limits::default() };
+        bench.cx.limits = Limits { prefetch_bytes: 1, ..Limits::of(&fixture::PARAMETERS) };
         bench.at(blocks + 1, 0);
         headers.iter().for_each(|header| bench.certify(header.link()));
         let fetched =
@@ -217,7 +217,7 @@ fn the_headers_of_1200_rounds_are_asked_for_in_one_try_and_link_up_in_any_order(
         Piece::Block(JustifiedBlock { header, justified, finalized: None, body: None }.into())
     };
     for (peer, rounds) in asked {
-        node.bench.blocks.enter(Round(1_211));
+        node.bench.blocks.enter(&node.bench.cx, Round(1_211));
         rounds.into_iter().for_each(|round| _ = node.receive(peer, [block(round)]));
     }
     node.bench.advance();
@@ -239,7 +239,7 @@ fn what_does_not_come_is_asked_for_again_at_a_fixed_pace_and_in_time_of_every_pe
 #[test]
 fn a_slow_answer_is_still_taken_after_many_pieces_have_been_asked_for_again() {
     let mut node = Behind::among_many();
-    node.bench.cx.limits = Limits::default();
+    node.bench.cx.limits = Limits::of(&fixture::PARAMETERS);
     node.bench.cx.peers = Peers::new(10_000, Some(ValidatorId(0)));
     let (slow, indices) = node.asked_for_pieces(0).swap_remove(0);
     assert!((0..16).map(|_| node.asked_for_pieces(500).len()).sum::<usize>() > 300);
@@ -467,7 +467,7 @@ fn among_a_thousand_peers_the_one_that_has_helped_is_asked_first_until_it_has_en
     node.bench.cx.peers = Peers::new(10_000, Some(ValidatorId(0)));
     let (helper, indices) = node.asked_for_pieces(0).swap_remove(0);
     node.receive(helper, shards(&Ledger::payment(1), &indices));
-    node.bench.cx.limits = Limits::default();
+    node.bench.cx.limits = Limits::of(&fixture::PARAMETERS);
     let asked = (0..20).flat_map(|_| node.asked_for_pieces(8));
     assert_eq!(asked.filter(|(peer, _)| *peer == helper).count(), FIRST_REQUESTS + 1, "its window");
 }
@@ -512,7 +512,7 @@ fn a_validator_gives_up_on_a_body_two_slots_after_one_denial_or_at_once_after_a_
 #[test]
 fn a_validator_that_gives_up_on_a_body_in_a_stall_takes_the_last_state_however_near_that_is() {
     let mut node = Behind::new(3, Policy::VALIDATOR);
-    node.bench.cx.limits = Limits::default();
+    node.bench.cx.limits = Limits::of(&fixture::PARAMETERS);
     let wanted = |node: &Behind| node.catch_up.snapshot_wanted(&node.bench.cx, &node.bench.blocks);
     assert!(!node.gives_up_after(2) && wanted(&node).is_none());
     (1..=2).for_each(|peer| node.deny(peer, 1));
@@ -525,7 +525,7 @@ fn a_validator_that_gives_up_on_a_body_in_a_stall_takes_the_last_state_however_n
 fn only_a_follower_asks_for_a_late_body_alone() {
     for (policy, bodies) in [(Policy::VALIDATOR, 3), (Policy::FOLLOWER, 1)] {
         let mut node = Behind::new(3, policy);
-        node.bench.cx.limits = Limits::default();
+        node.bench.cx.limits = Limits::of(&fixture::PARAMETERS);
         (0..100).for_each(|_| drop(node.fetch(100)));
         let round = |(_, request)| match request {
             Request::Pieces { source: Source::Shards { block, .. }, .. } => Some(block.round.0),
@@ -563,8 +563,8 @@ fn a_node_is_fresh_only_once_it_is_oriented_and_level() {
     let (level, behind) = (Bench::new(), Behind::new(9, Policy::VALIDATOR).bench);
     let mut freshness = Freshness::default();
     let mut shortfall = |bench: &Bench, doubt| {
-        freshness.review(&bench.blocks, doubt);
-        freshness.shortfall(&bench.blocks)
+        freshness.review(&bench.cx, &bench.blocks, doubt);
+        freshness.shortfall(&bench.cx, &bench.blocks)
     };
     assert_eq!(shortfall(&level, Some(Doubt::Unheard)), Some(Phase::Starting));
     assert_eq!(shortfall(&level, Some(Doubt::FewStores)), Some(Phase::CatchingUp));
@@ -608,10 +608,15 @@ fn a_peer_that_asks_once_is_served_before_those_that_ask_without_pause() {
     assert_eq!(serve_all(&mut bench, &mut serving).0, [1, 2, 3, 4, 1, 2, 3, 1, 2, 3]);
 }
 
-/// Each such request is charged as 27 kB that are read, of 70 MB at once and 6 MB a second.
+/// Each such request is charged as 27 kB that are read, of 70 MB at once and 6 MB a second for each 2 MB in a slot.
 #[test]
 fn a_peer_that_asks_without_end_is_rationed_even_if_it_finds_nothing() {
-    let (mut bench, mut serving) = (Bench::new(), Serving::default());
+    assert_eq!(served_at_once_a_second_later_and_to_another(fixture::PARAMETERS), [2_632, 226, 2_632]);
+    assert_eq!(served_at_once_a_second_later_and_to_another(Parameters::DEFAULT), [2_632, 902, 2_632]);
+}
+
+fn served_at_once_a_second_later_and_to_another(parameters: Parameters) -> [usize; 3] {
+    let (mut bench, mut serving) = (Bench::on(&Ledger::with(parameters)), Serving::default());
     let request = Request::Pieces { source: Source::Bodies, indices: (0..16).collect() };
     let mut served = |peer, ms| {
         bench.at(0, ms);
@@ -622,7 +627,7 @@ fn a_peer_that_asks_without_end_is_rationed_even_if_it_finds_nothing() {
         };
         (0..3_000).map(ask).sum::<usize>()
     };
-    assert_eq!([served(1, 0), served(1, 1_000), served(2, 1_000)], [2_632, 226, 2_632]);
+    [served(1, 0), served(1, 1_000), served(2, 1_000)]
 }
 
 /// B188. They were dropped, so the asker heard nothing and asked again.
@@ -703,7 +708,7 @@ fn slow_answers_slow_the_tries_down_but_only_to_the_promised_round_trip() {
     let [quick, slow, promised, dragged] = [100, 3_800, 4_000, 12_000].map(|after_ms| {
         let mut node = Behind::new(40, Policy::VALIDATOR);
         (node.bench.cx.peers, node.bench.cx.limits) =
-            (Peers::new(100, Some(ValidatorId(0))), Limits::default());
+            (Peers::new(100, Some(ValidatorId(0))), Limits::of(&fixture::PARAMETERS));
         let asked = node.asked_for_pieces(0);
         node.bench.cx.now = node.bench.cx.now + after_ms;
         for (peer, indices) in asked.into_iter().take(3) {
@@ -749,7 +754,7 @@ fn among_many_helpers_one_that_signed_is_asked_however_busy_it_is() {
             node.catch_up.asking.ask(&mut node.bench.cx, peer, request.clone());
             node.receive(peer, shards(&Ledger::payment(1), indices));
         }
-        node.bench.cx.limits = Limits::default();
+        node.bench.cx.limits = Limits::of(&fixture::PARAMETERS);
         node.catch_up.set_hop(std::time::Duration::from_millis(1_900));
         (0..150).flat_map(|_| node.asked_for_pieces(8)).filter(|(peer, _)| peer.0 == 1).count()
     });

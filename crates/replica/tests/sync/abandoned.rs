@@ -1,17 +1,17 @@
 //! A store keeps the certificates of abandoned blocks, and not their headers.
 
-use tessel_replica::{Limits, MAX_PIECES};
+use tessel_replica::MAX_PIECES;
 
-use crate::MINUTE_MS;
 use crate::follower::{ARCHIVE, Follower};
 use crate::history::History;
+use crate::{MINUTE_MS, usual};
 
 /// Rivals on one parent are justified too late to be built on, and the block that wins comes far later.
 /// They must not use up a poll's answer, since no other request reaches that far.
 #[test]
 fn a_newcomer_gets_past_abandoned_blocks_that_a_long_stall_follows() {
     for last_finalized in [10, 2] {
-        get_past_rivals_after(History::new(Limits::default(), 10, |height| height <= last_finalized));
+        get_past_rivals_after(History::new(usual(), 10, |height| height <= last_finalized));
     }
 }
 

@@ -11,11 +11,11 @@ use tessel_protocol::fixture::{self, Credulous};
 use tessel_protocol::{
     Account, Address, Chain, Genesis, Header, Height, Round, Rules, Time, ValidatorId, Vote,
 };
-use tessel_replica::{Best, Input, Limits, Machine, Message, Output, Replica, Role, Settings, Setup};
+use tessel_replica::{Best, Input, Machine, Message, Output, Replica, Role, Settings, Setup};
 use tessel_signer::{MemoryMedium, Signer};
 use tessel_store::{MemoryFs, Store};
 
-use crate::certified;
+use crate::{certified, usual};
 
 const ME: ValidatorId = ValidatorId(3);
 
@@ -64,5 +64,5 @@ fn a_validator_that_is_far_behind_holds_no_more_new_bodies_than_two_windows() {
     assert_eq!((replica.status().height, replica.status().anchored), (Height(0), Height(BLOCKS)));
     let held = bodies.iter().filter(|body| !body.is_unique()).count() as u32;
     assert!(held > 0, "it took no body at all");
-    assert!(held <= 2 * Limits::default().window_blocks + 2, "it holds {held} bodies of {BLOCKS} in memory");
+    assert!(held <= 2 * usual().window_blocks + 2, "it holds {held} bodies of {BLOCKS} in memory");
 }

@@ -5,13 +5,13 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use tessel_protocol::{Height, Slot};
 use tessel_replica::{
-    Era, Errand, Found, Holding, Input, Limits, Machine, Message, Phase, Piece, RecordPage, Request, Source,
+    Era, Errand, Found, Holding, Input, Machine, Message, Phase, Piece, RecordPage, Request, Source,
 };
 use tessel_store::{Batch, Heights, Store};
 
 use crate::follower::{ARCHIVE, Follower, PRUNING};
 use crate::history::{Block, History};
-use crate::{MINUTE_MS, small};
+use crate::{MINUTE_MS, small, usual};
 
 /// An archive that has followed the chain up to this height, and was then away until its end.
 fn away_since(history: &History, upstreams: u16, height: u32) -> Follower<'_> {
@@ -281,7 +281,7 @@ fn a_second_snapshot_on_its_way_back_costs_it_no_body() {
 /// must get through, though its body has been asked for most often.
 #[test]
 fn it_takes_a_snapshot_though_more_bodies_are_pruned_than_its_link_takes_requests() {
-    let history = History::new(Limits::default(), 800, |_| true);
+    let history = History::new(usual(), 800, |_| true);
     let upstream = history.store_from(500);
     for round_trip_ms in [5, 50] {
         let mut archive = away_since(&history, 1, 10);

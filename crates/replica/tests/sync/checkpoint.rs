@@ -8,7 +8,7 @@ use tessel_store::Batch;
 
 use crate::follower::{Follower, PRUNING};
 use crate::history::History;
-use crate::{MINUTE_MS, certified, small};
+use crate::{MINUTE_MS, certified, small, usual};
 
 fn checkpoint(history: &History, height: usize) -> TrustedCheckpoint {
     let until = History { blocks: history.blocks[..height].to_vec(), ..history.clone() };
@@ -65,7 +65,7 @@ fn it_serves_with_none_of_the_old_headers_and_then_fills_them_all_in_at_a_window
 /// A skipped round has no header, so it is asked for until the hole has closed past it.
 #[test]
 fn skipped_rounds_do_not_fill_a_followers_link() {
-    let mut history = History::new(Limits::default(), 0, |_| true);
+    let mut history = History::new(usual(), 0, |_| true);
     (1..=1_500).filter(|round| round % 16 != 3).for_each(|round| history.add(round, true));
     let upstream = history.store();
     for round_trip_ms in [20, 100, 600] {

@@ -4,12 +4,12 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tessel_protocol::{Height, Slot};
-use tessel_replica::{Limits, Message, Request};
+use tessel_replica::{Message, Request};
 use tessel_store::Store;
 
 use crate::follower::{ARCHIVE, Follower, PRUNING};
 use crate::history::{History, prune};
-use crate::{denial, with_blocks};
+use crate::{denial, usual, with_blocks};
 
 const SEEDS: u64 = 100;
 /// How long a follower gets once the chain has stopped and its honest upstream stays.
@@ -60,7 +60,7 @@ fn spoil(mut answer: Message, rng: &mut SmallRng) -> Message {
 
 /// Up to 80 blocks, in runs with and without finalize certificates. The last has one.
 fn draw_history(rng: &mut SmallRng) -> History {
-    let limits = Limits::default().map(|_, least, most| match rng.random_range(0..4) {
+    let limits = usual().map(|most, least, _| match rng.random_range(0..4) {
         0 => most,
         _ => (least + rng.random_range(0..8)).min(most),
     });

@@ -11,8 +11,7 @@ use crate::*;
 fn b37_the_work_for_each_block_of_a_stretch_without_finality_does_not_grow_with_its_length() {
     let visits_per_block = |blocks: u32| {
         // With room for few results, the blocks are executed a third time as they become final.
-        let limits =
-            Limits { segment_headers: 64, window_blocks: 16, prefetch_bytes: 1_000, ..Limits::default() };
+        let limits = Limits { segment_headers: 64, window_blocks: 16, prefetch_bytes: 1_000, ..usual() };
         let history = History::new(limits, blocks, |_| false);
         let (upstream, mut node) = (history.store(), Follower::new(&history, 1, ARCHIVE));
         let ms = 20_000 + 20 * u64::from(blocks);
@@ -52,7 +51,7 @@ fn in_a_stretch(history: &History) -> Follower<'_> {
 
 /// With these limits, a foothold is saved after about every fifty blocks.
 fn stretch() -> History {
-    History::new(Limits { prefetch_bytes: 200, ..Limits::default() }, 300, |_| false)
+    History::new(Limits { prefetch_bytes: 200, ..usual() }, 300, |_| false)
 }
 
 fn finalize_all(node: &mut Follower, history: &History) {

@@ -1,10 +1,11 @@
 //! A follower that has started answers only once it has a block that was made since, whatever its clock shows.
 
 use tessel_protocol::{Slot, Time};
-use tessel_replica::{Doubt, Limits, Machine, Phase};
+use tessel_replica::{Doubt, Machine, Phase};
 
 use crate::follower::{Follower, PRUNING};
 use crate::history::History;
+use crate::usual;
 
 /// The chain has a block in each slot, and has this many when the follower starts with an empty disk.
 const PAST: u32 = 30;
@@ -28,7 +29,7 @@ fn doubt_with(upstreams: &[Upstream], clock_ahead_slots: i64) -> Option<Doubt> {
 
 /// Returns the follower's doubt at the end, or the height from which it answered if that is in the past.
 fn follow(upstreams: &[Upstream], clock_ahead_slots: i64) -> Result<Option<Doubt>, u32> {
-    let history = History::new(Limits::default(), PAST + SLOTS, |_| true);
+    let history = History::new(usual(), PAST + SLOTS, |_| true);
     let stores =
         Vec::from_iter(upstreams.iter().map(|_| History { blocks: Vec::new(), ..history.clone() }.store()));
     let slot_ms = history.chain.slot_ms();
@@ -112,7 +113,7 @@ fn a_wrong_clock_costs_no_wait() {
 
 #[test]
 fn a_clock_that_is_set_meanwhile_costs_no_wait() {
-    let history = History::new(Limits::default(), PAST + 1, |_| true);
+    let history = History::new(usual(), PAST + 1, |_| true);
     for starts_in in [PAST + 1_000, PAST - 5] {
         let store = History { blocks: Vec::new(), ..history.clone() }.store();
         let mut follower =

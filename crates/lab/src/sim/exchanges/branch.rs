@@ -46,7 +46,7 @@ impl Branch {
             odds: (pick(&[1, 1, 2, 4]), pick(&[1, 1, 2, 4])),
             blocks_left: pick(&[1, 2, 5, 20, u32::MAX]),
             chain: Arc::clone(&sim.chain),
-            limits: sim.plan.limits,
+            limits: sim.plan.shared_limits(),
             colluders: colluders.validators.clone(),
             from: sim.record.start + colluders.from_s.map_or(0, ms),
             public: sim.chain.origin(),

@@ -9,11 +9,11 @@ use axum::http::{StatusCode, header::CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use tessel_protocol::{Height, Round, encode};
 use tessel_replica::{Errand, Found, Limits, Message, OldBlock, Phase, Piece, Question, Request, Source};
-use tessel_store::{Store, StoreError};
+use tessel_store::StoreError;
 
 use super::{Called, Shared};
 use crate::api::history::final_in;
-use crate::api::{Rejection, extract};
+use crate::api::{Api, Rejection, extract};
 
 const MAX_REQUEST_BYTES: usize = 8_192;
 
@@ -38,8 +38,7 @@ pub async fn sync(State(api): Shared, Extension(caller): Called, body: Body) -> 
         Request::Holding { .. } | Request::Pieces { source: Source::Record { .. } | Source::Bodies, .. }
     ) {
         let request = question.request.clone();
-        let errand =
-            api.read(&caller, move |api, tip| Ok(errand_for(api.node.store(), tip.height, &request)?));
+        let errand = api.read(&caller, move |api, tip| Ok(errand_for(api, tip.height, &request)?));
         if let Some(errand) = errand.await? {
             found = Some(api.run_errand(&caller, errand).await?);
         }
@@ -68,13 +67,14 @@ pub async fn sync(State(api): Shared, Extension(caller): Called, body: Body) -> 
 
 /// A follower that is denied a body takes the newest saved state. A node that has passed over that state, or over bodies
 /// after it, would leave the follower with no way on. So it fetches those bodies instead of denying them.
-fn errand_for(store: &Store, tip: Height, request: &Request) -> Result<Option<Errand>, StoreError> {
+fn errand_for(api: &Api, tip: Height, request: &Request) -> Result<Option<Errand>, StoreError> {
+    let store = api.node.store();
     let Request::Pieces { source: Source::Bodies, indices } = request else {
         return Errand::for_request(store, request);
     };
     let header = indices.first().map(|&round| final_in(store, Round(round))).transpose()?.flatten();
     let Some(height) = header.map(|it| it.height).filter(|&height| height <= tip) else { return Ok(None) };
-    let saved = Limits::default().snapshot_before(tip);
+    let saved = Limits::of(api.node.chain().parameters()).snapshot_before(tip);
     let is_covered = || Ok::<_, StoreError>(height <= saved && store.snapshot_heights()?.contains(&saved));
     Ok((!store.held()?.contains(&height) && !is_covered()?).then_some(Errand::Block(height)))
 }

@@ -119,7 +119,7 @@ fn an_old_header_with_no_way_to_the_anchor_is_kept_only_if_it_was_fetched_with_i
         .into_iter()
         .for_each(|header| _ = bench.blocks.insert(Arc::new(header.clone())));
     [fetched, proposed, distant].into_iter().for_each(|header| bench.certify(header.link()));
-    bench.blocks.enter(Round(far + 2 + PATIENCE_ROUNDS));
+    bench.blocks.enter(&bench.cx, Round(far + 2 + PATIENCE_ROUNDS));
     assert_eq!(rounds(&bench), [2]);
 }
 
@@ -130,7 +130,7 @@ fn a_block_that_is_given_up_no_longer_counts_as_stored() {
     bench.offer(&header, &[]);
     bench.execute(&header);
     bench.sync();
-    bench.blocks.enter(header.round + PATIENCE_ROUNDS + 1);
+    bench.blocks.enter(&bench.cx, header.round + PATIENCE_ROUNDS + 1);
     assert!(!bench.blocks.stored.contains(&header.checkpoint()));
 }
 

@@ -1,0 +1,14 @@
+# B275: thousands of blocks behind
+
+**Open.** A validator that returns must fetch every header that it missed, and verify a certificate for each, before it votes. A snapshot spares it only
+the bodies. With twenty beats a busy chain makes five times as many, so the absence that it can make up within five slots is a fifth as long wherever
+the processor or the link is the limit. It is [B58](B58-twenty-minutes-behind.md) again, sooner. It costs time only.
+
+Found by `a_needed_validator_that_missed_five_minutes_checks_few_certificates_on_both_workers`, whose processors are 80 times slower than real ones: with
+twenty beats, finality resumed after 22.9 s. On a link of 1 Mbit/s, a trace showed 75 headers a second, and so 9.5 s for an absence of 150 s.
+
+What was mended is in [entry 125](125-twenty-beats.md): the number of round trips, and the pace of headers. What is left is the work for each block.
+
+**Not tried:** headers under a finalize certificate are proved by their hashes, so their own certificates could be verified after the validator has
+voted. But the store and the comparison that finds forks take only verified certificates, and a validator looks in them for votes that its record lacks
+before it signs. Voting from a recent final header, and filling the hole afterwards as a node with a trusted checkpoint does, would mend thin links too.
