@@ -70,6 +70,7 @@ Struck(s)    == Min(s.strikes + (IF IsOverdue(s) THEN OverdueStrikes ELSE 1), Mo
 (* L13. Finality lags unless it has lately got further twice. A host that   *)
 (* is late for its own timers makes any link look slow.                     *)
 IsLagging(s) == s.now >= s.finalized_at[2] + 2 * LongBeat * BeatLength + GraceInterval
+IsSteady(s)  == s.finalities = 2 /\ ~IsLagging(s)
 Strain(s)    == (LagsInAHop * s.lags) \div LagTimers
 IsHurried(s) == IsLagging(s) /\ s.hop > FarHop + Strain(s)
 

@@ -39,7 +39,8 @@ Handled(line) ==
                 [round |-> s.round, hop_ms |-> Hop(s), standing |-> Standing(s), may_sign |-> MaySign(s),
                  leads_from |-> LeadsFrom(s), held |-> s.held,
                  is_oriented |-> IsOriented(s), is_listening |-> s.is_listening, bar |-> s.bar, is_stalled |-> s.is_stalled,
-                 absent |-> {round \in s.round .. s.round + LongestRun - 1 : IsAbsent(s, round)}],
+                 absent |-> {round \in s.round .. s.round + LongestRun - 1 : IsAbsent(s, round) /\ ~HasDeputy(s, round)},
+                 leaders |-> <<LeaderOf(s, Max(1, s.round - 1)), Leads(s), LeaderOf(s, s.round + 1)>>],
                 line.shown)
         /\ rules' = s
 

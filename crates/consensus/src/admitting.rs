@@ -39,7 +39,7 @@ impl Consensus {
 
     /// Those who collected the skip pass the certificate on. The round's leader is the first of them.
     pub(crate) fn admit(&mut self, proof: Box<EntryCertificate>, is_news: bool) {
-        if is_news || self.roster.collectors(proof.round - 1).contains(&self.me) {
+        if is_news || self.collectors(proof.round - 1).contains(&self.me) {
             self.act(Action::Announce(Signal::Admitted(proof.clone())));
         }
         self.admission = Some(proof);

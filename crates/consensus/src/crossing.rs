@@ -15,7 +15,8 @@ impl Consensus {
         let now = self.now + clock.since(self.clock);
         let old = std::mem::replace(self, Self::new(chain, self.me, now, highest));
         (self.strikes, self.wary_until, self.clock) = (old.strikes, old.wary_until, clock);
-        (self.measure, self.hurry) = (old.measure, old.hurry);
+        (self.measure, self.hurry, self.hubs) = (old.measure, old.hurry, old.hubs);
+        self.deputies = old.deputies.unappointed();
     }
 
     pub(crate) fn cross(&mut self, origin: Round) {

@@ -1,7 +1,7 @@
 //! One step of the rules, as `spec/Validator.tla` must reproduce it.
 
 use serde::Serialize;
-use tessel_protocol::{Round, Time};
+use tessel_protocol::{Round, Time, ValidatorId};
 
 use crate::{Action, Consensus, Input, LONGEST_RUN, Standing};
 
@@ -29,6 +29,8 @@ struct Shown {
     is_stalled: bool,
     /// The coming rounds whose leaders are absent.
     absent: Vec<Round>,
+    /// Who leads the last round, the present one and the next.
+    leaders: [ValidatorId; 3],
 }
 
 impl Consensus {
@@ -47,6 +49,8 @@ impl Consensus {
             is_listening: self.is_listening(),
             bar: self.bar(),
             is_stalled: self.is_stalled(),
+            leaders: [(self.round() - 1).max(Round(1)), self.round(), self.round() + 1]
+                .map(|it| self.leader(it)),
             absent: coming.filter(|&round| self.is_absent(round)).collect(),
         };
         Handled { input, actions, deadline: self.deadline(), shown }

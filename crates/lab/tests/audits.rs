@@ -110,7 +110,7 @@ fn colluders_cannot_keep_the_lead_by_denying_the_next_leaders_a_block() {
 fn colluders_cannot_keep_the_lead_by_showing_each_block_a_round_later() {
     let (mut called, mut late) = (Round(0), BTreeSet::new());
     let report = run(&scenario("late-capture"), 7, |deed| match deed.message() {
-        Some(Message::Signal { signal: Signal::Call(round), .. }) => called = called.max(*round),
+        Some(Message::Signal { signal: Signal::Call { round, .. }, .. }) => called = called.max(*round),
         Some(Message::Signal { signal: Signal::Certified, best: Some(best) }) if !deed.is_honest => {
             let shown = best.justified.as_ref().map(|certificate| certificate.vote.target().round);
             late.extend(shown.filter(|&round| round < called));

@@ -68,7 +68,10 @@ impl Message {
     /// Transfers, challenges, pings, and the bodies and states of blocks mean the same in every epoch.
     pub fn is_of_an_epoch(&self) -> bool {
         match self {
-            Self::Signal { signal: Signal::Ping(_) | Signal::Pong { .. }, best: None } => false,
+            Self::Signal {
+                signal: Signal::Ping(_) | Signal::Pong { .. } | Signal::Ready { .. },
+                best: None,
+            } => false,
             Self::Transfers { .. } | Self::Received { .. } | Self::Trail(_) => false,
             Self::Ask(request) => request.is_of_an_epoch(),
             Self::Pieces(pieces) => pieces.iter().any(|it| matches!(it, Piece::Best(_) | Piece::Block(_))),

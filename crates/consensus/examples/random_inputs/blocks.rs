@@ -1,7 +1,7 @@
 //! The chain and the disk: blocks that come, are executed, certified, fetched and synced.
 
 use rand::RngExt;
-use tessel_consensus::{Head, Justified, Proposed, Signal};
+use tessel_consensus::{Head, Justified, Proposed, Roster};
 use tessel_protocol::fixture::{checkpoint, finalize, justify};
 use tessel_protocol::{Beat, MAX_BODY_BYTES, Round};
 
@@ -25,7 +25,7 @@ impl Driver {
     pub fn good_round(&mut self) {
         let round = self.rules.round();
         self.view.waiting_bytes = self.pick(&[0, 0, 512, 498_000, 498_001, 998_000, 5_000_000]);
-        self.signal(self.rules.leader(round), Signal::Call(round));
+        self.call_by(self.rules.leader(round), round);
         self.offer();
         self.pass(1_200);
         self.poll();
@@ -38,6 +38,36 @@ impl Driver {
         }
         if self.chance(60) {
             self.certified(finalize(round.0, 0));
+        }
+    }
+
+    /// Rounds that are quick enough for deputies and hubs. Some leaders are ready, some answer late, and some never.
+    pub fn steady_rounds(&mut self) {
+        let most_ms = self.pick(&[100, 200, 600]);
+        for _ in 0..self.pick(&[3, 6, 12]) {
+            let round = self.rules.round();
+            let roster = Roster::new(&self.chain);
+            let coming = roster.leader(round + self.pick(&[0, 1, 11, 12, 13]));
+            match self.pick(&[0, 0, 1, 2, 3, 3]) {
+                0 => self.ready(coming),
+                1 => self.call_by(coming, round),
+                2 if self.chain.size() < 10 => self.pongs(),
+                _ => {}
+            }
+            if self.chance(15) {
+                self.wait();
+            }
+            self.call_by(self.rules.leader(round), round);
+            self.offer();
+            self.poll();
+            self.pass(most_ms);
+            // A leap ages the claims, and ends a doubt.
+            let last = round + self.pick(&[0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 20, 30, 94]);
+            self.certified(justify((last - 1).0, last.0, 0));
+            self.hold(last);
+            self.sync();
+            self.certified(finalize(last.0, 0));
+            self.poll();
         }
     }
 

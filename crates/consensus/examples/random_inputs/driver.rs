@@ -10,13 +10,14 @@ use tessel_protocol::{Chain, Marks, Round, Time, ValidatorId, Vote};
 type Move = fn(&mut Driver);
 
 /// Each with how often it is usually made. A temper makes some far more often, and some never.
-const MOVES: [(Move, u32); 24] = [
+const MOVES: [(Move, u32); 25] = [
     (Driver::wait, 24),
     (Driver::set_clock, 1),
     (Driver::restart, 1),
     (Driver::lose_record, 1),
     (Driver::next_epoch, 1),
     (Driver::good_round, 8),
+    (Driver::steady_rounds, 3),
     (Driver::offer, 8),
     (Driver::execute, 6),
     (Driver::certify, 6),
@@ -178,7 +179,8 @@ impl Driver {
             Action::Rejoin(floor) => self.view.marks = Some(self.view.marks.unwrap_or_default().join(floor)),
             Action::Certify(certificate) if self.chance(80) => self.certified(certificate.vote),
             Action::CertifySkip(certificate) if self.chance(80) => self.skipped(certificate.round),
-            Action::Tell { signal: Signal::Ping(sent), .. } => {
+            Action::Tell { signal: Signal::Ping(sent), .. }
+            | Action::Announce(Signal::Ready { sent: Some(sent) }) => {
                 self.pings.insert(0, sent);
                 self.pings.truncate(10);
             }

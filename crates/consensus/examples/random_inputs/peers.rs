@@ -83,7 +83,17 @@ impl Driver {
         self.skipped(self.rules.round());
         let round = self.rules.round();
         self.clock = self.clock + 2 * self.rules.hop() + self.pick(&[0, 0, 1]);
-        self.signal(self.rules.leader(round), Signal::Call(round));
+        self.call_by(self.rules.leader(round), round);
+    }
+
+    pub fn call_by(&mut self, from: ValidatorId, round: Round) {
+        let quorum_ms = self.pick(&[None, Some(0), Some(1), Some(5), Some(5), Some(80)]);
+        self.signal(from, Signal::Call { round, quorum_ms });
+    }
+
+    pub fn ready(&mut self, from: ValidatorId) {
+        let sent = self.pick(&[None, Some(self.clock - 7)]);
+        self.signal(from, Signal::Ready { sent });
     }
 
     pub fn stray_signal(&mut self) {
@@ -91,9 +101,10 @@ impl Driver {
         let anyone = self.everyone()[0];
         let coming = self.rules.round() + self.pick(&[0, 1, 2]);
         let from = self.pick(&[anyone, self.rules.leader(round), self.rules.leader(coming)]);
-        match self.pick(&[0, 0, 1, 2, 3, 4, 5, 6, 6, 6, 7, 7, 8, 8, 9]) {
+        match self.pick(&[0, 0, 1, 2, 3, 4, 5, 6, 6, 6, 7, 7, 8, 8, 9, 10]) {
             kind @ 0..=5 => self.vote(from, kind, round),
-            6 => self.signal(from, Signal::Call(round)),
+            6 => self.call_by(from, round),
+            9 => self.ready(from),
             7 => self.signal(from, Signal::Ping(self.clock - 7)),
             8 => self.signal(from, Signal::Hurry),
             _ => self.signal(from, Signal::Certified),

@@ -179,11 +179,22 @@ impl Stage {
                 let signal = Signal::Skip { round: Round(number(round)), share: SHARE, again: false };
                 self.give(Input::Signal { from: self.leader(leads), signal });
             }
-            ["the", "leader", "of", leads, "calls", round] => {
-                self.give(Input::Signal {
-                    from: self.leader(leads),
-                    signal: Signal::Call(Round(number(round))),
-                });
+            ["the", "leader", "of", leads, "calls", round, ref claim @ ..] => {
+                let quorum_ms = match *claim {
+                    [] => None,
+                    ["and", "claims", seconds] => Some(ms(seconds) as u16),
+                    _ => return false,
+                };
+                let signal = Signal::Call { round: Round(number(round)), quorum_ms };
+                self.give(Input::Signal { from: self.leader(leads), signal });
+            }
+            ["the", "leaders", "of", first, "to", last, "are", "ready"] => {
+                for round in rounds(first, last) {
+                    self.give(Input::Signal {
+                        from: self.roster.leader(round),
+                        signal: Signal::Ready { sent: None },
+                    });
+                }
             }
             ["the", "leader", "of", leads, "votes"] => {
                 let signal = Signal::Vote { vote: finalize(FIRST.0, 0), share: SHARE, again: false };
@@ -252,6 +263,12 @@ impl Stage {
         let seen = match *words {
             ["its", "round?"] => format!("round {}", self.rules.round()),
             ["its", "hop?"] => format!("a hop takes {:?}", self.rules.hop()),
+            ["whose", "block", "is", "taken", "in", round] => {
+                let round = Round(number(round.trim_end_matches('?')));
+                let mut turns = (0..LONGEST_RUN).map(|ahead| round + ahead);
+                let turn = turns.find(|&turn| self.rules.may_propose(round, self.roster.leader(turn)));
+                turn.map_or("nobody's yet".into(), |turn| format!("that of the leader of {turn}"))
+            }
             ["its", "bar?"] => format!("{:?}", self.rules.bar()),
             ["its", "standing?"] => format!("{:?}", self.rules.standing()),
             ["who", "leads", first, "to", last] => {

@@ -196,6 +196,9 @@ impl Stage {
             Action::CertifySkip(certificate) => self.give(Input::Skipped(certificate.round)),
             Action::Rejoin(floor) => self.node.marks = Some(floor.join(self.node.marks.unwrap_or_default())),
             Action::Tell { to, signal: Signal::Ping(sent) } => self.answer_pings(&to, sent),
+            Action::Announce(Signal::Ready { sent: Some(sent) }) => {
+                self.answer_pings(&Vec::from_iter(self.chain.validators()), sent)
+            }
             _ => {}
         }
     }

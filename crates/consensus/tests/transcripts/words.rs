@@ -1,5 +1,7 @@
 //! What the rules do, in words.
 
+use std::collections::BTreeSet;
+
 use tessel_consensus::{Action, Signal};
 use tessel_protocol::{Marks, Round, ValidatorId, Vote};
 
@@ -45,7 +47,12 @@ impl Stage {
             Action::Announce(Signal::Hurry) => "ask for all votes".into(),
             Action::Answer(_, Signal::Held(it)) => format!("answer held {}", it.round),
             Action::Distrust(validator) => format!("distrust {validator}"),
-            Action::Announce(Signal::Call(round)) => format!("call {round}"),
+            Action::Announce(Signal::Call { round, quorum_ms: None }) => format!("call {round}"),
+            Action::Announce(Signal::Call { round, quorum_ms: Some(ms) }) => {
+                format!("call {round}, and claim {ms} ms")
+            }
+            Action::Announce(Signal::Ready { sent: None }) => "ready".into(),
+            Action::Announce(Signal::Ready { sent: Some(_) }) => "ready, and ping everyone".into(),
             Action::Announce(Signal::Certified) => "announce certificates".into(),
             Action::Tell { to, signal: Signal::Certified } => {
                 format!("tell {}", self.list(to, self.rules.round()))
@@ -87,7 +94,15 @@ impl Stage {
         let run: Vec<_> = leaders.take_while(|leader| to.contains(leader) || *leader == self.me).collect();
         let sample = self.roster.sample(self.chain.beat_at(self.clock()));
         let others: Vec<_> = to.iter().filter(|peer| !run.contains(peer)).collect();
+        let turn_of = |peer: &&ValidatorId| (1..40).find(|&turn| self.roster.leader(Round(turn)) == **peer);
+        let turns = others.iter().map(turn_of).collect::<Option<BTreeSet<_>>>();
+        let turns = turns.filter(|turns| !turns.is_empty()).map(Vec::from_iter);
         let leaders = format!("the leaders of {first} to {}", first + run.len() as u32 - 1);
+        match turns {
+            Some(turns) if run.is_empty() => return format!("the leaders of {turns:?}"),
+            Some(turns) => return format!("{leaders} and of {turns:?}"),
+            None => {}
+        }
         match others.len() {
             0 => leaders,
             count if others.iter().all(|peer| sample.contains(peer)) => {

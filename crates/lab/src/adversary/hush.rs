@@ -71,7 +71,7 @@ impl Tactic for Hush {
                 .uncalled
                 .extract_if(.., |&mut it| hand.timers_of(it).is_some_and(|it| it.round >= round));
             let entered = entered.collect();
-            hand.send_to_arrive(hand.now + CALL_MS, entered, say(Signal::Call(round)));
+            hand.send_to_arrive(hand.now + CALL_MS, entered, say(Signal::Call { round, quorum_ms: Some(0) }));
         }
         let turn = hand.now.0 / TURN_MS + 1;
         if hand.round() == round && std::mem::replace(&mut self.turn, turn) != turn {

@@ -40,7 +40,9 @@ impl Tactic for Hide {
                         self.on_vote(hand, from, vote, share)
                     }
                     Signal::Skip { round, share, .. } => self.on_skip(hand, from, round, share),
-                    Signal::Call(round) if reveal(hand, round) == Reveal::Bait => self.bait(hand, round),
+                    Signal::Call { round, .. } if reveal(hand, round) == Reveal::Bait => {
+                        self.bait(hand, round)
+                    }
                     _ => {}
                 }
             }

@@ -76,7 +76,10 @@ impl Tactic for Lead {
             .extract_if(.., |&mut it| hand.timers_of(it).is_some_and(|it| it.round >= self.round));
         let entered: Vec<_> = entered.collect();
         self.entered = self.entered.or(entered.first().map(|_| hand.now));
-        hand.send(entered, Message::Signal { signal: Signal::Call(self.round), best: None });
+        hand.send(
+            entered,
+            Message::Signal { signal: Signal::Call { round: self.round, quorum_ms: Some(0) }, best: None },
+        );
         self.propose(hand);
         self.trickle(hand);
         hand.now + LOOK_MS
