@@ -16,6 +16,28 @@ pub(crate) fn text_schema(pattern: &str) -> RefOr<Schema> {
     ObjectBuilder::new().schema_type(Type::String).pattern(Some(pattern)).into()
 }
 
+/// Reads a string by `parse`, without a copy of it.
+pub(crate) fn from_text<'de, D: serde::Deserializer<'de>, T>(
+    deserializer: D,
+    parse: fn(&str) -> Result<T, ParseError>,
+) -> Result<T, D::Error> {
+    struct Text<T>(fn(&str) -> Result<T, ParseError>);
+
+    impl<T> serde::de::Visitor<'_> for Text<T> {
+        type Value = T;
+
+        fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+            f.write_str("a string")
+        }
+
+        fn visit_str<E: serde::de::Error>(self, text: &str) -> Result<T, E> {
+            self.0(text).map_err(E::custom)
+        }
+    }
+
+    deserializer.deserialize_str(Text(parse))
+}
+
 /// Gives a type the JSON form of its `Display` and `FromStr`, which write text that matches a pattern.
 macro_rules! as_text {
     ($name:ident, $pattern:expr) => {
@@ -41,9 +63,7 @@ macro_rules! as_text {
 
         impl<'de> serde::Deserialize<'de> for $name {
             fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-                <String as serde::Deserialize>::deserialize(deserializer)?
-                    .parse()
-                    .map_err(serde::de::Error::custom)
+                $crate::encoding::from_text(deserializer, str::parse)
             }
         }
     };
@@ -59,9 +79,7 @@ macro_rules! hex_bytes {
 
         impl std::fmt::Display for $name {
             fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-                let mut text = [0; 2 * $len];
-                hex::encode_to_slice(self.0, &mut text).map_err(|_| std::fmt::Error)?;
-                f.pad(std::str::from_utf8(&text).map_err(|_| std::fmt::Error)?)
+                f.pad(const_hex::Buffer::<$len>::new().format(&self.0))
             }
         }
 
@@ -70,7 +88,9 @@ macro_rules! hex_bytes {
 
             fn from_str(text: &str) -> Result<Self, Self::Err> {
                 let mut bytes = [0; $len];
-                if !$crate::encoding::is_lower_case(text) || hex::decode_to_slice(text, &mut bytes).is_err() {
+                // The library would also take capitals, and a `0x` before as many digits.
+                let is_plain = text.len() == 2 * $len && $crate::encoding::is_lower_case(text);
+                if !is_plain || const_hex::decode_to_slice(text, &mut bytes).is_err() {
                     return Err($crate::ParseError(concat!($len, " bytes in lower-case hex")));
                 }
                 Ok(Self(bytes))
@@ -85,7 +105,8 @@ pub(crate) use {as_text, hex_bytes};
 
 /// Each value has one spelling, so that any edit to a proof is an edit to what it says.
 pub(crate) fn is_lower_case(text: &str) -> bool {
-    !text.bytes().any(|byte| byte.is_ascii_uppercase())
+    // With no early way out, the compiler takes many bytes at a time.
+    !text.bytes().fold(false, |found, byte| found | byte.is_ascii_uppercase())
 }
 
 hex_bytes!(
@@ -154,7 +175,9 @@ pub fn bounded_list<const MOST: usize, T: BorshDeserialize>(
 
 /// Writes 64-bit numbers as JSON strings, since many JSON readers round above 2^53.
 pub mod decimal {
-    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    use super::{ParseError, from_text};
 
     /// Stands for such a number in the OpenAPI description.
     pub struct Decimal;
@@ -173,10 +196,10 @@ pub mod decimal {
 
     impl utoipa::ToSchema for Decimal {}
 
-    fn parse<E: Error>(text: &str) -> Result<u64, E> {
+    fn parse(text: &str) -> Result<u64, ParseError> {
         let canonical = text == "0" || text.starts_with(|c: char| ('1'..='9').contains(&c));
         let number = text.parse().ok().filter(|_| canonical);
-        number.ok_or_else(|| E::custom("expected a whole number below 2^64, as a string of digits"))
+        number.ok_or(ParseError("a whole number below 2^64, as a string of digits"))
     }
 
     pub fn serialize<S: Serializer>(number: &u64, serializer: S) -> Result<S::Ok, S::Error> {
@@ -184,7 +207,7 @@ pub mod decimal {
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
-        parse(&String::deserialize(deserializer)?)
+        from_text(deserializer, parse)
     }
 
     /// The same for a number that may be absent.
@@ -199,7 +222,10 @@ pub mod decimal {
         }
 
         pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<u64>, D::Error> {
-            Option::<String>::deserialize(deserializer)?.map(|text| parse(&text)).transpose()
+            Option::<String>::deserialize(deserializer)?
+                .map(|text| parse(&text))
+                .transpose()
+                .map_err(serde::de::Error::custom)
         }
     }
 }

@@ -39,43 +39,66 @@ pub fn read<T: DeserializeOwned + Serialize>(text: &[u8]) -> Result<T, Error> {
     }
 }
 
+/// The same in one pass, for a `T` that has no enum or map, and always so many `lists`. Its only misspelling that
+/// serde takes is an array for an object, and that makes one list too many.
+pub fn read_plain<T: DeserializeOwned + Serialize>(text: &[u8], lists: usize) -> Result<T, Error> {
+    if check_counts(text)?.lists == lists { serde_json::from_slice(text) } else { read(text) }
+}
+
 /// How much a text holds, outside its strings.
+#[derive(Default)]
 pub struct Counts {
     /// Lists and objects.
     pub containers: usize,
+    pub lists: usize,
     pub commas: usize,
 }
 
 /// Counts without allocating, and refuses a string that is too long. No text of a stranger's is parsed before this.
 pub fn count(text: &[u8]) -> Result<Counts, Error> {
-    let (mut counts, mut string_start) = (Counts { containers: 0, commas: 0 }, None);
-    let mut bytes = text.iter().enumerate();
-    while let Some((at, byte)) = bytes.next() {
-        match (byte, string_start) {
-            (_, Some(start)) if at - start > MAX_STRING_BYTES => {
-                return Err(Error::custom("it holds a string of over 64 KiB"));
-            }
-            (b'"', Some(_)) => string_start = None,
-            (b'\\', Some(_)) => _ = bytes.next(),
-            (b'"', None) => string_start = Some(at + 1),
-            (b'[' | b'{', None) => counts.containers += 1,
-            (b',', None) => counts.commas += 1,
+    let (mut counts, mut rest) = (Counts::default(), text);
+    while let Some(byte) = rest.split_off_first() {
+        match byte {
+            b'"' => rest = after_string(rest)?,
+            b'{' => counts.containers += 1,
+            b'[' => (counts.containers, counts.lists) = (counts.containers + 1, counts.lists + 1),
+            b',' => counts.commas += 1,
             _ => {}
         }
     }
     Ok(counts)
 }
 
+/// What follows the string whose opening quote came just before `text`. One that is never closed takes it all.
+fn after_string(text: &[u8]) -> Result<&[u8], Error> {
+    let mut from = 0;
+    let end = loop {
+        match text.get(from..).and_then(|rest| memchr::memchr2(b'"', b'\\', rest)) {
+            Some(found) if text[from + found] == b'"' => break from + found,
+            Some(found) => from += found + 2,
+            None => break text.len(),
+        }
+    };
+    if end > MAX_STRING_BYTES {
+        return Err(Error::custom("it holds a string of over 64 KiB"));
+    }
+    Ok(text.get(end + 1..).unwrap_or_default())
+}
+
 /// Refuses, without allocating, a text that has more values than any of our formats has at that length.
 /// Serde reads a tagged enum by way of a tree, in which the two bytes `[]` can take 128.
 pub fn check_density(text: &[u8]) -> Result<(), Error> {
-    let Counts { containers, commas } = count(text)?;
+    check_counts(text).map(drop)
+}
+
+fn check_counts(text: &[u8]) -> Result<Counts, Error> {
+    let counts @ Counts { containers, commas, .. } = count(text)?;
     if containers > SPARE_CONTAINERS + text.len() / BYTES_PER_CONTAINER
         || commas > SPARE_COMMAS + text.len() / BYTES_PER_COMMA
     {
         return Err(Error::custom("it holds too many values for its length"));
     }
-    Ok(())
+    Ok(counts)
 }
 
 /// The path to the first place where the two differ. A field that is null may be left out.

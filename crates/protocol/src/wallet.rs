@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ed25519_zebra::VerificationKeyBytes;
 use tessel_ed25519::Claim;
 
-use crate::encoding::{as_text, hex_bytes};
+use crate::encoding::{as_text, hex_bytes, is_lower_case};
 use crate::{Hash, ParseError, SignedTransfer, Transfer};
 
 const PREFIX: Hrp = Hrp::parse_unchecked("tsl");
@@ -78,11 +78,12 @@ impl FromStr for Address {
     type Err = ParseError;
 
     fn from_str(text: &str) -> Result<Self, ParseError> {
-        let decoded = CheckedHrpstring::new::<Bech32m>(text).ok();
+        let decoded = CheckedHrpstring::new::<Bech32m>(text).ok().filter(|decoded| {
+            is_lower_case(text) && decoded.hrp() == PREFIX && decoded.validate_segwit_padding().is_ok()
+        });
         let key = decoded.and_then(|decoded| decoded.byte_iter().collect::<Vec<_>>().try_into().ok());
-        // Writing it again checks the prefix, the case and the padding at once.
-        let address = key.map(Self).filter(|address| address.to_string() == text);
-        address.ok_or(ParseError("an address (tsl1...) with a correct checksum; look for a typing mistake"))
+        key.map(Self)
+            .ok_or(ParseError("an address (tsl1...) with a correct checksum; look for a typing mistake"))
     }
 }
 

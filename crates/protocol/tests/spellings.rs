@@ -1,9 +1,10 @@
 //! Every node of every pinned vector, spelled in some other way, is refused. The SDK has the same test.
 
+use bech32::{Bech32m, Fe32, Fe32IterExt, Hrp};
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 use tessel_protocol::{AccountProof, BlockPage, Evidence, FailureProof, Genesis, Header, Receipt};
-use tessel_protocol::{SignedTransfer, Transfer, json};
+use tessel_protocol::{Address, Hash, SignedTransfer, Transfer, json};
 
 /// The members of an object or the items of an array. No string in the vectors holds a bracket or a comma.
 fn children(text: &str) -> Vec<&str> {
@@ -62,10 +63,14 @@ fn within(text: &str, misspell: fn(&str) -> Vec<String>) -> Vec<String> {
 }
 
 fn assert_one_spelling<T: DeserializeOwned + Serialize>(pinned: &Value) {
-    let text = serde_json::to_string(&json::read::<T>(pinned.to_string().as_bytes()).unwrap()).unwrap();
-    assert!(json::read::<T>(text.as_bytes()).is_ok());
+    assert_one_spelling_for(pinned, json::read::<T>);
+}
+
+fn assert_one_spelling_for<T: Serialize>(pinned: &Value, read: fn(&[u8]) -> serde_json::Result<T>) {
+    let text = serde_json::to_string(&read(pinned.to_string().as_bytes()).unwrap()).unwrap();
+    assert!(read(text.as_bytes()).is_ok());
     for other in misspellings(&text) {
-        assert!(json::read::<T>(other.as_bytes()).is_err(), "read\n{other}\nin place of\n{text}");
+        assert!(read(other.as_bytes()).is_err(), "read\n{other}\nin place of\n{text}");
     }
 }
 
@@ -92,6 +97,10 @@ fn assert_each_has_one_spelling(vectors: &Value) {
     for vector in each("transfers") {
         let signed = json!({ "transfer": vector["transfer"], "signature": vector["signature"] });
         assert_one_spelling::<SignedTransfer>(&signed);
+        assert_one_spelling_for(&signed, |text| json::read_plain::<SignedTransfer>(text, 0));
+        assert_one_spelling_for(&json!([signed, signed]), |text| {
+            json::read_plain::<Vec<SignedTransfer>>(text, 1)
+        });
     }
     for vector in each("proofs") {
         let proof = &vector["proof"];
@@ -115,4 +124,32 @@ fn what_is_absent_may_be_null_or_left_out() {
     assert_eq!(header.as_object_mut().unwrap().remove("parent_certificate"), Some(Value::Null));
     assert!(json::read::<Transfer>(transfer.to_string().as_bytes()).is_ok());
     assert!(json::read::<Header>(header.to_string().as_bytes()).is_ok());
+}
+
+#[test]
+fn a_hash_takes_no_prefix_and_an_address_no_other_prefix_or_padding() {
+    for digits in [62, 64] {
+        assert!(format!("0x{}", "0".repeat(digits)).parse::<Hash>().is_err());
+    }
+    let parse = |prefix, tail: &[Fe32]| {
+        let (prefix, digits) = (Hrp::parse(prefix).unwrap(), [&[Fe32::Q; 51], tail].concat());
+        String::from_iter(digits.into_iter().with_checksum::<Bech32m>(&prefix).chars())
+            .parse::<Address>()
+            .ok()
+    };
+    assert_eq!(parse("tsl", &[Fe32::Q]), Some(Address([0; 32])));
+    assert_eq!([parse("ts", &[Fe32::Q]), parse("tsl1", &[Fe32::Q])], [None; 2]);
+    for tail in [&[][..], &[Fe32::P], &[Fe32::G], &[Fe32::Q; 2]] {
+        assert_eq!(parse("tsl", tail), None);
+    }
+}
+
+#[test]
+fn values_are_counted_outside_strings_and_a_string_may_take_64_kib() {
+    let count = |text: &str| json::count(text.as_bytes()).ok().map(|it| [it.containers, it.lists, it.commas]);
+    assert_eq!(count(r#"{"a\"[,":["\\",[],"{"],"open,[\"#), Some([3, 2, 3]));
+    for end in ["", "\""] {
+        let string = |bytes| count(&format!("[\"{}{end}", ",".repeat(bytes)));
+        assert_eq!([string(1 << 16), string((1 << 16) + 1)], [Some([1, 1, 0]), None]);
+    }
 }

@@ -3,6 +3,7 @@
 use tessel_client::{AccountStatus, Batch, BatchStatus, BlockPage, FailureRequest, FeedUpdate, Inclusion};
 use tessel_client::{NodeStatus, Outcome, Problem, TransferStatus, Update};
 use tessel_ledger::{Origin, Pool, PoolLimits};
+use tessel_protocol::json::read_plain;
 use tessel_protocol::{
     AccountProof, Address, Cursor, Evidence, FailureProof, FailureReason, FeedBlock, fixture,
 };
@@ -17,6 +18,8 @@ use crate::sample::SAMPLE;
 /// The body of any request to the API, or a segment of its path.
 pub fn request(input: &[u8]) -> bool {
     let text = std::str::from_utf8(input).unwrap_or_default();
+    assert_eq!(read_plain::<SignedTransfer>(input, 0).ok(), strict_json(input));
+    assert_eq!(read_plain::<Batch>(input, 1).ok(), strict_json(input));
     let submitted = strict_json(input)
         .map(|one| vec![one])
         .or_else(|| strict_json(input).map(|batch: Batch| batch.transfers));

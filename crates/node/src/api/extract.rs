@@ -8,6 +8,8 @@ use axum::extract::rejection::{PathRejection, QueryRejection};
 use bytes::Bytes;
 use futures_util::StreamExt;
 use serde::{Serialize, de::DeserializeOwned};
+use tessel_client::Batch;
+use tessel_protocol::{SignedTransfer, json};
 use tokio::time::{Instant, timeout_at};
 
 use super::Rejection;
@@ -71,8 +73,18 @@ pub async fn json<T: DeserializeOwned + Serialize>(
 }
 
 pub fn parse<T: DeserializeOwned + Serialize>(text: &[u8]) -> Result<T, Rejection> {
-    // Serde quotes what it could not read, which may be long.
-    let explain =
-        |error: serde_json::Error| format!("this is not the JSON expected: {:.300}", error.to_string());
-    tessel_protocol::json::read(text).map_err(|error| Rejection::Malformed(explain(error)))
+    json::read(text).map_err(explain)
+}
+
+pub fn transfer(text: &[u8]) -> Result<SignedTransfer, Rejection> {
+    json::read_plain(text, 0).map_err(explain)
+}
+
+pub fn batch(text: &[u8]) -> Result<Batch, Rejection> {
+    json::read_plain(text, 1).map_err(explain)
+}
+
+/// Serde quotes what it could not read, which may be long.
+fn explain(error: serde_json::Error) -> Rejection {
+    Rejection::Malformed(format!("this is not the JSON expected: {:.300}", error.to_string()))
 }

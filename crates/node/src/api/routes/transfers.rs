@@ -45,7 +45,7 @@ pub async fn submit(
     Query(wait): Query<Wait>,
     body: Body,
 ) -> Result<Response, Rejection> {
-    let signed: SignedTransfer = extract::json(&caller, body, MAX_TRANSFER_BYTES).await?;
+    let signed = extract::transfer(&extract::bytes(&caller, body, MAX_TRANSFER_BYTES).await?)?;
     let letter = submit_and_wait(&api, &caller, vec![signed], wait.or(DEFAULT_WAIT)).await?.pop();
     respond(&caller, signed.transfer.id(), letter.ok_or(Rejection::Internal)?.answer)
 }
@@ -156,7 +156,7 @@ async fn settled(api: &Arc<Api>, caller: &Arc<Caller>, id: TransferId) -> Result
 
 /// A batch's transfers, and room for their answers.
 fn read_batch(caller: &Caller, text: Bytes) -> Result<(Vec<SignedTransfer>, Claim), Rejection> {
-    let Batch { transfers } = extract::parse(&text)?;
+    let Batch { transfers } = extract::batch(&text)?;
     drop(text);
     if transfers.len() > MAX_BATCH_TRANSFERS {
         return Err(Rejection::TooLarge(MAX_BATCH_TRANSFERS, "transfers"));
