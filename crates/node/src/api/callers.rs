@@ -3,13 +3,14 @@
 use std::collections::HashMap;
 use std::future::poll_fn;
 use std::net::IpAddr;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use axum::http::HeaderMap;
 use bytes::Bytes;
+use tessel_protocol::Chain;
 
 use super::address::client_of;
 use super::quota::{Claim, Holder, Quota, Resource};
@@ -33,6 +34,7 @@ const BRIEF_DESCENDANTS: usize = 8;
 
 pub struct Callers {
     limits: Limits,
+    transfers_per_point: AtomicU32,
     next_holder: AtomicU64,
     /// When all that each client has spent will have been earned back.
     solvent_at: Mutex<HashMap<IpAddr, Arc<Mutex<Instant>>>>,
@@ -63,15 +65,24 @@ pub struct Permit {
 }
 
 impl Callers {
+    /// There are no seats until it is told to [`Self::follow`] a chain.
     pub fn new(limits: &Limits) -> Arc<Self> {
         Arc::new(Self {
             limits: limits.clone(),
+            transfers_per_point: AtomicU32::new(1),
             next_holder: AtomicU64::new(0),
             solvent_at: Mutex::default(),
             connections: Quota::new(Resource::Connections, limits.connections, limits.connections_per_client),
-            seats: Quota::new(Resource::Seats, limits.waiting, limits.waiting_per_client),
+            seats: Quota::new(Resource::Seats, 0, 0),
             bytes: Quota::new(Resource::Bytes, 1_000_000 * usize::from(limits.buffer_megabytes), usize::MAX),
         })
+    }
+
+    /// Takes the limits that go with an epoch's slots.
+    pub fn follow(&self, chain: &Chain) {
+        let capacity = self.limits.capacity(chain);
+        self.seats.resize(capacity.waiting, capacity.waiting_per_client);
+        self.transfers_per_point.store(capacity.transfers_per_point, Relaxed);
     }
 
     /// There is always room, since this may be a health check.
@@ -189,9 +200,21 @@ impl Caller {
     }
 
     pub fn charge(&self, points: u32) {
-        let point = Duration::from_secs(1) / self.all.limits.points_per_second.get();
+        self.owe(self.point() * points);
+    }
+
+    pub fn charge_transfers(&self, count: u32) {
+        self.owe(self.point() * count / self.all.transfers_per_point.load(Relaxed));
+    }
+
+    /// How long it takes to earn a point.
+    fn point(&self) -> Duration {
+        Duration::from_secs(1) / self.all.limits.points_per_second.get()
+    }
+
+    fn owe(&self, time: Duration) {
         let mut solvent_at = lock(&self.solvent_at);
-        *solvent_at = Instant::now().max(*solvent_at) + point * points;
+        *solvent_at = Instant::now().max(*solvent_at) + time;
     }
 
     /// Slows a stream down to the client's rate. False if `most` was not long enough for that.

@@ -21,7 +21,7 @@ use crate::notices::{Notice, Receiver};
 
 /// How many failures are kept for clients that poll instead of waiting.
 const REMEMBERED_FAILURES: usize = 16_384;
-/// How often the permits of clients that have left are freed.
+/// How often the permits of clients that have left are freed, and the limits follow the epoch.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// For waiters who may have missed their news. Sending the transfer again gets them the truth.
 const LOST_TRACK: Rejection = Rejection::Busy("it lost track of who was waiting");
@@ -214,7 +214,11 @@ pub async fn run(api: Arc<Api>, mut notices: Receiver) {
     loop {
         let notice = tokio::select! {
             notice = notices.recv() => notice,
-            _ = sweep.tick() => { desk.sweep(); continue }
+            _ = sweep.tick() => {
+                desk.sweep();
+                api.callers.follow(&api.node.chain());
+                continue;
+            }
         };
         let Some(notice) = notice else { return };
         match notice {

@@ -9,13 +9,11 @@ use super::mailbox::Waiter;
 use super::queue::FairQueue;
 use super::{Api, Rejection};
 
-/// About a second of work. More would only make "busy" come late.
-const QUEUED_TRANSFERS: usize = 32_768;
 /// Larger batches are hardly cheaper for each signature, and hold the core longer.
 const BATCH_TRANSFERS: usize = 256;
 /// The pause after a batch that was not full, so that a steady trickle is batched too.
 const GATHER_PAUSE: Duration = Duration::from_millis(2);
-/// One bad signature sends its whole batch to be checked singly, so its sender pays for more than one.
+/// One bad signature has its batch checked again, and some of that singly, so its sender pays for more than one.
 const BAD_SIGNATURE_POINTS: u32 = 20;
 
 type Unchecked = (SignedTransfer, Waiter);
@@ -23,8 +21,9 @@ type Unchecked = (SignedTransfer, Waiter);
 pub struct Intake(FairQueue<Unchecked>);
 
 impl Intake {
-    pub fn new() -> Self {
-        Self(FairQueue::new(QUEUED_TRANSFERS))
+    /// With room for all of one client's `seats`, since it may write faster than they are checked.
+    pub fn new(seats: usize) -> Self {
+        Self(FairQueue::new(seats))
     }
 
     pub fn push(&self, signed: SignedTransfer, waiter: Waiter) {

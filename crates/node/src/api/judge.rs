@@ -13,8 +13,6 @@ use super::mailbox::{Proof, Waiter};
 use super::queue::FairQueue;
 use super::{Api, Rejection, lock};
 
-/// Room for a client that lost its connection at twice the peak load, and sends everything again.
-const QUEUED_TRANSFERS: usize = 50_000;
 const BATCH_TRANSFERS: usize = 4_096;
 /// After this long on one client's cases, the next client has its turn.
 const TURN_TIME: Duration = Duration::from_millis(20);
@@ -35,8 +33,9 @@ struct Case {
 pub struct Judge(FairQueue<Case>);
 
 impl Judge {
-    pub fn new() -> Self {
-        Self(FairQueue::new(QUEUED_TRANSFERS))
+    /// With room for a client that lost its connection, and sends the transfers of all its `seats` again.
+    pub fn new(seats: usize) -> Self {
+        Self(FairQueue::new(seats))
     }
 
     pub fn refer(&self, transfer: Transfer, waiter: Waiter) {

@@ -76,19 +76,21 @@ impl Api {
     /// Starts the stages on the current runtime.
     fn start(node: Handle, limits: &Limits) -> Arc<Self> {
         let (notices, events) = (node.notices(), node.events());
+        let seats = Limits::default().capacity(&node.chain()).waiting_per_client;
         let api = Arc::new(Self {
             callers: callers::Callers::new(limits),
             readers: readers::Readers::start(),
             errands: errands::Errands::start(),
-            intake: intake::Intake::new(),
+            intake: intake::Intake::new(seats),
             desk: desk::Desk::new(node.tip().height),
-            judge: judge::Judge::new(),
+            judge: judge::Judge::new(seats),
             history: History::abridging(node.store().clone(), callers::MOST_DESCENDANTS),
             timeline: timeline::Timeline::default(),
             metrics: metrics::Metrics::new(),
             has_read_damage: AtomicBool::new(false),
             node,
         });
+        api.callers.follow(&api.node.chain());
         tokio::spawn(intake::run(Arc::clone(&api)));
         tokio::spawn(desk::run(Arc::clone(&api), notices));
         tokio::spawn(judge::run(Arc::clone(&api)));

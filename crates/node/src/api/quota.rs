@@ -69,8 +69,6 @@ impl Holder {
 
 pub struct Quota {
     resource: Resource,
-    most: usize,
-    most_each: usize,
     book: Mutex<Book>,
 }
 
@@ -88,6 +86,8 @@ pub type Lot = usize;
 
 #[derive(Default)]
 struct Book {
+    most: usize,
+    most_each: usize,
     used: usize,
     evictions: u64,
     accounts: HashMap<IpAddr, Account>,
@@ -110,7 +110,13 @@ struct Holding {
 
 impl Quota {
     pub fn new(resource: Resource, most: usize, most_each: usize) -> Arc<Self> {
-        Arc::new(Self { resource, most, most_each, book: Mutex::default() })
+        Arc::new(Self { resource, book: Mutex::new(Book { most, most_each, ..Book::default() }) })
+    }
+
+    /// Nobody loses anything by this, until another asks for room.
+    pub fn resize(&self, most: usize, most_each: usize) {
+        let mut book = lock(&self.book);
+        (book.most, book.most_each) = (most, most_each);
     }
 
     pub fn take(
@@ -130,7 +136,7 @@ impl Quota {
     pub fn barge_in(self: &Arc<Self>, holder: &Arc<Holder>) -> Claim {
         let mut book = lock(&self.book);
         book.add(holder, 1, None);
-        if book.used > self.most {
+        if book.used > book.most {
             book.evict_if_over(0, self.resource);
         }
         Claim { quota: Arc::clone(self), holder: Arc::clone(holder), amount: 1, lot: None }
@@ -138,7 +144,8 @@ impl Quota {
 
     /// Fails for a client that has barged in beyond its own limit.
     pub fn check(&self, client: IpAddr) -> Result<(), Rejection> {
-        let within = lock(&self.book).held_by(client) <= self.most_each;
+        let book = lock(&self.book);
+        let within = book.held_by(client) <= book.most_each;
         if within { Ok(()) } else { Err(Rejection::ShareUsed(self.resource)) }
     }
 
@@ -151,21 +158,21 @@ impl Quota {
     }
 
     fn make_room(&self, holder: &Arc<Holder>, amount: usize, lot: Option<Lot>) -> Result<(), Rejection> {
-        if amount > self.most {
+        let mut book = lock(&self.book);
+        if amount > book.most {
             return Err(Rejection::Busy("its buffers are full, since this is larger than all of them"));
         }
-        let mut book = lock(&self.book);
         // Read under the lock, so that nothing is booked to a holder whose claims were written off.
         holder.eviction().map_or(Ok(()), Err)?;
         let held = book.held_by(holder.client);
         let adds =
             |book: &Book| if lot.is_some_and(|lot| book.claims_on.contains_key(&lot)) { 0 } else { amount };
-        if held + amount > self.most_each {
+        if held + amount > book.most_each {
             return Err(Rejection::ShareUsed(self.resource));
         }
-        while book.used + adds(&book) > self.most {
+        while book.used + adds(&book) > book.most {
             // One large request could otherwise clear the quota of clients who hold next to nothing.
-            let sure_share = self.most / (2 * book.accounts.len());
+            let sure_share = book.most / (2 * book.accounts.len());
             if !book.evict_if_over(sure_share.max(2 * held), self.resource) {
                 return Err(Rejection::ShareUsed(self.resource));
             }

@@ -117,7 +117,7 @@ fn connections_that_say_nothing_keep_no_health_check_out() {
 
 #[test]
 fn a_full_waiting_room_is_cleared_of_whoever_has_most_seats() {
-    let stage = Stage::new(4, Limits { waiting: 10, ..Limits::default() });
+    let stage = Stage::new(4, Limits { waiting: Some(10), ..Limits::default() });
     let lines = (serde_json::to_string(&stage.payment(0, 1)).unwrap() + "\n").repeat(10);
     let head =
         format!("POST /v1/transfers/stream HTTP/1.1\r\nhost: node\r\ncontent-length: {}\r\n", lines.len());

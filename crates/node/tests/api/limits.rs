@@ -4,7 +4,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::num::NonZeroU32;
 
-use tessel_protocol::{Charge, Evidence, Header, Offence, Proposal, ValidatorId, fixture};
+use tessel_protocol::{Charge, Evidence, Genesis, Header, Offence, Proposal, ValidatorId, fixture};
 
 use crate::*;
 
@@ -66,7 +66,7 @@ fn a_stream_of_garbage_is_closed() {
 
 #[test]
 fn a_full_waiting_room_says_busy_and_empties_when_clients_leave() {
-    let stage = Stage::new(4, Limits { waiting_per_client: 3, ..Limits::default() });
+    let stage = Stage::new(4, Limits { waiting_per_client: Some(3), ..Limits::default() });
     let batch: Vec<_> = (0..5).map(|nonce| stage.payment(0, nonce)).collect();
     stage.run(async {
         let outcomes = stage.client.submit_batch(&batch, NOW).await.unwrap();
@@ -86,6 +86,19 @@ fn a_client_over_its_rate_is_told_so() {
         let (status, answer) = raw(&stage, "/v1/status", None).await;
         assert_eq!((status, &json(&answer)["retry"]), (429, &true.into()));
     });
+}
+
+#[test]
+fn a_point_buys_more_transfers_on_a_chain_with_larger_slots() {
+    // A point a second, so the smaller chain's client is in debt for over a minute. The other never is.
+    let statuses = [2_000_000, 80_000_000].map(|slot_bytes| {
+        let limits = Limits { points_per_second: NonZeroU32::MIN, ..Limits::default() };
+        let stage = Stage::of(Genesis { slot_bytes: Some(slot_bytes), ..fixture::genesis(4) }, limits);
+        let batch: Vec<_> = (0..100).map(|nonce| stage.payment(0, nonce)).collect();
+        stage.run(stage.client.submit_batch(&batch, NOW)).unwrap();
+        stage.run(raw(&stage, "/v1/status", None)).0
+    });
+    assert_eq!(statuses, [429, 200]);
 }
 
 #[test]

@@ -55,7 +55,7 @@ fn each_alert_fires_where_it_should_and_nowhere_else_and_each_panel_has_data() {
         launch("offender", 4, &|net| net),
         launch("forked", 1, &|net| net),
         launch("ailing", 1, &|mut net| {
-            net.configs[0].api.waiting_per_client = 1;
+            net.configs[0].api.waiting_per_client = Some(1);
             net
         }),
         launch("slow", 4, &|mut net| {
