@@ -122,6 +122,12 @@ impl Compact {
         std::iter::from_fn(next)
     }
 
+    /// The sender, and the recipient unless that is new.
+    pub fn accounts(self) -> impl Iterator<Item = AccountNumber> {
+        let to = if let Recipient::Known(number) = self.to { Some(number) } else { None };
+        [self.from].into_iter().chain(to)
+    }
+
     /// The transfer that was signed, given the sender's account just before it.
     pub fn expand(&self, chain: ChainId, sender: &Account, to: Address) -> Transfer {
         let Self { amount, fee, last_valid_slot, tag, .. } = *self;

@@ -1,94 +1,120 @@
-//! From an address to its account number, in about 20 bytes an account.
+//! From an address to its account number, in about 10 bytes an account.
 //!
-//! It is a trie over the bits of fingerprints, whose versions share what they agree on. Opening an
+//! It is a trie over the hex digits of fingerprints, whose versions share what they agree on. Opening an
 //! account copies one bucket and the way to it, so no block pays for the size of the whole.
 
+use std::hash::{BuildHasher, Hasher, RandomState};
 use std::sync::Arc;
 
-use tessel_protocol::{AccountNumber, Address, merkle};
+use tessel_protocol::{AccountNumber, Address};
 
 /// A bucket with more entries than this is split.
-const BUCKET_ENTRIES: usize = 64;
+const BUCKET_ENTRIES: usize = 256;
+const DIGIT_BITS: u32 = 4;
 
 /// An address's fingerprint, and its account.
-pub(crate) type Entry = (u64, AccountNumber);
+pub(crate) type Entry = (u32, AccountNumber);
+
+#[derive(Clone, Default)]
+pub(crate) struct Directory {
+    /// Anyone can pay any 32 bytes, so fingerprints without a secret key could be made to collide without end.
+    key: RandomState,
+    top: Node,
+}
 
 #[derive(Clone)]
-pub(crate) enum Directory {
+enum Node {
     /// Sorted.
     Bucket(Arc<[Entry]>),
-    /// Those whose next bit is clear, and those in which it is set.
-    Halves(Arc<[Directory; 2]>),
+    /// By the next digit.
+    Fork(Arc<[Node; 1 << DIGIT_BITS]>),
 }
 
-/// Anyone can pay any 32 bytes, so a plain prefix could be made to collide without end.
-pub(crate) fn fingerprint(address: &Address) -> u64 {
-    let hash = merkle::leaf(&[&address.0]).0;
-    u64::from_le_bytes(std::array::from_fn(|i| hash[i]))
-}
-
-fn half_of(print: u64, depth: u32) -> usize {
-    (print << depth >> (u64::BITS - 1)) as usize
-}
-
-impl Default for Directory {
+impl Default for Node {
     fn default() -> Self {
         Self::Bucket(Arc::default())
     }
 }
 
+/// Which of so many equal parts a fingerprint falls in, going by what follows its first `bits`.
+fn part_of(print: u32, bits: u32, parts: usize) -> usize {
+    ((u64::from(print.unbounded_shl(bits)) * parts as u64) >> u32::BITS) as usize
+}
+
 impl Directory {
-    /// This directory with more entries, which must be sorted.
-    pub fn with(&self, new: &[Entry]) -> Self {
-        self.with_at(0, new)
+    pub fn fingerprint(&self, address: &Address) -> u32 {
+        let mut hasher = self.key.build_hasher();
+        hasher.write(&address.0);
+        hasher.finish() as u32
     }
 
-    fn with_at(&self, depth: u32, new: &[Entry]) -> Self {
-        let split = |[clear, set]: &[Self; 2]| {
-            let (low, high) = new.split_at(new.partition_point(|&(print, _)| half_of(print, depth) == 0));
-            Self::Halves(Arc::new([clear.with_at(depth + 1, low), set.with_at(depth + 1, high)]))
-        };
-        match self {
-            _ if new.is_empty() => self.clone(),
-            Self::Halves(halves) => split(halves),
-            Self::Bucket(old) if !old.is_empty() => {
-                let mut all = [old, new].concat();
-                all.sort();
-                Self::default().with_at(depth, &all)
-            }
-            Self::Bucket(_) if new.len() > BUCKET_ENTRIES && depth < u64::BITS => split(&Default::default()),
-            Self::Bucket(_) => Self::Bucket(new.into()),
-        }
+    /// This directory with more entries, which must be sorted.
+    pub fn with(&self, new: &[Entry]) -> Self {
+        Self { key: self.key.clone(), top: self.top.with(0, new) }
     }
 
     /// The accounts that may have this address: nearly always the right one, or none.
     pub fn candidates(&self, address: &Address) -> impl Iterator<Item = AccountNumber> {
-        let (wanted, mut node, mut depth) = (fingerprint(address), self, 0);
+        let (wanted, mut node, mut bits) = (self.fingerprint(address), &self.top, 0);
         let bucket = loop {
             match node {
-                Self::Bucket(bucket) => break bucket,
-                Self::Halves(halves) => (node, depth) = (&halves[half_of(wanted, depth)], depth + 1),
+                Node::Bucket(bucket) => break bucket,
+                Node::Fork(all) => (node, bits) = (&all[part_of(wanted, bits, all.len())], bits + DIGIT_BITS),
             }
         };
-        let from = &bucket[bucket.partition_point(|&(print, _)| print < wanted)..];
-        from.iter().take_while(move |&&(print, _)| print == wanted).map(|&(_, number)| number)
+        // Fingerprints are spread evenly, so a guess is off by a cache line or so, where bisection would read five.
+        let (before, _) = bucket.split_at(part_of(wanted, bits, bucket.len()));
+        let start = before.iter().rposition(|&(print, _)| print < wanted).unwrap_or(0);
+        let from = bucket[start..].iter().skip_while(move |&&(print, _)| print < wanted);
+        from.take_while(move |&&(print, _)| print == wanted).map(|&(_, number)| number)
+    }
+}
+
+impl Node {
+    /// All fingerprints here agree in their first `bits`.
+    fn with(&self, bits: u32, new: &[Entry]) -> Self {
+        let fork = |old: &[Self; 1 << DIGIT_BITS]| {
+            let before = |digit| new.partition_point(|&(print, _)| part_of(print, bits, old.len()) < digit);
+            let child =
+                |digit: usize| old[digit].with(bits + DIGIT_BITS, &new[before(digit)..before(digit + 1)]);
+            Self::Fork(Arc::new(std::array::from_fn(child)))
+        };
+        match self {
+            _ if new.is_empty() => self.clone(),
+            Self::Fork(old) => fork(old),
+            Self::Bucket(old) if !old.is_empty() => {
+                let (mut all, mut old) = (Vec::with_capacity(old.len() + new.len()), &old[..]);
+                for entry in new {
+                    let (before, after) = old.split_at(old.partition_point(|it| it < entry));
+                    all.extend_from_slice(before);
+                    all.push(*entry);
+                    old = after;
+                }
+                all.extend_from_slice(old);
+                Self::default().with(bits, &all)
+            }
+            Self::Bucket(_) if new.len() > BUCKET_ENTRIES && bits < u32::BITS => fork(&Default::default()),
+            Self::Bucket(_) => Self::Bucket(new.into()),
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use tessel_protocol::merkle;
+
     use super::*;
 
     /// How many entries `new` holds in memory that it does not share with `old`.
-    fn copied(old: Option<&Directory>, new: &Directory) -> usize {
+    fn copied(old: Option<&Node>, new: &Node) -> usize {
         match (old, new) {
-            (Some(Directory::Bucket(old)), Directory::Bucket(new)) if Arc::ptr_eq(old, new) => 0,
-            (Some(Directory::Halves(old)), Directory::Halves(new)) if Arc::ptr_eq(old, new) => 0,
-            (Some(Directory::Halves(old)), Directory::Halves(new)) => {
+            (Some(Node::Bucket(old)), Node::Bucket(new)) if Arc::ptr_eq(old, new) => 0,
+            (Some(Node::Fork(old)), Node::Fork(new)) if Arc::ptr_eq(old, new) => 0,
+            (Some(Node::Fork(old)), Node::Fork(new)) => {
                 old.iter().zip(&**new).map(|(old, new)| copied(Some(old), new)).sum()
             }
-            (_, Directory::Halves(new)) => new.iter().map(|half| copied(None, half)).sum(),
-            (_, Directory::Bucket(new)) => new.len(),
+            (_, Node::Fork(new)) => new.iter().map(|child| copied(None, child)).sum(),
+            (_, Node::Bucket(new)) => new.len(),
         }
     }
 
@@ -98,20 +124,26 @@ mod tests {
 
     #[test]
     fn no_new_account_costs_more_than_a_bucket_and_all_are_found() {
-        let mut directory = Directory::default();
+        let (mut directory, mut by_print) =
+            (Directory::default(), std::collections::HashMap::<_, Vec<_>>::new());
         for number in 0..20_000 {
-            let next = directory.with(&[(fingerprint(&address(number)), number)]);
-            assert!(copied(Some(&directory), &next) <= BUCKET_ENTRIES + 1);
+            let print = directory.fingerprint(&address(number));
+            let next = directory.with(&[(print, number)]);
+            assert!(copied(Some(&directory.top), &next.top) <= BUCKET_ENTRIES + 1);
+            by_print.entry(print).or_default().push(number);
             directory = next;
         }
-        assert!((0..20_000).all(|number| directory.candidates(&address(number)).eq([number])));
-        assert_eq!(directory.candidates(&address(20_000)).count(), 0);
+        for address in (0..21_000).map(address) {
+            let alike = by_print.get(&directory.fingerprint(&address));
+            assert!(directory.candidates(&address).eq(alike.into_iter().flatten().copied()));
+        }
     }
 
     #[test]
     fn equal_fingerprints_share_a_bucket_however_many_they_are() {
-        let entries: Vec<_> = (0..200).map(|number| (fingerprint(&address(0)), number)).collect();
-        let directory = Directory::default().with(&entries[..100]).with(&entries[100..]);
-        assert!(directory.candidates(&address(0)).eq(0..200));
+        let empty = Directory::default();
+        let entries: Vec<_> = (0..600).map(|number| (empty.fingerprint(&address(0)), number)).collect();
+        let directory = empty.with(&entries[..300]).with(&entries[300..]);
+        assert!(directory.candidates(&address(0)).eq(0..600));
     }
 }

@@ -12,6 +12,8 @@ use crate::{InvalidBlock, State, Threads, Transfers};
 const BATCH_SIGNATURES: usize = 2_048;
 /// In smaller batches each signature costs so much more that another thread is no gain.
 const SIGNATURES_PER_THREAD: usize = 256;
+/// How many transfers' accounts are fetched from memory together.
+const PREFETCHED_TRANSFERS: usize = 64;
 
 /// What a block has changed so far.
 #[derive(Clone, Default)]
@@ -132,8 +134,15 @@ impl Draft {
         let check = |claims: Vec<_>| signed(&claims);
         let (executed, is_signed) = threads.check_beside(check, |hand_in| {
             let (mut claims, batch) = (Vec::new(), most.div_ceil(batches.max(1)));
+            let mut ahead = Compact::read_all(self.slot, body).map_while(Result::ok);
+            self.reserve(most);
             for compact in Compact::read_all(self.slot, body) {
                 let compact = compact?;
+                if self.list.len().is_multiple_of(PREFETCHED_TRANSFERS) {
+                    self.state
+                        .tree
+                        .prefetch(ahead.by_ref().take(PREFETCHED_TRANSFERS).flat_map(Compact::accounts));
+                }
                 let (transfer, id) = self.execute(&compact)?;
                 if claims.len() == batch {
                     hand_in(std::mem::take(&mut claims));
@@ -146,6 +155,12 @@ impl Draft {
             Ok(self.finish())
         });
         executed.and_then(|executed| is_signed.then_some(executed).ok_or(InvalidBlock::BadSignature))
+    }
+
+    fn reserve(&mut self, transfers: usize) {
+        self.changes.accounts.reserve(transfers);
+        self.list.reserve(transfers);
+        self.ids.reserve(transfers);
     }
 
     pub(crate) fn account(&self, number: AccountNumber) -> Option<Account> {

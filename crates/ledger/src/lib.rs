@@ -1,5 +1,5 @@
-//! Who owns what, and how a block changes it. Nothing here does IO or reads a clock, and only a caller that
-//! grants [`Threads`] has any started.
+//! Who owns what, and how a block changes it. Nothing here does IO or reads a clock, and threads are started
+//! only to load a large state, or for a caller that grants [`Threads`].
 //!
 //! A [`State`] holds every account and never changes. A [`Draft`] lays a block's transfers over one,
 //! and ends as an [`Executed`] block with a new state that shares all that the block
@@ -8,6 +8,7 @@
 //! Until then transfers wait in a [`Pool`], which also forwards those of this node's own clients to
 //! the coming leaders.
 
+mod addresses;
 mod chunk;
 mod compact;
 mod directory;

@@ -3,24 +3,25 @@
 //! Looking accounts up and hashing them is most of what a block costs. So the blocks are only added up,
 //! and each account is visited once. No rule is applied: the result must be checked against its header.
 
+use std::collections::HashMap;
+
 use tessel_protocol::{Account, AccountNumber, Slot};
 
 use crate::compact::{Compact, Recipient};
 use crate::{InvalidBlock, State, Threads};
 
-/// Its memory goes with the accounts, and not with the blocks, of which there may be hours.
+/// Its memory goes with the accounts that change, and not with the blocks, of which there may be hours.
 pub struct Replay {
     start: State,
     /// For each account, what it has gained and how many transfers it has sent. Sums wrap, and come out right in the end.
-    sums: Vec<(u64, u64)>,
+    sums: HashMap<AccountNumber, (u64, u64)>,
     opened: Vec<Account>,
     burned: u64,
 }
 
 impl Replay {
     pub fn new(start: State) -> Self {
-        let sums = vec![(0, 0); start.tree.len() as usize];
-        Self { burned: start.summary().burned, start, sums, opened: Vec::new() }
+        Self { burned: start.summary().burned, start, sums: HashMap::new(), opened: Vec::new() }
     }
 
     /// Adds the next block.
@@ -32,7 +33,6 @@ impl Replay {
                 Recipient::New(address) => {
                     let number = self.start.new_number(self.opened.len()).ok_or(InvalidBlock::Exhausted)?;
                     self.opened.push(Account { address, balance: 0, nonce: 0 });
-                    self.sums.push((0, 0));
                     number
                 }
             };
@@ -44,7 +44,10 @@ impl Replay {
     }
 
     fn post(&mut self, account: AccountNumber, credit: u64, transfers: u64) -> Result<(), InvalidBlock> {
-        let (gained, sent) = self.sums.get_mut(account as usize).ok_or(InvalidBlock::UnknownAccount)?;
+        if account as usize >= self.start.tree.len() as usize + self.opened.len() {
+            return Err(InvalidBlock::UnknownAccount);
+        }
+        let (gained, sent) = self.sums.entry(account).or_default();
         (*gained, *sent) = (gained.wrapping_add(credit), *sent + transfers);
         Ok(())
     }
@@ -58,7 +61,8 @@ impl Replay {
             account.nonce = account.nonce.wrapping_add(sent);
             (number, account)
         };
-        let changed = (0..).zip(sums).filter(|&(number, sums)| sums != (0, 0) || number >= known);
-        start.with(&changed.map(change).collect::<Vec<_>>(), burned, Threads::ONE)
+        let mut sums = Vec::from_iter(sums);
+        sums.sort_unstable_by_key(|&(number, _)| number);
+        start.with(&sums.into_iter().map(change).collect::<Vec<_>>(), burned, Threads::ONE)
     }
 }

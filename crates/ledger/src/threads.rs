@@ -18,6 +18,11 @@ impl Threads {
         Self(count.max(1))
     }
 
+    /// One for each core, up to `most`.
+    pub(crate) fn available(most: usize) -> Self {
+        Self(thread::available_parallelism().map_or(1, usize::from).min(most))
+    }
+
     pub(crate) fn count(self) -> usize {
         self.0
     }
@@ -27,13 +32,15 @@ impl Threads {
         Self::new(self.0.min(items / least))
     }
 
-    /// Does two things, each with its size, by which they share the threads.
+    /// Does two things, each with its size, by which they share the threads. If either is smaller than `least`,
+    /// they are done in turn.
     pub(crate) fn split<A, B: Send>(
         self,
+        least: usize,
         (first_size, first): (usize, impl FnOnce(Self) -> A),
         (second_size, second): (usize, impl FnOnce(Self) -> B + Send),
     ) -> (A, B) {
-        if self == Self::ONE {
+        if self == Self::ONE || first_size.min(second_size) < least {
             return (first(self), second(self));
         }
         let whole = (first_size + second_size).max(1);

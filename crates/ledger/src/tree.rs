@@ -1,35 +1,68 @@
-//! The accounts, in a Merkle tree whose versions share every subtree that they agree on.
+//! Balances and nonces, in a Merkle tree whose versions share every subtree that they agree on.
+//!
+//! The hashes are those of the protocol's binary tree. But a block's time goes to waiting for memory, once for each
+//! pointer that it follows or counts. So a node here holds two levels of that tree, and a leaf five.
 
+use std::hint::black_box;
 use std::sync::Arc;
 
-use tessel_protocol::{Account, AccountNumber, Hash, merkle};
+use tessel_protocol::{Account, AccountNumber, Address, Hash, merkle};
 
 use crate::Threads;
+use crate::addresses::Addresses;
 
-/// A page holds 2^2 accounts and keeps no hashes but its own. Larger pages would save a little
-/// memory, and cost more hashing for each account that changes.
-const PAGE_LEVEL: u32 = 2;
+/// No hash is kept within a group of 2^3 accounts. Smaller groups would save a little hashing, for 8 bytes an account.
+const GROUP_LEVEL: u32 = 3;
+const LEAF_LEVEL: u32 = GROUP_LEVEL + 2;
 /// Fewer changes than this are not worth a thread.
 const CHANGES_PER_THREAD: usize = 200;
 
 /// An account's new value. Lists of changes are sorted by number.
 pub(crate) type Change = (AccountNumber, Account);
 
-struct Node {
-    hash: Hash,
-    content: Content,
-}
-
-enum Content {
-    Page(Box<[Account]>),
-    /// The right half is absent until the left is full.
-    Halves(Arc<Node>, Option<Arc<Node>>),
-}
-
-/// The root of a tree with the shape of [`merkle::Tree`]. A node of level `l` has room for 2^`l` accounts.
-#[derive(Clone, Default)]
+/// A tree with the shape of [`merkle::Tree`]. A subtree of level `l` has room for 2^`l` accounts.
+#[derive(Clone)]
 pub(crate) struct Tree {
-    root: Option<Arc<Node>>,
+    top: Node,
+    root: Hash,
+    addresses: Addresses,
+}
+
+#[derive(Clone, Default)]
+enum Node {
+    /// Beyond the last account.
+    #[default]
+    Empty,
+    Leaf(Arc<Quartered<[Funds; 1 << LEAF_LEVEL]>>),
+    Fork(Arc<Quartered<[Node; 4]>>),
+}
+
+/// The content comes first, so that it shares a cache line with the count of references.
+#[derive(Clone, Default)]
+#[repr(C)]
+struct Quartered<T> {
+    content: T,
+    hashes: Hashes,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Funds {
+    balance: u64,
+    nonce: u64,
+}
+
+/// Those of a quarter or a half with no account mean nothing.
+#[derive(Clone, Copy)]
+struct Hashes {
+    quarters: [Hash; 4],
+    halves: [Hash; 2],
+}
+
+/// Where a subtree is in a tree of `len` accounts.
+#[derive(Clone, Copy)]
+struct Span {
+    level: u32,
+    first: u64,
     len: u32,
 }
 
@@ -37,124 +70,289 @@ pub(crate) fn tree_over(accounts: &[Account]) -> merkle::Tree {
     merkle::Tree::new(accounts.iter().map(Account::leaf).collect())
 }
 
-fn level_for(len: u32) -> u32 {
-    u64::from(len).next_power_of_two().ilog2().max(PAGE_LEVEL)
+impl Span {
+    fn whole(len: u32) -> Self {
+        let above_leaves = u64::from(len).next_power_of_two().ilog2().saturating_sub(LEAF_LEVEL);
+        Self { level: LEAF_LEVEL + above_leaves.next_multiple_of(2), first: 0, len }
+    }
+
+    fn quarter(self, which: usize) -> Self {
+        Self { level: self.level - 2, first: self.first + ((which as u64) << (self.level - 2)), ..self }
+    }
+
+    fn quarter_of(self, number: AccountNumber) -> usize {
+        (number >> (self.level - 2)) as usize % 4
+    }
+
+    fn is_empty(self) -> bool {
+        self.first >= self.len.into()
+    }
+
+    /// Those of the changes that fall here.
+    fn share_of(self, changes: &[Change]) -> &[Change] {
+        let before = |end| changes.partition_point(|&(number, _)| u64::from(number) < end);
+        &changes[before(self.first)..before(self.first + (1 << self.level))]
+    }
 }
 
-/// Which half of a node of this level holds the account.
-fn goes_right(number: AccountNumber, level: u32) -> bool {
-    number >> (level - 1) & 1 == 1
+impl Funds {
+    fn of(self, address: Address) -> Account {
+        Account { address, balance: self.balance, nonce: self.nonce }
+    }
 }
 
-fn place_in_page(number: AccountNumber) -> u32 {
-    number % (1 << PAGE_LEVEL)
+impl Default for Hashes {
+    fn default() -> Self {
+        Self { quarters: [Hash::ZERO; 4], halves: [Hash::ZERO; 2] }
+    }
+}
+
+impl Hashes {
+    /// Takes the quarters that have changed, and returns the hash of the whole.
+    fn update(&mut self, span: Span, changed: [Option<Hash>; 4]) -> Hash {
+        let join = |[left, right]: &[Hash; 2], right_quarter| match span.quarter(right_quarter).is_empty() {
+            true => *left,
+            false => merkle::parent(left, right),
+        };
+        for (half, pair) in self.quarters.as_chunks_mut::<2>().0.iter_mut().enumerate() {
+            let (left, right) = (changed[2 * half], changed[2 * half + 1]);
+            if left.or(right).is_some() {
+                *pair = [left.unwrap_or(pair[0]), right.unwrap_or(pair[1])];
+                self.halves[half] = join(pair, 2 * half + 1);
+            }
+        }
+        join(&self.halves, 2)
+    }
 }
 
 impl Node {
-    fn page(accounts: Vec<Account>) -> Arc<Self> {
-        Arc::new(Self { hash: tree_over(&accounts).root(), content: Content::Page(accounts.into()) })
-    }
-
-    fn halves(left: Arc<Self>, right: Option<Arc<Self>>) -> Arc<Self> {
-        let hash = right.as_ref().map_or(left.hash, |right| merkle::parent(&left.hash, &right.hash));
-        Arc::new(Self { hash, content: Content::Halves(left, right) })
-    }
-
-    fn with(old: Option<&Arc<Self>>, level: u32, changes: &[Change], threads: Threads) -> Option<Arc<Self>> {
-        if changes.is_empty() {
-            return old.cloned();
+    fn hashes(&self) -> Option<&Hashes> {
+        match self {
+            Self::Empty => None,
+            Self::Leaf(leaf) => Some(&leaf.hashes),
+            Self::Fork(fork) => Some(&fork.hashes),
         }
-        let (mut accounts, left, right) = match old.map(|node| &node.content) {
-            Some(Content::Page(accounts)) => (accounts.to_vec(), None, None),
-            Some(Content::Halves(left, right)) => (Vec::new(), Some(left), right.as_ref()),
-            None => (Vec::new(), None, None),
+    }
+
+    fn child(&self, which: usize) -> &Self {
+        if let Self::Fork(fork) = self { &fork.content[which] } else { &Self::Empty }
+    }
+
+    fn funds(&self, number: AccountNumber) -> Option<Funds> {
+        let Self::Leaf(leaf) = self else { return None };
+        Some(leaf.content[number as usize % leaf.content.len()])
+    }
+
+    fn references(&self) -> usize {
+        match self {
+            Self::Empty => 0,
+            Self::Leaf(leaf) => Arc::strong_count(leaf),
+            Self::Fork(fork) => Arc::strong_count(fork),
+        }
+    }
+
+    /// A changed copy, and its hash.
+    fn with(&self, span: Span, changes: &[Change], addresses: &Addresses, threads: Threads) -> (Self, Hash) {
+        if span.level == LEAF_LEVEL {
+            return self.leaf_with(span, changes, addresses);
+        }
+        // Plain reads wait for memory all at once, where the atomic additions of `clone` would each wait in turn.
+        black_box([0, 1, 2, 3].map(|which| self.child(which).references()));
+        let shares = [0, 1, 2, 3].map(|which| span.quarter(which).share_of(changes));
+        let quarter = |which: usize, threads| match shares[which] {
+            [] => (self.child(which).clone(), None),
+            share => {
+                let (child, hash) = self.child(which).with(span.quarter(which), share, addresses, threads);
+                (child, Some(hash))
+            }
         };
-        if level > PAGE_LEVEL {
-            let middle = changes.partition_point(|&(number, _)| !goes_right(number, level));
-            let (lower, upper) = changes.split_at(middle);
-            let left = |threads| Self::with(left, level - 1, lower, threads);
-            let right = |threads| Self::with(right, level - 1, upper, threads);
-            let (left, right) = match lower.len().min(upper.len()) {
-                ..CHANGES_PER_THREAD => (left(threads), right(threads)),
-                _ => threads.split((lower.len(), left), (upper.len(), right)),
-            };
-            return Some(Self::halves(left?, right));
-        }
-        for &(number, account) in changes {
-            match accounts.get_mut(place_in_page(number) as usize) {
-                Some(place) => *place = account,
-                None => accounts.push(account),
-            }
-        }
-        Some(Self::page(accounts))
+        let half = |left: usize, threads: Threads| {
+            let job = |which: usize| (shares[which].len(), move |threads| quarter(which, threads));
+            threads.split(CHANGES_PER_THREAD, job(left), job(left + 1))
+        };
+        let job =
+            |left: usize| (shares[left].len() + shares[left + 1].len(), move |threads| half(left, threads));
+        let ((a, b), (c, d)) = threads.split(CHANGES_PER_THREAD, job(0), job(2));
+        let mut hashes = self.hashes().copied().unwrap_or_default();
+        let hash = hashes.update(span, [a.1, b.1, c.1, d.1]);
+        (Self::Fork(Arc::new(Quartered { content: [a.0, b.0, c.0, d.0], hashes })), hash)
     }
 
-    fn gather(&self, depth: u32, hashes: &mut Vec<Hash>) {
-        match &self.content {
-            Content::Halves(left, right) if depth > 0 => {
-                [left].into_iter().chain(right).for_each(|half| half.gather(depth - 1, hashes));
-            }
-            _ => hashes.push(self.hash),
+    fn leaf_with(&self, span: Span, changes: &[Change], addresses: &Addresses) -> (Self, Hash) {
+        let mut leaf = if let Self::Leaf(old) = self { Quartered::clone(old) } else { Quartered::default() };
+        let mut is_changed = [false; 4];
+        for &(number, Account { balance, nonce, .. }) in changes {
+            leaf.content[number as usize % (1 << LEAF_LEVEL)] = Funds { balance, nonce };
+            is_changed[span.quarter_of(number)] = true;
         }
+        let hash_group = |which: usize| {
+            let addresses = addresses.starting_at(span.quarter(which).first as u32);
+            let accounts = leaf.content[which << GROUP_LEVEL..].iter().zip(addresses);
+            merkle::root_of_first::<{ 1 << GROUP_LEVEL }>(accounts.map(|(funds, &it)| funds.of(it).leaf()))
+        };
+        let groups = [0, 1, 2, 3].map(|which| is_changed[which].then(|| hash_group(which)));
+        let hash = leaf.hashes.update(span, groups);
+        (Self::Leaf(Arc::new(leaf)), hash)
+    }
+
+    /// Appends the hashes of the subtrees of a level that is below this node's.
+    fn gather(&self, span: Span, level: u32, roots: &mut Vec<Hash>) {
+        let Some(hashes) = self.hashes() else { return };
+        for which in (0..4).filter(|&which| !span.quarter(which).is_empty()) {
+            match span.level - level {
+                1 => roots.extend((which % 2 == 0).then_some(hashes.halves[which / 2])),
+                2 => roots.push(hashes.quarters[which]),
+                _ => self.child(which).gather(span.quarter(which), level, roots),
+            }
+        }
+    }
+}
+
+impl Default for Tree {
+    fn default() -> Self {
+        Self { top: Node::Empty, root: Hash::ZERO, addresses: Addresses::default() }
     }
 }
 
 impl Tree {
     pub fn len(&self) -> u32 {
-        self.len
+        self.addresses.len()
     }
 
     pub fn root(&self) -> Hash {
-        self.root.as_ref().map_or(Hash::ZERO, |root| root.hash)
+        self.root
     }
 
-    /// The roots of the subtrees of a level, which is not below a page's.
+    /// The roots of the subtrees of a level, which is not below a group's.
     pub fn roots(&self, level: u32) -> Vec<Hash> {
-        let mut roots = Vec::new();
-        self.root.iter().for_each(|root| root.gather(level_for(self.len).saturating_sub(level), &mut roots));
+        let (span, mut roots) = (Span::whole(self.len()), Vec::new());
+        if span.level > level {
+            self.top.gather(span, level, &mut roots);
+        } else if !span.is_empty() {
+            roots.push(self.root);
+        }
         roots
     }
 
-    /// This tree with accounts replaced or appended. New numbers must follow on with no gap.
+    /// This tree with balances and nonces replaced, and accounts appended. New numbers must follow on with no gap.
     pub fn with(&self, changes: &[Change], threads: Threads) -> Self {
-        let len = changes.last().map_or(self.len, |&(last, _)| self.len.max(last + 1));
-        let mut root = self.root.clone();
-        for _ in level_for(self.len)..level_for(len) {
-            root = root.map(|left| Node::halves(left, None));
+        if changes.is_empty() {
+            return self.clone();
         }
-        Self { root: Node::with(root.as_ref(), level_for(len), changes, threads), len }
+        let addresses =
+            self.addresses.with(self.opened_by(changes).iter().map(|(_, account)| account.address));
+        let (span, mut top) = (Span::whole(addresses.len()), self.top.clone());
+        for _ in (Span::whole(self.len()).level..span.level).step_by(2) {
+            let hashes = Hashes { quarters: [self.root; 4], halves: [self.root; 2] };
+            top = Node::Fork(Arc::new(Quartered {
+                content: [top, Node::Empty, Node::Empty, Node::Empty],
+                hashes,
+            }));
+        }
+        let (top, root) = top.with(span, changes, &addresses, threads);
+        Self { top, root, addresses }
     }
 
-    /// Walks down to an account's page, showing `passed` each sibling and its level.
-    fn descend(&self, number: AccountNumber, mut passed: impl FnMut(&Node, u32)) -> Option<&[Account]> {
-        let mut node = self.root.as_ref().filter(|_| number < self.len)?;
-        let mut level = level_for(self.len);
-        loop {
-            let (next, sibling) = match &node.content {
-                Content::Page(accounts) => return Some(accounts),
-                Content::Halves(left, right) if goes_right(number, level) => (right.as_ref()?, Some(left)),
-                Content::Halves(left, right) => (left, right.as_ref()),
-            };
-            (node, level) = (next, level - 1);
-            if let Some(sibling) = sibling {
-                passed(sibling, level);
-            }
-        }
+    /// Those of the changes that are of new accounts.
+    pub fn opened_by<'a>(&self, changes: &'a [Change]) -> &'a [Change] {
+        &changes[changes.partition_point(|&(number, _)| number < self.len())..]
     }
 
-    pub fn get(&self, number: AccountNumber) -> Option<&Account> {
-        self.descend(number, |_, _| ())?.get(place_in_page(number) as usize)
+    /// The nodes from the top down to an account's leaf.
+    fn way_to(&self, number: AccountNumber) -> impl Iterator<Item = (&Node, Span)> {
+        let top = (number < self.len()).then(|| (&self.top, Span::whole(self.len())));
+        std::iter::successors(top, move |&(node, span)| {
+            let which = span.quarter_of(number);
+            (span.level > LEAF_LEVEL).then(|| (node.child(which), span.quarter(which)))
+        })
+    }
+
+    pub fn get(&self, number: AccountNumber) -> Option<Account> {
+        let address = *self.addresses.starting_at(number).first()?;
+        Some(self.way_to(number).last()?.0.funds(number)?.of(address))
+    }
+
+    /// Brings accounts into the processor's cache. It takes a step towards each in turn, so that the waits overlap.
+    pub fn prefetch(&self, numbers: impl Iterator<Item = AccountNumber>) {
+        let mut walks: Vec<_> = numbers.map(|number| (number, &self.top)).collect();
+        let mut span = Span::whole(self.len());
+        while span.level > LEAF_LEVEL {
+            walks.iter_mut().for_each(|(number, node)| *node = node.child(span.quarter_of(*number)));
+            span = span.quarter(0);
+        }
+        for (number, leaf) in walks {
+            black_box((leaf.funds(number), self.addresses.starting_at(number).first().copied()));
+        }
     }
 
     /// The siblings on the way up from an account, leaving out those below level `lowest`.
     pub fn path(&self, number: AccountNumber, lowest: u32) -> Vec<Hash> {
         let mut path = Vec::new();
-        let page =
-            self.descend(number, |sibling, level| path.extend((level >= lowest).then_some(sibling.hash)));
-        if let Some(page) = page.filter(|_| lowest < PAGE_LEVEL) {
-            path.extend(tree_over(page).path(place_in_page(number)).into_iter().skip(lowest as usize).rev());
+        for (hashes, span) in self.way_to(number).filter_map(|(node, span)| Some((node.hashes()?, span))) {
+            let (half, quarter) = ((span.quarter_of(number) / 2) ^ 1, span.quarter_of(number) ^ 1);
+            for (depth, first, hash) in
+                [(1, 2 * half, hashes.halves[half]), (2, quarter, hashes.quarters[quarter])]
+            {
+                path.extend(
+                    (span.level - depth >= lowest && !span.quarter(first).is_empty()).then_some(hash),
+                );
+            }
+        }
+        if lowest < GROUP_LEVEL && number < self.len() {
+            let first = number >> GROUP_LEVEL << GROUP_LEVEL;
+            let group: Vec<_> = (0..1 << GROUP_LEVEL).map_while(|place| self.get(first + place)).collect();
+            path.extend(tree_over(&group).path(number - first).into_iter().skip(lowest as usize).rev());
         }
         path.reverse();
         path
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(32))]
+
+        /// Each version is made from any earlier one, so rivals give one number to different addresses.
+        #[test]
+        fn every_version_stays_the_protocols_tree_over_its_own_accounts(
+            steps in prop::collection::vec(
+                (any::<usize>(), prop::collection::vec(any::<u32>(), 0..20), prop_oneof![0..3u32, 0..70u32, 0..5_000u32]),
+                1..10,
+            ),
+        ) {
+            let mut versions = vec![(Tree::default(), Vec::<Account>::new())];
+            for (step, (parent, paid, opened)) in (1..).zip(steps) {
+                let (tree, mut accounts) = versions[parent % versions.len()].clone();
+                let mut changes = BTreeMap::new();
+                for number in paid.iter().filter_map(|number| number.checked_rem(tree.len())) {
+                    let account = &mut accounts[number as usize];
+                    (account.balance, account.nonce) = (account.balance + step, account.nonce + 1);
+                    changes.insert(number, *account);
+                }
+                for number in tree.len()..tree.len() + opened {
+                    let address = Address(Hash::of("test", &(step, number)).0);
+                    changes.insert(number, *accounts.push_mut(Account { address, balance: number.into(), nonce: 0 }));
+                }
+                versions.push((tree.with(&Vec::from_iter(changes), Threads::new(parent % 5)), accounts));
+            }
+            for (tree, accounts) in versions {
+                let plain = tree_over(&accounts);
+                prop_assert_eq!(tree.root(), plain.root());
+                tree.prefetch([0, tree.len(), u32::MAX].into_iter());
+                prop_assert!((0..).map_while(|number| tree.get(number)).eq(accounts.iter().copied()));
+                prop_assert!((0..tree.len()).rev().step_by(13).all(|it| tree.path(it, 0) == plain.path(it)));
+                for level in [3, 4, 7, 8] {
+                    let roots = accounts.chunks(1 << level).map(|subtree| tree_over(subtree).root());
+                    prop_assert!(roots.eq(tree.roots(level)));
+                }
+            }
+        }
     }
 }

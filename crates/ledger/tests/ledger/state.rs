@@ -20,7 +20,7 @@ fn the_tree_has_the_protocols_shape_at_every_size() {
 
 #[test]
 fn impossible_states_are_refused() {
-    for count in [2, 20_000] {
+    for count in [2, 140_000] {
         let mut repeated = accounts(count, 1);
         repeated.push(repeated[0]);
         assert_eq!(State::new(repeated, 0).unwrap_err(), StateError::RepeatedAddress(address(0)));
@@ -31,7 +31,7 @@ fn impossible_states_are_refused() {
 
 #[test]
 fn chunks_verify_alone_and_rebuild_the_state() {
-    for count in [0, 1, 5, 17, 256, 257, 16_384, 16_385, 70_000] {
+    for count in [0, 1, 5, 17, 256, 257, 16_385, 65_536, 65_537] {
         let state = State::new(accounts(count, 3), 9).unwrap();
         let summary = state.summary();
         let chunks: Vec<_> = (0..).map_while(|index| state.chunk(index)).collect();

@@ -1,0 +1,42 @@
+//! Each account's address, by its number. Those never change, so versions of the list share all but its end.
+
+use std::sync::Arc;
+
+use tessel_protocol::{AccountNumber, Address};
+
+/// A block that opens accounts copies up to this many addresses, and the list of segments if it fills one.
+const SEGMENT_ADDRESSES: usize = 4_096;
+
+/// Boxed, so that it takes exactly 128 KiB, which an allocator does not round up.
+type Segment = Arc<Box<[Address]>>;
+
+#[derive(Clone, Default)]
+pub(crate) struct Addresses {
+    full: Arc<[Segment]>,
+    rest: Segment,
+}
+
+impl Addresses {
+    pub fn len(&self) -> u32 {
+        (self.full.len() * SEGMENT_ADDRESSES + self.rest.len()) as u32
+    }
+
+    /// From that of an account to the end of its segment. None if there is no such account.
+    pub fn starting_at(&self, number: AccountNumber) -> &[Address] {
+        let segment = self.full.get(number as usize / SEGMENT_ADDRESSES).unwrap_or(&self.rest);
+        if number < self.len() { &segment[number as usize % SEGMENT_ADDRESSES..] } else { &[] }
+    }
+
+    pub fn with(&self, new: impl ExactSizeIterator<Item = Address>) -> Self {
+        if new.len() == 0 {
+            return self.clone();
+        }
+        let end: Vec<_> = self.rest.iter().copied().chain(new).collect();
+        let (filled, rest) = end.as_chunks::<SEGMENT_ADDRESSES>();
+        let full = match filled {
+            [] => Arc::clone(&self.full),
+            _ => self.full.iter().cloned().chain(filled.iter().map(|it| Arc::new(it[..].into()))).collect(),
+        };
+        Self { full, rest: Arc::new(rest.into()) }
+    }
+}
