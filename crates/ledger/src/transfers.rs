@@ -83,6 +83,11 @@ impl Transfers {
         self.tree.path(index)
     }
 
+    /// What makes an [`Excerpt`](crate::Excerpt) of the block quick. A small block has none.
+    pub fn outline(&self) -> &[Hash] {
+        self.tree.level(crate::excerpt::GROUP_LEVEL)
+    }
+
     /// What the body leaves implicit: each sender's first nonce, in order of appearance.
     pub fn nonces(&self) -> Vec<u8> {
         let (mut seen, mut nonces) = (HashSet::new(), Vec::new());

@@ -79,6 +79,11 @@ impl Tree {
         self.levels.last().and_then(|top| top.first()).copied().unwrap_or(Hash::ZERO)
     }
 
+    /// The nodes so many steps above the leaves, if the tree is that high.
+    pub fn level(&self, level: usize) -> &[Hash] {
+        self.levels.get(level).map_or(&[], Vec::as_slice)
+    }
+
     /// The siblings on the way from a leaf up to the root.
     pub fn path(&self, index: u32) -> Vec<Hash> {
         let sibling = |(depth, level): (usize, &Vec<Hash>)| level.get((index as usize >> depth) ^ 1).copied();

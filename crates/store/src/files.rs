@@ -22,6 +22,7 @@ pub(crate) const SNAPSHOTS: &str = "snapshots";
 /// Segments that a node has set aside.
 pub(crate) const DAMAGED: &str = "damaged";
 pub(crate) const INDEX: &str = "index";
+pub(crate) const STATEMENTS: &str = "statements";
 /// It is there while a migration fills the store.
 pub(crate) const UNFINISHED: &str = "unfinished";
 

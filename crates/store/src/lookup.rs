@@ -13,14 +13,14 @@ use crate::recent::Recent;
 use crate::record::{Item, Key, Kind};
 use crate::{Store, StoreError};
 
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Order {
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Order {
     Ascending,
     Descending,
 }
 
 impl Order {
-    fn of<T>(self, mut items: impl DoubleEndedIterator<Item = T>) -> impl Iterator<Item = T> {
+    pub fn of<T>(self, mut items: impl DoubleEndedIterator<Item = T>) -> impl Iterator<Item = T> {
         std::iter::from_fn(move || if self == Self::Ascending { items.next() } else { items.next_back() })
     }
 }

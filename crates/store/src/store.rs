@@ -20,6 +20,7 @@ use crate::packs::Packs;
 use crate::recent::Recent;
 use crate::record::Tips;
 use crate::snapshot::Snapshots;
+use crate::statements::Statements;
 use crate::write::Writer;
 use crate::{Batch, ERA_BLOCKS, StoreError, heal, migration};
 
@@ -69,6 +70,13 @@ pub(crate) struct Workers {
     pub folding: Background,
     pub saving: Background,
     pub index: Index,
+    pub statements: OnceLock<Statements>,
+}
+
+impl Workers {
+    pub fn indexes(&self) -> impl Iterator<Item = &Index> {
+        [&self.index].into_iter().chain(self.statements.get().map(|statements| &statements.index))
+    }
 }
 
 pub(crate) struct Shared {
@@ -185,6 +193,7 @@ impl Store {
             folding: Background::new("fold", is_threaded)?,
             saving: Background::new("snapshot", is_threaded)?,
             index: Index::open(fs, folder.path.join(INDEX), chain, held, is_threaded)?,
+            statements: OnceLock::new(),
         };
         let shared = Shared {
             packs: Packs::new(folder.inner(PACKS)),

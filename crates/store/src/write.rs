@@ -9,7 +9,7 @@ use tessel_protocol::Height;
 
 use crate::batch::Step;
 use crate::guards::{Confirmed, EvidenceFile};
-use crate::index::Source;
+use crate::index::{Index, Source};
 use crate::log::Segment;
 use crate::record::Record;
 use crate::snapshot::{KEPT, Purpose};
@@ -85,7 +85,7 @@ impl Store {
         let (mut records, bodies) = transaction.finish();
         // It comes first, since the batch may recover some of them.
         if let Some(lost) = self.take_new_losses() {
-            lost.iter().for_each(|heights| workers.index.forget(heights.clone()));
+            workers.indexes().for_each(|index| lost.iter().for_each(|heights| index.forget(heights.clone())));
             records.insert(0, Record::Lost(lost));
         }
         if let Some((height, state)) = skipped {
@@ -99,20 +99,22 @@ impl Store {
         self.append(&mut writer, records, bodies, || {
             for step in &batch.0 {
                 if let Step::Apply(header, transfers) | Step::Recover(header, _, transfers) = step {
-                    workers.index.add(header.height, transfers);
+                    workers.indexes().for_each(|index| index.add(header.height, transfers));
+workers.statements.get().inspect(|it| it.spans.note(header.height, transfers.outline()));
                 }
             }
         })?;
         for heights in &pruned {
             let gaps = Vec::from_iter(self.recent().manifest.held.gaps(heights));
-            gaps.into_iter().for_each(|gap| workers.index.forget(gap));
+            workers.indexes().for_each(|index| gaps.iter().for_each(|gap| index.forget(gap.clone())));
         }
+        let is_lacking = || !workers.indexes().all(Index::is_whole);
         if let Some((_, state)) = skipped {
             self.lend_state(&mut writer, Some(state))?;
         } else if let Some((_, state)) =
-            saved.as_ref().filter(|_| writer.has_lent_state || !workers.index.is_whole())
+            saved.as_ref().filter(|_| writer.has_lent_state || is_lacking())
         {
-            self.lend_state(&mut writer, (!workers.index.is_whole()).then_some(state))?;
+            self.lend_state(&mut writer, is_lacking().then_some(state))?;
         }
         writer.is_fold_due |= !pruned.is_empty();
         self.start_folding(writer)?;
@@ -196,11 +198,12 @@ impl Store {
     /// that one, or takes it back if nothing is lacking.
     fn lend_state(&self, writer: &mut Writer, state: Option<&State>) -> Result<(), StoreError> {
         writer.has_lent_state = state.is_some();
+for index in self.workers()?.indexes() {
         let (store, state) = (self.detached(), state.cloned());
         let source: Source =
             Box::new(move |height| store.transfers(height, state.as_ref().ok_or(StoreError::Indexing)?));
         let held = self.recent().sound();
-        self.index()?.resume(held, source);
+        index.resume(held, source);}
         Ok(())
     }
 }

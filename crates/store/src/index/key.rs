@@ -1,7 +1,7 @@
 //! What the index is searched by.
 
 use tessel_ledger::Transfers;
-use tessel_protocol::{Hash, Transfer, TransferId};
+use tessel_protocol::{Address, Hash, Transfer, TransferId};
 
 /// The start of a hash. After a year at 3,000 transfers a second, one search in 1,500 meets a stranger, which costs only
 /// the reading of a block.
@@ -22,6 +22,19 @@ impl Key {
 
     pub(super) fn all(transfers: &Transfers) -> Vec<Self> {
         transfers.ids().iter().map(Self::of_id).chain(transfers.list().iter().map(Self::of_nonce)).collect()
+    }
+
+    pub fn of_address(address: &Address) -> Self {
+        Self::of_hash(Hash::of("tessel/store-party", address).0)
+    }
+
+    /// Each sender and recipient, once.
+    pub(super) fn of_parties(transfers: &Transfers) -> Vec<Self> {
+        let parties = transfers.list().iter().flat_map(|transfer| [&transfer.from, &transfer.to]);
+        let mut keys = Vec::from_iter(parties.map(Self::of_address));
+        keys.sort_unstable();
+        keys.dedup();
+        keys
     }
 
     fn of_hash([a, b, c, d, e, f, ..]: [u8; 32]) -> Self {

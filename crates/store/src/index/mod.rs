@@ -1,4 +1,4 @@
-//! Which blocks hold a transfer, by its id or by its sender and nonce.
+//! Which blocks hold a transfer, by its id or by its sender and nonce. A second index says which name an address.
 //!
 //! An entry is a [`Key`] and a height. The newest are in memory, and the rest in *runs*: sorted files that never change.
 //! Each run lists the heights that it covers, so the index always knows which of the store's blocks it lacks. It reads
@@ -7,6 +7,7 @@
 
 mod key;
 mod page;
+mod ranges;
 mod run;
 #[cfg(test)]
 mod tests;
@@ -32,6 +33,9 @@ type Heights = RangeSet<Height>;
 /// The transfers of a block that the store holds. `None` if it has gone.
 pub type Source = Box<dyn Fn(Height) -> Result<Option<Transfers>, StoreError> + Send + Sync>;
 
+/// The keys that a block is filed under: two for each transfer at most.
+type KeysOf = fn(&Transfers) -> Vec<Key>;
+
 /// How the index trades memory and writes against the number of files. Tests make these small.
 #[derive(Clone, Copy)]
 struct Sizes {
@@ -56,6 +60,7 @@ pub struct Index {
 struct Shared {
     folder: Folder,
     sizes: Sizes,
+    keys_of: KeysOf,
     is_threaded: bool,
     contents: Mutex<Contents>,
     has_work: Condvar,
@@ -102,10 +107,21 @@ impl Index {
         held: Heights,
         threaded: bool,
     ) -> Result<Self, StoreError> {
-        Self::with_sizes(Folder::new(fs, folder, chain), held, threaded, SIZES)
+        Self::with_sizes(Folder::new(fs, folder, chain), held, threaded, SIZES, Key::all)
     }
 
-    fn with_sizes(folder: Folder, held: Heights, threaded: bool, sizes: Sizes) -> Result<Self, StoreError> {
+    /// The same for an index by sender and by recipient.
+    pub(crate) fn of_accounts(
+        fs: Arc<dyn Fs>,
+        folder: PathBuf,
+        chain: ChainId,
+        held: Heights,
+        threaded: bool,
+    ) -> Result<Self, StoreError> {
+        Self::with_sizes(Folder::new(fs, folder, chain), held, threaded, SIZES, Key::of_parties)
+    }
+
+    fn with_sizes(folder: Folder, held: Heights, threaded: bool, sizes: Sizes, keys_of: KeysOf) -> Result<Self, StoreError> {
         let mut contents = Contents { held, runs: folder.open_runs()?, ..Contents::default() };
         contents.recount();
         let (contents, has_work) = (Mutex::new(contents), Condvar::new());
@@ -113,6 +129,7 @@ impl Index {
         let shared = Arc::new(Shared {
             folder,
             sizes,
+            keys_of,
             is_threaded: threaded,
             contents,
             has_work,
@@ -126,11 +143,11 @@ impl Index {
 
     /// Notes a final block whose body is synced. Blocks may come in any order, and twice. It never waits.
     pub fn add(&self, height: Height, transfers: &Arc<Transfers>) {
-        let transfers = Arc::clone(transfers);
-        self.add_keys(height, 2 * transfers.len(), move || Key::all(&transfers));
+        let (transfers, keys_of) = (Arc::clone(transfers), self.shared.keys_of);
+        self.add_keys(height, 2 * transfers.len(), move || keys_of(&transfers));
     }
 
-    /// The same for any keys, of which there are `entries`.
+    /// The same for any keys, of which there are `entries` at most.
     pub fn add_keys(&self, height: Height, entries: usize, keys: impl FnOnce() -> Vec<Key> + Send + 'static) {
         self.change(|contents| {
             if !contents.held.contains(&height) {

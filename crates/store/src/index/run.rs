@@ -2,6 +2,8 @@
 //!
 //! Keys are hashes, so a key says about where it is. A search takes one to three reads, with nothing in memory.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -13,7 +15,7 @@ use tessel_protocol::{ChainId, Height, encode};
 
 use super::page::{Coding, Entry, PAGE_BYTES, Packer, Page};
 use super::{Heights, Key};
-use crate::StoreError;
+use crate::{Order, StoreError};
 use crate::fs::{Draft, File, Fs, seal, unseal};
 
 /// A run of another version is deleted and built again, like a damaged one.
@@ -175,6 +177,44 @@ impl Run {
             number += 1;
             page = self.page(number)?;
         }
+    }
+
+    /// The same for a range of heights, from one end, until it has added `limit` or more.
+    pub fn find_within(
+        &self,
+        key: Key,
+        heights: &Range<Height>,
+        order: Order,
+        limit: usize,
+        found: &mut BTreeSet<Height>,
+    ) -> io::Result<()> {
+        let Some((first, page)) = self.first_page_with(key)? else { return Ok(()) };
+        let mut last = first;
+        if page.last == key {
+            let next = Some(Key(key.0 + 1)).filter(|next| next.0 < 1 << Key::BITS);
+            let beyond = next.map(|next| self.first_page_with(next)).transpose()?.flatten();
+            last = beyond.map_or(self.pages - 1, |(number, _)| number);
+        }
+        let wanted = (key, heights.start)..(key, heights.end);
+        let pages = self.page_reaching(wanted.start, first..last)?..=self.page_reaching(wanted.end, first..last)?;
+        let mut added = 0;
+        for number in order.of(pages) {
+            let entries = self.page(number)?.filter(|entry| wanted.contains(entry));
+            found.extend(entries.inspect(|_| added += 1).map(|(_, height)| height));
+            if added >= limit {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// The first of these pages whose last entry is not below this one, or else their end.
+    fn page_reaching(&self, entry: Entry, mut pages: Range<u64>) -> io::Result<u64> {
+        while !pages.is_empty() {
+            let middle = pages.start.midpoint(pages.end);
+            if self.page(middle)?.last() < Some(entry) { pages.start = middle + 1 } else { pages.end = middle }
+        }
+        Ok(pages.end)
     }
 
     /// The first page whose last key is this one or a higher one.

@@ -49,7 +49,7 @@ fn folder(fs: &Arc<MemoryFs>) -> Folder {
 }
 
 fn open(fs: &Arc<MemoryFs>, held: Heights, threaded: bool) -> Index {
-    Index::with_sizes(folder(fs), held, threaded, SMALL).unwrap()
+    Index::with_sizes(folder(fs), held, threaded, SMALL, Key::all).unwrap()
 }
 
 fn reopen(fs: &Arc<MemoryFs>, held: Heights) -> Index {

@@ -107,7 +107,7 @@ impl Shared {
         let entries =
             words.iter().map(|&word| Ok((Key(word >> PLACE_BITS), blocks[word as u16 as usize].height)));
         let heights = blocks.iter().map(|block| block.height..block.height + 1).collect();
-        let run = self.folder.write(&heights, total as u64, entries)?;
+        let run = self.folder.write(&heights, words.len() as u64, entries)?;
 
         let mut contents = self.contents.lock();
         contents.recent.drain(..taken);
@@ -130,7 +130,7 @@ impl Shared {
             drop(contents);
             match source(height) {
                 Ok(Some(transfers)) => {
-                    let keys = Key::all(&transfers);
+                    let keys = (self.keys_of)(&transfers);
                     entries += keys.len();
                     let mut contents = self.contents.lock();
                     contents.push(height, keys.len(), move || keys);
