@@ -115,6 +115,10 @@ pub struct Run {
     // entry.
     #[arg(long, hide = true)]
     supervised: bool,
+    /// Answer for each account's transfers, whatever config.toml says. A devnet's nodes do.
+    // It is `statements = true` for one run. The config says what that gains and why validators have it off. See journal/149.
+    #[arg(long)]
+    statements: bool,
 }
 
 impl Run {
@@ -123,6 +127,7 @@ impl Run {
         if format == Format::Json {
             config.log = LogFormat::Json;
         }
+        config.statements = self.statements.then_some(true).or(config.statements);
         if self.supervised {
             thread::Builder::new().name("supervision".into()).spawn(|| {
                 _ = io::copy(&mut io::stdin(), &mut io::sink());

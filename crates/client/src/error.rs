@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tessel_protocol::{ChainId, Evidence, EvidenceError, GenesisError, ProofError};
+use tessel_protocol::{Address, ChainId, Evidence, EvidenceError, GenesisError, ProofError};
 
 use crate::Problem;
 
@@ -28,12 +28,18 @@ pub enum Error {
     Unreachable(String),
     #[error("the feed has had no block for {} s: {why}", .waited.as_secs())]
     Stalled { waited: Duration, why: String },
+    #[error("{0}")]
+    Undecided(String),
     #[error("the node said: {0}")]
     Node(Problem),
     #[error("the node's answer makes no sense ({0}); do not trust this node")]
     Nonsense(String),
     #[error("the node's proof is false ({0}); do not trust this node")]
     Proof(#[from] ProofError),
+    #[error(
+        "the node's transfers of {0} do not add up to its proved balances, so some are left out; do not trust this node"
+    )]
+    Omitted(Address),
     #[error("the node's evidence is false ({0}); do not trust this node")]
     Evidence(#[from] EvidenceError),
     #[error("the node's genesis is invalid: {0}")]
@@ -55,7 +61,13 @@ pub enum Error {
 impl Error {
     /// Whether the same request to the same node can succeed later.
     pub fn is_passing(&self) -> bool {
-        matches!(self, Self::Unreachable(_) | Self::Stalled { .. } | Self::Node(Problem { retry: true, .. }))
+        matches!(
+            self,
+            Self::Unreachable(_)
+                | Self::Stalled { .. }
+                | Self::Undecided(_)
+                | Self::Node(Problem { retry: true, .. })
+        )
     }
 
     pub(crate) fn nonsense(reason: impl ToString) -> Self {

@@ -53,7 +53,7 @@ impl Feed {
     pub(crate) fn new(nodes: Vec<Client>, cursor: Cursor) -> Self {
         let (pacer, reader) = (Pacer::new(nodes.len()), FeedReader::new(cursor));
         let lookout = Lookout::new(&nodes, grace(nodes[0].chain()));
-        let stall = MIN_STALL.max(STALL_SLOTS * nodes[0].chain().slot_duration());
+        let stall = stall_time(nodes[0].chain());
         Self {
             nodes,
             pacer,
@@ -248,7 +248,7 @@ impl Feed {
 }
 
 /// Why a node has no block after `height`, by its own word.
-async fn stall(node: &Client, height: Height, waited: Duration) -> Error {
+pub(crate) async fn stall(node: &Client, height: Height, waited: Duration) -> Error {
     let why = match node.endpoint().status().await {
         Err(error) => error.to_string(),
         Ok(status) if status.chain != node.chain().id() => return Error::OtherChain(status.chain),
@@ -261,6 +261,10 @@ async fn stall(node: &Client, height: Height, waited: Duration) -> Error {
         },
     };
     Error::Stalled { waited, why }
+}
+
+pub(crate) fn stall_time(chain: &Chain) -> Duration {
+    MIN_STALL.max(STALL_SLOTS * chain.slot_duration())
 }
 
 fn grace(chain: &Chain) -> Duration {

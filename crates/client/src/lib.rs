@@ -6,6 +6,7 @@
 //!   certificate travels once for many receipts.
 //! - A [`Feed`] follows the final blocks, and checks that nothing is missing from them. All that it
 //!   decides about a block is in a [`FeedReader`], which does no IO.
+//! - A [`Statement`] is an account's transfers between two proved balances. A [`Watch`] brings them as they come.
 //! - [`Nodes`] are several clients, of which any may be down, slow or lying. A [`Failover`], which
 //!   does no IO either, decides when to call another.
 //! - An [`Upstream`] carries a follower's requests, within one budget of bytes for their answers.
@@ -26,6 +27,7 @@ mod pipeline;
 mod reader;
 mod resolver;
 mod runs;
+mod statement;
 mod types;
 mod upstream;
 mod verifier;
@@ -38,6 +40,7 @@ pub use feed::Feed;
 pub use nodes::{Nodes, Settlement};
 pub use pipeline::{Pipeline, Ticket};
 pub use reader::{FeedReader, Verdict};
+pub use statement::{Posting, Standing, Statement, Watch};
 pub use types::*;
 pub use upstream::Upstream;
 pub use verifier::Verifier;

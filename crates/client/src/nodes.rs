@@ -5,11 +5,11 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use futures_util::stream::{self, SelectAll, Stream, StreamExt};
-use tessel_protocol::{Address, Chain, Cursor, FailureProof, SignedTransfer, Slot, Time};
+use tessel_protocol::{Address, Chain, Cursor, FailureProof, Height, SignedTransfer, Slot, Time};
 use tokio::time::{sleep, sleep_until, timeout};
 
 use crate::endpoint::PATIENCE;
-use crate::{Client, Error, Failover, Feed, Heard, Outcome, Patience, Roster, Verifier};
+use crate::{Client, Error, Failover, Feed, Heard, Outcome, Patience, Roster, Verifier, Watch};
 
 /// How long a node is asked to hold a request open, and the least time between two such requests.
 const WAIT: Duration = Duration::from_secs(20);
@@ -74,6 +74,11 @@ impl Nodes {
     /// Follows the blocks after `cursor` at one node after another, and watches all of them for a fork.
     pub fn feed(&self, cursor: Cursor) -> Feed {
         Feed::new(self.clients.clone(), cursor)
+    }
+
+    /// Follows up to [`MAX_ADDRESSES`](crate::MAX_ADDRESSES) accounts, after a height or else from now on.
+    pub fn watch(&self, addresses: &[Address], after: Option<Height>) -> Watch {
+        Watch::new(self.clients.clone(), addresses, after)
     }
 
     /// The first answer to a question. A node that says "not yet" is asked again until `deadline`.

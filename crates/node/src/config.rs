@@ -26,7 +26,7 @@ use tessel_network::directory::Announcement;
 use tessel_protocol::{Chain, ChainId, TrustedCheckpoint, ValidatorId, Verified, encode};
 use tessel_replica::Limits;
 use tessel_signer::{FileMedium, Medium, Memory, Seals, SharedMemory, Signer};
-use tessel_store::{Store, StoreError};
+use tessel_store::{SPAN_TRANSFERS, Store, StoreError};
 
 use crate::founding::{self, ACCOUNTS_FILE, GENESIS_FILE, PEERS_FILE};
 use crate::{Keys, Retirement, api, files};
@@ -72,6 +72,10 @@ pub struct Config {
     // journal/B09.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub prune_archive: bool,
+    /// Whether the node answers for each account's transfers and past balances. If absent, followers and archives do.
+    // It gains `tessel history` and `tessel watch` at this node. Off on other validators, since it takes a tenth more
+    // disk, and their API is best kept private. Turn it on if one has no follower to serve its clients. See journal/149.
+    pub statements: Option<bool>,
     /// A file from `tessel checkpoint`. A new node starts there, and fills in the earlier headers afterwards.
     // With one, a follower of 1,000,000 blocks served after 4.6 s, where it would first check a certificate
     // for each, at over 1 ms. Off, since only the operator can say whose file to trust. Give one to a new
@@ -162,6 +166,7 @@ impl Config {
             era_blocks: None,
             archive: false,
             prune_archive: false,
+            statements: None,
             checkpoint: None,
             workers: None,
             trace: None,
@@ -323,8 +328,12 @@ impl Config {
     pub fn open_store_to_run(&self, chain: &Chain) -> Result<Store> {
         let path = self.store_path();
         self.place_eras()?;
-        Store::open_healing(&path, &self.data, chain)
-            .with_context(|| format!("cannot open {}", path.display()))
+        let keeps_statements = self.statements.unwrap_or(self.archive || self.follower.is_some());
+        let open = || {
+            let store = Store::open_healing(&path, &self.data, chain)?;
+            keeps_statements.then(|| store.keep_statements(chain, SPAN_TRANSFERS)).transpose().map(|_| store)
+        };
+        open().with_context(|| format!("cannot open {}", path.display()))
     }
 
     /// The state at the store's applied tip. The accounts file is read only while the store has no sound snapshot.

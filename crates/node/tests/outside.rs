@@ -12,6 +12,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use tessel_node::api::Limits;
 use tessel_protocol::{Beat, Height, Round, SignedTransfer, fixture};
 use tessel_replica::Phase;
+use tessel_store::SPAN_TRANSFERS;
 
 use stage::Stage;
 
@@ -184,6 +185,26 @@ fn a_block_a_transfer_and_an_account_each_have_a_page_that_links_to_the_others()
 }
 
 #[test]
+fn an_accounts_page_lists_its_transfers_or_says_why_not() {
+    let (stage, paid, _) = play(4, 0, 8);
+    let (account, latest) =
+        (format!("account/{}", paid.transfer.from), format!("number\">{}<", paid.transfer.nonce));
+    assert_shows(&browse(&stage, &account, "account-bare", "1320,600"), &["keeps no statements"]);
+    stage.handle.store().keep_statements(&stage.chain, SPAN_TRANSFERS).unwrap();
+    let page = browse(&stage, &account, "account-transfers", "1320,1000");
+    assert_shows(&page, &[&latest, "/transfers.csv", "−5"]);
+    assert_eq!(page.matches(&format!("account/{}", paid.transfer.to)).count(), 50);
+    let cursor = page.split("?cursor=").nth(1).unwrap().split('"').next().unwrap();
+    let page = browse(&stage, &format!("{account}?cursor={cursor}"), "account-earlier", "500,1000");
+    assert!(page.contains(&format!(">{}<", paid.transfer.nonce - 50)) && !page.contains(&latest));
+    stage.core().prune();
+    assert_shows(
+        &browse(&stage, &account, "account-pruned", "1320,1000"),
+        &[&latest, "lacks the blocks before"],
+    );
+}
+
+#[test]
 fn hostile_names_and_addresses_stay_text() {
     let (mut genesis, markup) = (fixture::genesis(7), "<img src=x onerror=alert(1)></a></bdi>");
     let names = [
@@ -248,6 +269,7 @@ fn the_pages_show_1200_validators_and_their_fork() {
 #[test]
 fn schemathesis_finds_no_error_and_no_mismatch() {
     let (stage, paid, _) = play(4, 0, 8);
+    stage.handle.store().keep_statements(&stage.chain, SPAN_TRANSFERS).unwrap();
     stage.core().convict([1], [1]);
     let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/schemathesis");
     let (settings, description) =

@@ -100,21 +100,41 @@ impl FinalityProof {
 
     /// Checks it against the chain in its block's epoch.
     pub fn verify(self, chain: &Chain) -> Result<Verified<Self>, ProofError> {
-        self.header.check_provable(chain)?;
-        let mut pairs = self.headers().zip(self.descendants.iter());
-        if !pairs.all(|(parent, header)| header.extends(chain, Some(parent))) {
-            return Err(ProofError::BrokenChain);
-        }
-        drop(pairs);
+        self.check_headers(chain)?;
         self.check_certificate(chain)?;
         Ok(Verified::new(self))
     }
 
+    /// The same for many of one epoch. Their certificates are checked together, and once if neighbours share them.
+    pub fn verify_all(proofs: Vec<Self>, chain: &Chain) -> Result<Vec<Verified<Self>>, ProofError> {
+        proofs.iter().try_for_each(|proof| proof.check_headers(chain).and_then(|()| proof.check_vote()))?;
+        let mut certificates = Vec::from_iter(proofs.iter().map(|proof| proof.certificate.clone()));
+        certificates.dedup();
+        match Certificate::verify_all(certificates, chain) {
+            Some(_) => Ok(proofs.into_iter().map(Verified::new).collect()),
+            None => proofs.into_iter().map(|proof| proof.verify(chain)).collect(),
+        }
+    }
+
+    fn check_headers(&self, chain: &Chain) -> Result<(), ProofError> {
+        self.header.check_provable(chain)?;
+        let mut pairs = self.headers().zip(self.descendants.iter());
+        pairs
+            .all(|(parent, header)| header.extends(chain, Some(parent)))
+            .then_some(())
+            .ok_or(ProofError::BrokenChain)
+    }
+
     pub(crate) fn check_certificate(&self, chain: &Chain) -> Result<(), ProofError> {
+        self.check_vote()?;
+        Ok(self.certificate.clone().verify(chain).map(drop)?)
+    }
+
+    fn check_vote(&self) -> Result<(), ProofError> {
         if self.certificate.vote != (Vote::Finalize { target: self.last().checkpoint() }) {
             return Err(if self.is_abridged() { ProofError::Abridged } else { ProofError::NotFinalized });
         }
-        Ok(self.certificate.clone().verify(chain).map(drop)?)
+        Ok(())
     }
 }
 

@@ -100,7 +100,7 @@ impl Store {
             for step in &batch.0 {
                 if let Step::Apply(header, transfers) | Step::Recover(header, _, transfers) = step {
                     workers.indexes().for_each(|index| index.add(header.height, transfers));
-workers.statements.get().inspect(|it| it.spans.note(header.height, transfers.outline()));
+                    workers.statements.get().inspect(|it| it.spans.note(header.height, transfers.outline()));
                 }
             }
         })?;
@@ -111,9 +111,7 @@ workers.statements.get().inspect(|it| it.spans.note(header.height, transfers.out
         let is_lacking = || !workers.indexes().all(Index::is_whole);
         if let Some((_, state)) = skipped {
             self.lend_state(&mut writer, Some(state))?;
-        } else if let Some((_, state)) =
-            saved.as_ref().filter(|_| writer.has_lent_state || is_lacking())
-        {
+        } else if let Some((_, state)) = saved.as_ref().filter(|_| writer.has_lent_state || is_lacking()) {
             self.lend_state(&mut writer, is_lacking().then_some(state))?;
         }
         writer.is_fold_due |= !pruned.is_empty();
@@ -198,12 +196,13 @@ workers.statements.get().inspect(|it| it.spans.note(header.height, transfers.out
     /// that one, or takes it back if nothing is lacking.
     fn lend_state(&self, writer: &mut Writer, state: Option<&State>) -> Result<(), StoreError> {
         writer.has_lent_state = state.is_some();
-for index in self.workers()?.indexes() {
-        let (store, state) = (self.detached(), state.cloned());
-        let source: Source =
-            Box::new(move |height| store.transfers(height, state.as_ref().ok_or(StoreError::Indexing)?));
-        let held = self.recent().sound();
-        index.resume(held, source);}
+        for index in self.workers()?.indexes() {
+            let (store, state) = (self.detached(), state.cloned());
+            let source: Source =
+                Box::new(move |height| store.transfers(height, state.as_ref().ok_or(StoreError::Indexing)?));
+            let held = self.recent().sound();
+            index.resume(held, source);
+        }
         Ok(())
     }
 }

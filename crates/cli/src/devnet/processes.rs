@@ -25,7 +25,7 @@ impl Processes {
         let spawn = |home: &Path| {
             let log = File::options().create(true).append(true).open(home.join(LOG_FILE))?;
             let mut node = Command::new(&program);
-            node.args(["node", "--supervised", "--home"]).arg(home);
+            node.args(["node", "--supervised", "--statements", "--home"]).arg(home);
             node.stdin(reader.try_clone()?).stdout(log.try_clone()?).stderr(log).spawn()
         };
         let start = |home: PathBuf| {

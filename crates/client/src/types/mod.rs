@@ -2,12 +2,18 @@
 
 mod feed;
 mod problem;
+mod statement;
 mod status;
 mod transfer;
+mod utc;
 mod validators;
 
 pub use feed::{FeedUpdate, HandoverPage, HeaderPage, PREFER_BRIEF};
 pub use problem::Problem;
+pub use statement::{
+    AccountUpdate, Balances, Entry, EntryBlock, EntryPage, MAX_ADDRESSES, MAX_PAGE_ENTRIES, Neighbours,
+    Period, Position, ProvedAccount,
+};
 pub use status::{
     AccountStatus, CURRENT_WITHIN_SLOTS, EvidenceStatus, NodeStatus, Phase, READY_WITHIN_SLOTS, RoundSummary,
 };
@@ -15,4 +21,5 @@ pub use tessel_protocol::BlockPage;
 pub use transfer::{
     Batch, BatchStatus, FailureRequest, Inclusion, MAX_BATCH_TRANSFERS, Outcome, TransferStatus, Update,
 };
+pub use utc::Utc;
 pub use validators::{OwnVotes, Presence, Release, ValidatorStatus, Validators};

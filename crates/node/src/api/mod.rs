@@ -34,6 +34,7 @@ mod rejection;
 mod routes;
 mod server;
 mod socket;
+mod statements;
 mod status;
 mod stretches;
 mod timeline;
@@ -62,6 +63,8 @@ struct Api {
     node: Handle,
     callers: Arc<callers::Callers>,
     readers: readers::Readers,
+    /// Whoever has an old state worked out holds this.
+    rewinding: readers::Turns,
     errands: errands::Errands,
     intake: intake::Intake,
     desk: desk::Desk,
@@ -80,6 +83,7 @@ impl Api {
         let api = Arc::new(Self {
             callers: callers::Callers::new(limits),
             readers: readers::Readers::start(),
+            rewinding: readers::Turns::start(1),
             errands: errands::Errands::start(),
             intake: intake::Intake::new(seats),
             desk: desk::Desk::new(node.tip().height),
@@ -94,6 +98,7 @@ impl Api {
         tokio::spawn(intake::run(Arc::clone(&api)));
         tokio::spawn(desk::run(Arc::clone(&api), notices));
         tokio::spawn(judge::run(Arc::clone(&api)));
+        tokio::spawn(statements::run(Arc::clone(&api)));
         tokio::spawn(timeline::run(Arc::clone(&api), events));
         api
     }

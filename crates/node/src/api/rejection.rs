@@ -6,6 +6,7 @@ use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use tessel_client::Problem;
 use tessel_ledger::Refusal;
+use tessel_protocol::Height;
 use tessel_store::StoreError;
 
 use super::quota::Resource;
@@ -22,6 +23,14 @@ pub enum Rejection {
         "there is no such route; a node's URL has no path such as /v1, and /openapi.json lists the routes"
     )]
     UnknownRoute,
+    #[error(
+        "this node lacks some of the blocks before height {before}; begin there or later, or ask an archive"
+    )]
+    Lacking { before: Height },
+    #[error(
+        "this node keeps no statements; ask a follower or an archive, or set statements = true in its config.toml"
+    )]
+    NoStatements,
     #[error("this route does not take that method; see /openapi.json")]
     Method,
     #[error("the request holds more than {0} {1}; send less at a time")]
@@ -73,7 +82,9 @@ impl Rejection {
             | Self::Evicted(_)
             | Self::WriteOverdue(_)
             | Self::NotFinalizing => StatusCode::SERVICE_UNAVAILABLE,
-            Self::Refused(Refusal::HistoryUnavailable) => StatusCode::GONE,
+            Self::Refused(Refusal::HistoryUnavailable) | Self::Lacking { .. } | Self::NoStatements => {
+                StatusCode::GONE
+            }
             Self::Refused(_) | Self::Undecided(_) | Self::Unprovable(_) | Self::Paid => StatusCode::CONFLICT,
             Self::Malformed(_) => StatusCode::BAD_REQUEST,
             Self::NotFound(_) | Self::UnknownRoute => StatusCode::NOT_FOUND,
@@ -91,6 +102,8 @@ impl Rejection {
             Self::Refused(refusal) => (refusal.code(), refusal.retry()),
             Self::Malformed(_) => ("malformed", false),
             Self::NotFound(_) => ("not_found", true),
+            Self::Lacking { .. } => Self::Refused(Refusal::HistoryUnavailable).code(),
+            Self::NoStatements => ("no_statements", true),
             Self::UnknownRoute => ("unknown_route", false),
             Self::Method => ("method_not_allowed", false),
             Self::TooLarge(..) => ("too_large", false),

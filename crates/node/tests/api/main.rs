@@ -11,6 +11,7 @@ mod outcomes;
 mod screening;
 #[path = "../stage/mod.rs"]
 mod stage;
+mod statements;
 
 use std::time::Duration;
 

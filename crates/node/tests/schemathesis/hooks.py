@@ -40,6 +40,10 @@ def before_call(context, case, kwargs):
         case.body = PAID
     elif case.path == "/v1/transfers/batch":
         case.body = {"transfers": [PAID, *case.body["transfers"][:9]]}
+    elif case.path in ("/v1/balances", "/v1/feed/accounts"):
+        case.query["addresses"] = PAID["transfer"]["from"]
+    elif case.path == "/v1/heights":
+        case.query["time"] = "1970-01-01"
     elif case.path == "/v1/failures":
         case.body = {"transfer": {**PAID["transfer"], "amount": case.body["transfer"]["amount"]}}
 

@@ -68,10 +68,16 @@ impl Stage {
 
     /// The same, with other names in the fixture's genesis.
     pub fn of(genesis: Genesis, limits: Limits) -> Self {
-        let state = State::new(devnet::accounts(WALLETS), 0).unwrap();
-        let (supply, summary) = (u64::from(WALLETS) * devnet::FIRST_BALANCE, state.summary());
-        let genesis = Genesis { supply, state: summary, ..genesis };
-        Self::around(Core::new(Arc::new(Chain::new(genesis).unwrap()), state), limits)
+        Self::around(Core::funding(genesis, WALLETS), limits)
+    }
+
+    /// With a store in a real folder, which keeps statements.
+    #[allow(dead_code, reason = "only a benchmark uses it")]
+    pub fn on_disk(validators: u16, wallets: u32, folder: &std::path::Path) -> Self {
+        let core = Core::funding(fixture::genesis(validators), wallets);
+        let store = Store::open(folder, core.chain.id()).unwrap();
+        store.keep_statements(&core.chain, tessel_store::SPAN_TRANSFERS).unwrap();
+        Self::around(Core { store, ..core }, Limits::default())
     }
 
     /// A node that starts with proof of a fork on its disk, and whose core has not yet taken a step.
@@ -147,6 +153,12 @@ impl Stage {
 }
 
 impl Core {
+    fn funding(genesis: Genesis, wallets: u32) -> Self {
+        let state = State::new(devnet::accounts(wallets), 0).unwrap();
+        let (supply, summary) = (u64::from(wallets) * devnet::FIRST_BALANCE, state.summary());
+        Self::new(Arc::new(Chain::new(Genesis { supply, state: summary, ..genesis }).unwrap()), state)
+    }
+
     fn new(chain: Arc<Chain>, state: State) -> Self {
         let status = Status {
             chain: Arc::clone(&chain),
@@ -217,7 +229,10 @@ impl Core {
 
     /// Puts a transfer in the pool as if another node had forwarded it.
     pub fn receive(&mut self, signed: SignedTransfer) {
-        let verified = signed.verify(&self.chain).unwrap();
+        self.admit(signed.verify(&self.chain).unwrap());
+    }
+
+    pub fn admit(&mut self, verified: tessel_protocol::Verified<SignedTransfer>) {
         self.pool.admit(verified, Origin::Peer(ValidatorId(1)), Time(0)).unwrap();
     }
 

@@ -121,7 +121,13 @@ impl Index {
         Self::with_sizes(Folder::new(fs, folder, chain), held, threaded, SIZES, Key::of_parties)
     }
 
-    fn with_sizes(folder: Folder, held: Heights, threaded: bool, sizes: Sizes, keys_of: KeysOf) -> Result<Self, StoreError> {
+    fn with_sizes(
+        folder: Folder,
+        held: Heights,
+        threaded: bool,
+        sizes: Sizes,
+        keys_of: KeysOf,
+    ) -> Result<Self, StoreError> {
         let mut contents = Contents { held, runs: folder.open_runs()?, ..Contents::default() };
         contents.recount();
         let (contents, has_work) = (Mutex::new(contents), Condvar::new());

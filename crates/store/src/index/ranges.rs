@@ -11,19 +11,27 @@ use crate::Order;
 impl Index {
     /// The first `limit` of these heights, from one end, that are under any of the keys or are not indexed. So it is never
     /// unsure, and its cost goes with `limit` and the number of runs.
-    pub fn candidates(&self, keys: &[Key], mut heights: Range<Height>, order: Order, limit: usize) -> Vec<Height> {
+    pub fn candidates(
+        &self,
+        keys: &[Key],
+        mut heights: Range<Height>,
+        order: Order,
+        limit: usize,
+    ) -> Vec<Height> {
         if heights.is_empty() {
             return Vec::new();
         }
         let contents = self.shared.contents.lock();
         let mut runs = contents.runs.clone();
-        let recent = Vec::from_iter(contents.recent.iter().filter(|it| heights.contains(&it.height)).cloned());
+        let recent =
+            Vec::from_iter(contents.recent.iter().filter(|it| heights.contains(&it.height)).cloned());
         drop(contents);
 
         let (mut found, mut unsearched) = (BTreeSet::new(), Heights::from_iter([heights.clone()]));
         for block in recent {
             unsearched.remove(block.height..block.height + 1);
-            found.extend(keys.iter().any(|key| block.keys.binary_search(key).is_ok()).then_some(block.height));
+            found
+                .extend(keys.iter().any(|key| block.keys.binary_search(key).is_ok()).then_some(block.height));
         }
         runs.sort_by_key(|run| run.heights().first().map(|first| first.start));
         for run in order.of(runs.iter()) {
@@ -34,7 +42,10 @@ impl Index {
                 (None, _) => {}
             }
             if run.heights().overlaps(&heights) {
-                match keys.iter().try_for_each(|&key| run.find_within(key, &heights, order, limit, &mut found)) {
+                match keys
+                    .iter()
+                    .try_for_each(|&key| run.find_within(key, &heights, order, limit, &mut found))
+                {
                     Ok(()) => remove_all(&mut unsearched, run.heights()),
                     Err(error) => self.shared.note_damage(run, &error),
                 }

@@ -3,8 +3,8 @@
 //! Keys are hashes, so a key says about where it is. A search takes one to three reads, with nothing in memory.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -15,8 +15,8 @@ use tessel_protocol::{ChainId, Height, encode};
 
 use super::page::{Coding, Entry, PAGE_BYTES, Packer, Page};
 use super::{Heights, Key};
-use crate::{Order, StoreError};
 use crate::fs::{Draft, File, Fs, seal, unseal};
+use crate::{Order, StoreError};
 
 /// A run of another version is deleted and built again, like a damaged one.
 const VERSION: u32 = 1;
@@ -196,7 +196,8 @@ impl Run {
             last = beyond.map_or(self.pages - 1, |(number, _)| number);
         }
         let wanted = (key, heights.start)..(key, heights.end);
-        let pages = self.page_reaching(wanted.start, first..last)?..=self.page_reaching(wanted.end, first..last)?;
+        let pages =
+            self.page_reaching(wanted.start, first..last)?..=self.page_reaching(wanted.end, first..last)?;
         let mut added = 0;
         for number in order.of(pages) {
             let entries = self.page(number)?.filter(|entry| wanted.contains(entry));
@@ -212,7 +213,11 @@ impl Run {
     fn page_reaching(&self, entry: Entry, mut pages: Range<u64>) -> io::Result<u64> {
         while !pages.is_empty() {
             let middle = pages.start.midpoint(pages.end);
-            if self.page(middle)?.last() < Some(entry) { pages.start = middle + 1 } else { pages.end = middle }
+            if self.page(middle)?.last() < Some(entry) {
+                pages.start = middle + 1
+            } else {
+                pages.end = middle
+            }
         }
         Ok(pages.end)
     }

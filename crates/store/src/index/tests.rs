@@ -7,6 +7,7 @@ use std::time::Duration;
 use tessel_protocol::Hash;
 
 use super::*;
+use crate::Order;
 use crate::fs::{Call, MemoryFs};
 use common::World;
 
@@ -88,6 +89,32 @@ fn bytes(fs: &MemoryFs) -> u64 {
 
 fn wait_until(is_done: impl Fn() -> bool) {
     assert!((0..24_000).any(|_| is_done() || (thread::sleep(Duration::from_millis(5)), false).1));
+}
+
+#[test]
+fn a_range_is_searched_from_either_end_however_many_pages_one_key_fills() {
+    const BLOCKS: u32 = 9_000;
+    // The highest possible key is in every block, and has no page after it.
+    let keys = [(Key((1 << Key::BITS) - 1), 1), (Key(1 << 40), 2), (Key(0), 3), (Key(5 << 44), 997)];
+    let is_indexed = |height: u32| height <= BLOCKS && !(4_000..4_003).contains(&height);
+    let index = open(&Arc::default(), Heights::new(), false);
+    for height in (1..=BLOCKS).filter(|&height| is_indexed(height)) {
+        let own = keys.iter().filter(|(_, every)| height % every == 0).map(|&(key, _)| key);
+        let own = Vec::from_iter(own.chain([Key::of_id(&TransferId(Hash::of("other", &height).0))]));
+        index.add_keys(Height(height), own.len(), move || own);
+    }
+    for (key, every) in keys {
+        for (start, end) in [(1, BLOCKS + 3), (3_990, 4_010), (2_500, 7_777), (8_998, 8_999), (50, 50)] {
+            for (order, limit) in
+                [Order::Ascending, Order::Descending].into_iter().flat_map(|it| [(it, 1), (it, 1_500)])
+            {
+                let expected =
+                    order.of(start..end).filter(|&it| it % every == 0 || !is_indexed(it)).take(limit);
+                let found = index.candidates(&[key], Height(start)..Height(end), order, limit);
+                assert_eq!(found, Vec::from_iter(expected.map(Height)), "{every}, {start}, {order:?}");
+            }
+        }
+    }
 }
 
 #[test]

@@ -74,7 +74,10 @@ impl Store {
         }
         upkeep.run(move || {
             if let Err(error) = upkeep::run(&store, &spans) {
-                tracing::warn!(cause = error.cause(), "statements cannot be prepared, which will be tried again");
+                tracing::warn!(
+                    cause = error.cause(),
+                    "statements cannot be prepared, which will be tried again"
+                );
             }
             Ok(())
         })
@@ -106,7 +109,8 @@ impl Store {
         let Some((place, _)) = self.place(&block)? else { return Ok(None) };
         let Some((body, nonces)) = self.body(&block)?.zip(self.nonces(&block)?) else { return Ok(None) };
         let wrong = || StoreError::damaged(format!("the body at height {height} does not match its header"));
-        let excerpt = Excerpt::read(&body, &nonces, place.body.slot, self.chain, later).map_err(|_| wrong())?;
+        let excerpt =
+            Excerpt::read(&body, &nonces, place.body.slot, self.chain, later).map_err(|_| wrong())?;
         let mut positions = excerpt.positions(addresses);
         choose(&mut positions);
         if positions.is_empty() {
@@ -118,11 +122,15 @@ impl Store {
             None => {
                 let outline = excerpt.outline().map_err(|_| wrong())?;
                 spans.note(height, &outline);
-                Some(merkle::Tree::new(outline)).filter(|it| it.root() == header.transfers_root).ok_or_else(wrong)?
+                Some(merkle::Tree::new(outline))
+                    .filter(|it| it.root() == header.transfers_root)
+                    .ok_or_else(wrong)?
             }
         };
         let proved = excerpt.prove(&positions, &outline).map_err(|_| wrong())?;
-        Ok(Some(proved.into_iter().zip(positions).map(|((transfer, path), at)| (transfer, at, path)).collect()))
+        Ok(Some(
+            proved.into_iter().zip(positions).map(|((transfer, path), at)| (transfer, at, path)).collect(),
+        ))
     }
 
     /// Those of the addresses that had accounts after an applied block, given a later block's height and state. It
@@ -141,7 +149,11 @@ impl Store {
             return Ok(Some(Vec::new()));
         }
         Ok(self.rewind(spans, height, later, &numbers)?.map(|Rewound { accounts, paths }| {
-            numbers.into_iter().zip(paths).map(|(number, path)| (accounts[number as usize], number, path)).collect()
+            numbers
+                .into_iter()
+                .zip(paths)
+                .map(|(number, path)| (accounts[number as usize], number, path))
+                .collect()
         }))
     }
 
@@ -174,7 +186,9 @@ impl Store {
         }
         let wrong = || StoreError::damaged(format!("the state at height {height} does not match its header"));
         for block in blocks {
-            let Some(((place, _), body)) = self.place(&block)?.zip(self.body(&block)?) else { return Ok(None) };
+            let Some(((place, _), body)) = self.place(&block)?.zip(self.body(&block)?) else {
+                return Ok(None);
+            };
             take_back(&mut accounts, place.body.slot, &body).map_err(|_| wrong())?;
         }
         match (account_paths(&accounts, numbers), span) {

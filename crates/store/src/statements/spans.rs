@@ -44,7 +44,8 @@ impl Spans {
         folder.fs.create_folder(&folder.path)?;
         let mut files = BTreeMap::new();
         for name in folder.fs.list(&folder.path)? {
-            let heights = name.split_once('-').and_then(|(first, last)| first.parse().ok().zip(last.parse().ok()));
+            let heights =
+                name.split_once('-').and_then(|(first, last)| first.parse().ok().zip(last.parse().ok()));
             match heights.filter(|(first, last)| first <= last) {
                 Some((first, last)) => _ = files.insert(Height(last) + 1, Height(first)),
                 None if name.ends_with(".draft") => folder.fs.remove(&folder.path.join(name))?,
@@ -92,7 +93,8 @@ impl Spans {
             self.read(&span, |file| {
                 let offset = offset_at(file, header.height.0 - span.start.0)?;
                 let bytes = file.read(offset, groups * size_of::<Hash>())?;
-                checked(bytes.as_chunks().0.iter().copied().map(Hash).collect()).ok_or_else(|| file.broken(offset))
+                checked(bytes.as_chunks().0.iter().copied().map(Hash).collect())
+                    .ok_or_else(|| file.broken(offset))
             })
         })
     }
@@ -121,7 +123,12 @@ impl Spans {
     }
 
     /// `outlines` has one for each block of the span.
-    pub(super) fn write(&self, span: &Span, outlines: &[Vec<Hash>], accounts: &[Account]) -> Result<(), StoreError> {
+    pub(super) fn write(
+        &self,
+        span: &Span,
+        outlines: &[Vec<Hash>],
+        accounts: &[Account],
+    ) -> Result<(), StoreError> {
         let mut offsets = vec![OFFSET_BYTES * (outlines.len() as u64 + 1)];
         for outline in outlines {
             offsets.push(offsets[offsets.len() - 1] + size_of_val(&outline[..]) as u64);

@@ -17,7 +17,9 @@ pub fn run(store: &Store, spans: &Spans) -> Result<(), StoreError> {
     let mut latest = None;
     loop {
         latest = spans.latest.lock().take().or(latest);
-        let Some((tip, state)) = latest.as_ref().filter(|_| !spans.is_closing.load(Relaxed)) else { return Ok(()) };
+        let Some((tip, state)) = latest.as_ref().filter(|_| !spans.is_closing.load(Relaxed)) else {
+            return Ok(());
+        };
         if !(Upkeep { store, spans, tip: *tip, state }).make_one()? {
             return Ok(());
         }
@@ -35,7 +37,10 @@ impl Upkeep<'_> {
     fn make_one(&self) -> Result<bool, StoreError> {
         let mut uncovered = self.spans.fit(&self.store.held()?);
         uncovered.remove(self.tip + 1..Height(u32::MAX));
-        self.spans.weighed.lock().retain(|start, _| uncovered.get(start).is_some_and(|run| run.start == *start));
+        self.spans
+            .weighed
+            .lock()
+            .retain(|start, _| uncovered.get(start).is_some_and(|run| run.start == *start));
         for run in uncovered.iter().rev() {
             let is_reachable = run.end > self.tip || self.store.held()?.contains(&run.end);
             if is_reachable && self.is_heavy(run)? && self.make(&self.end_of(run)?)? {

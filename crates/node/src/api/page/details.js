@@ -106,7 +106,35 @@ async function transfer(id, status) {
   ];
 }
 
-async function account(address) {
+/** Newest first. If the node lacks old blocks, the list begins where it has them all, and says so. */
+async function transfersCard(address, status) {
+  const cursor = new URLSearchParams(location.search).get("cursor");
+  const query = new URLSearchParams({ order: "newest", limit: LISTED_TRANSFERS, ...(cursor && { cursor }) });
+  const route = `v1/accounts/${address}/transfers`;
+  const whole = await ask(`${route}?${query}`);
+  const from = whole.code === "history_unavailable" ? status.history_start : 1;
+  const page = from > 1 ? await ask(`${route}?${query}&from=${from}`) : whole;
+  if (!page.blocks) return card("wide", ["Transfers"], text(sentence(page.message)));
+  const rows = page.blocks.flatMap(({ finality: { header }, entries }) => entries.map(({ transfer, index }) => {
+    const isOwn = transfer.from === address;
+    const sign = transfer.from === transfer.to ? "" : isOwn ? "−" : "+";
+    return [
+      link(`block/${header.height}?from=${index}`, count(header.height)), when(header.beat, status)[0],
+      accountLink(isOwn ? transfer.to : transfer.from), sign + units(transfer.amount),
+      isOwn ? units(transfer.fee) : "", isOwn ? transfer.nonce : "", transfer.tag ?? "",
+    ];
+  }));
+  const pages = element("nav", "");
+  if (cursor) pages.append(link(`account/${address}`, "← Newest"));
+  if (page.next) pages.append(link(`account/${address}?cursor=${encodeURIComponent(page.next)}`, "Earlier →"));
+  pages.append(Object.assign(link(`${route}.csv?from=${from}`, "Download as CSV"), { download: "transfers.csv" }));
+  return card("wide", ["Transfers", pages],
+    rows.length > 0 ? table("statement", ["Block", "Time", "From or to", " Amount", " Fee", " Nonce", " Tag"], rows)
+      : text(page.next ? "There are none in these blocks." : "There are none."),
+    ...(from > 1 ? [small(`This node lacks the blocks before ${count(from)}, so the list begins there. An archive has them all.`)] : []));
+}
+
+async function account(address, status) {
   const answer = await ask(`v1/accounts/${address}`);
   if (!answer.account) return problem("Account", answer);
   const { balance, nonce } = answer.account;
@@ -118,8 +146,9 @@ async function account(address) {
       Balance: element("b", "", units(balance)),
       "Next nonce": [nonce, small("which is how many transfers it has sent")],
       "As of": answer.height > 0 ? ["block ", blockLink(answer.height)] : "the genesis",
-    }), small("Pending transfers are not counted. A node keeps no list of an account's transfers: find one by its id.")),
+    }), small("Pending transfers are not counted.")),
     ...(isUsed ? [proofCard("proof", link(`v1/accounts/${answer.account.address}/proof`).href, "balance.json")] : []),
+    await transfersCard(answer.account.address, status),
   ];
 }
 

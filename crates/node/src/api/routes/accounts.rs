@@ -10,7 +10,7 @@ use crate::api::Rejection;
 use crate::api::extract::Path;
 
 /// An address in a path, where a person may have put it.
-pub struct Entered(Address);
+pub struct Entered(pub Address);
 
 impl<'de> Deserialize<'de> for Entered {
     fn deserialize<D: Deserializer<'de>>(path: D) -> Result<Self, D::Error> {

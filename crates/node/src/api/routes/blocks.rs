@@ -33,7 +33,7 @@ const PAGE_TIME: Duration = Duration::from_secs(5);
 #[into_params(parameter_in = Query)]
 pub struct Cursor {
     /// The height of the last block that you have, or 0 to start from the genesis.
-    after: Height,
+    pub after: Height,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -179,7 +179,7 @@ impl Follower {
 
 /// The tip's height, once it is beyond `after` or the wait is over. A node that is behind does not
 /// get to say that there is nothing new.
-async fn wait_beyond(api: &Api, after: Height, wait: Duration) -> Result<Height, Rejection> {
+pub(super) async fn wait_beyond(api: &Api, after: Height, wait: Duration) -> Result<Height, Rejection> {
     let mut blocks = api.desk.blocks();
     let news = blocks.wait_for(|_| api.node.tip().height > after || api.node.is_halted());
     drop(tokio::time::timeout(wait, news).await);

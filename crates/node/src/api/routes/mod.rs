@@ -1,6 +1,7 @@
 //! The routes, and the OpenAPI description that is made from the same declarations.
 
 mod accounts;
+mod balances;
 mod blocks;
 mod evidence;
 mod failures;
@@ -9,6 +10,7 @@ mod node;
 mod page;
 mod pipeline;
 mod screening;
+mod statements;
 mod summary;
 pub(super) mod sync;
 mod transfers;
@@ -34,6 +36,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::callers::{Caller, with_claim};
 use super::{Api, Rejection};
+use crate::handle::Tip;
 
 const JSON: &str = "application/json";
 const JSON_LINES: &str = "application/x-ndjson";
@@ -83,6 +86,11 @@ pub fn router(api: Arc<Api>) -> Router {
         .routes(routes!(failures::failure))
         .routes(routes!(accounts::account))
         .routes(routes!(accounts::account_proof))
+        .routes(routes!(statements::account_transfers))
+        .routes(routes!(statements::account_transfers_csv))
+        .routes(routes!(statements::account_feed))
+        .routes(routes!(balances::balances))
+        .routes(routes!(balances::heights))
         .routes(routes!(blocks::feed))
         .routes(routes!(blocks::feed_stream))
         .routes(routes!(blocks::block))
@@ -175,6 +183,17 @@ async fn unless_evicted<T>(
 fn with_proof(caller: &Caller, descendants: usize, answer: &impl Serialize) -> Result<Response, Rejection> {
     let room = caller.reserve_proof(descendants)?;
     Ok(([(CONTENT_TYPE, JSON)], with_claim(to_json(answer), room)).into_response())
+}
+
+/// A large answer, which a reader makes and writes out at the client's expense.
+async fn prove_in_json<T: Serialize>(
+    api: &Arc<Api>,
+    caller: &Arc<Caller>,
+    work: impl FnOnce(&Api, &Tip) -> Result<T, Rejection> + Send + 'static,
+) -> Result<Response, Rejection> {
+    let holder = Arc::clone(caller);
+    let text = api.prove(caller, move |api, tip| holder.hold(to_json(&work(api, tip)?).into())).await?;
+    Ok(([(CONTENT_TYPE, JSON)], text).into_response())
 }
 
 fn to_json(value: &impl Serialize) -> Vec<u8> {

@@ -1,0 +1,118 @@
+//! Checks that a list of transfers leads from one proved balance to another. There is no IO here.
+//!
+//! Nonces leave no room to drop a payment by the account, and the balance then fixes the sum of those to it. Each entry is
+//! proved and comes once. So all that a list can lack is transfers to the account of amount 0.
+
+use std::collections::BTreeMap;
+
+use tessel_protocol::{
+    Account, AccountNumber, Address, Height, ProofError, Receipt, StateSummary, Time, merkle,
+};
+
+use crate::{Error, Position, ProvedAccount};
+
+/// A verified transfer, as it bears on one account.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Posting {
+    /// The sender or the recipient, just after the transfer.
+    pub account: Account,
+    /// When its block's beat began.
+    pub time: Time,
+    pub receipt: Receipt,
+}
+
+/// Some accounts after one final block, verified.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Standing {
+    pub height: Height,
+    /// When that block's beat began.
+    pub time: Time,
+    /// How many accounts the chain had.
+    opened: u32,
+    accounts: BTreeMap<Address, (AccountNumber, Account)>,
+}
+
+impl Standing {
+    pub(super) fn new(
+        height: Height,
+        time: Time,
+        state: StateSummary,
+        proved: Vec<ProvedAccount>,
+    ) -> Result<Self, Error> {
+        let check = |ProvedAccount { account, number, path }| {
+            let is_in = merkle::climb(account.leaf(), number, state.accounts, &path) == Some(state.root);
+            is_in.then_some((account.address, (number, account))).ok_or(ProofError::NotIncluded)
+        };
+        let accounts = proved.into_iter().map(check).collect::<Result<_, _>>()?;
+        Ok(Self { height, time, opened: state.accounts, accounts })
+    }
+
+    /// `None` if the node says that the address had no account.
+    pub fn find(&self, address: Address) -> Option<Account> {
+        self.accounts.get(&address).map(|&(_, account)| account)
+    }
+
+    /// The same, with nothing for an address that had none.
+    pub fn of(&self, address: Address) -> Account {
+        self.find(address).unwrap_or(Account { address, balance: 0, nonce: 0 })
+    }
+
+    /// Accounts are numbered as they open, and never close. So another proof shows whether one was rightly left out here.
+    pub(super) fn check_absences(&self, other: &Self) -> Result<(), Error> {
+        let mut existing = other.accounts.iter().filter(|(_, (number, _))| *number < self.opened);
+        let hidden = existing.find(|(address, _)| !self.accounts.contains_key(address));
+        hidden.map_or(Ok(()), |(&address, _)| Err(Error::Omitted(address)))
+    }
+}
+
+pub(super) struct Audit {
+    opening: Standing,
+    accounts: BTreeMap<Address, Account>,
+    /// Each entry must come after the one before.
+    last: Position,
+}
+
+impl Audit {
+    pub fn new(addresses: &[Address], opening: Standing) -> Self {
+        let accounts = addresses.iter().map(|&address| (address, opening.of(address))).collect();
+        Self { last: Position::end_of(opening.height), opening, accounts }
+    }
+
+    /// Takes the next receipt, which has been verified. It makes a posting for each of the accounts that it names.
+    pub fn add(&mut self, time: Time, receipt: Receipt, mut post: impl FnMut(Posting)) -> Result<(), Error> {
+        let (transfer, position) =
+            (receipt.transfer, Position { height: receipt.finality.header.height, index: receipt.index });
+        let is_named = self.accounts.contains_key(&transfer.from) || self.accounts.contains_key(&transfer.to);
+        if std::mem::replace(&mut self.last, position) >= position || !is_named {
+            return Err(Error::nonsense("a transfer is out of order, or of another account"));
+        }
+        for address in
+            [transfer.from].into_iter().chain((transfer.to != transfer.from).then_some(transfer.to))
+        {
+            let Some(account) = self.accounts.get_mut(&address) else { continue };
+            let mut balance = Some(account.balance);
+            if address == transfer.from {
+                let left =
+                    account.balance.checked_sub(transfer.amount).and_then(|it| it.checked_sub(transfer.fee));
+                balance = left.filter(|_| transfer.nonce == account.nonce);
+                account.nonce = account.nonce.saturating_add(1);
+            }
+            let received = if address == transfer.to { transfer.amount } else { 0 };
+            account.balance =
+                balance.and_then(|it| it.checked_add(received)).ok_or(Error::Omitted(address))?;
+            post(Posting { account: *account, time, receipt: receipt.clone() });
+        }
+        Ok(())
+    }
+
+    /// Returns the opening, if the entries lead from there to `closing`.
+    pub fn close(self, closing: &Standing) -> Result<Standing, Error> {
+        if closing.height < self.last.height {
+            return Err(Error::nonsense("a transfer is later than the closing balance"));
+        }
+        self.opening.check_absences(closing)?;
+        closing.check_absences(&self.opening)?;
+        let wrong = self.accounts.into_values().find(|account| *account != closing.of(account.address));
+        wrong.map_or(Ok(self.opening), |account| Err(Error::Omitted(account.address)))
+    }
+}

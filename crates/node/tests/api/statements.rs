@@ -1,0 +1,260 @@
+//! An account's transfers: whole from a node that has them, refused by one that does not, and missed if one is left out.
+
+use std::sync::Arc;
+
+use axum::http::Uri;
+use tessel_client::{Client, EntryPage, Nodes, Period, Statement, Utc};
+use tessel_protocol::{Address, Height, Transfer, Wallet};
+
+use crate::liars::serve;
+use crate::*;
+
+/// It has no account until block 3.
+const SHOP: u32 = 500;
+const BLOCKS: u32 = 30;
+
+fn address(wallet: u32) -> Address {
+    Wallet::dev(wallet).address()
+}
+
+/// From block 3 on the shop is paid twice among many strangers, and from block 4 on it pays a stranger and itself.
+fn trade(stage: &Stage, heights: std::ops::RangeInclusive<u32>) {
+    for height in heights {
+        for payer in 0..80 {
+            let to = address(if height >= 3 && [5, 70].contains(&payer) { SHOP } else { 99 });
+            let amount = 100 + u64::from(height + payer);
+            stage.core().receive(
+                stage.transfer(payer, u64::from(height) - 1, |it| {
+                    (it.to, it.amount, it.fee) = (to, amount, 50)
+                }),
+            );
+        }
+        for (nonce, to) in (2 * u64::from(height.saturating_sub(4))..).zip([98, SHOP]).filter(|_| height >= 4)
+        {
+            stage
+                .core()
+                .receive(stage.transfer(SHOP, nonce, |it| (it.to, it.tag) = (address(to), Some(nonce))));
+        }
+        stage.core().finalize();
+        stage.handle.store().tend_statements(Height(height), stage.handle.tip().state.clone()).unwrap();
+    }
+}
+
+fn traded() -> Stage {
+    let stage = stage();
+    stage.handle.store().keep_statements(&stage.chain, 1_000).unwrap();
+    trade(&stage, 1..=BLOCKS);
+    stage
+}
+
+/// By the whole blocks.
+async fn expected(stage: &Stage, wallet: u32, from: u32, to: u32) -> Vec<Transfer> {
+    let mut all = Vec::new();
+    for height in from..=to {
+        all.extend(stage.client.block(Height(height)).await.unwrap().unwrap().transfers);
+    }
+    all.into_iter().filter(|it| [it.from, it.to].contains(&address(wallet))).collect()
+}
+
+fn listed(statement: &Statement) -> Vec<Transfer> {
+    statement.postings.iter().map(|it| it.receipt.transfer).collect()
+}
+
+fn heights(from: u32, to: u32) -> Period {
+    Period { from: Some(Height(from)), to: Some(Height(to)), ..Period::default() }
+}
+
+#[test]
+fn a_statement_has_exactly_the_transfers_of_its_heights_or_its_dates() {
+    let stage = traded();
+    stage.run(async {
+        for (wallet, from, to) in [
+            (SHOP, 1, BLOCKS),
+            (SHOP, 1, 2),
+            (SHOP, 3, 3),
+            (SHOP, 9, 21),
+            (5, 1, 8),
+            (99, 1, BLOCKS),
+            (777, 1, 9),
+        ] {
+            let statement = stage.client.statement(address(wallet), heights(from, to)).await.unwrap();
+            assert_eq!(listed(&statement), expected(&stage, wallet, from, to).await);
+            assert_eq!([statement.opening.height.0, statement.closing.height.0], [from - 1, to]);
+        }
+        let all = stage.client.statement(address(SHOP), Period::default()).await.unwrap();
+        assert_eq!(all.postings.len(), 110);
+        all.postings[0].receipt.verify(&stage.chain).unwrap();
+        let time = |height| {
+            all.postings.iter().find(|it| it.receipt.finality.header.height.0 == height).unwrap().time
+        };
+        for (later, from, to) in [(0, 9, 19), (1, 10, 20)] {
+            let (since, before) = (Utc(time(9) + later), Utc(time(20) + later));
+            let period = Period { since: Some(since), before: Some(before), ..Period::default() };
+            let wanted = expected(&stage, SHOP, from, to).await;
+            assert_eq!(listed(&stage.client.statement(address(SHOP), period).await.unwrap()), wanted);
+            let path = format!("/v1/accounts/{}/transfers.csv?since={since}&before={before}", address(SHOP));
+            assert_eq!(
+                ids_in(&raw(&stage, &path, None).await.1),
+                Vec::from_iter(wanted.iter().map(|it| it.id().to_string()))
+            );
+        }
+        let long = raw(&stage, &format!("/v1/accounts/{}/transfers.csv", address(99)), None).await.1;
+        assert_eq!(ids_in(&long).len(), expected(&stage, 99, 1, BLOCKS).await.len());
+        assert_eq!(code(stage.client.statement(address(SHOP), heights(1, BLOCKS + 1)).await), "not_found");
+    });
+}
+
+fn ids_in(csv: &str) -> Vec<&str> {
+    csv.lines().skip(1).map(|row| row.split(',').nth(2).unwrap()).collect()
+}
+
+#[test]
+fn pages_of_any_size_join_up_from_either_end() {
+    let stage = traded();
+    stage.run(async {
+        let mut wanted = expected(&stage, SHOP, 2, 12).await;
+        for order in ["oldest", "newest"] {
+            for limit in [1, 3, 4, 1_000] {
+                let (mut found, mut cursor) = (Vec::new(), Some(String::new()));
+                while let Some(at) = cursor {
+                    let path = format!(
+                        "/v1/accounts/{}/transfers?from=2&to=12&order={order}&limit={limit}{at}",
+                        address(SHOP)
+                    );
+                    let page: EntryPage = stage.client.endpoint().get(&path).await.unwrap();
+                    let entries =
+                        Vec::from_iter(page.blocks.iter().flat_map(|it| &it.entries).map(|it| it.transfer));
+                    assert!(entries.len() <= limit);
+                    found.extend(entries);
+                    cursor = page.next.map(|next| format!("&cursor={next}"));
+                }
+                assert_eq!(found, wanted, "{order}, {limit}");
+            }
+            wanted.reverse();
+        }
+    });
+}
+
+#[test]
+fn a_node_that_lacks_blocks_or_statements_says_so() {
+    let stage = traded();
+    stage.core().prune();
+    stage.core().receive(stage.transfer(90, 0, |it| (it.to, it.fee) = (address(600), 50)));
+    trade(&stage, 31..=32);
+    stage.run(async {
+        let first = stage.handle.store().history_start().unwrap().0;
+        assert_eq!(
+            code(stage.client.statement(address(SHOP), heights(first - 1, 32)).await),
+            "history_unavailable"
+        );
+        for route in ["transfers", "transfers?order=newest&limit=1", "transfers.csv"] {
+            let (status, text) = raw(&stage, &format!("/v1/accounts/{}/{route}", address(SHOP)), None).await;
+            assert!(status == 410 && text.contains(&format!("before height {first};")), "{text}");
+        }
+        let held = stage.client.statement(address(SHOP), heights(first, 32)).await.unwrap();
+        assert_eq!(listed(&held), expected(&stage, SHOP, first, 32).await);
+        // No block that it lacks can name an account that was opened later.
+        assert_eq!(stage.client.statement(address(600), Period::default()).await.unwrap().postings.len(), 1);
+    });
+
+    let validator = crate::stage();
+    validator.core().finalize();
+    validator.run(async {
+        assert_eq!(code(validator.client.statement(address(5), Period::default()).await), "no_statements");
+        assert!(validator.client.balances(&[address(5)], None).await.unwrap().find(address(5)).is_some());
+    });
+}
+
+/// The URL of a node that passes on the stage's answers, with each line of them edited.
+async fn liar(stage: &Stage, edit: impl Fn(&str, &mut Value) + Send + Sync + 'static) -> String {
+    let (url, edit) = (stage.url.clone(), Arc::new(edit));
+    let relay = async move |uri: Uri| {
+        let end = if uri.path().contains("feed") { "&wait_ms=0" } else { "" };
+        let answer = tessel_client::http_client()
+            .build()
+            .unwrap()
+            .get(format!("{url}{uri}{end}"))
+            .send()
+            .await
+            .unwrap();
+        let mut lines = Vec::from_iter(answer.text().await.unwrap().lines().map(json));
+        lines.iter_mut().for_each(|line| edit(&uri.to_string(), line));
+        String::from_iter(lines.iter().map(|line| format!("{line}\n")))
+    };
+    serve(axum::Router::new().fallback(relay)).await
+}
+
+/// Edits the entries of one block, in a page or in a feed.
+fn edit_entries(answer: &mut Value, height: u32, edit: impl Fn(&mut Vec<Value>)) {
+    let blocks = match answer.as_object_mut().unwrap().iter_mut().find(|(name, _)| name.starts_with("block"))
+    {
+        Some((_, Value::Array(blocks))) => &mut blocks[..],
+        Some((_, block)) => std::slice::from_mut(block),
+        None => return,
+    };
+    let blocks = blocks.iter_mut().filter(|block| block["finality"]["header"]["height"] == height);
+    blocks.for_each(|block| edit(block["entries"].as_array_mut().unwrap()));
+}
+
+fn without(payer: u32) -> impl Fn(&mut Vec<Value>) {
+    move |entries| {
+        _ = entries.remove(
+            entries.iter().rposition(|it| it["transfer"]["from"] == address(payer).to_string()).unwrap(),
+        )
+    }
+}
+
+#[test]
+fn no_money_can_be_left_out_or_made_up() {
+    let stage = traded();
+    stage.run(async {
+        let lies: [(&str, fn(&str, &mut Value)); 10] = [
+            ("Ok", |_, _| {}),
+            ("Omitted", |_, page| edit_entries(page, 12, without(5))),
+            ("Omitted", |_, page| edit_entries(page, 12, without(SHOP))),
+            ("Omitted", |_, page| edit_entries(page, 20, without(SHOP))),
+            ("out of order", |_, page| edit_entries(page, 12, |all| all.push(all[all.len() - 1].clone()))),
+            ("NotIncluded", |_, page| edit_entries(page, 12, |all| all[0]["transfer"]["tag"] = "777".into())),
+            ("BadSignature", |_, page| {
+                _ = page.pointer_mut("/blocks/0/finality/certificate/signers").map(|it| *it = "0f".into())
+            }),
+            ("NotIncluded", |_, balances| {
+                _ = balances.pointer_mut("/accounts/0/account/balance").map(|it| *it = "1".into())
+            }),
+            // That the account was opened only after the period.
+            ("Omitted", |uri, answer| {
+                let list = if uri.contains("height=") { "accounts" } else { "blocks" };
+                answer.get_mut(list).into_iter().for_each(|list| *list = Value::Array(Vec::new()));
+            }),
+            ("do not lead", |_, page| _ = page.get_mut("next").map(|next| *next = "10-0".into())),
+        ];
+        for (word, lie) in lies {
+            let client = Client::new(&liar(&stage, lie).await, stage.client.verifier().clone()).unwrap();
+            let said = format!("{:?}", client.statement(address(SHOP), heights(10, 20)).await.map(drop));
+            assert!(said.contains(word), "{word}: {said}");
+        }
+        let shifted = liar(&stage, |_, it| _ = it.get_mut("before").map(Value::take)).await;
+        let client = Client::new(&shifted, stage.client.verifier().clone()).unwrap();
+        let midway = stage.client.balances(&[address(5)], Some(Height(15))).await.unwrap().time;
+        assert!(matches!(client.height_before(Utc(midway)).await, Err(Error::Nonsense(_))));
+    });
+}
+
+#[test]
+fn a_watch_leaves_a_node_that_hides_a_deposit_and_goes_on_with_no_gap_or_repeat() {
+    let stage = traded();
+    stage.run(async {
+        let urls = [liar(&stage, |_, line| edit_entries(line, 27, without(70))).await, stage.url.clone()];
+        let mut watch = Nodes::new(&urls, stage.client.verifier())
+            .unwrap()
+            .watch(&[address(SHOP), address(600)], Some(Height(25)));
+        assert_eq!(watch.next().await.unwrap().closing.height, Height(25));
+        assert_eq!(watch.next().await, Err(Error::Omitted(address(SHOP))));
+        assert_eq!(listed(&watch.next().await.unwrap()), expected(&stage, SHOP, 26, BLOCKS).await);
+        let opening = stage.transfer(90, 0, |it| (it.to, it.fee) = (address(600), 50));
+        stage.core().receive(opening);
+        stage.core().finalize();
+        let next = watch.next().await.unwrap();
+        assert_eq!((listed(&next), next.closing.of(address(600)).balance), (vec![opening.transfer], 5));
+    });
+}
