@@ -28,7 +28,19 @@ const MAX_RECORD_BYTES: usize = 2 * MAX_BODY_BYTES;
 const BATCH_BYTES: usize = 16_000_000;
 const BATCH_BLOCKS: usize = 512;
 
-/// List, export, import or give up the old blocks in a node's store. Stop the node first.
+/// List a wallet's transfers, or manage the old blocks in a stopped node's store.
+///
+/// The list has a line for each transfer, oldest first. Each is verified, and together they must lead from one proved
+/// balance to another, or nothing is printed. Ask a follower, an archive, or a devnet's node.
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+pub struct Arguments {
+    #[command(subcommand)]
+    pub store: Option<Command>,
+    #[command(flatten)]
+    pub statement: crate::statement::History,
+}
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Show which heights have their bodies in the store.

@@ -15,6 +15,7 @@ mod journal;
 mod keys;
 mod mnemonic;
 mod node;
+mod pay;
 mod pins;
 mod printout;
 mod query;
@@ -23,7 +24,9 @@ mod saving;
 mod send;
 mod signer;
 mod state;
+mod statement;
 mod status;
+mod table;
 mod verify;
 mod wallet;
 
@@ -61,10 +64,13 @@ struct Arguments {
 enum Command {
     Devnet(devnet::Arguments),
     Send(send::Arguments),
+    Pay(pay::Arguments),
     #[command(subcommand)]
     Transfer(cold::Command),
     Verify(verify::Arguments),
     Balance(query::Balance),
+    History(history::Arguments),
+    Watch(statement::Watch),
     Receipt(query::Receipt),
     Status(status::Arguments),
     Evidence(query::Evidence),
@@ -75,8 +81,6 @@ enum Command {
     Genesis(genesis::Arguments),
     Checkpoint(checkpoint::Arguments),
     State(state::Arguments),
-    #[command(subcommand)]
-    History(history::Command),
     Init(node::Init),
     Node(node::Run),
     #[command(subcommand)]
@@ -88,6 +92,12 @@ impl Command {
         match self {
             Self::Devnet(arguments) => block_on(arguments.run(format)),
             Self::Send(arguments) => block_on(arguments.run(format)),
+            // Other threads read receipts while this one signs and syncs.
+            Self::Pay(arguments) => tokio::runtime::Builder::new_multi_thread()
+                .worker_threads(4)
+                .enable_all()
+                .build()?
+                .block_on(arguments.run(format)),
             Self::Transfer(command) => block_on(command.run(format)),
             Self::Verify(arguments) => Ok(arguments.run()),
             Self::Balance(arguments) => block_on(arguments.run()),
@@ -99,7 +109,9 @@ impl Command {
             Self::Genesis(arguments) => arguments.run(),
             Self::Checkpoint(arguments) => block_on(arguments.run()),
             Self::State(arguments) => arguments.run(),
-            Self::History(command) => command.run(format),
+            Self::History(history::Arguments { store: Some(command), .. }) => command.run(format),
+            Self::History(arguments) => block_on(arguments.statement.run(format)),
+            Self::Watch(arguments) => block_on(arguments.run(format)),
             Self::Init(arguments) => arguments.run(),
             Self::Node(arguments) => arguments.run(format),
             Self::Signer(command) => command.run(),

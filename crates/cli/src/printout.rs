@@ -52,6 +52,15 @@ impl Printout {
         }
     }
 
+    /// For a command that has printed its own lines.
+    pub fn nothing() -> Self {
+        Self::new("", Value::Null)
+    }
+
+    fn is_nothing(&self) -> bool {
+        self.text.is_empty() && self.json.is_null()
+    }
+
     /// For JSON that is a file of one of Tessel's formats, to which nothing may be added.
     pub fn document(text: impl Into<String>, json: Value) -> Self {
         Self { is_document: true, ..Self::new(text, json) }
@@ -86,6 +95,9 @@ impl Printout {
 
     /// Names the chain by whose word this is so.
     pub fn on(mut self, chain: &Chain) -> Self {
+        if self.is_nothing() {
+            return self;
+        }
         self.text += &format!("\nOn the chain {}.", explain::chain(chain));
         if let Some(fields) = self.json.as_object_mut().filter(|_| !self.is_document) {
             fields.insert("chain".into(), json!(chain.id()));
@@ -103,6 +115,7 @@ impl Printout {
     /// JSON is one line on standard output, whatever happened. A reader that has gone away is no error.
     pub fn print(self, format: Format) -> ExitCode {
         let written = match format {
+            _ if self.is_nothing() => Ok(()),
             Format::Json => writeln!(stdout(), "{}", self.json),
             Format::Text if !self.is_failure => writeln!(stdout(), "{}", printable(&self.text)),
             Format::Text => writeln!(stderr(), "{}", printable(&self.text)),
@@ -117,6 +130,11 @@ impl Printout {
         _ = writeln!(stderr(), "error: cannot write to standard output: {error}{essence}");
         if self.is_failure { self.status } else { self.unwritten_status }.into()
     }
+}
+
+/// For trouble that a command goes on through, which a script's log should show too.
+pub fn warn(text: &str) {
+    _ = writeln!(stderr(), "warning: {}", printable(text));
 }
 
 /// Names and messages come from other people, and must not be able to steer a terminal.

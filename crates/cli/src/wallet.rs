@@ -1,7 +1,9 @@
 //! Wallets' key files, and the ways to name a wallet on the command line.
 
+use std::collections::HashMap;
 use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
@@ -90,8 +92,10 @@ pub fn check_payee(payee: Address, chain: &Chain) -> Result<()> {
     if devnet::is_development(chain) {
         return Ok(());
     }
-    let number = (0..KNOWN_DEVELOPMENT_WALLETS).find(|&number| Wallet::dev(number).address() == payee);
-    number.map_or(Ok(()), |number| {
+    static KNOWN: LazyLock<HashMap<Address, u32>> = LazyLock::new(|| {
+        (0..KNOWN_DEVELOPMENT_WALLETS).map(|number| (Wallet::dev(number).address(), number)).collect()
+    });
+    KNOWN.get(&payee).map_or(Ok(()), |&number| {
         Named::Development(number).check_on(chain).context("the payee is a development wallet")
     })
 }

@@ -1,4 +1,4 @@
-//! Lets one `tessel send` at a time choose a wallet's next nonce, or work on one `--id`.
+//! Lets one command at a time choose a wallet's next nonce, or work on one `--id`.
 //!
 //! Commands that read the same nonce would compete for it, and only one of them would be paid.
 
@@ -17,17 +17,33 @@ pub struct Locks(Vec<File>);
 impl Locks {
     /// Waits for each file in turn, and makes those that are missing.
     pub async fn take(&mut self, paths: impl IntoIterator<Item = PathBuf>, deadline: Instant) -> Result<()> {
+        self.wait(paths, deadline, File::try_lock).await
+    }
+
+    /// The same, for locks that others may share too.
+    pub async fn share(&mut self, paths: impl IntoIterator<Item = PathBuf>, deadline: Instant) -> Result<()> {
+        self.wait(paths, deadline, File::try_lock_shared).await
+    }
+
+    async fn wait(
+        &mut self,
+        paths: impl IntoIterator<Item = PathBuf>,
+        deadline: Instant,
+        try_lock: fn(&File) -> Result<(), TryLockError>,
+    ) -> Result<()> {
         for path in paths {
             let lock =
                 File::open(&path).or_else(|_| OpenOptions::new().append(true).create(true).open(&path));
             let lock = lock.with_context(|| format!("cannot lock {}", path.display()))?;
-            while let Err(error) = lock.try_lock() {
+            while let Err(error) = try_lock(&lock) {
                 match error {
                     TryLockError::WouldBlock if Instant::now() < deadline => {
                         tokio::time::sleep(POLL_INTERVAL).await
                     }
                     TryLockError::WouldBlock => {
-                        bail!("another `tessel send` is still paying from this wallet; try again after it")
+                        bail!(
+                            "another `tessel send` or `tessel pay` is still paying from this wallet; try again after it"
+                        )
                     }
                     TryLockError::Error(error) => bail!("cannot lock {}: {error}", path.display()),
                 }

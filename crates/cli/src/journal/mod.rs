@@ -1,19 +1,23 @@
-//! What `tessel send` has signed from one wallet, and what it has learnt of that.
+//! What `tessel send` and `tessel pay` have signed from one wallet, and what they have learnt of that.
 //!
 //! ```text
 //! open/NONCE-TRANSFER      synced before the transfer is sent
 //! settled/NONCE-TRANSFER   moved here once it has failed for good, or its user has been told that it is paid
 //! ids/HASH                 what an --id pays, for ever
 //! ids/HASH.receipt         its receipt, for ever
+//! batches/, paid/          the same for `tessel pay`, many to a file, for ever
 //! ```
 //!
 //! A file is made whole or not at all, and its content never changes. So the journal's [`places`] are read as one, and
 //! commands need no lock to add to them.
 
+mod batches;
+mod claim;
+mod fate;
 mod locks;
 mod places;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -25,12 +29,16 @@ use tessel_node::files;
 use tessel_protocol::{Address, Hash, Receipt, SignedTransfer, Slot, Transfer, Wallet, decimal};
 
 use crate::home;
+pub use batches::BatchSigner;
+pub use fate::Fate;
 use locks::Locks;
 pub use places::Places;
 
 const OPEN: &str = "open";
 const SETTLED: &str = "settled";
 const IDS: &str = "ids";
+/// `tessel pay` holds this alone, and commands that work on one id share it.
+const IDS_LOCK: &str = "ids.lock";
 /// For this long after a try, an equal command is taken for a repeat of it, and a settled try is kept.
 const RECENT: Duration = Duration::from_secs(3_600);
 /// How many settled tries one command looks at, to remove the old ones.
@@ -76,6 +84,22 @@ impl Terms {
     pub fn of(&Transfer { to, amount, tag, .. }: &Transfer) -> Self {
         Self { to, amount, tag }
     }
+
+    /// For the terms that an id is tied to. `word` is what its user calls an id.
+    pub fn check_same(self, wanted: Self, word: &str) -> Result<()> {
+        let Self { to, amount, tag } = self;
+        ensure!(
+            self == wanted,
+            "this {word} is for another payment, of {amount} to {to}{}; give this one an id of its own",
+            tag.map(|tag| format!(" with tag {tag}")).unwrap_or_default()
+        );
+        Ok(())
+    }
+}
+
+/// The hash under which the journal knows a payment's name.
+pub fn id_of(name: &str) -> Hash {
+    Hash::of("tessel/payment-id", &name)
 }
 
 impl Journal {
@@ -84,9 +108,8 @@ impl Journal {
         places: &Places,
         key_file: Option<&Path>,
         chosen: Option<&Path>,
-        owner: &Owner,
+        is_optional: bool,
     ) -> Result<Self> {
-        let is_optional = *owner == Owner::Nonce;
         let beside = key_file.map(places::beside).into_iter();
         let folders = match chosen {
             Some(parent) => vec![places.make_in(parent)?],
@@ -128,22 +151,48 @@ impl Journal {
 
     /// Ties an id to these terms, and waits until no other command is working on it.
     pub async fn take_id(&mut self, id: Hash, terms: Terms, deadline: Instant) -> Result<()> {
-        let name = Path::new(IDS).join(id.to_string());
+        self.locks.share(self.paths(Path::new(IDS_LOCK)).collect::<Vec<_>>(), deadline).await?;
+        self.adopt(id)?;
         let agree = |journal: &Self| {
-            journal.read_each::<Terms>(&name)?.into_iter().try_for_each(|Terms { to, amount, tag }| {
-                let tag_text = tag.map(|tag| format!(" with tag {tag}")).unwrap_or_default();
-                ensure!(
-                    Terms { to, amount, tag } == terms,
-                    "this --id is for another payment, of {amount} to {to}{tag_text}; give this one an id of its own"
-                );
-                Ok(())
-            })
+            journal.terms(id)?.into_iter().try_for_each(|noted| noted.check_same(terms, "--id"))
         };
+        let name = terms_name(id);
         agree(self)?;
         self.add(&name, &terms)?;
         // Another command may have got there first.
         agree(self)?;
         self.locks.take(self.folders.iter().map(|folder| folder.join(&name)), deadline).await
+    }
+
+    /// Waits until no other command is working on any id.
+    pub async fn take_all_ids(&mut self, deadline: Instant) -> Result<()> {
+        self.locks.take(self.paths(Path::new(IDS_LOCK)).collect::<Vec<_>>(), deadline).await
+    }
+
+    /// Copies what the batches say of an id to files of its own.
+    fn adopt(&self, id: Hash) -> Result<()> {
+        let (ids, tie) = (HashSet::from([id]), |transfer| self.add(&terms_name(id), &Terms::of(&transfer)));
+        self.batched_receipts(&ids, |_, paid| {
+            tie(paid.transfer).and_then(|_| self.add(&receipt_name(id), &paid)).map(drop)
+        })?;
+        if self.receipt(id)?.is_none()
+            && let Some(signed) = self.batched_tries(&ids)?.remove(&id)
+        {
+            tie(signed.transfer)?;
+            self.add(&name_of(OPEN, &signed.transfer), &Try { signed, owner: Owner::Id(id) })?;
+        }
+        Ok(())
+    }
+
+    /// Those of these ids that have files of their own.
+    pub fn single_ids(&self, ids: &HashSet<Hash>) -> Result<HashSet<Hash>> {
+        let all = self.files_in(IDS)?.into_keys().filter_map(|name| name.to_str()?.parse().ok());
+        Ok(all.filter(|id| ids.contains(id)).collect())
+    }
+
+    /// What each place says that such an id pays.
+    pub fn terms(&self, id: Hash) -> Result<Vec<Terms>> {
+        self.read_each(&terms_name(id))
     }
 
     pub fn receipt(&self, id: Hash) -> Result<Option<Receipt>> {
@@ -194,7 +243,10 @@ impl Journal {
     fn owner_of(&self, transfer: &Transfer) -> Result<Option<Owner>> {
         // In the order in which a try moves.
         let [open, settled] = [OPEN, SETTLED].map(|part| self.read_each::<Try>(&name_of(part, transfer)));
-        Ok(open?.pop().or(settled?.pop()).map(|it| it.owner))
+        match open?.pop().or(settled?.pop()) {
+            Some(single) => Ok(Some(single.owner)),
+            None => Ok(self.unless_optional(self.batched_owner(transfer))?.map(Owner::Id)),
+        }
     }
 
     /// Signs and notes `transfer`, with the first last valid slot that makes it one that nobody has signed. Later slots
@@ -206,9 +258,7 @@ impl Journal {
         let wanted = transfer.last_valid_slot.0;
         for slot in (wanted..=u32::MAX).chain((0..wanted).rev()) {
             let transfer = Transfer { last_valid_slot: Slot(slot), ..transfer };
-            let is_taken = |error: io::Error| error.kind() == ErrorKind::AlreadyExists;
-            if self.owner_of(&transfer)?.is_some() || File::create_new(claim(&transfer)).is_err_and(is_taken)
-            {
+            if self.owner_of(&transfer)?.is_some() || !claim::take(&transfer) {
                 continue;
             }
             let new = Try { signed: payer.sign(transfer), owner: owner.clone() };
@@ -267,7 +317,7 @@ impl Journal {
                 for path in self.paths(&name_of(OPEN, &transfer)).chain([path]) {
                     unless_missing(fs::remove_file(path))?;
                 }
-                _ = fs::remove_file(claim(&transfer));
+                claim::give_up(&transfer);
             }
         }
         Ok(())
@@ -283,9 +333,13 @@ impl Journal {
 
     /// Makes the file wherever it is missing. Returns whether that was everywhere.
     fn add(&self, name: &Path, value: &impl Serialize) -> Result<bool> {
-        let (content, mut is_new) = (serde_json::to_vec(value)?, true);
+        self.add_bytes(name, &serde_json::to_vec(value)?)
+    }
+
+    fn add_bytes(&self, name: &Path, content: &[u8]) -> Result<bool> {
+        let mut is_new = true;
         for path in self.paths(name) {
-            match files::create(&path, &content, files::PUBLIC) {
+            match files::create(&path, content, files::PUBLIC) {
                 Err(error) if kind_of(&error) == Some(ErrorKind::AlreadyExists) && path.is_file() => {
                     is_new = false
                 }
@@ -304,14 +358,12 @@ fn name_of(part: &str, transfer: &Transfer) -> PathBuf {
     Path::new(part).join(format!("{}-{}", transfer.nonce, transfer.id()))
 }
 
-fn receipt_name(id: Hash) -> PathBuf {
-    Path::new(IDS).join(format!("{id}.receipt"))
+fn terms_name(id: Hash) -> PathBuf {
+    Path::new(IDS).join(id.to_string())
 }
 
-/// An empty file by which commands that share no journal still sign different transfers. It is in no folder, since that
-/// would have an owner. A stranger who makes the file first only moves the slot on.
-fn claim(transfer: &Transfer) -> String {
-    format!("/tmp/tessel-signed-{}", transfer.id())
+fn receipt_name(id: Hash) -> PathBuf {
+    Path::new(IDS).join(format!("{id}.receipt"))
 }
 
 fn is_recent(path: &Path) -> bool {
@@ -332,7 +384,11 @@ fn names_in(folder: &Path, most: usize) -> Result<Vec<PathBuf>> {
 fn read<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
     let read =
         || anyhow::Ok(unless_missing(fs::read(path))?.map(|it| serde_json::from_slice(&it)).transpose()?);
-    read().with_context(|| format!("cannot read {}, and so cannot tell what has been paid", path.display()))
+    read().with_context(|| unreadable(path))
+}
+
+fn unreadable(path: &Path) -> String {
+    format!("cannot read {}, and so cannot tell what has been paid", path.display())
 }
 
 fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {

@@ -7,10 +7,10 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use tessel_node::now;
-use tessel_protocol::{Chain, Hash, Slot};
+use tessel_protocol::{Chain, Slot};
 
 use crate::fees;
-use crate::journal::{Journal, Owner, Places, Terms};
+use crate::journal::{self, Journal, Owner, Places, Terms};
 use crate::printout::{Format, Printout};
 use crate::remote::Remote;
 use crate::wallet::{self, Named};
@@ -90,7 +90,7 @@ impl Arguments {
         let (chain, deadline) = (nodes.chain(), self.delivery.deadline());
         let terms = Terms { to, amount: self.amount, tag: self.tag };
         let owner = match (&self.id, self.nonce) {
-            (Some(id), _) => Owner::Id(Hash::of("tessel/payment-id", id)),
+            (Some(id), _) => Owner::Id(journal::id_of(id)),
             (None, Some(_)) => Owner::Nonce,
             (None, None) => Owner::Plain,
         };
@@ -99,7 +99,8 @@ impl Arguments {
             wallet::check_payee(to, chain)?;
             self.fee.map_or(Ok(()), |fee| fees::check(fee, chain, self.max_fee))?;
             let places = Places { chain: chain.id(), wallet: payer.address() };
-            let mut journal = Journal::open(&places, from.file(), self.journal.as_deref(), &owner)?;
+            let mut journal =
+                Journal::open(&places, from.file(), self.journal.as_deref(), owner == Owner::Nonce)?;
             if self.nonce.is_none() {
                 journal.take_turn(lock_of(&from, &places), deadline).await?;
             }
@@ -125,13 +126,13 @@ impl Arguments {
 
 /// A name that a script reads from a file must be the same however that file was saved, or it would be paid again.
 fn payment_name(text: &str) -> Result<String> {
-    let name = text.trim_matches(|it: char| it.is_whitespace() || it == '\u{feff}');
+    let name = crate::table::trim(text);
     ensure!(!name.is_empty(), "it is empty");
     Ok(name.into())
 }
 
 /// A key file is its own lock. A development wallet has no file, so it gets an empty one.
-fn lock_of(wallet: &Named, places: &Places) -> PathBuf {
+pub fn lock_of(wallet: &Named, places: &Places) -> PathBuf {
     let empty = || places.within(&std::env::temp_dir()).with_extension("lock");
     wallet.file().map_or_else(empty, PathBuf::from)
 }

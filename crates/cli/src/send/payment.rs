@@ -6,12 +6,12 @@
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
-use tessel_client::{Nodes, Outcome, Settlement};
-use tessel_protocol::{FailureReason, Receipt, Transfer, Wallet};
+use tessel_client::Nodes;
+use tessel_protocol::{Receipt, Transfer, Wallet};
 
 use super::delivery::Sent;
 use super::{Arguments, present_slot};
-use crate::journal::{Journal, Owner, Terms, Try};
+use crate::journal::{Fate, Journal, Owner, Terms, Try};
 use crate::printout::{Format, Printout};
 use crate::{explain, fees};
 
@@ -26,20 +26,6 @@ pub struct Payment<'a> {
     pub nodes: Nodes,
     pub deadline: Instant,
     pub format: Format,
-}
-
-/// What an answer about one try means for its payment.
-enum Fate {
-    Paid(Box<Receipt>),
-    /// It is proved that this try can never be paid.
-    Failed,
-    /// The same, and it was another payment of this journal that took its nonce.
-    Outrun,
-    /// An equal transfer took its nonce, and may have been a try at this payment from elsewhere.
-    Matched(Transfer),
-    /// By the nodes' word alone.
-    Refused,
-    Unknown,
 }
 
 impl Payment<'_> {
@@ -165,25 +151,8 @@ impl Payment<'_> {
 
     /// `tries` are all of the payment's.
     fn fate(&self, sent: &Sent, tries: &[Try]) -> Result<Fate> {
-        let Ok(Settlement { outcome, failure }) = &sent.answer else { return Ok(Fate::Unknown) };
-        Ok(match (outcome, failure.as_ref().map(|proof| &proof.reason)) {
-            (Outcome::Finalized { receipt }, _) => Fate::Paid(receipt.clone()),
-            (_, Some(FailureReason::Expired { .. })) => Fate::Failed,
-            (_, Some(FailureReason::Replaced { rival })) => {
-                let is_equal = Terms::of(&rival.transfer) == self.terms;
-                if tries.iter().any(|it| it.signed.transfer == rival.transfer) {
-                    Fate::Paid(rival.clone().into())
-                } else if self.owner != Owner::Nonce && self.journal.is_a_payment_apart(&rival.transfer)? {
-                    Fate::Outrun
-                } else if is_equal {
-                    Fate::Matched(rival.transfer)
-                } else {
-                    Fate::Failed
-                }
-            }
-            (Outcome::Pending, None) => Fate::Unknown,
-            (Outcome::Refused(_) | Outcome::Expired, None) => Fate::Refused,
-        })
+        let Ok(answer) = &sent.answer else { return Ok(Fate::Unknown) };
+        self.journal.fate(answer, self.terms, tries, &self.owner)
     }
 
     /// A transfer with this nonce, or else with the payer's next.

@@ -61,7 +61,14 @@ fn relay(mut client: TcpStream, state: &Mutex<State>) -> io::Result<()> {
     let (node, transfers) = {
         let mut state = state.lock().unwrap();
         state.heads.push(head.join("\n"));
-        (state.node.clone(), if path == "/v1/transfers" { state.transfers } else { Transfers::Passed })
+        (
+            state.node.clone(),
+            if ["/v1/transfers", "/v1/transfers/batch"].contains(&path) {
+                state.transfers
+            } else {
+                Transfers::Passed
+            },
+        )
     };
     if transfers == Transfers::Lost {
         return Ok(());

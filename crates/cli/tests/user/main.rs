@@ -12,6 +12,7 @@ mod history;
 mod offline;
 mod once;
 mod operator;
+mod payroll;
 mod proxy;
 mod saved;
 mod secrets;

@@ -41,9 +41,10 @@ fn commands(shell: &Shell, words: Vec<String>) -> Vec<Command> {
         Vec::from_iter(lines.take_while(|line| !line.is_empty()).map(str::trim))
     };
     let first_word = |line: &str| line.split(' ').next().unwrap().trim_end_matches("...").to_owned();
-    if let below @ [_, ..] = &section("Commands:")[..] {
-        let names = below.iter().map(|line| first_word(line)).filter(|name| name != "help");
-        return names.flat_map(|name| commands(shell, [&words[..], &[name]].concat())).collect();
+    let names = section("Commands:").into_iter().map(first_word).filter(|name| name != "help");
+    let mut below = Vec::from_iter(names.flat_map(|name| commands(shell, [&words[..], &[name]].concat())));
+    if !below.is_empty() && section("Arguments:").is_empty() {
+        return below;
     }
     let arguments =
         Vec::from_iter(section("Arguments:").into_iter().filter(|it| it.starts_with('<')).map(first_word));
@@ -56,7 +57,8 @@ fn commands(shell: &Shell, words: Vec<String>) -> Vec<Command> {
     let variables =
         help.split("[env: ").skip(1).map(|rest| rest.split(['=', ']']).next().unwrap().to_owned());
     let all = options.chain(arguments).chain(variables).chain(["TESSEL_KEY_PASSWORD_FILE".into()]).collect();
-    vec![Command { words, required: required.collect(), all }]
+    below.push(Command { words, required: required.collect(), all });
+    below
 }
 
 impl Command {
@@ -69,7 +71,9 @@ impl Command {
             (_, "--network") => "net",
             ("node", "--home") => "nowhere",
             (_, "--home") => "v0",
-            (_, "--from" | "--to" | "--key" | "<WALLET>") => "dev:9",
+            // From a height that the chain has reached, it would run for ever.
+            ("watch", "--from") => "4000000000",
+            (_, "--from" | "--to" | "--key" | "<WALLET>" | "<WALLETS>") => "dev:9",
             (_, "--amount" | "--nonce" | "--count" | "--index") => "0",
             (_, "--mnemonic") => "words",
             (_, "--address") => "host:1",
@@ -83,6 +87,7 @@ impl Command {
             _ => "new",
         };
         let extra: &[&str] = match (&*name, target) {
+            ("watch", _) => &["--from"],
             ("devnet", _) => &["--dir"],
             ("transfer sign", "--mnemonic" | "--index" | "--passphrase-file") => &["--mnemonic", "--index"],
             ("transfer sign", _) => &["--key"],

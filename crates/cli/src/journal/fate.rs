@@ -1,0 +1,43 @@
+//! What an answer about one try means for its payment.
+
+use anyhow::Result;
+use tessel_client::{Outcome, Settlement};
+use tessel_protocol::{FailureReason, Receipt, Transfer};
+
+use super::{Journal, Owner, Terms, Try};
+
+pub enum Fate {
+    Paid(Box<Receipt>),
+    /// It is proved that this try can never be paid.
+    Failed,
+    /// The same, and it was another payment of this journal that took its nonce.
+    Outrun,
+    /// An equal transfer took its nonce, and may have been a try at this payment from elsewhere.
+    Matched(Transfer),
+    /// By the nodes' word alone.
+    Refused,
+    Unknown,
+}
+
+impl Journal {
+    /// `tries` are all of the payment's. `owner` is the command that asks.
+    pub fn fate(&self, answer: &Settlement, terms: Terms, tries: &[Try], owner: &Owner) -> Result<Fate> {
+        Ok(match (&answer.outcome, answer.failure.as_ref().map(|proof| &proof.reason)) {
+            (Outcome::Finalized { receipt }, _) => Fate::Paid(receipt.clone()),
+            (_, Some(FailureReason::Expired { .. })) => Fate::Failed,
+            (_, Some(FailureReason::Replaced { rival })) => {
+                if tries.iter().any(|it| it.signed.transfer == rival.transfer) {
+                    Fate::Paid(rival.clone().into())
+                } else if *owner != Owner::Nonce && self.is_a_payment_apart(&rival.transfer)? {
+                    Fate::Outrun
+                } else if Terms::of(&rival.transfer) == terms {
+                    Fate::Matched(rival.transfer)
+                } else {
+                    Fate::Failed
+                }
+            }
+            (Outcome::Pending, None) => Fate::Unknown,
+            (Outcome::Refused(_) | Outcome::Expired, None) => Fate::Refused,
+        })
+    }
+}

@@ -1,0 +1,194 @@
+//! Paying each row of a file once.
+
+mod orders;
+mod payroll;
+mod plan;
+mod progress;
+mod sending;
+
+use std::io::{BufWriter, Write};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use tessel_client::Nodes;
+use tessel_node::files::{self, Draft};
+use tessel_protocol::{Address, Receipt};
+
+use crate::journal::{Journal, Places};
+use crate::printout::{Format, Printout};
+use crate::remote::{Remote, diagnose};
+use crate::send::{JOURNAL_VARIABLE, lock_of};
+use crate::wallet::Named;
+use orders::Order;
+use payroll::Payroll;
+use plan::{Planner, Proved};
+use progress::Progress;
+use sending::Sender;
+
+/// Pay each row of a CSV file once, and verify every receipt.
+///
+/// A row is id,to,amount or id,to,amount,tag. A header may name these columns in any order, among others. The whole
+/// file, and the wallet's funds, are checked before anything is paid.
+///
+/// Exits 0 once every row has a receipt. If it fails or is killed, run it again, and it pays what is left. An id is
+/// paid once, whichever file or `tessel send --id` names it, so never use one for another payment.
+///
+/// That rests on the journal of `tessel send`. Commands that do not share it know nothing of each other.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The payments, up to a million.
+    #[arg(value_name = "FILE.csv")]
+    file: PathBuf,
+    #[command(flatten)]
+    remote: Remote,
+    /// The payer: a key file, or dev:K for development wallet K.
+    #[arg(long, value_name = "WALLET")]
+    from: String,
+    /// Keep the journal in this folder alone. [default: KEY_FILE.signed and ~/.local/state/tessel]
+    #[arg(long, value_name = "DIR", env = JOURNAL_VARIABLE, hide_env_values = true)]
+    journal: Option<PathBuf>,
+    /// The most to burn for one row. [default: ten times the fee for paying a new account]
+    #[arg(long)]
+    max_fee: Option<u64>,
+    /// Only check the file and the funds, and say what would be paid.
+    // It gains a look at the total before any money moves. Off, since the command is there to pay. See journal/151.
+    #[arg(long, conflicts_with = "receipts")]
+    check: bool,
+    /// Once all are paid, write a new file with each row's id and receipt, as JSON on a line.
+    #[arg(long, value_name = "FILE")]
+    receipts: Option<PathBuf>,
+    /// Give up once no row has been paid for this long.
+    #[arg(long, default_value_t = 120, value_name = "SECONDS")]
+    timeout: u32,
+}
+
+impl Arguments {
+    pub async fn run(self, format: Format) -> Result<Printout> {
+        const UNSENT: &str = "nothing was sent";
+        let from = Named::parse(&self.from).context("--from")?;
+        let (payer, nodes) = (from.open().context("--from")?, self.remote.connect().await?);
+        let (chain, patience) = (nodes.chain(), Duration::from_secs(self.timeout.into()));
+        let prepare = async {
+            from.check_on(chain)?;
+            let orders = orders::read(&self.file, chain)?;
+            self.receipts.as_deref().map(begin_receipts).transpose()?;
+            let places = Places { chain: chain.id(), wallet: payer.address() };
+            let mut journal = Journal::open(&places, from.file(), self.journal.as_deref(), false)?;
+            journal.take_turn(lock_of(&from, &places), Instant::now() + patience).await?;
+            journal.take_all_ids(Instant::now() + patience).await?;
+            anyhow::Ok((orders, journal))
+        };
+        let (orders, journal) = prepare.await.context(UNSENT)?;
+        let (payroll, planner) =
+            (Payroll::load(&orders, &journal).context(UNSENT)?, Planner::new(self.max_fee));
+        if self.check {
+            return Ok(diagnose(check(&payroll, planner, &nodes, payer.address()).await, nodes.home())
+                .await?
+                .on(chain));
+        }
+
+        let (earlier, began) = (payroll.paid(), Instant::now());
+        format.progress(&format!("{} Paying the other {}...", describe(&payroll), orders.len() - earlier));
+        let progress = Progress::new(earlier, orders.len(), format);
+        let mut sender =
+            Sender { payroll, planner, signer: journal.batch_signer().context(UNSENT)?, payer, progress };
+        let ended = sender.run(&nodes, patience).await;
+        let Sender { mut payroll, progress, .. } = sender;
+        drop(progress);
+        diagnose(ended.and(payroll.note_receipts()), nodes.home()).await.with_context(|| {
+            let (paid, rows, open) = (payroll.paid(), orders.len(), payroll.unpaid().filter(|(_, tries)| !tries.is_empty()).count());
+            let open = if open > 0 { format!(", and {open} more may yet be") } else { String::new() };
+            format!("{paid} of {rows} rows are paid{open}; run this command again to finish, which pays none twice")
+        })?;
+        if let Some(path) = self.receipts.as_deref().filter(|_| payroll.paid() == orders.len()) {
+            write_receipts(path, &payroll, &nodes, patience).await.context("every row is paid")?;
+        }
+        Ok(report(&payroll, earlier, began.elapsed()).on(chain))
+    }
+}
+
+fn total(orders: &[Order]) -> u128 {
+    orders.iter().map(|order| u128::from(order.terms.amount)).sum()
+}
+
+fn describe(payroll: &Payroll) -> String {
+    let (rows, total, paid) = (payroll.orders.len(), total(payroll.orders), payroll.paid());
+    format!("Rows in the file: {rows}, for {total} units. Known to be paid already: {paid}.")
+}
+
+async fn check(
+    payroll: &Payroll<'_>,
+    mut planner: Planner,
+    nodes: &Nodes,
+    payer: Address,
+) -> Result<Printout> {
+    let payer = Proved::at(nodes.home(), payer).await?;
+    let (cost, balance) = (planner.plan(nodes.home(), payroll, &payer).await?.cost, payer.account.balance);
+    let orders = payroll.orders.iter().map(|order| {
+        let mut json = json!(order.terms);
+        json["id"] = order.name.clone().into();
+        json
+    });
+    Ok(Printout::new(
+        format!(
+            "{} The rest cost {cost} with fees, of the wallet's {balance}. Nothing was sent.",
+            describe(payroll)
+        ),
+        json!({ "orders": Vec::from_iter(orders), "paid": payroll.paid(), "cost": cost.to_string() }),
+    ))
+}
+
+fn report(payroll: &Payroll, earlier: usize, took: Duration) -> Printout {
+    let (rows, paid, seconds) = (payroll.orders.len(), payroll.paid(), took.as_secs_f64());
+    let mut text = format!(
+        "{paid} of {rows} rows are paid, with verified receipts. This run got {} of them in {seconds:.1} s.",
+        paid - earlier
+    );
+    for (order, rival) in payroll.doubtful() {
+        text += &format!(
+            "\nLine {} was held back: transfer {}, which is not in this journal, has PAID that payee that amount with \
+             its nonce. If that was this payment, delete the row. If not, pay it with `tessel send --id --again`.",
+            order.line,
+            rival.id()
+        );
+    }
+    let doubtful = Vec::from_iter(
+        payroll.doubtful().map(|(order, rival)| json!({ "id": order.name, "rival": rival.id() })),
+    );
+    let json = json!({
+        "rows": rows,
+        "paid": paid,
+        "earlier": earlier,
+        "amount": total(payroll.orders).to_string(),
+        "held_back": doubtful,
+        "wait_ms": took.as_millis() as u64,
+    });
+    Printout::new(text.clone(), json).with_essence(text).exit_with((paid < rows).into())
+}
+
+/// It never replaces a file, which by a slip could be the key or the payroll.
+fn begin_receipts(path: &Path) -> Result<Draft<'_>> {
+    ensure!(!path.exists(), "--receipts: {} is there already; name a new file", path.display());
+    Draft::new(path, files::PUBLIC).with_context(|| format!("--receipts: cannot create {}", path.display()))
+}
+
+async fn write_receipts(path: &Path, payroll: &Payroll<'_>, nodes: &Nodes, patience: Duration) -> Result<()> {
+    // The journal keeps no handovers, since each receipt would have them all.
+    let mut epoch = 0;
+    payroll.receipts(|_, receipt| {
+        epoch = epoch.max(receipt.finality.header.epoch());
+        Ok(())
+    })?;
+    nodes.ask(Instant::now() + patience, |client| client.chain_in(epoch)).await?;
+    let draft = begin_receipts(path)?;
+    let mut file = BufWriter::new(draft.file());
+    let written = payroll.receipts(|order, receipt| {
+        let handovers = nodes.home().verifier().handovers(receipt.finality.header.epoch());
+        Ok(writeln!(file, "{}", json!({ "id": order.name, "receipt": Receipt { handovers, ..receipt } }))?)
+    });
+    let written = written.and_then(|()| Ok(file.flush()?));
+    drop(file);
+    written.and_then(|()| Ok(draft.create()?)).with_context(|| format!("cannot write {}", path.display()))
+}

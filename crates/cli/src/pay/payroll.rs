@@ -1,0 +1,161 @@
+//! Where each of a file's orders stands, by the journal and by what has been proved since.
+//!
+//! An order has no new transfer signed while any of its tries could still be paid. That alone keeps it from being paid twice.
+
+use std::collections::{HashMap, HashSet};
+
+use anyhow::{Context, Result};
+use tessel_client::Settlement;
+use tessel_protocol::{Hash, Receipt, SignedTransfer, Transfer};
+
+use super::orders::Order;
+use crate::journal::{Fate, Journal, Owner, Terms, Try};
+
+/// Receipts are noted this many at a time. Those that a kill loses are fetched again.
+const RECEIPTS_PER_FILE: usize = 2_000;
+
+pub struct Payroll<'a> {
+    pub orders: &'a [Order],
+    journal: &'a Journal,
+    states: Vec<State>,
+    /// The ids that `tessel send` has worked on.
+    singles: HashSet<Hash>,
+    unnoted: Vec<(Hash, Receipt)>,
+    paid: usize,
+    /// Every nonce below this is proved to be used.
+    pub next_nonce: u64,
+}
+
+enum State {
+    /// With the tries that are not known to have failed.
+    Unpaid(Vec<Try>),
+    Paid,
+    /// This equal transfer, of which the journal knows nothing, took its nonce. Only the user can say what it was for.
+    Doubtful(Box<Transfer>),
+}
+
+impl<'a> Payroll<'a> {
+    /// Fails if the journal has any of the ids for other terms.
+    pub fn load(orders: &'a [Order], journal: &'a Journal) -> Result<Self> {
+        let rows: HashMap<_, _> = orders.iter().enumerate().map(|(row, order)| (order.id, row)).collect();
+        let ids = rows.keys().copied().collect();
+        let agree = |id: &Hash, noted: Terms| {
+            let order = &orders[rows[id]];
+            noted.check_same(order.terms, "id").with_context(|| format!("line {}", order.line))
+        };
+        let (mut tries, mut paid, singles) =
+            (HashMap::<_, Vec<_>>::new(), HashSet::new(), journal.single_ids(&ids)?);
+        for id in &singles {
+            journal.terms(*id)?.into_iter().try_for_each(|noted| agree(id, noted))?;
+            paid.extend(journal.receipt(*id)?.map(|_| *id));
+        }
+        let mut next_nonce = 0;
+        journal.batched_receipts(&ids, |id, receipt| {
+            next_nonce = next_nonce.max(receipt.transfer.nonce + 1);
+            paid.insert(id);
+            agree(&id, Terms::of(&receipt.transfer))
+        })?;
+        let batched = journal
+            .batched_tries(&(&ids - &paid))?
+            .into_iter()
+            .map(|(id, signed)| Try { signed, owner: Owner::Id(id) });
+        for one in journal.open_tries()?.into_iter().chain(batched) {
+            if let Owner::Id(id) = one.owner
+                && ids.contains(&id)
+            {
+                agree(&id, Terms::of(&one.signed.transfer))?;
+                tries.entry(id).or_default().push(one);
+            }
+        }
+        let state = |order: &Order| match paid.contains(&order.id) {
+            true => State::Paid,
+            false => State::Unpaid(tries.remove(&order.id).unwrap_or_default()),
+        };
+        let states = orders.iter().map(state).collect();
+        Ok(Self { orders, journal, states, singles, unnoted: Vec::new(), paid: paid.len(), next_nonce })
+    }
+
+    pub fn paid(&self) -> usize {
+        self.paid
+    }
+
+    /// Each row that is still to be paid, with its tries.
+    pub fn unpaid(&self) -> impl Iterator<Item = (usize, &[Try])> {
+        self.states.iter().enumerate().filter_map(|(row, state)| match state {
+            State::Unpaid(tries) => Some((row, &tries[..])),
+            _ => None,
+        })
+    }
+
+    /// Those rows' tries, by nonce.
+    pub fn tries(&self) -> Vec<(usize, SignedTransfer)> {
+        let mut all = Vec::from_iter(
+            self.unpaid().flat_map(|(row, tries)| tries.iter().map(move |it| (row, it.signed))),
+        );
+        all.sort_by_key(|(_, signed)| signed.transfer.nonce);
+        all
+    }
+
+    pub fn doubtful(&self) -> impl Iterator<Item = (&Order, &Transfer)> {
+        self.orders.iter().zip(&self.states).filter_map(|(order, state)| match state {
+            State::Doubtful(rival) => Some((order, &**rival)),
+            _ => None,
+        })
+    }
+
+    /// The journal has this try already.
+    pub fn add_try(&mut self, row: usize, signed: SignedTransfer) {
+        if let State::Unpaid(tries) = &mut self.states[row] {
+            tries.reserve_exact(1);
+            tries.push(Try { signed, owner: Owner::Id(self.orders[row].id) });
+        }
+    }
+
+    /// Takes the verified answer about a try. False if it decides nothing.
+    pub fn learn(&mut self, row: usize, transfer: &Transfer, answer: &Settlement) -> Result<bool> {
+        let (Order { id, terms, .. }, State::Unpaid(tries)) = (&self.orders[row], &self.states[row]) else {
+            return Ok(true);
+        };
+        match self.journal.fate(answer, *terms, tries, &Owner::Id(*id))? {
+            Fate::Paid(receipt) => {
+                self.next_nonce = self.next_nonce.max(receipt.transfer.nonce + 1);
+                if self.singles.contains(id) {
+                    self.journal.keep(&receipt)?;
+                    tries.iter().try_for_each(|it| self.journal.settle(&it.signed.transfer))?;
+                }
+                (self.states[row], self.paid) = (State::Paid, self.paid + 1);
+                self.unnoted.push((*id, *receipt));
+                if self.unnoted.len() >= RECEIPTS_PER_FILE {
+                    self.note_receipts()?;
+                }
+            }
+            Fate::Failed | Fate::Outrun => self.fail(row, transfer)?,
+            Fate::Matched(rival) => self.states[row] = State::Doubtful(rival.into()),
+            Fate::Refused | Fate::Unknown => return Ok(false),
+        }
+        Ok(true)
+    }
+
+    /// It is proved that this try can never be paid.
+    pub fn fail(&mut self, row: usize, transfer: &Transfer) -> Result<()> {
+        if let State::Unpaid(tries) = &mut self.states[row] {
+            tries.retain(|it| it.signed.transfer != *transfer);
+        }
+        if self.singles.contains(&self.orders[row].id) { self.journal.settle(transfer) } else { Ok(()) }
+    }
+
+    pub fn note_receipts(&mut self) -> Result<()> {
+        self.journal.keep_batch(&std::mem::take(&mut self.unnoted))
+    }
+
+    /// Reads back each paid order's receipt, once they are all noted.
+    pub fn receipts(&self, mut take: impl FnMut(&Order, Receipt) -> Result<()>) -> Result<()> {
+        let mut left: HashMap<_, _> = self.orders.iter().map(|order| (order.id, order)).collect();
+        let ids = left.keys().copied().collect();
+        let mut take = |id, receipt| left.remove(&id).map_or(Ok(()), |order| take(order, receipt));
+        for &id in &self.singles {
+            self.journal.receipt(id)?.map_or(Ok(()), |receipt| take(id, receipt))?;
+        }
+        self.journal.batched_receipts(&ids, take)
+    }
+}

@@ -1,0 +1,119 @@
+//! What to send next, as of one proof of the payer's account.
+
+use std::collections::{HashSet, VecDeque};
+
+use anyhow::{Result, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tessel_client::{Client, Error, MAX_ADDRESSES};
+use tessel_protocol::{Account, Address, Chain, SignedTransfer, Slot};
+
+use super::payroll::Payroll;
+use crate::fees;
+
+/// The payer's account, as a node has proved it.
+pub struct Proved {
+    pub account: Account,
+    /// In the epoch of that proof.
+    pub chain: Chain,
+    /// No later block can be of this slot or an earlier one.
+    pub closed: Slot,
+}
+
+pub enum Step {
+    /// A try that may still be paid.
+    Again(Box<SignedTransfer>),
+    New {
+        nonce: u64,
+        fee: u64,
+    },
+}
+
+pub struct Plan {
+    /// Rows, with the payer's next nonces and no gap. Any others wait for the next plan.
+    pub steps: VecDeque<(usize, Step)>,
+    /// Of all that is left to pay, with its fees.
+    pub cost: u128,
+}
+
+pub struct Planner {
+    max_fee: Option<u64>,
+    /// The payees that are proved to have accounts.
+    open: HashSet<Address>,
+}
+
+impl Proved {
+    pub async fn at(node: &Client, address: Address) -> Result<Self, Error> {
+        let Some(proof) = node.account_proof(address).await? else {
+            let account = Account { address, balance: 0, nonce: 0 };
+            return Ok(Self { account, chain: node.chain_in(0).await?, closed: Slot(0) });
+        };
+        let chain = node.chain_in(proof.finality.header.epoch()).await?;
+        Ok(Self { account: proof.account, closed: chain.slot_closed_by(proof.finality.header.beat), chain })
+    }
+}
+
+impl Planner {
+    pub fn new(max_fee: Option<u64>) -> Self {
+        Self { max_fee, open: HashSet::new() }
+    }
+
+    /// Fails unless the payer can afford all that is left.
+    pub async fn plan(&mut self, node: &Client, payroll: &Payroll<'_>, payer: &Proved) -> Result<Plan> {
+        let fresh =
+            Vec::from_iter(payroll.unpaid().filter(|(_, tries)| tries.is_empty()).map(|(row, _)| row));
+        let terms = |row: usize| payroll.orders[row].terms;
+        self.look_up(node, fresh.iter().map(|&row| terms(row).to).collect()).await?;
+        let (least, most) = (payer.chain.fees(), fees::ceiling(&payer.chain, self.max_fee));
+        let asked = node.endpoint().status().await?.fee_now.min(most);
+
+        let mut live = payroll.tries();
+        live.retain(|(_, signed)| signed.transfer.nonce >= payer.account.nonce);
+        live.dedup_by_key(|(_, signed)| signed.transfer.nonce);
+        let mut cost: u128 =
+            live.iter().map(|(_, it)| u128::from(it.transfer.amount) + u128::from(it.transfer.fee)).sum();
+        // A payee's further rows wait until its account is open, so that only one burns the fee for that.
+        let (mut opening, mut new) =
+            (HashSet::<Address>::from_iter(live.iter().map(|(_, it)| it.transfer.to)), Vec::new());
+        for row in fresh {
+            let is_open = self.open.contains(&terms(row).to);
+            let opens = !is_open && opening.insert(terms(row).to);
+            let fee = asked.max(if opens { least.with_opening() } else { least.least });
+            ensure!(fee <= most, "line {} needs a fee of {fee}, over --max-fee", payroll.orders[row].line);
+            cost += u128::from(terms(row).amount) + u128::from(fee);
+            new.extend((is_open || opens).then_some((row, fee)));
+        }
+        let balance = payer.account.balance;
+        ensure!(
+            cost <= balance.into(),
+            "what is to be paid costs {cost} with its fees, and the wallet holds {balance}"
+        );
+
+        let (mut live, mut new) = (live.into_iter().peekable(), new.into_iter());
+        let step = |nonce| match live.next_if(|(_, signed)| signed.transfer.nonce == nonce) {
+            Some((row, signed)) => Some((row, Step::Again(signed.into()))),
+            None => new.next().map(|(row, fee)| (row, Step::New { nonce, fee })),
+        };
+        Ok(Plan { steps: (payer.account.nonce..).map_while(step).collect(), cost })
+    }
+
+    async fn look_up(&mut self, node: &Client, payees: HashSet<Address>) -> Result<(), Error> {
+        const AT_ONCE: usize = 16;
+        let unknown = Vec::from_iter(payees.difference(&self.open).copied());
+        // Each on a task, so that the proofs are read on all cores.
+        let ask = |some: &[Address]| {
+            let (node, mut some) = (node.clone(), some.to_vec());
+            tokio::spawn(async move {
+                let standing = node.balances(&some, None).await?;
+                some.retain(|&payee| standing.find(payee).is_some());
+                Ok::<_, Error>(some)
+            })
+        };
+        let mut answers = stream::iter(unknown.chunks(MAX_ADDRESSES)).map(ask).buffer_unordered(AT_ONCE);
+        while let Some(open) =
+            answers.try_next().await.map_err(|error| Error::Unreachable(error.to_string()))?
+        {
+            self.open.extend(open?);
+        }
+        Ok(())
+    }
+}

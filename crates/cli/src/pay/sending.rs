@@ -1,0 +1,202 @@
+//! Paying a payroll in passes, each of which starts from a proof of the payer's account.
+//!
+//! A pass finds out what became of the tries whose nonces are used, and then sends the rest in the order of their nonces.
+//! It ends at the first that is not paid, since the later ones wait for that. So a refusal, a node that fails and a
+//! command that was killed are all met in one way: by another pass.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use futures_util::{StreamExt, stream};
+use tessel_client::{Client, Error, Nodes, Outcome, Settlement, Ticket};
+use tessel_protocol::{SignedTransfer, Transfer, Wallet};
+use tokio::time::{sleep, timeout};
+
+use super::payroll::Payroll;
+use super::plan::{Planner, Proved, Step};
+use super::progress::Progress;
+use crate::journal::{BatchSigner, Terms};
+use crate::send::present_slot;
+
+/// How many transfers are signed and noted together, and how many may be on their way: two seconds of a full chain.
+const BATCH: usize = 1_000;
+const WINDOW: usize = 20_000;
+const PROOFS_AT_ONCE: usize = 16;
+/// A transfer that is stuck is replaced only once it has expired, so its life is short: the longer of these.
+const LIFE: Duration = Duration::from_secs(60);
+const LIFE_SLOTS: u32 = 15;
+/// A node that brings no receipt for this long is left, if there is another.
+const PATIENCE: Duration = Duration::from_secs(8);
+const PAUSE: Duration = Duration::from_millis(250);
+
+pub struct Sender<'a> {
+    pub payroll: Payroll<'a>,
+    pub planner: Planner,
+    pub signer: BatchSigner<'a>,
+    pub payer: Wallet,
+    pub progress: Progress,
+}
+
+impl Sender<'_> {
+    /// Goes on until no row is left to pay, or none has been paid for `give_up`.
+    pub async fn run(&mut self, nodes: &Nodes, give_up: Duration) -> Result<()> {
+        let (mut nodes, mut last_paid) = (nodes.clients().to_vec(), Instant::now());
+        let (mut failures, mut refusals) = (0, 0);
+        while self.payroll.unpaid().next().is_some() {
+            let (before, left) = (self.payroll.paid(), give_up.saturating_sub(last_paid.elapsed()));
+            let patience =
+                if nodes.len() > 1 { left.min(PATIENCE * (1 + failures / nodes.len() as u32)) } else { left };
+            let ended = self.pass(&nodes[0], patience).await;
+            if self.payroll.paid() > before {
+                (last_paid, failures, refusals) = (self.progress.last_change(), 0, 0);
+            }
+            let Err(error) = ended else { continue };
+            let trouble: Error = error.downcast()?;
+            (failures, refusals) = (failures + 1, if trouble.is_passing() { 0 } else { refusals + 1 });
+            if last_paid.elapsed() + PAUSE >= give_up || refusals >= nodes.len() {
+                return Err(trouble.into());
+            }
+            self.progress.warn(format!("{}: {trouble}", nodes[0].endpoint().url()));
+            nodes.rotate_left(1);
+            sleep(PAUSE).await;
+        }
+        Ok(())
+    }
+
+    /// `Ok` only if it has settled a row. An error of the client's may be over by the next pass, and no other is.
+    async fn pass(&mut self, node: &Client, patience: Duration) -> Result<()> {
+        let payer = within(patience, Proved::at(node, self.payer.address())).await??;
+        if payer.account.nonce < self.payroll.next_nonce {
+            return Err(not_yet("the node is behind").into());
+        }
+        self.payroll.next_nonce = payer.account.nonce;
+        let (used, unused): (Vec<_>, Vec<_>) =
+            self.payroll.tries().into_iter().partition(|(_, it)| it.transfer.nonce < payer.account.nonce);
+        for (row, signed) in unused.iter().filter(|(_, it)| it.transfer.last_valid_slot <= payer.closed) {
+            self.payroll.fail(*row, &signed.transfer)?;
+        }
+        let undecided = self.settle(node, &used, patience).await?;
+        let steps = self.planner.plan(node, &self.payroll, &payer).await?.steps;
+        if !steps.is_empty() || self.payroll.unpaid().next().is_none() {
+            return self.send(node, &payer, steps, patience).await;
+        }
+        Err(undecided
+            .unwrap_or_else(|| not_yet("the transfers that an earlier run signed must expire first"))
+            .into())
+    }
+
+    /// Gets a receipt, or the proof of a rival, for each try whose nonce is used. Returns why not, if any has neither.
+    async fn settle(
+        &mut self,
+        node: &Client,
+        used: &[(usize, SignedTransfer)],
+        patience: Duration,
+    ) -> Result<Option<Error>> {
+        let (pipeline, mut undecided) = (node.pipeline(), None);
+        for some in used.chunks(WINDOW) {
+            let asked = Vec::from_iter(
+                some.iter().map(|&(row, signed)| (row, signed.transfer, pipeline.submit(signed))),
+            );
+            let ask = async |(row, transfer, ticket)| (row, transfer, answer(node, transfer, ticket).await);
+            let mut answers = stream::iter(asked).map(ask).buffered(PROOFS_AT_ONCE);
+            while let Some((row, transfer, answer)) = within(patience, answers.next()).await? {
+                undecided = undecided.or(self.learn(row, &transfer, answer?)?);
+            }
+        }
+        Ok(undecided)
+    }
+
+    async fn send(
+        &mut self,
+        node: &Client,
+        payer: &Proved,
+        mut steps: VecDeque<(usize, Step)>,
+        patience: Duration,
+    ) -> Result<()> {
+        let (pipeline, mut sent) = (node.pipeline(), VecDeque::new());
+        loop {
+            while sent.len() + BATCH <= WINDOW && !steps.is_empty() {
+                let batch = self.sign(payer, steps.drain(..steps.len().min(BATCH)))?;
+                sent.extend(
+                    batch.into_iter().map(|(row, signed)| (row, signed.transfer, pipeline.submit(signed))),
+                );
+            }
+            let Some((row, transfer, ticket)) = sent.pop_front() else { return Ok(()) };
+            let answer = within(patience, answer(node, transfer, ticket)).await??;
+            let is_paid = matches!(answer.outcome, Outcome::Finalized { .. });
+            match self.learn(row, &transfer, answer)? {
+                Some(undecided) => return Err(undecided.into()),
+                None if is_paid => {}
+                None => {
+                    return Err(not_yet(
+                        "a transfer has expired or lost its nonce to another, so it is signed again",
+                    )
+                    .into());
+                }
+            }
+        }
+    }
+
+    /// The transfers for some steps, by nonce. The new ones are in the journal before this returns.
+    fn sign(
+        &mut self,
+        payer: &Proved,
+        steps: impl Iterator<Item = (usize, Step)>,
+    ) -> Result<Vec<(usize, SignedTransfer)>> {
+        let life = LIFE_SLOTS.max(LIFE.div_duration_f32(payer.chain.slot_duration()) as u32);
+        let last_valid_slot = present_slot(&payer.chain, Some(payer.closed)) + life;
+        let (chain, from) = (payer.chain.id(), payer.account.address);
+        let (mut batch, mut rows, mut drafts) = (Vec::new(), Vec::new(), Vec::new());
+        for (row, step) in steps {
+            let order = &self.payroll.orders[row];
+            let Terms { to, amount, tag } = order.terms;
+            match step {
+                Step::Again(signed) => batch.push((row, *signed)),
+                Step::New { nonce, fee } => {
+                    rows.push(row);
+                    drafts.push((
+                        order.id,
+                        Transfer { chain, from, to, amount, fee, nonce, last_valid_slot, tag },
+                    ));
+                }
+            }
+        }
+        for (row, signed) in rows.into_iter().zip(self.signer.sign(&self.payer, &drafts)?) {
+            self.payroll.add_try(row, signed);
+            batch.push((row, signed));
+        }
+        batch.sort_by_key(|(_, signed)| signed.transfer.nonce);
+        Ok(batch)
+    }
+
+    /// Returns the node's word, if that is all there is.
+    fn learn(&mut self, row: usize, transfer: &Transfer, answer: Settlement) -> Result<Option<Error>> {
+        let is_decided = self.payroll.learn(row, transfer, &answer)?;
+        self.progress.show(self.payroll.paid());
+        Ok((!is_decided).then(|| match answer.outcome {
+            // Whatever is wrong with this transfer, it will expire, and the next may do.
+            Outcome::Refused(problem) => Error::Node(tessel_client::Problem { retry: true, ..problem }),
+            _ => not_yet("a transfer is said to have expired, with no proof"),
+        }))
+    }
+}
+
+/// A node that calls the transfer lost is asked to prove it.
+async fn answer(node: &Client, transfer: Transfer, ticket: Ticket) -> Result<Settlement, Error> {
+    let outcome = ticket.settled().await?;
+    let is_called_lost = matches!(&outcome, Outcome::Refused(it) if it.code == "nonce_used")
+        || matches!(outcome, Outcome::Expired);
+    let failure = if is_called_lost { node.failure(transfer, None).await.ok() } else { None };
+    Ok(Settlement { outcome, failure })
+}
+
+async fn within<T>(patience: Duration, work: impl Future<Output = T>) -> Result<T, Error> {
+    timeout(patience, work)
+        .await
+        .map_err(|_| not_yet("no receipt has come, so the node or the chain may have stalled"))
+}
+
+fn not_yet(why: &str) -> Error {
+    Error::Undecided(why.into())
+}
