@@ -33,7 +33,7 @@ const BATCH_BLOCKS: usize = 512;
 /// The list has a line for each transfer, oldest first. Each is verified, and together they must lead from one proved
 /// balance to another, or nothing is printed. Ask a follower, an archive, or a devnet's node.
 #[derive(clap::Args)]
-#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+#[command(subcommand_negates_reqs = true)]
 pub struct Arguments {
     #[command(subcommand)]
     pub store: Option<Command>,

@@ -109,7 +109,9 @@ impl Command {
             Self::Genesis(arguments) => arguments.run(),
             Self::Checkpoint(arguments) => block_on(arguments.run()),
             Self::State(arguments) => arguments.run(),
-            Self::History(history::Arguments { store: Some(command), .. }) => command.run(format),
+            Self::History(history::Arguments { store: Some(command), statement }) => {
+                statement.check_unused().and_then(|()| command.run(format))
+            }
             Self::History(arguments) => block_on(arguments.statement.run(format)),
             Self::Watch(arguments) => block_on(arguments.run(format)),
             Self::Init(arguments) => arguments.run(),

@@ -3,7 +3,7 @@
 use std::io::{self, ErrorKind, Write, stdout};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tessel_client::{Error, MAX_ADDRESSES, Period, Posting, Standing, Utc, Verifier};
 use tessel_protocol::{Address, Height, Receipt, Transfer};
@@ -71,11 +71,19 @@ struct Style {
 }
 
 impl History {
+    /// What is given before a subcommand would be ignored.
+    pub fn check_unused(&self) -> Result<()> {
+        let is_unused =
+            self.wallet.is_none() && self.from.or(self.to).is_none() && self.since.or(self.before).is_none();
+        ensure!(is_unused, "give either a wallet, or a subcommand and then its options");
+        Ok(())
+    }
+
     pub async fn run(self, format: Format) -> Result<Printout> {
         let Self { wallet, prover, from, to, since, before, style } = self;
         let wallet = Named::parse(&wallet.context("name a wallet")?)?;
-        anyhow::ensure!(from.zip(to).is_none_or(|(from, to)| from <= to), "--from is above --to");
-        anyhow::ensure!(
+        ensure!(from.zip(to).is_none_or(|(from, to)| from <= to), "--from is above --to");
+        ensure!(
             since.zip(before).is_none_or(|(since, before)| since < before),
             "--since is not before --before"
         );

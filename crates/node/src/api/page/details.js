@@ -129,7 +129,7 @@ async function transfersCard(address, status) {
   if (page.next) pages.append(link(`account/${address}?cursor=${encodeURIComponent(page.next)}`, "Earlier →"));
   pages.append(Object.assign(link(`${route}.csv?from=${from}`, "Download as CSV"), { download: "transfers.csv" }));
   return card("wide", ["Transfers", pages],
-    rows.length > 0 ? table("statement", ["Block", "Time", "From or to", " Amount", " Fee", " Nonce", " Tag"], rows)
+    rows.length > 0 ? table("statement", ["Block", "Time in UTC", "From or to", " Amount", " Fee", " Nonce", " Tag"], rows)
       : text(page.next ? "There are none in these blocks." : "There are none."),
     ...(from > 1 ? [small(`This node lacks the blocks before ${count(from)}, so the list begins there. An archive has them all.`)] : []));
 }
