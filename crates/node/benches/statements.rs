@@ -26,6 +26,7 @@ fn fill(stage: &Stage, blocks: u32) {
     let (mut accounts, mut random) = (devnet::accounts(WALLETS as u32), rand::rng());
     for height in 1..=blocks {
         let mut core = stage.core();
+        core.voters = (0..1_200).filter(|_| random.random_bool(0.75)).collect();
         for place in 0..TRANSFERS {
             let to = match place {
                 0 => 0,

@@ -208,7 +208,8 @@ fn without(payer: u32) -> impl Fn(&mut Vec<Value>) {
 fn no_money_can_be_left_out_or_made_up() {
     let stage = traded();
     stage.run(async {
-        let lies: [(&str, fn(&str, &mut Value)); 10] = [
+        type Lie = fn(&str, &mut Value);
+        let lies: [(&str, Lie); 10] = [
             ("Ok", |_, _| {}),
             ("Omitted", |_, page| edit_entries(page, 12, without(5))),
             ("Omitted", |_, page| edit_entries(page, 12, without(SHOP))),

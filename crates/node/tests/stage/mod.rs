@@ -18,6 +18,7 @@ use tessel_protocol::{
     Beat, MAX_BODY_BYTES, Round, Rules, Slot, Time, Transfer, ValidatorId, Vote, Wallet, fixture,
 };
 use tessel_protocol::{Certificate, Chain, Evidence, Genesis, Header, Height, Offence, SignedTransfer};
+use tessel_protocol::{SigningKey, Statement, Verified, bls::SecretKey};
 use tessel_replica::{Errand, Event, FinalBlock, Found, Input, Message, OldBlock, Output, Phase, Status};
 use tessel_store::{Batch, MemoryFs, Store};
 
@@ -232,7 +233,7 @@ impl Core {
         self.admit(signed.verify(&self.chain).unwrap());
     }
 
-    pub fn admit(&mut self, verified: tessel_protocol::Verified<SignedTransfer>) {
+    pub fn admit(&mut self, verified: Verified<SignedTransfer>) {
         self.pool.admit(verified, Origin::Peer(ValidatorId(1)), Time(0)).unwrap();
     }
 
@@ -244,6 +245,14 @@ impl Core {
     /// The same in a given round, proposed, justified and final at `times`, in milliseconds from its beat's start.
     pub fn finalize_in(&mut self, round: Round, beat: Beat, times: [u64; 3]) -> Instant {
         self.advance(round, beat, times, false)
+    }
+
+    /// One signature by the sum of the voters' keys is the sum of their signatures, and hundreds of times as quick.
+    fn certify(&self, vote: Vote) -> Certificate {
+        let key = SecretKey::sum(self.voters.iter().map(|&voter| fixture::key(voter)));
+        let share = key.sign(&self.chain.message(&Statement::Vote(vote)));
+        let signers = self.chain.members().set_of(self.voters.iter().copied().map(ValidatorId));
+        Certificate { vote, signers, signature: self.chain.scheme().aggregate(&[&share]).unwrap() }
     }
 
     fn beat_after(&self, slots: u32) -> Beat {
@@ -269,7 +278,7 @@ impl Core {
     /// Stores a block with no finalize certificate of its own, for a later [`Self::finalize`] to cover.
     pub fn add_uncertified(&mut self) {
         let (header, body, executed) = self.build(self.status.round, self.beat_after(1), MAX_BODY_BYTES);
-        let justify = fixture::certificate(&self.chain, header.link(), self.voters.clone());
+        let justify = self.certify(header.link());
         let (mut batch, stored) = (Batch::default(), Arc::new(header.clone()));
         batch.block(stored.clone(), body, executed.transfers.clone());
         batch.certificate(justify.clone().verify(&self.chain).unwrap());
@@ -307,7 +316,7 @@ impl Core {
         let (header, body, executed) = self.build(round, beat, if skip { 0 } else { MAX_BODY_BYTES });
         let (checkpoint, height, start) = (header.checkpoint(), header.height, self.chain.time_of(beat));
         let votes = [header.link(), Vote::Finalize { target: checkpoint }];
-        let certificates = votes.map(|vote| fixture::certificate(&self.chain, vote, self.voters.clone()));
+        let certificates = votes.map(|vote| self.certify(vote));
 
         let (mut batch, stored) = (Batch::default(), Arc::new(header.clone()));
         batch.block(stored.clone(), body, executed.transfers.clone());
