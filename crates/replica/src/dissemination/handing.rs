@@ -10,10 +10,6 @@ use super::{Dissemination, Outlook};
 use crate::context::Context;
 use crate::message::{Message, Recipients};
 
-/// The roll is called this many rounds before a turn, which leaves time for the longest round trip on Earth.
-const ROLL_ROUNDS: u32 = 3;
-/// A call costs each peer two datagrams, which is not worth it while bodies are smaller than this.
-const LEAST_CALLED_BYTES: usize = 10_000;
 /// Relays that answer the call and then keep silent can delay one block in so many slots.
 const WARY_SLOTS: u32 = 8;
 /// The first so many duties come straight back to the leader, and show whether its relays are at work.
@@ -73,15 +69,9 @@ impl Handing {
 }
 
 impl Dissemination {
-    /// Calls the roll if this validator is about to lead, and the chain is busy.
-    pub(super) fn prepare_to_lead(&mut self, cx: &mut Context, Outlook { blocks, rules }: Outlook) {
-        if (1..=ROLL_ROUNDS).any(|ahead| rules.leader(rules.round() + ahead) == self.me)
-            && !blocks.is_halted()
-            && self.proposals.values().any(|it| it.header.body.size() >= LEAST_CALLED_BYTES)
-            && self.handing.roll.as_ref().is_none_or(|roll| roll.may_be_renewed(cx))
-        {
-            self.handing.roll = Some(Roll::call(cx));
-        }
+    /// The rules have asked everyone to send this time back.
+    pub fn on_roll_call(&mut self, cx: &Context, sent: Time) {
+        self.handing.roll = Some(Roll::new(&cx.chain, sent));
     }
 
     /// A validator that takes part in the rounds has answered the ping of this time.

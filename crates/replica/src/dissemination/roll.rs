@@ -1,16 +1,14 @@
-//! The roll call: shortly before its turn a leader pings everyone, to learn who is up and who is near.
+//! The roll call: before its turn a leader pings everyone (L14), and so learns who is up and who is near.
 //!
 //! Nobody can answer sooner than the ping reaches it, unless it guesses the time
 //! of the call, and whoever wins a place and then relays nothing costs what any silent relay does.
 
-use tessel_consensus::Signal;
 use tessel_protocol::{Chain, Time, ValidatorId};
 
 use crate::context::Context;
-use crate::message::{Message, Recipients};
 
-/// A validator calls at most once in a slot, since peers answer only so many pings. The answers count for this many.
-const FRESH_SLOTS: u32 = 2;
+/// The answers count for this long, which is more than a call comes before its turn with four beats in a slot.
+const FRESH_SLOTS: u32 = 4;
 
 pub(super) struct Roll {
     called: Time,
@@ -21,11 +19,8 @@ pub(super) struct Roll {
 }
 
 impl Roll {
-    pub fn call(cx: &mut Context) -> Self {
-        let ping = Message::Signal { signal: Signal::Ping(cx.now), best: None };
-        cx.send(Recipients::Some(cx.peers.all().collect()), ping);
-        let round_trips_ms = vec![None; cx.chain.members().width()];
-        Self { called: cx.now, present: Vec::new(), round_trips_ms }
+    pub fn new(chain: &Chain, called: Time) -> Self {
+        Self { called, present: Vec::new(), round_trips_ms: vec![None; chain.members().width()] }
     }
 
     pub fn on_pong(&mut self, cx: &Context, from: ValidatorId, sent: Time) {
@@ -35,10 +30,6 @@ impl Roll {
             *round_trip = Some(cx.now.since(sent));
             self.present.push(from);
         }
-    }
-
-    pub fn may_be_renewed(&self, cx: &Context) -> bool {
-        cx.now.distance_to(self.called) >= cx.chain.slot_duration()
     }
 
     pub fn is_fresh(&self, chain: &Chain, now: Time) -> bool {

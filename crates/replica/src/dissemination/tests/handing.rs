@@ -1,6 +1,5 @@
 use std::collections::BTreeSet;
 
-use tessel_consensus::Signal;
 use tessel_network::shards;
 
 use super::*;
@@ -9,29 +8,10 @@ use super::*;
 const ANSWERS: [u16; 3] = [3, 1, 2];
 static BODY: [u8; 100_000] = [7; 100_000];
 
-/// A validator that has just seen a body of this length, and whether it calls the roll on entering the round before its turn.
-fn before_turn(bytes: usize) -> (Rig, bool) {
-    let mut rig = Rig::new();
-    rig.round = (rig.round.0..).map(Round).find(|&round| rig.rules.leader(round + 1) == ME).unwrap();
-    let header = rig.header(rig.rules.leader(rig.round), &Body::EMPTY);
-    let header = Header { body: shards::commit(Rules::V4, &vec![7; bytes]), ..header };
-    rig.part.proposals.insert(rig.round, fixture::proposal(&rig.bench.cx.chain, header));
-    let effects = enter(&mut rig, 0);
-    (rig, matches!(effects.sent()[..], [(_, Message::Signal { signal: Signal::Ping(_), .. })]))
-}
-
-fn enter(rig: &mut Rig, ahead: u32) -> Effects {
-    rig.round = rig.round + ahead;
-    rig.bench.skip(rig.round.0 - 1);
-    rig.bench.effects();
-    rig.rules = rules_in(&rig.bench, rig.round);
-    rig.call(|it, cx, outlook| it.enter(cx, outlook))
-}
-
-/// Has these peers answer the call, and then hands out a body.
+/// Has these peers answer a call, and then hands out a body.
 fn lead(rig: &mut Rig, answers: &[u16]) -> Vec<u16> {
+    rig.call(|it, cx, _| it.on_roll_call(cx, cx.now));
     rig.call(|it, cx, _| answers.iter().for_each(|&peer| it.on_pong(cx, ValidatorId(peer), cx.now)));
-    enter(rig, 1);
     let (_, shards) = shards::encode(&rig.bench.cx.chain, rig.round, ME, &BODY);
     relays(&rig.call(|it, cx, outlook| it.hand_out(cx, outlook, &shards)))
 }
@@ -46,27 +26,20 @@ fn relays(effects: &Effects) -> Vec<u16> {
 }
 
 #[test]
-fn the_roll_is_called_only_on_a_busy_chain_and_once_in_a_slot() {
-    let (mut rig, calls) = before_turn(50_000);
-    assert!(calls && !before_turn(5_000).1);
-    assert!(enter(&mut rig, 0).sent().is_empty());
-}
-
-#[test]
 fn the_quickest_quorum_relays_and_the_rest_do_only_if_the_round_is_late() {
     for (rounds_later, reserve) in [(0, &[2][..]), (1, &[])] {
-        let mut rig = before_turn(50_000).0;
+        let mut rig = Rig::new();
         assert_eq!(lead(&mut rig, &ANSWERS), [1, 3]);
         [1, 3].into_iter().for_each(|relay| rig.part.handing.hear(ValidatorId(relay), rig.round));
         assert_eq!(rig.part.deadline(), Some(rig.bench.cx.now + 300 + spread_time(&rig)));
-        enter(&mut rig, rounds_later);
+        rig.bench.skip(rig.round.0 - 1 + rounds_later);
         assert_eq!(relays(&rig.review()), reserve);
     }
 }
 
 #[test]
 fn the_rest_relay_sooner_if_a_relay_returns_no_shard() {
-    let mut rig = before_turn(50_000).0;
+    let mut rig = Rig::new();
     lead(&mut rig, &ANSWERS);
     rig.part.handing.hear(ValidatorId(1), rig.round);
     assert_eq!(rig.part.deadline(), Some(rig.bench.cx.now + 100));
@@ -75,15 +48,15 @@ fn the_rest_relay_sooner_if_a_relay_returns_no_shard() {
 
 #[test]
 fn a_broadcast_goes_to_the_farthest_first_and_to_the_silent_last() {
-    let mut rig = before_turn(50_000).0;
+    let mut rig = Rig::new();
     lead(&mut rig, &[2, 3]);
     assert_eq!(rig.part.broadcast_order(&rig.bench.cx).unwrap(), [3, 2, 1].map(ValidatorId));
 }
 
 #[test]
 fn everyone_relays_at_once_after_a_shortage_or_if_no_quorum_has_answered() {
-    let mut rig = before_turn(50_000).0;
+    let mut rig = Rig::new();
     rig.part.handing.on_shortage(rig.bench.cx.now);
     assert_eq!(lead(&mut rig, &ANSWERS), [1, 2, 3]);
-    assert_eq!(lead(&mut before_turn(50_000).0, &[3, 3, 3]), [1, 2, 3]);
+    assert_eq!(lead(&mut Rig::new(), &[3, 3, 3]), [1, 2, 3]);
 }
