@@ -353,3 +353,4 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B265](B265-a-login-taken-for-a-host.md) | A proxy's password was printed, and a login was taken for a host | Fixed |
 | [B266](B266-accounts-lost-to-a-hash.md) | `tessel genesis` left accounts out in silence | Fixed |
 | [B275](B275-thousands-of-blocks-behind.md) | A needed validator that is thousands of blocks behind is late on a crowded host | Open |
+| [B276](B276-two-bodies-at-one-offset.md) | A store could swap the bodies of an empty block and its rival | Fixed |

@@ -126,7 +126,7 @@ impl Store {
     fn find_and_read(&self, block: &Checkpoint, part: Part) -> Result<Option<Found>, StoreError> {
         let mut found = self.place(block)?;
         while let Some((place, is_final)) = found {
-            let read = self.read_part(&place, part);
+            let read = self.check_fit(block, &place).and_then(|()| self.read_part(&place, part));
             // A fold may have moved it meanwhile, or a write pruned or replaced it.
             let now = if read.is_ok() { found } else { self.place(block)? };
             if now == found {
@@ -135,6 +135,17 @@ impl Store {
             found = now;
         }
         Ok(None)
+    }
+
+    /// Earlier releases could file a rival's body under a block, with a checksum that matches. One of the two is empty.
+    fn check_fit(&self, block: &Checkpoint, place: &Place) -> Result<(), StoreError> {
+        let bytes = place.body.parts[Part::Body as usize].0;
+        match self.header(block)?.filter(|header| header.body.bytes != bytes) {
+            Some(Header { height, .. }) => {
+                Err(StoreError::damaged(format!("the body at height {height} is that of another block")))
+            }
+            None => Ok(()),
+        }
     }
 
     fn read_part(&self, place: &Place, part: Part) -> Result<Bytes, StoreError> {

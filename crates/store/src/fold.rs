@@ -73,9 +73,8 @@ impl Store {
             if let Some(other) = if_found(fs.open(&path))? {
                 fs.rename(&path, &path.with_extension(format!("was-{}", other.size()?)))?;
             }
-            let mut moved = |from: &Place, offset| {
-                moves.insert((from.offset, from.body.height), Place { is_in_era: true, offset, ..*from })
-            };
+            let mut moved =
+                |from: &Place, offset| moves.insert(*from, Place { is_in_era: true, offset, ..*from });
             // No link reaches another disk, and some file systems have none.
             if 100 * bytes >= ADOPTED_PERCENT * source.file.size()?
                 && fs.link(&log.numbered(segment), &path).is_ok()

@@ -18,8 +18,9 @@ pub(crate) struct Recent {
     pub has_new_losses: bool,
 }
 
-/// The new place of each body that a fold has moved, by its offset in the segment and its height.
-pub(crate) type Moves = HashMap<(u64, Height), Place>;
+/// The new place of each body that a fold has moved, by its old place. An offset alone would not do, since an empty body
+/// shares its own with the next.
+pub(crate) type Moves = HashMap<Place, Place>;
 
 impl Recent {
     pub fn new(manifest: Manifest) -> Self {
@@ -97,7 +98,7 @@ impl Recent {
 
     pub fn relocate(&mut self, segment: u64, moves: &Moves) {
         for place in self.places_in(segment) {
-            *place = moves.get(&(place.offset, place.body.height)).copied().unwrap_or(*place);
+            *place = moves.get(place).copied().unwrap_or(*place);
         }
     }
 

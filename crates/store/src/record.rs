@@ -93,7 +93,7 @@ impl Item {
 }
 
 /// Describes a block's body and the nonces that it leaves implicit, which are written one after the other.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Body {
     pub height: Height,
     pub slot: Slot,
@@ -112,7 +112,7 @@ impl Body {
 }
 
 /// Where a body is.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Place {
     pub body: Body,
     /// The segment that it was written to, whose name the file in its era has too.

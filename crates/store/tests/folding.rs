@@ -481,3 +481,20 @@ fn eras_can_be_moved_behind_a_link_and_a_start_says_when_that_leads_nowhere() {
     let store = open(&path).unwrap();
     assert_eq!((world.audit(&store, &blocks).unwrap(), store.history_start().unwrap()), (30, Height(1)));
 }
+
+/// B276. An empty body has the same offset as the next one in its frame.
+#[test]
+fn an_empty_block_and_its_rival_keep_their_own_bodies_through_a_fold() {
+    let world = World::new(100);
+    for (empty_round, full_round) in [(2, 3), (3, 2)] {
+        let disk = Arc::new(MemoryFs::default());
+        let rivals = [world.block(None, empty_round, 0), world.block(None, full_round, 2_000)];
+        let store = open(&world, &disk, Options::SMALL);
+        write(&store, |batch| rivals.iter().for_each(|block| block.store(batch))).unwrap();
+        write(&store, |batch| certify(batch, rivals[0].header.link())).unwrap();
+        assert!(bytes_in(&disk, "store/eras") > 0, "nothing was folded");
+        for Block { header, body, .. } in rivals {
+            assert_eq!(store.body(&header.checkpoint()).unwrap(), Some(body));
+        }
+    }
+}
