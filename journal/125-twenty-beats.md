@@ -19,7 +19,7 @@ ration by `byte_scale`, 4. `Limits` in a node's settings is now only a ceiling, 
 
 | Grows with | What |
 |---|---|
-| Blocks | Snapshots' interval and gap; near blocks; the window and the reach of headers; the lag at which a node stops answering; stamps kept for challenges; rounds for which a collector remembers votes |
+| Blocks | Snapshots' interval and gap; near blocks; the window and the reach of headers; the lag at which a node stops answering; stamps kept for challenges, and how far ahead their leaders may be; rounds for which a collector remembers votes |
 | Bytes | What a peer is sent and what is read for it, in the long run; the requests for old blocks that are under way |
 | Neither, and is now a part of a slot | Backfill's step; the wait after a clock is set ahead; the Rust client's pause when it is rate limited |
 | Raised for every chain | The API's cache, to 200 blocks and 8 MB; the certificates searched for culprits, to 20,480 |
@@ -38,6 +38,7 @@ against a chain of 2. A job may now have four requests under way, so such a bloc
 |---|---|---|
 | Twenty quiet minutes behind, on links of 1.9 s | My wrong guess that the reach of 2,048 headers was only a bound on traffic. It is also how long an absence one round trip covers, and how far a validator goes by bodies | It is scaled. Height 1,100 after 7.8 s |
 | A needed archive on 1 Mbit/s resumed after 10.4 s, with 10 allowed | The pace charged 1,400 bytes for each header, which is right among 1,200 and half too much among four | It charges by the chain's size, and the test passes unchanged |
+| Seed 113 of the unscripted adversary left a store unreadable | An older bug: a fold could swap the bodies of two rivals | Mended, as [B276](B276-two-bodies-at-one-offset.md) |
 | Five minutes behind on a crowded host: 22.9 s. `far-behind`, which was not traced: 21.2 s | Five times the certificates | Open, as [B275](B275-thousands-of-blocks-behind.md) |
 
 [The changed tests](changed-tests/twenty-beats.md) has the others, and the derivation of the lab's bounds.

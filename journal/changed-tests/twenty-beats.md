@@ -31,6 +31,7 @@ are 1, and every bound is what it was. On a new chain they are 5 and 4. No check
 | `catching_up`: pieces that are false | Default | 4 blocks | Its times are aimed at the snapshot at height 256. With 5 blocks none had been saved yet, and only that expectation failed |
 | `sim`: seeds that once failed; sieges that once held peers back | Default | 4 blocks | Fixed seeds, found with four. The random ones run twenty |
 | `spec/replay/pruning.json` | Default | 4 blocks | The disks must be lost before its `keep_bodies` of 120 has passed |
+| `spec/replay`: `limping`, `steady`, `stormy` | Default | 4 blocks | Each has a fixed seed, in which it sets off a planted bug |
 | `planted`: real nodes need no excuse | Default | 4 blocks | With twenty every promise held, but the node came back with no snapshot, which is the case that it is about |
 | `planted`: only a full block has no room | Default | 4 blocks | Its sizes lie on either side of three quarters of 498 kB |
 | `planted`: full blocks excuse; final before its beat | 498 kB; one beat | 1 MB; a quarter of a slot | The planted fault is a full block, and a block a second early, at either pace |

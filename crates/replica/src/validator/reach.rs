@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use tessel_consensus::LONGEST_RUN;
-use tessel_protocol::{Round, Time, ValidatorId};
+use tessel_protocol::{Chain, Round, Time, ValidatorId};
 
 use super::Validator;
 use crate::chain::Blocks;
@@ -70,23 +70,24 @@ impl Validator {
             // Rounds come faster than beats only to one that is catching up.
             reach.missed = seen.min(way.div_duration_f32(cx.chain.beat_duration()) as u32);
             reach.changes.push_front(cx.now);
-            reach.changes.truncate(LONGEST_RUN as usize - 1);
+            reach.changes.truncate((LONGEST_RUN * cx.chain.long_beat()) as usize - 1);
         }
     }
 
     /// For a challenge, which is sent once, and perhaps so late in a round that it misses one more.
-    pub fn stamping_leaders(&self) -> Vec<ValidatorId> {
-        let mut leaders = self.leaders_in_reach(1 + usize::from(self.reach.missed > 0));
+    pub fn stamping_leaders(&self, chain: &Chain) -> Vec<ValidatorId> {
+        let mut leaders = self.leaders_in_reach(chain, 1 + usize::from(self.reach.missed > 0));
         leaders.sort();
         leaders.dedup();
         leaders
     }
 
     /// The next leader, in case the links have become quick again, and so many later ones that can be reached in time.
-    fn leaders_in_reach(&self, later: usize) -> Vec<ValidatorId> {
+    fn leaders_in_reach(&self, chain: &Chain, later: usize) -> Vec<ValidatorId> {
         let Reach { next, missed, .. } = self.reach;
-        let mut rounds =
-            (0..LONGEST_RUN).map(|ahead| next + ahead).filter(|&round| !self.rules.is_absent(round));
+        let mut rounds = (0..LONGEST_RUN * chain.long_beat())
+            .map(|ahead| next + ahead)
+            .filter(|&round| !self.rules.is_absent(round));
         let first = rounds.next();
         let rounds = first.into_iter().chain(rounds.filter(|&round| round >= next + missed).take(later));
         rounds.map(|round| self.rules.leader(round)).filter(|&leader| leader != self.id()).collect()

@@ -57,7 +57,7 @@ fn challenges_go_to_the_leaders_of_the_first_rounds_whose_blocks_are_unseen() {
         let leaders = (1..).map(|ahead| starter.validator.rules.leader(header.round + ahead));
         let others: std::collections::BTreeSet<_> = leaders.filter(|&leader| leader != ME).take(2).collect();
         starter.validator.look_ahead(&starter.bench.cx, &starter.bench.blocks);
-        assert_eq!(starter.validator.stamping_leaders(), Vec::from_iter(others));
+        assert_eq!(starter.validator.stamping_leaders(&starter.bench.cx.chain), Vec::from_iter(others));
         starter.see(round);
     }
 }
