@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tessel_ledger::{Draft, Executed, Forward, InvalidBlock, Origin, Pool, PoolLimits, Refusal, State, Turn};
+use tessel_protocol::fixture::PARAMETERS;
 use tessel_protocol::{
     Account, Address, Chain, Fees, Genesis, Hash, MAX_BODY_BYTES, NetworkKey, Parameters, Scheme, Share,
 };
@@ -74,6 +75,17 @@ impl Node {
     }
 
     fn found(validators: u16, wallets: u32, balance: u64, limits: PoolLimits, fees: Fees) -> Self {
+        let parameters = Parameters { blocks_per_slot: 1, fees, ..PARAMETERS };
+        Self::under(parameters, validators, wallets, balance, limits)
+    }
+
+    /// On a chain of 20 beats and 8 MB in a slot.
+    pub fn quick(wallets: u32) -> Self {
+        let parameters = Parameters { blocks_per_slot: 20, slot_bytes: 8_000_000, fees: LEAST_FEES, ..PARAMETERS };
+        Self::under(parameters, 16, wallets, RICH_BALANCE, PoolLimits::default())
+    }
+
+    fn under(parameters: Parameters, validators: u16, wallets: u32, balance: u64, limits: PoolLimits) -> Self {
         let state = State::new(accounts(wallets, balance), 0).unwrap();
         let entry = |i: u16| ValidatorEntry {
             name: String::new(),
@@ -81,7 +93,6 @@ impl Node {
             proof_of_possession: Signature([0; 96]),
             network_key: NetworkKey(std::array::from_fn(|at| i.to_le_bytes()[at % 2])),
         };
-        let parameters = Parameters { blocks_per_slot: 1, fees, ..tessel_protocol::fixture::PARAMETERS };
         let (supply, entries) = (u64::from(wallets) * balance, (0..validators).map(entry).collect());
         let genesis =
             Genesis::new("ledger".into(), Time(0), 4_000, parameters, supply, state.summary(), entries);
