@@ -32,11 +32,18 @@ fn run(name: &str, has_gaps: bool, sender: impl Fn(u32, u32) -> Option<u32>) {
         };
         let offers = Vec::from_iter((0..).map_while(offer));
         for chunk in offers.chunks_exact(1_000) {
-            timed(admit, || chunk.iter().for_each(|it| _ = node.pool.admit(it.clone(), Origin::Client, node.now)));
+            timed(admit, || {
+                chunk.iter().for_each(|it| _ = node.pool.admit(it.clone(), Origin::Client, node.now))
+            });
         }
         most = most.max(node.pool.len());
         timed(renew, || {
-            node.pool.aim(node.now, Round(round), &[Turn { round: Round(round), leader: ValidatorId(1) }], ROUND);
+            node.pool.aim(
+                node.now,
+                Round(round),
+                &[Turn { round: Round(round), leader: ValidatorId(1) }],
+                ROUND,
+            );
             node.pool.renew(&node.state, |_| None);
         });
         for _ in 0..20 {

@@ -72,7 +72,7 @@ impl Tactic for Squat {
         if hand.now < self.next {
             return self.next;
         }
-        let (present, room) = (hand.round(), PoolLimits::default().peers as u64 + 500);
+        let (present, room) = (hand.round(), PoolLimits::default().on(&hand.chain).peers as u64 + 500);
         self.chains = self.chains.split_off(&present);
         for round in (0..).map(|ahead| present + ahead).take(ROUNDS_AHEAD) {
             if !self.chains.contains_key(&round) {

@@ -2,9 +2,11 @@
 
 use std::cmp::Reverse;
 
-use tessel_protocol::{Account, AccountNumber, SignedTransfer, Time, Transfer, TransferId, Verified};
+use tessel_protocol::{
+    Account, AccountNumber, Address, SignedTransfer, Time, Transfer, TransferId, Verified,
+};
 
-use super::rank::{Bid, Gap, Rank, Sender};
+use super::rank::{Bid, Gap, Means, Rank, Sender};
 use super::rooms::Room;
 use super::{Entry, Key, Origin, Pool};
 use crate::Refusal;
@@ -41,9 +43,13 @@ impl Pool {
         let displaced = self.displaced_rival(number, &transfer)?;
         let key = Key { sender: number, nonce: transfer.nonce, arrival: self.arrivals };
         self.arrivals += 1;
-        let newcomer = || Sender::new(account.into(), self.progress_ms, self.credits.of(number));
+        let newcomer = || {
+            self.numbers.insert(transfer.from, number);
+            Sender::new(account.into(), self.progress_ms, self.credits.of(number))
+        };
         let sender = self.senders.entry(number).or_insert_with(newcomer);
         sender.valid_until = sender.valid_until.min(transfer.last_valid_slot);
+        let since = sender.queue(since, self.spacing_us, self.slot_ms);
         // It may outbid one that runs.
         sender.is_stale |= transfer.nonce < sender.ahead.nonce;
         let rank = match sender.ahead.can_pay(&transfer) {
@@ -101,7 +107,7 @@ impl Pool {
     /// transfer can be turned away before that is checked. Returns the sender's account.
     pub fn screen(&self, transfer: &Transfer) -> Result<(AccountNumber, Account), Refusal> {
         let cost = transfer.cost().ok_or(Refusal::Overflow)?;
-        let sender = self.state.find(&transfer.from);
+        let sender = self.held_sender(transfer.from).or_else(|| self.state.find(&transfer.from));
         if sender.is_some_and(|(_, account)| transfer.nonce < account.nonce) {
             return Err(Refusal::NonceUsed);
         }
@@ -120,6 +126,12 @@ impl Pool {
             return Err(Refusal::OpeningFeeMissing { needed });
         }
         Ok(sender)
+    }
+
+    fn held_sender(&self, address: Address) -> Option<(AccountNumber, Account)> {
+        let number = *self.numbers.get(&address)?;
+        let Means { nonce, balance } = self.senders.get(&number)?.account;
+        Some((number, Account { address, balance, nonce }))
     }
 
     /// The rival that must go if `transfer` is to be held.

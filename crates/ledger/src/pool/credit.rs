@@ -5,35 +5,35 @@
 //! has lately paid for. A transfer within that is *earned*. Credit is read from final blocks, so a
 //! leader knows a busy wallet that it has never met, and all wallets together have no more than blocks can hold.
 
-use std::sync::Arc;
+use std::collections::HashMap;
 
 use tessel_protocol::{AccountNumber, Transfer};
 
 use super::{Key, Pool};
 use crate::Transfers;
 
-/// The senders of the final blocks of the latest slot, and of the one before.
+/// How many transfers each sender has in the final blocks of the latest slot, and of the one before.
 #[derive(Default)]
 pub(super) struct Credits {
-    latest: Vec<Arc<[AccountNumber]>>,
-    previous: Vec<Arc<[AccountNumber]>>,
+    latest: HashMap<AccountNumber, u32>,
+    previous: HashMap<AccountNumber, u32>,
 }
 
 impl Credits {
     pub fn next_slot(&mut self) {
-        self.previous = std::mem::take(&mut self.latest);
+        std::mem::swap(&mut self.previous, &mut self.latest);
+        self.latest.clear();
     }
 
     pub fn paid(&mut self, transfers: &Transfers) {
-        self.latest.extend((!transfers.is_empty()).then(|| Arc::clone(&transfers.senders)));
+        for run in transfers.senders.chunk_by(PartialEq::eq) {
+            *self.latest.entry(run[0]).or_default() += run.len() as u32;
+        }
     }
 
     /// Twice, so that a wallet which starts, or speeds up, is believed in step with what it pays.
     pub fn of(&self, sender: AccountNumber) -> u32 {
-        let count = |senders: &[AccountNumber]| {
-            senders.partition_point(|&it| it <= sender) - senders.partition_point(|&it| it < sender)
-        };
-        2 * self.latest.iter().chain(&self.previous).map(|senders| count(senders) as u32).sum::<u32>()
+        2 * [&self.latest, &self.previous].into_iter().filter_map(|paid| paid.get(&sender)).sum::<u32>()
     }
 }
 

@@ -24,6 +24,7 @@ impl Pool {
     fn check_counts(&self) -> Result<(), &'static str> {
         let (clients, peers) = (&self.rooms.clients, &self.rooms.peers);
         require(self.keys.len() == self.len(), "has more or fewer ids than transfers")?;
+        require(self.numbers.len() == self.senders.len(), "has more or fewer addresses than senders")?;
         require(self.senders.len() <= self.len(), "keeps a sender that has no transfer")?;
         require(
             clients.is_consistent() && peers.is_consistent() && clients.len() + peers.len() == self.len(),

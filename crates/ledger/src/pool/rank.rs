@@ -6,9 +6,21 @@
 
 use std::cmp::Reverse;
 
-use tessel_protocol::{Account, AccountNumber, Slot, Time, Transfer};
+use tessel_protocol::{Account, AccountNumber, Chain, Slot, Time, Transfer};
 
 use super::{Entries, Key, Pool};
+use crate::compact;
+
+/// Among equal fees, one sender's transfers keep their places as long as they take no more than this part of the blocks.
+const SENDERS_PART: usize = 4;
+/// By so much of a slot it may be ahead of that rate. And it is never put back by more than so many slots.
+const BURST_PART: u64 = 8;
+const MOST_DEFERRED_SLOTS: u64 = 4;
+
+/// The time from one transfer to the next at that rate.
+pub(super) fn spacing_us(chain: &Chain) -> u64 {
+    1_000 * chain.slot_ms() * (SENDERS_PART * compact::MIN_BYTES) as u64 / chain.slot_body_bytes() as u64
+}
 
 /// What a transfer offers. The lesser comes first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,6 +38,14 @@ impl Bid {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 #[repr(Rust, packed(4))]
 pub(super) struct Gap(pub u64);
+
+impl Gap {
+    /// Keeps the three leading bits. Otherwise each nonce that is paid would change the rank of every later one.
+    fn about(nonces: u64) -> Self {
+        let dropped = nonces.checked_ilog2().unwrap_or(0).saturating_sub(2);
+        Self(nonces >> dropped << dropped)
+    }
+}
 
 /// The lesser comes first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -77,6 +97,8 @@ pub(super) struct Sender {
     pub credit: u32,
     /// None of its transfers has an earlier last valid slot.
     pub valid_until: Slot,
+    /// When its transfers so far would have come at one sender's rate.
+    queued_us: u64,
     pub is_idle: bool,
     /// It may have a transfer that cannot run, and is not resting.
     pub is_waiting: bool,
@@ -94,10 +116,20 @@ impl Sender {
             moved_ms,
             credit,
             valid_until: Slot(u32::MAX),
+            queued_us: 0,
             is_idle: false,
             is_waiting: false,
             is_stale: false,
         }
+    }
+
+    /// Since when its newest transfer counts as waiting. A payroll's count as if they had come one by one, so other payers do
+    /// not wait for all of it. It still gets all the room that they leave.
+    pub fn queue(&mut self, since: Time, spacing_us: u64, slot_ms: u64) -> Time {
+        let [earliest, latest] =
+            [since, since + MOST_DEFERRED_SLOTS * slot_ms].map(|it| it.0.saturating_mul(1_000));
+        self.queued_us = self.queued_us.saturating_add(spacing_us).clamp(earliest, latest);
+        since.max(Time(self.queued_us / 1_000) - slot_ms / BURST_PART)
     }
 
     pub fn has_earned(&self, nonce: u64) -> bool {
@@ -106,7 +138,7 @@ impl Sender {
 
     /// The rank of a transfer that is not runnable.
     pub fn rank_waiting(&mut self, transfer: &Transfer, bid: Bid) -> Rank {
-        let gap = Gap(transfer.nonce.saturating_sub(self.account.nonce));
+        let gap = Gap::about(transfer.nonce.saturating_sub(self.account.nonce));
         if self.is_idle && !self.account.can_pay(transfer) {
             return Rank::Resting { gap };
         }
@@ -117,8 +149,9 @@ impl Sender {
 
     /// Counts as paid each transfer that can come next, the best of any rivals, and returns their ranks.
     fn run(&mut self, number: AccountNumber, entries: &Entries) -> Vec<(Key, Rank)> {
+        let mut later = entries.range(Key::span(number, self.ahead.nonce, u64::MAX)).peekable();
         let next = || {
-            let rivals = entries.range(Key::rivals(number, self.ahead.nonce));
+            let rivals = std::iter::from_fn(|| later.next_if(|(key, _)| key.nonce == self.ahead.nonce));
             let payable = rivals.filter(|(_, entry)| self.ahead.can_pay(&entry.signed.transfer));
             let (&key, entry) = payable.min_by_key(|(_, entry)| entry.bid())?;
             self.ahead.nonce = self.ahead.nonce.checked_add(1)?;
@@ -173,8 +206,8 @@ impl Pool {
     /// Works out afresh the ranks of each stale sender's transfers.
     pub(super) fn rank_again(&mut self) {
         for (&number, sender) in self.senders.iter_mut().filter(|(_, sender)| sender.is_stale) {
-            let Sender { account, moved_ms, credit, is_idle, .. } = *sender;
-            *sender = Sender { is_idle, ..Sender::new(account, moved_ms, credit) };
+            let Sender { account, moved_ms, credit, is_idle, queued_us, .. } = *sender;
+            *sender = Sender { is_idle, queued_us, ..Sender::new(account, moved_ms, credit) };
             let mut runnable = sender.run(number, &self.entries).into_iter().peekable();
             for (&key, entry) in self.entries.range_mut(Key::all_of(number)) {
                 let (transfer, runs) = (&entry.signed.transfer, runnable.next_if(|&(next, _)| next == key));

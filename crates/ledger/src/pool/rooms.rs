@@ -168,7 +168,14 @@ impl Rooms {
     }
 
     pub fn refile(&mut self, key: Key, entry: &mut Entry, rank: Rank, runnable: bool, earned: bool) {
-        if (entry.rank, entry.runnable, entry.earned) != (rank, runnable, earned) {
+        if (entry.rank, entry.runnable) == (rank, runnable) {
+            if std::mem::replace(&mut entry.earned, earned) != earned && runnable {
+                let change = |it: &mut BTreeSet<Place>| {
+                    if earned { it.remove(&(rank, key)) } else { it.insert((rank, key)) }
+                };
+                self.of_mut(entry.origin).unearned.edit(entry.origin, change);
+            }
+        } else {
             self.remove(key, entry);
             (entry.rank, entry.runnable, entry.earned) = (rank, runnable, earned);
             self.insert(key, entry);

@@ -1,6 +1,6 @@
 //! What a final block does to the pool.
 
-use tessel_protocol::{Slot, TransferId};
+use tessel_protocol::{AccountNumber, Slot, TransferId};
 
 use super::rank::Means;
 use super::{Key, Origin, Pool};
@@ -13,7 +13,7 @@ impl Pool {
     /// The next block is final. Drops what it paid and what it made impossible, and returns the
     /// clients' transfers that left unpaid. Several blocks may have one `slot`.
     pub fn settle(&mut self, slot: Slot, block: &Executed) -> Vec<(TransferId, Refusal)> {
-        self.enter(slot);
+        let is_new_slot = self.enter(slot);
         let before = self.client_len();
         for id in block.transfers.ids() {
             if let Some((key, _)) = self.find(id) {
@@ -23,30 +23,47 @@ impl Pool {
         self.allowance.paid(before - self.client_len());
         self.market.paid(&block.transfers);
         self.credits.paid(&block.transfers);
-        self.move_to(block.state.clone(), Refusal::NonceUsed)
+        let recipients = block.transfers.list().iter().filter_map(|it| self.numbers.get(&it.to));
+        let mut touched = Vec::from_iter(block.transfers.senders.iter().chain(recipients).copied());
+        touched.sort_unstable();
+        touched.dedup();
+        self.move_to(block.state.clone(), is_new_slot, &touched, Refusal::NonceUsed)
     }
 
     /// The same for a snapshot, which does not tell which transfer used a nonce.
     pub fn skip_to(&mut self, slot: Slot, state: State) -> Vec<(TransferId, Refusal)> {
         self.enter(slot);
-        self.move_to(state, Refusal::HistoryUnavailable)
+        self.move_to(state, true, &Vec::from_iter(self.senders.keys().copied()), Refusal::HistoryUnavailable)
     }
 
-    fn enter(&mut self, slot: Slot) {
+    /// Says whether it is another slot.
+    fn enter(&mut self, slot: Slot) -> bool {
         if slot > self.slot {
             self.progress_ms += self.slot_ms;
             self.allowance.next_slot();
             self.market.next_slot();
             self.credits.next_slot();
         }
-        self.slot = slot;
+        std::mem::replace(&mut self.slot, slot) != slot
     }
 
-    fn move_to(&mut self, state: State, nonce_used: Refusal) -> Vec<(TransferId, Refusal)> {
+    /// Only the `touched` accounts, which are sorted, may have changed. The other senders change only with the slot.
+    fn move_to(
+        &mut self,
+        state: State,
+        is_new_slot: bool,
+        mut touched: &[AccountNumber],
+        nonce_used: Refusal,
+    ) -> Vec<(TransferId, Refusal)> {
         self.state = state;
         let mut dead = Vec::new();
         for (&number, sender) in &mut self.senders {
-            let account = self.state.get(number).map_or(sender.account, Means::from);
+            touched = &touched[touched.iter().take_while(|&&it| it < number).count()..];
+            let account = match touched.first() == Some(&number) {
+                true => self.state.get(number).map_or(sender.account, Means::from),
+                false if is_new_slot => sender.account,
+                false => continue,
+            };
             let slots = (self.progress_ms - sender.moved_ms) / self.slot_ms;
             let has_moved = account != sender.account;
             if has_moved {
@@ -59,7 +76,8 @@ impl Pool {
             let is_idle = !has_moved && slots >= IDLE_SLOTS;
             if has_moved || is_idle != sender.is_idle || sender.valid_until <= self.slot {
                 (sender.is_idle, sender.is_stale) = (is_idle, true);
-                dead.extend(self.entries.range(Key::all_of(number)).filter_map(|(&key, entry)| {
+                let last = if sender.valid_until <= self.slot { u64::MAX } else { account.nonce };
+                dead.extend(self.entries.range(Key::span(number, 0, last)).filter_map(|(&key, entry)| {
                     let expired = entry.signed.transfer.last_valid_slot <= self.slot;
                     let used = (key.nonce < account.nonce).then_some(nonce_used);
                     Some((key, used.or(expired.then_some(Refusal::Expired))?))

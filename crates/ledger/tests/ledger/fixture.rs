@@ -81,11 +81,18 @@ impl Node {
 
     /// On a chain of 20 beats and 8 MB in a slot.
     pub fn quick(wallets: u32) -> Self {
-        let parameters = Parameters { blocks_per_slot: 20, slot_bytes: 8_000_000, fees: LEAST_FEES, ..PARAMETERS };
+        let parameters =
+            Parameters { blocks_per_slot: 20, slot_bytes: 8_000_000, fees: LEAST_FEES, ..PARAMETERS };
         Self::under(parameters, 16, wallets, RICH_BALANCE, PoolLimits::default())
     }
 
-    fn under(parameters: Parameters, validators: u16, wallets: u32, balance: u64, limits: PoolLimits) -> Self {
+    fn under(
+        parameters: Parameters,
+        validators: u16,
+        wallets: u32,
+        balance: u64,
+        limits: PoolLimits,
+    ) -> Self {
         let state = State::new(accounts(wallets, balance), 0).unwrap();
         let entry = |i: u16| ValidatorEntry {
             name: String::new(),

@@ -136,7 +136,7 @@ fn a_backlog_drains_in_nearly_full_blocks_without_swamping_a_proposer() {
         let block = proposer.build(MAX_BODY_BYTES);
         proposer.settle(&block);
         // The next slot has another proposer, which starts with nothing.
-        proposer.pool.forget_peers_before(proposer.now + 1);
+        proposer.pool.forget_peers_before(proposer.now + 1, usize::MAX);
         assert!(nodes.iter_mut().all(|node| node.settle(&block).is_empty()));
         blocks.push(block.transfers.len());
         most_offered = most_offered.max(offered);

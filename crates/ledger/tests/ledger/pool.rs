@@ -172,7 +172,7 @@ fn runnable_transfers_of_clients_are_never_dropped() {
     let mut node = Node::with_limits(2, RICH_BALANCE, SMALL);
     assert_eq!((0..200).filter(|&nonce| node.submit(1, nonce).is_ok()).count(), SMALL.clients);
     assert!((0..20).all(|_| node.settle(&node.build(0)).is_empty()));
-    node.pool.forget_peers_before(Time(u64::MAX));
+    node.pool.forget_peers_before(Time(u64::MAX), usize::MAX);
     assert_eq!(node.step().0.transfers.len(), SMALL.clients);
 }
 
@@ -183,7 +183,7 @@ fn peers_transfers_are_forgotten_unless_offered_again() {
     [old, offered, adopted].into_iter().for_each(|transfer| node.admit(transfer, peer(1)).unwrap());
     node.admit(adopted, Origin::Client).unwrap();
     assert_eq!(node.pool.offer_again(&offered.id(), peer(2), node.now, node.now + 5), Some(Ok(())));
-    node.pool.forget_peers_before(node.now + 1);
+    node.pool.forget_peers_before(node.now + 1, usize::MAX);
     assert_eq!(
         [old, offered, adopted].map(|transfer| node.pool.contains(&transfer.id())),
         [false, true, true]
