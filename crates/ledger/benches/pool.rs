@@ -22,7 +22,8 @@ fn run(name: &str, has_gaps: bool, sender: impl Fn(u32, u32) -> Option<u32>) {
     let mut times: [Vec<f64>; 5] = Default::default();
     let [admit, renew, send, cut, settle] = &mut times;
     let (mut node, mut nonces) = (Node::quick(WALLETS), vec![u64::from(has_gaps); WALLETS as usize]);
-    let mut most = 0;
+    // Freeing a state is not the pool's cost.
+    let (mut most, mut states) = (0, Vec::new());
     for round in 20..20 + ROUNDS {
         let offer = |i| {
             let from = sender(round, i)?;
@@ -35,6 +36,7 @@ fn run(name: &str, has_gaps: bool, sender: impl Fn(u32, u32) -> Option<u32>) {
             timed(admit, || {
                 chunk.iter().for_each(|it| _ = node.pool.admit(it.clone(), Origin::Client, node.now))
             });
+            node.now = node.now + 1;
         }
         most = most.max(node.pool.len());
         timed(renew, || {
@@ -54,7 +56,7 @@ fn run(name: &str, has_gaps: bool, sender: impl Fn(u32, u32) -> Option<u32>) {
         timed(cut, || node.pool.fill(&mut draft, node.chain.beat_bytes()));
         let executed = draft.finish();
         timed(settle, || node.pool.settle(Slot((round + 1) / 20 - 1), &executed));
-        node.state = executed.state;
+        states.push(std::mem::replace(&mut node.state, executed.state));
     }
     print!("{name}, with up to {most} held. Median and longest, in ms:");
     for (step, mut times) in ["admit 1,000", "renew", "send", "cut", "settle"].into_iter().zip(times) {

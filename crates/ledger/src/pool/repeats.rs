@@ -66,10 +66,13 @@ impl Repeats {
     }
 
     /// Needs no answer to this batch any more, and waits no longer for those before it.
-    pub fn close(&mut self, batch: u32) {
+    pub fn close(&mut self, batch: u32, now: Time) {
         self.take(batch);
         let passed = self.in_line.iter().position(|&it| it == batch).map_or(0, |place| place + 1);
         for earlier in self.in_line.drain(..passed).collect::<Vec<_>>() {
+            if let Some(sent) = self.unacknowledged.get_mut(&earlier) {
+                sent.due = sent.due.min(now);
+            }
             self.by_due.extend(self.timer_of(earlier));
         }
     }

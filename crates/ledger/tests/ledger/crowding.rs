@@ -384,3 +384,24 @@ fn an_id_that_only_begins_like_a_held_one_is_not_held() {
     id.0[31] ^= 1;
     assert!(!node.pool.contains(&id));
 }
+
+#[test]
+fn other_payers_pass_most_of_a_payroll_that_pays_the_same_and_it_gets_all_the_room_that_they_leave() {
+    const BLOCK_BYTES: usize = 500_000;
+    let mut node = Node::quick(102);
+    (0..20_000).for_each(|nonce| node.submit(1, nonce).unwrap());
+    node.now = node.now + 100;
+    (2..102).for_each(|wallet| node.submit(wallet, 0).unwrap());
+    let is_others = |transfer: &&Transfer| transfer.from != address(1);
+    let block = node.build(BLOCK_BYTES).transfers;
+    assert_eq!(block.list().iter().filter(is_others).count(), 100);
+    assert!(block.len() > BLOCK_BYTES / 74, "{block:?}");
+    let sent = forwarded(&mut node, 1);
+    assert_eq!((sent.len(), sent[..5_000].iter().filter(is_others).count()), (20_100, 100));
+}
+
+#[test]
+fn a_pool_has_room_for_a_slots_worth() {
+    let limits = [Node::new(1, 1), Node::quick(1)].map(|node| PoolLimits::default().on(&node.chain).clients);
+    assert_eq!(limits, [80_000, 106_640]);
+}

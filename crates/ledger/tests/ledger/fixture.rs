@@ -174,7 +174,7 @@ impl Node {
     pub fn send(&mut self) -> Vec<Forward> {
         let burst = self.pool.forward(self.now);
         for Forward { to, batch, .. } in &burst {
-            batch.iter().for_each(|&batch| self.pool.acknowledge(*to, batch));
+            batch.iter().for_each(|&batch| self.pool.acknowledge(self.now, *to, batch));
         }
         burst
     }

@@ -52,19 +52,19 @@ fn a_burst_is_paced_and_repeated_with_back_off_until_its_proposer_answers() {
     let burst = node.pool.forward(start);
     assert_eq!((burst.len(), node.pool.forward(start).len()), (32, 0));
     let lost = &burst[0];
-    node.pool.acknowledge(SECOND, lost.batch.unwrap());
-    burst[1..].iter().for_each(|forward| node.pool.acknowledge(FIRST, forward.batch.unwrap()));
+    node.pool.acknowledge(node.now, SECOND, lost.batch.unwrap());
+    burst[1..].iter().for_each(|forward| node.pool.acknowledge(node.now, FIRST, forward.batch.unwrap()));
     let mut repeats = Vec::new();
     while let Some(now) = node.pool.next_forward() {
         for forward in node.pool.forward(now) {
             if forward.offers.transfers().eq(lost.offers.transfers()) {
                 repeats.push(now.since(start));
             } else {
-                node.pool.acknowledge(FIRST, forward.batch.unwrap());
+                node.pool.acknowledge(node.now, FIRST, forward.batch.unwrap());
             }
         }
     }
-    assert_eq!(repeats, [500, 1_500, 3_500, 7_500]);
+    assert_eq!(repeats, [10, 1_010, 3_010, 7_010]);
 }
 
 /// B73. The leader answers nothing for four seconds, and then turns out to have missed all but the last repeat.
@@ -82,7 +82,7 @@ fn a_busy_leader_is_sent_nothing_twice_but_the_newest_datagram() {
     let newest = sent.pop().unwrap();
     assert!(repeats == vec![newest.clone(); 3], "{} repeats", repeats.len());
     node.pool.check().unwrap();
-    node.pool.acknowledge(FIRST, newest.0);
+    node.pool.acknowledge(node.now, FIRST, newest.0);
     assert!(send(&mut node, 400..410) == sent);
     node.pool.check().unwrap();
 }

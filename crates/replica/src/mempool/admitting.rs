@@ -14,7 +14,7 @@ use super::{Mempool, tell_of_failures};
 use crate::context::Context;
 use crate::interface::{Output, Phase};
 
-/// The most transfers whose answers are held back: a slot's worth at twice the peak.
+/// The most transfers whose answers are held back, for each 2 MB of a slot: about what that holds.
 const MOST_HELD_TRANSFERS: usize = 24_000;
 
 type Transfers = Vec<Verified<SignedTransfer>>;
@@ -40,7 +40,8 @@ impl Unanswered {
 
 impl Mempool {
     pub fn submit(&mut self, cx: &mut Context, phase: Phase, ticket: u64, transfers: Transfers) {
-        let has_room = self.unanswered.transfers + transfers.len() <= MOST_HELD_TRANSFERS;
+        let has_room = self.unanswered.transfers + transfers.len()
+            <= MOST_HELD_TRANSFERS * cx.chain.parameters().byte_scale() as usize;
         if !is_behind(phase) || transfers.is_empty() || !has_room {
             return self.answer(cx, phase, ticket, transfers);
         }

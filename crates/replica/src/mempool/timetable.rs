@@ -23,6 +23,8 @@ use crate::context::Context;
 const CHECKING: Interval = Interval::from_millis(20);
 /// By so much a round may well be quicker than those before it.
 const JITTER: Interval = Interval::from_millis(50);
+/// For a leader to take in what all nodes renew at once.
+const RENEWING: Interval = Interval::from_millis(250);
 const TIMED_ROUNDS: usize = 8;
 /// However far the coming leaders seem to be, only so many are sent to at once.
 const MOST_OPEN_TURNS: usize = 3;
@@ -46,7 +48,9 @@ pub(super) struct Timetable {
     next_cut: Time,
     awaits_beat: bool,
     pub open: Vec<Turn>,
-    /// When `open` changes, unless something happens before.
+    /// Whether there is no more time to wait for the block before, and see what it lacks.
+    pub is_urgent: bool,
+    /// When those two change, unless something happens before.
     pub deadline: Option<Time>,
     pub round_trips: RoundTrips,
 }
@@ -68,7 +72,11 @@ impl Timetable {
             }
         }
         open.retain(|turn| Some(turn.leader) != cx.peers.me());
-        (self.open, self.deadline) = (open, deadline);
+        let urgent_from =
+            open.iter().map(|&turn| self.in_time_until(cx, turn) - cx.chain.duration_of(RENEWING)).min();
+        self.is_urgent = urgent_from.is_none_or(|from| from <= cx.now);
+        self.deadline = deadline.into_iter().chain(urgent_from.filter(|_| !self.is_urgent)).min();
+        self.open = open;
     }
 
     fn find_first(&mut self, cx: &Context, blocks: &Blocks, rules: &Consensus) {

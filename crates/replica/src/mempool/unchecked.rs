@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use tessel_protocol::{Address, SignedTransfer, Time, Transfer, ValidatorId};
 
 /// The most that wait, from one peer and in all.
-const MOST_TRANSFERS_PER_PEER: usize = 8_192;
+const MOST_TRANSFERS_PER_PEER: usize = 16_384;
 const MOST_TRANSFERS: usize = 65_536;
 
 /// What speaks for a transfer. The lesser comes first.
