@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rayon::prelude::*;
+use tessel_consensus::Roster;
 use tessel_ledger::{Draft, Executed, Origin, Pool, PoolLimits, State};
 use tessel_network::shards;
 use tessel_node::devnet::{self, Devnet, Plan};
@@ -18,6 +19,9 @@ use tessel_store::{Batch, Store};
 pub const VALIDATORS: u16 = 1_200;
 /// A second of the peak load.
 const PAYERS: u32 = 3_000;
+const BEAT_PAYERS: u32 = 2_000;
+/// Time to make the blocks that are yet to come, and to start a node.
+const HEAD_START_MS: u64 = 12_000;
 
 #[derive(Clone, Copy)]
 pub enum Bodies {
@@ -27,11 +31,13 @@ pub enum Bodies {
     Peak,
     /// The last so many are of 2 MB. They hold no transfers, so they can be served and rebuilt but not executed.
     Noise(u32),
+    /// They are yet to come, each from its round's leader. Each has a beat's transfers at 10,000 a second, with 400,000 accounts.
+    Coming,
 }
 
 pub struct Block {
     pub header: Arc<Header>,
-    body: Bytes,
+    pub body: Bytes,
     executed: Executed,
     certificates: [Verified<Certificate>; 2],
 }
@@ -46,7 +52,7 @@ impl History {
     pub fn new(length: u32, bodies: Bodies) -> Self {
         let beats_apart = if matches!(bodies, Bodies::Noise(_)) { 4 } else { 1 };
         let start = tessel_node::now() - 1_000 * u64::from(beats_apart * length + 8);
-        let plan = Plan {
+        let mut plan = Plan {
             seed: 1,
             validators: VALIDATORS,
             wallets: 0,
@@ -54,7 +60,15 @@ impl History {
             slot_ms: 4_000,
             parameters: tessel_protocol::fixture::PARAMETERS,
         };
-        let (payers, idle) = if matches!(bodies, Bodies::Peak) { (PAYERS, 400_000 - PAYERS) } else { (1, 0) };
+        if let Bodies::Coming = bodies {
+            plan.start = tessel_node::now() + HEAD_START_MS;
+            (plan.parameters.blocks_per_slot, plan.parameters.slot_bytes) = (20, 8_000_000);
+        }
+        let (payers, idle) = match bodies {
+            Bodies::Peak => (PAYERS, 400_000 - PAYERS),
+            Bodies::Coming => (BEAT_PAYERS, 400_000 - BEAT_PAYERS),
+            _ => (1, 0),
+        };
         let idler = |number| Account { address: Address(Hash::of("idle", &number).0), balance: 1, nonce: 0 };
         let accounts = devnet::accounts(payers).into_iter().chain((0..idle).map(idler)).collect();
         let net = Devnet::with_accounts(plan, accounts).unwrap();
@@ -71,7 +85,7 @@ impl History {
         };
         let (mut blocks, genesis) = (Vec::<Block>::new(), State::new(net.accounts.clone(), 0).unwrap());
         for round in 1..=length {
-            let (parent, beat) = (blocks.last(), Beat(3 + beats_apart * round));
+            let (parent, beat) = (blocks.last(), Beat(chain.beats_per_slot() - 1 + beats_apart * round));
             let state = parent.map_or(&genesis, |parent| &parent.executed.state);
             let mut draft = Draft::new(state, chain, chain.slot_of(beat));
             let body = match bodies {
@@ -81,6 +95,7 @@ impl History {
                 {
                     pay(chain, state, &wallets, &mut draft)
                 }
+                Bodies::Coming => pay(chain, state, &wallets, &mut draft),
                 Bodies::Peak => pay(chain, state, &wallets[..2], &mut draft),
                 Bodies::Noise(count) if round + count > length => {
                     rand::random_iter::<u8>().take(MAX_BODY_BYTES).collect()
@@ -92,6 +107,7 @@ impl History {
                 round: Round(round),
                 beat,
                 height: tessel_protocol::Height(round),
+                proposer: Roster::new(&net.chain).leader(Round(round)),
                 parent: parent.map_or(chain.origin(), |parent| parent.header.checkpoint()),
                 parent_certificate: parent.map(|parent| Certificate::clone(&parent.certificates[0])),
                 body: shards::commit(Rules::V4, &body),
@@ -112,6 +128,12 @@ impl History {
 
     pub fn state(&self) -> State {
         self.tip().executed.state.clone()
+    }
+
+    /// Those of one more block that is yet to come.
+    pub fn next_transfers(&self) -> Vec<SignedTransfer> {
+        let (chain, wallets) = (&self.net.chain, Vec::from_iter((0..BEAT_PAYERS).map(Wallet::dev)));
+        payments(chain, &self.state(), &wallets, chain.slot_of(self.tip().header.beat) + 8)
     }
 
     /// Fills a store with all the blocks. With `is_settled` it ends in a snapshot, so that a node starts without executing any.
@@ -140,11 +162,14 @@ impl Block {
     pub fn justified(&self) -> Certificate {
         Certificate::clone(&self.certificates[0])
     }
+
+    pub fn finalized(&self) -> Certificate {
+        Certificate::clone(&self.certificates[1])
+    }
 }
 
-/// A body in which every wallet pays the next.
-fn pay(chain: &Chain, state: &State, wallets: &[Wallet], draft: &mut Draft) -> Bytes {
-    let last_valid_slot = draft.slot() + 1;
+/// Every wallet pays the next.
+fn payments(chain: &Chain, state: &State, wallets: &[Wallet], last_valid_slot: Slot) -> Vec<SignedTransfer> {
     let signed = |at: usize| {
         let (from, to) = (wallets[at].address(), wallets[(at + 1) % wallets.len()].address());
         let (fee, nonce) = (chain.fees().least, state.get(at as u32).unwrap().nonce);
@@ -159,7 +184,11 @@ fn pay(chain: &Chain, state: &State, wallets: &[Wallet], draft: &mut Draft) -> B
             tag: None,
         })
     };
-    let transfers: Vec<SignedTransfer> = (0..wallets.len()).into_par_iter().map(signed).collect();
+    (0..wallets.len()).into_par_iter().map(signed).collect()
+}
+
+fn pay(chain: &Chain, state: &State, wallets: &[Wallet], draft: &mut Draft) -> Bytes {
+    let transfers = payments(chain, state, wallets, draft.slot() + 1);
     let mut pool = Pool::new(chain, PoolLimits::default(), state.clone(), Slot(draft.slot().0 - 1));
     for transfer in transfers {
         pool.admit(Verified::from_own_disk(transfer), Origin::Client, Time(0)).unwrap();

@@ -100,7 +100,7 @@ impl World {
         if is_level {
             history.write(&Store::open(config.store_path(), net.chain.id()).unwrap(), true);
         }
-        let (peers, seen) = (Peers::new(history, victim), Arc::<Mutex<Seen>>::default());
+        let (peers, seen) = (Peers::new(history, VICTIM, victim), Arc::<Mutex<Seen>>::default());
         let ((tap, tapped), players, holder, shared) =
             (mpsc::channel(), Arc::clone(&peers), holder(history), Arc::clone(&seen));
         thread::spawn(move || players.play(holder, &tapped));
