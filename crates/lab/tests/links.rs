@@ -186,7 +186,7 @@ fn wide_votes(changes: Value) -> Vec<u64> {
             Message::Signal { signal: Signal::Skip { round, .. }, .. } => Some(round),
             _ => return,
         };
-        if scenario.is_honest(by) && to.iter().filter(|&&it| scenario.is_honest(it)).count() > 8 {
+        if scenario.is_honest(by) && to.len() > 10 {
             wide.push((at, by, skipped));
         }
     });

@@ -1,0 +1,9 @@
+# Tests that changed with deputies and hubs
+
+| Test | Was | Is | Why |
+|---|---|---|---|
+| The simulator's meter, `MOST_COUNTERS` | A vote for over 8 peers is a broadcast | Over 10 | A repeat goes to two hubs, four drawn collectors and four helpers |
+| The meter's check on who announces a certificate | Only drawn collectors, and those who were sent a repeat | Also one that made a claim in the last 25 rounds | A hub goes by the claims that it heard itself, so the meter cannot tell which two are hubs. This is weaker among few validators, most of whom have a claim. The bound on deliveries is unchanged |
+| `links::wide_votes` | A vote for over 8 honest validators is wide | A vote for over 10 validators of any kind | The same ten. It is stricter for colluders, who no longer get votes by asking |
+| `explore`'s forks in which the sides take turns | Each had half of the time | In half of them the first has 1.5 s, and the second comes back from a power cut | With five times the rounds, both sides always certified some round, and no seed of 500 reached a fork by surround votes. The test that requires one is unchanged |
+| Transcript `l13_askers` | 100 of 1,200 ask, and are heeded | 400 do, and 399 are not on quick links | The rule changed |
