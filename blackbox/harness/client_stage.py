@@ -86,7 +86,8 @@ class ClientStage(Stage):
         async def heights():
             return [(await self.clients.call(node, "/v1/status")).get("height", 0) for node in nodes]
 
-        goal = max(await heights()) + slots * self.net.genesis["blocks_per_slot"]
+        # An idle chain makes four blocks in a slot at most.
+        goal = max(await heights()) + slots * min(4, self.net.genesis["blocks_per_slot"])
         while min(await heights()) < goal:
             await sleep(0.5)
 

@@ -58,7 +58,7 @@ def repair(s, name):
 
 
 async def halted_follower(s):
-    await s.open(rate=30, size=4, slot_ms=1000, extras=0)
+    await s.open(rate=30, size=4, slot_ms=1000, blocks=4, extras=0)
     await s.recover("a light load", least=6)
     await s.halt("follower")
     await s.net.terminate("follower")

@@ -36,3 +36,5 @@ are 1, and every bound is what it was. On a new chain they are 5 and 4. No check
 | `planted`: only a full block has no room | Default | 4 blocks | Its sizes lie on either side of three quarters of 498 kB |
 | `planted`: full blocks excuse; final before its beat | 498 kB; one beat | 1 MB; a quarter of a slot | The planted fault is a full block, and a block a second early, at either pace |
 | `cli`: eras are exported | 20 blocks in 1 s | 4 blocks in 200 ms | The same beat, with a snapshot at height 256 |
+| `blackbox`: the forged slot that is too large | One byte over 2 MB | One byte over 8 MB | Stories now found a chain with the defaults |
+| `blackbox`: one story of rot, and three of outages that keep 60 bodies | 4 blocks, as all had | 4 blocks, by name | They wait for the snapshot at height 256 |
