@@ -88,7 +88,8 @@ pub fn check(checker: &Checker, is_built: bool) -> Result<()> {
         runs.extend([Runner::Drill, Runner::Sim].map(|runner| (runner, scenario.clone())));
     }
     runs.extend(
-        ["leaping", "epochs"].map(|it| (Runner::Sim, shell::root().join(format!("spec/replay/{it}.json")))),
+        ["leaping", "quick", "epochs"]
+            .map(|it| (Runner::Sim, shell::root().join(format!("spec/replay/{it}.json")))),
     );
     let results = checker.each(&runs, |(runner, scenario)| {
         let title = title(*runner, scenario);
