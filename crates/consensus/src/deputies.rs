@@ -14,6 +14,8 @@ use crate::{Action, Consensus, LONGEST_RUN, Signal};
 
 /// A leader says that it is ready this many rounds ahead, so that its word is there before anyone would ping it.
 const READY_ROUNDS: u32 = LONGEST_RUN + 3;
+/// One that is late with that word, and takes longer than this to answer, would lose its round by the timer.
+const ANSWER_HOPS: u32 = 4;
 
 #[derive(Default)]
 pub(crate) struct Deputies {
@@ -81,17 +83,23 @@ impl Consensus {
         }
     }
 
-    /// The sender may be a round ahead.
-    pub(crate) fn note_ready(&mut self, from: ValidatorId) {
+    /// The sender may be a round ahead. Once it has been pinged, only a prompt word counts.
+    pub(crate) fn note_ready(&mut self, from: ValidatorId, is_prompt: bool) {
         let coming = (0..=READY_ROUNDS + 1).map(|ahead| self.present.round + ahead);
         for round in coming.filter(|&round| self.roster.leader(round) == from) {
-            self.deputies.ready.insert(round);
-            self.deputies.pinged.remove(&round);
+            if is_prompt || !self.deputies.pinged.contains_key(&round) {
+                self.deputies.ready.insert(round);
+                self.deputies.pinged.remove(&round);
+            }
         }
     }
 
+    pub(crate) fn is_prompt(&self, pinged: Time) -> bool {
+        (self.now - ANSWER_HOPS * self.hop()..=self.now).contains(&pinged)
+    }
+
     pub(crate) fn on_ready(&mut self, from: ValidatorId, sent: Option<Time>) {
-        self.note_ready(from);
+        self.note_ready(from, false);
         sent.into_iter().for_each(|sent| self.on_ping(from, sent));
     }
 
@@ -105,7 +113,7 @@ impl Consensus {
             self.roster.leader(turn) == self.me && self.can_lead(turn) && !self.deputies.ready.contains(&turn)
         };
         if (1..=READY_ROUNDS).any(|ahead| is_unsaid(round + ahead)) {
-            self.note_ready(self.me);
+            self.note_ready(self.me, true);
             let sent = self.time_a_quorum();
             self.act(Action::Announce(Signal::Ready { sent }));
         }

@@ -65,7 +65,8 @@ impl Tactic for Hush {
         }
         let ask = || Message::Ask(Request::Status { nonce: 1 });
         let say = |signal| Message::Signal { signal, best: None };
-        let pong = || say(Signal::Pong { sent: Time(0), leads_from: Some(Round(0)) });
+        let sent = hand.now;
+        let pong = || say(Signal::Pong { sent, leads_from: Some(Round(0)) });
         if place == 0 {
             let entered = self
                 .uncalled

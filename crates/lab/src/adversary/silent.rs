@@ -11,7 +11,7 @@ pub struct Silent {
 
 impl Silent {
     pub const WHOLLY: Self = Self { asks: false };
-    /// Helps nobody, but still asks for what it needs in order to follow the chain, and to guess the honest timers.
+    /// Helps nobody, but still asks for what it needs in order to follow the chain, to guess the honest timers, and to keep its turns.
     pub const BUT_ASKING: Self = Self { asks: true };
 }
 
@@ -22,5 +22,8 @@ impl Tactic for Silent {
 }
 
 fn is_question(message: &Message) -> bool {
-    matches!(message, Message::Ask(_) | Message::Signal { signal: Signal::Ping(_), .. })
+    matches!(
+        message,
+        Message::Ask(_) | Message::Signal { signal: Signal::Ping(_) | Signal::Ready { .. }, .. }
+    )
 }
