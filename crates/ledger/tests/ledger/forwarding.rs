@@ -244,7 +244,7 @@ fn a_far_node_spends_its_allowance_on_what_is_not_on_its_way() {
     let mut node = Node::among(1_200, 2);
     (0..1_000).for_each(|nonce| node.submit(1, nonce).unwrap());
     (1..=10).for_each(|round| _ = sent_for(&mut node, round));
-    for (round, nonces) in (21..).zip([0..64, 0..128, 64..192, 128..256]) {
+    for (round, nonces) in (21..).zip([0..64, 0..128, 0..192, 128..256]) {
         let sent = offered(&mut node, round, 5, Time(u64::MAX));
         assert_eq!(Vec::from_iter(sent.iter().map(|it| it.signed.transfer.nonce)), Vec::from_iter(nonces));
     }
