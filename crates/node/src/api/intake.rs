@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures_util::FutureExt;
 use tessel_ledger::Refusal;
 use tessel_protocol::SignedTransfer;
 
@@ -12,7 +13,7 @@ use super::{Api, Rejection};
 /// Larger batches are hardly cheaper for each signature, and hold the core longer.
 const BATCH_TRANSFERS: usize = 256;
 /// The pause after a batch that was not full, so that a steady trickle is batched too.
-const GATHER_PAUSE: Duration = Duration::from_millis(2);
+const GATHER_PAUSE: Duration = Duration::from_millis(4);
 /// One bad signature has its batch checked again, and some of that singly, so its sender pays for more than one.
 const BAD_SIGNATURE_POINTS: u32 = 20;
 
@@ -37,11 +38,19 @@ impl Intake {
 
 pub async fn run(api: Arc<Api>) {
     loop {
-        let batch = api.intake.0.pop_mixed(BATCH_TRANSFERS).await;
-        let full = batch.len() == BATCH_TRANSFERS;
-        let api = Arc::clone(&api);
-        if tokio::task::spawn_blocking(move || check(&api, batch)).await.is_ok() && !full {
-            tokio::time::sleep(GATHER_PAUSE).await;
+        let (batch, api) = (api.intake.0.pop_mixed(BATCH_TRANSFERS).await, Arc::clone(&api));
+        _ = tokio::task::spawn_blocking(move || check_while_they_come(&api, batch)).await;
+    }
+}
+
+/// Under a steady load this thread keeps its own time, and wakes none of those that serve HTTP.
+fn check_while_they_come(api: &Api, first: Vec<Unchecked>) {
+    let later = std::iter::from_fn(|| api.intake.0.pop_mixed(BATCH_TRANSFERS).now_or_never());
+    for batch in [first].into_iter().chain(later) {
+        let is_full = batch.len() == BATCH_TRANSFERS;
+        check(api, batch);
+        if !is_full {
+            std::thread::sleep(GATHER_PAUSE);
         }
     }
 }
