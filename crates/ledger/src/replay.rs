@@ -3,25 +3,28 @@
 //! Looking accounts up and hashing them is most of what a block costs. So the blocks are only added up,
 //! and each account is visited once. No rule is applied: the result must be checked against its header.
 
-use std::collections::HashMap;
-
 use tessel_protocol::{Account, AccountNumber, Slot};
 
 use crate::compact::{Compact, Recipient};
 use crate::{InvalidBlock, State, Threads};
 
+/// So many take tens of milliseconds to hash.
+const MANY_CHANGES: usize = 1 << 16;
+
 /// Its memory goes with the accounts that change, and not with the blocks, of which there may be hours.
 pub struct Replay {
     start: State,
-    /// For each account, what it has gained and how many transfers it has sent. Sums wrap, and come out right in the end.
-    sums: HashMap<AccountNumber, (u64, u64)>,
+    /// What an account has gained, and how many transfers it has sent. Sums wrap, and come out right in the end.
+    postings: Vec<(AccountNumber, (u64, u64))>,
+    /// How many there were when those of each account were last added up.
+    merged: usize,
     opened: Vec<Account>,
     burned: u64,
 }
 
 impl Replay {
     pub fn new(start: State) -> Self {
-        Self { burned: start.summary().burned, start, sums: HashMap::new(), opened: Vec::new() }
+        Self { burned: start.summary().burned, start, postings: Vec::new(), merged: 0, opened: Vec::new() }
     }
 
     /// Adds the next block.
@@ -47,13 +50,28 @@ impl Replay {
         if account as usize >= self.start.tree.len() as usize + self.opened.len() {
             return Err(InvalidBlock::UnknownAccount);
         }
-        let (gained, sent) = self.sums.entry(account).or_default();
-        (*gained, *sent) = (gained.wrapping_add(credit), *sent + transfers);
+        self.postings.push((account, (credit, transfers)));
+        if self.postings.len() >= 2 * self.merged + MANY_CHANGES {
+            self.merge();
+        }
         Ok(())
     }
 
-    pub fn finish(self) -> State {
-        let Self { start, sums, opened, burned } = self;
+    /// Sorting goes through memory in order, where a table by account would wait for it at each posting.
+    fn merge(&mut self) {
+        self.postings.sort_unstable_by_key(|&(number, _)| number);
+        self.postings.dedup_by(|(number, (credit, transfers)), (kept, (gained, sent))| {
+            if number == kept {
+                (*gained, *sent) = (gained.wrapping_add(*credit), *sent + *transfers);
+            }
+            number == kept
+        });
+        self.merged = self.postings.len();
+    }
+
+    pub fn finish(mut self) -> State {
+        self.merge();
+        let Self { start, postings, opened, burned, .. } = self;
         let known = start.tree.len();
         let change = |(number, (gained, sent)): (AccountNumber, (u64, u64))| {
             let mut account = start.get(number).unwrap_or_else(|| opened[(number - known) as usize]);
@@ -61,8 +79,7 @@ impl Replay {
             account.nonce = account.nonce.wrapping_add(sent);
             (number, account)
         };
-        let mut sums = Vec::from_iter(sums);
-        sums.sort_unstable_by_key(|&(number, _)| number);
-        start.with(&sums.into_iter().map(change).collect::<Vec<_>>(), burned, Threads::ONE)
+        let threads = if postings.len() < MANY_CHANGES { Threads::ONE } else { Threads::for_loading() };
+        start.with(&postings.into_iter().map(change).collect::<Vec<_>>(), burned, threads)
     }
 }

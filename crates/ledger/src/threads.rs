@@ -18,9 +18,9 @@ impl Threads {
         Self(count.max(1))
     }
 
-    /// One for each core, up to `most`.
-    pub(crate) fn available(most: usize) -> Self {
-        Self(thread::available_parallelism().map_or(1, usize::from).min(most))
+    /// One for each core, up to eight, for work that a node cannot go on without.
+    pub(crate) fn for_loading() -> Self {
+        Self(thread::available_parallelism().map_or(1, usize::from).min(8))
     }
 
     pub(crate) fn count(self) -> usize {

@@ -158,6 +158,7 @@ impl Node {
         }
         // Plain reads wait for memory all at once, where the atomic additions of `clone` would each wait in turn.
         black_box([0, 1, 2, 3].map(|which| self.child(which).references()));
+        let mut hashes = black_box(self.hashes().copied().unwrap_or_default());
         let shares = [0, 1, 2, 3].map(|which| span.quarter(which).share_of(changes));
         let quarter = |which: usize, threads| match shares[which] {
             [] => (self.child(which).clone(), None),
@@ -173,12 +174,16 @@ impl Node {
         let job =
             |left: usize| (shares[left].len() + shares[left + 1].len(), move |threads| half(left, threads));
         let ((a, b), (c, d)) = threads.split(CHANGES_PER_THREAD, job(0), job(2));
-        let mut hashes = self.hashes().copied().unwrap_or_default();
         let hash = hashes.update(span, [a.1, b.1, c.1, d.1]);
         (Self::Fork(Arc::new(Quartered { content: [a.0, b.0, c.0, d.0], hashes })), hash)
     }
 
     fn leaf_with(&self, span: Span, changes: &[Change], addresses: &Addresses) -> (Self, Hash) {
+        // These are read now, so that they come from memory together with the leaf, and not one between each two hashes.
+        for group in changes.chunk_by(|a, b| a.0 >> GROUP_LEVEL == b.0 >> GROUP_LEVEL) {
+            let group = addresses.starting_at(group[0].0 >> GROUP_LEVEL << GROUP_LEVEL).iter();
+            group.take(1 << GROUP_LEVEL).for_each(|address| _ = black_box(address.0[0]));
+        }
         let mut leaf = if let Self::Leaf(old) = self { Quartered::clone(old) } else { Quartered::default() };
         let mut is_changed = [false; 4];
         for &(number, Account { balance, nonce, .. }) in changes {

@@ -1,6 +1,7 @@
 //! A store's folder: where each file is, and how checked pieces of them are read and written.
 
 use std::cell::Cell;
+use std::cell::RefCell;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -133,7 +134,9 @@ impl Reader {
     /// A value that went through [`compress`], from bytes that were checked.
     pub fn expand<T: BorshDeserialize>(&self, bytes: &[u8]) -> Result<T, StoreError> {
         let plain = bytes.split_first_chunk().and_then(|(length, compressed)| {
-            zstd::bulk::decompress(compressed, u32::from_le_bytes(*length) as usize).ok()
+            DECOMPRESSOR
+                .with_borrow_mut(|it| it.decompress(compressed, u32::from_le_bytes(*length) as usize))
+                .ok()
         });
         self.decode(&plain.ok_or_else(|| StoreError::Newer(self.path.clone()))?)
     }
@@ -142,6 +145,11 @@ impl Reader {
     pub fn decode<T: BorshDeserialize>(&self, bytes: &[u8]) -> Result<T, StoreError> {
         borsh::from_slice(bytes).map_err(|_| StoreError::Newer(self.path.clone()))
     }
+}
+
+thread_local! {
+    /// Making one takes as long as expanding a chunk of a snapshot.
+    static DECOMPRESSOR: RefCell<zstd::bulk::Decompressor<'static>> = RefCell::default();
 }
 
 /// The length of the value's encoding, and then that as a zstd frame.

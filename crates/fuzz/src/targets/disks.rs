@@ -128,7 +128,7 @@ pub fn files(input: &[u8]) -> bool {
     json(input).map(|genesis: Genesis| Chain::with_scheme(genesis, Box::new(Credulous)).map(timed)).is_some()
         || Config::parse(text).is_ok()
         || founding::parse_peers(text, 2).is_ok()
-        || founding::parse_accounts(input.to_vec(), &SAMPLE.chain).is_ok()
+        || founding::parse_accounts(input, &SAMPLE.chain).is_ok()
 }
 
 pub fn files_seeds() -> Vec<Vec<u8>> {
