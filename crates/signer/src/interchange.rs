@@ -179,7 +179,7 @@ impl Signer {
             skipped_round: skipped.0.into(),
             kept_round: kept.0.into(),
             epoch,
-            witness: self.witness().filter(|_| self.chain().closing_slot().is_some()),
+            witness: self.witness(),
         };
         let metadata = Metadata {
             interchange_format_version: FORMAT_VERSION.into(),

@@ -216,6 +216,7 @@ fn a_validator_moves_with_its_history() {
             "pubkey": format!("0x{}", key(0).public_key()),
             "signed_blocks": [{"slot": "5"}],
             "signed_attestations": [{"source_epoch": "10", "target_epoch": "11"}],
+            "witness": chain.origin(),
         }],
     });
     assert_eq!(json.parse::<serde_json::Value>().unwrap(), expected);
