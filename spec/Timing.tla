@@ -5,7 +5,8 @@
 (* it knows of the blocks.                                                  *)
 EXTENDS Rules, Sequences
 
-CONSTANTS Epoch, SlotLength, BeatsPerSlot  \* From the genesis.
+CONSTANTS Epoch, SlotLength  \* From the genesis.
+BeatsPerSlot == 4            \* A model or a replay puts its own in its place.
 
 DivCeil(a, b)         == (a + b - 1) \div b
 Since(later, earlier) == Max(0, later - earlier)

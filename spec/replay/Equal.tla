@@ -15,6 +15,15 @@ Me    == TLCGet(2)[trace].me
 DrawnLeader(round) == TLCGet(3)[round]
 DrawnSample(beat)  == (CHOOSE row \in TLCGet(4) : row[1] = beat)[2]
 
+(* After a handover, a line has the beats and bytes of its epoch. TLC lets  *)
+(* no variable stand for a constant, so registers hold these too.           *)
+FoundedBeats == 4
+FoundedBytes == 2000000  \* A replay puts the genesis's in their place.
+OfEpoch(line, name, founded) == IF name \in DOMAIN line THEN line[name] ELSE founded
+SetCalendar(line) == TLCSet(9, <<OfEpoch(line, "blocks_per_slot", FoundedBeats), OfEpoch(line, "slot_bytes", FoundedBytes)>>)
+TracedBeats == TLCGet(9)[1]
+TracedBytes == TLCGet(9)[2]
+
 (* A condition that says its name when a line breaks it.                    *)
 Require(name, holds) ==
     IF holds THEN TRUE
@@ -58,7 +67,7 @@ Follows(line) ==
       [] line.event = "next_epoch" -> rules' = NextEpoch(rules, line.clock, line.highest)
       [] line.event = "handled"    -> Handled(line)
 
-Compare == Step(Follows, TRUE)
+Compare == Step(LAMBDA line : SetCalendar(line) /\ Follows(line), TRUE)
 
 (* Each line has one outcome, so this tells states apart at no cost.        *)
 View == <<trace, position>>

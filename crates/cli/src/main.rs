@@ -27,6 +27,7 @@ mod state;
 mod statement;
 mod status;
 mod table;
+mod upgrade;
 mod verify;
 mod wallet;
 
@@ -34,6 +35,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
+use tessel_protocol::Rules;
 
 use crate::printout::{Format, Printout};
 
@@ -85,6 +87,8 @@ enum Command {
     Node(node::Run),
     #[command(subcommand)]
     Signer(signer::Command),
+    #[command(subcommand)]
+    Upgrade(upgrade::Command),
 }
 
 impl Command {
@@ -117,6 +121,7 @@ impl Command {
             Self::Init(arguments) => arguments.run(),
             Self::Node(arguments) => arguments.run(format),
             Self::Signer(command) => command.run(),
+            Self::Upgrade(command) => block_on(command.run()),
         }
     }
 }
@@ -126,7 +131,8 @@ fn block_on(command: impl Future<Output = Result<Printout>>) -> Result<Printout>
 }
 
 fn main() -> ExitCode {
-    let mut parser = Arguments::command();
+    let version = format!("{} (rules up to version {})", env!("CARGO_PKG_VERSION"), Rules::NEWEST);
+    let mut parser = Arguments::command().long_version(&*version.leak());
     let parsed = parser.try_get_matches_from_mut(std::env::args_os());
     let parsed = parsed.and_then(|matches| Ok((Arguments::from_arg_matches(&matches)?, matches)));
     let (Arguments { command, json }, matches) =

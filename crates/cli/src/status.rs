@@ -4,15 +4,18 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use serde_json::json;
-use tessel_client::{CURRENT_WITHIN_SLOTS, READY_WITHIN_SLOTS, Release, Validators};
+use tessel_client::{CURRENT_WITHIN_SLOTS, PendingChange, READY_WITHIN_SLOTS, Release, Upgrades, Validators};
 use tessel_client::{Endpoint, NodeStatus, OwnVotes, Phase, Presence, Problem};
 use tessel_protocol::{Chain, ValidatorId};
 
 use crate::printout::Printout;
 use crate::remote::{Remote, diagnose};
+use crate::upgrade;
 
 /// A list of validators is cut short after this many, unless all are asked for.
 const LISTED_VALIDATORS: usize = 12;
+/// Any validator can name a change of its own.
+const LISTED_CHANGES: usize = 3;
 
 /// Show what a node says about itself, the chain, and which validators are alive.
 ///
@@ -37,6 +40,7 @@ impl Arguments {
         let (status, chain) = (diagnose(status, &client).await?, client.chain());
         ensure!(status.chain == chain.id(), "the node is on another chain, {}", status.chain);
         let attendance: Validators = client.endpoint().get("/v1/validators").await?;
+        let upgrades = client.endpoint().get::<Upgrades>("/v1/upgrades").await.ok();
         let (exit, verdict) = match verdict(&status, &attendance) {
             (0, well) => damage(client.endpoint()).await.map_or((0, well), |words| (3, words)),
             unwell => unwell,
@@ -67,6 +71,7 @@ impl Arguments {
             lines.extend(self.list(chain, &attendance, presence));
         }
         lines.extend(self.releases(chain, &attendance));
+        lines.extend(upgrades.iter().flat_map(|it| self.upgrades(chain, status.validator, it)));
         if status.validator.is_none() {
             lines.push(
                 "           A follower sees only who signs certificates. A validator can tell the rest."
@@ -75,6 +80,7 @@ impl Arguments {
         }
 
         let mut json = json!(status);
+        json["upgrades"] = json!(upgrades);
         json["own_votes"] = json!(attendance.own_votes);
         json["incompatible"] = json!(Vec::from_iter(attendance.incompatible()));
         for presence in Presence::ALL {
@@ -109,6 +115,27 @@ impl Arguments {
             .map(line)
             .chain(incompatible.map(|names| format!("           INCOMPATIBLE with this node are {names}")))
             .collect()
+    }
+
+    /// The epoch, and the changes that most validators approve. This one's own is always among them.
+    fn upgrades(&self, chain: &Chain, me: Option<ValidatorId>, upgrades: &Upgrades) -> Vec<String> {
+        let until = upgrades.closing_slot.map_or("a change".into(), |slot| format!("slot {slot}"));
+        let mut lines = vec![
+            format!("epoch      {}, until {until}", upgrades.epoch),
+            format!("parameters {}", upgrade::list(&upgrades.parameters)),
+        ];
+        for (place, PendingChange { change, approvers, needed, .. }) in upgrades.changes.iter().enumerate() {
+            let is_own = me.is_some_and(|me| approvers.contains(&me));
+            if self.all || is_own || place < LISTED_CHANGES {
+                let (count, own) =
+                    (approvers.len(), if is_own { "this one too" } else { "but not this one" });
+                lines.push(format!("change     {}", upgrade::describe(change)));
+                lines.push(format!("           approved by {count}, {own}; {needed} are needed"));
+                let missing = self.names(chain, chain.validators().filter(|it| !approvers.contains(it)));
+                lines.extend(missing.map(|names| format!("           not by {names}")));
+            }
+        }
+        lines
     }
 
     fn names(&self, chain: &Chain, validators: impl Iterator<Item = ValidatorId>) -> Option<String> {

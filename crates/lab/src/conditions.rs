@@ -84,7 +84,10 @@ impl Conditions {
                 Action::Restart { .. } => (lot.down, lot.paused) = (false, false),
                 Action::Pause { .. } => lot.paused = !lot.down,
                 Action::Resume { .. } => lot.paused = false,
-                Action::Wipe { .. } | Action::SnapshotDisk { .. } | Action::RestoreDisk { .. } => {}
+                Action::Change(_)
+                | Action::Wipe { .. }
+                | Action::SnapshotDisk { .. }
+                | Action::RestoreDisk { .. } => {}
             }
         }
     }

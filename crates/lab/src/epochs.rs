@@ -1,8 +1,8 @@
 //! The epochs of a run, on every branch.
 
-use tessel_protocol::{Chain, Evidence, EvidenceError, Handover, Signers};
+use tessel_protocol::{Chain, Evidence, EvidenceError, Handover, Signers, Slot, Time};
 
-use crate::record::{Fact, Record};
+use crate::record::{Block, Fact, Record};
 
 /// Each as a handover has verified it, in the order in which they came to light.
 pub struct Epochs(Vec<(Chain, Option<Handover>)>);
@@ -39,6 +39,19 @@ impl Epochs {
     /// More than one has this number only after a fork.
     pub fn numbered(&self, number: u32) -> impl Iterator<Item = &Chain> {
         self.chains().filter(move |chain| chain.epoch().number == number)
+    }
+
+    /// After a fork, it is that of the rival epochs by which the block is earliest. One that nobody recorded counts as the first.
+    pub fn of_block(&self, block: &Block) -> &Chain {
+        self.numbered(block.epoch).min_by_key(|chain| chain.time_of(block.beat)).unwrap_or(&self.0[0].0)
+    }
+
+    pub fn time_of(&self, block: &Block) -> Time {
+        self.of_block(block).time_of(block.beat)
+    }
+
+    pub fn slot_of(&self, block: &Block) -> Slot {
+        self.of_block(block).slot_of(block.beat)
     }
 
     pub fn of_evidence(&self, evidence: &Evidence) -> Option<&Chain> {

@@ -1,4 +1,4 @@
-//! The promises across handovers (E1 to E7).
+//! The promises across handovers (E1 to E8).
 
 use rayon::prelude::*;
 use serde_json::{Value, json};
@@ -16,6 +16,29 @@ fn story(validators: usize, duration_s: f64, faults: Value) -> Value {
         "load": {"per_second": 8, "wallets": WALLETS}, "faults": faults})
 }
 
+/// A chain of version 3 that votes itself other beats, shards and epochs, and later on longer beats again.
+fn upgrade(validators: usize, duration_s: f64, faults: Value) -> Value {
+    let mut story = story(validators, duration_s, faults);
+    for (field, value) in
+        [("rules", 3), ("epoch_slots", 0), ("blocks_per_slot", 4), ("slot_bytes", 2_000_000)]
+    {
+        story[field] = json!(value);
+    }
+    let faults = story["faults"].as_array_mut().unwrap();
+    faults.push(json!({"at_s": 8, "do": "change", "blocks_per_slot": 7, "slot_bytes": 8_000_000, "epoch_slots": 3, "deadline_slots": 0}));
+    faults.push(json!({"at_s": 40, "do": "change", "blocks_per_slot": 3}));
+    faults.sort_by(|a, b| a["at_s"].as_f64().partial_cmp(&b["at_s"].as_f64()).unwrap());
+    story
+}
+
+type Story = fn(usize, f64, Value) -> Value;
+
+fn each_story(seeds: std::ops::Range<u64>, test: impl Fn(Story, u64) + Sync) {
+    seeds
+        .into_par_iter()
+        .for_each(|seed| [story, upgrade].into_par_iter().for_each(|story| test(story, seed)));
+}
+
 /// Every promise must hold, and each of these branches be reached.
 fn play(story: &Value, seed: u64, branches: &[&str]) -> Report {
     let (scenario, funds): (Scenario, _) =
@@ -30,7 +53,7 @@ fn play(story: &Value, seed: u64, branches: &[&str]) -> Report {
 }
 
 /// When the first validator begins to write the first handover of the run, with no fault.
-fn closing_s(seed: u64) -> f64 {
+fn closing_s(story: Story, seed: u64) -> f64 {
     let scenario: Scenario = serde_json::from_value(story(4, 30.0, json!([]))).unwrap();
     let funds = Funds::new(WALLETS).unwrap();
     let record = sim::run(&scenario, seed, &funds, None).unwrap().record;
@@ -41,8 +64,8 @@ fn closing_s(seed: u64) -> f64 {
 
 /// Plays the faults at moments from before the closing block is proposed until after everyone has crossed.
 fn around_a_handover(faults: impl Fn(f64) -> Value + Sync) {
-    (0..16).into_par_iter().for_each(|seed| {
-        let at_s = closing_s(seed) - 0.6 + seed as f64 * 0.06;
+    each_story(0..16, |story, seed| {
+        let at_s = closing_s(story, seed) - 0.6 + seed as f64 * 0.06;
         let report = play(&story(4, 70.0, faults(at_s)), seed, &[]);
         assert!(report.epochs.last().unwrap().from_s > 50.0, "seed {seed}");
     });
@@ -96,11 +119,17 @@ fn an_image_from_before_the_handover_comes_back_after_it() {
 
 #[test]
 fn validators_followers_and_feeds_that_are_many_epochs_behind_catch_up() {
-    (0..4).into_par_iter().for_each(|seed| {
-        let mut story = story(7, 150.0, json!([
+    each_story(0..4, |story, seed| {
+        let mut story = story(
+            7,
+            150.0,
+            json!([
             {"at_s": 5, "do": "kill", "validators": [0]}, {"at_s": 5, "do": "wipe", "validators": [1]},
-            {"at_s": 100, "do": "restart", "validators": [0, 1]}, {"at_s": 130, "do": "kill", "validators": [2, 3]}]));
-        story["exchanges"] = ["follower", "feed"].map(|kind| json!({"kind": kind, "nodes": [4, 5], "eclipsed_until_s": 90})).into();
+            {"at_s": 100, "do": "restart", "validators": [0, 1]}, {"at_s": 130, "do": "kill", "validators": [2, 3]}]),
+        );
+        story["exchanges"] = ["follower", "feed"]
+            .map(|kind| json!({"kind": kind, "nodes": [4, 5], "eclipsed_until_s": 90}))
+            .into();
         if seed % 2 == 1 {
             story["keep_bodies"] = json!(16);
         }
@@ -112,8 +141,10 @@ fn validators_followers_and_feeds_that_are_many_epochs_behind_catch_up() {
 /// Each side closes the epoch of the fork, or only one does, or the fork is over before it closes.
 #[test]
 fn a_fork_around_a_handover_convicts_a_third_of_one_set() {
-    (0..12).into_par_iter().for_each(|seed| {
-        let (at_s, for_s) = (closing_s(1) - [4.0, 0.5, 0.0][seed % 3], [3.0, 6.0, 20.0, 50.0][seed / 3]);
+    each_story(0..12, |story, seed| {
+        let seed = seed as usize;
+        let (at_s, for_s) =
+            (closing_s(story, 1) - [4.0, 0.5, 0.0][seed % 3], [3.0, 6.0, 20.0, 50.0][seed / 3]);
         let mut story = story(
             4,
             80.0,
@@ -137,6 +168,32 @@ fn random_scenarios_hold_with_short_epochs() {
         findings.failures.is_empty() && findings.tally.branches.contains_key("enters an epoch"),
         "{findings}"
     );
+}
+
+#[test]
+fn random_scenarios_hold_with_changes() {
+    let funds = Funds::new(explore::WALLETS).unwrap();
+    let drawn = |seed| explore::with_changes(explore::scenario(seed, false), seed, &funds);
+    let examined = |seed| examine(&drawn(seed), seed, &funds).unwrap();
+    let findings = (0..24).into_par_iter().map(examined).reduce(Findings::default, Findings::and);
+    assert!(
+        findings.failures.is_empty() && findings.tally.branches.contains_key("shows the terms of a change"),
+        "{findings}"
+    );
+}
+
+/// Five sixths of seven are six.
+#[test]
+fn a_change_waits_for_five_sixths_or_else_for_its_deadline() {
+    [(1, 4.0..8.0), (2, 24.0..32.0)].into_par_iter().for_each(|(silent, expected_s)| {
+        let change = json!([{"at_s": 4, "do": "change", "blocks_per_slot": 10, "slot_bytes": 3_000_000, "deadline_slots": 6}]);
+        let mut story = story(7, 40.0, change);
+        story["epoch_slots"] = json!(0);
+        story["byzantine"] = json!([{"validators": Vec::from_iter(0..silent), "behaviour": "silent"}]);
+        let report = play(&story, 1, &[]);
+        let [_, new] = &report.epochs[..] else { panic!("{:?}", report.epochs) };
+        assert!((new.blocks_per_slot, new.slot_bytes) == (10, 3_000_000) && expected_s.contains(&new.from_s), "{new:?}");
+    });
 }
 
 /// The first block after the cut closes the epoch, and need not meet everyone's challenge.

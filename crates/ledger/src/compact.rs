@@ -18,16 +18,18 @@
 //! Before the first transfer there may be a **stamp**: the bytes `80 00`, which spell no number, and any hash that the
 //! leader likes. It moves no money. It shows that the block was made after all that went into that hash.
 //!
-//! The bytes `81 00` spell no number either. They begin a list of operations, of which no rules yet allow any, so a body
-//! that has them is malformed.
+//! The bytes `81 00` spell no number either. They may come next, and begin the **operations**: their count, and then each
+//! one's length and Borsh. No operation moves money yet, so the ledger only reads past them.
 
 use tessel_protocol::{Account, AccountNumber, Address, ChainId, Hash, Slot, Transfer, WalletSignature};
+use tessel_protocol::{Operation, encode};
 
 use crate::InvalidBlock;
 
 /// The shortest that a transfer can be.
 pub(crate) const MIN_BYTES: usize = 5 + 64;
 const STAMP_MARK: [u8; 2] = [0x80, 0];
+const OPERATIONS_MARK: [u8; 2] = [0x81, 0];
 pub const STAMP_BYTES: usize = STAMP_MARK.len() + size_of::<Hash>();
 
 #[derive(Clone, Copy)]
@@ -75,10 +77,42 @@ pub(crate) fn write_stamp(stamp: Hash) -> Vec<u8> {
     [&STAMP_MARK[..], &stamp.0].concat()
 }
 
-/// A body's stamp, if it has one, and its transfers.
+/// A body's stamp, if it has one, and what follows.
 pub(crate) fn split_stamp(body: &[u8]) -> (Option<Hash>, &[u8]) {
     let stamped = body.strip_prefix(&STAMP_MARK).and_then(<[u8]>::split_first_chunk);
     stamped.map_or((None, body), |(stamp, transfers)| (Some(Hash(*stamp)), transfers))
+}
+
+/// As they go after the stamp. With none, that is no byte.
+pub(crate) fn write_operations(operations: &[Operation]) -> Vec<u8> {
+    let mut out = Vec::new();
+    if !operations.is_empty() {
+        out.extend(OPERATIONS_MARK);
+        write_number(operations.len() as u64, &mut out);
+    }
+    for bytes in operations.iter().map(encode) {
+        write_number(bytes.len() as u64, &mut out);
+        out.extend(bytes);
+    }
+    out
+}
+
+/// A body's operations, and its transfers.
+fn split_operations(body: &[u8]) -> Option<(Vec<Operation>, &[u8])> {
+    let (_, body) = split_stamp(body);
+    let Some(mut rest) = body.strip_prefix(&OPERATIONS_MARK) else { return Some((Vec::new(), body)) };
+    let count =
+        read_number(&mut rest).filter(|count| (1..=Operation::MOST_PER_BODY as u64).contains(count))?;
+    let read = |_| {
+        let length = read_number(&mut rest)?.try_into().ok()?;
+        borsh::from_slice(rest.split_off(..length)?).ok()
+    };
+    Some(((0..count).map(read).collect::<Option<_>>()?, rest))
+}
+
+/// Those of a body. Whether its block may hold them is for `Chain::check_operations`.
+pub fn operations(body: &[u8]) -> Result<Vec<Operation>, InvalidBlock> {
+    split_operations(body).map(|(operations, _)| operations).ok_or(InvalidBlock::Malformed)
 }
 
 impl Compact {
@@ -116,7 +150,8 @@ impl Compact {
 
     /// Every transfer in the body of a block of `slot`. Stop at the first error.
     pub fn read_all(slot: Slot, body: &[u8]) -> impl Iterator<Item = Result<Self, InvalidBlock>> {
-        let (_, mut body) = split_stamp(body);
+        // Malformed operations are left in, and spell no transfer.
+        let mut body = split_operations(body).map_or(body, |(_, transfers)| transfers);
         let next =
             move || (!body.is_empty()).then(|| Self::read(slot, &mut body).ok_or(InvalidBlock::Malformed));
         std::iter::from_fn(next)

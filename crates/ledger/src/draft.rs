@@ -3,9 +3,11 @@
 use std::{collections::HashMap, sync::Arc};
 
 use tessel_protocol::{Account, AccountNumber, Address, Chain, ChainId, Fees, Hash, Header, MAX_BODY_BYTES};
-use tessel_protocol::{SignedTransfer, Slot, Transfer, TransferId, WalletSignature};
+use tessel_protocol::{Operation, SignedTransfer, Slot, Transfer, TransferId, WalletSignature};
 
-use crate::compact::{Compact, MIN_BYTES, Recipient, STAMP_BYTES, split_stamp, write_stamp};
+use crate::compact::{
+    Compact, MIN_BYTES, Recipient, STAMP_BYTES, split_stamp, write_operations, write_stamp,
+};
 use crate::{InvalidBlock, State, Threads, Transfers};
 
 /// Signatures checked in one go. Larger batches gain little, and the arithmetic needs kilobytes for each.
@@ -92,6 +94,13 @@ impl Draft {
     pub fn stamp(&mut self, stamp: Hash) -> Vec<u8> {
         (self.stamp, self.bytes) = (Some(stamp), STAMP_BYTES);
         write_stamp(stamp)
+    }
+
+    /// Puts operations into a block that holds no transfer yet, if they fit `most_bytes`, and returns their bytes.
+    pub fn operate(&mut self, operations: &[Operation], most_bytes: usize) -> Option<Vec<u8>> {
+        let bytes = Some(write_operations(operations)).filter(|bytes| bytes.len() <= most_bytes)?;
+        self.bytes += bytes.len();
+        Some(bytes)
     }
 
     pub fn slot(&self) -> Slot {

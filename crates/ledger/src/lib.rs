@@ -25,7 +25,7 @@ mod transfers;
 mod tree;
 
 pub use chunk::{Chunk, Page, Subtree};
-pub use compact::STAMP_BYTES;
+pub use compact::{STAMP_BYTES, operations};
 pub use draft::{Draft, Executed};
 pub use excerpt::{Excerpt, account_paths, outline_length};
 pub use offers::{Offer, Offers};

@@ -5,7 +5,7 @@
 
 use serde_json::{Value, json};
 use tessel_network::shards::{self, Coded};
-use tessel_protocol::{MAX_BODY_BYTES, Rules};
+use tessel_protocol::{MAX_BODY_BYTES, Rules, fixture};
 
 /// One shard, and then both of the library's rates, with shards of many lengths.
 const SIZES: [usize; 12] =
@@ -30,9 +30,5 @@ fn vector(rules: Rules, bytes: usize) -> Value {
 fn bodies_have_their_published_parity_and_roots() {
     let under = |rules| SIZES.map(|bytes| vector(rules, bytes));
     let vectors = json!({ "3": under(Rules::V3), "4": under(Rules::V4) });
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/vectors-bodies.json");
-    if std::env::var_os("TESSEL_WRITE_VECTORS").is_some() {
-        std::fs::write(path, format!("{vectors:#}\n")).unwrap();
-    }
-    assert_eq!(serde_json::from_slice::<Value>(&std::fs::read(path).unwrap()).unwrap(), vectors);
+    fixture::pin("vectors-bodies.json", &vectors);
 }

@@ -5,6 +5,7 @@
 //! validator.key         private to its owner
 //! data/signing-record   never copy it to a second machine that could run at the same time
 //! data/do-not-sign      if it is there, the validator refuses to start
+//! data/approval.json    the change that this validator approves, from `tessel upgrade approve`
 //! data/addresses        where peers have moved to, which any that it can reach tells again
 //! data/checked-genesis  the id of the genesis whose keys this node has checked, which it can do again
 //! data/evidence         proof against validators, and of any fork: it may be the only copy
@@ -14,7 +15,7 @@
 //! data/store/archive    if it is there, the store is never pruned
 //! ```
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -29,7 +30,7 @@ use tessel_signer::{FileMedium, Medium, Memory, Seals, SharedMemory, Signer};
 use tessel_store::{SPAN_TRANSFERS, Store, StoreError};
 
 use crate::founding::{self, ACCOUNTS_FILE, GENESIS_FILE, PEERS_FILE};
-use crate::{Keys, Retirement, api, files};
+use crate::{ApprovalFile, Keys, Retirement, api, files};
 
 mod syntax;
 
@@ -353,6 +354,20 @@ impl Config {
 
     pub fn addresses_path(&self) -> PathBuf {
         self.data.join("addresses")
+    }
+
+    /// That of the API, from the node's own machine.
+    pub fn local_url(&self) -> String {
+        let ip = match self.http.ip() {
+            IpAddr::V4(Ipv4Addr::UNSPECIFIED) => Ipv4Addr::LOCALHOST.into(),
+            IpAddr::V6(Ipv6Addr::UNSPECIFIED) => Ipv6Addr::LOCALHOST.into(),
+            ip => ip,
+        };
+        format!("http://{}", SocketAddr::new(ip, self.http.port()))
+    }
+
+    pub fn approval(&self) -> ApprovalFile {
+        ApprovalFile(self.data.join("approval.json"))
     }
 
     pub fn retirement(&self) -> Retirement {

@@ -4,6 +4,7 @@
 //! HTTP [`api`]. [`founding`] and [`devnet`] write the files that a network starts from.
 
 pub mod api;
+mod approval;
 pub mod attendance;
 pub mod challenges;
 pub mod config;
@@ -23,6 +24,7 @@ mod seat;
 pub mod secrets;
 pub mod seed;
 
+pub use approval::ApprovalFile;
 pub use config::Config;
 pub use keys::{Keys, PASSWORD_FILE_VARIABLE};
 pub use retirement::Retirement;

@@ -92,7 +92,11 @@ impl Offence {
                 second.check_signature(chain)?;
             }
             Self::Proposals { first, second } => {
-                let valid = |proposal: &Proposal| proposal.clone().verify(chain).is_some();
+                // An epoch of version 3 closes with headers of version 4. Two of those would make evidence that clients of
+                // version 3 cannot read, and so let one validator hide from them any fork that the same file proves.
+                let valid = |it: &Proposal| {
+                    it.header.version() == chain.rules().format() && it.clone().verify(chain).is_some()
+                };
                 if !valid(first) || !valid(second) {
                     return Err(EvidenceError::Proposal);
                 }

@@ -45,10 +45,10 @@ impl Extension {
 impl Chain {
     /// That of a block which neither closes the epoch nor trails.
     pub fn extension(&self) -> Option<Box<Extension>> {
-        (self.rules() != Rules::V3).then(|| Extension::plain(self.epoch().number).into())
+        self.extension_in(Role::Plain {})
     }
 
-    /// E2, E3: the one extension that is valid in a child of `parent` at this beat.
+    /// E2, E3: the one extension that is valid in a child of `parent` at this beat, unless it makes a change.
     pub fn extension_after(&self, parent: Option<&Header>, beat: Beat) -> Option<Box<Extension>> {
         let role = match self.unless_origin(parent).map_or(Role::Plain {}, Header::role) {
             Role::Plain {} if self.closing_slot().is_some_and(|slot| slot <= self.slot_of(beat)) => {
@@ -57,7 +57,13 @@ impl Chain {
             Role::Plain {} => Role::Plain {},
             Role::Closing { .. } | Role::Trailing {} => Role::Trailing {},
         };
-        self.extension().map(|plain| Extension { role, ..*plain }.into())
+        self.extension_in(role)
+    }
+
+    /// Under rules 3, only the blocks that end the epoch have one.
+    pub fn extension_in(&self, role: Role) -> Option<Box<Extension>> {
+        let is_extended = self.rules() != Rules::V3 || role != Role::Plain {};
+        is_extended.then(|| Extension { role, ..Extension::plain(self.epoch().number) }.into())
     }
 
     /// To its epoch the origin is as the genesis is to the first: it has no header, no certificate and no role.

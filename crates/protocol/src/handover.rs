@@ -115,7 +115,7 @@ impl Chain {
         self.slot_of(self.epoch().beat).0.checked_add(slots).map(Slot)
     }
 
-    /// E2: under rules 5 nothing changes at a handover. No key retires, so nothing needs the root in `blocks`.
+    /// E2: the terms unless a change is made. No key retires, so nothing needs the root in `blocks`.
     pub fn next_terms(&self) -> Terms {
         Terms {
             epoch: self.epoch().number.saturating_add(1),

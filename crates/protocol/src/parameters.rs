@@ -33,7 +33,7 @@ pub struct Parameters {
     /// The most that the blocks of one slot may take together, headers included.
     pub slot_bytes: u32,
     pub fees: Fees,
-    /// How many slots after its origin the epoch closes. With 0, only a change of the rules closes it.
+    /// How many slots after its origin the epoch closes. With 0, only a change closes it.
     pub epoch_slots: u32,
     /// What a seat must be backed by. With 0, nobody joins.
     #[serde(with = "decimal")]
@@ -106,6 +106,11 @@ impl Parameters {
     pub fn byte_scale(&self) -> u32 {
         let most_bytes = u32::from(self.blocks_per_slot) * MAX_BLOCK_BYTES as u32;
         self.slot_bytes.min(most_bytes).div_ceil(Self::V3.slot_bytes)
+    }
+
+    /// The same under the earliest rules, from its own on, that a handover can bring it.
+    pub fn for_a_handover(self) -> Self {
+        Self { rules: self.rules.max(Rules::V4), ..self }.with_epoch_slots(self.epoch_slots)
     }
 
     pub fn check(&self) -> Result<(), ParameterError> {

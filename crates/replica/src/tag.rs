@@ -74,7 +74,9 @@ impl Message {
             } => false,
             Self::Transfers { .. } | Self::Received { .. } | Self::Trail(_) => false,
             Self::Ask(request) => request.is_of_an_epoch(),
-            Self::Pieces(pieces) => pieces.iter().any(|it| matches!(it, Piece::Best(_) | Piece::Block(_))),
+            Self::Pieces(pieces) => {
+                pieces.iter().any(|it| matches!(it, Piece::Best(_) | Piece::Block(_) | Piece::Terms(_)))
+            }
             _ => true,
         }
     }

@@ -273,3 +273,13 @@ impl Ledger {
         (header, valid)
     }
 }
+
+/// A chain of 4 beats in a slot, which has gone over to so many at this height.
+pub fn after_a_change(height: tessel_protocol::Height, blocks_per_slot: u8) -> Chain {
+    let chain = fixture::credulous_chain(4);
+    fixture::changed(
+        &chain,
+        Header { height, ..fixture::header(&chain, None, 1) },
+        Parameters { blocks_per_slot, ..fixture::PARAMETERS },
+    )
+}

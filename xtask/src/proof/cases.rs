@@ -154,7 +154,11 @@ impl Language {
         match message {
             Statement::Vote(vote) => self.apply("Vote", &[self.vote(&vote)]),
             Statement::Proposal(block) => self.apply("Proposal", &[self.block(block)]),
-            Statement::Probe | Statement::Skip(_) | Statement::Keep(_) | Statement::Enter(_) => {
+            Statement::Probe
+            | Statement::Skip(_)
+            | Statement::Keep(_)
+            | Statement::Enter(_)
+            | Statement::Approve { .. } => {
                 unreachable!("no mark covers {message:?}")
             }
         }

@@ -1,13 +1,13 @@
 //! Writes traces as the module `Traces`, runs TLC on it, and reads its verdicts.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::fmt;
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
 use serde_json::Value;
 use tessel_consensus::{HELPED_BEATS, Roster};
-use tessel_protocol::{Chain, Genesis, Round, Time, fixture::Credulous};
+use tessel_protocol::{Chain, Genesis, Parameters, Round, Time, fixture, fixture::Credulous};
 
 use super::run::{Run, Trace, name_of};
 use super::spelling::Speller;
@@ -121,14 +121,24 @@ impl Judge {
             Self::Node => ("Replay", "INIT Init NEXT Next CONSTANT Must <- Require"),
             Self::Together => ("Together", "INIT First NEXT Next"),
         };
+        let (beats, bytes) =
+            (genesis.blocks_per_slot, genesis.slot_bytes.unwrap_or(Parameters::V3.slot_bytes));
+        let calendar = match batch
+            .iter()
+            .flat_map(|trace| trace.events())
+            .any(|it| traced_beats(it).is_some())
+        {
+            true => format!(
+                "BeatsPerSlot <- TracedBeats SlotBytes <- TracedBytes FoundedBeats = {beats} FoundedBytes = {bytes}"
+            ),
+            false => format!("BeatsPerSlot = {beats} SlotBytes = {bytes}"),
+        };
         let config = format!(
-            "{behaviour} VIEW View CONSTANTS N = {} Epoch = {} SlotLength = {} BeatsPerSlot = {} SlotBytes = {} \
+            "{behaviour} VIEW View CONSTANTS N = {} Epoch = {} SlotLength = {} {calendar} \
              None = None Dropped = {{}} Leader <- DrawnLeader Sample <- DrawnSample",
             genesis.validators.len(),
             speller.time(genesis.start.0),
             genesis.slot_ms,
-            genesis.blocks_per_slot,
-            genesis.slot_bytes.unwrap_or(tessel_protocol::Parameters::V3.slot_bytes),
         );
         let model = Model { module: name, config: &config, generated: Some(("Traces", &module)), workers: 1 };
         let output = checker.run(&model)?;
@@ -162,6 +172,11 @@ fn shared_part(trace: &Trace) -> Trace {
     Trace { file: trace.file.clone(), validator: trace.validator, is_branch: false, lines }
 }
 
+/// Those of a line's epoch, if that is not the first.
+fn traced_beats(event: &Value) -> Option<u8> {
+    event["blocks_per_slot"].as_u64()?.try_into().ok()
+}
+
 /// L1, as tables of the rounds and beats that these traces come to.
 fn draw(genesis: &Genesis, batch: &[&Trace]) -> Result<String> {
     let chain = Chain::with_scheme(genesis.clone(), Box::new(Credulous))?;
@@ -169,9 +184,17 @@ fn draw(genesis: &Genesis, batch: &[&Trace]) -> Result<String> {
     let events = || batch.iter().flat_map(|trace| trace.events());
     let last = events().filter_map(|event| event["shown"]["round"].as_u64()).max().unwrap_or_default() as u32;
     let leaders = (1..last + DRAWN_AHEAD).map(|round| roster.leader(Round(round)).to_string());
-    let beat = |event: &Value| Some(chain.beat_at(Time(event["at"].as_u64()?)));
-    let long_beat = chain.long_beat();
-    let recent = |beat| (0..HELPED_BEATS).map(move |back| beat - back * long_beat);
+    let counting = |blocks_per_slot| {
+        let parameters = Parameters { blocks_per_slot, ..fixture::PARAMETERS };
+        (blocks_per_slot, fixture::changed(&chain, fixture::header(&chain, None, 1), parameters))
+    };
+    let later: HashMap<_, _> =
+        BTreeSet::from_iter(events().filter_map(traced_beats)).into_iter().map(counting).collect();
+    let beat = |event: &Value| {
+        let chain = traced_beats(event).map_or(&chain, |beats| &later[&beats]);
+        Some((chain.beat_at(Time(event["at"].as_u64()?)), chain.long_beat()))
+    };
+    let recent = |(beat, long_beat): (_, u32)| (0..HELPED_BEATS).map(move |back| beat - back * long_beat);
     let samples = BTreeSet::from_iter(events().filter_map(beat).flat_map(recent)).into_iter().map(|beat| {
         let sample: Vec<_> = roster.sample(beat).iter().map(ToString::to_string).collect();
         format!("<<{beat}, <<{}>>>>", sample.join(", "))

@@ -21,7 +21,7 @@ use crate::checker::Checker;
 /// `cargo xtask replay`: checks each trace against one node's spec, and then all against each other.
 pub fn replay(checker: &Checker, run: &Run) -> Result<Vec<Verdict>> {
     // Node.tla knows one epoch, so of a chain that has more, only the rules are replayed.
-    if run.genesis.epoch_slots.is_some() {
+    if run.genesis.epoch_slots.is_some_and(|slots| slots > 0) || run.has_handovers() {
         return Judge::Equal.judge(checker, &run.of_the_rules());
     }
     let mut verdicts = Judge::Node.judge(checker, run)?;

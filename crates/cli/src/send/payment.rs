@@ -159,12 +159,13 @@ impl Payment<'_> {
     async fn draft(&self, nonce: Option<u64>) -> Result<Transfer> {
         let (Self { nodes, deadline, arguments, .. }, from) = (self, self.payer.address());
         let Terms { to, amount, tag } = self.terms;
-        let most = fees::ceiling(nodes.chain(), arguments.max_fee);
+        // Asking for the fee may bring handovers, and with them other fees.
+        let most = || fees::ceiling(&nodes.home().verifier().latest(), arguments.max_fee);
         let fee = match arguments.fee {
             Some(fee) => fee,
-            None => nodes.ask(*deadline, |client| client.fee_within(to, most)).await?,
+            None => nodes.ask(*deadline, |client| client.fee_within(to, most())).await?,
         };
-        ensure!(fee <= most, "nothing was sent: this transfer needs a fee of {fee}, over --max-fee");
+        ensure!(fee <= most(), "nothing was sent: this transfer needs a fee of {fee}, over --max-fee");
         let (nonce, proved) = match nonce {
             Some(nonce) => (nonce, nodes.proved_slot(from, *deadline).await),
             None => nodes.next_nonce(from, *deadline).await?,

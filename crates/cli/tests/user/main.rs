@@ -17,3 +17,4 @@ mod proxy;
 mod saved;
 mod secrets;
 mod shell;
+mod upgrades;

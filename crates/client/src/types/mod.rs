@@ -5,6 +5,7 @@ mod problem;
 mod statement;
 mod status;
 mod transfer;
+mod upgrades;
 mod utc;
 mod validators;
 
@@ -21,5 +22,6 @@ pub use tessel_protocol::BlockPage;
 pub use transfer::{
     Batch, BatchStatus, FailureRequest, Inclusion, MAX_BATCH_TRANSFERS, Outcome, TransferStatus, Update,
 };
+pub use upgrades::{PendingChange, Upgrades};
 pub use utc::Utc;
 pub use validators::{OwnVotes, Presence, Release, ValidatorStatus, Validators};

@@ -63,8 +63,9 @@ pub struct NodeStatus {
     /// When slot 0 started.
     pub start: Time,
     pub slot_ms: u64,
+    /// In the present epoch.
     pub blocks_per_slot: u32,
-    /// As in the genesis. A client that signs should read them from its own copy of that.
+    /// In the present epoch. A client that signs should read them from the genesis and the handovers.
     pub fees: Fees,
     /// The fee that would get a transfer in now, of which any fee for opening an account is a part. It is the
     /// least unless blocks are full. It is only this node's word, so set a limit on what you will pay.

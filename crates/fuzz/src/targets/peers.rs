@@ -82,6 +82,7 @@ fn piece(piece: Piece) {
             assert!(State::from_chunks(&summary, [page]).is_ok() || !is_all);
         }
         Piece::Holding(holding) => _ = holding.heights(),
+        Piece::Terms(terms) => _ = terms.hash(),
         Piece::Best(_) | Piece::Pruned(_) | Piece::Record(_) => {}
     }
 }

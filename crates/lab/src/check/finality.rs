@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tessel_protocol::{Chain, Checkpoint, Height, Time, ValidatorId};
 
 use super::{Findings, Promise, Run, Signatures, validity::Room};
+use crate::epochs::Epochs;
 use crate::record::{Block, Fact};
 use crate::scenario::Action;
 
@@ -12,6 +13,7 @@ use crate::scenario::Action;
 pub struct History {
     /// In order, each with when it was first reported. After a fork, the longest branch.
     pub blocks: Vec<(Block, Time)>,
+    pub epochs: Epochs,
     /// Two blocks that cannot both be ancestors of anything.
     pub fork: Option<[Checkpoint; 2]>,
     /// Whether some honest node has said that it stopped because of a fork.
@@ -48,7 +50,7 @@ impl History {
             }
         }
         blocks.reverse();
-        Self { blocks, fork, halted, reported }
+        Self { blocks, epochs: Epochs::of(chain, run.record), fork, halted, reported }
     }
 
     /// The block with this checkpoint, if it is one of [`Self::blocks`].
@@ -59,8 +61,10 @@ impl History {
 
     /// Whether a block's body took three quarters of the room that its leader would fill. If its parent was
     /// never reported, it is taken to have had all that its beat allows.
-    pub(super) fn is_full(&self, chain: &Chain, block: &Block) -> bool {
-        let room = Room::after(chain, self.block(block.parent).map(|parent| parent.beat));
+    pub(super) fn is_full(&self, block: &Block) -> bool {
+        let (chain, parent) = (self.epochs.of_block(block), self.block(block.parent));
+        let parent = parent.filter(|it| it.epoch == block.epoch).map_or(chain.epoch().beat, |it| it.beat);
+        let room = Room::after(chain, Some(parent));
         4 * block.body_bytes as usize >= 3 * room.usual(block.beat)
     }
 

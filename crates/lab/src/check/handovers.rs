@@ -1,11 +1,14 @@
 //! E4: a validator enters an epoch only once its origin is final, signs only in the epoch that it is in, and never goes back.
 //! And whatever epochs two honest validators are in, neither takes the other for a liar.
+//!
+//! E8: no epoch has parameters that honest operators did not approve.
 
 use tessel_protocol::{EpochId, Time};
 use tessel_replica::Tag;
 
 use super::finality::disk_replaced_between;
 use super::{Findings, Promise, Run, Signatures};
+use crate::epochs::Epochs;
 use crate::record::Fact;
 
 #[derive(Default, Clone, Copy)]
@@ -15,7 +18,8 @@ struct Whereabouts {
     signed: (u32, Time),
 }
 
-pub(super) fn check(run: &Run, signatures: &Signatures, findings: &mut Findings) {
+pub(super) fn check(run: &Run, epochs: &Epochs, signatures: &Signatures, findings: &mut Findings) {
+    check_parameters(run, epochs, findings);
     let mut all = vec![Whereabouts::default(); run.scenario.validators];
     for (tag, entry) in run.tagged_entries().filter(|(_, entry)| run.is_honest(entry.validator)) {
         let (who, at) = (entry.validator, entry.at);
@@ -48,6 +52,18 @@ pub(super) fn check(run: &Run, signatures: &Signatures, findings: &mut Findings)
                 violate(Promise::NoFalseAccusation, format!("took honest validator {peer} for a liar"));
             }
             _ => {}
+        }
+    }
+}
+
+fn check_parameters(run: &Run, epochs: &Epochs, findings: &mut Findings) {
+    let approved = Vec::from_iter(run.scenario.changes().map(|(.., to)| to));
+    for chain in epochs.chains() {
+        let (number, parameters) = (chain.epoch().number, chain.parameters());
+        if parameters != chain.at_genesis().parameters() && !approved.contains(parameters) {
+            findings.violate(Promise::Validity, || {
+                format!("epoch {number} has {parameters:?}, which nobody approved")
+            });
         }
     }
 }

@@ -11,7 +11,7 @@ pub struct Ledger {
     /// In the order of their numbers.
     accounts: Vec<Account>,
     numbers: HashMap<Address, usize>,
-    fees: Fees,
+    pub fees: Fees,
     burned: u64,
 }
 

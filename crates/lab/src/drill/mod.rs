@@ -13,6 +13,7 @@ mod host;
 mod layout;
 mod log;
 pub mod merge;
+mod operator;
 mod probes;
 mod recorder;
 mod schedule;

@@ -13,8 +13,12 @@ pub fn with_epochs(mut scenario: Scenario, seed: u64) -> Scenario {
     let aimed = scenario.faults.choose(&mut rng).filter(|_| rng.random());
     let aimed = aimed.map(|fault| (fault.at_ms() / u64::from(scenario.slot_ms)) as u32).filter(|&it| it > 0);
     scenario.epoch_slots = aimed.or(EPOCH_SLOTS.choose(&mut rng).copied()).unwrap_or(1);
-    // These know of one epoch only.
+    allow_handovers(&mut scenario);
+    scenario
+}
+
+/// Leaves out what knows of one epoch only.
+pub(super) fn allow_handovers(scenario: &mut Scenario) {
     scenario.byzantine.retain(|group| group.behaviour != Behaviour::PrivateBranch);
     (scenario.from_checkpoint, scenario.strays) = (None, None);
-    scenario
 }

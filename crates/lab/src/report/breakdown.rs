@@ -122,7 +122,7 @@ impl Journeys {
                 times.sort_unstable();
                 times.get(if *stage == Stage::Proposed { 0 } else { subject.scenario.quorum() - 1 }).copied()
             };
-            let [beat_ms, cut_ms] = [subject.chain.time_of(block.beat), *cut].map(|it| it.since(start));
+            let [beat_ms, cut_ms] = [subject.time_of(block), *cut].map(|it| it.since(start));
             let times: Vec<_> = stages.iter().map(by_quorum).collect();
             table.serialize((
                 round,

@@ -10,13 +10,12 @@ use std::{fmt, fs, ops::Range, path::Path};
 
 use anyhow::{Context, Result};
 use serde::Serialize;
-use tessel_protocol::{Chain, Slot, Time, ValidatorId};
+use tessel_protocol::{Chain, Rules, Slot, Time, ValidatorId};
 
 use self::breakdown::Journeys;
 pub use self::figures::{Counts, Extra, Figures, NEVER_MS, Spread};
 use crate::check::{Outcome, Verdict, Violation, check};
-use crate::epochs::Epochs;
-use crate::record::{Fact, Record};
+use crate::record::{Block, Fact, Record};
 use crate::scenario::{Scenario, ms};
 use crate::wallets::Wallets;
 
@@ -47,6 +46,7 @@ pub struct EpochFigures {
     pub members: Vec<ValidatorId>,
     pub blocks_per_slot: u8,
     pub slot_bytes: u32,
+    pub rules: Rules,
 }
 
 #[derive(Debug, Clone, Serialize)]
@@ -100,6 +100,11 @@ struct OutcomeLine {
 }
 
 impl Subject<'_> {
+    /// When a block was due.
+    fn time_of(&self, block: &Block) -> Time {
+        self.verdict.history.epochs.time_of(block)
+    }
+
     /// Each one's name, and its stretch of the scenario's time.
     fn phases(&self) -> impl Iterator<Item = (&str, Range<u64>)> {
         let scenario = self.scenario;
@@ -146,9 +151,10 @@ impl Subject<'_> {
                 members: chain.validators().collect(),
                 blocks_per_slot: chain.parameters().blocks_per_slot,
                 slot_bytes: chain.parameters().slot_bytes,
+                rules: chain.rules(),
             })
         };
-        Epochs::of(self.chain, self.record).chains().filter_map(figures).collect()
+        self.verdict.history.epochs.chains().filter_map(figures).collect()
     }
 
     /// A start that is followed by another before any vote is not counted.
@@ -182,7 +188,7 @@ impl Subject<'_> {
         }
         write_json(&out.join("report.json"), report)?;
         write_json(&out.join("genesis.json"), self.chain.genesis())?;
-        let epochs = Epochs::of(self.chain, self.record);
+        let epochs = &self.verdict.history.epochs;
         for (holder, evidence) in self.record.evidence.iter().filter(|(id, _)| self.scenario.is_honest(*id)) {
             write_json(&out.join(format!("evidence/{holder}.json")), &epochs.for_saving(evidence))?;
         }
@@ -193,13 +199,12 @@ impl Subject<'_> {
             _ => None,
         });
         let stored = self.record.executions.iter().map(|execution| &execution.block);
-        let beats: HashMap<_, _> =
-            reported.chain(stored).map(|block| (block.checkpoint, block.beat)).collect();
+        let slots: HashMap<_, _> =
+            reported.chain(stored).map(|block| (block.checkpoint, epochs.slot_of(block))).collect();
         for fate in &self.verdict.fates {
             let (outcome, answer) = fate.outcome();
             let answered_ms = answer.map(|answer| answer.at.since(self.record.start));
-            let slot =
-                fate.place().and_then(|(block, _)| beats.get(&block)).map(|&beat| self.chain.slot_of(beat));
+            let slot = fate.place().and_then(|(block, _)| slots.get(&block)).copied();
             table.serialize(OutcomeLine {
                 row: fate.number,
                 due_ms: fate.row.at_ms,
@@ -224,6 +229,15 @@ impl fmt::Display for Report {
         write!(f, "{}", self.whole)?;
         for PhaseFigures { name, figures } in &self.phases {
             write!(f, "Phase {name}\n{figures}")?;
+        }
+        for (old, new) in self.epochs.iter().zip(self.epochs.iter().skip(1)) {
+            let &EpochFigures { number, from_s, blocks_per_slot, slot_bytes, rules, .. } = new;
+            if (old.blocks_per_slot, old.slot_bytes, old.rules) != (blocks_per_slot, slot_bytes, rules) {
+                writeln!(
+                    f,
+                    "From epoch {number}, at {from_s} s: rules {rules}, and {blocks_per_slot} blocks and {slot_bytes} bytes in a slot"
+                )?;
+            }
         }
         if !self.recoveries_ms.is_empty() {
             writeln!(f, "Recoveries: {:?} ms", self.recoveries_ms)?;

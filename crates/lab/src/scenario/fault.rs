@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use tessel_protocol::ValidatorId;
 
+use super::Amendment;
 use crate::messages::Kind;
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -60,6 +61,8 @@ pub enum Action {
         sides: Vec<Group>,
     },
     Heal {},
+    /// Every honest operator approves it, in place of any change that has not been made.
+    Change(Amendment),
     Delay {
         #[serde(flatten)]
         impairment: Impairment,
@@ -135,6 +138,7 @@ impl Fault {
             Action::Wipe { .. }
             | Action::SnapshotDisk { .. }
             | Action::RestoreDisk { .. }
+            | Action::Change(_)
             | Action::ClockSkew { .. } => {
                 ensure!(!self.outside, "the {} at {at} s cannot be left to the outside", self.action.word());
             }
@@ -193,7 +197,7 @@ impl Action {
             | Self::ClockSkew { validators, .. } => std::slice::from_ref(validators),
             Self::Partition { sides } => sides,
             Self::Delay { validators, .. } => validators.as_slice(),
-            Self::Heal {} => &[],
+            Self::Heal {} | Self::Change(_) => &[],
         }
     }
 

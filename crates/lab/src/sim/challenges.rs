@@ -24,8 +24,9 @@ impl Default for Draws {
 }
 
 impl Simulation<'_> {
-    /// Draws if that is due, and looks again in a quarter of a slot.
+    /// Draws if that is due, and looks again in a quarter of a slot. A real node reads its operator's approval as often.
     pub(super) fn draw_challenge(&mut self, at: Place) {
+        self.approve(at);
         let (clock, passed) = (self.now(), Duration::from_millis(self.agenda.now()));
         let (slot, own) = (self.chain.slot_duration(), Hash(self.rng.random()));
         let Some(node) = self.node(at) else { return };

@@ -84,6 +84,11 @@ impl Pool {
                 }));
             }
         }
+        self.fail_all(dead)
+    }
+
+    /// Removes these, and returns those that were clients'.
+    pub(super) fn fail_all(&mut self, dead: Vec<(Key, Refusal)>) -> Vec<(TransferId, Refusal)> {
         let tell = |(key, refusal)| {
             self.remove(key).filter(|entry| entry.origin == Origin::Client).map(|entry| (entry.id, refusal))
         };

@@ -51,3 +51,18 @@ fn two_who_open_one_account_are_both_paid() {
     node.step();
     assert_eq!((node.state.find(&address(9)).unwrap().1.balance, node.state.summary().burned), (10, 46));
 }
+
+#[test]
+fn a_handover_to_higher_fees_refuses_what_waits_with_too_little() {
+    let mut node = Node::with_fees(3, 100, FEES);
+    let [low, opening, enough] = [(0, 1, 3), (1, 9, 23), (2, 1, 5)]
+        .map(|(from, to, fee)| Transfer { fee, ..node.transfer(from, to, 1, 0) });
+    [low, opening, enough].into_iter().for_each(|it| node.admit(it, Origin::Client).unwrap());
+    let next = Node::with_fees(3, 100, Fees { least: 5, ..FEES }).chain;
+    let refused = [
+        (low.id(), Refusal::FeeTooLow { least: 5 }),
+        (opening.id(), Refusal::OpeningFeeMissing { needed: 25 }),
+    ];
+    assert_eq!((node.pool.follow(&next), node.pool.fee_now()), (refused.into(), 5));
+    assert_eq!(node.step().0.transfers.list(), [enough]);
+}

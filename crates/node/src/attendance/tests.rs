@@ -37,6 +37,7 @@ impl Watcher {
             slot: Slot(0),
             round: Round(1),
             chain: Arc::clone(&chain),
+            changes: Arc::default(),
             final_beat: chain.beat_of(None),
             justified: chain.origin(),
             finalized: chain.origin(),

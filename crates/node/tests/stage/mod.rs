@@ -171,6 +171,7 @@ impl Core {
             validator: Some(ValidatorId(0)),
             slot: Slot(0),
             round: Round(1),
+            changes: Arc::default(),
             final_beat: chain.beat_of(None),
             justified: chain.origin(),
             finalized: chain.origin(),

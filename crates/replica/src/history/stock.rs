@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tessel_protocol::{Height, Round};
+use tessel_protocol::{Chain, Height, Round};
 use tessel_store::{Heights, Store, StoreError};
 
 use crate::chain::Blocks;
@@ -15,7 +15,7 @@ const DRAWS_PER_SLOT: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Stock {
-    /// How many of the newest bodies stay in any case. An archive has no such number.
+    /// How many of the newest bodies stay in any case, by the beats of the genesis. An archive has no such number.
     window: Option<u32>,
     /// The operator has given up the eras before this height.
     floor: Height,
@@ -31,6 +31,20 @@ pub(super) struct Stock {
     lacking: Heights,
     /// What it holds of the eras that it may prune, once their keepers have them.
     spare: Heights,
+}
+
+/// The window means time, so it holds more of an epoch's blocks if that has more beats.
+fn window_start(chain: &Chain, mut end: Height, window: u32) -> Height {
+    let (founded, mut left) = (u64::from(chain.at_genesis().beats_per_slot()), u64::from(window));
+    for epoch in chain.epochs_back() {
+        let (first, beats) = (end.min(epoch.height + 1), u64::from(epoch.parameters.blocks_per_slot));
+        let (blocks, room) = (u64::from(end.0 - first.0), (left * beats).div_ceil(founded));
+        if room <= blocks {
+            return end - room as u32;
+        }
+        (end, left) = (first, left - blocks * founded / beats);
+    }
+    end
 }
 
 impl Stock {
@@ -68,7 +82,11 @@ impl Stock {
 
         // The bodies after a snapshot are what makes it of use.
         let replayed = store.snapshot_heights()?.first().map_or(Height(1), |oldest| *oldest + 1);
-        let young = self.window.map_or(Height(1), |window| end - window).min(self.drawn).max(self.floor);
+        let young = self
+            .window
+            .map_or(Height(1), |window| window_start(&cx.chain, end, window))
+            .min(self.drawn)
+            .max(self.floor);
         let old = Height(1)..Era::of(&cx.limits, young.min(replayed)).start();
         self.spare = without(&within(&stored, old), &self.kept);
         Ok(new)
@@ -163,4 +181,17 @@ pub(super) fn within(set: &Heights, heights: Range<Height>) -> Heights {
 
 pub(super) fn without(set: &Heights, taken: &Heights) -> Heights {
     set.iter().flat_map(|run| taken.gaps(run)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::after_a_change;
+
+    #[test]
+    fn the_window_keeps_its_length_in_time_when_the_beats_change() {
+        let chain = after_a_change(Height(1_000), 20);
+        let starts = [901, 1_001, 1_251, 2_001].map(|end| window_start(&chain, Height(end), 100).0);
+        assert_eq!(starts, [801, 901, 951, 1_501]);
+    }
 }

@@ -84,7 +84,9 @@ impl Timetable {
         let is_justified = blocks.certificates().justified_round() + 1 == round;
         let parent = blocks.of_round(round - 1).next().map(|it| &it.header).filter(|_| is_justified);
         let hop = self.round_trips.to(rules.leader(round)) / 2;
-        let last_call = parent.filter(|it| it.transfers > 0).map(|it| cx.chain.time_of(it.beat + 1) - hop);
+        let last_call = parent
+            .filter(|it| it.transfers > 0)
+            .map(|it| cx.chain.time_of(cx.chain.beat_of(Some(it)) + 1) - hop);
         let is_late = last_call.is_some_and(|it| it <= cx.now) || blocks.of_round(round).next().is_some();
         let first = round + u32::from(is_late);
         if first != self.first {

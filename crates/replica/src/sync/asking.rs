@@ -390,7 +390,7 @@ impl Asking {
         {
             window.on_answer(cx.now, asked.at);
         }
-        if !matches!(piece, Piece::Best(_) | Piece::Pruned(_)) {
+        if !matches!(piece, Piece::Best(_) | Piece::Pruned(_) | Piece::Terms(_)) {
             let help = self.helpers.entry(peer).or_default();
             help.at = cx.now;
             took.into_iter().for_each(|took| help.note_round_trip(cx, took));

@@ -1,7 +1,9 @@
 //! The checker's own reading of a block's body, as docs/formats.md gives it.
 
 use anyhow::{Context, Result, bail, ensure};
-use tessel_protocol::{Account, Address, ChainId, SignedTransfer, Slot, Transfer, WalletSignature};
+use tessel_protocol::{
+    Account, Address, ChainId, ChangeCertificate, SignedTransfer, Slot, Transfer, WalletSignature,
+};
 
 use crate::check::ledger::Ledger;
 
@@ -12,6 +14,18 @@ impl Rest<'_> {
     /// Passes over the stamp that a body may begin with.
     pub fn skip_stamp(&mut self) -> Result<()> {
         if self.0.starts_with(&[0x80, 0]) { self.bytes::<34>().map(drop) } else { Ok(()) }
+    }
+
+    /// The change that may follow the stamp. No rules allow any other operation, or two.
+    pub fn change(&mut self) -> Result<Option<ChangeCertificate>> {
+        let Some(rest) = self.0.strip_prefix(&[0x81, 0]) else { return Ok(None) };
+        self.0 = rest;
+        ensure!(self.number()? == 1, "they are not one");
+        let length = self.number()?.try_into()?;
+        let (kind, certificate): (u8, _) =
+            borsh::from_slice(self.0.split_off(..length).context("it is cut short")?)?;
+        ensure!(kind == 0, "it is of kind {kind}");
+        Ok(Some(certificate))
     }
 
     /// The next transfer, with the addresses and the nonce that `ledger` gives it.

@@ -1,7 +1,7 @@
 //! The checker's own reckoning of a block's time and room, as docs/protocol.md gives them.
 
 use anyhow::{Result, ensure};
-use tessel_protocol::{Beat, Chain, Header, Slot, encode};
+use tessel_protocol::{Beat, Chain, Header, Parameters, Slot, encode};
 
 const BLOCK_BYTES: usize = 2_000_000;
 /// What each block sets aside for its header.
@@ -25,6 +25,19 @@ impl Room {
         let (beats, slot_bytes) =
             (chain.parameters().blocks_per_slot.into(), chain.parameters().slot_bytes as usize);
         Self { beats, slot_bytes, last: beat.map_or(beats - 1, |beat| beat.0), spent_bytes: 0 }
+    }
+
+    /// A handover brings these. The first new beat begins no earlier than the last old one ends, and the rest of that
+    /// slot has the new beats' shares, whatever the old ones took.
+    pub fn change(&mut self, parameters: &Parameters) {
+        let beats = u32::from(parameters.blocks_per_slot);
+        let first = ((u64::from(self.last) + 1) * u64::from(beats)).div_ceil(self.beats.into());
+        *self = Self {
+            beats,
+            slot_bytes: parameters.slot_bytes as usize,
+            last: first as u32 - 1,
+            spent_bytes: 0,
+        };
     }
 
     /// Takes the next block, and says which slot it is in.

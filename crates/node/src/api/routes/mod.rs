@@ -14,6 +14,7 @@ mod statements;
 mod summary;
 pub(super) mod sync;
 mod transfers;
+mod upgrades;
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
@@ -98,6 +99,7 @@ pub fn router(api: Arc<Api>) -> Router {
         .routes(routes!(handovers::handovers))
         .routes(routes!(summary::summary))
         .routes(routes!(node::status))
+        .routes(routes!(upgrades::upgrades))
         .routes(routes!(node::rounds))
         .routes(routes!(node::validators))
         .routes(routes!(node::genesis))

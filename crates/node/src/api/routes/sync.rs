@@ -74,7 +74,7 @@ fn errand_for(api: &Api, tip: Height, request: &Request) -> Result<Option<Errand
     };
     let header = indices.first().map(|&round| final_in(store, Round(round))).transpose()?.flatten();
     let Some(height) = header.map(|it| it.height).filter(|&height| height <= tip) else { return Ok(None) };
-    let saved = Limits::of(api.node.chain().parameters()).snapshot_before(tip);
+    let saved = Limits::snapshot_on(&api.node.chain(), tip, Limits::of);
     let is_covered = || Ok::<_, StoreError>(height <= saved && store.snapshot_heights()?.contains(&saved));
     Ok((!store.held()?.contains(&height) && !is_covered()?).then_some(Errand::Block(height)))
 }

@@ -1,5 +1,5 @@
 use tessel_ledger::Origin;
-use tessel_protocol::{Extension, Role, Slot, Time, Transfer, Wallet};
+use tessel_protocol::{Approval, Extension, Parameters, Role, Slot, Terms, Time, Transfer, Wallet, fixture};
 
 use super::*;
 use crate::testing::Ledger;
@@ -107,8 +107,43 @@ fn a_stamp_counts_among_the_bytes_that_a_leader_may_cut() {
         .unwrap();
     for (most_bytes, stamped, transfers) in [(33, None, 0), (102, stamp, 0), (103, stamp, 1)] {
         let execution = Execution::start(&ledger.chain, None, ledger.state(0), Beat(8)).unwrap();
-        let Cut { execution, bytes } = execution.cut(&pool, stamp, most_bytes);
+        let Cut { execution, bytes } =
+            execution.cut(&pool, Preamble { stamp, ..Preamble::default() }, most_bytes);
         let cut = execution.draft.finish().transfers;
         assert!(bytes.len() <= most_bytes && (cut.stamp(), cut.len()) == (stamped, transfers));
+    }
+}
+
+#[test]
+fn a_block_closes_its_epoch_exactly_if_it_holds_a_change_that_is_due() {
+    for old in [Parameters::V3, fixture::PARAMETERS, fixture::PARAMETERS.with_epoch_slots(100)] {
+        let ledger = Ledger::with(old);
+        let (chain, new) = (&ledger.chain, Parameters { blocks_per_slot: 20, ..old }.for_a_handover());
+        let pool = Pool::new(chain, Default::default(), ledger.state(0).clone(), Slot(0));
+        let start = |header: &Header| Execution::start(chain, None, ledger.state(0), header.beat).unwrap();
+        let cut = |header: &Header, signers: &[u16], most_bytes| {
+            let operation =
+                fixture::approved(chain, Approval::new(fixture::change(chain, new), Slot(0)), signers);
+            let preamble = Preamble { stamp: None, operations: vec![operation] };
+            Body::new(old.rules, start(header).cut(&pool, preamble, most_bytes).bytes)
+        };
+        let [soon, late] = [15, 16].map(|slot| fixture::header(chain, None, slot));
+        for body in
+            [cut(&soon, &[0, 1, 2], 999), cut(&late, &[0, 1, 2, 3], 999), cut(&soon, &[0, 1, 2, 3], 99)]
+        {
+            assert_eq!(body.name(), BodyRef::EMPTY);
+        }
+        let body = cut(&soon, &[0, 1, 2, 3], 999);
+        let is_valid = |header: Header| {
+            let header = Header { body: body.name(), ..header };
+            start(&header).apply(chain, body.clone()).and_then(|it| it.validate(&header)).is_some()
+        };
+        let closing = |header: &Header, parameters| {
+            let terms = Terms { parameters, ..chain.next_terms() }.hash();
+            fixture::in_role(header.clone(), Role::Closing { terms })
+        };
+        assert!(is_valid(closing(&soon, new)));
+        assert!(!is_valid(closing(&soon, old)) && !is_valid(closing(&late, new)));
+        assert!(!is_valid(soon) && !is_valid(late));
     }
 }

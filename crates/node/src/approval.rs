@@ -1,0 +1,62 @@
+//! The file in which an operator names the change that this validator approves.
+//!
+//! The node reads it while it runs. So approving takes no restart, and the API, which is public, needs no way to do it.
+
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use tessel_protocol::{Change, Rules};
+use tokio::{task::spawn_blocking, time::sleep};
+
+use crate::files;
+use crate::handle::Handle;
+
+const LOOKS_PER_SLOT: u32 = 4;
+
+#[derive(Clone)]
+pub struct ApprovalFile(pub(crate) PathBuf);
+
+impl ApprovalFile {
+    pub fn read(&self) -> Result<Option<Change>> {
+        let is_there = self.0.try_exists().with_context(|| format!("cannot read {}", self.0.display()))?;
+        is_there.then(|| files::read_json(&self.0, files::SMALL, "a change")).transpose()
+    }
+
+    pub fn write(&self, change: &Change) -> Result<()> {
+        files::overwrite(&self.0, &serde_json::to_vec_pretty(change)?)
+    }
+
+    pub fn remove(&self) -> Result<()> {
+        let removed = fs::remove_file(&self.0).and_then(|()| files::sync_name(&self.0));
+        removed.with_context(|| format!("cannot remove {}", self.0.display()))
+    }
+
+    /// Tells the core whenever the file says something new. One that cannot be read approves nothing.
+    pub(crate) async fn watch(self, node: Handle) {
+        let mut told = Ok(None);
+        loop {
+            let file = self.clone();
+            let Ok(found) = spawn_blocking(move || file.read().map_err(|it| format!("{it:#}"))).await else {
+                return;
+            };
+            if found != told && node.approve(found.clone().unwrap_or(None)) {
+                log(&found);
+                told = found;
+            }
+            sleep(node.chain().slot_duration() / LOOKS_PER_SLOT).await;
+        }
+    }
+}
+
+fn log(found: &Result<Option<Change>, String>) {
+    match found {
+        Ok(Some(change)) if change.to.rules > Rules::NEWEST => tracing::error!(
+            "approves no change, since this release lacks version {} of the rules: install one that has it",
+            change.to.rules
+        ),
+        Ok(Some(change)) => tracing::info!(change = %change.id(), "its operator has approved a change"),
+        Ok(None) => tracing::info!("approves no change"),
+        Err(error) => tracing::error!("approves no change, since {error}: run `tessel upgrade withdraw`"),
+    }
+}
