@@ -22,6 +22,8 @@ export { transferId } from "./formats.js";
 export { parseJson } from "./json.js";
 export { type Expected, verifyFeedBlock } from "./proofs.js";
 export { chainOf, verifyAccount, verifyEvidence, verifyFailure, verifyFeed, verifyReceipt } from "./saved.js";
+export type { AccountStatement, Posting, Standing } from "./statements/audit.js";
+export type { Period } from "./statements/history.js";
 export { Forked, Problem, Unavailable } from "./trouble.js";
 export { RemoteWallet, type SignId, type Signer, Wallet, isDevelopment } from "./wallet.js";
 

@@ -131,6 +131,12 @@ export class Chain {
     return Math.max(0, Math.floor(((Date.now() - start) * blocks_per_slot) / slot_ms));
   }
 
+  /** When a beat of this epoch begins. */
+  timeOf(beat: number): Date {
+    const [{ start, slot_ms }, { blocks_per_slot }] = [this.genesis, this.epoch.parameters];
+    return new Date(start + Math.ceil((beat * slot_ms) / blocks_per_slot));
+  }
+
   /** The current slot, by this machine's clock. */
   slotNow(): number {
     return this.slotOf(this.beatNow());

@@ -181,6 +181,13 @@ export const AccountProof = struct({
 });
 export type AccountProof = Json<typeof AccountProof>;
 
+/** Those of some addresses that have an account after a block. With no `finality`, that is the genesis. */
+export const Balances = struct({
+  finality: optional(Finality),
+  accounts: list(struct({ account: Account, number: u32, path: Path }), 100),
+});
+export type Balances = Json<typeof Balances>;
+
 export const FailureProof = struct({
   kind: kind("failure"),
   version,

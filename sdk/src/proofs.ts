@@ -7,7 +7,15 @@ import { spelled } from "./address.js";
 import { slotClosedBy } from "./calendar.js";
 import type { Chain } from "./chain.js";
 import { Invalid, encode, ensure, outline, parse, same } from "./encoding.js";
-import { Account, AccountProof, Checkpoint, type Cursor, FailureProof, FeedBlock } from "./formats.js";
+import {
+  Account,
+  AccountProof,
+  Balances,
+  Checkpoint,
+  type Cursor,
+  FailureProof,
+  FeedBlock,
+} from "./formats.js";
 import { Finality, Header, Receipt, type Transfer, Vote, transferId } from "./formats.js";
 import {
   checkExtends,
@@ -98,14 +106,26 @@ export function verifyReceipt(chain: Chain, json: unknown, expected: Expected = 
 /** `proof.account` stood so after `proof.finality.header`, which may be old. */
 export function verifyAccount(chain: Chain, json: unknown): AccountProof {
   const proof = outline(AccountProof, json);
-  const { root, accounts } = proof.finality.header.state;
-  ensure(
-    climb(encode(Account, proof.account), proof.number, accounts, proof.path) === root,
-    "the state has no such account",
-  );
+  checkInState(proof.finality.header.state, proof);
   checkVersion(proof, proof.finality.header);
   checkFinality(chain, proof.finality);
   return proof;
+}
+
+/** Each account stood so after `balances.finality.header`, or in the genesis. */
+export function verifyBalances(chain: Chain, json: unknown): Balances {
+  const balances = outline(Balances, json);
+  const { state } = balances.finality?.header ?? chain.genesis;
+  if (balances.finality) checkFinality(chain, balances.finality);
+  for (const proved of balances.accounts) checkInState(state, proved);
+  return balances;
+}
+
+function checkInState(state: Header["state"], { account, number, path }: Balances["accounts"][number]): void {
+  ensure(
+    climb(encode(Account, account), number, state.accounts, path) === state.root,
+    "the state has no such account",
+  );
 }
 
 /** `proof.transfer` was not paid, and never can be. */

@@ -8,6 +8,7 @@ const REPEAT_MS = 30_000;
 /** Asking the same node again mends none of these. */
 const ADVICE = new Map([
   ["history_unavailable", "List an archive, which keeps all blocks"],
+  ["no_statements", "List a follower or an archive, which keep accounts' transfers"],
   ["wrong_chain", "Check the genesis file and the URLs"],
   ["unprovable", "A wallet has no failure proofs until somebody has paid it"],
   ["unknown_route", "Give each node's URL without /v1"],

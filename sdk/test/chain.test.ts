@@ -233,7 +233,7 @@ describe("on a running chain", { concurrency: 4 }, () => {
           fee: "11",
           last_valid_slot: chain.slotNow(),
         });
-        await new Books(journal, chain.genesis).commit(() => [
+        await new Books(journal, chain.genesis, () => chain.genesis.blocks_per_slot).commit(() => [
           { kind: "ordered", order: { id, ...terms } },
           { kind: "signed", id, signed },
         ]);

@@ -11,6 +11,7 @@ const client = new Client(loadChain(genesis), urls);
 const queue = await Withdrawals.open(client, Wallet.dev(Number(wallet)), journal, {
   maxFee: 64n,
   validSlots: 3,
+  journalBytes: Number(process.env.TESSEL_JOURNAL_BYTES ?? Infinity),
   // Its nodes lie and freeze, so a reason may be given that ends by itself.
   onBlocked: () => {},
 });

@@ -437,7 +437,11 @@ describe("a queue goes on, or says why it cannot", { concurrency: true }, () => 
   test("no new block is final, once that has lasted", async () => {
     const { address } = Wallet.dev(18);
     const proof = await client.account(address, { signal });
-    const stuck = { chain, account: (_: string, { onMiss }: any) => Promise.reject(onMiss(proof)) };
+    const stuck = {
+      chain,
+      chainOf: () => chain,
+      account: (_: string, { onMiss }: any) => Promise.reject(onMiss(proof)),
+    };
     const watch = new Watch(stuck as unknown as Client, address);
     for (let round = 0; round < 2; round++) await assert.rejects(watch.prove(0, signal));
     const said: Block[] = [];

@@ -6,13 +6,12 @@
 import { type IncomingMessage, STATUS_CODES, request as httpRequest } from "node:http";
 import { request as httpsRequest } from "node:https";
 
-import { ensure } from "../encoding.js";
 import { lookup } from "./names.js";
 import type { Answer, Exchange } from "./primitives.js";
 import { proxyFor } from "./proxy.js";
 
 /** It undoes no compression. */
-export const exchange: Exchange = async (url, headers, json, maxBytes, signal) => {
+export const exchange: Exchange = async (url, headers, json, read, signal) => {
   signal.throwIfAborted();
   const over = new AbortController();
   const agent = proxyFor(url, over.signal);
@@ -28,7 +27,9 @@ export const exchange: Exchange = async (url, headers, json, maxBytes, signal) =
       signal.addEventListener("abort", (abort = () => reject(signal.reason)));
       request
         .on("error", reject)
-        .on("response", (response) => read(response, maxBytes).then(resolve, reject));
+        .on("response", (response) =>
+          read(response).then((text) => resolve(answerOf(response, text)), reject),
+        );
       request.end(json);
     });
   } finally {
@@ -39,15 +40,6 @@ export const exchange: Exchange = async (url, headers, json, maxBytes, signal) =
   }
 };
 
-/** All goes into one buffer, since a chunk of one byte would take many to keep. */
-async function read(response: IncomingMessage, maxBytes: number): Promise<Answer> {
-  let [bytes, size] = [Buffer.alloc(0), 0];
-  for await (const chunk of response as AsyncIterable<Buffer>) {
-    const needed = size + chunk.length;
-    ensure(needed <= maxBytes, "the answer is too long");
-    if (needed > bytes.length) bytes = Buffer.concat([bytes], Math.min(2 * needed, maxBytes));
-    size += chunk.copy(bytes, size);
-  }
-  const status = response.statusCode ?? 0;
-  return { status, reason: STATUS_CODES[status] ?? "", text: bytes.toString("utf8", 0, size) };
+function answerOf({ statusCode: status = 0 }: IncomingMessage, text: string): Answer {
+  return { status, reason: STATUS_CODES[status] ?? "", text };
 }

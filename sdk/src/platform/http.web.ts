@@ -1,18 +1,25 @@
 // One HTTP request, from a browser.
 
-import { ensure } from "../encoding.js";
 import type { Exchange } from "./primitives.js";
 
-export const exchange: Exchange = async (url, headers, json, maxBytes, signal) => {
+/** Not every browser can iterate a stream. */
+async function* chunksOf(body: ReadableStream<Uint8Array> | null): AsyncGenerator<Uint8Array> {
+  const reader = body?.getReader();
+  try {
+    for (let chunk; (chunk = (await reader?.read())?.value);) yield chunk;
+  } finally {
+    reader?.cancel().catch(() => {});
+  }
+}
+
+export const exchange: Exchange = async (url, headers, json, read, signal) => {
   const post = json === undefined ? {} : { method: "POST", body: json };
-  const options = { headers, signal, redirect: "error", credentials: "omit" } as const;
-  const { status, body } = await fetch(url, { ...options, ...post });
-  let size = 0;
-  const bounded = new TransformStream<Uint8Array, Uint8Array>({
-    transform(chunk, rest) {
-      ensure((size += chunk.length) <= maxBytes, "the answer is too long");
-      rest.enqueue(chunk);
-    },
+  const { status, body } = await fetch(url, {
+    headers,
+    signal,
+    redirect: "error",
+    credentials: "omit",
+    ...post,
   });
-  return { status, reason: "", text: await new Response(body?.pipeThrough(bounded)).text() };
+  return { status, reason: "", text: await read(chunksOf(body)) };
 };

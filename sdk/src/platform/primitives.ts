@@ -36,6 +36,6 @@ export type Exchange = (
   url: URL,
   headers: Record<string, string>,
   json: string | undefined,
-  maxBytes: number,
+  read: (chunks: AsyncIterable<Uint8Array>) => Promise<string>,
   signal: AbortSignal,
 ) => Promise<Answer>;

@@ -5,37 +5,12 @@
 // nonce only on proof that none of its transfers can be paid: a receipt that shows some other transfer using the nonce,
 // or a final block in which the batch has expired with the nonce unused.
 
-import { slotOf } from "../calendar.js";
-import { type Genesis, type Receipt, type SignedTransfer, type Transfer, transferId } from "../formats.js";
-import { type Journal, checksum } from "./journal.js";
+import { type Genesis, type Header, type Receipt, type SignedTransfer } from "../formats.js";
+import { type Transfer, transferId } from "../formats.js";
+import type { Archive, Fact, Moment, Order, Row, Summary } from "./facts.js";
+import type { Journal } from "./journal.js";
+import { GONE_BACK, Log } from "./log.js";
 import { BATCH_SLOTS, type Terms, cancelTag, isMark, markOf, termsOf } from "./marks.js";
-
-export interface Order {
-  /** Your own name for it, which makes it safe to ask again. Only its hash reaches the chain, if it is cancelled. */
-  id: string;
-  to: string;
-  amount: string;
-  tag?: string | undefined;
-}
-
-export type Item = { id: string; fee: string; cancels?: true };
-
-export type Fact =
-  | { kind: "opened"; version: 1; chain: string; address: string; nonce: string }
-  | { kind: "ordered"; order: Order }
-  /** The seal has the next nonce, as proved at this beat, and the items those after it. */
-  | { kind: "batch"; tag: string; beat: number; items: Item[] }
-  | { kind: "signed"; id: string | undefined; signed: SignedTransfer }
-  | { kind: "paid"; id: string; receipt: Receipt }
-  /** A mark was paid in a block of this beat. */
-  | { kind: "marked"; transfer: Transfer; beat: number }
-  /** Only an older SDK writes this. */
-  | { kind: "cancelled"; id: string }
-  | { kind: "skipped"; receipt: Receipt; paidNone?: true }
-  /** `recover` was called. No order is signed until the next `resumed`. */
-  | { kind: "restored"; validSlots?: number }
-  /** Every transfer signed so far has expired, and this was the wallet's nonce after that, in a block of this beat. */
-  | { kind: "expired" | "resumed"; nonce: string; beat: number };
 
 export interface Open {
   order: Order;
@@ -56,26 +31,30 @@ export interface Place {
   signings: SignedTransfer[];
 }
 
-/** A receipt is large, so only the number of the entry that holds it stays in memory. */
-type Closed = { order: Order; paid: { entry: number; nonce: bigint } | undefined };
+interface Closed {
+  order: Order;
+  /** A receipt is large, so only the number of the entry that holds it stays in memory. */
+  paid: { entry: number; nonce: bigint; height: number } | undefined;
+  /** The entry that keeps the order once that one is deleted. */
+  archive?: number;
+}
 
-/** Each takes a file, and room for a whole batch of receipts. */
-const READS_AT_ONCE = 8;
-
-export const GONE_BACK = "the journal has gone back, as to a backup: open the queue again";
+const ARCHIVE_ROWS = 5000;
+/** About what a summary takes for an open order. One is written only when it replaces twice as much. */
+const OPEN_BYTES = 150;
 
 export class Books {
   owner: Extract<Fact, { kind: "opened" }> | undefined;
   /** In the order in which they came. */
   readonly open = new Map<string, Open>();
-  readonly closed = new Map<string, Closed>();
+  closed = new Map<string, Closed>();
   /** The nonces that are given out and not known to be used, ascending. */
   readonly places = new Map<bigint, Place>();
   /** The ids of skipped transfers, by their terms, of which nobody has said whether they paid an order. */
   readonly unclaimed = new Map<string, Set<string>>();
   nextNonce = 0n;
-  /** Of the latest receipt or proof in the books. A proof from before it could hide a payment. */
-  beat = 0;
+  /** Of the latest receipt or proof in the books, as `timeOf` gives it. A proof from before it could hide a payment. */
+  time = 0;
   /** The nonce of a seal that is not yet paid. */
   seal: bigint | undefined;
   /** The last slot in which the orders of the books' latest batch may be valid, once its seal is paid. */
@@ -88,49 +67,52 @@ export class Books {
   readonly #lostMarks = new Map<string, bigint>();
   /** The first nonce of each terms among the transfers of which only the caller of `skip` can say what they paid. */
   readonly #lostPayments = new Map<string, bigint>();
-  readonly #journal: Journal;
+  #archives: Archive[] = [];
+  /** Whether an archive was ever dropped. */
+  #hasForgotten = false;
+  readonly #unarchived = new Set<Closed>();
+  readonly #log: Log;
   readonly #genesis: Genesis;
-  #entries = 0;
-  #lastSum: string | undefined;
-  #turn: Promise<unknown> = Promise.resolve();
-  /** The `refresh` that has not begun, while nothing else waits behind it. */
-  #refresh: Promise<void> | undefined;
-  /** The reads of receipts that have not ended, by entry. */
-  readonly #reads = new Map<number, Promise<Map<string, Receipt>>>();
-  /** The end of the last read in each lane. A lane has one read at a time. */
-  readonly #lanes: Promise<unknown>[] = Array.from({ length: READS_AT_ONCE }, () => Promise.resolve());
 
-  constructor(journal: Journal, genesis: Genesis) {
-    [this.#journal, this.#genesis] = [journal, genesis];
-  }
-
-  /**
-   * Reads what others have written, and saves what `decide` makes of it. If another process writes first, that is
-   * read and `decide` is called again. So it must have no effects: only what is in the books may be acted on.
-   */
-  commit(decide: () => Fact[]): Promise<void> {
-    this.#refresh = undefined;
-    const committed: Promise<void> = this.#turn.then(async () => {
-      if (this.#refresh === committed) this.#refresh = undefined;
-      for (;;) {
-        await this.#readOn();
-        await this.#checkEnd();
-        const facts = decide();
-        if (facts.length === 0) return;
-        // Each entry names the one before it, so that none is ever read as part of another history.
-        const text = JSON.stringify([{ ...facts[0], after: this.#lastSum }, ...facts.slice(1)]);
-        if (!(await this.#journal.create(this.#entries, text))) continue;
-        await this.#checkEnd();
-        return this.#enter(facts, text);
-      }
+  /** `perSlotOf` gives the beats in a slot of a header's epoch. */
+  constructor(
+    journal: Journal,
+    genesis: Genesis,
+    readonly perSlotOf: (header: Header) => number,
+  ) {
+    this.#genesis = genesis;
+    this.#log = new Log(journal, {
+      enter: (facts, entry, sum) => facts.forEach((fact) => this.#apply(fact, entry, sum)),
+      restart: (summary, archives) => this.#restart(summary, archives),
     });
-    this.#turn = committed.catch(() => {});
-    return committed;
   }
 
-  /** Reads what others have written, after this call and after every earlier commit. Thousands may share one read. */
+  /** As `Log.commit`. */
+  commit(decide: () => Fact[]): Promise<void> {
+    return this.#log.commit(decide);
+  }
+
   refresh(): Promise<void> {
-    return (this.#refresh ??= this.commit(() => []));
+    return this.#log.refresh();
+  }
+
+  /** Between batches, once the entries take `mostBytes`, replaces them. Archives from before `keptSlot` are dropped. */
+  async compact(mostBytes: number, keptSlot: number): Promise<void> {
+    const isDue = () =>
+      this.places.size === 0 &&
+      !this.recovery &&
+      this.#log.bytes > Math.max(mostBytes, 2 * OPEN_BYTES * this.open.size);
+    while (isDue())
+      await this.commit(() => (isDue() ? [this.#nextArchive() ?? this.#summary(keptSlot)] : []));
+  }
+
+  /** In slots since the genesis, with a fraction. Unlike a beat, it rises across a handover too. */
+  timeOf({ beat, per_slot = this.#genesis.blocks_per_slot }: Moment): number {
+    return beat / per_slot;
+  }
+
+  momentOf({ finality: { header } }: Receipt): Required<Moment> {
+    return { beat: header.beat, per_slot: this.perSlotOf(header) };
   }
 
   orderOf(id: string): Order | undefined {
@@ -169,72 +151,111 @@ export class Books {
 
   /** A skipped transfer that may have paid this order. */
   lookalikeOf(order: Order): string | undefined {
-    return this.unclaimed.get(termsOf(order))?.values().next().value;
+    return this.unclaimed.size > 0 ? this.unclaimed.get(termsOf(order))?.values().next().value : undefined;
   }
 
   /** How a receipt is entered, if it is for what its nonce was given out for. The journal may have lost the signing. */
   factOf(receipt: Receipt): Fact | undefined {
-    const [{ transfer }, { beat }] = [receipt, receipt.finality.header];
-    const place = this.#placeOf(transfer, beat);
+    const [{ transfer }, moment] = [receipt, this.momentOf(receipt)];
+    const place = this.#placeOf(transfer, this.timeOf(moment));
     if (!place) return undefined;
     return this.isMark(transfer)
-      ? { kind: "marked", transfer, beat }
-      : { kind: "paid", id: place.id!, receipt };
+      ? { kind: "marked", transfer, ...moment }
+      : { kind: "paid", id: place.id!, receipt, per_slot: moment.per_slot };
   }
 
-  /** The receipts in one entry, by order. Thousands may ask at once, in any order, so they share each read. */
-  receiptsIn(entry: number): Promise<Map<string, Receipt>> {
-    const begun = this.#reads.get(entry);
-    if (begun) return begun;
-    const turn = this.#lanes.shift()!;
-    const read = turn.then(() => this.#readReceipts(entry));
-    const end = () => void this.#reads.delete(entry);
-    this.#reads.set(entry, read);
-    this.#lanes.push(read.then(end, end));
-    return read;
-  }
-
-  async #readReceipts(entry: number): Promise<Map<string, Receipt>> {
-    const facts: Fact[] = JSON.parse((await this.#journal.read(entry)) ?? "[]");
-    return new Map(facts.flatMap((fact) => (fact.kind === "paid" ? [[fact.id, fact.receipt]] : [])));
-  }
-
-  #placeOf(transfer: Transfer, beat: number): Place | undefined {
-    const [nonce, id] = [BigInt(transfer.nonce), transferId(transfer)];
+  #placeOf(transfer: Transfer, time: number): Place | undefined {
+    const nonce = BigInt(transfer.nonce);
     const place = this.places.get(nonce);
     if (!place?.terms || termsOf(place.terms) !== termsOf(transfer)) return undefined;
-    const isInBatch = nonce === this.seal || slotOf(this.#genesis, beat) <= this.batchEnd;
-    return isInBatch || place.signings.some((each) => transferId(each.transfer) === id) ? place : undefined;
+    if (nonce === this.seal || Math.floor(time) <= this.batchEnd) return place;
+    return place.signings.some((each) => transferId(each.transfer) === transferId(transfer))
+      ? place
+      : undefined;
   }
 
-  async #readOn(): Promise<void> {
-    for (let text; (text = await this.#journal.read(this.#entries)) !== undefined;) {
-      const facts = JSON.parse(text);
-      // An older SDK names none.
-      if (facts[0].after !== undefined && facts[0].after !== this.#lastSum) {
-        await this.#checkEnd();
-        throw new Error(
-          `entry ${this.#entries} of the journal follows one that was lost: those before it are a backup`,
-        );
+  #nextArchive(): Fact | undefined {
+    const rows: Row[] = [];
+    for (const { order, paid } of this.#unarchived) {
+      const terms = [order.id, order.to, order.amount, order.tag ?? null] as const;
+      if (rows.push(paid ? [...terms, String(paid.nonce), paid.height] : [...terms]) === ARCHIVE_ROWS) break;
+    }
+    return rows.length > 0 ? { kind: "archived", rows } : undefined;
+  }
+
+  #summary(keptSlot: number): Summary {
+    const archives = this.#archives.filter(({ slot }) => slot >= keptSlot);
+    const listed = (nonces: Map<string, bigint>) =>
+      [...nonces].map(([key, nonce]): [string, string] => [key, String(nonce)]);
+    return {
+      kind: "summary",
+      owner: this.owner!,
+      archives,
+      hasForgotten: this.#hasForgotten || archives.length < this.#archives.length,
+      open: [...this.open.values()].map(({ order, fee }) => [order, String(fee)]),
+      unclaimed: [...this.unclaimed].map(([terms, transfers]) => [terms, [...transfers]]),
+      lostMarks: listed(this.#lostMarks),
+      lostPayments: listed(this.#lostPayments),
+      nextNonce: String(this.nextNonce),
+      time: this.time,
+      batchEnd: this.batchEnd,
+      lostEnd: this.lostEnd,
+    };
+  }
+
+  async #restart(summary: Summary, archives: AsyncIterable<[number, Fact[]]>): Promise<void> {
+    const closed = new Map<string, Closed>();
+    for await (const [entry, facts] of archives)
+      for (const [id, to, amount, tag, nonce, height] of facts.flatMap((fact) =>
+        fact.kind === "archived" ? fact.rows : [],
+      )) {
+        const paid = nonce === undefined ? undefined : { entry, nonce: BigInt(nonce), height: height! };
+        closed.set(id, { order: { id, to, amount, tag: tag ?? undefined }, paid, archive: entry });
       }
-      this.#enter(facts, text);
+    // The entries that would show a restore are deleted, but no later history lacks an order that was closed.
+    if (!summary.hasForgotten)
+      for (const id of this.closed.keys()) if (!closed.has(id)) throw new Error(GONE_BACK);
+
+    for (const map of [
+      this.open,
+      this.places,
+      this.unclaimed,
+      this.#lostMarks,
+      this.#lostPayments,
+      this.#unarchived,
+    ])
+      map.clear();
+    for (const [order, fee] of summary.open) this.open.set(order.id, { order, fee: BigInt(fee) });
+    for (const [terms, transfers] of summary.unclaimed) this.unclaimed.set(terms, new Set(transfers));
+    for (const [tag, nonce] of summary.lostMarks) this.#lostMarks.set(tag, BigInt(nonce));
+    for (const [terms, nonce] of summary.lostPayments) this.#lostPayments.set(terms, BigInt(nonce));
+    [this.closed, this.nextNonce, this.seal, this.recovery] = [
+      closed,
+      BigInt(summary.nextNonce),
+      undefined,
+      undefined,
+    ];
+    ({ owner: this.owner, time: this.time, batchEnd: this.batchEnd, lostEnd: this.lostEnd } = summary);
+    ({ archives: this.#archives, hasForgotten: this.#hasForgotten } = summary);
+  }
+
+  #noteSummary({ archives, hasForgotten }: Summary): void {
+    const kept = new Set(archives.map(({ entry }) => entry));
+    if (kept.size < this.#archives.length)
+      for (const [id, { archive }] of this.closed) if (!kept.has(archive!)) this.closed.delete(id);
+    [this.#archives, this.#hasForgotten] = [[...archives], hasForgotten];
+  }
+
+  #noteArchive(rows: Row[], entry: number, sum: string): void {
+    this.#archives.push({ entry, sum, slot: Math.floor(this.time) });
+    for (const [id] of rows) {
+      const closed = this.closed.get(id)!;
+      closed.archive = entry;
+      this.#unarchived.delete(closed);
     }
   }
 
-  /** A process that outlived a restore would write where no later one reads, and answer from what that one lacks. */
-  async #checkEnd(): Promise<void> {
-    if (this.#entries === 0) return;
-    const text = await this.#journal.read(this.#entries - 1);
-    if (text === undefined || checksum(text) !== this.#lastSum) throw new Error(GONE_BACK);
-  }
-
-  #enter(facts: Fact[], text: string): void {
-    for (const fact of facts) this.#apply(fact);
-    this.#entries++;
-    this.#lastSum = checksum(text);
-  }
-
-  #apply(fact: Fact): void {
+  #apply(fact: Fact, entry: number, sum: string): void {
     switch (fact.kind) {
       case "opened":
         [this.owner, this.nextNonce] = [fact, BigInt(fact.nonce)];
@@ -246,16 +267,22 @@ export class Books {
         return this.#begin(fact);
       case "signed":
         return this.#noteSigning(fact.id, fact.signed);
-      case "paid":
-        this.#notePayment(fact.receipt);
-        return this.#close(fact.id, { entry: this.#entries, nonce: BigInt(fact.receipt.transfer.nonce) });
+      case "paid": {
+        const { transfer, finality } = fact.receipt;
+        this.#notePayment(fact);
+        return this.#close(fact.id, { entry, nonce: BigInt(transfer.nonce), height: finality.header.height });
+      }
+      case "archived":
+        return this.#noteArchive(fact.rows, entry, sum);
+      case "summary":
+        return this.#noteSummary(fact);
       case "marked":
-        return this.#noteMark(fact.transfer, fact.beat);
+        return this.#noteMark(fact.transfer, this.timeOf(fact));
       case "cancelled":
         return this.#close(fact.id, undefined);
       case "skipped": {
         const { transfer } = fact.receipt;
-        this.#notePayment(fact.receipt);
+        this.#notePayment(fact);
         if (fact.paidNone) return;
         const alike = this.unclaimed.get(termsOf(transfer)) ?? new Set();
         this.unclaimed.set(termsOf(transfer), alike.add(transferId(transfer)));
@@ -267,18 +294,18 @@ export class Books {
       case "expired":
       case "resumed":
         if (fact.kind === "resumed") this.recovery = undefined;
-        this.beat = Math.max(this.beat, fact.beat);
+        this.time = Math.max(this.time, this.timeOf(fact));
         return this.#releaseFrom(BigInt(fact.nonce));
       default:
-        throw new Error(`entry ${this.#entries} of the journal was written by a later version of the SDK`);
+        throw new Error(`entry ${entry} of the journal was written by a later version of the SDK`);
     }
   }
 
-  #begin({ tag, beat, items }: Extract<Fact, { kind: "batch" }>): void {
-    const { address } = this.owner!;
-    [this.seal, this.batchEnd, this.beat] = [this.nextNonce++, -1, Math.max(this.beat, beat)];
+  #begin(batch: Extract<Fact, { kind: "batch" }>): void {
+    const [{ tag, items }, { address }] = [batch, this.owner!];
+    [this.seal, this.batchEnd, this.time] = [this.nextNonce++, -1, Math.max(this.time, this.timeOf(batch))];
     this.recovery &&= { validSlots: this.recovery.validSlots, nonce: this.seal };
-    const fee = BigInt(this.#genesis.fees.least);
+    const fee = BigInt(batch.fee ?? this.#genesis.fees.least);
     this.places.set(this.seal, { terms: markOf(address, tag), fee, signings: [] });
     for (const { id, fee, cancels } of items) {
       const open = this.open.get(id)!;
@@ -302,16 +329,16 @@ export class Books {
     if (open && place.terms === open.order) open.fee = fee;
   }
 
-  #noteMark(transfer: Transfer, beat: number): void {
-    const [nonce, slot] = [BigInt(transfer.nonce), slotOf(this.#genesis, beat)];
-    const place = this.#placeOf(transfer, beat);
+  #noteMark(transfer: Transfer, time: number): void {
+    const [nonce, slot] = [BigInt(transfer.nonce), Math.floor(time)];
+    const place = this.#placeOf(transfer, time);
     if (place && nonce === this.seal) {
       [this.seal, this.batchEnd] = [undefined, slot + BATCH_SLOTS];
       // Books that begin again at the same first nonce would miss an order below it, so seals fill a gap.
       const isPastGap = nonce + 1n >= BigInt(this.owner!.nonce);
       if (this.recovery?.nonce === nonce && isPastGap) this.recovery.slot = slot;
     }
-    this.#spend(transfer, beat);
+    this.#spend(transfer, time);
     if (place) return place.id === undefined ? undefined : this.#close(place.id, undefined);
 
     // It may be a seal or cancel an order, and only the lost entries said which.
@@ -325,22 +352,23 @@ export class Books {
     if (this.isCancelledByLostMark(order)) this.#close(order.id, undefined);
   }
 
-  #notePayment({ transfer, finality: { header } }: Receipt): void {
-    const terms = termsOf(transfer);
-    if (!this.#placeOf(transfer, header.beat) && !this.#lostPayments.has(terms))
+  #notePayment({ receipt, per_slot }: Extract<Fact, { receipt: Receipt }>): void {
+    const { transfer, finality } = receipt;
+    const [terms, time] = [termsOf(transfer), this.timeOf({ beat: finality.header.beat, per_slot })];
+    if (!this.#placeOf(transfer, time) && !this.#lostPayments.has(terms))
       this.#lostPayments.set(terms, BigInt(transfer.nonce));
-    this.#spend(transfer, header.beat);
+    this.#spend(transfer, time);
   }
 
   /** A nonce is used, so nothing that was signed with it can be paid from now on. */
-  #spend(transfer: Transfer, beat: number): void {
+  #spend(transfer: Transfer, time: number): void {
     const nonce = BigInt(transfer.nonce);
     // A batch whose seal has lost its nonce was never signed.
     if (nonce === this.seal) this.#releaseFrom(nonce);
     this.#release(nonce);
     this.unclaimed.get(termsOf(transfer))?.delete(transferId(transfer));
     if (nonce === this.nextNonce) this.nextNonce++;
-    this.beat = Math.max(this.beat, beat);
+    this.time = Math.max(this.time, time);
   }
 
   #releaseFrom(first: bigint): void {
@@ -358,7 +386,9 @@ export class Books {
   #close(id: string, paid: Closed["paid"]): void {
     const { order, nonce } = this.open.get(id)!;
     if (nonce !== undefined) this.places.set(nonce, { fee: 0n, signings: [] });
-    this.closed.set(id, { order, paid });
+    const closed = { order, paid };
+    this.closed.set(id, closed);
+    this.#unarchived.add(closed);
     this.open.delete(id);
   }
 }

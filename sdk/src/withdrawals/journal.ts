@@ -1,7 +1,7 @@
 // Where a withdrawal queue keeps what it has decided: numbered entries, each written once and never changed.
 
 import { createHash, randomUUID } from "node:crypto";
-import { link, mkdir, open, readFile, readdir, rm } from "node:fs/promises";
+import { link, mkdir, open, readFile, readdir, rm, stat, writeFile } from "node:fs/promises";
 import { dirname, join, resolve } from "node:path";
 
 /** In a database, this is a table whose primary key is the number. No lock is needed. */
@@ -10,9 +10,22 @@ export interface Journal {
   read(number: number): Promise<string | undefined>;
   /** Creates an entry whole and durably, unless it exists. Of all who try, at most one is told `true`. */
   create(number: number, text: string): Promise<boolean>;
+  /** Without this, the journal only grows. */
+  readonly pruning?: Pruning;
+}
+
+export interface Pruning {
+  /** The highest number that `dropBefore` has recorded, or 0. */
+  first(): Promise<number>;
+  /** Records this number durably, unless a higher one is. Only then deletes the entries before it, but for `kept`. */
+  dropBefore(number: number, kept: number[]): Promise<void>;
 }
 
 const ENTRY_NAME = /^[0-9]{12}$/;
+/** An empty file, named after the entry at which the journal begins. */
+const FIRST_NAME = /^[0-9]{12}\.first$/;
+/** An older draft was left by a process that died. */
+const DRAFT_MS = 3_600_000;
 
 export const checksum = (text: string) => createHash("sha256").update(text).digest("hex");
 const codeOf = (error: unknown) => (error as NodeJS.ErrnoException).code;
@@ -51,8 +64,8 @@ export class FolderJournal implements Journal {
       codeOf(error) === "ENOENT" ? undefined : Promise.reject(error),
     );
     if (content === undefined && number >= this.#known) return undefined;
-    const [sum, text = ""] = content?.split(/\n(.*)/s) ?? [];
-    if (sum !== checksum(text)) {
+    const text = content?.slice(content.indexOf("\n") + 1) ?? "";
+    if (!content?.startsWith(`${checksum(text)}\n`)) {
       throw new Error(`${path} is missing or damaged. Restore it: without it, an order could be paid twice`);
     }
     // Whoever created it may have died before syncing its name.
@@ -77,6 +90,27 @@ export class FolderJournal implements Journal {
     await sync(this.#folder);
     return true;
   }
+
+  readonly pruning: Pruning = {
+    first: async () => {
+      const names = (await readdir(this.#folder)).filter((name) => FIRST_NAME.test(name));
+      return Math.max(0, ...names.map((name) => parseInt(name, 10)));
+    },
+
+    dropBefore: async (number, kept) => {
+      await writeFile(`${this.#pathOf(number)}.first`, "", { flush: true });
+      await sync(this.#folder);
+      const keptNumbers = new Set(kept);
+      for (const name of await readdir(this.#folder)) {
+        const path = join(this.#folder, name);
+        const isReplaceable =
+          FIRST_NAME.test(name) || (ENTRY_NAME.test(name) && !keptNumbers.has(Number(name)));
+        const draft = name.endsWith(".draft") ? await stat(path).catch(() => undefined) : undefined;
+        const isLeftOver = draft !== undefined && draft.mtimeMs < Date.now() - DRAFT_MS;
+        if (isLeftOver || (isReplaceable && parseInt(name, 10) < number)) await rm(path, { force: true });
+      }
+    },
+  };
 
   #pathOf(number: number): string {
     return join(this.#folder, String(number).padStart(12, "0"));

@@ -1,11 +1,13 @@
 // What to do next. There is no IO here, and no clock but the chain's.
 
-import type { Transfer } from "../formats.js";
-import type { Books, Fact, Item, Order } from "./books.js";
+import type { SignedTransfer, Transfer } from "../formats.js";
+import type { Books } from "./books.js";
+import type { Fact, Item, Order } from "./facts.js";
+import { termsOf } from "./marks.js";
 import type { Standing } from "./watch.js";
 
-/** The most orders in a batch. Signing blocks the event loop, at about 2 ms each. */
-export const BATCH_ORDERS = 250;
+/** The most orders in a batch. Its seal takes a turn of the chain, and so do its orders. */
+export const BATCH_ORDERS = 10_000;
 /** No transfer of a queue's is valid for longer. */
 export const MOST_VALID_SLOTS = 8;
 /** `recover` pays a seal for each nonce of a gap, so it fills none that is wider. */
@@ -36,7 +38,7 @@ export interface Batch {
   unfunded: string[];
   /** The same for those that are to be cancelled. */
   uncancellable: string[];
-  /** Whether an order was left out because no node has said what it costs. */
+  /** Whether an order was left out because no node has said what it costs, or because a handover has raised that beyond `most`. */
   lacksFees: boolean;
 }
 
@@ -49,10 +51,14 @@ const min = (a: bigint, b: bigint) => (a < b ? a : b);
 const max = (a: bigint, b: bigint) => (a > b ? a : b);
 
 /** What this proof shows to be over: a batch that has not used all its nonces, or the wait of `recover`. */
-export function ended(books: Books, { nonce, beat, closedSlot }: Standing, validSlots: number): Fact[] {
+export function ended(
+  books: Books,
+  { nonce, moment, time, closedSlot }: Standing,
+  validSlots: number,
+): Fact[] {
   const { recovery, places, firstUnpaid } = books;
-  if (books.beat > beat || books.seal !== undefined || firstUnpaid < nonce) return [];
-  const proof = { nonce: String(nonce), beat };
+  if (books.time > time || books.seal !== undefined || firstUnpaid < nonce) return [];
+  const proof = { nonce: String(nonce), ...moment };
   if (firstUnpaid > nonce ? recovery && firstUnpaid - nonce <= MOST_GAP : places.size > 0) {
     const signings = [...places.values()].flatMap(({ signings }) => signings);
     const isValid = signings.some(({ transfer }) => transfer.last_valid_slot > closedSlot);
@@ -64,8 +70,8 @@ export function ended(books: Books, { nonce, beat, closedSlot }: Standing, valid
 }
 
 /** Whether this proof shows just the nonces that the books account for. Another process may have moved them on. */
-export function isCurrent(books: Books, { nonce, beat }: Standing): boolean {
-  return books.beat <= beat && books.firstUnpaid === nonce;
+export function isCurrent(books: Books, { nonce, time }: Standing): boolean {
+  return books.time <= time && books.firstUnpaid === nonce;
 }
 
 /** Whether no transfer of any earlier batch can be paid, and `recover` is not waiting. */
@@ -76,6 +82,7 @@ export function mayBegin(books: Books, standing: Standing): boolean {
 
 export function batch(books: Books, balance: bigint, { cancels, pays }: Wishes, fees: Fees): Batch {
   const made: Batch = { items: [], unfunded: [], uncancellable: [], lacksFees: false };
+  if (fees.least > fees.most) return { ...made, lacksFees: true };
   // The seal comes first.
   let spare = balance - fees.least;
   const add = (item: Item, cost: bigint) => {
@@ -86,8 +93,9 @@ export function batch(books: Books, balance: bigint, { cancels, pays }: Wishes, 
   };
   for (const { id } of cancels) add({ id, fee: String(fees.least), cancels: true }, fees.least);
   for (const { id, to, amount } of pays) {
+    if (made.items.length === BATCH_ORDERS) break;
     const [least, left] = [fees.byPayee.get(to), spare - BigInt(amount)];
-    if (least === undefined && left >= 0n) {
+    if ((least === undefined || least > fees.most) && left >= 0n) {
       made.lacksFees = true;
       continue;
     }
@@ -134,4 +142,11 @@ export function payments(
     made.push({ id, payment });
   }
   return made;
+}
+
+export function isSigningOf(payment: Payment["payment"], { transfer }: SignedTransfer): boolean {
+  const fields = ["nonce", "fee", "last_valid_slot"] as const;
+  return (
+    termsOf(payment) === termsOf(transfer) && fields.every((field) => payment[field] === transfer[field])
+  );
 }

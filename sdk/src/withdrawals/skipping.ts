@@ -2,7 +2,8 @@
 
 import { ensure } from "../encoding.js";
 import { type Receipt, transferId } from "../formats.js";
-import type { Books, Fact, Order } from "./books.js";
+import type { Books } from "./books.js";
+import type { Fact, Order } from "./facts.js";
 import { termsOf } from "./marks.js";
 
 /** `paid` is the order that the transfer paid, null if it paid none, and undefined if nobody has said. */
@@ -13,19 +14,20 @@ export function skipping(books: Books, receipt: Receipt, paid: Order | null | un
   ensure(nonce <= books.firstUnpaid, `first skip the transfer with nonce ${books.firstUnpaid}`);
   const own = books.factOf(receipt);
   if (own) return [own];
+  const moment = books.momentOf(receipt);
+  const dated = { receipt, per_slot: moment.per_slot };
   const isNew = nonce === books.firstUnpaid;
-  if (books.isMark(transfer))
-    return isNew ? [{ kind: "marked", transfer, beat: receipt.finality.header.beat }] : [];
+  if (books.isMark(transfer)) return isNew ? [{ kind: "marked", transfer, ...moment }] : [];
   const isFree = isNew || books.unclaimed.get(terms)?.has(id);
 
-  if (paid === null) return isFree ? [{ kind: "skipped", receipt, paidNone: true }] : [];
+  if (paid === null) return isFree ? [{ kind: "skipped", ...dated, paidNone: true }] : [];
   if (paid === undefined) {
     const alike = isFree && [...books.open.values()].find(({ order }) => termsOf(order) === terms);
     ensure(
       !alike,
       `that transfer may have paid order ${alike && alike.order.id}: say which it paid, as \`paid\``,
     );
-    return isNew ? [{ kind: "skipped", receipt }] : [];
+    return isNew ? [{ kind: "skipped", ...dated }] : [];
   }
 
   const known = books.orderOf(paid.id);
@@ -39,7 +41,7 @@ export function skipping(books: Books, receipt: Receipt, paid: Order | null | un
   );
   ensure(isFree, "the journal has already accounted for that transfer's nonce");
   const ordered: Fact[] = known ? [] : [{ kind: "ordered", order: paid }];
-  return [...ordered, { kind: "paid", id: paid.id, receipt }];
+  return [...ordered, { kind: "paid", id: paid.id, ...dated }];
 }
 
 /**

@@ -1,0 +1,100 @@
+// Checks that a list of transfers leads from one proved balance to another. There is no IO here.
+//
+// Nonces leave no room to drop a payment by the account, and the balance then fixes the sum of those to it. Each entry is
+// proved and comes once. So all that a list can lack is transfers to the account of amount 0.
+
+import { ensure } from "../encoding.js";
+import type { Account, Receipt } from "../formats.js";
+
+/** Some accounts after one final block. */
+export interface Standing {
+  height: number;
+  /** When that block's beat began. */
+  time: Date;
+  /** How many accounts the chain had. */
+  opened: number;
+  /** By address, with the order in which each was opened. That an address has none is the node's word. */
+  accounts: Record<string, Account & { number: number }>;
+}
+
+export interface Entry {
+  receipt: Receipt;
+  /** When its block's beat began. */
+  time: Date;
+}
+
+/** A transfer, as it bears on one account. */
+export interface Posting extends Entry {
+  /** The sender or the recipient, just after the transfer. */
+  account: Account;
+}
+
+/** The transfers of some accounts in the blocks after `opening` and up to `closing`, oldest first. */
+export interface AccountStatement {
+  opening: Standing;
+  postings: Posting[];
+  closing: Standing;
+}
+
+/** Accounts are numbered as they open, and never close. So another proof shows which were wrongly left out of this one. */
+export function hiddenIn(standing: Standing, other: Standing): string[] {
+  const existing = Object.values(other.accounts).filter(({ number }) => number < standing.opened);
+  return existing.map(({ address }) => address).filter((address) => !standing.accounts[address]);
+}
+
+function sumsOf({ accounts }: Standing, address: string): { balance: bigint; nonce: bigint } {
+  const { balance = 0, nonce = 0 } = accounts[address] ?? {};
+  return { balance: BigInt(balance), nonce: BigInt(nonce) };
+}
+
+export class Audit {
+  readonly postings: Posting[] = [];
+  readonly #opening: Standing;
+  readonly #running: Map<string, ReturnType<typeof sumsOf>>;
+  #last: { height: number; index: number };
+
+  constructor(addresses: string[], opening: Standing) {
+    this.#opening = opening;
+    this.#running = new Map(addresses.map((address) => [address, sumsOf(opening, address)]));
+    this.#last = { height: opening.height, index: Infinity };
+  }
+
+  /** Takes the next entry, which has been verified. It makes a posting for each of the accounts that it names. */
+  add(entry: Entry): void {
+    const { transfer, index, finality } = entry.receipt;
+    const [{ height }, last] = [finality.header, this.#last];
+    ensure(
+      height > last.height || (height === last.height && index > last.index),
+      "a transfer is out of order",
+    );
+    this.#last = { height, index };
+    const named = [...new Set([transfer.from, transfer.to])].filter((address) => this.#running.has(address));
+    ensure(named.length > 0, "a transfer is of another account");
+    for (const address of named) {
+      const sums = this.#running.get(address)!;
+      if (address === transfer.from) {
+        sums.balance -= BigInt(transfer.amount) + BigInt(transfer.fee);
+        ensure(BigInt(transfer.nonce) === sums.nonce++ && sums.balance >= 0n, "a transfer is left out");
+      }
+      if (address === transfer.to) sums.balance += BigInt(transfer.amount);
+      this.postings.push({
+        ...entry,
+        account: { address, balance: String(sums.balance), nonce: String(sums.nonce) },
+      });
+    }
+  }
+
+  close(closing: Standing): AccountStatement {
+    const opening = this.#opening;
+    ensure(this.#last.height <= closing.height, "a transfer is later than the closing balance");
+    ensure(
+      hiddenIn(opening, closing).length + hiddenIn(closing, opening).length === 0,
+      "an account is left out",
+    );
+    for (const [address, { balance, nonce }] of this.#running) {
+      const proved = sumsOf(closing, address);
+      ensure(balance === proved.balance && nonce === proved.nonce, "a transfer is left out");
+    }
+    return { opening, postings: this.postings, closing };
+  }
+}

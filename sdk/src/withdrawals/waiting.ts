@@ -1,0 +1,24 @@
+// Waiting for work that thousands of calls share.
+
+import { setMaxListeners } from "node:events";
+
+/** Adding a listener takes a look at each that the signal has, so calls with one signal share one. */
+const waits = new WeakMap<Promise<unknown>, Map<AbortSignal, Promise<unknown>>>();
+
+/** Others may be waiting for the same work, so it goes on. */
+export function unlessAborted<T>(work: Promise<T>, signal: AbortSignal | undefined): Promise<T> {
+  if (!signal) return work;
+  const bySignal = waits.get(work) ?? new Map();
+  waits.set(work, bySignal);
+  if (bySignal.has(signal)) return bySignal.get(signal);
+  // One signal may well be shared by many queues, and by the requests for their receipts.
+  setMaxListeners(0, signal);
+  const wait = new Promise<T>((resolve, reject) => {
+    const abort = () => reject(signal.reason);
+    if (signal.aborted) abort();
+    signal.addEventListener("abort", abort);
+    work.then(resolve, reject).finally(() => signal.removeEventListener("abort", abort));
+  });
+  bySignal.set(signal, wait);
+  return wait;
+}
