@@ -3,6 +3,7 @@
 //! [`run`] starts one from a [`Config`]: the replica, the threads and sockets around it, and the
 //! HTTP [`api`]. [`founding`] and [`devnet`] write the files that a network starts from.
 
+mod allocator;
 pub mod api;
 mod approval;
 pub mod attendance;
@@ -24,11 +25,9 @@ mod seat;
 pub mod secrets;
 pub mod seed;
 
+pub use allocator::Allocator;
 pub use approval::ApprovalFile;
 pub use config::Config;
 pub use keys::{Keys, PASSWORD_FILE_VARIABLE};
 pub use retirement::Retirement;
 pub use runtime::{Clock, Hooks, Node, Trace, Vitals, WrapJob, WrapMachine, WrapWire, now, run};
-/// The allocator for a program that runs a node. The system's keeps half as much again:
-/// see `journal/08-allocator.md`.
-pub use tikv_jemallocator::Jemalloc as Allocator;
