@@ -60,7 +60,7 @@ export async function historyOf(
 
 async function standingLike(known: Standing, address: string, height: number, ask: Ask): Promise<Standing> {
   const standing = await standingAt([address], height, ask);
-  ensure(hiddenIn(standing, known).length === 0, "an account is left out");
+  ensure(!hiddenIn(standing, known).includes(address), "an account is left out");
   return standing;
 }
 
