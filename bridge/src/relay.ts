@@ -11,7 +11,7 @@ import { type Transfer, type Tree, abridged, addressOf, isAbridged, transferId, 
 
 import { type Bridge, type Proof, Refused } from "./bridge.js";
 import { Reverted, wordsOf } from "./evm.js";
-import { type Progress, leave, loadProgress, saveProgress } from "./progress.js";
+import { type Deposit, type Progress, leave, loadProgress, saveProgress } from "./progress.js";
 import { Unvouched, type Vouchers } from "./vouchers.js";
 
 const PAUSE_MS = 1000;
@@ -62,11 +62,12 @@ export async function carry(
       const head = progress.unregistered && (await bridge.provider.getBlock("latest"));
       if (head) await review(bridge, client, progress, head, reviewed, options);
 
-      const isWanted = ({ tag, amount }: Transfer) => Boolean(tag) && BigInt(amount) >= leastAmount;
-      leave(
-        file,
-        block.transfers.filter((transfer) => isDeposit(transfer, vault) && !isWanted(transfer)),
-      );
+      const isWanted = ({ tag, amount }: Transfer) =>
+        Boolean(tag) && BigInt(amount) >= leastAmount && !isLate(block);
+      const left = depositsIn(block, vault).filter((deposit) => !isWanted(deposit));
+      leave(file, left);
+      if (left.some(({ late }) => late))
+        log("ALARM: the chain has handed over, so no new deposit can be minted: run refunds");
       const deposits = [];
       for (const deposit of proofsIn(block, (transfer) => isDeposit(transfer, vault) && isWanted(transfer))) {
         if (await isRegistered(bridge, deposit)) deposits.push(deposit);
@@ -92,17 +93,28 @@ export async function carry(
 }
 
 /** All that was paid to the vault after `cursor`, up to now. */
-export async function depositsSince(bridge: Bridge, client: Client, cursor: Cursor): Promise<Transfer[]> {
-  const [vault, lastBeat, deposits] = [await vaultOf(bridge), client.chain.beatNow(), [] as Transfer[]];
+export async function depositsSince(bridge: Bridge, client: Client, cursor: Cursor): Promise<Deposit[]> {
+  const [vault, now, deposits] = [
+    await vaultOf(bridge),
+    client.chain.timeOf(client.chain.beatNow()),
+    [] as Deposit[],
+  ];
   for await (const { block } of client.blocks(cursor)) {
-    deposits.push(...block.transfers.filter((transfer) => isDeposit(transfer, vault)));
-    if (block.finality.header.beat >= lastBeat) break;
+    deposits.push(...depositsIn(block, vault));
+    const { header } = block.finality;
+    if (client.chainOf(header).timeOf(header.beat) >= now) break;
   }
   return deposits;
 }
 
 const vaultOf = async (bridge: Bridge) => addressOf(getBytes(await bridge.read<string>("vault")));
 const isDeposit = ({ from, to }: Transfer, vault: string) => to === vault && from !== vault;
+const isLate = ({ finality }: FeedBlock): boolean => (finality.header.extension?.epoch ?? 0) > 0;
+
+function depositsIn(block: FeedBlock, vault: string): Deposit[] {
+  const deposits = block.transfers.filter((transfer) => isDeposit(transfer, vault));
+  return deposits.map((transfer) => (isLate(block) ? { ...transfer, late: true } : transfer));
+}
 
 function proofsIn(block: FeedBlock, isWanted: (transfer: Transfer) => boolean): Proof[] {
   const deposits: Proof[] = [];

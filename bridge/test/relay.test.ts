@@ -220,3 +220,23 @@ test("deposits wait for the watchers, and those that can never be minted are lis
   await finalizeAll(evm);
   assert.deepEqual(await refunds(), rowsOf(1, 2, 4, 5));
 });
+
+test("known B240: a deposit from after a handover is not minted, but listed for a refund", async (t) => {
+  const [{ bridge, tag }, folder] = [await Scene.set(evm), mkdtempSync(join(tmpdir(), "tessel-relay-"))];
+  t.after(() => rmSync(folder, { recursive: true }));
+  const [file, transfers, lines] = [join(folder, "progress.json"), [forge.deposit(tag)], [] as string[]];
+  const extension = { epoch: 1, registry: "0".repeat(64), role: { kind: "plain" as const } };
+  const block = { transfers, finality: forge.finality([forge.header(undefined, transfers, { extension })]) };
+  const client = { blocks: () => [{ block, cursor: forge.chain.firstCursor }] } as unknown as Client;
+  await carry(bridge, client, {
+    file,
+    leastAmount: 1n,
+    vouchers: credulous,
+    log: (line) => lines.push(line),
+  });
+  assert.match(lines.join(), /^ALARM/);
+  assert.equal(await bridge.read("totalSupply"), 0n);
+  assert.deepEqual(await refundsAmong(bridge, unpaidIn(file, loadProgress(file, bridge))), [
+    `refund-${transferId(transfers[0]!)},${transfers[0]!.from},5`,
+  ]);
+});
