@@ -161,14 +161,11 @@ const EpochId = struct({ number: u32, origin: Hash });
 
 export const HeaderPage = struct({ headers: list(Header, 256) });
 
-export const Receipt = struct({
-  kind: kind("receipt"),
-  version,
-  transfer: Transfer,
-  index: u32,
-  path: Path,
-  finality: Finality,
-});
+const inclusion = { kind: kind("receipt"), version, transfer: Transfer, index: u32, path: Path };
+/** A receipt less its `finality`. */
+export const Inclusion = struct(inclusion);
+
+export const Receipt = struct({ ...inclusion, finality: Finality });
 export type Receipt = Json<typeof Receipt>;
 
 export const AccountProof = struct({

@@ -16,7 +16,7 @@ import {
   FailureProof,
   FeedBlock,
 } from "./formats.js";
-import { Finality, Header, Receipt, type Transfer, Vote, transferId } from "./formats.js";
+import { Finality, Header, Inclusion, Receipt, type Transfer, Vote, transferId } from "./formats.js";
 import {
   checkExtends,
   checkProvable,
@@ -93,14 +93,27 @@ export function verifyReceipt(chain: Chain, json: unknown, expected: Expected = 
   const isFailure = (json as FailureProof | null)?.kind === "failure";
   ensure(!isFailure, "that is no receipt: it claims that a transfer was NOT paid");
   const receipt = outline(Receipt, json);
-  const { transfer, index, path, finality } = receipt;
-  checkChain(chain, transfer);
-  checkExpected(transfer, expected);
-  const root = climb(fromHex(transferId(transfer)), index, finality.header.transfers, path);
-  ensure(root === finality.header.transfers_root, "the block does not hold the transfer");
-  checkVersion(receipt, finality.header);
-  checkFinality(chain, finality);
+  checkChain(chain, receipt.transfer);
+  checkExpected(receipt.transfer, expected);
+  checkIncluded(receipt);
+  checkFinality(chain, receipt.finality);
   return receipt;
+}
+
+/** The same for a block that is known to be final. The receipt gets that `finality` in place of its own. */
+export function verifyReceiptIn(chain: Chain, finality: Finality, json: object): Receipt {
+  const { finality: _, ...rest } = json as Receipt;
+  const receipt = { ...parse(Inclusion, rest), finality };
+  checkChain(chain, receipt.transfer);
+  checkIncluded(receipt);
+  return receipt;
+}
+
+function checkIncluded(receipt: Receipt): void {
+  const [{ transfer, index, path }, { header }] = [receipt, receipt.finality];
+  const root = climb(fromHex(transferId(transfer)), index, header.transfers, path);
+  ensure(root === header.transfers_root, "the block does not hold the transfer");
+  checkVersion(receipt, header);
 }
 
 /** `proof.account` stood so after `proof.finality.header`, which may be old. */

@@ -5,6 +5,7 @@
 //   node dist/test/speed.drill.js payroll DEVNET_DIR DEV_WALLET ORDERS FIRST_PAYEE
 //   node dist/test/speed.drill.js history DEVNET_DIR DEV_WALLET
 
+import { hash } from "node:crypto";
 import { mkdirSync, mkdtempSync, readFileSync, readdirSync, statSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
@@ -148,12 +149,12 @@ const jobs: Record<string, (...numbers: number[]) => Promise<void>> = {
   async payroll(wallet = 0, count = 50_000, firstPayee = 100) {
     const orders = range(count).map((at) => ({
       id: `order-${at}`,
-      to: own.Wallet.dev(firstPayee + at).address,
+      to: own.addressOf(hash("sha256", `${firstPayee + at}`, "buffer")),
       amount: "25",
     }));
-    const journal = join(dir, `queue-${wallet}`);
+    const [client, journal] = [devnetClient(), join(dir, `queue-${wallet}`)];
     await timed(async () => {
-      const queue = await sdk.Withdrawals.open(devnetClient(), sdk.Wallet.dev(wallet), journal, {
+      const queue = await sdk.Withdrawals.open(client, sdk.Wallet.dev(wallet), journal, {
         maxFee: 100n,
       });
       const paying: Promise<number>[] = [];

@@ -5,7 +5,7 @@ import { ensure } from "../encoding.js";
 import type { Account, Header } from "../formats.js";
 import { withHandovers } from "../handovers.js";
 import type { Ask } from "../nodes.js";
-import { verifyBalances, verifyFinality, verifyReceipt } from "../proofs.js";
+import { verifyBalances, verifyFinality, verifyReceiptIn } from "../proofs.js";
 import { breathe, paced } from "../steps.js";
 import type { Entry, Standing } from "./audit.js";
 
@@ -71,10 +71,10 @@ export async function entriesIn(blocks: any, ask: Ask): Promise<Entry[]> {
     if (!foreseen.has(chain))
       await paced(chain.foreseeing(blocks.slice(at).map((each) => each.finality?.certificate)));
     foreseen.add(chain);
-    const version = finality?.header?.extension ? 4 : 3;
+    const version = verifyFinality(chain, finality).header.extension ? 4 : 3;
     for (const entry of listed) {
       await breathe();
-      const receipt = verifyReceipt(chain, { kind: "receipt", version, ...entry, finality });
+      const receipt = verifyReceiptIn(chain, finality, { kind: "receipt", version, ...entry });
       entries.push({ receipt: withHandovers(chain, receipt), time: chain.timeOf(finality.header.beat) });
     }
   }

@@ -25,7 +25,7 @@ export class Log {
   readonly #journal: Journal;
   readonly #reader: Reader;
   #entries = 0;
-  #lastSum: string | undefined;
+  #last: { text: string; sum: string } | undefined;
   #lastSummary = 0;
   #turn: Promise<unknown> = Promise.resolve();
   /** The `refresh` that has not begun, while nothing else waits behind it. */
@@ -60,7 +60,9 @@ export class Log {
 
   /** False if the entry may not be part of the history. */
   async #write(facts: Fact[]): Promise<boolean> {
-    const text = JSON.stringify([{ ...facts[0], after: this.#lastSum }, ...facts.slice(1)]);
+    await breathe();
+    const text = JSON.stringify([{ ...facts[0], after: this.#last?.sum }, ...facts.slice(1)]);
+    await breathe();
     if (!(await this.#journal.create(this.#entries, text))) return false;
     if (await this.#leftBehind(this.#checkEnd())) return false;
     this.#enter(facts, text);
@@ -88,7 +90,12 @@ export class Log {
     const [text, summary] = await this.#needed(first);
     if (summary[0]?.kind !== "summary") throw new Error(`entry ${first} of the journal should be a summary`);
     await this.#reader.restart(summary[0], this.#archivesOf(summary[0]));
-    [this.#entries, this.#lastSum, this.#lastSummary, this.bytes] = [first + 1, checksum(text), first, 0];
+    [this.#entries, this.#last, this.#lastSummary, this.bytes] = [
+      first + 1,
+      { text, sum: checksum(text) },
+      first,
+      0,
+    ];
     await this.#readOn();
   }
 
@@ -110,7 +117,7 @@ export class Log {
     for (let text; (text = await this.#journal.read(this.#entries)) !== undefined;) {
       const facts = JSON.parse(text);
       // An older SDK names none.
-      if (facts[0].after !== undefined && facts[0].after !== this.#lastSum) {
+      if (facts[0].after !== undefined && facts[0].after !== this.#last?.sum) {
         await this.#checkEnd();
         throw new Error(
           `entry ${this.#entries} of the journal follows one that was lost: those before it are a backup`,
@@ -123,9 +130,8 @@ export class Log {
 
   /** A process that outlived a restore would write where no later one reads, and answer from what that one lacks. */
   async #checkEnd(): Promise<void> {
-    if (this.#entries === 0) return;
-    const text = await this.#journal.read(this.#entries - 1);
-    if (text === undefined || checksum(text) !== this.#lastSum) throw new Error(GONE_BACK);
+    if (this.#last && (await this.#journal.read(this.#entries - 1)) !== this.#last.text)
+      throw new Error(GONE_BACK);
   }
 
   #enter(facts: Fact[], text: string): void {
@@ -134,6 +140,6 @@ export class Log {
     if (facts[0]?.kind === "summary") [this.#lastSummary, this.bytes] = [this.#entries, 0];
     else this.bytes += text.length + ENTRY_BYTES;
     this.#entries++;
-    this.#lastSum = sum;
+    this.#last = { text, sum };
   }
 }

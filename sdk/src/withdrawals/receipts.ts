@@ -10,7 +10,7 @@ import type { Fact } from "./facts.js";
 import type { Journal } from "./journal.js";
 import { GONE_BACK } from "./log.js";
 import { termsOf } from "./marks.js";
-import { unlessAborted } from "./waiting.js";
+import { inTurn, unlessAborted } from "./waiting.js";
 
 /** Each takes a file or a request, and room for thousands of receipts. */
 const READS_AT_ONCE = 8;
@@ -26,7 +26,7 @@ export function brief(receipt: Receipt): Receipt {
 }
 
 export class Receipts {
-  /** Those that this process has saved in the last round. */
+  /** Those that this process has saved in the last round. Each serves one call, so a later one notices a restore. */
   readonly fresh: ByNonce = new Map();
   readonly #client: Client;
   readonly #journal: Journal;
@@ -43,6 +43,7 @@ export class Receipts {
   /** The receipt of an order that the books have as paid, as it verifies offline. */
   async of(id: string, signal: AbortSignal | undefined): Promise<Receipt> {
     const saved = await this.#find(id, signal);
+    await inTurn();
     const finality = await this.#client.whole(saved.finality, { signal });
     const [receipt, { header }] = [{ ...saved, finality }, finality];
     return epochOf(header) > 0 ? withHandovers(this.#client.chainOf(header), receipt) : receipt;
@@ -53,6 +54,7 @@ export class Receipts {
     const { order, paid, archive } = books.closed.get(id)!;
     const nonce = String(paid!.nonce);
     let receipt = this.fresh.get(nonce);
+    this.fresh.delete(nonce);
     if (!receipt && archive === undefined) {
       const reading = this.#inEntry(paid!.entry);
       receipt = (await reading.catch(() => undefined))?.get(nonce);

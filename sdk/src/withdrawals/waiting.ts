@@ -1,6 +1,7 @@
 // Waiting for work that thousands of calls share.
 
 import { setMaxListeners } from "node:events";
+import { setImmediate as nextTurn } from "node:timers/promises";
 
 /** Adding a listener takes a look at each that the signal has, so calls with one signal share one. */
 const waits = new WeakMap<Promise<unknown>, Map<AbortSignal, Promise<unknown>>>();
@@ -21,4 +22,15 @@ export function unlessAborted<T>(work: Promise<T>, signal: AbortSignal | undefin
   });
   bySignal.set(signal, wait);
   return wait;
+}
+
+const CALLS_PER_TURN = 2000;
+/** The calls that have come since the event loop last turned, and when the last of them may go on. */
+let [calls, turn] = [0, Promise.resolve()];
+
+/** Calls that wake together await this, which lets the event loop turn between each few thousand. */
+export function inTurn(): Promise<void> {
+  if (calls++ === 0) setImmediate(() => (calls = 0));
+  if (calls % CALLS_PER_TURN === 0) turn = turn.then(() => nextTurn());
+  return turn;
 }
