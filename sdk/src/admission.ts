@@ -9,7 +9,8 @@ import { crypto } from "#crypto";
 import { Invalid, ensure } from "./encoding.js";
 import type { Validator } from "./formats.js";
 import { type Key, isSigned } from "./platform/crypto.web.js";
-import type { Steps } from "./steps.js";
+import type { Threads } from "./platform/primitives.js";
+import { type Steps, finish, paced } from "./steps.js";
 
 export const POSSESSION_TAG = "BLS_POP_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
 
@@ -26,7 +27,7 @@ export function isProper(networkKey: string): boolean {
   }
 }
 
-function admit({ vote_key, proof_of_possession, network_key }: Validator, number: number): void {
+function checkKeys({ vote_key, proof_of_possession, network_key }: Validator, number: number): void {
   ensure(isProper(network_key), `validator ${number} has an invalid network key`);
   let key: Key;
   try {
@@ -39,15 +40,30 @@ function admit({ vote_key, proof_of_possession, network_key }: Validator, number
   ensure(proved, `validator ${number} has not proved that it holds its key`);
 }
 
-/** Checks each validator that no other thread has passed. It waits for none, so a thread that fails only costs time. */
-export function* admitting(seats: [number, Validator][]): Steps<void> {
-  const threads = crypto.startAdmitting(seats.map(([, validator]) => validator));
+type Seats = [number, Validator][];
+
+const threadsFor = (seats: Seats): Threads | undefined =>
+  crypto.startAdmitting(seats.map(([, validator]) => validator));
+
+/** Checks each validator that no other thread has passed, so a thread that fails only costs time. */
+function* admitting(seats: Seats, threads: Threads | undefined): Steps<void> {
   try {
     for (const [at, [number, validator]] of seats.entries()) {
       yield;
-      if (!threads?.hasPassed(at)) admit(validator, number);
+      if (!threads?.hasPassed(at)) checkKeys(validator, number);
     }
   } finally {
     threads?.stop();
   }
+}
+
+/** It works from the first towards the threads, since it could not tell whether one that it waited for had died. */
+export function admit(seats: Seats): void {
+  finish(admitting(seats, threadsFor(seats)));
+}
+
+export async function admitAsync(seats: Seats): Promise<void> {
+  const threads = threadsFor(seats);
+  await threads?.ended;
+  await paced(admitting(seats, threads));
 }

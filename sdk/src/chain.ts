@@ -4,14 +4,14 @@ import { fromHex } from "@exodus/bytes/hex.js";
 
 import { type Key, crypto } from "#crypto";
 
-import { admitting } from "./admission.js";
+import { admit, admitAsync } from "./admission.js";
 import { slotOf } from "./calendar.js";
 import { Invalid, ensure, hash, inDomain, parse, struct } from "./encoding.js";
 import { type Epoch, firstEpoch } from "./epoch.js";
 import { Certificate, type Checkpoint, type Cursor, Genesis, type Handover } from "./formats.js";
 import { Hash, Statement } from "./formats.js";
 import type { Claim } from "./platform/primitives.js";
-import { type Steps, finish, paced } from "./steps.js";
+import type { Steps } from "./steps.js";
 
 /** A block's receipts share a certificate, and so do neighbouring blocks, so the latest are remembered. */
 const REMEMBERED_CERTIFICATES = 1024;
@@ -78,7 +78,7 @@ export class Chain {
       return;
     }
     const known = previous ? previous.#keys : new Map<number, Key>();
-    if (checkedId === undefined) finish(admitting([...validators].filter(([number]) => !known.has(number))));
+    if (checkedId === undefined) admit([...validators].filter(([number]) => !known.has(number)));
     else ensure(checkedId === this.id, "the genesis is not that of the chain whose id was given");
     for (const [number, { vote_key }] of validators)
       this.#keys.set(number, known.get(number) ?? crypto.voteKey(vote_key));
@@ -87,7 +87,7 @@ export class Chain {
   /** `new Chain(json)`, while the event loop goes on turning. */
   static async check(json: unknown): Promise<Chain> {
     const checkedId = chainIdOf(json);
-    await paced(admitting([...firstEpoch(json as Genesis, checkedId).validators]));
+    await admitAsync([...firstEpoch(json as Genesis, checkedId).validators]);
     return new Chain(json, { checkedId });
   }
 

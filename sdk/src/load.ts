@@ -11,7 +11,7 @@ import { parseJson } from "./json.js";
 
 export interface LoadOptions {
   /** The id of a chain that you, or someone you trust, has checked. Any other genesis is refused. */
-  // A start with 1,200 validators then takes 0.1 s, where it took 8 s of processor time, the first one too. Off, since it skips the check
+  // A start with 1,200 validators then takes 0.1 s, where it took 10 s of processor time, the first one too. Off, since it skips the check
   // that keeps rogue keys out. Give it where no note can last, as in a container. See journal/67.
   checkedId?: string | undefined;
   /**

@@ -77,8 +77,8 @@ describe("a queue", { concurrency: true }, () => {
     };
     const journal = { read: (number: number) => folder.read(number), create, pruning: folder.pruning };
     const slow = await Withdrawals.open(client, Wallet.dev(3), journal, { maxFee: 64n });
-    await slow.pay(order(1), { signal });
-    assert.deepEqual([written, await amountsPaidBy(3)], [[1], ["1", "2"]]);
+    await payAll(slow, [1, 3].map(order));
+    assert.deepEqual([written[0], await amountsPaidBy(3)], [1, ["1", "2", "3"]]);
   });
 
   test("forgets closed orders only if it is told to", async () => {

@@ -68,6 +68,7 @@ export const crypto: Crypto<Key> = {
     );
     return {
       hasPassed: (at) => Atomics.load(workerData.passed, at) === 1,
+      ended: Promise.all(threads.map((thread) => new Promise((resolve) => thread.on("exit", resolve)))),
       stop: () => threads.forEach((thread) => void thread.terminate()),
     };
   },

@@ -21,7 +21,14 @@ export interface Crypto<Key> {
   /** Returns what checks that key's signatures. */
   checkerOf(publicKey: Uint8Array): (message: Uint8Array, signature: Uint8Array) => boolean;
   /** Has other threads, if there are any, check these validators' keys, from the last backwards. */
-  startAdmitting(validators: unknown[]): { hasPassed(at: number): boolean; stop(): void } | undefined;
+  startAdmitting(validators: unknown[]): Threads | undefined;
+}
+
+export interface Threads {
+  hasPassed(at: number): boolean;
+  /** Resolves once all have ended, in whatever way. */
+  ended: Promise<unknown>;
+  stop(): void;
 }
 
 export interface Answer {
