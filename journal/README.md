@@ -132,6 +132,7 @@ Those of the keepers are in [changed-tests/history.md](changed-tests/history.md)
 | [125](125-twenty-beats.md) | What had assumed a block a second? | Windows and rations now follow the parameters. Catching up costs five times the headers | 20 blocks and 8 MB for new chains |
 | [128](128-a-drill-that-explains-its-wait.md) | How can one run name its bottleneck, and with a cheap driver? | Stages from the cut, a wait's legs, and gauges in each process. The driver takes 22 µs for 77 | Yes |
 | [130](130-what-limits-ten-thousand-a-second.md) | What limits 10,000 a second among 1,200? | Not run yet | |
+| [155](155-the-sdk-across-handovers.md) | How do the SDK and its queue follow a handover, and read statements? | A chain for each epoch, and times in place of beats | They go on through two votes on a devnet |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
 
