@@ -4,7 +4,7 @@
 
 **Cause.** `fetch` refuses over five encodings, and leaves a stream that nobody listens to. When the connection fails, so does that stream, where no caller can catch it.
 
-**Fix.** The SDK no longer uses `fetch`. [http.ts](../sdk/src/http.ts) asks by `node:http`, which undoes no compression and repeats no request, and it closes whatever is unfinished when a request ends.
+**Fix.** The SDK no longer uses `fetch`. Its transport asks by `node:http`, which undoes no compression and repeats no request, and it closes whatever is unfinished when a request ends.
 That also mends the connections that [B33](B33-a-dripped-answer.md)'s fix left open.
 
 **Tests.** Those that begin "a turn ends and leaves no connection open" in `sdk/test/drip.test.ts`, and the one named B66 in `bridge/test/watch.test.ts`.

@@ -49,7 +49,7 @@ BlockBytes  == 2000000
 HeaderBytes == 2000
 InlineBytes == 512
 IdleBytes   == 64
-UsualBytes  == Max(1000000, Min(BlockBytes, SlotBytes \div BeatsPerSlot))
+UsualBytes  == Max(1000000, Min(BlockBytes, 2 * (SlotBytes \div BeatsPerSlot)))
 Room(parent, beat) == Max(0, Min(BlockBytes, (beat - Max(parent, EveOf(beat))) * (SlotBytes \div BeatsPerSlot)) - HeaderBytes)
 
 (* The timers' time, s.now, goes on as the clock does, but never back.      *)
