@@ -37,7 +37,7 @@ against a chain of 2. A job may now have four requests under way, so such a bloc
 | Failure with twenty beats | Cause | Now |
 |---|---|---|
 | Twenty quiet minutes behind, on links of 1.9 s | My wrong guess that the reach of 2,048 headers was only a bound on traffic. It is also how long an absence one round trip covers, and how far a validator goes by bodies | It is scaled. Height 1,100 after 7.8 s |
-| A needed archive on 1 Mbit/s resumed after 10.4 s, with 10 allowed | The pace charged 1,400 bytes for each header, which is right among 1,200 and half too much among four | It charges by the chain's size, and the test passes unchanged |
+| A needed archive on 1 Mbit/s resumed after 10.4 s, with 10 allowed | The pace charged 1,400 bytes for each header, which is right among 1,200 and half too much among four | It charges by the chain's size, and the test passed unchanged. Some commits later it failed again, at 10.2 s: see [B275](B275-thousands-of-blocks-behind.md) |
 | Seed 113 of the unscripted adversary left a store unreadable | An older bug: a fold could swap the bodies of two rivals | Mended, as [B276](B276-two-bodies-at-one-offset.md) |
 | Five minutes behind on a crowded host: 22.9 s. `far-behind`, which was not traced: 21.2 s | Five times the certificates | Open, as [B275](B275-thousands-of-blocks-behind.md) |
 

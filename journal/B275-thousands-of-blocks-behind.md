@@ -12,3 +12,7 @@ What was mended is in [entry 125](125-twenty-beats.md): the number of round trip
 **Not tried:** headers under a finalize certificate are proved by their hashes, so their own certificates could be verified after the validator has
 voted. But the store and the comparison that finds forks take only verified certificates, and a validator looks in them for votes that its record lacks
 before it signs. Voting from a recent final header, and filling the hole afterwards as a node with a trusted checkpoint does, would mend thin links too.
+
+**Tried, and failed:** `a_needed_archive_votes_at_once_and_loses_no_body_by_that` resumed after 10.17 s, with 10 allowed. Its trace has headers at 130 a second until 5.5 s,
+at a third of that until 8 s, and then 1.5 s between resuming and the first vote. I guessed that the three copies of the last headers were the cause, and left them
+out on a thin link. It resumed after 10.16 s, so that was not kept. The slow stretch may be the snapshot and its bodies, and the last 1.5 s were not traced.
