@@ -123,6 +123,28 @@ fn a_link_that_overflows_all_the_same_costs_no_slot() {
     assert_eq!(figures.missed_slots, 0);
 }
 
+/// They are most of Europe, and so half of most leaders' relays. They answer pings, and vote. Nobody can ask for shards.
+#[test]
+fn a_third_that_relays_nothing_costs_no_honest_leader_its_round() {
+    let scenario = json!({"validators": 31, "duration_s": 12, "drain_s": 8, "network": "world",
+        "load": {"per_second": 6000, "wallets": 20000, "traffic": "scattered"},
+        "faults": [{"at_s": 4, "do": "mute", "validators": ["0-9"], "kinds": ["shard", "ask_shards", "ask_bodies"]},
+            {"at_s": 4, "do": "mute", "validators": ["10-30"], "kinds": ["ask_shards", "ask_bodies"]}]});
+    let scenario: Scenario = serde_json::from_value(scenario).unwrap();
+    let funds = Funds::new(scenario.funded_wallets()).unwrap();
+    let (run, mut lost) = (sim::run(&scenario, 1, &funds, None).unwrap(), BTreeMap::new());
+    for entry in &run.record.entries {
+        match entry.fact {
+            Fact::Proposed(block) if entry.validator.0 > 9 && entry.at < run.record.start + 16_000 => {
+                _ = lost.insert(block, true)
+            }
+            Fact::Finalized(block) => _ = lost.entry(block.checkpoint).and_modify(|it| *it = false),
+            _ => {}
+        }
+    }
+    assert!(lost.len() > 10 && !lost.values().any(|&is_lost| is_lost), "{lost:?}");
+}
+
 #[test]
 fn a_validator_does_not_overflow_its_thin_link_whether_or_not_it_is_told_of_it() {
     let dropped = |fetch_mbit_s: u32| {

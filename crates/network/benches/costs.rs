@@ -8,8 +8,9 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use common::{chain, noise, secret};
+use nix::time::ClockId;
 use tessel_network::shards::{self, Assembler};
-use tessel_network::transport::{Intake, Purpose, Seals, Setup, Transport, UdpWire, cut};
+use tessel_network::transport::{Intake, Listener, Purpose, Seals, Setup, Transport, UdpWire, cut};
 use tessel_network::{Datagram, Priority, Wire};
 use tessel_protocol::{Chain, MAX_BODY_BYTES, Round, Rules, ValidatorId, encode};
 
@@ -30,7 +31,7 @@ fn median<T>(mut work: impl FnMut() -> T) -> Duration {
 
 fn bodies(chain: &Arc<Chain>) {
     println!("bytes needed/total expansion encode receive rebuild");
-    for bytes in [800, 5_000, 20_000, 125_000, 250_000, 1_000_000, MAX_BODY_BYTES] {
+    for bytes in [800, 5_000, 47_000, 160_000, 250_000, 1_000_000, MAX_BODY_BYTES] {
         let data = noise(bytes, 0);
         let cut = || shards::encode(chain, Round(1), ME, &data);
         let (body, shards) = cut();
@@ -119,9 +120,48 @@ fn broadcast(chain: &Chain) -> std::io::Result<()> {
     Ok(())
 }
 
+fn cpu_time() -> Duration {
+    ClockId::CLOCK_THREAD_CPUTIME_ID.now().unwrap().into()
+}
+
+/// What the sockets and two wake-ups cost for each shard, if those come so many at a time and so far apart.
+fn sockets(at_once: usize, gap: Duration) -> std::io::Result<()> {
+    const DATAGRAMS: usize = 4_000;
+    let (sender, socket) = (UdpSocket::bind("127.0.0.1:0")?, UdpSocket::bind("127.0.0.1:0")?);
+    let datagram =
+        Datagram { to: ME, address: socket.local_addr()?, bytes: vec![7; 1_400], is_unproved: false };
+    let (mut wire, mut listener) = (UdpWire::new(sender.into()), Listener::new(socket.into()));
+    let (wake, woken) = mpsc::channel();
+    let core = std::thread::spawn(move || (woken.iter().count(), cpu_time()));
+    let sending = std::thread::spawn(move || {
+        let send = |_| {
+            std::thread::sleep(gap);
+            let before = cpu_time();
+            wire.send(vec![datagram.clone(); at_once]);
+            cpu_time() - before
+        };
+        (0..DATAGRAMS / at_once).map(send).sum::<Duration>()
+    });
+    let before = cpu_time();
+    while !sending.is_finished() {
+        listener.wait(Duration::from_millis(10));
+        listener.read(|_| {});
+        wake.send(()).unwrap();
+    }
+    drop(wake);
+    let (receiving, (wakes, waking)) = (cpu_time() - before, core.join().unwrap());
+    let [sent, received] = [sending.join().unwrap(), receiving + waking].map(|time| time / DATAGRAMS as u32);
+    println!(
+        "{at_once} every {gap:?}: send {sent:.2?}, receive {received:.2?}, {wakes} wake-ups for {DATAGRAMS}"
+    );
+    Ok(())
+}
+
 fn main() -> std::io::Result<()> {
     let chain = chain("bench", 1_200);
     bodies(&chain);
     seals(&chain);
+    sockets(1, Duration::from_micros(150))?;
+    sockets(16, Duration::from_millis(2))?;
     broadcast(&chain)
 }
