@@ -204,7 +204,9 @@ impl Nodes {
                     is_stuck &= worth == Worth::Pending;
                 }
                 () = sleep_until(wake.into()), if !is_stuck => {
-                    match failover.call_another(now(), |node| is_free[node], &patience, &mut self.roster()) {
+                    // The roster is let go first, since a question may ask for the home node.
+                    let called = failover.call_another(now(), |node| is_free[node], &patience, &mut self.roster());
+                    match called {
                         Some(node) => {
                             is_free[node] = false;
                             if words[node].is_none() {
