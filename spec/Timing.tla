@@ -83,6 +83,8 @@ FollowsSkip(s) == s.promise + 1 < s.round
 
 TimeToSend(bytes) == Scaled((Min(bytes, UsualBytes) * 400) \div 1000000)
 
+TimeForTheBody(view) == TimeToSend(IF view.proposed = None THEN 0 ELSE view.proposed.bytes)
+
 TimeToFetch(s, view) ==
     FetchHops * Hop(s) + 2 * TimeToSend(IF view.head.checkpoint.round >= s.justified THEN view.head.bytes ELSE UsualBytes)
 
@@ -131,7 +133,7 @@ ProposedAt(s, view) ==
 
 End(s, view) ==
     ProposedAt(s, view) + HopsOfRound(s, view) * Hop(s)
-    + TimeToSend(IF view.proposed = None THEN 0 ELSE view.proposed.bytes)
+    + TimeForTheBody(view)
     + (IF view.is_executing THEN SlotLength ELSE s.paused)
 
 CountPause(s, view) ==

@@ -11,7 +11,7 @@ use std::time::Duration;
 use tessel_protocol::{Round, Signers, Time, ValidatorId};
 
 use crate::entering::Step;
-use crate::{Consensus, LONGEST_RUN};
+use crate::{Consensus, LONGEST_RUN, View};
 
 pub const HUBS: usize = 2;
 /// A claim holds for so many rounds. Of that many leaders, none is from the best fifth in one round of 200.
@@ -31,7 +31,7 @@ pub(crate) struct Hubs {
     /// This validator's own last timing: when it began, who has answered, and when that was a quorum.
     timing: Option<(Time, Signers)>,
     pub quorum_ms: Option<u16>,
-    /// When it voted to justify each of the last blocks.
+    /// When it voted to justify each of the last blocks, plus the time for the others to get its body.
     voted: BTreeMap<Round, Time>,
     /// Until the first round, a slow block is not forgiven. Until the second, the hubs are not relied on.
     warned_until: Round,
@@ -65,12 +65,17 @@ impl Consensus {
     pub(crate) fn note_claim(&mut self, from: ValidatorId, round: Round, quorum_ms: Option<u16>) {
         let present = self.present.round;
         if let Some(ms) = quorum_ms
-            && ((present - 1).max(Round(1))..=present).contains(&round)
+            && ((present - HEARD_ROUNDS).max(Round(1))..=present).contains(&round)
             && from == self.leader(round)
         {
             self.hubs.claims.retain(|&made, _| made + CLAIMED_ROUNDS + LONGEST_RUN >= present);
             self.hubs.claims.entry(round).or_insert((ms, from));
         }
+    }
+
+    /// What it noted for itself in a round that it has led, which the others must note too.
+    pub(crate) fn own_claim(&self, round: Round) -> Option<u16> {
+        self.hubs.claims.get(&round).filter(|&&(_, by)| by == self.me).map(|&(ms, _)| ms)
     }
 
     /// Begins a timing, and returns the time that everyone is to send back, unless the last is under a slot old.
@@ -91,10 +96,10 @@ impl Consensus {
         }
     }
 
-    pub(crate) fn note_justify_vote(&mut self) {
+    pub(crate) fn note_justify_vote(&mut self, view: &View) {
         let round = self.present.round;
         self.hubs.voted.retain(|&past, _| past + LONGEST_RUN >= round);
-        self.hubs.voted.insert(round, self.now);
+        self.hubs.voted.insert(round, self.now + self.time_for_the_body(view));
     }
 
     /// A block has become final. It is allowed a hop for the others to get it, and what overload may add: more votes would not help that.

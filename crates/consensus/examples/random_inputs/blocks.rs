@@ -57,7 +57,11 @@ impl Driver {
             if self.chance(15) {
                 self.wait();
             }
-            self.call_by(self.rules.leader(round), round);
+            self.view.waiting_bytes = self.pick(&[0, 75, 75]);
+            let called = round - self.pick(&[0, 0, 0, 1, 2, 3]);
+            if self.rules.leader(called) != self.me {
+                self.call_by(self.rules.leader(called), called);
+            }
             self.offer();
             self.poll();
             self.pass(most_ms);

@@ -7,7 +7,7 @@ const BLOCK_BYTES: usize = 2_000_000;
 /// What each block sets aside for its header.
 const HEADER_BYTES: usize = 2_000;
 const SIGNATURE_BYTES: usize = 96;
-/// Leaders fill no more than this, or one beat's share, unless the links are slow (L3).
+/// Leaders fill no more than this, or two beats' share, unless the links are slow (L3).
 const USUAL_BYTES: usize = 1_000_000;
 
 /// The last beat that a chain has used, and what its blocks have taken of that beat's slot.
@@ -55,7 +55,7 @@ impl Room {
 
     /// The most that an honest leader is sure to put in the next block.
     pub fn usual(self, beat: Beat) -> usize {
-        self.of(beat).min(USUAL_BYTES.max(self.slot_bytes / self.beats as usize))
+        self.of(beat).min(USUAL_BYTES.max(2 * (self.slot_bytes / self.beats as usize)))
     }
 
     /// The shares of the beats up to this one that are in its slot, and after the parent's.
