@@ -138,9 +138,9 @@ impl Simulation<'_> {
             Recipients::One(to) => vec![to],
             Recipients::Some(list) => list,
         };
-        // A node always shuffles. It matters only where the last fare much worse than the first,
+        // A node shuffles all but a relay's. It matters only where the last fare much worse than the first,
         // and a large chain is simulated faster when its nodes are visited in order.
-        if self.hosts.is_some() || matches!(purpose, Purpose::Relay { .. }) {
+        if self.hosts.is_some() && !matches!(purpose, Purpose::Relay { .. }) {
             to.shuffle(&mut self.rng);
         }
         let (priority, now) = (message.priority(), process.uplink.instant(self.agenda.now()));

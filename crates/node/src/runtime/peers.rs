@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tessel_client::Validators;
 use tessel_network::directory::{Announcement, Directory};
-use tessel_network::transport::{Counters, Delivery, Setup, Transport, UdpWire};
+use tessel_network::transport::{Counters, Delivery, Purpose, Setup, Transport, UdpWire};
 use tessel_network::{Release, Versions};
 use tessel_protocol::{Chain, ValidatorId, encode};
 use tessel_replica::{Message, Recipients};
@@ -116,8 +116,10 @@ impl Peers {
                 Recipients::One(peer) => vec![peer],
                 Recipients::Some(peers) => peers,
             };
-            // In a fixed order the same peers would always hear last, and from everyone at once.
-            to.shuffle(&mut rand::rng());
+            // In a fixed order the same peers would always hear last, and from everyone at once. A relay has its own order.
+            if !matches!(purpose, Purpose::Relay { .. }) {
+                to.shuffle(&mut rand::rng());
+            }
             to
         });
         self.transport.send(to, message.priority(), purpose, encode(message).into());

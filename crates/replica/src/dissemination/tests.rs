@@ -1,6 +1,6 @@
 use tessel_consensus::{Consensus, Highest, LONGEST_RUN};
 use tessel_network::shards::Body;
-use tessel_protocol::{Header, Rules, fixture};
+use tessel_protocol::{Certificate, Header, Rules, fixture};
 
 use super::repairing::SILENCE_INTERVAL;
 use super::*;
@@ -141,6 +141,22 @@ fn a_named_body_is_rebuilt_from_its_shards_and_this_nodes_share_is_relayed_once(
     );
     assert!(rebuilds(effects, &body));
     assert!(rig.shards(rig.leader, &body).is_empty());
+}
+
+#[test]
+fn a_relay_serves_the_next_leader_first_and_then_the_signers_of_the_last_certificate() {
+    for (slow, turn) in (1..4).map(ValidatorId).flat_map(|slow| (0..20).map(move |turn| (slow, turn))) {
+        let mut rig = Rig::new();
+        let (chain, round) = (Arc::clone(&rig.bench.cx.chain), rig.round + turn);
+        let signers = chain.members().set_of(chain.validators().filter(|&it| it != slow));
+        let certificate = Certificate { signers, ..fixture::quorum(&chain, fixture::justify(0, 1, 0)) };
+        rig.bench.blocks.accept(&mut rig.bench.cx, certificate.verify(&chain).unwrap()).unwrap();
+        (rig.round, rig.rules) = (round, rules_in(&rig.bench, round));
+        let next = rig.rules.leader(round + 1);
+        let effects = rig.shards(rig.rules.leader(round), &Ledger::large_body(1));
+        let Some((Recipients::Some(to), _)) = effects.sent().pop() else { panic!("nothing was relayed") };
+        assert!(!to[1..].contains(&next) && (slow == next || !to[..to.len() - 1].contains(&slow)), "{to:?}");
+    }
 }
 
 #[test]
