@@ -90,6 +90,15 @@ def chain_id(g):
     return digest("tessel/genesis", head + b"".join(uint(size, g[name]) for size, name in added if g["version"] == 4))
 
 
+def terms_hash(t: dict) -> str:
+    """For terms that keep the validators."""
+    p = t["parameters"] | t["parameters"]["fees"]
+    sizes = {"rules": 4, "blocks_per_slot": 1, "slot_bytes": 4, "least": 8, "opening": 8}
+    sizes |= {"epoch_slots": 4, "deposit": 8, "seats": 2}
+    head = uint(4, t["epoch"]) + bytes.fromhex(t["previous_origin"] + t["blocks"])
+    return digest("tessel/terms", head + b"".join(uint(size, p[name]) for name, size in sizes.items()) + bytes(8)).hex()
+
+
 class Calendar:
     def __init__(self, blocks_per_slot: int, slot_bytes: int | None = None) -> None:
         self.beats = blocks_per_slot
@@ -102,6 +111,10 @@ class Calendar:
     def closed_slot(self, beat):
         """The last slot that has no later beat. The genesis has closed slot 0."""
         return max(0, self.slot(beat + 1) - 1)
+
+    def recount(self, beat: int, old: "Calendar") -> int:
+        """What an origin's beat counts as in the epoch that it begins."""
+        return -(-(beat + 1) * self.beats // old.beats) - 1
 
     def room(self, parent_beat, beat):
         """The most bytes in a body."""
@@ -135,6 +148,10 @@ def extension(e: dict) -> bytes:
 
 def version_of(header: dict) -> int:
     return 4 if header.get("extension") else 3
+
+
+def epoch_of(header: dict) -> int:
+    return header["extension"]["epoch"] if header.get("extension") else 0
 
 
 def role_of(header: dict) -> str:

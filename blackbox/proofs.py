@@ -1,6 +1,9 @@
-"""A verifier for every proof of epoch 0 in docs/formats.md. Each method returns, or raises Invalid."""
+"""A verifier for every proof in docs/formats.md, while the validators stay the same.
+
+Each method returns, or raises Invalid."""
 
 import json
+from copy import copy
 from functools import cache
 from itertools import pairwise
 
@@ -57,12 +60,15 @@ def signed_by(keys, message, signature):
 
 
 class Verifier:
+    """A chain in one epoch. It passes a block of another to the verifier of that, once it has followed that far."""
+
     def __init__(self, genesis):
         require_shape(shapes.GENESIS, genesis)
         self.id = f.chain_id(genesis).hex()
         self.keys = [validator["vote_key"] for validator in genesis["validators"]]
         self.quorum = (2 * len(self.keys) + 2) // 3
         self.origin = {"round": 0, "hash": self.id}
+        self.number, self.height, self.epochs = 0, 0, [self]
         self.version, blocks = genesis["version"], genesis["blocks_per_slot"]
         require(1 <= blocks <= (4 if self.version == 3 else 40), "too many or too few blocks in a slot")
         require(10_000 * blocks <= genesis.get("slot_bytes", f.SLOT_BYTES) <= 80_000_000, "a slot of the wrong size")
@@ -74,8 +80,22 @@ class Verifier:
             proof = G2Element.from_bytes(bytes.fromhex(validator["proof_of_possession"]))
             require(PopSchemeMPL.pop_verify(key, proof), "a bad proof of possession")
 
+    def follow(self, handover: dict) -> None:
+        old, terms = self.epochs[-1], handover["terms"]
+        header, new, parameters = old.finality(handover["finality"]), copy(old), terms["parameters"]
+        role = {"kind": "closing", "terms": f.terms_hash(terms)}
+        require(f.epoch_of(header) == old.number and header["extension"]["role"] == role, "other terms")
+        require((terms["epoch"], terms["previous_origin"]) == (old.number + 1, old.origin["hash"]), "another origin")
+        require(not terms["left"] and not terms["seated"], "other validators, whom this verifier cannot follow")
+        new.number, new.height, new.origin, new.version = terms["epoch"], header["height"], f.checkpoint_of(header), 4
+        new.calendar = f.Calendar(parameters["blocks_per_slot"], parameters["slot_bytes"])
+        self.epochs.append(new)
+
+    def of(self, header: dict) -> "Verifier":
+        return self.epochs[min(f.epoch_of(header), len(self.epochs) - 1)]
+
     def statement(self, signers, statement, signature):
-        message = f.counted(b"tessel/statement") + bytes.fromhex(self.id) + statement
+        message = f.counted(b"tessel/statement") + bytes.fromhex(self.origin["hash"]) + statement
         require(signed_by(tuple(self.keys[i] for i in signers), message, signature), "a bad signature")
 
     def members(self, text: str) -> list[int]:
@@ -98,7 +118,7 @@ class Verifier:
 
     def in_epoch(self, header: dict) -> None:
         extension, role = header.get("extension") or {}, f.role_of(header)
-        require(extension.get("epoch", 0) == 0, "a block of another epoch")
+        require(f.epoch_of(header) == self.number, "a block of another epoch")
         require(f.version_of(header) == (self.version if role == "plain" else 4), "a header of another version")
         is_empty = header["body"] == {"root": "00" * 32, "bytes": 0} and header["transfers"] == 0
         require(is_empty or role != "trailing", "a trailing block that is not empty")
@@ -111,7 +131,7 @@ class Verifier:
         require(header["round"] > header["parent"]["round"] and header["proposer"] < len(self.keys), "a bad header")
         require(0 < body["bytes"] <= 1_998_000 or body == {"root": "00" * 32, "bytes": 0}, "a bad body")
         if certificate is None:
-            require(header["parent"] == self.origin and header["height"] == 1, "no parent certificate")
+            require(header["parent"] == self.origin and header["height"] == self.height + 1, "no parent certificate")
         else:
             vote = certificate["vote"]
             require(vote["kind"] == "justify" and vote["target"] == header["parent"], "another parent's certificate")
@@ -122,6 +142,8 @@ class Verifier:
 
     def finality(self, proof):
         require_shape(shapes.FINALITY, proof)
+        if (its := self.of(proof["header"])) is not self:
+            return its.finality(proof)
         headers = [proof["header"], *proof["descendants"]]
         require(f.role_of(proof["header"]) != "trailing", "a trailing block")
         for header in headers:
@@ -163,26 +185,31 @@ class Verifier:
         require(proof["id"] == f.transfer_id(transfer), "another id")
         if reason["kind"] == "expired":
             self.balance(reason["sender"])
-            sender, beat = reason["sender"]["account"], reason["sender"]["finality"]["header"]["beat"]
+            sender, header = reason["sender"]["account"], reason["sender"]["finality"]["header"]
             require(sender["address"] == transfer["from"], "another sender")
             require(int(sender["nonce"]) <= int(transfer["nonce"]), "a used nonce")
-            require(self.calendar.closed_slot(beat) >= transfer["last_valid_slot"], "not expired yet")
+            closed = self.of(header).calendar.closed_slot(header["beat"])
+            require(closed >= transfer["last_valid_slot"], "not expired yet")
         else:
             self.receipt(reason["rival"])
             rival = reason["rival"]["transfer"]
             require((rival["from"], rival["nonce"]) == (transfer["from"], transfer["nonce"]), "no rival")
             require(f.transfer_id(rival) != proof["id"], "its own rival")
 
+    def certified(self, finality: dict, justification: dict) -> None:
+        """Rules 3 and 4 of the feed."""
+        its, headers = self.of(finality["header"]), [finality["header"], *finality["descendants"]]
+        for each in headers:
+            its.well_formed(each)
+            if certificate := each.get("parent_certificate"):
+                its.quorum_for(certificate["vote"], certificate)
+        its.quorum_for(f.link_of(headers[-1]), justification)
+
     def block(self, block):
         """Rules 2 to 5 of the feed."""
         require_shape(shapes.BLOCK, block)
         header = self.final_header(block)
-        headers = [header, *block["finality"]["descendants"]]
-        for each in headers:
-            self.well_formed(each)
-            if certificate := each.get("parent_certificate"):
-                self.quorum_for(certificate["vote"], certificate)
-        self.quorum_for(f.link_of(headers[-1]), block["justification"])
+        self.certified(block["finality"], block["justification"])
         ids = [bytes.fromhex(f.transfer_id(transfer)) for transfer in block["transfers"]]
         require((len(ids), f.root(ids)) == (header["transfers"], header["transfers_root"]), "other transfers")
         return header

@@ -105,6 +105,7 @@ GENESIS = either(
         seats=exactly(0),
         **FOUNDING,
     ),
+    fields(version=exactly(4), rules=exactly(5), slot_bytes=U32, epoch_slots=U32, deposit=u64, seats=U16, **FOUNDING),
 )
 CHECKPOINT = fields(round=U32, hash=HASH)
 VOTE = either(tagged("justify", source=CHECKPOINT, target=CHECKPOINT), tagged("finalize", target=CHECKPOINT))

@@ -32,16 +32,8 @@ def all_proofs_verify(record):
         if "proof" in event:
             yield from attempt(event, verifier.balance, event["rest"] | {"finality": record.proofs[event["proof"]]})
 
-    def certified(finality, justification):
-        headers = [finality["header"], *finality["descendants"]]
-        for header in headers:
-            verifier.well_formed(header)
-            if certificate := header.get("parent_certificate"):
-                verifier.quorum_for(certificate["vote"], certificate)
-        verifier.quorum_for(f.link_of(headers[-1]), justification)
-
     for (one, other), event in {(each["finality"], each["justification"]): each for each in record["block"]}.items():
-        yield from attempt(event, certified, record.proofs[one], record.proofs[other])
+        yield from attempt(event, verifier.certified, record.proofs[one], record.proofs[other])
 
 
 def one_block_at_each_height(record):
@@ -61,11 +53,13 @@ def feed_streams_are_whole(record):
             yield f"{record.where(event)}: block {header['height']} came after {event['after']}"
         if roots[event["body"]] != (header["transfers"], header["transfers_root"]):
             yield f"{record.where(event)}: block {header['height']} came with other transfers"
-    cursor, beat = record.verifier.origin, record.calendar.genesis_beat
+    cursor, beat, before = record.verifier.origin, record.calendar.genesis_beat, record.calendar
     for header, _ in map(record.blocks.get, range(1, record.top + 1)):
+        calendar = record.verifier.of(header).calendar
+        beat, before = calendar.recount(beat, before), calendar
         if header["parent"] != cursor or header["beat"] <= beat:
             yield f"block {header['height']} does not follow the one before"
-        elif header["body"]["bytes"] > record.calendar.room(beat, header["beat"]):
+        elif header["body"]["bytes"] > calendar.room(beat, header["beat"]):
             yield f"block {header['height']} is larger than its room"
         cursor, beat = f.checkpoint_of(header), header["beat"]
 
@@ -284,9 +278,9 @@ def everything_is_settled(record):
 
 def proposes_once_in_a_round(record):
     first = {}
-    for event in record.traced("proposed"):
+    for epoch, event in record.in_epochs("proposed"):
         point = event["checkpoint"]
-        if first.setdefault((event["node"], point["round"]), point) != point:
+        if first.setdefault((event["node"], epoch, point["round"]), point) != point:
             yield f"{record.where(event)}: a second block for round {point['round']}"
 
 

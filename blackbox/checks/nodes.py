@@ -7,27 +7,31 @@ import formats as f
 
 
 def votes_never_conflict(record):
-    """Takes each validator's votes from its own trace, and from every certificate that a client saw."""
+    """Takes each validator's votes from its own trace, and from every certificate that a client saw.
+
+    Only votes of one epoch can conflict."""
     votes = defaultdict(dict)
-    for event in record.traced("sent"):
+    for epoch, event in record.in_epochs("sent"):
         number = record.number(event["node"])
         # Each copy of a doubled key is honest code, and must at least agree with itself.
         signer = event["node"] if number in record.doubled else record.validators[number]
-        votes[signer][f.vote(event["vote"])] = event["vote"]
+        votes[signer, epoch][f.vote(event["vote"])] = event["vote"]
     if record.form == "calls":
         voters = [
             *record.validators,
             *(each["node"] for each in record["key_copied"] if record.number(each["node"]) in record.doubled),
         ]
-        yield from (f"{node} traced no votes, so they cannot be checked" for node in voters if node not in votes)
+        yield from (f"{node} traced no votes, so they cannot be checked" for node in voters if (node, 0) not in votes)
     blocks = [block for call in record.calls for block in call["answer"].get("blocks", [])]
     certificates = [value.get("certificate", value) for value in record.proofs.values()]
     certificates += [each for block in blocks for each in (block["justification"], block["finality"]["certificate"])]
+    finalities = [value for value in record.proofs.values() if "header" in value]
+    epochs = {it["certificate"]["vote"]["target"]["hash"]: f.epoch_of(it["header"]) for it in finalities}
     for certificate in (each for each in certificates if "signers" in each):
         bits, vote = int.from_bytes(bytes.fromhex(certificate["signers"]), "little"), certificate["vote"]
         for number, signer in enumerate(record.validators):
             if bits >> number & 1 and number not in record.doubled:
-                votes[signer][f.vote(vote)] = vote
+                votes[signer, epochs.get(vote["target"]["hash"], 0)][f.vote(vote)] = vote
 
     def numbers(vote):
         target = 2 * vote["target"]["round"]
@@ -38,15 +42,19 @@ def votes_never_conflict(record):
         return f"{vote['kind']} {vote['target']['hash'][:12]} of round {vote['target']['round']}{source}"
 
     # In the order of their targets, votes that do not conflict have sources that never fall.
-    for signer, signed in sorted(votes.items()):
+    for (signer, _), signed in sorted(votes.items()):
         for one, other in pairwise(sorted(signed.values(), key=numbers)):
             if f.conflict(one, other):
                 yield f"{signer} voted to {words(one)}, and to {words(other)}"
 
 
 def no_node_fails(record):
-    """A node whose disk is damaged is judged by `damage_is_explained`."""
-    for event in (event for event in record["exited"] if not record.is_damaged(event)):
+    """A node whose disk is damaged is judged by `damage_is_explained`. One that lacks the chain's rules must end."""
+
+    def is_outdated(event):
+        return any(event["node"] in it["nodes"] and it["words"] in str(event["said"]) for it in record["outdated"])
+
+    for event in (event for event in record["exited"] if not record.is_damaged(event) and not is_outdated(event)):
         yield f"{record.where(event)}: ended with {event['code']}: {event['said']}"
     for event in (event for event in record["error"] if not record.is_damaged(event)):
         yield f"{record.where(event)}: {event['path']} gave {event['http']} {event['said']}"

@@ -44,6 +44,8 @@ class Record:
         founded = self["founded"][0]
         self.genesis, self.wallets, self.balance = founded["genesis"], founded["wallets"], founded["balance"]
         self.verifier, self.slot_s = Verifier(self.genesis), self.genesis["slot_ms"] / 1000
+        for event in self["handover"]:
+            self.verifier.follow(event["value"])
         self.calendar, self.zero, self.end = self.verifier.calendar, self.genesis["start"] / 1000, events[-1]["at"]
         self.validators = [validator["name"] for validator in self.genesis["validators"]]
         self.upstreams = {event["node"]: event["upstreams"] for event in self["follower"]}
@@ -67,6 +69,15 @@ class Record:
 
     def traced(self, *names):
         return [event for event in self["traced"] if event["event"] in names]
+
+    def in_epochs(self, name):
+        """Each traced event of this name, with the epoch that its node was in."""
+        epochs = defaultdict(int)
+        for event in self.traced(name, "started", "entered"):
+            if event["event"] == name:
+                yield epochs[event["node"]], event
+            else:
+                epochs[event["node"]] = event.get("epoch", 0)
 
     def number(self, node):
         """Of the validator whose key this node holds."""
@@ -168,7 +179,8 @@ class Record:
     def closed(self):
         """The slots that the chain has closed, by height. One more, since Steps starts from 0."""
         return Steps(
-            (height, self.calendar.closed_slot(header["beat"]) + 1) for height, (header, _) in self.blocks.items()
+            (height, self.verifier.of(header).calendar.closed_slot(header["beat"]) + 1)
+            for height, (header, _) in self.blocks.items()
         )
 
     @cached_property
@@ -186,7 +198,7 @@ class Record:
                     continue
                 payer, payee, amount, fee, nonce, last = self.transfers[number]
                 balance, next_nonce = accounts.get(payer, (-1, -1))
-                is_late = self.calendar.slot(header["beat"]) > last
+                is_late = self.verifier.of(header).calendar.slot(header["beat"]) > last
                 if (
                     is_late
                     or nonce != next_nonce

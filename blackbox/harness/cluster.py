@@ -41,6 +41,9 @@ def free_subnet():
 
 
 class Cluster:
+    # For `tessel genesis`, beside the usual ones.
+    genesis_options: tuple[object, ...] = ()
+
     def __init__(self, tessel, folder, note):
         self.program, self.folder, self.note = tessel, folder, note
         (self.subnet, self.claim), self.is_relayed = free_subnet(), True
@@ -99,7 +102,7 @@ class Cluster:
         options = ["--name", "devnet", "--balances", balances, "--out", self.genesis_file.parent]
         options += ["--start", int(time.time()) + 5 + size // 5 + idle_wallets // 10_000]
         options += ["--slot-ms", slot_ms, *(["--blocks-per-slot", blocks_per_slot] if blocks_per_slot else [])]
-        self.tessel("genesis", *options, *(node.home / "entry.json" for node in nodes))
+        self.tessel("genesis", *options, *self.genesis_options, *(node.home / "entry.json" for node in nodes))
         self.genesis = json.loads(self.genesis_file.read_text())
         self.note("founded", genesis=self.genesis, wallets=wallets, balance=BALANCE)
         for node in nodes:

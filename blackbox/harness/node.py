@@ -14,7 +14,7 @@ from typing import Any
 UDP_PORT, HTTP_PORT = 17400, 17480
 TRACED = re.compile(
     rb'(?m)^\{"at":\d+,"event":"(?:sent|proposed|started|resumed|record_lost|distrusted|reported|skipped|invalid'
-    rb'|accepted|accepted_skip|kept|recorded|voted_to_skip)".*\}$'
+    rb'|accepted|accepted_skip|kept|recorded|voted_to_skip|entered)".*\}$'
 )
 LIBC = ctypes.CDLL(None)
 PUNCH_HOLE = 3

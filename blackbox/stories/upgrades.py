@@ -57,7 +57,7 @@ def take_over(s, program):
 
 
 @story(cores=2, needs=("earlier", "sdk"))
-async def upgrade(s, how="killed"):
+async def upgrade(s, how="killed", then=None):
     """An earlier release founds and fills a chain, and is killed under load. This one must open all that it stored.
 
     That is archives, pruned stores, a snapshot, a checkpoint, a key with a password, receipts, a queue and a cursor."""
@@ -82,7 +82,9 @@ async def upgrade(s, how="killed"):
     await s.reach(lambda: s.height() > 800, 400, "the chain is long")
     net.start("v2")
     net.follower("trusting", s.all, start=False)
-    net.trust("trusting", await net.checkpoint("v0"))
+    # No earlier release made a checkpoint of a chain with epochs.
+    if not net.genesis.get("epoch_slots"):
+        net.trust("trusting", await net.checkpoint("v0"))
     net.start("trusting")
     s.crowd.watch("trusting")
     s.require(await s.recover("a snapshot and a checkpoint"), "the earlier release does not go on")
@@ -113,6 +115,8 @@ async def upgrade(s, how="killed"):
         program.sdk = SDK
         await program.start()
     payer.order(100)
+    if then:
+        await then(s, payer)
     await payer.drain("the upgrade")
     await s.drain()
     await feed.catch_up()

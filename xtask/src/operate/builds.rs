@@ -48,7 +48,7 @@ impl Builds {
         Ok(sdk)
     }
 
-    /// The release that reads the next wire, or the one after it, which writes it.
+    /// The release that reads the next wire, or the one after it, which writes it. Both have the next rules.
     pub fn next(&self, writes: bool) -> Result<PathBuf> {
         copy_source(&self.source)?;
         for edit in edits(writes) {
@@ -75,7 +75,7 @@ impl Builds {
     }
 }
 
-fn edits(writes: bool) -> [Edit; 4] {
+fn edits(writes: bool) -> [Edit; 5] {
     let edit = |file: &str, replace: &str, with: &str| Edit {
         file: file.into(),
         replace: replace.into(),
@@ -86,6 +86,7 @@ fn edits(writes: bool) -> [Edit; 4] {
     };
     let (version, name) = if writes { (5, "\"next-writer\"") } else { (4, "\"next-reader\"") };
     [
+        edit("crates/protocol/src/parameters.rs", "NEWEST: Self = Self::V5", "NEWEST: Self = Self(6)"),
         edit("crates/node/src/runtime/peers.rs", "env!(\"CARGO_PKG_VERSION\")", name),
         edit(
             "crates/network/src/version.rs",

@@ -10,8 +10,11 @@ use self::builds::Builds;
 use crate::shell;
 
 /// Whatever these stored must open in every later release.
-const EARLIER: [&str; 2] = ["1f00fe2", "bc055182"];
-const STORED_DATA: [&str; 4] = ["upgrade", "upgrade_stopped", "upgrade_stalled", "upgrade_halted"];
+/// Each comes with the stories that earlier ones cannot begin.
+const EARLIER: [(&str, &[&str]); 3] =
+    [("1f00fe2", &[]), ("bc055182", &[]), ("48dd9897", &["upgrade_with_epochs"])];
+const STORED_DATA: [&str; 5] =
+    ["upgrade", "upgrade_and_change", "upgrade_stopped", "upgrade_stalled", "upgrade_halted"];
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -28,15 +31,15 @@ pub fn run(options: &Options) -> Result<()> {
         command.args(stories).arg("--tessel").arg(&present);
         command
     };
-    let mut rolling = play(&["new_wire", "relocation", "second_copy"]);
+    let mut rolling = play(&["new_wire", "new_rules", "relocation", "second_copy"]);
     rolling.env("TESSEL_READER", builds.next(false)?).env("TESSEL_WRITER", builds.next(true)?);
     if let Some(commit) = &options.from {
         rolling.env("TESSEL_PREVIOUS", builds.of_commit(commit)?);
     }
     let mut passed = vec![rolling.status()?.success()];
-    for commit in EARLIER {
+    for (commit, more) in EARLIER {
         let (program, sdk) = (builds.of_commit(commit)?, builds.sdk()?);
-        let mut stories = play(&STORED_DATA);
+        let mut stories = play(&[&STORED_DATA, more].concat());
         passed
             .push(stories.env("TESSEL_EARLIER", program).env("TESSEL_EARLIER_SDK", sdk).status()?.success());
     }

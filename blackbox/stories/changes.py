@@ -1,0 +1,126 @@
+"""Stories in which operators change the parameters of a running chain, as docs/upgrades.md says."""
+
+import asyncio
+from asyncio import sleep
+
+from harness.stage import RETURN_S, story, until
+from stories.upgrades import release, restart, take_over, upgrade
+
+QUICKER = {"blocks_per_slot": 20, "slot_bytes": 8_000_000}
+
+
+async def approve(s, node, parameters):
+    options = [f"--{name.replace('_', '-')}={value}" for name, value in parameters.items()]
+    await asyncio.to_thread(s.net.tessel, "upgrade", "approve", "--home", s.net.nodes[node].home, *options)
+
+
+async def change(s, **parameters):
+    """Every operator approves it. All validators are killed as the first of them enters the new epoch."""
+    net = s.net
+
+    def is_made(said):
+        return parameters.items() <= said.get("parameters", {}).items()
+
+    async def is_counted():
+        return [len(it["approvers"]) for it in (await s.get(last, "/v1/upgrades")).get("changes", [])] == [len(others)]
+
+    async def all_have_it():
+        return all([is_made(await s.get(name, "/v1/upgrades")) for name in net.up(net.nodes)])
+
+    *others, last = s.all
+    for name in others:
+        await approve(s, name, parameters)
+    s.expect(await until(is_counted, RETURN_S), f"{last} does not show who approves")
+    await sleep(3 * s.crowd.slot_s)
+    s.expect(not is_made(await s.get(last, "/v1/upgrades")), "a mere quorum has made the change")
+    entered = asyncio.create_task(s.event(lambda _, event: event["event"] == "entered" and is_made(event)))
+    await approve(s, last, parameters)
+    await entered
+    net.kill(*s.all)
+    net.start(*s.all)
+    s.expect(await s.recover("a change") and await until(all_have_it, RETURN_S), f"not all go on with {parameters}")
+
+
+async def there_and_back(s, payer=None):
+    """Quicker beats, and then slower ones. What was signed before each is paid after it, unless its last slot has passed."""
+    crowd, net = s.crowd, s.net
+    for parameters in QUICKER, {"blocks_per_slot": 3}:
+        if payer:
+            payer.order(300)
+        lasting, brief = (crowd.sign(crowd.spare.pop(), last=crowd.slot() + slots) for slots in (200, 2))
+        await change(s, **parameters)
+        s.expect(await crowd.settle(lasting), "a change has made a transfer expire")
+        s.expect(not await crowd.settle(brief), "a change has revived a transfer")
+        await net.ask("archive", "receipt", crowd.ids[lasting].hex(), "--out", file := f"{lasting}.json")
+        verdict = net.attempt("verify", file, "--genesis", net.genesis_file)
+        s.expect(verdict.returncode == 0, f"a saved receipt does not verify: {verdict.stdout}{verdict.stderr}")
+        await s.recover("a change", least=10)
+
+
+async def note_handovers(s):
+    """The checks verify them, and then each proof in its own epoch."""
+    after = 0
+    while page := (await s.get(s.all[0], f"/v1/handovers?after={after}"))["handovers"]:
+        for handover in page:
+            s.note("handover", value=handover)
+        after += len(page)
+
+
+@story(cores=2)
+async def changes(s):
+    """A chain changes its beats twice under load, and all its validators are killed at each handover."""
+    await s.open(rate=300, size=4, slot_ms=2000, blocks=4)
+    await there_and_back(s)
+    await s.drain()
+    await note_handovers(s)
+
+
+@story(cores=2, needs=("earlier", "sdk"))
+async def upgrade_and_change(s):
+    """A chain that an earlier release founded and filled goes on under this one, and votes itself 20 beats and 8 MB."""
+    await upgrade(s, then=there_and_back)
+    await note_handovers(s)
+
+
+@story(cores=2, needs=("earlier",))
+async def upgrade_with_epochs(s):
+    """The same for a chain of rules 5, which that release has taken through handovers. In the end it gives epochs up."""
+    net, present = s.net, s.net.program
+    net.program, net.genesis_options = release("earlier"), ("--epoch-slots", 12)
+    await s.open(rate=300, size=4, slot_ms=2000)
+    await s.reach(lambda: s.crowd.status["v0"].get("epoch", 0) >= 2, 120, "two epochs have closed")
+    net.kill(*net.nodes)
+    take_over(s, present)
+    net.start(*net.nodes)
+    s.expect(await s.recover("the upgrade"), "not all go on")
+    await there_and_back(s)
+    await change(s, epoch_slots=0)
+    await s.drain()
+    await note_handovers(s)
+
+
+@story(cores=2, needs=("reader",))
+async def new_rules(s):
+    """Six validators of seven vote for the rules of a later release. The seventh and a follower stop, and say what to install."""
+    net, present, later = s.net, s.net.program, release("reader")
+    net.program = later
+    await s.open(rate=300, slot_ms=2000)
+    outdated, rules = [s.all[-1], "follower"], (await s.get("v0", "/v1/upgrades"))["newest_rules"]
+    for name in outdated:
+        await restart(s, name, present)
+    s.require(await s.recover("two releases"), "the two releases do not work together")
+    refusal = net.attempt("upgrade", "approve", "--home", net.nodes[outdated[0]].home, "--rules", rules).stderr
+    s.expect(f"install a release that has version {rules}" in refusal, f"an outdated node approves: {refusal}")
+    s.note("outdated", nodes=outdated, words=(words := f"install a release of Tessel that has version {rules}"))
+    for name in s.all[:-1]:
+        await approve(s, name, {"rules": rules})
+    s.expect(await until(lambda: not net.up(outdated), RETURN_S), "an outdated node goes on")
+    s.expect(await s.recover("the new rules"), "the others do not go on")
+    for name in outdated:
+        s.expect(not await s.first_word(name), f"{name} starts again with the old release")
+        s.expect(sum(words in line for line in net.nodes[name].log()) >= 2, f"{name} does not say what to install")
+    take_over(s, later)
+    net.start(*outdated)
+    s.expect(await s.recover("the later release"), "they do not go on with it")
+    await s.drain()
+    await note_handovers(s)
