@@ -18,6 +18,30 @@ function facts(rows) {
   return element("dl", "", ...given.flatMap(([term, value]) => [element("dt", "", term), element("dd", "", ...[value].flat())]));
 }
 
+const beatsOfEpochs = new Map();
+/** The status with the beats of a block's own epoch, since a handover may have changed them. */
+async function calendarOf(header, status) {
+  const epoch = header.extension?.epoch ?? 0;
+  if (epoch === status.epoch) return status;
+  if (!beatsOfEpochs.has(epoch)) {
+    const parameters = epoch === 0 ? await get("v1/genesis") : (await get(`v1/handovers?after=${epoch - 1}`)).handovers[0].terms.parameters;
+    beatsOfEpochs.set(epoch, parameters.blocks_per_slot);
+  }
+  return { ...status, blocks_per_slot: beatsOfEpochs.get(epoch) };
+}
+
+/** With the handovers that lead to it, so that it can be checked with only the genesis. */
+async function forSaving(proof) {
+  const epoch = proof.finality.header.extension?.epoch ?? 0;
+  const handovers = [];
+  for (let after = -1; after < handovers.length && handovers.length < epoch; ) {
+    after = handovers.length;
+    handovers.push(...(await get(`v1/handovers?after=${after}`)).handovers);
+  }
+  const file = epoch > 0 ? { ...proof, handovers: handovers.slice(0, epoch) } : proof;
+  return URL.createObjectURL(new Blob([JSON.stringify(file)], { type: "application/json" }));
+}
+
 function when(beat, status) {
   const time = timeOf(beat, status);
   return [`${new Date(time).toISOString().replace("T", " ").slice(0, 19)} UTC `, element("span", "quiet", `(${ago(status.time - time)})`)];
@@ -65,12 +89,13 @@ async function block(height, status) {
   const kindOf = (i) => (signed(finalized_by, i) ? "final" : signed(justified_by, i) ? "justified" : "absent");
   const total = (kind) => known.validators.filter((_, i) => kindOf(i) === kind).length;
   const kinds = [["final", "to finalize"], ["justified", "to justify only"], ["absent", "in neither certificate"]];
+  const calendar = await calendarOf(header, status);
   return [
     title(`Block ${count(header.height)}`, pill("final", "good"), steps),
     card("", null, facts({
-      Time: when(header.beat, status),
+      Time: when(header.beat, calendar),
       Proposer: validatorLink(header.proposer),
-      Round: `${count(header.round)}, in slot ${count(Math.floor(header.beat / status.blocks_per_slot))}`,
+      Round: `${count(header.round)}, in slot ${count(Math.floor(header.beat / calendar.blocks_per_slot))}`,
       Body: `${numbered(header.transfers, "transfer")} in ${numbered(header.body.bytes, "byte")}`,
       Hash: code(hash),
       Parent: header.height > 1 ? link(`block/${header.height - 1}`, code(header.parent.hash)) : "The genesis",
@@ -82,14 +107,14 @@ async function block(height, status) {
   ];
 }
 
-let receiptFile = null;
+let proofFile = null;
 async function transfer(id, status) {
   const answer = await askUntil(`v1/transfers/${id}`, status, (it) => it.receipt);
   const unpaid = { pending: "It is not paid yet. This page will say when it is.", expired: "The node says that it was not paid, and never will be." }[answer.status];
   if (unpaid) return [title("Transfer", pill(answer.status, "warn")), card("wide", null, facts({ Id: code(answer.id), Meaning: unpaid }))];
   if (!answer.receipt) return problem("Transfer", answer);
   const { transfer, finality: { header } } = answer.receipt;
-  receiptFile ??= URL.createObjectURL(new Blob([JSON.stringify(answer.receipt)], { type: "application/json" }));
+  proofFile ??= await forSaving(answer.receipt);
   return [
     title("Transfer", pill("final", "good")),
     card("", null, facts({
@@ -98,11 +123,11 @@ async function transfer(id, status) {
       To: accountLink(transfer.to),
       Tag: transfer.tag,
       Block: blockLink(header.height),
-      Time: when(header.beat, status),
+      Time: when(header.beat, await calendarOf(header, status)),
       Nonce: transfer.nonce,
       Id: code(answer.id),
     })),
-    proofCard("receipt", receiptFile, "receipt.json"),
+    proofCard("receipt", proofFile, "receipt.json"),
   ];
 }
 
@@ -115,11 +140,13 @@ async function transfersCard(address, status) {
   const from = whole.code === "history_unavailable" ? status.history_start : 1;
   const page = from > 1 ? await ask(`${route}?${query}&from=${from}`) : whole;
   if (!page.blocks) return card("wide", ["Transfers"], text(sentence(page.message)));
-  const rows = page.blocks.flatMap(({ finality: { header }, entries }) => entries.map(({ transfer, index }) => {
+  const calendars = [];
+  for (const { finality } of page.blocks) calendars.push(await calendarOf(finality.header, status));
+  const rows = page.blocks.flatMap(({ finality: { header }, entries }, place) => entries.map(({ transfer, index }) => {
     const isOwn = transfer.from === address;
     const sign = transfer.from === transfer.to ? "" : isOwn ? "−" : "+";
     return [
-      link(`block/${header.height}?from=${index}`, count(header.height)), when(header.beat, status)[0],
+      link(`block/${header.height}?from=${index}`, count(header.height)), when(header.beat, calendars[place])[0],
       accountLink(isOwn ? transfer.to : transfer.from), sign + units(transfer.amount),
       isOwn ? units(transfer.fee) : "", isOwn ? transfer.nonce : "", transfer.tag ?? "",
     ];
@@ -139,6 +166,8 @@ async function account(address, status) {
   if (!answer.account) return problem("Account", answer);
   const { balance, nonce } = answer.account;
   const isUsed = balance !== "0" || nonce !== "0";
+  const route = `v1/accounts/${answer.account.address}/proof`;
+  if (isUsed && status.epoch > 0) proofFile ??= await forSaving(await get(route));
   return [
     title("Account"),
     card(isUsed ? "" : "wide", null, facts({
@@ -147,7 +176,7 @@ async function account(address, status) {
       "Next nonce": [nonce, small("which is how many transfers it has sent")],
       "As of": answer.height > 0 ? ["block ", blockLink(answer.height)] : "the genesis",
     }), small("Pending transfers are not counted.")),
-    ...(isUsed ? [proofCard("proof", link(`v1/accounts/${answer.account.address}/proof`).href, "balance.json")] : []),
+    ...(isUsed ? [proofCard("proof", proofFile ?? link(route).href, "balance.json")] : []),
     await transfersCard(answer.account.address, status),
   ];
 }
