@@ -2,10 +2,10 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use serde_json::json;
 use tessel_client::Client;
-use tessel_protocol::{Height, TrustedCheckpoint};
+use tessel_protocol::{FeedBlock, Height, Role, TrustedCheckpoint};
 
 use crate::printout::Printout;
 use crate::remote::Prover;
@@ -30,17 +30,24 @@ impl Arguments {
     }
 
     async fn look_up(&self, client: &Client) -> Result<Printout> {
-        ensure!(
-            client.chain().closing_slot().is_none(),
-            "a chain with epochs cannot be joined from a checkpoint yet; start the new node without one"
-        );
         let height = match self.height {
             Some(height) => Height(height),
             None => client.endpoint().status().await?.height,
         };
-        let block = client.block(height).await?.context("the node has no final block at that height")?;
-        let header = block.finality.descendants.last().unwrap_or(&block.finality.header);
-        let trusted = TrustedCheckpoint::new(header.clone(), block.finalization()).verify(client.chain())?;
+        let mut block = client.block(height).await?.context("the node has no final block at that height")?;
+        // No node can start from a block that ends its epoch, so this waits for the next epoch's first.
+        while let Some(closing) = closing_height(&block) {
+            match client.block(closing + 1).await? {
+                Some(next) => block = next,
+                None => tokio::time::sleep(client.chain().slot_duration() / 4).await,
+            }
+        }
+        let header = block.finality.last();
+        let (handovers, bare) = (
+            client.verifier().handovers(header.epoch()),
+            TrustedCheckpoint::new(header.clone(), block.finalization()),
+        );
+        let trusted = TrustedCheckpoint { handovers, ..bare }.verify(client.chain())?;
         save(self.out.as_deref(), &*trusted)?;
         let (height, checkpoint) = (header.height, header.checkpoint());
         let text = format!(
@@ -49,4 +56,9 @@ impl Arguments {
         );
         Ok(Printout::document(text, json!(*trusted)))
     }
+}
+
+/// That of the closing block among those that make this one final, if there is one.
+fn closing_height(block: &FeedBlock) -> Option<Height> {
+    block.finality.headers().find(|it| it.role() != Role::Plain {}).map(|it| it.height)
 }

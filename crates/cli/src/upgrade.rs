@@ -117,10 +117,13 @@ impl Approve {
             None => config.approval().write(&change)?,
         }
         let (needed, size) = (change.needed(&chain, chain.slot_at(tessel_node::now())), chain.size());
-        let text = format!(
+        let mut text = format!(
             "This validator now approves change {}.\nIt is made once {needed} of the {size} validators do. `tessel status` shows who does.",
             describe(&change)
         );
+        if chain.epoch().number == 0 {
+            text += "\nThis will be the chain's first handover. Bridges and older clients cannot follow one: see docs/upgrades.md.";
+        }
         Ok(Printout::new(text, json!({ "id": change.id(), "change": change, "needed": needed })))
     }
 }

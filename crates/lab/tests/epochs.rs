@@ -138,6 +138,27 @@ fn validators_followers_and_feeds_that_are_many_epochs_behind_catch_up() {
     });
 }
 
+/// With no finalize votes around them, the closing blocks are final only through trailing ones. In the end a follower and
+/// a feed have only the one that started from the checkpoint to learn the early epochs from.
+#[test]
+fn a_validator_starts_from_a_checkpoint_after_several_handovers_and_fills_in_every_epoch() {
+    each_story(0..4, |story, seed| {
+        let mut story = story(
+            4,
+            180.0,
+            json!([
+            {"at_s": 7, "do": "mute", "validators": ["0-3"], "kinds": ["finalize_vote"]},
+            {"at_s": 13, "do": "mute", "validators": ["0-3"], "kinds": []},
+            {"at_s": 53, "do": "wipe", "validators": [0]}, {"at_s": 54, "do": "restart", "validators": [0]}]),
+        );
+        (story["from_checkpoint"], story["archives"]) = (json!([0]), json!([0]));
+        story["exchanges"] = ["follower", "feed"]
+            .map(|kind| json!({"kind": kind, "nodes": [0], "eclipsed_until_s": 90}))
+            .into();
+        play(&story, seed, &["starts from a trusted checkpoint"]);
+    });
+}
+
 /// Each side closes the epoch of the fork, or only one does, or the fork is over before it closes.
 #[test]
 fn a_fork_around_a_handover_convicts_a_third_of_one_set() {

@@ -305,7 +305,7 @@ impl Config {
         let Some(path) = &self.checkpoint else { return Ok(None) };
         let read = || {
             anyhow::Ok(
-                files::read_json::<TrustedCheckpoint>(path, files::SMALL, "a checkpoint")?.verify(chain)?,
+                files::read_json::<TrustedCheckpoint>(path, files::LARGE, "a checkpoint")?.verify(chain)?,
             )
         };
         read().map(Some).with_context(|| {

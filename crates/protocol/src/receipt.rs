@@ -23,6 +23,8 @@ pub enum ProofError {
     OtherEpoch { block: u32, known: u32 },
     #[error("the block trails the one that closed its epoch, and is not part of the chain")]
     Trailing,
+    #[error("the block closes its epoch, and no node can start from such a one")]
+    Closing,
     #[error("the proof has handovers, which only a saved file may have")]
     Unfollowed,
     #[error("a handover is invalid: {0}")]

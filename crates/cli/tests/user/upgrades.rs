@@ -75,8 +75,14 @@ fn operators_change_the_beats_and_the_fees_of_a_running_chain() {
     until(|| have_reached(2));
     shell.ok(&format!("init --home follower --network net --http {} --follow {url}", addresses[2]));
     shell.fails("upgrade approve --home follower --least-fee 1", "only validators");
+    shell.ok(&format!("checkpoint --node {url} --out follower/checkpoint.json"));
+    shell.write(
+        "follower/config.toml",
+        "checkpoint = \"checkpoint.json\"\n".to_owned() + &shell.read("follower/config.toml"),
+    );
     let mut node = shell.start("node --home follower");
-    node.wait_until(|| shell.status(&follower).0 == 0);
+    node.wait_until(|| matches!(shell.status(&follower), (0, status) if status["headers_start"] == 1));
+    until(|| node.errors().contains("starts from a trusted checkpoint"));
     assert_eq!(pay(&follower, "third.json"), "120");
     drop((node, nodes));
     shell.ok("verify first.json second.json third.json --genesis net/genesis.json");

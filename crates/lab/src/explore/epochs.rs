@@ -20,5 +20,5 @@ pub fn with_epochs(mut scenario: Scenario, seed: u64) -> Scenario {
 /// Leaves out what knows of one epoch only.
 pub(super) fn allow_handovers(scenario: &mut Scenario) {
     scenario.byzantine.retain(|group| group.behaviour != Behaviour::PrivateBranch);
-    (scenario.from_checkpoint, scenario.strays) = (None, None);
+    scenario.strays = None;
 }

@@ -1,13 +1,14 @@
 //! S6: starting from a trusted checkpoint, and filling in the headers before it, newest first.
 //!
 //! Each header names its parent, so no peer can fill in another history. Their certificates come in as all others
-//! do, so a fork in the hole is found as soon as the hole is filled that far.
+//! do, or are compared with the store if their epoch has closed. So a fork in the hole is found as soon as the hole is filled that far.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use tessel_protocol::{Header, Height, Round, TrustedCheckpoint, Verified};
+use tessel_protocol::{Certificate, Chain, Header, Height, Round, TrustedCheckpoint, Verified};
+use tessel_store::{Batch, Store, StoreError};
 
 use super::disk::Synced;
 use super::{Blocks, Tip};
@@ -31,12 +32,43 @@ impl Hole {
 }
 
 impl Blocks {
+    /// Takes an empty store to the checkpoint's epoch, if that is not the first. It waits for the disk, since a node's
+    /// epoch is its store's. Says whether it did.
+    pub fn inherit(
+        store: &Store,
+        chain: &Chain,
+        trusted: &Verified<TrustedCheckpoint>,
+    ) -> Result<bool, StoreError> {
+        let is_new = store.anchored()?.is_none()
+            && store.certificates_from(0, 1)?.is_empty()
+            && store.stored_after(Round(0))?.is_empty()
+            && store.evidence()?.is_none_or(|evidence| !evidence.proves_fork(chain));
+        if !is_new || trusted.handovers.is_empty() {
+            return Ok(false);
+        }
+        let mut batch = Batch::default();
+        batch.trust(trusted.header.clone().into());
+        for epoch in 0..=trusted.header.epoch() {
+            trusted.certificates_in(epoch).for_each(|certificate| batch.certificate(certificate));
+            trusted
+                .handovers
+                .get(epoch as usize)
+                .into_iter()
+                .for_each(|it| batch.handover(it.clone().into()));
+        }
+        store.write(batch).map(|()| true)
+    }
+
     /// A node with no certificate and no block starts from the checkpoint. Any other only compares it with what it has.
+    /// It must be of this node's epoch, or of one that follows from that.
     pub fn trust(&mut self, cx: &mut Context, trusted: &Verified<TrustedCheckpoint>) -> Step {
         let is_new = self.certificates.recent().next().is_none()
             && self.store.stored_after(Round(0))?.is_empty()
+            && trusted.handovers.is_empty()
             && !self.is_halted;
-        trusted.certificates().try_for_each(|certificate| self.accept(cx, certificate))?;
+        trusted
+            .certificates_in(cx.chain.epoch().number)
+            .try_for_each(|certificate| self.accept(cx, certificate))?;
         let header = Arc::new(trusted.header.clone());
         if is_new && let Some(hole) = Hole::before(Arc::clone(&header)) {
             let checkpoint = header.checkpoint();
@@ -51,6 +83,12 @@ impl Blocks {
     pub fn add_recovered(&mut self, OldBlock { header, body, transfers }: &OldBlock) {
         let batch = self.disk.batch_then(Synced::Recovered(header.height));
         batch.recover(Arc::clone(header), body.clone(), Arc::clone(transfers));
+    }
+
+    pub fn add_old_certificate(&mut self, epoch: u32, certificate: Verified<Certificate>) {
+        if !self.is_halted {
+            self.disk.batch().old_certificate(epoch, certificate);
+        }
     }
 
     pub fn prune(&mut self, heights: Range<Height>) {
@@ -75,8 +113,8 @@ impl Blocks {
         let Some(Hole { oldest, waiting }) = self.hole.as_mut().filter(|_| !self.is_halted) else { return };
         waiting.insert(header.round, header);
         while let Some(parent) = waiting.remove(&oldest.parent.round)
-            && oldest.extends(&cx.chain, Some(&parent))
-            && (parent.height > Height(1) || parent.extends(&cx.chain, None))
+            && oldest.extends(&cx.chain.of(oldest), Some(&parent))
+            && (parent.height > Height(1) || parent.extends(cx.chain.at_genesis(), None))
         {
             cx.emit(Event::Backfilled { checkpoint: oldest.parent, parent: parent.parent });
             self.disk.batch().backfill(Arc::clone(&parent));

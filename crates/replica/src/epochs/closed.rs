@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tessel_protocol::{Certificate, Chain, Evidence, Offence, ValidatorId, Verified};
+use tessel_store::StoreError;
 
 use crate::chain::Blocks;
 use crate::context::Context;
@@ -24,6 +25,13 @@ pub struct Closed {
     /// The peers that were shown it in this slot, and those that have shown a fork themselves.
     warned: BTreeSet<ValidatorId>,
     aware: BTreeSet<ValidatorId>,
+}
+
+fn conflict(blocks: &Blocks, chain: &Chain, theirs: &Certificate) -> Result<Option<Offence>, StoreError> {
+    let (store, number) = (blocks.store().in_epoch(chain.epoch().number), theirs.vote.span().target);
+    let near = [store.certificates_before(number, 1)?, store.certificates_from(number, 2)?].concat();
+    let ours = near.iter().find(|ours| ours.vote.conflict(&theirs.vote).is_some());
+    Ok(ours.map(|ours| Offence::votes(Certificate::clone(ours), theirs.clone())))
 }
 
 impl Closed {
@@ -53,20 +61,27 @@ impl Closed {
             self.accuse(cx, blocks, from, chain, offence.clone());
             return Ok(());
         }
-        let store = blocks.store().in_epoch(chain.epoch().number);
         for theirs in message.certificates().filter(|it| it.signers.count() >= chain.quorum()) {
-            let number = theirs.vote.span().target;
-            let near = [store.certificates_before(number, 1)?, store.certificates_from(number, 2)?].concat();
-            if let Some(ours) = near.iter().find(|ours| ours.vote.conflict(&theirs.vote).is_some()) {
-                self.accuse(
-                    cx,
-                    blocks,
-                    from,
-                    chain,
-                    Offence::votes(Certificate::clone(ours), theirs.clone()),
-                );
+            if let Some(offence) = conflict(blocks, chain, theirs)? {
+                self.accuse(cx, blocks, from, chain, offence);
                 break;
             }
+        }
+        Ok(())
+    }
+
+    /// The same for one that has been verified.
+    pub fn on_verified(
+        &mut self,
+        cx: &mut Context,
+        blocks: &Blocks,
+        epoch: u32,
+        certificate: &Certificate,
+    ) -> Step {
+        if let Some(chain) = cx.chain.in_epoch(epoch)
+            && let Some(Ok(offence)) = conflict(blocks, &chain, certificate)?.map(|it| it.verify(&chain))
+        {
+            self.add(cx, blocks, &chain, &offence);
         }
         Ok(())
     }

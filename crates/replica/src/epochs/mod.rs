@@ -12,6 +12,7 @@
 
 mod closed;
 mod early;
+mod inherited;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use tessel_protocol::{Chain, Evidence, ValidatorId};
 
 use self::closed::Closed;
 use self::early::Early;
+use self::inherited::Inherited;
 use crate::chain::Blocks;
 use crate::context::Context;
 use crate::interface::{Fault, Recipients, Step};
@@ -34,6 +36,7 @@ use crate::work::of_tip;
 pub struct Epochs {
     pub closed: Closed,
     early: Early,
+    inherited: Inherited,
     /// The peers that were polled in this slot, each with the closed epoch that it was about.
     polled: BTreeSet<(ValidatorId, u32)>,
     /// Whether a peer that is ahead has brought a poll forward in this slot.
@@ -82,6 +85,7 @@ impl Epochs {
     ) -> Step {
         let epoch = chain.epoch().number;
         self.closed.compare(cx, blocks, from, chain, message)?;
+        self.inherited.on_message(cx, from, chain, message);
         match message {
             Message::Ask(request @ (Request::Poll { .. } | Request::Pieces { .. })) => {
                 cx.notify(Notice::Asked { from, epoch, request: request.clone() })
@@ -115,11 +119,12 @@ impl Epochs {
     }
 
     /// A slot has begun.
-    pub fn enter(&mut self, cx: &mut Context) {
+    pub fn enter(&mut self, cx: &mut Context, blocks: &Blocks) -> Step {
         self.polled.clear();
         self.has_hurried = false;
         self.early.age();
         self.closed.enter(cx);
+        self.inherited.ask(cx, blocks)
     }
 
     /// An epoch has closed with this evidence. Returns the messages that came before the next began.

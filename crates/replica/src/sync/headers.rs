@@ -146,8 +146,7 @@ impl Headers {
             return Ok(());
         }
         let held = blocks.get(&link.target());
-        // Its certificates cannot be checked here, and need not be.
-        if header.epoch() != cx.chain.epoch().number {
+        if !needs_certificates(cx, blocks, header) {
             if body.is_some() && held.is_some_and(|held| !held.is_whole()) {
                 self.waiting
                     .insert(header.round, (from, JustifiedBlock { finalized: None, ..block.clone() }));
@@ -187,8 +186,11 @@ impl Headers {
             let Some(check @ Check { from, .. }) = checks.find(|it| !self.checking.contains_key(it)) else {
                 break;
             };
-            let rounds: Vec<_> =
-                in_turn().filter(|(_, it)| it.0 == from).map(|(round, _)| *round).take(MAX_PIECES).collect();
+            let mut headers = in_turn().filter(|(_, it)| it.0 == from).map(|(_, it)| &it.1.header).peekable();
+            let epoch = headers.peek().map(|header| header.epoch());
+            let rounds = Vec::from_iter(
+                headers.filter(|it| Some(it.epoch()) == epoch).map(|it| it.round).take(MAX_PIECES),
+            );
             let mut batch: Vec<_> = rounds
                 .iter()
                 .filter_map(|round| self.waiting.remove(round))
@@ -199,7 +201,7 @@ impl Headers {
             }
             self.checking
                 .insert(check, batch.iter().map(|it| (it.header.parent.round, it.header.round)).collect());
-            let segment = news_in(blocks, batch)?;
+            let segment = news_in(cx, blocks, batch)?;
             cx.work(Task::CheckSegment { from, segment, is_urgent });
         }
         Ok(())
@@ -234,12 +236,17 @@ impl CatchUp {
         segment: Option<CheckedSegment>,
     ) {
         self.headers.checking.remove(&Check { from, is_urgent });
-        let Some(CheckedSegment { certificates, fetched }) = segment else {
+        let Some(CheckedSegment { closed_epoch, certificates, fetched }) = segment else {
             self.headers.waiting.retain(|_, (sender, _)| *sender != from);
             self.headers.postponed.retain(|_, (sender, _)| *sender != from);
             return cx.distrust(from);
         };
-        certificates.into_iter().for_each(|certificate| cx.notify(Notice::Verified(certificate)));
+        for certificate in certificates {
+            cx.notify(match closed_epoch {
+                Some(epoch) => Notice::VerifiedOld { epoch, certificate },
+                None => Notice::Verified(certificate),
+            });
+        }
         cx.notify(Notice::Fetched { from, fetched });
     }
 
@@ -249,16 +256,29 @@ impl CatchUp {
     }
 }
 
-/// Leaves out each certificate that is known, or that a child in the batch carries.
-fn news_in(blocks: &Blocks, batch: Vec<JustifiedBlock>) -> Result<Segment, tessel_store::StoreError> {
-    let carried = batch.iter().filter_map(|block| block.header.parent_certificate.as_ref());
+/// Of an epoch that has closed only bodies are of use, unless this node started from a checkpoint after it.
+fn needs_certificates(cx: &Context, blocks: &Blocks, header: &Header) -> bool {
+    header.epoch() == cx.chain.epoch().number
+        || (blocks.lacks_earlier(cx, header.round)
+            && header.epoch() == cx.chain.of_round(header.round).epoch().number)
+}
+
+/// The batch is of one epoch. Leaves out each certificate that is known, or that a child in the batch carries.
+fn news_in(
+    cx: &Context,
+    blocks: &Blocks,
+    batch: Vec<JustifiedBlock>,
+) -> Result<Segment, tessel_store::StoreError> {
+    let checked = batch.iter().filter(|it| needs_certificates(cx, blocks, &it.header));
+    let carried = checked.filter_map(|block| block.header.parent_certificate.as_ref());
     let (carried, mut segment): (Vec<_>, _) = (carried.map(|it| it.vote).collect(), Segment::default());
     for JustifiedBlock { header, justified, finalized, body } in batch {
         let Certificate { vote, .. } = justified;
-        if header.epoch() != blocks.store().epoch() {
+        if !needs_certificates(cx, blocks, &header) {
             segment.bodies.extend(body.map(|body| (vote.target(), body)));
             continue;
         }
+        segment.closed_epoch = Some(header.epoch()).filter(|&epoch| epoch < cx.chain.epoch().number);
         let is_news = !carried.contains(&vote) && !blocks.certificates().knows(&vote)?;
         segment.certificates.extend(is_news.then_some(justified).into_iter().chain(finalized));
         segment.bodies.extend(body.map(|body| (vote.target(), body)));

@@ -8,6 +8,8 @@ use tessel_protocol::{Certificate, Chain, Checkpoint, Header, MAX_BODY_BYTES, Ve
 
 #[derive(Default)]
 pub struct Segment {
+    /// That of its headers and certificates, if it has closed. They then fill the hole before a trusted checkpoint.
+    pub closed_epoch: Option<u32>,
     pub headers: Vec<Header>,
     /// Those that no header here carries.
     pub certificates: Vec<Certificate>,
@@ -17,6 +19,7 @@ pub struct Segment {
 }
 
 pub struct CheckedSegment {
+    pub closed_epoch: Option<u32>,
     /// Those that the headers carry, too.
     pub certificates: Vec<Verified<Certificate>>,
     pub fetched: FetchedBlocks,
@@ -37,8 +40,9 @@ impl Segment {
 }
 
 pub fn check(chain: &Chain, segment: Segment) -> Option<CheckedSegment> {
+    let chain = &chain.in_epoch(segment.closed_epoch.unwrap_or(chain.epoch().number))?;
     let certificates = Certificate::verify_all(segment.unverified().cloned().collect(), chain)?;
-    let Segment { headers, bodies, .. } = segment;
+    let Segment { closed_epoch, headers, bodies, .. } = segment;
     let header = |header: Header| header.is_well_formed(chain).then(|| header.into());
     let body = |(block, bytes): (Checkpoint, Bytes)| {
         let rules = chain.of_round(block.round).rules();
@@ -46,5 +50,5 @@ pub fn check(chain: &Chain, segment: Segment) -> Option<CheckedSegment> {
     };
     let headers = headers.into_iter().map(header).collect::<Option<_>>()?;
     let bodies = bodies.into_iter().map(body).collect::<Option<_>>()?;
-    Some(CheckedSegment { certificates, fetched: FetchedBlocks { headers, bodies } })
+    Some(CheckedSegment { closed_epoch, certificates, fetched: FetchedBlocks { headers, bodies } })
 }
