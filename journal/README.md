@@ -10,6 +10,7 @@ The command line's changed tests are in [changed-tests/cli.md](changed-tests/cli
 The tests that changed with version 4 of the formats are in [changed-tests/formats.md](changed-tests/formats.md).
 So do [those of the black-box check](changed-tests/black-box.md), and [those of the store](changed-tests/store.md).
 Those that changed with twenty beats are in [changed-tests/twenty-beats.md](changed-tests/twenty-beats.md).
+Those that changed with upgrades are in [changed-tests/upgrades.md](changed-tests/upgrades.md).
 Those of catching up are in [changed-tests/catching-up.md](changed-tests/catching-up.md).
 Those of the keepers are in [changed-tests/history.md](changed-tests/history.md), and their second reading in [changed-tests/archives.md](changed-tests/archives.md).
 
@@ -125,7 +126,7 @@ Those of the keepers are in [changed-tests/history.md](changed-tests/history.md)
 | [111](111-verifying-handovers.md) | How does a receipt verify after its validators have changed? | It carries its handovers, which only the reader of a file follows | Yes. Retired keys are still trusted |
 | [112](112-what-nodes-still-need-for-epochs.md) | What do nodes still need to make a handover? | A list for each part, and three things to decide first | Built in [113](113-handing-over.md), for equal sets |
 | [113](113-handing-over.md) | How does a running node go from one epoch to the next? | Its voting parts begin anew, and one part keeps other epochs from the rest | Yes, with `epoch_slots` |
-| [114](114-what-epochs-still-need.md) | What do epochs still need? | Signals, changing sets, and clients that follow | None of it is built |
+| [114](114-what-epochs-still-need.md) | What do epochs still need? | Signals, changing sets, and clients that follow | Replaced by 145 and 148 |
 | [115](115-testing-handovers.md) | Do the promises hold across handovers? | In the simulator, and in small models | Yes |
 | [116](116-disks-as-an-operator-meets-them.md) | Do the new store and the keepers hold up in an operator's hands? | No false verdict. Four faults were found and mended, three of them with lost or read-only eras | Yes. It lists what is open |
 | [117](117-the-defaults-tried-by-a-stranger.md) | Do the new defaults hold for someone who did not write them? | Paying once and the watchers did. Seven other faults are mended | Four gaps are left, and listed |
@@ -133,6 +134,10 @@ Those of the keepers are in [changed-tests/history.md](changed-tests/history.md)
 | [125](125-twenty-beats.md) | What had assumed a block a second? | Windows and rations now follow the parameters. Catching up costs five times the headers | 20 blocks and 8 MB for new chains |
 | [128](128-a-drill-that-explains-its-wait.md) | How can one run name its bottleneck, and with a cheap driver? | Stages from the cut, a wait's legs, and gauges in each process. The driver takes 22 µs for 77 | Yes |
 | [130](130-what-limits-ten-thousand-a-second.md) | What limits 10,000 a second among 1,200? | Not run yet | |
+| [145](145-changes-without-a-registry.md) | How does a running chain change its parameters? | One block carries five sixths' approvals, and closes the epoch | Yes |
+| [146](146-what-copied-the-parameters.md) | What had copied the parameters? | The pool, pruning, snapshots, fees, and a timer. Checkpoints now cross epochs | Yes |
+| [147](147-testing-changes.md) | Do the promises hold across a change? | In the simulator, and on chains of two earlier releases | Yes |
+| [148](148-what-seats-still-need.md) | What do seats still need? | A registry, under rules 6, and no new format | None of it is built |
 | [155](155-the-sdk-across-handovers.md) | How do the SDK and its queue follow a handover, and read statements? | A chain for each epoch, and times in place of beats | They go on through two votes on a devnet |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
@@ -358,3 +363,4 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B266](B266-accounts-lost-to-a-hash.md) | `tessel genesis` left accounts out in silence | Fixed |
 | [B275](B275-thousands-of-blocks-behind.md) | A needed validator that is thousands of blocks behind is late on a crowded host | Open |
 | [B276](B276-two-bodies-at-one-offset.md) | A store could swap the bodies of an empty block and its rival | Fixed |
+| [B300](B300-replay-checked-only-the-rules.md) | Replay checked only the rules of any chain of version 4 | Fixed |

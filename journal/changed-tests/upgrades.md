@@ -1,0 +1,12 @@
+# Tests that changed with upgrades
+
+None has had a second reader yet.
+
+| Test | Old | New | Why |
+|---|---|---|---|
+| `a_node_stops_at_a_handover_to_rules_that_it_lacks` | It stops at once, and stores no handover | It is shown the terms, stores the handover, and stops with the version's number | A header alone no longer tells a change that it can follow from one that it cannot. `a_node_stops_at_terms_that_its_rules_cannot_have_made` has the old assertions |
+| `a_validator_moves_with_its_history` | The export has no `witness` | It has one | Any chain may come to a handover |
+| The stories of `lab/tests/epochs.rs` | Played with timed epochs | The same, and again with changes from version 3 | |
+| The lab's checker | Read every beat by the genesis | By the block's epoch | It is the same where beats do not change |
+| The black box's `votes_never_conflict` and `proposes_once_in_a_round` | Compared all of a validator's signatures | Those of one epoch | Trailing blocks share rounds with the next epoch's first (E1). No earlier story has a second epoch |
+| The black box's `no_node_fails` | No node may end | But for those that the story has named as outdated, with the words that say what to install | Only `new_rules` names any |
