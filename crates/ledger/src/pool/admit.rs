@@ -15,6 +15,8 @@ use crate::Refusal;
 /// cheapest if it pays a tenth more than any. One that can run, where none of them can, is taken all
 /// the same: it is how a sender gets past its overdrafts.
 const MAX_RIVALS: usize = 4;
+/// Two reports of one transfer's age may differ by so much, which is not worth ranking its sender again.
+const AGE_TOLERANCE_MS: u64 = 50;
 
 impl Pool {
     /// Takes in a transfer that has only just been sent.
@@ -45,7 +47,7 @@ impl Pool {
         self.arrivals += 1;
         let newcomer = || {
             self.numbers.insert(transfer.from, number);
-            Sender::new(account.into(), self.progress_ms, self.credits.of(number))
+            Sender::new(account.into(), self.progress_ms, self.credits.until(number, account.nonce))
         };
         let sender = self.senders.entry(number).or_insert_with(newcomer);
         sender.valid_until = sender.valid_until.min(transfer.last_valid_slot);
@@ -82,7 +84,7 @@ impl Pool {
         if holder == Origin::Client {
             return Some(Ok(()));
         }
-        self.senders.get_mut(&key.sender)?.is_stale |= since < entry.since;
+        self.senders.get_mut(&key.sender)?.is_stale |= since + AGE_TOLERANCE_MS < entry.since;
         (entry.since, entry.offered) = (entry.since.min(since), now);
         if origin == Origin::Client {
             self.hand_over(key, origin);

@@ -31,6 +31,11 @@ impl Credits {
         }
     }
 
+    /// The last nonce that is earned by a sender whose next is `nonce`.
+    pub fn until(&self, sender: AccountNumber, nonce: u64) -> u64 {
+        nonce.saturating_add(self.of(sender).into())
+    }
+
     /// Twice, so that a wallet which starts, or speeds up, is believed in step with what it pays.
     pub fn of(&self, sender: AccountNumber) -> u32 {
         2 * [&self.latest, &self.previous].into_iter().filter_map(|paid| paid.get(&sender)).sum::<u32>()

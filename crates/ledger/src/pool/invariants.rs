@@ -52,6 +52,14 @@ impl Pool {
             "is runnable, and not counted as paid",
         )?;
         require(self.rooms.of(entry.origin).files(key, entry), "is not filed by its origin and rank")?;
+        require(sender.is_stale || entry.earned == sender.has_earned(key.nonce), "is judged by old credit")?;
+        let is_sole = entry.runnable && key.nonce == account.nonce && sender.ahead.nonce == key.nonce + 1;
+        require(
+            sender.is_stale
+                || !is_sole
+                || transfer.cost() == account.balance.checked_sub(sender.ahead.balance),
+            "leaves its sender another balance than the pool thinks",
+        )?;
         require(sender.valid_until <= transfer.last_valid_slot, "would outlive its last slot")?;
         let payable =
             transfer.nonce == account.nonce && transfer.cost().is_some_and(|cost| cost <= account.balance);

@@ -28,6 +28,10 @@ impl Market {
         Self { crowded_bytes, fees: Vec::new(), bytes: 0, latest: None, previous: None }
     }
 
+    pub fn is_crowded(&self) -> bool {
+        self.latest.or(self.previous).is_some()
+    }
+
     pub fn next_slot(&mut self) {
         self.fees.clear();
         self.bytes = 0;

@@ -93,8 +93,10 @@ pub(super) struct Sender {
     floor: Bid,
     /// [`Pool::progress_ms`] when its account last changed, or it joined the pool.
     pub moved_ms: u64,
-    /// The widest gap at which its transfers are earned.
-    pub credit: u32,
+    /// The last nonce at which its transfers are earned.
+    pub earned_until: u64,
+    /// The block that is being settled has paid some of them.
+    pub was_paid: bool,
     /// None of its transfers has an earlier last valid slot.
     pub valid_until: Slot,
     /// When its transfers so far would have come at one sender's rate.
@@ -108,13 +110,14 @@ pub(super) struct Sender {
 }
 
 impl Sender {
-    pub fn new(account: Means, moved_ms: u64, credit: u32) -> Self {
+    pub fn new(account: Means, moved_ms: u64, earned_until: u64) -> Self {
         Self {
             account,
             ahead: account,
             floor: Bid::BEST,
             moved_ms,
-            credit,
+            earned_until,
+            was_paid: false,
             valid_until: Slot(u32::MAX),
             queued_us: 0,
             is_idle: false,
@@ -133,7 +136,7 @@ impl Sender {
     }
 
     pub fn has_earned(&self, nonce: u64) -> bool {
-        nonce.saturating_sub(self.account.nonce) <= self.credit.into()
+        nonce <= self.earned_until
     }
 
     /// The rank of a transfer that is not runnable.
@@ -160,6 +163,16 @@ impl Sender {
             Some((key, Rank::Due(self.floor)))
         };
         std::iter::from_fn(next).collect()
+    }
+
+    /// One of its runnable transfers is final. If it was the first, the others run as before.
+    pub fn pay(&mut self, transfer: &Transfer) {
+        if self.is_stale || !self.account.can_pay(transfer) {
+            return self.lose(transfer);
+        }
+        self.was_paid = true;
+        self.account.nonce += 1;
+        self.account.balance -= transfer.amount + transfer.fee;
     }
 
     /// One of its runnable transfers has left the pool.
@@ -206,8 +219,8 @@ impl Pool {
     /// Works out afresh the ranks of each stale sender's transfers.
     pub(super) fn rank_again(&mut self) {
         for (&number, sender) in self.senders.iter_mut().filter(|(_, sender)| sender.is_stale) {
-            let Sender { account, moved_ms, credit, is_idle, queued_us, .. } = *sender;
-            *sender = Sender { is_idle, queued_us, ..Sender::new(account, moved_ms, credit) };
+            let Sender { account, moved_ms, earned_until, is_idle, queued_us, .. } = *sender;
+            *sender = Sender { is_idle, queued_us, ..Sender::new(account, moved_ms, earned_until) };
             let mut runnable = sender.run(number, &self.entries).into_iter().peekable();
             for (&key, entry) in self.entries.range_mut(Key::all_of(number)) {
                 let (transfer, runs) = (&entry.signed.transfer, runnable.next_if(|&(next, _)| next == key));

@@ -6,6 +6,7 @@
 //! cost its sender anything, so among them the origin with the most loses its worst, and floods displace each other.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 
 use super::rank::Rank;
 use super::{Entry, Key, Origin};
@@ -187,11 +188,11 @@ impl Rooms {
         merge(self.clients.runnable.iter(), self.peers.runnable.iter())
     }
 
-    /// Every transfer of a client, best first.
-    pub fn of_clients(&self, only_runnable: bool) -> impl Iterator<Item = Place> {
-        let Room { runnable, near, far, .. } = &self.clients;
+    /// Every transfer of a client from some place on, best first.
+    pub fn of_clients(&self, from: Bound<Place>, only_runnable: bool) -> impl Iterator<Item = Place> {
+        let (Room { runnable, near, far, .. }, range) = (&self.clients, (from, Bound::Unbounded));
         let waiting = near.places.values().chain(far.places.values()).filter(move |_| !only_runnable);
-        merge(runnable.iter(), waiting.flatten())
+        merge(runnable.range(range), waiting.flat_map(move |places| places.range(range)))
     }
 }
 

@@ -2,8 +2,8 @@
 
 use tessel_protocol::{AccountNumber, Slot, TransferId};
 
-use super::rank::Means;
-use super::{Key, Origin, Pool};
+use super::rank::{Means, Rank, Sender};
+use super::{Entries, Key, Origin, Pool};
 use crate::{Executed, Refusal, State};
 
 /// A sender is idle once the chain has gone on for the time of this many slots, and not changed its account.
@@ -17,7 +17,7 @@ impl Pool {
         let before = self.client_len();
         for id in block.transfers.ids() {
             if let Some((key, _)) = self.find(id) {
-                self.remove(key);
+                self.take_out(key, Sender::pay);
             }
         }
         self.allowance.paid(before - self.client_len());
@@ -65,16 +65,30 @@ impl Pool {
                 false => continue,
             };
             let slots = (self.progress_ms - sender.moved_ms) / self.slot_ms;
-            let has_moved = account != sender.account;
+            let has_moved = std::mem::take(&mut sender.was_paid) || account != sender.account;
+            let expected = std::mem::replace(&mut sender.account, account);
+            let was_earned_until = sender.earned_until;
             if has_moved {
-                (sender.account, sender.moved_ms) = (account, self.progress_ms);
+                sender.moved_ms = self.progress_ms;
             }
-            if has_moved || sender.credit > 0 {
-                let credit = self.credits.of(number);
-                sender.is_stale |= std::mem::replace(&mut sender.credit, credit) != credit;
+            if has_moved || sender.earned_until > account.nonce {
+                sender.earned_until = self.credits.until(number, account.nonce);
             }
             let is_idle = !has_moved && slots >= IDLE_SLOTS;
-            if has_moved || is_idle != sender.is_idle || sender.valid_until <= self.slot {
+            let is_due = is_idle != sender.is_idle || sender.valid_until <= self.slot;
+            if !has_moved && !is_due && sender.earned_until == was_earned_until {
+                continue;
+            }
+            let is_as_expected = account.nonce == expected.nonce && account.balance >= expected.balance;
+            let all_run = !(sender.is_stale || sender.is_waiting || sender.is_idle);
+            if is_as_expected && all_run && !is_due && !was_held_down(&self.entries, number) {
+                sender.ahead.balance += account.balance - expected.balance;
+                let (low, high) =
+                    (was_earned_until.min(sender.earned_until), was_earned_until.max(sender.earned_until));
+                for (&key, entry) in self.entries.range_mut(Key::span(number, low, high)) {
+                    self.rooms.refile(key, entry, entry.rank, entry.runnable, sender.has_earned(key.nonce));
+                }
+            } else {
                 (sender.is_idle, sender.is_stale) = (is_idle, true);
                 let last = if sender.valid_until <= self.slot { u64::MAX } else { account.nonce };
                 dead.extend(self.entries.range(Key::span(number, 0, last)).filter_map(|(&key, entry)| {
@@ -96,4 +110,11 @@ impl Pool {
         self.rank_again();
         failed
     }
+}
+
+/// Whether a sender's first transfer ranks by the lower fee of one that has been paid.
+fn was_held_down(entries: &Entries, sender: AccountNumber) -> bool {
+    let first = entries.range(Key::all_of(sender)).next();
+    first
+        .is_some_and(|(_, entry)| !matches!(entry.rank, Rank::Due(bid) if { bid.fee } == { entry.bid().fee }))
 }

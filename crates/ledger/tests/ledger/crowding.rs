@@ -405,3 +405,27 @@ fn a_pool_has_room_for_a_slots_worth() {
     let limits = [Node::new(1, 1), Node::quick(1)].map(|node| PoolLimits::default().on(&node.chain).clients);
     assert_eq!(limits, [80_000, 106_640]);
 }
+
+#[test]
+fn a_dear_transfer_ranks_by_its_own_fee_once_the_cheap_one_before_it_is_paid() {
+    let mut node = Node::new(3, RICH_BALANCE);
+    offer(&mut node, Origin::Client, 1, 0, 1).unwrap();
+    let block = node.build(100);
+    offer(&mut node, Origin::Client, 1, 1, 9).unwrap();
+    offer(&mut node, Origin::Client, 2, 0, 5).unwrap();
+    assert_eq!(wallets(&forwarded(&mut node, 1)), [2, 1, 1]);
+    node.settle(&block);
+    assert_eq!(wallets(&forwarded(&mut node, 2)), [1, 2]);
+}
+
+#[test]
+fn while_blocks_are_crowded_a_new_transfer_is_forwarded_only_if_it_passes_the_backlog() {
+    let (mut node, mut elsewhere) = (Node::among(1_200, 5), Node::among(1_200, 5));
+    (0..22_000).for_each(|nonce| elsewhere.submit(1, nonce).unwrap());
+    node.settle(&elsewhere.step().0);
+    (0..200).for_each(|nonce| node.submit(2, nonce).unwrap());
+    assert_eq!(forwarded(&mut node, 2).len(), 64);
+    offer(&mut node, Origin::Client, 3, 0, 1).unwrap();
+    offer(&mut node, Origin::Client, 4, 0, 2).unwrap();
+    assert_eq!(wallets(&forwarded(&mut node, 2)), [4]);
+}
