@@ -90,9 +90,9 @@ impl Draft {
         self.run(body, |_| true)
     }
 
-    /// Stamps a block that holds nothing yet, and returns the bytes that its body must begin with.
+    /// Stamps a block, once, and returns the bytes that its body must begin with.
     pub fn stamp(&mut self, stamp: Hash) -> Vec<u8> {
-        (self.stamp, self.bytes) = (Some(stamp), STAMP_BYTES);
+        (self.stamp, self.bytes) = (Some(stamp), self.bytes + STAMP_BYTES);
         write_stamp(stamp)
     }
 

@@ -29,7 +29,7 @@ pub use compact::{STAMP_BYTES, operations};
 pub use draft::{Draft, Executed};
 pub use excerpt::{Excerpt, account_paths, outline_length};
 pub use offers::{Offer, Offers};
-pub use pool::{Forward, Origin, Pool, PoolLimits, Turn};
+pub use pool::{Filled, Forward, Origin, Pool, PoolLimits, Turn};
 pub use refusal::{InvalidBlock, Refusal};
 pub use replay::Replay;
 pub use rewind::take_back;

@@ -34,6 +34,7 @@ fn a_batch_of_transfers_is_bounded() {
         Transfer { chain, from, to: from, amount: 0, fee: 0, nonce: 0, last_valid_slot: Slot(1), tag: None };
     let signed = SignedTransfer { transfer, signature: WalletSignature([0; 64]) };
     holds_at_most(64, |count| Message::Transfers {
+        serial: 0,
         batch: None,
         offers: std::iter::repeat_n(signed, count).collect(),
     });

@@ -63,7 +63,10 @@ impl Payer {
 
 fn offer(hand: &mut Hand, to: ValidatorId, transfers: &[SignedTransfer]) {
     for chunk in transfers.chunks(Offers::ALWAYS_FIT) {
-        hand.send(vec![to], Message::Transfers { batch: Some(1), offers: chunk.iter().copied().collect() });
+        hand.send(
+            vec![to],
+            Message::Transfers { serial: 0, batch: Some(1), offers: chunk.iter().copied().collect() },
+        );
     }
 }
 

@@ -42,7 +42,10 @@ impl Pool {
             return outcome;
         }
         let (number, account) = self.screen(&transfer)?;
-        let displaced = self.displaced_rival(number, &transfer)?;
+        let rivals = self.entries.range(Key::rivals(number, transfer.nonce));
+        let least_rival = rivals.map(|(_, rival)| rival.signed.transfer.fee).min();
+        let displaced = if least_rival.is_some() { self.displaced_rival(number, &transfer)? } else { None };
+        self.rivals += u64::from(least_rival.is_some_and(|fee| fee < transfer.fee));
         let key = Key { sender: number, nonce: transfer.nonce, arrival: self.arrivals };
         self.arrivals += 1;
         let newcomer = || {

@@ -49,11 +49,41 @@ impl Turns<'_> {
     }
 }
 
+/// How far a draft has been filled from a pool.
+#[derive(Default, Clone, Copy)]
+pub struct Filled {
+    /// It has had all that arrived before this.
+    arrivals: u64,
+    /// The last fill ended for want of room.
+    is_short: bool,
+    /// [`Pool::rivals`] at the first fill.
+    rivals: Option<u64>,
+}
+
 impl Pool {
+    /// Whether going on with a draft, with `room` left, gives the transfers that a fresh one would take.
+    pub fn can_go_on(&self, draft: &Draft, filled: Filled, room: usize) -> bool {
+        let left = match filled.is_short {
+            true => self.len().saturating_sub(draft.transfers()),
+            false => (self.arrivals - filled.arrivals) as usize,
+        };
+        filled.rivals == Some(self.rivals) && left * LONGEST_TRANSFER_BYTES <= room
+    }
+
     /// Adds to `draft` the transfers that succeed there and fit in `max_bytes` more, and returns them
     /// as they go in its body. The work grows with them, with what the draft holds beyond the final
     /// state, and with the senders that wait for a nonce. It does not grow with a backlog.
     pub fn fill(&self, draft: &mut Draft, max_bytes: usize) -> Bytes {
+        self.fill_further(draft, &mut Filled::default(), max_bytes)
+    }
+
+    /// The same for a draft that has been filled before. It looks only at senders that have more since.
+    pub fn fill_further(&self, draft: &mut Draft, filled: &mut Filled, max_bytes: usize) -> Bytes {
+        filled.rivals.get_or_insert(self.rivals);
+        let had = filled.arrivals;
+        if had == self.arrivals {
+            return Bytes::new();
+        }
         let limit = max_bytes.min(MAX_BODY_BYTES - draft.bytes());
         let mut turns = Turns { pool: self, line: BinaryHeap::new(), transfers: Vec::new() };
         let (mut seen, mut passed) = (HashSet::new(), HashSet::new());
@@ -62,7 +92,8 @@ impl Pool {
             seen.insert(number);
             turns.join(draft, number);
         }
-        let (mut runnable, mut part, mut misfits) = (self.rooms.runnable().peekable(), Vec::new(), 0);
+        let (mut runnable, mut part, mut misfits) =
+            (self.rooms.runnable().filter(|(_, key)| key.arrival >= had).peekable(), Vec::new(), 0);
         while part.len() + compact::MIN_BYTES <= limit && misfits < MOST_MISFITS {
             while let Some((_, key)) = runnable.next_if(|&(rank, _)| turns.could_be_passed_by(rank)) {
                 if seen.insert(key.sender) {
@@ -82,6 +113,10 @@ impl Pool {
                     passed.insert(key.sender);
                 }
             }
+        }
+        filled.is_short = part.len() + LONGEST_TRANSFER_BYTES > limit;
+        if !filled.is_short {
+            filled.arrivals = self.arrivals;
         }
         part.into()
     }

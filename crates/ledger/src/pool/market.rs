@@ -59,6 +59,11 @@ impl Pool {
         self.fees.least.max(for_blocks).max(for_room)
     }
 
+    /// Whether the final blocks of late were nearly full.
+    pub fn is_crowded(&self) -> bool {
+        self.market.is_crowded()
+    }
+
     /// Whether a fee is above what the crowd pays.
     pub fn is_dear(&self, fee: u64) -> bool {
         fee > self.fees.least && Some(fee) >= self.market.latest.max(self.market.previous)

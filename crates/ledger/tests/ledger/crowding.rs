@@ -429,3 +429,22 @@ fn while_blocks_are_crowded_a_new_transfer_is_forwarded_only_if_it_passes_the_ba
     offer(&mut node, Origin::Client, 4, 0, 2).unwrap();
     assert_eq!(wallets(&forwarded(&mut node, 2)), [4]);
 }
+
+#[test]
+fn a_draft_that_is_filled_as_transfers_come_takes_them_all_unless_room_is_short_or_a_rival_has_come() {
+    let mut node = Node::new(4, RICH_BALANCE);
+    let (mut draft, mut filled, mut body) = (node.draft(), Default::default(), Vec::new());
+    for (arrivals, room) in [(&[(1, 0), (2, 1), (3, 0)][..], 100), (&[], 1_000), (&[(2, 0), (1, 1)], 1_000)] {
+        arrivals.iter().for_each(|&(wallet, nonce)| node.submit(wallet, nonce).unwrap());
+        body.extend(node.pool.fill_further(&mut draft, &mut filled, room));
+    }
+    let replayed = node.draft().apply(&body, &node.chain).unwrap();
+    assert_eq!(
+        (replayed.transfers.len(), replayed.state.summary()),
+        (5, draft.clone().finish().state.summary())
+    );
+    node.submit(3, 1).unwrap();
+    assert_eq!([50, 1_000].map(|room| node.pool.can_go_on(&draft, filled, room)), [false, true]);
+    offer(&mut node, Origin::Client, 1, 1, 9).unwrap();
+    assert!(!node.pool.can_go_on(&draft, filled, 1_000));
+}

@@ -150,7 +150,8 @@ impl Play<'_> {
 
     /// Each transfer comes in a datagram of its own.
     fn forward(&self) {
-        let offer = |signed| Message::Transfers { batch: None, offers: [signed].into_iter().collect() };
+        let offer =
+            |signed| Message::Transfers { serial: 0, batch: None, offers: [signed].into_iter().collect() };
         let transfers = self.history.next_transfers().into_iter().map(offer);
         self.stand_ins.peers.send_at_once(self.others().cycle().zip(transfers));
         sleep(Duration::from_millis(200));

@@ -79,7 +79,7 @@ impl Upstreams {
     fn call(&self, to: ValidatorId, message: &Arc<Message>, renewed_for: Round) {
         let Some(upstream) = self.upstreams.get(to.index()) else { return };
         let calls = Arc::clone(match message.bare() {
-            Message::Transfers { batch: Some(batch), offers } => {
+            Message::Transfers { batch: Some(batch), offers, .. } => {
                 return upstream.forwarder.send(renewed_for, *batch, &Vec::from_iter(offers.transfers()));
             }
             Message::Ask(Request::Pieces { .. }) => &upstream.pieces,

@@ -60,7 +60,7 @@ impl RoundTrips {
             (probed.asked, probed.is_answered) = (Some(cx.now), false);
             cx.send(
                 Recipients::One(leader),
-                Message::Transfers { batch: Some(PROBE), offers: Offers::default() },
+                Message::Transfers { serial: 0, batch: Some(PROBE), offers: Offers::default() },
             );
         }
     }

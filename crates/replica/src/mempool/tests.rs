@@ -173,7 +173,7 @@ fn a_transfer_is_forwarded_with_its_age_and_a_full_batch_fits_one_datagram() {
     assert!(
         matches!(first, Message::Transfers { offers, .. } if offers.0.iter().map(|it| it.waited_cs).eq([30; 12]))
     );
-    let empty = Message::Transfers { batch: Some(1), offers: Offers::default() };
+    let empty = Message::Transfers { serial: 0, batch: Some(1), offers: Offers::default() };
     assert!(
         borsh::to_vec(&empty).unwrap().len() + Offers::MOST_BYTES <= tessel_network::MAX_SHORT_MESSAGE_BYTES
     );

@@ -61,8 +61,11 @@ impl Bench {
 
     fn send_for(&self, round: Round, batches: impl IntoIterator<Item = u32>) {
         for batch in batches {
-            let message =
-                Message::Transfers { batch: Some(batch), offers: seven(batch).into_iter().collect() };
+            let message = Message::Transfers {
+                serial: 0,
+                batch: Some(batch),
+                offers: seven(batch).into_iter().collect(),
+            };
             self.upstreams.send(Recipients::One(UPSTREAM), &message.into(), round);
         }
     }
