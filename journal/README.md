@@ -11,6 +11,7 @@ The tests that changed with version 4 of the formats are in [changed-tests/forma
 So do [those of the black-box check](changed-tests/black-box.md), and [those of the store](changed-tests/store.md).
 Those that changed with twenty beats are in [changed-tests/twenty-beats.md](changed-tests/twenty-beats.md).
 Those that changed with upgrades are in [changed-tests/upgrades.md](changed-tests/upgrades.md).
+Those that changed with the SDK are in [changed-tests/sdk.md](changed-tests/sdk.md).
 Those of catching up are in [changed-tests/catching-up.md](changed-tests/catching-up.md).
 Those of the keepers are in [changed-tests/history.md](changed-tests/history.md), and their second reading in [changed-tests/archives.md](changed-tests/archives.md).
 
@@ -138,7 +139,10 @@ Those of the keepers are in [changed-tests/history.md](changed-tests/history.md)
 | [146](146-what-copied-the-parameters.md) | What had copied the parameters? | The pool, pruning, snapshots, fees, and a timer. Checkpoints now cross epochs | Yes |
 | [147](147-testing-changes.md) | Do the promises hold across a change? | In the simulator, and on chains of two earlier releases | Yes |
 | [148](148-what-seats-still-need.md) | What do seats still need? | A registry, under rules 6, and no new format | None of it is built |
+| [153](153-the-sdks-speed.md) | How does the SDK keep up with five blocks a second? | blst in batches, threads for a genesis, and work in slices | About 25 times as fast on empty blocks |
+| [154](154-the-queues-payroll.md) | How does the queue pay 50,000, and bound its journal? | Batches of 10,000, and a line for each closed order | 14 to 17 s, from 412 |
 | [155](155-the-sdk-across-handovers.md) | How do the SDK and its queue follow a handover, and read statements? | A chain for each epoch, and times in place of beats | They go on through two votes on a devnet |
+| [156](156-installing.md) | Is an installed program the checkout's? | Its settings are in the source, and CI installs it | Yes |
 
 A new entry takes the next number and a row here. If it overturns an older one, say so in that one's row.
 

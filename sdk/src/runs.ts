@@ -11,7 +11,7 @@ import { Checkpoint, Finality, type Header, HeaderPage } from "./formats.js";
 import { checkExtends, checkpointOf } from "./header.js";
 
 /**
- * 36 hours of a block a second. No proof shows that there is no nearer certificate, so without a limit a node could
+ * Seven hours of five blocks a second. No proof shows that there is no nearer certificate, so without a limit a node could
  * make a client fetch the whole chain.
  */
 export const MAX_DESCENDANTS = 2 ** 17;

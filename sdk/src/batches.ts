@@ -1,0 +1,123 @@
+// Submitting many transfers, and checking the receipts that come back.
+
+import type { Chain } from "./chain.js";
+import { ensure } from "./encoding.js";
+import { type Finality, type Receipt, type SignedTransfer, transferId } from "./formats.js";
+import { withHandovers } from "./handovers.js";
+import type { Ask, Nodes } from "./nodes.js";
+import { verifyReceipt, verifyReceiptIn } from "./proofs.js";
+import { breathe } from "./steps.js";
+
+const MAX_BATCH_TRANSFERS = 1000;
+/** The headers that one batch's receipts should hold together: about 5 MB among 1,200 validators. */
+const BATCH_HEADERS = 4000;
+/** A batch is this many times smaller after one that failed, and at most this many times larger otherwise. */
+const BATCH_FACTOR = 8;
+
+/** The proofs that have passed in one answer, by height. The receipts of a block share one. */
+type Blocks = Map<number, [Chain, Finality]>;
+
+/** The receipt in a node's answer about the transfer with this id. */
+export async function receiptOf(
+  id: string,
+  { receipt: json }: Record<string, any>,
+  ask: Ask,
+  blocks?: Blocks,
+): Promise<Receipt> {
+  await breathe();
+  const known = blocks?.get(json?.finality?.header?.height);
+  const chain = known?.[0] ?? (await ask.complete(json?.finality));
+  const receipt = known ? verifyReceiptIn(...known, json) : verifyReceipt(chain, json);
+  blocks?.set(receipt.finality.header.height, [chain, receipt.finality]);
+  ensure(transferId(receipt.transfer) === id, "the receipt is for another transfer");
+  return withHandovers(chain, receipt);
+}
+
+export class Batches {
+  readonly #nodes: Nodes;
+  readonly #waitMs: number;
+  #batchSize = MAX_BATCH_TRANSFERS;
+
+  constructor(nodes: Nodes, waitMs: number) {
+    [this.#nodes, this.#waitMs] = [nodes, waitMs];
+  }
+
+  /** As `Client.sendAll`. */
+  async send(
+    transfers: SignedTransfer[],
+    onReceipt: (receipt: Receipt) => void,
+    signal: AbortSignal | undefined,
+  ): Promise<void> {
+    const placeOf = ({ transfer }: SignedTransfer) => `${transfer.from} ${transfer.nonce}`;
+    const unpaid = new Set(transfers.map(placeOf));
+    const offer = async (part: SignedTransfer[], ask: Ask, waitMs: number) => {
+      const due = part.filter((signed) => unpaid.has(placeOf(signed)));
+      while (due.length > 0) {
+        const batch = due.splice(0, this.#batchSize);
+        const answers = await this.#submit(batch, ask, waitMs);
+        const blocks: Blocks = new Map();
+        for (const [at, signed] of batch.entries()) {
+          if (answers[at]?.status !== "finalized" || !unpaid.has(placeOf(signed))) continue;
+          const receipt = await receiptOf(transferId(signed.transfer), answers[at], ask, blocks);
+          // Another node's turn may have brought it meanwhile.
+          if (unpaid.has(placeOf(signed))) onReceipt(receipt);
+          unpaid.delete(placeOf(signed));
+        }
+      }
+    };
+    const over = new AbortController();
+    const abort = () => over.abort(signal?.reason);
+    const send = (part: SignedTransfer[], onOffered: () => void) =>
+      // A turn counts only if it ends the work, or a node could keep its place by doling out receipts.
+      this.#nodes.until(AbortSignal.any([over.signal]), async (ask, pending) => {
+        await offer(part, ask, 0);
+        onOffered();
+        pending();
+        await offer(part, ask, this.#waitMs);
+        return part.every((signed) => !unpaid.has(placeOf(signed))) || undefined;
+      });
+    signal?.throwIfAborted();
+    signal?.addEventListener("abort", abort);
+    try {
+      // Each part has its own turns, or no node could answer before the next is called. It follows the one before
+      // as soon as a node has answered for that.
+      const sending: Promise<unknown>[] = [];
+      for (let at = 0; at < transfers.length && !over.signal.aborted; at += MAX_BATCH_TRANSFERS) {
+        const part = transfers.slice(at, at + MAX_BATCH_TRANSFERS);
+        await new Promise<void>((next) =>
+          sending.push(
+            send(part, next)
+              .catch((error) => over.abort(error))
+              .finally(next),
+          ),
+        );
+      }
+      await Promise.all(sending);
+      over.signal.throwIfAborted();
+    } finally {
+      signal?.removeEventListener("abort", abort);
+    }
+  }
+
+  /**
+   * Sends one batch, and sizes the next. Each receipt repeats the headers that made its block final, unless the node
+   * leaves them out, so the answer to a full batch can be too long or too slow. Sizes need no trust: the
+   * worst that a liar can do is to cost a few more requests.
+   */
+  async #submit(transfers: SignedTransfer[], ask: Ask, waitMs: number): Promise<any[]> {
+    const size = this.#batchSize;
+    const answer = await ask(`/v1/transfers/batch?wait_ms=${waitMs}`, { transfers }).catch((trouble) => {
+      // A wait that is cut short says nothing about the answer's length.
+      if (waitMs === 0) this.#batchSize = Math.ceil(transfers.length / BATCH_FACTOR);
+      throw trouble;
+    });
+    ensure(Array.isArray(answer.transfers), "the answer is no batch");
+    const taken = answer.transfers
+      .slice(0, transfers.length)
+      .filter((each) => each?.receipt || each?.status === "pending");
+    const runs = taken.map(({ receipt }) => receipt?.finality?.descendants).filter(Array.isArray);
+    const fitting = Math.ceil(BATCH_HEADERS / (1 + Math.max(0, ...runs.map((run) => run.length))));
+    if (taken.length > 0) this.#batchSize = Math.min(BATCH_FACTOR * size, fitting, MAX_BATCH_TRANSFERS);
+    return answer.transfers;
+  }
+}
