@@ -5,7 +5,7 @@ The feed, the queue and the bridge's watcher ask in the same way.
 
 **Cause.** [B39](B39-a-silent-name.md)'s, in Node.js. It runs two look-ups at a time, in order, and each connection queued one that no deadline could take back.
 
-**Fix.** [names.ts](../sdk/src/names.ts) has one look-up at a time for each name. Two silent names can still take both places, so a look-up that lasts 250 ms is answered with the name's last address. The 20 calls then took 0.9 s.
+**Fix.** [names.ts](../sdk/src/platform/names.ts) has one look-up at a time for each name. Two silent names can still take both places, so a look-up that lasts 250 ms is answered with the name's last address. The 20 calls then took 0.9 s.
 
 **Test.** `sdk/test/names.test.ts`.
 
