@@ -29,6 +29,7 @@ impl Message {
             (Self::Shard(shard), _) => {
                 Purpose::Relay { proposer: shard.proposer, over: shards::spread_time(chain, &shard.body) }
             }
+            (Self::Proposal { .. }, _) => Purpose::Header,
             _ => Purpose::Own,
         }
     }

@@ -26,6 +26,9 @@ const MAX_HISTORY_MBIT_S: u64 = 100;
 const REPLY_BYTES_S: u64 = 16_000;
 const SHARED_REPLY_BYTES_S: u64 = 8_000_000;
 const REPLY_BURST: Duration = Duration::from_secs(4);
+/// A header for more peers than this waits for the node's own shards, but no longer than a relay needs for one.
+const PROMPT_HEADER_PEERS: usize = 200;
+const HEADER_PATIENCE: Duration = Duration::from_millis(60);
 
 /// A message, as far as the outbox needs to know it.
 pub trait Parcel: Clone {
@@ -46,6 +49,9 @@ pub enum Purpose {
     Own,
     /// A shard of `proposer`'s block, which leaves evenly during `over` if the pace allows.
     Relay { proposer: ValidatorId, over: Duration },
+    /// The node's own header, which is of no use before the shards have made their two hops. Among many it takes the
+    /// uplink as long as they do, so it lets them go first.
+    Header,
     /// Its one recipient asked for it.
     Answer,
 }
@@ -64,6 +70,8 @@ pub struct Outbox<P: Parcel> {
     history: Lane<P>,
     reply_bytes: Rations,
     spreading: Spreading<P>,
+    /// A header that waits, and until when at most.
+    header: Option<(Instant, Entry<P>)>,
 }
 
 impl<P: Parcel> Outbox<P> {
@@ -78,6 +86,7 @@ impl<P: Parcel> Outbox<P> {
             history: lane(MAX_HISTORY_MBIT_S.min(mbit_s / 2)),
             reply_bytes: Rations::new(validators, reply_bytes_s, REPLY_BURST, now),
             spreading: Spreading::default(),
+            header: None,
         }
     }
 
@@ -102,7 +111,13 @@ impl<P: Parcel> Outbox<P> {
                 self.spreading.push(proposer, &to, &parcel, over, now);
                 true
             }
-            (Purpose::Own, Priority::Urgent) => self.urgent.push(None, Entry::new(to, parcel)),
+            (Purpose::Header, _) if to.len() > PROMPT_HEADER_PEERS && self.header.is_none() => {
+                self.header = Some((now + HEADER_PATIENCE, Entry::new(to, parcel)));
+                true
+            }
+            (Purpose::Header, _) | (Purpose::Own, Priority::Urgent) => {
+                self.urgent.push(None, Entry::new(to, parcel))
+            }
             (Purpose::Own, Priority::Block) => self.blocks.push(None, Entry::new(to, parcel)),
         }
     }
@@ -120,6 +135,12 @@ impl<P: Parcel> Outbox<P> {
     pub fn pop(&mut self, now: Instant) -> Option<Departure<P::Frame>> {
         while let Some(slice) = self.spreading.pop(now) {
             self.blocks.push(Some(slice.proposer), slice.entry);
+        }
+        // While it waits, shards are due at short gaps, so it needs no timer.
+        if let Some((_, header)) =
+            self.header.take_if(|(due, _)| *due <= now || !self.blocks.has_any_for_one())
+        {
+            self.urgent.push(None, header);
         }
         if let Some((to, frame)) = self.urgent.pop(now).or_else(|| self.blocks.pop(now)) {
             return Some(Departure { to, frame, is_answer: false });

@@ -128,6 +128,11 @@ impl<P: Parcel> Lane<P> {
         self.to_one.flows.is_empty() && self.to_many.flows.is_empty()
     }
 
+    /// Whether any message for a single peer waits.
+    pub fn has_any_for_one(&self) -> bool {
+        !self.to_one.flows.is_empty()
+    }
+
     /// Queues an entry, which may be relayed for a `proposer`. Says whether there was room.
     pub fn push(&mut self, proposer: Option<ValidatorId>, entry: Entry<P>) -> bool {
         let crowded = self.to_one.bytes + self.to_many.bytes + entry.weight > MAX_LANE_BYTES;

@@ -56,6 +56,21 @@ fn an_urgent_message_overtakes_all_that_waits() {
 }
 
 #[test]
+fn a_header_for_many_lets_the_leaders_shards_go_first_for_a_while() {
+    for (shards, ahead) in [(0, 0..1), (500, 500..501), (5_000, 1_000..1_100)] {
+        let now = Instant::now();
+        let mut outbox = Outbox::new(1_200, 200, now);
+        (0..shards)
+            .for_each(|_| _ = outbox.push(peers(0..1), Priority::Block, Purpose::Own, message(1_417), now));
+        outbox.push(peers(1..1_200), Priority::Urgent, Purpose::Header, message(800), now);
+        let first = outbox.pop(now).map(|left| (Duration::ZERO, left.to.0));
+        let sent: Vec<_> = first.into_iter().chain(drain(&mut outbox, now)).collect();
+        assert_eq!(sent.len(), shards + 1_199);
+        assert!(ahead.contains(&sent.iter().position(|sent| sent.1 > 0).unwrap()));
+    }
+}
+
+#[test]
 fn shards_leave_at_the_pace() {
     let now = Instant::now();
     let mut outbox = Outbox::new(1_200, 120, now);
