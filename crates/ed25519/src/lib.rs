@@ -10,7 +10,7 @@ mod lanes;
 use ed25519_zebra::{Signature, VerificationKey, VerificationKeyBytes, batch};
 
 /// Fewer signatures than this are checked sooner one by one.
-const LEAST_BATCH: usize = 3;
+const LEAST_BATCH: usize = 2;
 
 /// That the holder of a key signed a message.
 #[derive(Debug, Clone, Copy)]
