@@ -1,13 +1,14 @@
 //! Validators' signatures: BLS12-381 in Ethereum's ciphersuite, with keys in G1.
 
-use std::{collections::HashMap, sync::Arc};
+use std::collections::HashMap;
+use std::sync::{Arc, OnceLock};
 
 use blst::{BLST_ERROR::BLST_SUCCESS, MultiPoint, min_pk};
 
 use crate::encoding::hex_bytes;
 use crate::verified_before::{Claim, VerifiedBefore};
 use crate::{Address, GenesisError, Hash, Scheme, Share, Signature, Signers, SigningKey};
-use crate::{Terms, ValidatorEntry, Verified};
+use crate::{Terms, ValidatorEntry, ValidatorId, Verified};
 
 const SIGNATURE_DOMAIN: &[u8] = b"BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION_DOMAIN: &[u8] = b"BLS_POP_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
@@ -35,6 +36,10 @@ fn verify(key: &min_pk::PublicKey, domain: &[u8], message: &[u8], signature: &Si
     min_pk::Signature::uncompress(&signature.0).is_ok_and(|signature| {
         signature.fast_aggregate_verify_pre_aggregated(true, message, domain, key) == BLST_SUCCESS
     })
+}
+
+fn add_up(keys: Vec<&min_pk::PublicKey>) -> Option<min_pk::AggregatePublicKey> {
+    (!keys.is_empty()).then(|| Vec::from_iter(keys.into_iter().copied()).add())
 }
 
 /// Checks a random combination of signatures, each under its own key. The weights are hashes of all
@@ -114,13 +119,15 @@ impl SigningKey for SecretKey {
 /// Every validator's public key by its number, each with its possession proved.
 pub struct Keys {
     by_number: Vec<Option<min_pk::PublicKey>>,
+    /// The sum of them all, once it has been needed.
+    total: OnceLock<Option<min_pk::AggregatePublicKey>>,
     /// Shared by all epochs.
     transfers: Arc<VerifiedBefore>,
 }
 
 impl Keys {
     fn of(by_number: Vec<Option<min_pk::PublicKey>>) -> Self {
-        Self { by_number, transfers: Arc::default() }
+        Self { by_number, total: OnceLock::new(), transfers: Arc::default() }
     }
 
     pub(crate) fn new(entries: &[ValidatorEntry]) -> Result<Self, GenesisError> {
@@ -145,9 +152,21 @@ impl Keys {
 
     /// The key under which the sum of these signers' shares verifies.
     fn sum(&self, signers: &Signers) -> Option<min_pk::PublicKey> {
-        let keys: Vec<_> =
-            signers.iter().map(|signer| *self.by_number.get(signer.index())?).collect::<Option<_>>()?;
-        (!keys.is_empty()).then(|| keys.add().to_public_key())
+        let (mut present, mut absent) = (Vec::new(), Vec::new());
+        for (number, key) in (0..=u16::MAX).map(ValidatorId).zip(&self.by_number) {
+            if signers.contains(number) { &mut present } else { &mut absent }.extend(key.as_ref());
+        }
+        // Then some signer has no key.
+        if present.len() != signers.count() {
+            return None;
+        }
+        if present.len() <= absent.len() {
+            return add_up(present).map(|sum| sum.to_public_key());
+        }
+        // Half as many are absent from a quorum as are in it, or fewer.
+        let mut sum = (*self.total.get_or_init(|| add_up(self.by_number.iter().flatten().collect())))?;
+        add_up(absent).inspect(|absent| sum.sub_aggregate(absent));
+        Some(sum.to_public_key())
     }
 
     /// Finds the entry at fault.

@@ -73,3 +73,20 @@ fn only_a_quorum_that_skipped_this_very_round_certifies_a_skip() {
     assert!(!verifies(&five, &five, Statement::Skip(Round(4))));
     assert!(!verifies(&five, &five, Statement::Vote(finalize(3, 0))));
 }
+
+/// Few keys are added up, and many are found by taking the others from the total.
+#[test]
+fn a_sum_of_shares_verifies_for_its_own_signers_alone_however_many_they_are() {
+    let (chain, statement) = (fixture::chain(5), Statement::Skip(Round(1)));
+    let numbers = |bits: u16| Vec::from_iter((0..6).filter(|number| bits >> number & 1 == 1));
+    for bits in 1..32 {
+        let signature = fixture::signature(&chain, &statement, &numbers(bits));
+        for claimed in (0..6).map(|flipped| bits ^ 1 << flipped).chain([bits]) {
+            let signers = Signers::of(6, numbers(claimed).into_iter().map(ValidatorId));
+            assert_eq!(
+                chain.scheme().verify(&signers, &chain.message(&statement), &signature),
+                claimed == bits
+            );
+        }
+    }
+}
