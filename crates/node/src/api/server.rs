@@ -17,6 +17,7 @@ use tokio::sync::Semaphore;
 use super::callers::Connection;
 use super::socket::Socket;
 use super::{Api, Limits, readers, routes};
+use crate::cpu::give_way;
 use crate::handle::Handle;
 
 /// How long a connection may sit between requests, or take over a request's head.
@@ -64,18 +65,6 @@ impl Drop for Server {
     fn drop(&mut self) {
         if let Some(runtime) = self.runtime.take() {
             runtime.shutdown_timeout(Duration::from_secs(5));
-        }
-    }
-}
-
-/// Makes the calling thread nicer than the node's others, so that votes come first when cores are
-/// short. Only Linux has a priority for each thread.
-fn give_way(by: u8) -> impl Fn() {
-    // Taken here, once, since threads are also started by threads that have given way already.
-    let nice = rustix::process::getpriority_process(None).unwrap_or(0) + i32::from(by);
-    move || {
-        if cfg!(target_os = "linux") && rustix::process::setpriority_process(None, nice).is_err() {
-            tracing::debug!("the API's threads keep the node's priority");
         }
     }
 }

@@ -10,6 +10,11 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use tessel_ledger::Threads;
 use tessel_replica::Lane;
 
+use crate::cpu::give_way;
+
+/// When cores are short, votes and datagrams go ahead of jobs, and jobs ahead of the API.
+const NICE: u8 = 5;
+
 type Task = Box<dyn FnOnce() + Send>;
 
 /// Dropping them abandons the jobs that have not begun.
@@ -68,8 +73,12 @@ impl Crew {
     fn start(name: &str, count: usize) -> std::io::Result<Self> {
         let mut crew = Self { shared: Arc::default(), threads: Vec::new() };
         for _ in 0..count {
-            let shared = Arc::clone(&crew.shared);
-            crew.threads.push(thread::Builder::new().name(name.into()).spawn(move || shared.work())?);
+            let (shared, give_way) = (Arc::clone(&crew.shared), give_way(NICE));
+            let work = move || {
+                give_way();
+                shared.work()
+            };
+            crew.threads.push(thread::Builder::new().name(name.into()).spawn(work)?);
         }
         Ok(crew)
     }
