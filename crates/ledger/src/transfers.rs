@@ -34,7 +34,7 @@ impl Transfers {
     ) -> Self {
         senders.sort_unstable();
         list.shrink_to_fit();
-        let tree = merkle::Tree::new(ids.iter().map(|id| merkle::leaf(&[&id.0])).collect());
+        let tree = merkle::Tree::new(merkle::leaves(&Vec::from_iter(ids.iter().map(|id| id.0))));
         Self { slot, stamp, bytes, list, ids, senders: senders.into(), tree, by_id: OnceLock::new() }
     }
 

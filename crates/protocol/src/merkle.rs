@@ -3,63 +3,50 @@
 //! It has the shape of RFC 6962: leaves are paired level by level, and a node left without a
 //! partner moves up unchanged. The number of leaves must be committed to beside the root.
 
-use sha2::{Digest, Sha256, block_api::compress256};
+use sha2::{Digest, Sha256};
 
 use crate::Hash;
 
-/// SHA-256's state before any block, from FIPS 180-4.
-const INITIAL_STATE: [u32; 8] =
-    [0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19];
-/// What fits one block, beside its prefix and the padding.
-const SHORT_LEAF_BYTES: usize = 54;
+const LEAF_PREFIX: u8 = 0;
+const PARENT_PREFIX: u8 = 1;
 
 /// The hash of a leaf whose content is `pieces`, joined.
-#[inline]
 pub fn leaf(pieces: &[&[u8]]) -> Hash {
-    if pieces.iter().map(|piece| piece.len()).sum::<usize>() <= SHORT_LEAF_BYTES {
-        return in_blocks::<1>(0, pieces);
-    }
-    let hasher = pieces.iter().fold(Sha256::new_with_prefix([0]), Digest::chain_update);
+    let hasher = pieces.iter().fold(Sha256::new_with_prefix([LEAF_PREFIX]), Digest::chain_update);
     Hash(hasher.finalize().into())
 }
 
 pub fn parent(left: &Hash, right: &Hash) -> Hash {
-    in_blocks::<2>(1, &[&left.0, &right.0])
+    Hash(
+        Sha256::new_with_prefix([PARENT_PREFIX]).chain_update(left.0).chain_update(right.0).finalize().into(),
+    )
 }
 
-/// SHA-256 of a message that takes just so many blocks. The library's buffering would add a third to the time.
-#[inline]
-fn in_blocks<const BLOCKS: usize>(prefix: u8, pieces: &[&[u8]]) -> Hash {
-    let (mut blocks, mut length, mut state) = ([[0; 64]; BLOCKS], 1, INITIAL_STATE);
-    let bytes = blocks.as_flattened_mut();
-    for piece in pieces {
-        bytes[length..length + piece.len()].copy_from_slice(piece);
-        length += piece.len();
-    }
-    (bytes[0], bytes[length]) = (prefix, 0x80);
-    bytes[64 * BLOCKS - 8..].copy_from_slice(&(8 * length as u64).to_be_bytes());
-    compress256(&mut state, &blocks);
-    let mut hash = Hash::ZERO;
-    hash.0.copy_from_slice(state.map(u32::to_be_bytes).as_flattened());
-    hash
+/// The [`leaf`] of each of many short contents. Together they take a fraction of the time.
+pub fn leaves<const BYTES: usize>(contents: &[[u8; BYTES]]) -> Vec<Hash> {
+    tessel_sha256::hash_each(LEAF_PREFIX, BYTES, contents.as_flattened()).into_iter().map(Hash).collect()
 }
 
-/// The root over the first `MOST` leaves, or all if there are fewer, with nothing allocated.
-pub fn root_of_first<const MOST: usize>(leaves: impl Iterator<Item = Hash>) -> Hash {
-    let mut level = [Hash::ZERO; MOST];
-    let mut count = level.iter_mut().zip(leaves).map(|(place, leaf)| *place = leaf).count();
-    while count > 1 {
-        for place in 0..count.div_ceil(2) {
-            level[place] = join(&level[2 * place..count]);
+/// Likewise the [`parent`] of each pair, or the node itself if it has no partner.
+pub fn parents(pairs: impl Iterator<Item = (Hash, Option<Hash>)>) -> Vec<Hash> {
+    let count = pairs.size_hint().0;
+    let (mut above, mut places, mut joined) =
+        (Vec::with_capacity(count), Vec::with_capacity(count), Vec::with_capacity(count));
+    for (left, right) in pairs {
+        if let Some(right) = right {
+            places.push(above.len());
+            joined.push([left.0, right.0]);
         }
-        count = count.div_ceil(2);
+        above.push(left);
     }
-    level[0]
+    let hashes = tessel_sha256::hash_each(PARENT_PREFIX, 64, joined.as_flattened().as_flattened());
+    places.into_iter().zip(hashes).for_each(|(place, hash)| above[place] = Hash(hash));
+    above
 }
 
-/// The node above the first two, or the first if it is alone.
-fn join(nodes: &[Hash]) -> Hash {
-    nodes.get(1).map_or(nodes[0], |right| parent(&nodes[0], right))
+/// The next level of a tree.
+pub fn above(level: &[Hash]) -> Vec<Hash> {
+    parents(level.chunks(2).map(|pair| (pair[0], pair.get(1).copied())))
 }
 
 /// A tree with all its levels, from which proofs are read.
@@ -70,8 +57,8 @@ pub struct Tree {
 
 impl Tree {
     pub fn new(leaves: Vec<Hash>) -> Self {
-        let above = |level: &Vec<Hash>| (level.len() > 1).then(|| level.chunks(2).map(join).collect());
-        Self { levels: std::iter::successors(Some(leaves), above).collect() }
+        let next = |level: &Vec<Hash>| (level.len() > 1).then(|| above(level));
+        Self { levels: std::iter::successors(Some(leaves), next).collect() }
     }
 
     /// The root, which is all zeros for a tree with no leaves.

@@ -26,7 +26,14 @@ pub struct Account {
 impl Account {
     /// The account as a leaf of the state tree, where its position is its number.
     pub fn leaf(&self) -> Hash {
-        merkle::leaf(&[&self.address.0, &self.balance.to_le_bytes(), &self.nonce.to_le_bytes()])
+        merkle::leaf(&[&self.leaf_content()])
+    }
+
+    pub fn leaf_content(&self) -> [u8; 48] {
+        let mut content = [0; 48];
+        content[..32].copy_from_slice(&self.address.0);
+        content[32..].copy_from_slice([self.balance, self.nonce].map(u64::to_le_bytes).as_flattened());
+        content
     }
 }
 

@@ -48,16 +48,3 @@ fn an_inner_node_cannot_pose_as_a_leaf() {
     let [left, right] = leaves(2)[..] else { unreachable!() };
     assert_ne!(merkle::leaf(&[&left.0, &right.0]), merkle::parent(&left, &right));
 }
-
-#[test]
-fn leaves_of_every_length_and_parents_are_plain_sha_256() {
-    use sha2::{Digest, Sha256};
-
-    let bytes: Vec<u8> = (0..=130).collect();
-    for end in 1..bytes.len() {
-        let (first, second) = bytes[1..end].split_at(end / 3);
-        assert_eq!(merkle::leaf(&[first, second]).0[..], Sha256::digest(&bytes[..end])[..]);
-    }
-    let [left, right] = [2, 34].map(|start| Hash(bytes[start..start + 32].try_into().unwrap()));
-    assert_eq!(merkle::parent(&left, &right).0[..], Sha256::digest(&bytes[1..66])[..]);
-}

@@ -3,19 +3,20 @@
 //! The hashes are those of the protocol's binary tree. But a block's time goes to waiting for memory, once for each
 //! pointer that it follows or counts. So a node here holds two levels of that tree, and a leaf five.
 
+mod rehash;
+
 use std::hint::black_box;
 use std::sync::Arc;
 
 use tessel_protocol::{Account, AccountNumber, Address, Hash, merkle};
 
+use self::rehash::{Edit, rehash};
 use crate::Threads;
 use crate::addresses::Addresses;
 
 /// No hash is kept within a group of 2^3 accounts. Smaller groups would save a little hashing, for 8 bytes an account.
 const GROUP_LEVEL: u32 = 3;
 const LEAF_LEVEL: u32 = GROUP_LEVEL + 2;
-/// Fewer changes than this are not worth a thread.
-const CHANGES_PER_THREAD: usize = 200;
 
 /// An account's new value. Lists of changes are sorted by number.
 pub(crate) type Change = (AccountNumber, Account);
@@ -67,7 +68,7 @@ struct Span {
 }
 
 pub(crate) fn tree_over(accounts: &[Account]) -> merkle::Tree {
-    merkle::Tree::new(accounts.iter().map(Account::leaf).collect())
+    merkle::Tree::new(merkle::leaves(&Vec::from_iter(accounts.iter().map(Account::leaf_content))))
 }
 
 impl Span {
@@ -87,12 +88,6 @@ impl Span {
     fn is_empty(self) -> bool {
         self.first >= self.len.into()
     }
-
-    /// Those of the changes that fall here.
-    fn share_of(self, changes: &[Change]) -> &[Change] {
-        let before = |end| changes.partition_point(|&(number, _)| u64::from(number) < end);
-        &changes[before(self.first)..before(self.first + (1 << self.level))]
-    }
 }
 
 impl Funds {
@@ -104,24 +99,6 @@ impl Funds {
 impl Default for Hashes {
     fn default() -> Self {
         Self { quarters: [Hash::ZERO; 4], halves: [Hash::ZERO; 2] }
-    }
-}
-
-impl Hashes {
-    /// Takes the quarters that have changed, and returns the hash of the whole.
-    fn update(&mut self, span: Span, changed: [Option<Hash>; 4]) -> Hash {
-        let join = |[left, right]: &[Hash; 2], right_quarter| match span.quarter(right_quarter).is_empty() {
-            true => *left,
-            false => merkle::parent(left, right),
-        };
-        for (half, pair) in self.quarters.as_chunks_mut::<2>().0.iter_mut().enumerate() {
-            let (left, right) = (changed[2 * half], changed[2 * half + 1]);
-            if left.or(right).is_some() {
-                *pair = [left.unwrap_or(pair[0]), right.unwrap_or(pair[1])];
-                self.halves[half] = join(pair, 2 * half + 1);
-            }
-        }
-        join(&self.halves, 2)
     }
 }
 
@@ -141,63 +118,6 @@ impl Node {
     fn funds(&self, number: AccountNumber) -> Option<Funds> {
         let Self::Leaf(leaf) = self else { return None };
         Some(leaf.content[number as usize % leaf.content.len()])
-    }
-
-    fn references(&self) -> usize {
-        match self {
-            Self::Empty => 0,
-            Self::Leaf(leaf) => Arc::strong_count(leaf),
-            Self::Fork(fork) => Arc::strong_count(fork),
-        }
-    }
-
-    /// A changed copy, and its hash.
-    fn with(&self, span: Span, changes: &[Change], addresses: &Addresses, threads: Threads) -> (Self, Hash) {
-        if span.level == LEAF_LEVEL {
-            return self.leaf_with(span, changes, addresses);
-        }
-        // Plain reads wait for memory all at once, where the atomic additions of `clone` would each wait in turn.
-        black_box([0, 1, 2, 3].map(|which| self.child(which).references()));
-        let mut hashes = black_box(self.hashes().copied().unwrap_or_default());
-        let shares = [0, 1, 2, 3].map(|which| span.quarter(which).share_of(changes));
-        let quarter = |which: usize, threads| match shares[which] {
-            [] => (self.child(which).clone(), None),
-            share => {
-                let (child, hash) = self.child(which).with(span.quarter(which), share, addresses, threads);
-                (child, Some(hash))
-            }
-        };
-        let half = |left: usize, threads: Threads| {
-            let job = |which: usize| (shares[which].len(), move |threads| quarter(which, threads));
-            threads.split(CHANGES_PER_THREAD, job(left), job(left + 1))
-        };
-        let job =
-            |left: usize| (shares[left].len() + shares[left + 1].len(), move |threads| half(left, threads));
-        let ((a, b), (c, d)) = threads.split(CHANGES_PER_THREAD, job(0), job(2));
-        let hash = hashes.update(span, [a.1, b.1, c.1, d.1]);
-        (Self::Fork(Arc::new(Quartered { content: [a.0, b.0, c.0, d.0], hashes })), hash)
-    }
-
-    fn leaf_with(&self, span: Span, changes: &[Change], addresses: &Addresses) -> (Self, Hash) {
-        // These are read now, so that they come from memory together with the leaf, and not one between each two hashes.
-        for group in changes.chunk_by(|a, b| a.0 >> GROUP_LEVEL == b.0 >> GROUP_LEVEL) {
-            let group = addresses.starting_at(group[0].0 >> GROUP_LEVEL << GROUP_LEVEL).iter();
-            group.take(1 << GROUP_LEVEL).for_each(|address| _ = black_box(address.0[0]));
-        }
-        let mut leaf = if let Self::Leaf(old) = self { Quartered::clone(old) } else { Quartered::default() };
-        let mut is_changed = [false; 4];
-        for &(number, Account { balance, nonce, .. }) in changes {
-            leaf.content[number as usize % (1 << LEAF_LEVEL)] = Funds { balance, nonce };
-            is_changed[span.quarter_of(number)] = true;
-        }
-        let hash_group = |which: usize| {
-            let addresses = addresses.starting_at(span.quarter(which).first as u32);
-            let accounts = leaf.content[which << GROUP_LEVEL..].iter().zip(addresses);
-            merkle::root_of_first::<{ 1 << GROUP_LEVEL }>(accounts.map(|(funds, &it)| funds.of(it).leaf()))
-        };
-        let groups = [0, 1, 2, 3].map(|which| is_changed[which].then(|| hash_group(which)));
-        let hash = leaf.hashes.update(span, groups);
-        (Self::Leaf(Arc::new(leaf)), hash)
     }
 
     /// Appends the hashes of the subtrees of a level that is below this node's.
@@ -254,7 +174,7 @@ impl Tree {
                 hashes,
             }));
         }
-        let (top, root) = top.with(span, changes, &addresses, threads);
+        let (top, root) = rehash(&[Edit { old: &top, span, changes }], &addresses, threads).swap_remove(0);
         Self { top, root, addresses }
     }
 
@@ -314,50 +234,4 @@ impl Tree {
 }
 
 #[cfg(test)]
-mod tests {
-    use std::collections::BTreeMap;
-
-    use proptest::prelude::*;
-
-    use super::*;
-
-    proptest! {
-        #![proptest_config(ProptestConfig::with_cases(32))]
-
-        /// Each version is made from any earlier one, so rivals give one number to different addresses.
-        #[test]
-        fn every_version_stays_the_protocols_tree_over_its_own_accounts(
-            steps in prop::collection::vec(
-                (any::<usize>(), prop::collection::vec(any::<u32>(), 0..20), prop_oneof![0..3u32, 0..70u32, 0..5_000u32]),
-                1..10,
-            ),
-        ) {
-            let mut versions = vec![(Tree::default(), Vec::<Account>::new())];
-            for (step, (parent, paid, opened)) in (1..).zip(steps) {
-                let (tree, mut accounts) = versions[parent % versions.len()].clone();
-                let mut changes = BTreeMap::new();
-                for number in paid.iter().filter_map(|number| number.checked_rem(tree.len())) {
-                    let account = &mut accounts[number as usize];
-                    (account.balance, account.nonce) = (account.balance + step, account.nonce + 1);
-                    changes.insert(number, *account);
-                }
-                for number in tree.len()..tree.len() + opened {
-                    let address = Address(Hash::of("test", &(step, number)).0);
-                    changes.insert(number, *accounts.push_mut(Account { address, balance: number.into(), nonce: 0 }));
-                }
-                versions.push((tree.with(&Vec::from_iter(changes), Threads::new(parent % 5)), accounts));
-            }
-            for (tree, accounts) in versions {
-                let plain = tree_over(&accounts);
-                prop_assert_eq!(tree.root(), plain.root());
-                tree.prefetch([0, tree.len(), u32::MAX].into_iter());
-                prop_assert!((0..).map_while(|number| tree.get(number)).eq(accounts.iter().copied()));
-                prop_assert!((0..tree.len()).rev().step_by(13).all(|it| tree.path(it, 0) == plain.path(it)));
-                for level in [3, 4, 7, 8] {
-                    let roots = accounts.chunks(1 << level).map(|subtree| tree_over(subtree).root());
-                    prop_assert!(roots.eq(tree.roots(level)));
-                }
-            }
-        }
-    }
-}
+mod tests;

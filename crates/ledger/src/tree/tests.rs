@@ -1,0 +1,45 @@
+use std::collections::BTreeMap;
+
+use proptest::prelude::*;
+
+use super::*;
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(32))]
+
+    /// Each version is made from any earlier one, so rivals give one number to different addresses.
+    #[test]
+    fn every_version_stays_the_protocols_tree_over_its_own_accounts(
+        steps in prop::collection::vec(
+            (any::<usize>(), prop::collection::vec(any::<u32>(), 0..20), prop_oneof![0..3u32, 0..70u32, 0..5_000u32]),
+            1..10,
+        ),
+    ) {
+        let mut versions = vec![(Tree::default(), Vec::<Account>::new())];
+        for (step, (parent, paid, opened)) in (1..).zip(steps) {
+            let (tree, mut accounts) = versions[parent % versions.len()].clone();
+            let mut changes = BTreeMap::new();
+            for number in paid.iter().filter_map(|number| number.checked_rem(tree.len())) {
+                let account = &mut accounts[number as usize];
+                (account.balance, account.nonce) = (account.balance + step, account.nonce + 1);
+                changes.insert(number, *account);
+            }
+            for number in tree.len()..tree.len() + opened {
+                let address = Address(Hash::of("test", &(step, number)).0);
+                changes.insert(number, *accounts.push_mut(Account { address, balance: number.into(), nonce: 0 }));
+            }
+            versions.push((tree.with(&Vec::from_iter(changes), Threads::new(parent % 5)), accounts));
+        }
+        for (tree, accounts) in versions {
+            let plain = tree_over(&accounts);
+            prop_assert_eq!(tree.root(), plain.root());
+            tree.prefetch([0, tree.len(), u32::MAX].into_iter());
+            prop_assert!((0..).map_while(|number| tree.get(number)).eq(accounts.iter().copied()));
+            prop_assert!((0..tree.len()).rev().step_by(13).all(|it| tree.path(it, 0) == plain.path(it)));
+            for level in [3, 4, 7, 8] {
+                let roots = accounts.chunks(1 << level).map(|subtree| tree_over(subtree).root());
+                prop_assert!(roots.eq(tree.roots(level)));
+            }
+        }
+    }
+}
