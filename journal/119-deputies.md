@@ -41,6 +41,21 @@ At first any answer made a leader ready, however late. With a tenth of 200 on sl
 
 Among 40 it did not move the p99 of about 4 s. The lab's wallets there stay with their slow nodes, and the slowest hundredth take 3 s from the cut to the report.
 
+## What the recovery table showed
+
+One of twelve old seeds became late, and it looked like luck. A hundred fresh seeds of the rows in which a third returns as another dies showed that it was not. Runs over five slots, with four beats:
+
+| | A third on slow links | All on slow links |
+|---|---|---|
+| Before deputies and hubs | 1 | 0 |
+| As first landed | 14 | 7 |
+| The same, but heeding every asker | 4 | 7 |
+| With both mends | 1 | 4, by 0.4 s at most |
+
+There were two causes. Validators that had appointed a deputy went on asking whether the *drawn* leader was absent. If that one was back and the deputy dead, they waited the whole round out.
+And [heeding askers only if they are a third](120-hubs.md) left out the few slow validators that a bare quorum needs. They are now heeded once a round has lasted five seconds.
+The last four were not traced. That row's longest run took 20.0 s before, so it had no margin, and a vote that went only to dead hubs is repeated half a second later.
+
 ## What is weak
 
 - A voter that has lost all of a leader's word and its own pings, and whose next leader colludes, may take that one's block. The honest block then lacks its vote. Letting the leader take the round back would need a second body to be gathered in one round.

@@ -32,7 +32,7 @@ Among 1,200 simulated at 3,000 a second, one run of 16 s with the new forwarding
 
 - **Finality puts repeats off.** Rounds overlap, so some vote is nearly always unanswered, and we expected the half-second timer to fire all the time. It seldom did: the change saves only 1.5% of the deliveries.
   It stays because each needless repeat would now cost 96 rounds of doubt.
-- **Askers in a hurry are heeded on quick links only if they are a third.** Among 40 under `sabotage` that saves 8% of the deliveries, and no wait. The cost that it removes grows with the square of the validators.
+- **Askers in a hurry are heeded on quick links only if they are a third,** or a round has been held up. Among 40 under `sabotage` that saves 8% of the deliveries, and no wait. The cost that it removes grows with the square of the validators.
 
 ## What is weak
 

@@ -72,6 +72,7 @@ Struck(s)    == Min(s.strikes + (IF IsOverdue(s) THEN OverdueStrikes ELSE 1), Mo
 (* is late for its own timers makes any link look slow.                     *)
 IsLagging(s) == s.now >= s.finalized_at[2] + 2 * LongBeat * BeatLength + GraceInterval
 IsSteady(s)  == s.finalities = 2 /\ ~IsLagging(s)
+IsHeldUp(s)  == s.now >= s.entered + LongBeat * BeatLength + SlotLength
 Strain(s)    == (LagsInAHop * s.lags) \div LagTimers
 IsHurried(s) == IsLagging(s) /\ s.hop > FarHop + Strain(s)
 
