@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use rayon::prelude::*;
 use tessel_consensus::{Roster, Signal};
-use tessel_network::shards::{self, Deal, Shard};
+use tessel_network::shards::{self, Deal, Duty, Shard};
 use tessel_protocol::{
     KeepCertificate, Proposal, Round, Share, Signers, SigningKey, Statement, ValidatorId, Vote, bls,
 };
@@ -94,17 +94,17 @@ impl Play<'_> {
         let proposal = Proposal { header: header.clone(), signature: chain.scheme().aggregate(&[&share])? };
         let (_, cut) = shards::encode(chain, header.round, leader, &block.body);
         let deal = Deal::new(chain, leader, &header.body, &[], &mut rand::rng());
-        let relayed = deal.first.iter().filter(|duty| duty.relay != self.real).map(|duty| {
-            (
-                duty.relay,
-                Message::Shard(Shard { audience: duty.audience, ..cut[usize::from(duty.index)].clone() }),
-            )
-        });
+        let shard = |duty: &Duty| {
+            Message::Shard(Shard { audience: duty.audience, ..cut[usize::from(duty.index)].clone() })
+        };
+        let (own, rest) = deal.first.split_first()?;
+        let audience = self.others().filter(|&peer| own.audience.includes(peer) && peer != leader).count();
+        let relayed = rest.iter().filter(|duty| duty.relay != self.real && duty.audience.includes(self.real));
         self.stand_ins.peers.send(leader.0, &Message::Proposal { proposal: proposal.into(), body: None });
         sleep(Duration::from_millis(10));
-        let [dealt, _] = self.stand_ins.peers.send_at_once([(leader, Message::Shard(cut[0].clone()))]);
-        let [_, last] = self.stand_ins.await_sent(PEERS - 1, |it| matches!(it, Message::Shard(_)))?;
-        let [came, _] = self.stand_ins.peers.send_at_once(relayed);
+        let [dealt, _] = self.stand_ins.peers.send_at_once([(leader, shard(own))]);
+        let [_, last] = self.stand_ins.await_sent(audience, |it| matches!(it, Message::Shard(_)))?;
+        let [came, _] = self.stand_ins.peers.send_at_once(relayed.map(|duty| (duty.relay, shard(duty))));
         let voted = self.await_vote(header.round, &Statement::Vote(header.link()))?;
         self.note("a relay: from its shard to the last datagram", last - dealt);
         voted
