@@ -368,3 +368,4 @@ On a healthy chain the fixes up to fc84b50 cost no time that could be measured. 
 | [B275](B275-thousands-of-blocks-behind.md) | A needed validator that is thousands of blocks behind is late on a crowded host | Open |
 | [B276](B276-two-bodies-at-one-offset.md) | A store could swap the bodies of an empty block and its rival | Fixed |
 | [B300](B300-replay-checked-only-the-rules.md) | Replay checked only the rules of any chain of version 4 | Fixed |
+| [B280](B280-a-drill-that-could-run-only-once.md) | A drill on many hosts stalled if its seed had run on the machine before | Fixed |

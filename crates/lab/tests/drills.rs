@@ -220,6 +220,21 @@ fn hosts_need_no_controller_and_one_can_lose_power() {
 }
 
 #[test]
+fn b280_a_drill_with_a_start_time_can_be_run_again_on_the_same_machine() {
+    let drill =
+        Drill::new(json!({"validators": 1, "duration_s": 1, "load": {"per_second": 5, "wallets": 100}}));
+    let [.., a, b] = std::process::id().to_be_bytes();
+    for out in ["first", "out"] {
+        let (host, start) = (format!("127.5.{a}.{b}"), (clock::now().0 / 1000 + 8).to_string());
+        let mut command = drill.command("drill", out);
+        command.args(["--hosts", &host, "--host-index", "0", "--start", &start, "--seed", "2", "--data"]);
+        assert!(command.arg(drill.path("data")).status().unwrap().success());
+        fs::remove_dir_all(drill.path("data")).unwrap();
+    }
+    assert_eq!(fs::read_to_string(drill.path("out/outcomes.csv")).unwrap().matches("finalized").count(), 5);
+}
+
+#[test]
 fn load_carries_on_from_the_nonces_that_it_finds() {
     let drill = Drill::new(json!({}));
     let plan = Plan {

@@ -42,6 +42,8 @@ const ARCHIVE_MARK: &str = "this store is an archive's, so it keeps every body. 
 pub const MIRROR_VARIABLE: &str = "TESSEL_MIRROR_DIR";
 /// Names the folder for the mirrors' seals. Runs that differ in it are as on different machines.
 pub const SEAL_VARIABLE: &str = "TESSEL_SEAL_DIR";
+/// Stands for both variables, in a process that sets up others' homes and must leave no trace in the machine's memory.
+pub static OWN_MIRRORS: std::sync::OnceLock<PathBuf> = std::sync::OnceLock::new();
 
 /// In the file, a relative path starts at the file's own folder.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -408,8 +410,8 @@ impl Config {
 
     /// A machine with no memory to use is as one that reboots before every start. But a folder that was named must serve.
     fn open_memory(&self, chain: &Chain, me: ValidatorId) -> Result<Option<Box<dyn Memory>>> {
-        let [chosen, shared] =
-            [MIRROR_VARIABLE, SEAL_VARIABLE].map(|it| std::env::var_os(it).map(PathBuf::from));
+        let [chosen, shared] = [MIRROR_VARIABLE, SEAL_VARIABLE]
+            .map(|it| OWN_MIRRORS.get().cloned().or(std::env::var_os(it).map(PathBuf::from)));
         let owner = (chain.id(), me);
         let seals = || Seals::new(shared.as_deref(), owner);
         match SharedMemory::open(chosen.as_deref(), owner, &self.record_path(), seals()) {

@@ -94,6 +94,8 @@ pub fn run(options: Options) -> Result<bool> {
     let accounts = accounts(options.accounts.as_deref(), scenario.funded_wallets())?;
     let wallets = Arc::new(Wallets::new(accounts.iter().map(|account| account.address).collect()));
     let site = Arc::new(options.site(scenario)?);
+    // One seed gives the same keys and chain again, and a mirror of their last votes would keep them from signing.
+    tessel_node::config::OWN_MIRRORS.get_or_init(|| site.memories().join("host"));
     clock::set_back(site.layout.clock_behind_ms);
     if options.start.is_none() {
         clear(&options.out)?;
@@ -106,6 +108,7 @@ pub fn run(options: Options) -> Result<bool> {
     drop(devnet);
 
     let end = host.run(options.start.map(|_| NOMINAL_START), resumed);
+    fleet::remove(&site.memories())?;
     if options.data.is_none() && (end.is_ok() || options.start.is_none()) {
         fleet::remove(&site.data)?;
     }
