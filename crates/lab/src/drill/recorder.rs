@@ -14,7 +14,7 @@ use tessel_store::Store;
 
 use super::log::{Line, Log};
 use super::{probes::NodeProbe, site::Site, stores::Shelf};
-use crate::record::{Entry, Fact, Sample, is_consensus};
+use crate::record::{Entry, Fact, Sample, Stage, is_consensus};
 use crate::{clock, conditions::Instance, watch::Watch};
 
 const SAMPLE_MS: u64 = 4000;
@@ -26,6 +26,7 @@ pub struct Recorder {
     watch: Watch,
     meter: Meter,
     probe: NodeProbe,
+    last_entry: Time,
     /// Only an honest validator has one.
     shelf: Option<Shelf>,
     /// Blocks that were reported in the last step. They are copied before the next, which is the first
@@ -62,6 +63,7 @@ impl Recorder {
             watch: Watch::of_every_stage(),
             meter,
             probe,
+            last_entry: now,
             shelf,
             uncopied: Vec::new(),
             reported: Round(0),
@@ -88,7 +90,7 @@ impl Recorder {
         headers.iter().try_for_each(|header| self.probe.time_own("copy_block", || shelf.copy(store, header)))
     }
 
-    fn record(&mut self, chain: &Chain, outputs: &[Output]) -> Result<()> {
+    fn record(&mut self, chain: &Chain, began: Instant, outputs: &[Output]) -> Result<()> {
         let at = clock::now();
         for output in outputs {
             match output {
@@ -100,13 +102,20 @@ impl Recorder {
         }
         let facts = outputs.iter().flat_map(|output| self.watch.see(chain, self.me, output));
         let facts = facts.chain(self.meter.sample(at).map(Fact::Sampled));
-        let lines: Vec<_> = facts.map(|fact| Line::Entry(Entry { at, validator: self.me, fact })).collect();
+        let mut entries: Vec<_> = facts.map(|fact| Entry { at, validator: self.me, fact }).collect();
+        // A block holds what the pool did when the step began.
+        if let Some(cut) = entries.iter().position(|entry| matches!(entry.fact, Fact::Reached(_, Stage::Cut)))
+        {
+            entries[cut].at = self.last_entry.max(at - began.elapsed().as_millis() as u64);
+            entries[..=cut].rotate_right(1);
+        }
+        self.last_entry = at;
         if let Some(evidence) = self.watch.evidence.take() {
             let draft = self.evidence_file.with_extension("draft");
             fs::write(&draft, encode(&evidence))?;
             fs::rename(draft, &self.evidence_file)?;
         }
-        self.log.write(&lines)
+        self.log.write(&Vec::from_iter(entries.into_iter().map(Line::Entry)))
     }
 }
 
@@ -118,7 +127,7 @@ impl Machine for Recorded {
         let (first, copied) = (out.len(), self.recorder.copy_final_blocks(&self.store));
         let (began, result) = (Instant::now(), self.inner.handle(now, input, out));
         self.recorder.probe.after(step, began, &out[first..]);
-        if let Err(error) = copied.and_then(|()| self.recorder.record(&self.chain, &out[first..])) {
+        if let Err(error) = copied.and_then(|()| self.recorder.record(&self.chain, began, &out[first..])) {
             // To go on unrecorded would make the drill prove less than it says.
             eprintln!("error: {error:#}");
             std::process::exit(2);

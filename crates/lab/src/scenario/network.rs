@@ -10,6 +10,23 @@ pub enum Network {
     World,
 }
 
+/// The machines that the simulator stands for. A drill has the ones that it runs on.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Hosts {
+    /// One for each validator, which executes on one core without AVX-512.
+    Modest,
+    /// Five validators on four virtual cores, behind tunnels. It comes near the waits of a drill on such hosts. It is
+    /// not the default, since no operator would run a chain so. Use it to predict such a drill (journal/129).
+    Shared,
+}
+
+impl Hosts {
+    pub(super) fn is_modest(&self) -> bool {
+        *self == Self::Modest
+    }
+}
+
 /// The regions of `world`, each with its percentage of the validators.
 pub const REGIONS: [(&str, usize); 8] = [
     ("Frankfurt", 25),

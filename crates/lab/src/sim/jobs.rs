@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 
 use tessel_network::shards::Coded;
 use tessel_protocol::{BodyRef, Checkpoint, Round, ValidatorId};
-use tessel_replica::{Description, Done, Inputs, Job};
+use tessel_replica::{Description, Done, Inputs, Job, Output};
 
 const REMEMBERED_JOBS: usize = 32;
 
@@ -25,6 +25,15 @@ pub fn cost_us(job: &Job) -> u64 {
         Description::Restore { accounts } => accounts as usize / 2,
     };
     50 + work_us as u64
+}
+
+/// The size of the body that was cut for this output, if one was.
+pub fn cut_bytes(output: &Output) -> usize {
+    let Output::Work(job) = output else { return 0 };
+    match (job.label().0 == "spread").then(|| job.describe()) {
+        Some(Description::Cut { bytes }) => bytes,
+        _ => 0,
+    }
 }
 
 /// The peer whose request a job answers from the store, if that is what it does.

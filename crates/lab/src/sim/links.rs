@@ -186,6 +186,7 @@ impl Simulation<'_> {
             } else if frame.is_last
                 && let Some(us) = cross(link, letter.datagrams, &mut self.rng)
             {
+                let us = us + self.scenario.hosts.link_us(&mut self.rng);
                 let (message, bytes) = (Arc::clone(&letter.message), letter.bytes);
                 let arrival = Happening::Arrival { to, from, message, bytes };
                 self.agenda.add(leaves_ms + us / 1_000 + 1, arrival);

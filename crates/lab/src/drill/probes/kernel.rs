@@ -5,6 +5,9 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
+use nix::sys::resource::{UsageWho, getrusage};
+use nix::sys::time::TimeValLike;
+
 use super::Growth;
 use crate::gauges::Gauges;
 
@@ -15,6 +18,7 @@ const STAT_UNIT_US: u64 = 10_000;
 #[derive(Default)]
 pub(super) struct ThreadProbe {
     threads: HashMap<PathBuf, Thread>,
+    whole: Growth,
 }
 
 struct Thread {
@@ -33,6 +37,8 @@ impl ThreadProbe {
                 self.threads.insert(folder, Thread { name: name.trim().into(), schedstat, totals_us: None });
             }
         }
+        // Threads that live for one job are seen only here.
+        self.whole.add(gauges, ran, "all", process_us());
         let mut by_name = BTreeMap::<String, [u64; 2]>::new();
         self.threads.retain(|_, thread| {
             let Some(now) = thread.read() else { return false };
@@ -85,6 +91,11 @@ impl HostProbe {
             add("host_dropped", interface.trim(), numbers(totals).skip(3).step_by(8).sum());
         }
     }
+}
+
+fn process_us() -> u64 {
+    getrusage(UsageWho::RUSAGE_SELF)
+        .map_or(0, |it| (it.user_time() + it.system_time()).num_microseconds() as u64)
 }
 
 fn numbers(text: &str) -> impl Iterator<Item = u64> {
